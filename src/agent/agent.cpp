@@ -67,6 +67,8 @@ class ThreadedAgent final : public Agent {
 
   // The loop is gone when this returns, so whoever has waited can start another agent.
   Result<> live(const AgentOptions& options) {
+    // Every message of the machine, and of its neighbours, waits for this thread and its start.
+    os::outrank_workers();
     const auto loop = without_exceptions([&] { return agent::Loop::start(options, queue_); });
     started_.set_value(loop ? Result<>() : fail(loop.error()));
     if (!loop) return fail(loop.error());

@@ -60,6 +60,7 @@ bool TaskThread::wind_down() {
 }
 
 void TaskThread::serve() {
+  os::outrank_workers();
   for (;;) {
     std::unique_lock lock(mutex_);
     is_working_ = false;

@@ -66,7 +66,8 @@ std::string log_line(std::string_view machine, LogLevel level, std::string_view 
 // killed at any point.
 Result<std::unique_ptr<Agent>> start_unless_stopped(const AgentOptions& options) {
   constexpr Duration kPatience = std::chrono::seconds(3);
-  constexpr std::string_view kCauses = "the fleet file, the key, the state folder or a name server";
+  constexpr std::string_view kCauses =
+      "the fleet file, the key, the state folder, a name server or a core";
   const auto started = std::make_shared<std::promise<void>>();
   std::ignore = os::start_detached("hearsay-start", [started, done = started->get_future().share(),
                                                      machine = options.machine, kPatience,
@@ -91,6 +92,7 @@ Result<std::unique_ptr<Agent>> start_unless_stopped(const AgentOptions& options)
 }
 
 Exit run_agent(const Options& options) {
+  os::outrank_workers();  // A restart waits for this thread too.
   const std::string machine =
       options.machine.empty() ? own_machine(must(load_fleet(options.fleet))) : options.machine;
   const os::StandardError out;

@@ -1,6 +1,7 @@
 #include "os/threads.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -68,6 +69,13 @@ std::int32_t thread_id() {
 }
 
 bool thread_exists(std::int32_t id) { return tgkill(getpid(), id, 0) == 0 || errno != ESRCH; }
+
+void outrank_workers() {
+  if (getpriority(PRIO_PROCESS, 0) != 0 || sched_getscheduler(0) != SCHED_OTHER) return;
+  const sched_param ordinary{};
+  if (setpriority(PRIO_PROCESS, 0, -10) == 0)
+    sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &ordinary);
+}
 
 unsigned core_count() {
   cpu_set_t allowed;

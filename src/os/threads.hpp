@@ -20,6 +20,10 @@ std::int32_t thread_id();
 // Whether that thread of this process has yet to end.
 bool thread_exists(std::int32_t id);
 
+// Raises the calling thread above ordinary ones, but not the threads that it starts. Only a
+// privileged process may, and one that was given another priority on purpose is left so.
+void outrank_workers();
+
 // Those that this thread may run on.
 unsigned core_count();
 

@@ -1,10 +1,12 @@
 """The agent as a process: its ports, its stop, and the hosts and containers that it runs on."""
 
+import contextlib
 import os
 import shutil
 import socket
 import uuid
 from http.client import HTTPConnection
+from pathlib import Path
 
 import pytest
 from conftest import BIN, eventually
@@ -77,6 +79,28 @@ def test_an_agent_whose_start_hangs_says_so_and_can_be_stopped(shell):
     agent.wait_for("the start waits for")
     agent.terminate()
     assert agent.finish() == 7
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may raise a priority")
+def test_an_agent_outranks_workers_from_its_start_and_a_scrape_does_not(shell):
+    shell.run("init --machines 1 --metrics")
+    file = shell.folder / "fleet.key"
+    key = file.read_bytes()
+    file.unlink()
+    os.mkfifo(file, 0o600)
+    agent = shell.start("agent", preexec_fn=lambda: os.setpriority(os.PRIO_PROCESS, 0, 0))
+    shell.agents["m0"] = agent
+
+    def priorities(name):
+        tasks = Path(f"/proc/{agent.pid}/task").iterdir()
+        with contextlib.suppress(OSError):  # A thread has just ended.
+            named = [task for task in tasks if (task / "comm").read_text().strip() == name]
+            return {os.getpriority(os.PRIO_PROCESS, int(task.name)) for task in named}
+
+    with file.open("wb") as pipe:
+        assert eventually(lambda: priorities("hearsay-agent")) == {-10}
+        pipe.write(key)
+    assert eventually(lambda: priorities("hearsay-http")) == {0}
 
 
 @pytest.mark.parametrize("key", ["metrics", "address"])
