@@ -75,12 +75,9 @@ Result<> SpillFiles::try_write(WorkerId worker, std::uint64_t offset, Bytes byte
       return os::refused("make", folder.native());
     }
   }
-  // Gaps take far less room than their letters have left, and a queue cannot be read without them.
-  // So they need leave only what the incarnation record could take.
-  const std::uint64_t spare = worker < kArchiveStream ? spare_bytes_ : spare_bytes_ / 64;
-  if (disk.f_bavail * disk.f_frsize < spare + bytes.size()) {
+  if (disk.f_bavail * disk.f_frsize < spare_bytes_ + bytes.size()) {
     return fail(Errc::io, fmt::format("cannot write to {}: under {} MiB would stay free",
-                                      folder.native(), spare >> 20));
+                                      folder.native(), spare_bytes_ >> 20));
   }
   // Writing on past the end of a lost file would leave a hole, which `check` cannot see.
   if (std::exchange(ends_[worker], 0) == offset && offset % kSegmentBytes != 0) {

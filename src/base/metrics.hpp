@@ -16,6 +16,7 @@
   X(outcomes_delivered, true, "Messages that ended as delivered")                                  \
   X(outcomes_not_delivered, true, "Messages that ended as not delivered")                          \
   X(outcomes_unknown, true, "Messages that ended as unknown")                                      \
+  X(outcomes_merged, true, "Ranges of outcomes that became unknown, since their table was full")   \
   X(knowledge_bytes, true, "Bytes for knowledge of every kind, times the links that they crossed") \
   X(difference_bytes, true, "The part of knowledge_bytes that was senders' own rows")              \
   X(machine_row_bytes, true, "The part of knowledge_bytes that was machine rows")                  \

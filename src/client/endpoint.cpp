@@ -390,15 +390,16 @@ void Endpoint::reject_all() {
   }
 }
 
-// The channel is confirmed no further, so these are `unknown` once the incarnation ends.
-void Endpoint::note_rejected(WorkerId sender, Mark /*after*/, Mark /*through*/) {
-  held_back_.insert(sender);
+void Endpoint::note_rejected(WorkerId sender, Mark after, Mark through) {
+  log_rejection(mailbox_, sender, after, through);
+  if (is_gap_log_full(mailbox_)) ring_reasons_ |= kRingForSends;
 }
+
+bool Endpoint::has_room_to_reject() const { return free_gap_places(mailbox_) != 0; }
 
 // Raises the channel's `confirmed` mark to just before its oldest unsettled message. A rejection
 // must be noted first, or a crash in between would give `delivered`.
 void Endpoint::release_settled(WorkerId sender) {
-  if (held_back_.contains(sender)) return;
   const Contact contact = mailbox_.contact(sender);
   const Mark mark = unconfirmed_.before_oldest(sender).value_or(contact.read.live().mark);
   if (mark > contact.confirmed.live()) contact.confirmed.store(mark);

@@ -2,8 +2,6 @@
 // `Worker` adds those, and the simulator drives this directly.
 #pragma once
 
-#include <set>
-
 #include "client/ledger.hpp"
 #include "client/send_buffer.hpp"
 #include "client/state_writer.hpp"
@@ -79,6 +77,8 @@ class Endpoint final : public Asker {
   Result<> confirm(const MessageId& id);
   Result<> reject(const MessageId& id);
   void reject_all();
+  // If not, a rejection makes earlier messages `unknown` too. The agent makes room (kMessages).
+  [[nodiscard]] bool has_room_to_reject() const;
   [[nodiscard]] bool has_unsettled() const { return !unconfirmed_.empty(); }
   [[nodiscard]] bool must_settle_first() const {
     return confirm_ == Confirm::one_at_a_time && has_unsettled();
@@ -177,7 +177,6 @@ class Endpoint final : public Asker {
   Bytes last_payload_;
   std::vector<News::Entry> news_entries_;
   Unconfirmed unconfirmed_;
-  std::set<WorkerId> held_back_;
   // By subject, a fetched version that is further ahead of its event than the present resolution
   // allows. Empty unless the resolution has fallen to 0.
   std::vector<Stamp> early_versions_;

@@ -3,17 +3,9 @@
 namespace hearsay {
 namespace {
 
-void log_gap(const Mailbox& mailbox, const Gap& gap) {
+void log_gap(const Mailbox& mailbox, const FateRange& gap) {
   GapLog& log = mailbox.header->drops.log;
   const std::uint64_t index = log.written.load(std::memory_order_relaxed);
-  // The place after this one is given up too, so that the agent never reads an entry that is being
-  // written, even if this process dies in the middle of it.
-  if (const Gap& next = mailbox.gaps[(index + 1) % mailbox.gaps.size()];
-      next.through != Mark{} && mailbox.slot(next.sender) != 0) {
-    const auto unlogged = mailbox.contact(next.sender).drops.unlogged;
-    if (next.through > unlogged.live()) unlogged.store(next.through);
-  }
-  std::atomic_thread_fence(std::memory_order_release);
   mailbox.gaps[index % mailbox.gaps.size()] = gap;
   log.written.store(index + 1, std::memory_order_release);
 }
@@ -39,9 +31,24 @@ bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std
   }
   // A mark that has passed this letter since the look above must not be logged as a gap over it.
   const Mark before{letter.mark.incarnation, letter.mark.number - 1};
-  const Gap gap{contact.read.live().mark, std::min(contact.drops.last(), before), letter.sender};
+  const FateRange gap{contact.read.live().mark, std::min(contact.drops.last(), before),
+                      letter.sender, Fate::not_delivered};
   if (gap.through > gap.after) log_gap(mailbox, gap);
   return false;
+}
+
+void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark through) {
+  const Contact contact = mailbox.contact(sender);
+  after = std::max(after, contact.confirmed.live());
+  if (through <= after || mailbox.slot(sender) == 0) return;
+  mailbox.header->drops.begin();
+  if (free_gap_places(mailbox) != 0) {
+    log_gap(mailbox, {after, through, sender, Fate::unknown});
+  } else if (through > contact.drops.unlogged.live()) {
+    contact.drops.unlogged.store(through);
+  }
+  // It is no later than the reading, so its ordinal is never used.
+  if (through > contact.drops.skipped.live().mark) contact.drops.skipped.store({through, 0});
 }
 
 }  // namespace hearsay

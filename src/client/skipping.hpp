@@ -1,4 +1,4 @@
-// The worker's side of dropping messages. ipc/drops.hpp describes the records.
+// The worker's side of dropping and rejecting messages. ipc/drops.hpp describes the records.
 #pragma once
 
 #include "ipc/mailbox.hpp"
@@ -11,13 +11,21 @@ namespace hearsay {
 bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std::byte* place,
                      Time now);
 
-// No letter may be taken while it is, since a gap could not be logged. The agent makes room.
-inline bool is_gap_log_full(const Mailbox& mailbox) {
+// The sender's messages after `after`, up to `through`, end as `unknown`, but for those that were
+// dropped. Call in any order, before `confirmed` passes them. If the ring of gaps is full, so do
+// all earlier ones whose outcomes the sender lacks.
+void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark through);
+
+inline std::size_t free_gap_places(const Mailbox& mailbox) {
   const GapLog& log = mailbox.header->drops.log;
-  return log.written.load(std::memory_order_relaxed) -
-             log.archived.load(std::memory_order_acquire) >=
-         mailbox.gaps.size() - 1;
+  const std::uint64_t used =
+      log.written.load(std::memory_order_relaxed) - log.taken.load(std::memory_order_acquire);
+  return mailbox.gaps.size() - std::min<std::uint64_t>(used, mailbox.gaps.size());
 }
+
+// No letter may be taken while it is, since each needs a place for the gap before it and one for
+// its rejection. The agent makes room.
+inline bool is_gap_log_full(const Mailbox& mailbox) { return free_gap_places(mailbox) < 2; }
 
 // Whether entries of `news` went with dropped letters since the last call.
 inline bool take_entries_dropped(const Mailbox& mailbox) {

@@ -82,9 +82,9 @@ struct alignas(64) ArrivalRecord {
 struct alignas(64) RareRecord {
   std::array<ReadingRegister, 2> read_earlier;  // Worker: from the sender's previous incarnations.
   PlaceRegister voided;      // Agent: no letter up to here may be handed over any more.
-  PlaceRegister skipped;     // Worker: the last letter that it skipped.
-  Register<Mark> unlogged;   // Worker: the gaps up to here may have left the log.
-  Register<Mark> forgotten;  // Agent: those up to here may have left its archive.
+  PlaceRegister skipped;     // Worker: the last letter that it skipped or rejected.
+  Register<Mark> unlogged;   // Worker: rejections up to here may have found the ring full.
+  Register<Mark> forgotten;  // Agent: gaps up to here may have left its table.
   OutcomeRuns runs;          // Agent.
 };
 inline constexpr std::size_t kContactBytes =

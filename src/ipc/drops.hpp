@@ -2,7 +2,8 @@
 //
 // Both sides drop. The worker skips such a letter when it reaches it. The agent, which must not
 // wait for a paused worker, voids a channel up to a mark. So what was not handed over is always a
-// gap that ends at one of those two marks, and starts after the last message that was.
+// gap that ends at one of those two marks, and starts after the last message that was. A message
+// that was handed over and then rejected is a gap too, whose fate is `unknown`.
 #pragma once
 
 #include <algorithm>
@@ -20,21 +21,14 @@ struct Place {
   std::uint32_t ordinal = 0;
 };
 
-// The messages after `after`, up to `through`, were never handed over.
-struct Gap {
-  Mark after;
-  Mark through;
-  WorkerId sender = 0;
-};
-
 // Counts the entries of a ring, `Mailbox::gaps`. The worker adds one before it hands over the
-// message that follows a gap. The agent moves them to its archive at once, so that a sender which
-// is out of reach holds nobody up.
+// message that follows a gap, and before it confirms past a rejected one. The agent moves them to
+// its table.
 struct GapLog {
   static constexpr std::uint16_t kCapacity = 1024;  // Fewer in a compact mailbox.
 
-  std::atomic<std::uint64_t> written;   // Worker.
-  std::atomic<std::uint64_t> archived;  // Agent: the places of these may be used again.
+  std::atomic<std::uint64_t> written;  // Worker.
+  std::atomic<std::uint64_t> taken;    // Agent: the places of these may be used again.
 };
 
 // An order to drop the letters of one sender, or of all, that arrived before a time. Any process

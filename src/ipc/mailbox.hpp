@@ -2,11 +2,11 @@
 // agent takes it over as it stands, so it holds everything that gives a message its outcome.
 //
 //   | header | failures | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
-//   | states | contacts | groups, one for each 64 worker ids ... | fate log | gap notes |
+//   | states | contacts | groups, one for each 64 worker ids ... | two tables of outcomes |
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
-// are allocated, and the fate log and gap notes only while they are.
+// are allocated, and the pages of those tables only while they are.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -19,6 +19,7 @@
 #include "ipc/desks.hpp"
 #include "ipc/drops.hpp"
 #include "ipc/failure_log.hpp"
+#include "ipc/fate_ranges.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/news_entries.hpp"
 #include "ipc/number_jumps.hpp"
@@ -116,10 +117,6 @@ struct InboxState {
   Staged staged = Staged::none;
 };
 
-// Two parts that only agents use, so that what one knows of messages' fates outlasts it.
-inline constexpr std::size_t kFateLogBytes = 2 << 20;
-inline constexpr std::size_t kGapNotesBytes = 2 << 20;
-
 // Reasons to wake a worker. The first three are the public `Interest` bits.
 inline constexpr std::uint32_t kWakeCopies = 64;    // `StateHeader::copied` rose.
 inline constexpr std::uint32_t kWakeControl = 128;  // Its permit changed, or its stop was seen.
@@ -180,8 +177,9 @@ struct MailboxHeader {
   std::atomic<std::uint32_t> contacts_used;  // No slot from here on has been used.
   // Raised to ask the worker to let go of its contacts with retired workers.
   std::atomic<std::uint32_t> contacts_version;
-  std::atomic<std::uint32_t> fates_logged;  // The entries of the fate log.
-  std::atomic<std::uint32_t> gap_notes_at;  // Where the notes of the archive are, or 0.
+  // The pages of the tables of outcomes, for what the worker sent and what it received.
+  std::atomic<std::uint32_t> fates_logged;
+  std::atomic<std::uint32_t> gaps_logged;
 
   // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
@@ -224,7 +222,7 @@ struct Geometry {
 
   [[nodiscard]] constexpr bool is_compact() const { return gap_places < GapLog::kCapacity; }
   [[nodiscard]] constexpr std::size_t log_bytes() const {
-    return failure_places * sizeof(LoggedFailure) + gap_places * sizeof(Gap);
+    return failure_places * sizeof(LoggedFailure) + gap_places * sizeof(FateRange);
   }
   // The most that a letter may have of payload and entries together.
   [[nodiscard]] std::size_t largest_body() const {
@@ -251,7 +249,7 @@ class Mailbox {
       : geometry(geometry),
         header(reinterpret_cast<MailboxHeader*>(base)),
         failures(reinterpret_cast<LoggedFailure*>(header + 1), geometry.failure_places),
-        gaps(reinterpret_cast<Gap*>(failures.data() + failures.size()), geometry.gap_places),
+        gaps(reinterpret_cast<FateRange*>(failures.data() + failures.size()), geometry.gap_places),
         tickets(reinterpret_cast<std::atomic<std::uint64_t>*>(gaps.data() + gaps.size())),
         submissions(reinterpret_cast<std::uint32_t*>(tickets + geometry.send_blocks)),
         chain(submissions + geometry.send_blocks),
@@ -265,8 +263,7 @@ class Mailbox {
         rarities(contacts, kContactSlots, sizeof(SendRecord) + sizeof(ArrivalRecord),
                  !geometry.is_compact()),
         groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots * kContactBytes)),
-        fate_log(base + bytes(geometry, kMaxWorkers), kFateLogBytes),
-        gap_notes(fate_log.data() + fate_log.size(), kGapNotesBytes) {}
+        tables(base + bytes(geometry, kMaxWorkers), 2 * OutcomePages::kBytes) {}
 
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
@@ -305,6 +302,10 @@ class Mailbox {
   }
   [[nodiscard]] Register<Hold>::Ref hold(std::size_t subject) const {
     return {groups[subject / kBlockCells].holds[subject % kBlockCells], header->worker_redo};
+  }
+  [[nodiscard]] OutcomePages outcomes(Traffic traffic) const {
+    if (traffic == Traffic::sent) return {tables.data(), header->fates_logged};
+    return {tables.data() + OutcomePages::kBytes, header->gaps_logged};
   }
   // The buffer of one of `StateHeader::publications`.
   [[nodiscard]] std::byte* published(std::size_t index) const {
@@ -378,7 +379,7 @@ class Mailbox {
   Geometry geometry;
   MailboxHeader* header;
   std::span<LoggedFailure> failures;  // Worker.
-  std::span<Gap> gaps;                // Worker.
+  std::span<FateRange> gaps;          // Worker.
   // For a message's first block: its place in the submission ring, plus one. The worker sets it,
   // and the agent clears it to give the blocks back. A ticket above `submitted` was never sent.
   std::atomic<std::uint64_t>* tickets;
@@ -394,8 +395,7 @@ class Mailbox {
   ContactParts<RareRecord> rarities;
   IdGroup* groups;
   // Agent. They lie past the groups of the largest fleet, and workers do not map them.
-  std::span<std::byte> fate_log;
-  std::span<std::byte> gap_notes;
+  std::span<std::byte> tables;
   // The agent's own copy of the groups' slots, which it must not trust.
   const std::vector<ContactSlot>* own_slots = nullptr;
 

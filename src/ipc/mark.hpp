@@ -11,5 +11,6 @@ struct Mark {
   std::uint64_t number = 0;
   friend constexpr auto operator<=>(const Mark&, const Mark&) = default;
 };
+inline constexpr Mark kLastMark{~Incarnation{}, ~std::uint64_t{}};
 
 }  // namespace hearsay

@@ -55,17 +55,13 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     exchange_.state.on_copies_done(end);
   }
-  void on_spill_written(WorkerId stream, SpillEnd end, Time now) override {
-    on_spill_done(stream, end, now, &Inbox::on_written);
-  }
-  void on_spill_read(WorkerId stream, SpillEnd end, Time now) override {
-    on_spill_done(stream, end, now, &Inbox::on_read);
-  }
-  void on_spill_done(WorkerId stream, SpillEnd end, Time now, void (Inbox::*tell)(SpillEnd)) {
+  void on_spill_written(WorkerId worker, SpillEnd end, Time now) override {
     advance(now);
-    Resident* resident = exchange_.residents.find(stream % kArchiveStream);
-    if (resident == nullptr) return;
-    stream >= kArchiveStream ? resident->gaps.on_disk_done(end) : (resident->inbox.*tell)(end);
+    if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_written(end);
+  }
+  void on_spill_read(WorkerId worker, SpillEnd end, Time now) override {
+    advance(now);
+    if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_read(end);
   }
   void on_cpu_sample(const CpuSample& sample, Time now) override {
     advance(now);
@@ -84,7 +80,6 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     exchange_.roster.tick(AgentState::stopped, pid_);
     for (const auto& resident : exchange_.residents) {
-      resident->gaps.leave_notes();
       resident->wake_for(kWakeAll);
       resident->wake();
     }

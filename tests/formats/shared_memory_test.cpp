@@ -30,7 +30,7 @@ std::string describe_mailbox() {
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(send_extent), AT(send_growth), AT(contacts_seen), AT(send_reserved),
             AT(send_ring), AT(contacts_used), AT(contacts_version), AT(fates_logged),
-            AT(gap_notes_at), AT(agent_redo), AT(worker_redo), AT(life), AT(spins_until),
+            AT(gaps_logged), AT(agent_redo), AT(worker_redo), AT(life), AT(spins_until),
             AT(submitted), AT(stamp), AT(wants_names), AT(awaits_outcomes), AT(news_subjects),
             AT(inbox_head), AT(letters_taken), AT(inbox_taken), AT(inbox_read), AT(inbox),
             AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
@@ -138,10 +138,11 @@ std::string describe_health_and_drops() {
             AT(kind));
   STRUCTURE(Drops, AT(any), AT(may_expire), AT(entries_dropped), AT(void_letters), AT(purges),
             AT(log));
-  STRUCTURE(GapLog, AT(written), AT(archived));
+  STRUCTURE(GapLog, AT(written), AT(taken));
   STRUCTURE(NumberJumps, AT(listed_from), AT(newest));
   STRUCTURE(Place, AT(mark), AT(ordinal));
-  STRUCTURE(Gap, AT(after), AT(through), AT(sender));
+  STRUCTURE(FateRange, AT(after), AT(through), AT(peer), AT(fate));
+  STRUCTURE(StoredRange, AT(after), AT(through), AT(peer_and_fate));
   return text;
 }
 

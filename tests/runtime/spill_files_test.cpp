@@ -54,15 +54,11 @@ TEST(SpillFiles, TakeAReadErrorForALossOnlyOnceItHasLasted) {
   EXPECT_EQ(must(read(patient, 1, 0, 4)), "kept");
 }
 
-// What must stay free is set so that this disk's room lies between the two limits, or below both.
-TEST(SpillFiles, LeaveRoomForTheIncarnationRecordEvenFromGaps) {
+TEST(SpillFiles, LeaveRoomForTheIncarnationRecord) {
   const TempFolder folder;
   const std::uint64_t free = std::filesystem::space(folder.path()).available;
   SpillFiles crowded(folder.path(), 8 * free);
   EXPECT_FALSE(crowded.write(1, 0, as_bytes("letters")));
-  EXPECT_TRUE(crowded.write(1 | kArchiveStream, 0, as_bytes("gaps")));
-  SpillFiles full(folder.path(), 512 * free);
-  EXPECT_FALSE(full.write(1 | kArchiveStream, 0, as_bytes("gaps")));
 }
 
 TEST(SpillFiles, DiscardOnlyWhatIsAskedFor) {

@@ -1,7 +1,6 @@
 // Expiry and purges, between two machines whose clocks have nothing in common.
 #include <gtest/gtest.h>
 
-#include "protocol/residents/gap_archive.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -230,7 +229,8 @@ TEST_F(Dropping, AnOverloadedReadersOutcomesAreExact) {
 
 class FarBehind : public Dropping {
  protected:
-  static constexpr std::size_t kPairs = 50 * GapLog::kCapacity;
+  // Nearly as many as the tables hold.
+  static constexpr std::size_t kPairs = 20 * GapLog::kCapacity;
 
   // Every other message is dropped, while the senders read no outcomes.
   void leave_gaps(bool disk_is_full = false) {
@@ -255,14 +255,12 @@ class FarBehind : public Dropping {
     }
     return count(kSender, Fate::unknown) + count(kOther, Fate::unknown);
   }
-  std::uint64_t archive_bytes() {
-    return rig.computers[0].disk.spill_bytes(kReader | kArchiveStream);
-  }
+  std::uint32_t table_pages() { return reader_mailbox().outcomes(Traffic::received).used; }
 };
 
 TEST_F(FarBehind, EveryOutcomeIsExact) {
   leave_gaps();
-  EXPECT_GT(archive_bytes(), 100'000U);
+  EXPECT_GT(table_pages(), 0U);
   // A flush says that the outcomes must be read, instead of waiting.
   Ledger& ledger = rig.endpoint(kSender).ledger();
   Ledger::Target target = ledger.flush_target();
@@ -270,11 +268,10 @@ TEST_F(FarBehind, EveryOutcomeIsExact) {
   EXPECT_EQ(ledger.verdict(target).error().code, Errc::outcomes_unread);
   EXPECT_EQ(expect_nothing_false(), 0U);
   rig.run_for(kSecond);
-  EXPECT_EQ(archive_bytes(), 0U);
+  EXPECT_EQ(table_pages(), 0U);
 }
 
-TEST_F(Dropping, TheGapsOfAQueueThatHasEndedComeBackFromTheDisk) {
-  rig.computer_of(kReader).tuning.residents.gap_memory = 1;
+TEST_F(Dropping, TheGapsOfAQueueThatHasEndedOutlastBothAgents) {
   for (int pair = 0; pair < 100; ++pair) {
     send(kSender, 1);
     send(kSender, 1, 0);
@@ -293,11 +290,10 @@ TEST_F(Dropping, TheGapsOfAQueueThatHasEndedComeBackFromTheDisk) {
 
 TEST_F(FarBehind, AFullDiskCostsNoOutcome) {
   leave_gaps(true);
-  EXPECT_GT(rig.computers[0].agent()->metrics().spill_failures, 0U);
   EXPECT_EQ(expect_nothing_false(), 0U);
 }
 
-TEST_F(FarBehind, MoreGapsThanFitInMemoryOnAFullDiskCostNoOutcomeAndHoldUpNoOtherSender) {
+TEST_F(FarBehind, MoreGapsThanTheTablesHoldOnAFullDiskCostNoMessageAndGiveNoFalseOutcome) {
   constexpr std::size_t kMany = 150'000;
   for (std::size_t pair = 0; pair < kMany; ++pair) {
     send(kSender, 1);
@@ -307,15 +303,14 @@ TEST_F(FarBehind, MoreGapsThanFitInMemoryOnAFullDiskCostNoOutcomeAndHoldUpNoOthe
   send(kOther, 100);
   rig.run_for(kSecond);
   rig.computers[0].disk.full = 1;
-  const std::vector<MessageId> read = read_all();
-  EXPECT_EQ(std::ranges::count(read, kOther, &MessageId::sender), 100);
+  const std::size_t before_wait = read_all().size();
+  rig.run_for(1200 * kMillisecond);
+  EXPECT_EQ(before_wait + read_all().size(), kMany + 100);
   ASSERT_TRUE(settles(kSender, 2 * kMany, 120 * kSecond));
-  EXPECT_EQ(count(kSender, Fate::unknown), 0U);
-  const std::size_t delivered = count(kSender, Fate::delivered);
-  EXPECT_EQ(delivered, read.size() - 100);
-  EXPECT_GT(delivered, 100'000U);
-  for (std::size_t index = 0; index < delivered; ++index)
-    ASSERT_EQ(fates[kSender][2 * index], Fate::delivered) << index;
+  for (std::size_t index = 0; index < 2 * kMany; ++index)
+    ASSERT_NE(fates[kSender][index], index % 2 == 0 ? Fate::not_delivered : Fate::delivered);
+  EXPECT_GT(count(kSender, Fate::delivered), kPairs);
+  EXPECT_EQ(count(kOther, Fate::delivered), 100U);
   rig.require_delivery(kSender, kReader);
 }
 
@@ -323,69 +318,6 @@ TEST_F(FarBehind, ANewAgentKnowsThemAll) {
   leave_gaps();
   restart_agents();
   EXPECT_EQ(expect_nothing_false(), 0U);
-}
-
-TEST_F(FarBehind, ANewAgentWithoutNotesCallsTheOlderOnesUnknown) {
-  leave_gaps();
-  rig.workers[kReader]->mailbox().header->gap_notes_at = 0;
-  restart_agents();
-  EXPECT_GT(expect_nothing_false(), 0U);
-  EXPECT_GE(count(kSender, Fate::not_delivered) + count(kOther, Fate::not_delivered),
-            GapLog::kCapacity - 1);
-}
-
-TEST_F(FarBehind, ADamagedArchiveGivesUnknown) {
-  leave_gaps();
-  rig.computers[0].disk.spill_of(kReader | kArchiveStream).data()[100] ^= std::byte{1};
-  EXPECT_GT(expect_nothing_false(), 0U);
-}
-
-TEST_F(Dropping, ADamagedArchiveCostsNoOutcomeThatTheLogStillHas) {
-  rig.computers[0].tuning.residents.gap_memory = 0;
-  restart_agents();
-  rig.run_for(2 * kSecond);
-  send(kSender, 1, 100 * kMillisecond);
-  send(kSender, 1);
-  rig.run_for(50 * kMillisecond);
-  rig.computer_of(kSender).pause_agent(true);
-  rig.run_for(100 * kMillisecond);
-  ASSERT_EQ(read_all().size(), 1U);
-  rig.computers[0].disk.spill_of(kReader | kArchiveStream).data()[0] ^= std::byte{1};
-  rig.computer_of(kSender).pause_agent(false);
-  ASSERT_TRUE(settles(kSender, 2, 3 * kSecond));
-  EXPECT_EQ(rig.computers[0].agent()->metrics().spills_damaged, 1U);
-  EXPECT_EQ(fates[kSender], (std::vector{Fate::not_delivered, Fate::delivered}));
-}
-
-class SendersApart : public Dropping {
- protected:
-  SendersApart() : Dropping(make_fleet(4, 4)) {}
-};
-
-TEST_F(SendersApart, APageThatWaitsForAnAbsentSenderHoldsUpNoOther) {
-  Computer& reader = rig.computers[0];
-  reader.tuning.residents.gap_memory = 0;
-  reader.kill_agent();
-  ASSERT_TRUE(reader.start_agent());
-  rig.run_for(2 * kSecond);
-  for (const WorkerId sender : {kSender, kOther}) {
-    send(sender, 1, 100 * kMillisecond);
-    send(sender, 1);
-  }
-  rig.run_for(50 * kMillisecond);
-  for (const WorkerId sender : {kSender, kOther}) rig.computer_of(sender).pause_agent(true);
-  rig.run_for(100 * kMillisecond);
-  ASSERT_EQ(read_all().size(), 2U);
-
-  // One asks, and is gone before its page has been read.
-  const Time latency = std::exchange(reader.disk.latency, 7 * kSecond);
-  rig.computer_of(kSender).pause_agent(false);
-  rig.run_for(90 * kMillisecond);
-  rig.computer_of(kSender).pause_agent(true);
-  reader.disk.latency = latency;
-  rig.run_for(kSecond);
-  rig.computer_of(kOther).pause_agent(false);
-  EXPECT_TRUE(settles(kOther, 2, 1500 * kMillisecond));
 }
 
 // Its inbox holds more letters than its log does gaps.

@@ -7,6 +7,9 @@ namespace {
 
 constexpr WorkerId kReader = 0;
 constexpr WorkerId kSender = 1;
+// About as many as fit, of which a sender has read no outcome.
+constexpr std::size_t kPairsInSendersTable = 12'000;
+constexpr std::size_t kPairsInBothTables = 35'000;
 
 class KeptFates : public Channels {
  protected:
@@ -114,7 +117,7 @@ TEST_F(KeptFates, ThatAreUnreadDoNotShortenTheWaitForASuccessor) {
 }
 
 TEST_F(KeptFates, OutlastAnOrderlyRestartOfTheReceiversAgent) {
-  constexpr std::size_t kPairs = 50'000;
+  constexpr std::size_t kPairs = kPairsInBothTables;
   start(roomy());
   leave_gaps(kPairs);
   restart_agent(0);
@@ -124,7 +127,7 @@ TEST_F(KeptFates, OutlastAnOrderlyRestartOfTheReceiversAgent) {
 }
 
 TEST_F(KeptFates, OutlastItWhileItsRunFolderIsFull) {
-  constexpr std::size_t kPairs = 50'000;
+  constexpr std::size_t kPairs = kPairsInSendersTable;
   start(roomy());
   computer(0).run_folder_room = 0;
   leave_gaps(kPairs);
@@ -132,16 +135,14 @@ TEST_F(KeptFates, OutlastItWhileItsRunFolderIsFull) {
   rig->run_for(kSecond);
   restart_agent(0);
   expect_exact(kPairs);
-  rig->run_for(kSecond);
-  EXPECT_EQ(computer(0).disk.spill_bytes(kReader | kArchiveStream), 0U);
 }
 
 // It dies while gaps are made, and while they are read back.
 TEST_F(KeptFates, OutlastTheReceiversAgentWhereverItDies) {
-  constexpr std::size_t kPairs = 50'000;
   for (const std::size_t room : {SIZE_MAX, std::size_t{0}}) {
+    const std::size_t pairs = room != 0 ? kPairsInBothTables : kPairsInSendersTable;
     start(roomy());
-    queue_pairs(kPairs);
+    queue_pairs(pairs);
     computer(0).run_folder_room = room;
     int deaths = 0;
     const auto keep_dying = [&] {
@@ -155,16 +156,16 @@ TEST_F(KeptFates, OutlastTheReceiversAgentWhereverItDies) {
     const auto has_read_all = [&] {
       keep_dying();
       while (rig->receive(kReader)) ++count;
-      return count == kPairs;
+      return count == pairs;
     };
     ASSERT_TRUE(rig->run_until(has_read_all, 600 * kSecond));
     EXPECT_GT(deaths, 10);
     for (int round = 0; round < 8; ++round) {
       computer(0).kill_agent();
       ASSERT_TRUE(computer(0).start_agent());
-      fates(kSender, 2 * kPairs * (round + 1) / 10, 20 * kSecond);
+      fates(kSender, 2 * pairs * (round + 1) / 10, 20 * kSecond);
     }
-    expect_exact(kPairs);
+    expect_exact(pairs);
   }
 }
 
@@ -189,7 +190,8 @@ TEST_F(KeptFates, TakeThePlacesOfThoseThatWereRead) {
     leave_gaps(kStep);
     fates(kSender, 2 * pairs, kSecond);
   }
-  EXPECT_LT(rig->workers[kSender]->mailbox().header->fates_logged.load(), 5 * kStep);
+  EXPECT_LT(OutcomePages::places_in(rig->workers[kSender]->mailbox().outcomes(Traffic::sent).used),
+            5 * kStep);
   leave_gaps(kStep);
   lose_readers_machine();
   computer(1).kill_agent();
@@ -218,40 +220,41 @@ TEST_F(KeptFates, OfASenderThatOutrunsThemDoNotHoldUpASuccessor) {
   EXPECT_EQ(read(kReader, 1, 500 * kMillisecond), 1U);
 }
 
-// The first message is not confirmed, so its sender can learn of none of the gaps behind it.
-TEST_F(KeptFates, StayWithinTheQuotaAndHoldUpOnlyTheirOwnSender) {
-  constexpr std::uint64_t kQuota = 128 << 10;
+// Its sender can learn of none of the gaps behind it.
+TEST_F(KeptFates, BehindOneUnsettledMessageDoNotStopTheirChannel) {
+  constexpr std::size_t kCount = 1'000'000;
   Fleet first = roomy();
-  first.settings.spill_quota = kQuota;
+  first.settings.spill_quota = 128 << 10;
   start(first);
   rig->workers[kReader].reset();
-  rig->workers[kReader] = open(0, kReader, Confirm::manual);
+  rig->workers[kReader] = open(0, kReader, Confirm::individual);
   rig->run_for(kSecond);
+  Endpoint& reader = rig->endpoint(kReader);
   std::size_t sent = 0;
-  MessageId last;
+  std::size_t got = 0;
+  MessageId long_job;
   const auto flood = [&] {
-    for (int count = 0; count < 200; ++count, ++sent) {
+    for (int count = 0; count < 200 && sent < kCount; ++count, ++sent) {
       if (!try_send(kSender, kReader, 1, sent % 2 == 0 ? kEndOfTime : 0)) break;
     }
-    while (const Result<Message> message = rig->receive(kReader)) last = message->id;
-    return false;
+    while (const Result<Message> message = rig->receive(kReader)) {
+      if (got++ == 0) long_job = message->id;
+      EXPECT_TRUE(message->id == long_job || reader.confirm(message->id));
+    }
+    return fates(kSender), got == kCount / 2;
   };
-  rig->run_until(flood, 3 * kSecond);
-  const Disk& disk = computer(0).disk;
-  EXPECT_GT(last.number, 50'000U);
-  EXPECT_LE(disk.spill_bytes(kReader) + disk.spill_bytes(kReader | kArchiveStream), kQuota);
-  EXPECT_LT(metrics(0).messages_turned_away, 100U);
+  ASSERT_TRUE(rig->run_until(flood, 30 * kSecond)) << got;
   send(3, kReader);
   EXPECT_EQ(read(kReader, 1, 100 * kMillisecond), 1U);
 
-  const auto has_all = [&] {
-    EXPECT_TRUE(rig->endpoint(kReader).confirm(last));
-    rig->workers[kReader]->ring_if_needed();
-    while (const Result<Message> message = rig->receive(kReader)) last = message->id;
-    return fates(kSender).size() == sent;
-  };
-  ASSERT_TRUE(rig->run_until(has_all, 60 * kSecond));
-  EXPECT_EQ(std::ranges::count(fates(kSender), Fate::delivered), (sent + 1) / 2);
+  ASSERT_TRUE(reader.confirm(long_job));
+  const std::vector<Fate>& told = fates(kSender, kCount, 60 * kSecond);
+  ASSERT_EQ(told.size(), kCount);
+  for (std::size_t index = 0; index < kCount; ++index) {
+    const bool may_be_merged = index != 0 && index < kCount - 40'000;
+    if (may_be_merged && told[index] == Fate::unknown) continue;
+    ASSERT_EQ(told[index], index % 2 == 0 ? Fate::delivered : Fate::not_delivered) << index;
+  }
 }
 
 // Its sender has given them up in a cut, and so has no reason to ask about them.
@@ -273,7 +276,7 @@ TEST_F(KeptFates, ThatNobodyWantsDoNotCloseTheirChannel) {
       return false;
     };
     rig->run_until(flood, 2 * kSecond);
-    ASSERT_LT(metrics(0).messages_accepted, sent);
+    ASSERT_GT(metrics(0).outcomes_merged, 0U);
     isolate(0);
     ASSERT_EQ(fates(kSender, sent, 30 * kSecond).size(), sent);
     if (reader_restarts) {
@@ -339,7 +342,7 @@ TEST_F(KeptFates, AreToldBeforeTheReceiversAgentStops) {
     EXPECT_EQ(fates(sender, 30, 7 * kSecond), std::vector(30, Fate::delivered)) << sender;
 }
 
-TEST_F(KeptFates, FindRoomOnAFullDiskWhereTheirLettersWere) {
+TEST_F(KeptFates, CostNoMessageOnAFullDisk) {
   constexpr std::size_t kPairs = 200'000;
   start(roomy());
   queue_pairs(kPairs);

@@ -133,8 +133,7 @@ bool Inbound::fill(Session& session) {
       if (other.machine != session.peer || !std::exchange(other.owed, false)) return;
       ChannelStatus status = status_of(receiver, name, other.binding);
       if (status.reception == Reception::open) {
-        status.room =
-            receiver->gaps.holds_back(name.sender) ? 0 : receiver->grants.room_of(name.sender);
+        status.room = receiver->grants.room_of(name.sender);
         status.gather_ms = static_cast<std::uint16_t>(gathering_time(*receiver) / kMillisecond);
         if (std::exchange(other.turned_away, false)) status.reception = Reception::retry;
         if (status.room) session.small().expedite();
@@ -212,7 +211,7 @@ void Inbound::on_asks(Session& session, Reader& in) {
     if (receiver == nullptr) continue;
     if (receiver->mailbox.contact(name.sender).accepted.load().mark < in_flight)
       receiver->correspondent(name.sender).turned_away = true;
-    if (request.next == 0 || receiver->gaps.holds_back(name.sender)) continue;
+    if (request.next == 0) continue;
     receiver->grants.request(name.sender, request, session.round_trip(), context_.now);
     grant_room(*receiver);
   }
@@ -330,8 +329,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
-  if (receiver.gaps.holds_back(sender) ||
-      (!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
+  if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
       (run.expiring && !expiry_.can_place(session.peer))) {
     // If the one before did not fit, another try can wait until the sender asks.
     if (!context_.is_outgrown()) receiver.correspondent(sender).turned_away = true;
@@ -446,7 +444,12 @@ void Inbound::poll(Resident& resident) {
   }
   senders_.clear();
   resident.is_reading() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
-  if (resident.gaps.advance(senders_)) resident.wake_for(kMessages);
+  const auto round_trip = [this](WorkerId sender) {
+    const MachineId machine = roster_.life(sender).machine;
+    return roster_.is_reachable(machine) ? std::optional(2 * roster_.transit(machine))
+                                         : std::nullopt;
+  };
+  if (resident.gaps.has_logged() && resident.gaps.advance(round_trip)) resident.wake_for(kMessages);
   for (const WorkerId sender : senders_) owe_status(resident, sender);
   if (resident.grants.has_accounts() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
   if (resident.inbox.advance(resident.grants.keeps_up(context_.now))) resident.wake_for(kMessages);

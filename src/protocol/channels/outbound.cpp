@@ -248,12 +248,10 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
       channel.refused = true;
       state.left = state.accepted;
     }
-    // Gaps that were settled by a timeout take the receiver's room until a question shows that.
-    // So do messages that were given up hide later ones that expire.
+    // Messages that were given up hide later ones that expire, until a question shows that.
     const bool may_hide = outbox.any_expire() && state.settled < state.accepted &&
                           std::max(status.confirmed, status.dropped) < state.settled;
-    if (has_gaps || may_hide || (status.room == 0U && status.dropped != Mark{}))
-      fates_.ask(status.name, state.machine);
+    if (has_gaps || may_hide) fates_.ask(status.name, state.machine);
     if (!has_gaps && status.reception == Reception::ended) {
       recorded = recorded && settle(std::min(status.read, state.accepted), Fate::unknown) &&
                  settle(state.accepted, Fate::not_delivered);
@@ -345,7 +343,7 @@ void Outbound::apply_statuses() {
 void Outbound::record_fates() {
   record_at_ = kEndOfTime;
   for (const auto& sender : residents_)
-    record_at_ = std::min(record_at_, sender->outbox.record_logged());
+    record_at_ = std::min(record_at_, sender->outbox.record_waiting());
   fates_.record([&](Resident& sender, WorkerId receiver, bool all) {
     Channel& channel = sender.outbox.channel(receiver);
     channel.record_full = !all;

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "protocol/channels/departures.hpp"
-#include "protocol/channels/fates.hpp"
 #include "protocol/channels/tally.hpp"
+#include "protocol/outcomes/fates.hpp"
 #include "protocol/routing/extra_links.hpp"
 
 namespace hearsay {

@@ -144,7 +144,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   // A worker with many channels open asks about no more than 250 a second.
   const Time ask_gap = context_.tuning.transport.ask_gap *
                        static_cast<Time>(1 + sender.outbox.listed().size() / 250);
-  // A queue that has ended tells nothing unasked, not even that its gaps are back from the disk.
+  // A queue that has ended tells nothing unasked.
   const bool has_ended = found == Obstacle::receiver_not_running && !channel.record_full;
   if (unreachable) {
     extra_links_.note_missed(machine);

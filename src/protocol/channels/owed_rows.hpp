@@ -6,7 +6,7 @@
 #pragma once
 
 #include "protocol/channels/departures.hpp"
-#include "protocol/channels/fates.hpp"
+#include "protocol/outcomes/fates.hpp"
 
 namespace hearsay {
 

@@ -35,6 +35,7 @@ struct Context : MachineContext {
         view(the_view) {}
 
   MemoryPlan plan;
+  std::size_t outcome_pages = 0;  // How many of the plan's are in use.
   View view;
   Wakefulness awake{now};
 

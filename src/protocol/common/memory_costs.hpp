@@ -42,6 +42,9 @@ inline constexpr std::size_t kMostSpareBytes = 128 * kMiB;
 // The contacts lie in three arrays, whose ends are in pages that they do not fill. That counts
 // in an agent, which has many mailboxes.
 inline constexpr std::size_t kContactEdgeBytes = 12 * kKiB;
+// A page of a table of outcomes, with the agent's index of it.
+inline constexpr std::size_t kOutcomePageBytes =
+    OutcomePages::kPageBytes + OutcomePages::places_in(1) * 84;
 // Of each of a compact mailbox's two logs.
 inline constexpr std::uint16_t kCompactLogPlaces = 16;
 
@@ -143,7 +146,6 @@ class Costs {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
     contacts_ = commitments.contacts;
-    gap_bytes_ = commitments.gap_bytes;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
@@ -170,7 +172,7 @@ class Costs {
     return kAgentProcessBytes + state_.agent_bytes(columns) + links_ * kBytesPerLink +
            View::bytes(geometry, columns) + added_to_arena_ + columns * kAgentColumnBytes +
            residents_ * resident + blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) +
-           least_references(columns) + 6 * least_buffer(columns) + gap_bytes_;
+           least_references(columns) + 6 * least_buffer(columns);
   }
   // One row each way for each machine and link. Dropping sessions frees none of the highs that
   // residents, their reports, landmarks and links hold, so there is room for all of those.
@@ -227,9 +229,9 @@ class Costs {
          room_under(kMostSpareBytes / kSendBlockBytes, geometry.send_blocks)});
     return static_cast<std::uint32_t>(blocks / 64 * 64);
   }
-  // An entry of a fate log takes 28 bytes, and its channel 96 more. Each log may fill a page.
-  [[nodiscard]] std::size_t logged_fates(std::size_t bytes) const {
-    return 170 + bytes / std::max<std::size_t>(residents_, 1) / 64;
+  // The allowance for the process covers 1 MiB of them, and 4 KiB more for each worker.
+  [[nodiscard]] std::size_t outcome_pages(std::size_t spare_bytes) const {
+    return (kMiB + residents_ * 4 * kKiB + spare_bytes) / kOutcomePageBytes;
   }
   [[nodiscard]] const StatePlan& state() const { return state_; }
   [[nodiscard]] const Sizing& sizing() const { return sizing_; }
@@ -247,7 +249,6 @@ class Costs {
   std::size_t entries_;
   std::size_t retired_;
   std::size_t contacts_ = 0;
-  std::size_t gap_bytes_ = 0;
   std::size_t machines_;
   std::size_t links_;
   std::size_t row_columns_ = 0;

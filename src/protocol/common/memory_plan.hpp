@@ -22,10 +22,9 @@ inline constexpr std::size_t kColumnsAhead = 256;
 
 // Memory that a running machine cannot give back yet.
 struct Commitments {
-  std::size_t columns = 0;    // Tables never shrink, and grow with other machines' files too.
-  std::size_t departed = 0;   // Mailboxes of workers that have been moved or retired.
-  std::size_t contacts = 0;   // The most in any mailbox, if that is more than the file calls for.
-  std::size_t gap_bytes = 0;  // For gaps that their senders have yet to learn of.
+  std::size_t columns = 0;   // Tables never shrink, and grow with other machines' files too.
+  std::size_t departed = 0;  // Mailboxes of workers that have been moved or retired.
+  std::size_t contacts = 0;  // The most in any mailbox, if that is more than the file calls for.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
 
   friend bool operator==(const Commitments&, const Commitments&) = default;
@@ -65,9 +64,9 @@ struct MemoryPlan {
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
   std::size_t stream_bytes = 0;     // Sessions' unacknowledged bytes.
   std::size_t reassembly_bytes = 0;
-  std::size_t store_bytes = 0;   // The index and cache of published state.
-  std::size_t logged_fates = 0;  // For each worker, in its mailbox and on the heap.
-  std::size_t link_bytes = 0;    // Segments waiting for a link.
+  std::size_t store_bytes = 0;    // The index and cache of published state.
+  std::size_t outcome_pages = 0;  // For all tables of outcomes together.
+  std::size_t link_bytes = 0;     // Segments waiting for a link.
   Comforts comforts = {};
 };
 

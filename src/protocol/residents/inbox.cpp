@@ -108,22 +108,12 @@ std::byte* Inbox::ring_place(std::size_t size) {
   return mailbox_.inbox + offset;
 }
 
-void Inbox::share_quota(std::uint64_t bytes) {
-  const std::uint64_t quota = context_.fleet.settings.spill_quota;
-  bytes = std::min(bytes, quota / 2);
-  const std::uint64_t on_disk = state_.overflow_tail - discarded_;
-  if (std::exchange(gap_bytes_, bytes) >= bytes || on_disk + bytes <= quota) return;
-  // A sweep may have just moved `refilled`, and the next agent must not look for what has gone.
-  mailbox_.header->inbox.store(state_);
-  discard_read();
-}
-
 std::size_t Inbox::overflow_room() const {
   const std::uint64_t oldest =
       writing_ != 0 ? state_.written : std::max(state_.written, state_.refilled);
-  const std::uint64_t end = std::min(oldest + mailbox_.geometry.overflow_bytes + gap_bytes_,
+  const std::uint64_t end = std::min(oldest + mailbox_.geometry.overflow_bytes,
                                      state_.refilled + context_.fleet.settings.spill_quota);
-  return end - std::min(end, state_.overflow_tail + gap_bytes_);
+  return end - std::min(end, state_.overflow_tail);
 }
 
 bool Inbox::has_room(std::size_t payload_bytes) {
@@ -270,6 +260,8 @@ bool Inbox::refill_one() {
 
 void Inbox::start_read(std::uint64_t position, User user) {
   if (window_user_ != User::none && window_user_ != user) return;
+  // A refill keeps its turn while a check is under way, or a sweep could take every one.
+  if (user == User::refill) window_user_ = user;
   if (checking_to_ != 0 || std::exchange(reading_, true)) return;
   read_at_ = context_.now;
   window_user_ = user;
@@ -325,7 +317,7 @@ void Inbox::start_write() {
   if (state_.overflow_tail - start < capacity / 6) return;
   const std::uint64_t quota = context_.fleet.settings.spill_quota;
   // The files keep bytes that were read for a while, but never at the cost of the quota.
-  if (state_.overflow_tail - discarded_ > quota - std::min(quota, gap_bytes_)) discard_read();
+  if (state_.overflow_tail - discarded_ > quota) discard_read();
   state_.written = start;
   writing_ = std::min<std::uint64_t>(state_.overflow_tail - start, capacity - start % capacity);
   has_files_ = true;
@@ -366,7 +358,7 @@ bool Inbox::advance(bool keeps_up) {
   const bool has_discarded = std::exchange(has_discarded_, false);
   if (has_discarded) mailbox_.header->inbox.store(state_);
   const bool has_refilled = refill(keeps_up);
-  if (window_user_ == User::refill && !reading_ && !can_advance_) window_user_ = User::none;
+  if (window_user_ == User::refill && !is_reading() && !can_advance_) window_user_ = User::none;
   // A worker that has stopped receiving waits to hear that nothing is left.
   return has_refilled || has_discarded;
 }

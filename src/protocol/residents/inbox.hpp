@@ -40,10 +40,6 @@ class Inbox {
   [[nodiscard]] bool is_spent();
   // Forgets what has not reached the ring, and takes letters again. All must be void.
   void give_up();
-  // Lets the disk have back what has been read.
-  void discard_read();
-  // The queue's gaps take so much of its quota.
-  void share_quota(std::uint64_t bytes);
   [[nodiscard]] bool is_reading() const { return reading_ || checking_to_ != 0; }
   [[nodiscard]] bool uses_disk() const { return writing_ != 0 || is_reading(); }
 
@@ -90,6 +86,8 @@ class Inbox {
                                        std::uint64_t position) const;
   bool refill(bool keeps_up);
   bool refill_one();
+  // Lets the disk have back what has been read.
+  void discard_read();
   void start_write();
   enum class User : std::uint8_t { none, refill, sweep };
   void start_read(std::uint64_t position, User user);
@@ -117,7 +115,6 @@ class Inbox {
   bool disk_is_hung_ = false;
   Time write_again_at_ = 0;
   std::uint64_t discarded_ = 0;
-  std::uint64_t gap_bytes_ = 0;
   bool has_files_;
   Time check_at_ = 0;
   std::uint64_t checking_to_ = 0;  // 0 unless a check is under way.

@@ -22,9 +22,9 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
   next_place_ = taken_ % ring_;
   if (fresh) return;
 
-  log_.take_over();
   for (const WorkerId receiver : contacts.owners()) {
     if (receiver == Contacts::kNobody) continue;
+    table_.remove_through(receiver, mailbox.contact(receiver).send.live().settled);
     const SendState state = stored_state(receiver);
     if (state.settled < state.left && open_channel(receiver)) list(receiver);
     any_expire_ = any_expire_ || state.settled < state.accepted;
@@ -63,7 +63,7 @@ void Outbox::grow() {
 // The worker can change it, which must harm only its own messages.
 SendState Outbox::stored_state(WorkerId receiver) const {
   SendState state = mailbox_.contact(receiver).send.live();
-  if (const FateLog::Span* logged = log_.find(receiver)) state.settled = logged->last;
+  if (table_.count(receiver) != 0) state.settled = table_.of(receiver).back().through;
   if (state.machine >= kMaxMachines) state.machine = 0;
   state.accepted = std::max(state.accepted, state.settled);
   state.left = std::max(state.left, state.accepted);
@@ -113,7 +113,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
 }
 
 bool Outbox::release_channel(WorkerId receiver) {
-  if (is_listed_[receiver] || log_.find(receiver) != nullptr ||
+  if (is_listed_[receiver] || table_.count(receiver) != 0 ||
       state_of(receiver).settled > mailbox_.reported(receiver).load())
     return false;
   if (places_[receiver] != 0) free_places_.push_back(std::exchange(places_[receiver], 0));

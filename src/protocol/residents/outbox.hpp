@@ -5,8 +5,8 @@
 #include <map>
 
 #include "protocol/liveness/testimony.hpp"
+#include "protocol/outcomes/outcome_table.hpp"
 #include "protocol/residents/contacts.hpp"
-#include "protocol/residents/fate_log.hpp"
 #include "protocol/residents/usable_blocks.hpp"
 
 namespace hearsay {
@@ -214,8 +214,8 @@ class Outbox {
     return had;
   }
 
-  // Gives every open message up to `last` this fate. False if the channel's ring and the fate log
-  // are both full, until the worker has read some outcomes.
+  // Gives every open message up to `last` this fate. False if the channel's ring and the table are
+  // both full, until the worker has read some outcomes.
   bool settle(WorkerId receiver, Mark last, Fate fate);
   // Call before a message leaves a channel that is not bound. Those of incarnations before `first`
   // that are not here came from another mailbox, and what the receiver says of them is no news.
@@ -223,9 +223,9 @@ class Outbox {
   // Publishes the channel's state, then frees the blocks of the messages that it is done with.
   // Call it before anything that depends on the new state leaves.
   void commit(WorkerId receiver);
-  // Moves fates from the log to the rings that the worker has read. Call each turn, and by the time
-  // that it returns.
-  Time record_logged();
+  // Moves fates from the table to the rings that the worker has read. Call each turn, and by the
+  // time that it returns.
+  Time record_waiting();
   // The channels that owe their receivers a row.
   std::span<Debt> debts();
   // The receiver has taken one that left after all messages up to `through` were sent.
@@ -258,6 +258,7 @@ class Outbox {
   void list_debt(WorkerId receiver);
   void owe_for_expired(WorkerId receiver, Mark last);
   bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);
+  bool record_waiting(WorkerId receiver);
   bool keep_fate(WorkerId receiver, Mark last, Fate fate);
   void publish(WorkerId receiver, SendState state);
   std::size_t own_blocks(const Envelope& envelope, int change) {
@@ -270,8 +271,10 @@ class Outbox {
   Contacts& contacts_;
   Mailbox mailbox_;
   UsableBlocks usable_{context_.host, mailbox_};
-  FateLog log_{context_, mailbox_};
-  Time recorded_at_ = 0;  // When a fate last left that log.
+  // What the channels' rings have no room for yet. Without it, a sender that is busy or gone would
+  // leave fates on its receiver's machine, and the channel could not move on to a successor.
+  OutcomeTable table_{context_, mailbox_, mailbox_.outcomes(Traffic::sent)};
+  Time recorded_at_ = 0;  // When a fate last left that table.
   Time record_again_at_ = 0;
   std::vector<Channel> channels_{1};   // The first stands for every idle one.
   std::vector<std::uint16_t> places_;  // Among those, by receiver.

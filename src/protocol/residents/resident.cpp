@@ -9,7 +9,7 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch
       row(context, mailbox, fresh),
       inbox(context, mailbox, latch.live()),
       sweeper(context, mailbox, inbox),
-      gaps(context, mailbox, inbox, id),
+      gaps(context, mailbox),
       outbox(context, id, contacts, fresh),
       context_(context),
       latch_(latch),
@@ -46,7 +46,7 @@ bool Resident::release_contact(WorkerId worker) {
   const Mark confirmed = contact.confirmed.load();
   const bool all_handled = accepted.binding < permit_.incarnation || confirmed >= accepted.mark ||
                            (inbox.letters_left() == 0 && confirmed >= contact.read.load().mark);
-  if (!all_handled || correspondent(worker).owed || grants.room_of(worker) || gaps.uses_disk() ||
+  if (!all_handled || correspondent(worker).owed || grants.room_of(worker) ||
       (context_.may_forget && !context_.may_forget(id, worker)) ||
       !outbox.release_channel(worker)) {
     return false;
@@ -58,7 +58,6 @@ bool Resident::release_contact(WorkerId worker) {
 }
 
 void Resident::take_back_contacts() {
-  gaps.forget_retired(contacts);
   contacts.take_back(permit_.phase == Phase::running,
                      [this](WorkerId worker) { return release_contact(worker); });
 }
@@ -107,8 +106,11 @@ void Resident::move_binding(Binding number) {
 }
 
 void Resident::end(Phase phase) {
-  if (phase == Phase::crashed && permit_.phase == Phase::running)
-    permit_.crashes.add(permit_.incarnation, context_.now);
+  if (phase == Phase::crashed && permit_.phase == Phase::running) {
+    // This agent may have been away since.
+    permit_.crashes.add(permit_.incarnation,
+                        std::max({seen_at_, alive_at_, context_.view.vitals(id).alive_at.load()}));
+  }
   permit_.phase = phase;
   save_permit();
   inbox.restart(permit_);
@@ -176,6 +178,7 @@ bool Resident::follow_life(bool look_for_death) {
       end(closed ? Phase::closed : Phase::crashed);
     } else if (look_for_death) {
       // Its process was there just now.
+      seen_at_ = context_.now;
       alive_at_ = std::max(alive_at_, std::min(header.busy_until.load(), context_.now));
     }
   }

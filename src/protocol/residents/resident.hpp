@@ -1,8 +1,8 @@
 // A worker of this machine as its agent sees it, through all of its incarnations.
 #pragma once
 
+#include "protocol/outcomes/gaps.hpp"
 #include "protocol/residents/contacts.hpp"
-#include "protocol/residents/gap_archive.hpp"
 #include "protocol/residents/inbox.hpp"
 #include "protocol/residents/outbox.hpp"
 #include "protocol/residents/reception.hpp"
@@ -78,7 +78,6 @@ class Resident {
     const ContactSlot slot = contacts.slot(sender);
     return slot < correspondents_.size() ? correspondents_[slot] : correspondents_[0];
   }
-  [[nodiscard]] bool uses_disk() const { return inbox.uses_disk() || gaps.uses_disk(); }
   // Call each tick.
   void take_back_contacts();
 
@@ -93,7 +92,7 @@ class Resident {
   WorkerRow row;
   Inbox inbox;
   Sweeper sweeper;
-  GapArchive gaps;
+  Gaps gaps;
   Outbox outbox;
   Trail trail;
   // By sender: it waits for a status, so what the worker does with its messages must prompt one.
@@ -124,6 +123,7 @@ class Resident {
   bool done_reading_ = false;
   std::uint64_t request_seen_;
   Time alive_at_ = 0;
+  Time seen_at_ = 0;  // When its process was last known to exist.
   std::uint32_t wake_reasons_ = 0;
 
  public:

@@ -132,18 +132,8 @@ bool Residents::follow_stay(Resident& resident) {
   return is_evicted;
 }
 
-// The allowance for the process covers one step. The figure moves by no less, since each move takes
-// a new plan.
-std::size_t Residents::gap_bytes() const {
-  constexpr std::size_t kStep = 1 << 20;
-  std::size_t used = 0;
-  for (const auto& resident : all_) used += resident->gaps.memory();
-  const std::size_t planned = planned_for_.gap_bytes;
-  return used <= planned + kStep && planned <= used + kStep / 2 ? planned : used / kStep * kStep;
-}
-
 Commitments Residents::commitments() const {
-  Commitments now{.columns = context_.columns, .gap_bytes = gap_bytes()};
+  Commitments now{.columns = context_.columns};
   const std::size_t in_plan = planned_contacts(retired_workers(context_.fleet), context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
@@ -257,8 +247,6 @@ void Residents::forget(const Resident& resident) {
   context_.view.header->tenure.store(tenure);
   by_id_[resident.id] = nullptr;
   send_limits_.forget(resident.id);
-  if (resident.mailbox.header->drops.any.load() != 0)
-    context_.host.spill_discard(resident.id | kArchiveStream, 0, true);
   context_.host.remove_mailbox(resident.id);
   context_.view.permit(resident.id)->store({.worker = kVacantPermit});
 }
@@ -268,13 +256,16 @@ void Residents::sweep() {
     // Nobody will read the outcomes, so messages that are in their queues need nothing more.
     const bool needed =
         resident->permit().hosted || belongs(resident->id) || resident->outbox.bytes() != 0 ||
-        resident->outbox.untaken() != 0 || resident->uses_disk() ||
+        resident->outbox.untaken() != 0 || resident->inbox.uses_disk() ||
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;
     forget(*resident);
     return true;
   });
-  for (const auto& resident : all_) resident->take_back_contacts();
+  for (const auto& resident : all_) {
+    resident->gaps.trim();
+    resident->take_back_contacts();
+  }
   if (context_.now >= allocate_ahead_at_) {
     allocate_ahead_at_ =
         allocate_groups(context_.plan.allocated_columns) ? kEndOfTime : context_.now + kSecond;
@@ -286,7 +277,6 @@ void Residents::sweep() {
     return resident->contacts.reserved() > std::max(planned_for_.contacts, context_.plan.contacts);
   });
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
-                       gap_bytes() == planned_for_.gap_bytes &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
   if (!settled && commitments() != planned_for_) {
     replan(commitments());

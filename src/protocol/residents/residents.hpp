@@ -40,7 +40,6 @@ class Residents {
   Result<> fit_to_plan(Resident& resident);
   Result<> admit(WorkerId worker);
   void forget(const Resident& resident);
-  [[nodiscard]] std::size_t gap_bytes() const;
   [[nodiscard]] Commitments commitments() const;
   void replan(const Commitments& commitments);
   Result<> share_memory();

@@ -1,4 +1,4 @@
-// The streams of a spill, and how a read or write of one ends.
+// How a read or write of a spill ends.
 #pragma once
 
 #include <cstdint>
@@ -7,11 +7,6 @@
 #include "fleet/fleet.hpp"
 
 namespace hearsay {
-
-// The spill stream that holds a worker's gaps, beside the one that holds its queue. It is
-// written in any order, and only ever discarded whole.
-inline constexpr WorkerId kArchiveStream = 0x8000;
-static_assert(kMaxWorkers <= kArchiveStream);
 
 enum class SpillEnd : std::uint8_t {
   done,

@@ -27,8 +27,10 @@ struct ResidentTuning {
   Time sweep_rest_per_byte = 50;
   // The bytes that a sweep looks at in one turn of the agent.
   std::uint64_t sweep_step = 128 << 10;
-  // A queue's gaps go to disk once they take more than this, at about two bytes each.
-  std::size_t gap_memory = 32 << 10;
+  // Of a table of outcomes, if the memory plan allows so many.
+  std::size_t most_ranges = 35'000;
+  // A reader whose table is full waits this long for a sender that learns of none of its gaps.
+  Time time_to_learn = kSecond;
   // A disk that has not answered for this long is reported as hung.
   Time hung_disk_after = 2 * kSecond;
 };

@@ -225,4 +225,10 @@ void Messages::confirmed(const Lifetime& reader, const MessageId& id, Confirm ho
   });
 }
 
+void Messages::rejected(const MessageId& id) {
+  timeline_.trace("{} is rejected", label(id));
+  find(id)->rejected = true;
+  std::erase(channel(id).unconfirmed, find(id));
+}
+
 }  // namespace hearsay::sim

@@ -26,6 +26,7 @@ struct SentMessage {
   std::optional<NewsBounds> news;
   const Lifetime* reader = nullptr;
   bool confirmed = false;
+  bool rejected = false;
   std::optional<Fate> outcome;
   const Lifetime* told_to =
       nullptr;             // It was given the failure, and has not shown that it lived on.
@@ -54,6 +55,7 @@ class Messages {
   void notice_arrivals(const Computer& computer);
   void received(Lifetime& reader, const Message& message);
   void confirmed(const Lifetime& reader, const MessageId& id, Confirm how);
+  void rejected(const MessageId& id);
   void reported(const Lifetime& life, const std::vector<Outcome>& outcomes);
   // When a sender last read as many runs of one channel's outcomes as its record holds. That
   // excuses nothing, and is long ago, while a running sender waits on a channel that stands still.

@@ -55,7 +55,9 @@ void Messages::settle(const Lifetime& told, SentMessage& message, Fate fate) {
   }
   senders_[message.sender].failed = true;
   // Closing gives up on whatever is under way.
-  if ((fate == Fate::unknown && message.abandoned) || was_dropped(message, fate)) return;
+  if ((fate == Fate::unknown && (message.abandoned || message.rejected)) ||
+      was_dropped(message, fate))
+    return;
   if (const Lifetime* reader = due_reader(message)) {
     violate("needless failure", "{}, sent at {:.3f}, ended as {} though {} was there for it",
             label(message.id), seconds(message.sent_at), name(fate), reader->label());

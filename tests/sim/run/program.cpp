@@ -136,6 +136,7 @@ bool Program::open() {
     habits_ = {.confirm = random_.pick({Confirm::one_at_a_time, Confirm::one_at_a_time,
                                         Confirm::manual, Confirm::individual}),
                .fatal_failure_rarity = random_.pick<std::uint64_t>({2, 100'000, 100'000}),
+               .rejection_rarity = random_.pick<std::uint64_t>({3, 30, 100'000, 100'000}),
                .reply_rarity = random_.pick<std::uint64_t>({3, 20, 1000}),
                .query_rarity = random_.pick<std::uint64_t>({3, 30, 100'000}),
                .tick_rarity = random_.pick<std::uint64_t>({1, 10, 100'000}),
@@ -220,7 +221,21 @@ void Program::read_messages() {
   if (habits_.confirm != Confirm::one_at_a_time && random_.one_in(2)) confirm_some();
 }
 
+void Program::reject_some() {
+  while (!unconfirmed_.empty() && random_.one_in(habits_.rejection_rarity)) {
+    if (random_.one_in(8)) {
+      for (const MessageId& id : std::exchange(unconfirmed_, {})) judge_.messages.rejected(id);
+      return endpoint().reject_all();
+    }
+    const auto one = unconfirmed_.begin() + std::ptrdiff_t(random_.below(unconfirmed_.size()));
+    judge_.messages.rejected(*one);
+    if (!endpoint().reject(*one)) violate("confirm", "{} could not be rejected", label(*one));
+    unconfirmed_.erase(one);
+  }
+}
+
 void Program::confirm_some() {
+  reject_some();
   if (unconfirmed_.empty()) return;
   for (std::size_t index = 1; habits_.confirm == Confirm::individual && index < unconfirmed_.size();
        ++index) {

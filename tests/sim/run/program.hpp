@@ -52,6 +52,7 @@ class Program {
   struct Habits {
     Confirm confirm = Confirm::one_at_a_time;
     std::uint64_t fatal_failure_rarity = 0;  // Of dying with word of a failure in hand.
+    std::uint64_t rejection_rarity = 0;
     Time send_gap = kEndOfTime;
     std::uint64_t reply_rarity = 0;
     std::uint64_t query_rarity = 0;
@@ -67,6 +68,7 @@ class Program {
   void read_messages();
   bool take_outcomes();
   void confirm_some();
+  void reject_some();
   void send_due();
   void send_in_turn(WorkerId peer, std::size_t bytes, bool is_request);
   bool send(WorkerId peer, std::size_t bytes);

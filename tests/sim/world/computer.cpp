@@ -35,14 +35,12 @@ void require_within_bounds(const Computer& computer) {
     if (file->size() == 0) continue;
     const Mailbox mailbox(file->base(), view->header->geometry);
     const std::size_t mapped = file->allocated() + of_view;
-    // Only the agent touches the overflow ring and the next two parts, and `used` counts them.
+    // Only the agent touches the overflow ring and the tables of outcomes, and `used` counts them.
     std::size_t limit = settings.worker_memory + mailbox.geometry.overflow_bytes;
     if (mapped <= limit) continue;
-    const auto held_in = [&](std::span<std::byte> part) {
-      return part.size() - std::min(part.size(), file->lacking(part));
-    };
-    if (mailbox.header->fates_logged != 0) limit += held_in(mailbox.fate_log);
-    if (mailbox.header->gap_notes_at != 0) limit += held_in(mailbox.gap_notes);
+    if (mailbox.header->fates_logged != 0 || mailbox.header->gaps_logged != 0)
+      limit +=
+          mailbox.tables.size() - std::min(mailbox.tables.size(), file->lacking(mailbox.tables));
     if (mapped > limit) {
       violate("memory", "w{} maps more than its bound", worker);
     }

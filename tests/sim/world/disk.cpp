@@ -1,7 +1,5 @@
 #include "sim/world/disk.hpp"
 
-#include "protocol/residents/gap_archive.hpp"
-
 namespace hearsay::sim {
 
 bool Disk::store(const Record& record) {
@@ -28,7 +26,7 @@ void Disk::lose_power() {
 bool Disk::write_spill(WorkerId worker, std::uint64_t offset, Bytes bytes) {
   if (full != 0) bytes = bytes.first(random_.below(bytes.size() + 1));
   Spill& spill = spills_[worker];
-  if (spill.bytes.empty()) spill.start = worker < kArchiveStream ? offset : 0;
+  if (spill.bytes.empty()) spill.start = offset;
   if (offset < spill.start) violate("host", "w{}'s spill was written below its window", worker);
   const std::size_t end = offset - spill.start + bytes.size();
   if (end > spill.bytes.size()) {

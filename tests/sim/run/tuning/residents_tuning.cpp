@@ -9,7 +9,6 @@ void vary(ResidentTuning& tuning, Random& random) {
   tuning.sweep_gap = random.spread(kMillisecond, 200 * kMillisecond);
   tuning.sweep_rest_per_byte = random.spread(1, 200);
   tuning.sweep_step = random.spread(1, 128 << 10);
-  tuning.gap_memory = random.spread(1, 4 << 10);
   tuning.always_take_back_contacts = true;
   tuning.contacts_look_gap = random.spread(kMillisecond, kSecond);
 }

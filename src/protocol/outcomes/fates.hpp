@@ -1,7 +1,7 @@
-// Settles a channel on which messages were dropped.
+// Settles a channel on which messages were dropped or rejected.
 //
 // A status says that all up to its `confirmed` mark was delivered. That holds only past the last
-// dropped message, so a sender that is short of there asks for the fates of the messages between.
+// such message, so a sender that is short of there asks for the fates of the messages between.
 // So does one whose messages have expired after they left, but may have found no room.
 // The receiver keeps nothing for the question, and a lost or repeated record changes no outcome.
 #pragma once
@@ -24,7 +24,7 @@ struct FateRun {
   Fate fate = Fate::unknown;
 };
 
-// The fates of the messages after `settled`, as far as they are final and a drop is among them.
+// The fates of the messages after `settled`, as far as they are final and a gap is among them.
 // The list ends before a message that was handed over and not confirmed, unless the queue has
 // ended: then that one is `unknown`.
 std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled, bool has_ended);

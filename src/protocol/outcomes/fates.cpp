@@ -1,4 +1,4 @@
-#include "protocol/channels/fates.hpp"
+#include "protocol/outcomes/fates.hpp"
 
 namespace hearsay {
 namespace {
@@ -12,7 +12,7 @@ constexpr std::size_t kMostFateAsks = 1024;
 
 // The worker runs meanwhile, so the order of the loads matters. Whatever was dropped by the first,
 // and lies beyond the reading that a later one finds, was never handed over. Every gap before that
-// reading was logged before it.
+// reading was logged before it, and every rejection before `confirmed` passed it.
 std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled,
                                  bool has_ended) {
   const Contact& contact = receiver.mailbox.contact(sender);
@@ -22,9 +22,12 @@ std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settl
   const Mark confirmed = contact.confirmed.load();
   const Reading reading = contact.read.load();
   const Mark read = has_ended ? reading.mark : receiver.inbox.handed_over(sender);
-  auto [forgotten, gaps, is_all] = receiver.gaps.after(sender, settled, kMostRuns / 2);
-  std::erase_if(gaps, [&](const Gap& gap) { return gap.through > read; });
-  if (is_all && dropped > read) gaps.push_back({read, dropped, sender});
+  std::vector<FateRange> gaps = receiver.gaps.after(sender, settled, kMostRuns / 2);
+  const bool is_all = gaps.size() < kMostRuns / 2;
+  const Mark unlogged = contact.drops.unlogged.load();
+  std::erase_if(gaps, [&](const FateRange& gap) { return gap.after >= read; });
+  for (FateRange& gap : gaps) gap.through = std::min(gap.through, read);
+  if (is_all && dropped > read) gaps.push_back({read, dropped, sender, Fate::not_delivered});
 
   std::vector<FateRun> runs;
   const auto add = [&](Mark last, Fate fate) {
@@ -32,17 +35,18 @@ std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settl
   };
   // Returns whether all of them have a fate.
   const auto add_handed_over = [&](Mark last) {
+    add(std::min(unlogged, last), Fate::unknown);
     add(std::min(confirmed, last), Fate::delivered);
     if (has_ended) add(last, Fate::unknown);
     return settled >= last;
   };
-  add(forgotten, Fate::unknown);
+  add(contact.drops.forgotten.live(), Fate::unknown);
   // Only a sender that has lost its records asks about what an earlier reader took.
   if (!has_ended && reading.reader != receiver.permit().incarnation)
     add(reading.mark, Fate::unknown);
-  for (const Gap& gap : gaps) {
+  for (const FateRange& gap : gaps) {
     if (runs.size() + 4 > kMostRuns || !add_handed_over(gap.after)) return runs;
-    add(gap.through, Fate::not_delivered);
+    add(gap.through, gap.fate);
   }
   // The agent may have voided letters that the worker had just taken.
   if (is_all) add_handed_over(std::min(dropped, read));

@@ -5,6 +5,9 @@ namespace hearsay {
 namespace {
 
 constexpr Time kLookWhileMoving = 250 * kMicrosecond;
+// Failures can come far faster than a worker reads them. Unless it stops sending once so many runs
+// wait, the table fills, and the channel cannot move on to a successor until all have been read.
+constexpr std::size_t kFarBehind = 1024;
 
 }  // namespace
 
@@ -35,25 +38,29 @@ bool Outbox::record(WorkerId receiver, SendState& state, Mark after, Fate fate) 
 bool Outbox::keep_fate(WorkerId receiver, Mark last, Fate fate) {
   Channel& channel = this->channel(receiver);
   SendState& state = channel.state;
-  const bool has_logged = log_.find(receiver) != nullptr;
-  if (!has_logged) {
+  const bool has_waiting = table_.count(receiver) != 0;
+  if (!has_waiting) {
     if (record(receiver, state, state.settled, fate)) return true;
-    // A new agent takes the channel's first entry to start where its stored state ends.
+    // A new agent takes the ring to reach to where the channel's first range starts.
     publish(receiver, state);
   }
-  if (log_.add(receiver, state.settled, last, fate, false)) return true;
+  if (table_.add({state.settled, last, receiver, fate})) return true;
   if (!is_abandoned_ && !channel.gives_way) return false;
-  // Waiting would hold the channel for ever. One more run takes these in, or else the newest does.
-  if (log_.add(receiver, state.settled, last, Fate::unknown, true)) return true;
-  if (has_logged) return false;
+  // Waiting would hold the channel for ever, so the newest run takes these in.
+  ++context_.metrics.outcomes_merged;
+  if (has_waiting) {
+    table_.blur(receiver, table_.of(receiver).back().after, last);
+    return true;
+  }
   mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns] = Fate::unknown;
   return record(receiver, state, state.settled, Fate::unknown);
 }
 
 // The worker sees only as much settled as the ring has.
 void Outbox::publish(WorkerId receiver, SendState state) {
-  if (const FateLog::Span* logged = log_.find(receiver)) state.settled = logged->recorded;
-  state.is_far_behind = log_.is_far_behind(receiver) ? 1 : 0;
+  const std::size_t waiting = table_.count(receiver);
+  if (waiting != 0) state.settled = table_.of(receiver).front().after;
+  state.is_far_behind = waiting != 0 && waiting >= std::min(kFarBehind, table_.capacity() / 4 * 3);
   mailbox_.contact(receiver).send.store(state);
   if (!std::exchange(settled_some_, false)) return;
   mailbox_.header->settled.mark(receiver);
@@ -61,23 +68,35 @@ void Outbox::publish(WorkerId receiver, SendState state) {
   wake_reasons_ |= kOutcomes;
 }
 
+// Returns whether the channel's ring had room for any of its ranges.
+bool Outbox::record_waiting(WorkerId receiver) {
+  SendState state = state_of(receiver);
+  std::optional<Mark> recorded;
+  for (const FateRange& range : table_.of(receiver)) {
+    if (!record(receiver, state, range.after, range.fate)) break;
+    recorded = range.through;
+  }
+  if (!recorded) return false;
+  if (places_[receiver] != 0) channel(receiver).state.runs = state.runs;
+  // The ring must show them before the table lets go of them.
+  state.settled = *recorded;
+  mailbox_.contact(receiver).send.store(state);
+  table_.remove_through(receiver, *recorded);
+  publish(receiver, state);
+  return true;
+}
+
 // A worker does not ring when it reads its outcomes, so one that does is watched for a while.
-Time Outbox::record_logged() {
+Time Outbox::record_waiting() {
   const Time now = context_.now;
-  if (log_.empty()) return kEndOfTime;
-  const auto drain = [&](WorkerId receiver) {
-    SendState state = state_of(receiver);
-    const auto add_run = [&](Mark after, Fate fate) {
-      return record(receiver, state, after, fate);
-    };
-    if (!log_.drain(receiver, add_run)) return;
-    if (places_[receiver] != 0) channel(receiver).state.runs = state.runs;
-    publish(receiver, state);
-    recorded_at_ = now;
-  };
+  if (table_.size() == 0) return kEndOfTime;
   const auto is_moving = [&] { return now - recorded_at_ < kTick; };
   if (now >= record_again_at_) {
-    log_.for_each_channel(drain);
+    for (const WorkerId receiver : table_.peers()) {
+      if (record_waiting(receiver)) recorded_at_ = now;
+    }
+    // At once, since a worker that is closing waits for as long as the table has pages.
+    table_.trim();
     record_again_at_ = now + (is_moving() ? kLookWhileMoving : kTick / 2);
   }
   return is_moving() ? record_again_at_ : kEndOfTime;

@@ -1,0 +1,150 @@
+// A rejected message is `unknown` to its sender, and costs no other message its exact fate.
+#include "sim/channel_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr WorkerId kReader = 0;
+constexpr WorkerId kSender = 1;
+constexpr WorkerId kOther = 3;
+using enum Fate;
+
+class Rejecting : public Channels {
+ protected:
+  void start_with(Confirm confirm, std::size_t most_ranges = ResidentTuning().most_ranges) {
+    Fleet file = make_fleet(2, 4);
+    file.settings.spill_quota = 1 << 30;
+    start(file);
+    computer(0).tuning.residents.most_ranges = most_ranges;
+    restart_agent(0);
+    rig->workers[kReader].reset();
+    rig->workers[kReader] = open(0, kReader, confirm);
+    rig->run_for(2 * kSecond);
+  }
+  Endpoint& reader() { return rig->endpoint(kReader); }
+  std::vector<MessageId> take(std::size_t count) {
+    std::vector<MessageId> ids;
+    const auto has_all = [&] {
+      for (Result<Message> message; ids.size() < count && (message = rig->receive(kReader));)
+        ids.push_back(message->id);
+      return ids.size() == count;
+    };
+    EXPECT_TRUE(rig->run_until(has_all, 10 * kSecond));
+    return ids;
+  }
+  std::vector<MessageId> send_and_take(std::size_t count, WorkerId sender = kSender) {
+    for (std::size_t index = 0; index < count; ++index) send(sender, kReader);
+    return take(count);
+  }
+  void reject_if_odd(const MessageId& id) {
+    EXPECT_TRUE(id.number % 2 == 1 ? reader().reject(id) : reader().confirm(id));
+    rig->workers[kReader]->ring_if_needed();
+  }
+  // Returns how many of the sender's messages it got.
+  std::size_t reject_odd_ones_of(WorkerId sender) {
+    std::size_t count = 0;
+    while (const Result<Message> message = rig->receive(kReader)) {
+      reject_if_odd(message->id);
+      count += message->sender == sender ? 1 : 0;
+    }
+    return count;
+  }
+  static std::vector<Fate> odd_ones_unknown(std::size_t count) {
+    std::vector<Fate> truth(count, delivered);
+    for (std::size_t index = 0; index < count; index += 2) truth[index] = unknown;
+    return truth;
+  }
+};
+
+// Such a message is answered by a tally, if it is confirmed.
+TEST_F(Rejecting, ALoneMessageIsUnknownAtOnce) {
+  start_with(Confirm::individual);
+  for (std::size_t count = 1; count <= 6; ++count) {
+    reject_if_odd(send_and_take(1).at(0));
+    EXPECT_EQ(fates(kSender, count, 300 * kMillisecond), odd_ones_unknown(count));
+  }
+}
+
+TEST_F(Rejecting, InAnyOrderLeavesTheRestExact) {
+  start_with(Confirm::individual);
+  std::vector<MessageId> ids = send_and_take(900);
+  for (; !ids.empty(); ids.pop_back()) {
+    std::swap(ids.back(), ids[rig->timeline.random.below(ids.size())]);
+    reject_if_odd(ids.back());
+    if (ids.size() % 100 == 0) restart_agent(0);
+    rig->run_for(5 * kMillisecond);
+  }
+  EXPECT_EQ(fates(kSender, 900, 5 * kSecond), odd_ones_unknown(900));
+}
+
+TEST_F(Rejecting, AllAtOnceLeavesThoseThatExpiredBetweenThemNotDelivered) {
+  start_with(Confirm::manual);
+  for (int index = 0; index < 5; ++index)
+    send(kSender, kReader, 1, index % 2 == 0 ? kEndOfTime : 0);
+  ASSERT_TRUE(reader().confirm(take(3).at(0)));
+  reader().reject_all();
+  EXPECT_EQ(fates(kSender, 5, kSecond),
+            (std::vector{delivered, not_delivered, unknown, not_delivered, unknown}));
+}
+
+TEST_F(Rejecting, OutlastsTheWorkerAndAnAgentThatNeverSawIt) {
+  start_with(Confirm::manual);
+  const std::vector<MessageId> ids = send_and_take(4);
+  computer(0).kill_agent();
+  for (const MessageId& id : ids) reject_if_odd(id);
+  rig->workers[kReader].reset();
+  ASSERT_TRUE(computer(0).start_agent());
+  EXPECT_EQ(fates(kSender, 4, 3 * kSecond), odd_ones_unknown(4));
+}
+
+TEST_F(Rejecting, MoreThanTheRingHoldsWithoutAnAgentNeverGivesDelivered) {
+  constexpr std::size_t kCount = 4 * GapLog::kCapacity;
+  start_with(Confirm::individual);
+  const std::vector<MessageId> ids = send_and_take(kCount);
+  computer(0).kill_agent();
+  for (const MessageId& id : ids) reject_if_odd(id);
+  ASSERT_TRUE(computer(0).start_agent());
+  const std::vector<Fate>& told = fates(kSender, kCount, 5 * kSecond);
+  ASSERT_EQ(told.size(), kCount);
+  for (std::size_t index = 0; index < kCount; index += 2) ASSERT_EQ(told[index], unknown) << index;
+  EXPECT_EQ(told.back(), delivered);
+}
+
+// The second table has no room at all, as in a full run folder.
+TEST_F(Rejecting, FarMoreThanTheTableHoldsIsExactForASenderThatReadsItsOutcomes) {
+  constexpr std::size_t kCount = 60'000;
+  for (const std::size_t most_ranges : {50, 0}) {
+    start_with(Confirm::individual, most_ranges);
+    for (std::size_t index = 0; index < kCount; ++index) send(kSender, kReader);
+    rig->run_until([&] { return reject_odd_ones_of(kSender), fates(kSender).size() == kCount; },
+                   60 * kSecond);
+    EXPECT_TRUE(fates(kSender) == odd_ones_unknown(kCount)) << most_ranges;
+  }
+}
+
+TEST_F(Rejecting, ForASenderThatReadsNoOutcomeCostsAnotherNoneAndOneShortWait) {
+  constexpr std::size_t kMany = 100'000;
+  start_with(Confirm::individual, 50);
+  // The other's gaps wait in the table meanwhile, behind its second message.
+  const std::vector<MessageId> early = send_and_take(20, kOther);
+  for (const MessageId& id : early) {
+    if (id.number != 2) reject_if_odd(id);
+  }
+  for (std::size_t index = 0; index < kMany; ++index) send(kSender, kReader);
+  rig->run_for(kSecond);
+  send(kOther, kReader);
+  EXPECT_TRUE(rig->run_until([&] { return reject_odd_ones_of(kOther) != 0; }, 4 * kSecond));
+  reject_if_odd(early.at(1));
+  EXPECT_EQ(fates(kOther, 21, kSecond), odd_ones_unknown(21));
+
+  const std::vector<Fate>& told = fates(kSender, kMany, 60 * kSecond);
+  ASSERT_EQ(told.size(), kMany);
+  for (std::size_t index = 0; index < kMany; index += 2) ASSERT_EQ(told[index], unknown) << index;
+  EXPECT_GT(metrics(0).outcomes_merged, 0U);
+  rig->run_for(kSecond);
+  EXPECT_EQ(rig->workers[kReader]->mailbox().outcomes(Traffic::received).used, 0U);
+  EXPECT_EQ(rig->workers[kSender]->mailbox().outcomes(Traffic::sent).used, 0U);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
