@@ -172,6 +172,12 @@ void Courier::settle(const Outcome& outcome) {
   if (recorder_.faulted(peer)) return;
   if (outcome.fate == Fate::delivered) slot_.books.delivered += count * book_value(outcome.first);
   if (outcome.fate == Fate::unknown) slot_.books.unknown += count;
+  if (outcome.fate == Fate::delivered) return;
+  const FailureCause cause = stage_.board.now() >= stage_.last_deadline()
+                                 ? FailureCause::last_deadline
+                             : outcome.fate == Fate::unknown ? FailureCause::unknown
+                                                             : FailureCause::not_delivered;
+  slot_.books.failed[static_cast<std::size_t>(cause)] += count;
 }
 
 void Courier::chores() {

@@ -61,6 +61,15 @@ inline constexpr std::array<std::string_view, 5> kViolationNames{"payload", "ord
                                                                  "knowledge", "overstated"};
 using ViolationCounts = std::array<std::uint64_t, kViolationNames.size()>;
 
+// Why a message between healthy workers failed.
+enum class FailureCause : std::uint8_t {
+  not_delivered,
+  unknown,
+  last_deadline,  // It had no outcome by then, so the run itself ended it.
+};
+inline constexpr std::array<std::string_view, 3> kFailureCauseNames{"not_delivered", "unknown",
+                                                                    "last_deadline"};
+
 // The two sides of the healthy channels' books. Each message adds a value that depends on its
 // channel, so the sums agree only if each channel's counts do.
 struct Books {
@@ -68,12 +77,15 @@ struct Books {
   std::uint64_t received = 0;
   std::uint64_t unknown = 0;  // A plain count. Any at all excuses a difference.
   std::uint64_t stamps_checked = 0;
+  std::array<std::uint64_t, kFailureCauseNames.size()> failed{};
 
   Books& operator+=(const Books& other) {
     delivered += other.delivered;
     received += other.received;
     unknown += other.unknown;
     stamps_checked += other.stamps_checked;
+    for (std::size_t cause = 0; cause < failed.size(); ++cause)
+      failed[cause] += other.failed[cause];
     return *this;
   }
 };

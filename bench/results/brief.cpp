@@ -55,6 +55,7 @@ std::string format_brief(const Summary& summary) {
                                     {"snapshot_states", "/snapshot_least_states"},
                                     {"refused", "/refused"},
                                     {"failed", "/failed"},
+                                    {"at_last_deadline", "/failed_by_cause/last_deadline"},
                                     {"lost", "/lost"},
                                     {"false_flags", "/false_flags"},
                                     {"usable", "/usable_polls_share"},

@@ -119,7 +119,7 @@ void from_json(const json& in, Plan& plan) {
 
 // What has defaults may be missing from the results of an earlier release.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Second, healthy, faulted)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Books, delivered, received, unknown, stamps_checked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Books, delivered, received, unknown, stamps_checked, failed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentFigures, counters, gauges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Usage, seconds, agents, workers, askers, busy,
                                                 stolen, agents_queued, workers_queued, switches,

@@ -241,6 +241,10 @@ Summary summarise(const Report& report, bool per_host) {
   const Tally whole_run = sum_seconds(report, 0, plan.total_seconds()).healthy;
   out["refused"] = whole_run.refused;
   out["failed"] = whole_run.failed;
+  for (std::size_t cause = 0; cause < kFailureCauseNames.size(); ++cause) {
+    if (const std::uint64_t count = report.books.failed[cause]; count > 0)
+      out["failed_by_cause"][kFailureCauseNames[cause]] = count;
+  }
   out["lost"] = whole_run.never();
   add_test(out, report);
   add_chains(out, report);

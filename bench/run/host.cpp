@@ -35,7 +35,7 @@ void keep_up_with_agents() {
 class Host {
  public:
   Host(const Plan& plan, std::span<const MachineId> machines, System& system, Link& link)
-      : stage_(plan, system.tracks()), system_(system), link_(link) {
+      : stage_(plan, system.tracks(), system.drain_time()), system_(system), link_(link) {
     record_.machines.assign(machines.begin(), machines.end());
     record_.cores = std::thread::hardware_concurrency();
     for (const WorkerId worker : all_workers(plan)) {
@@ -261,7 +261,7 @@ class Host {
     close_window();
 
     show("waiting for the last messages");
-    while (!board_.finished() && board_.now() < board_.end() + system_.drain_time()) {
+    while (!board_.finished() && board_.now() < stage_.last_deadline()) {
       wait(drained() ? Progress::drained : Progress::connected, Clock::now() + kTick);
     }
     show("");

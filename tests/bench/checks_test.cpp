@@ -191,6 +191,19 @@ TEST_F(Checks, CatchAReceivedMessageThatIsSaidNotToBe) {
   EXPECT_FALSE(books_balance());
 }
 
+TEST_F(Checks, TellFailuresFromWhatTheLastDeadlineCutOff) {
+  send(10);
+  tell_sender(1, 1, Fate::not_delivered);
+  tell_sender(2, 3, Fate::unknown);
+  sending_.done_sending();
+  stage_.board.start(Clock::now() - stage_.last_deadline());
+  tell_sender(4, 6);
+  tell_sender(7, 8, Fate::not_delivered);
+  tell_sender(9, 10, Fate::unknown);
+  close();
+  EXPECT_EQ(stage_.board.slot(0).books.failed, (std::array<std::uint64_t, 3>{1, 2, 4}));
+}
+
 TEST_F(Checks, CountRefusalsAndFailuresAgainstTheirReceiver) {
   send(2);
   tell_sender(1, 2, Fate::not_delivered);
