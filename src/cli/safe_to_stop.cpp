@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/table.hpp"
+#include "protocol/state/membership.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -35,6 +36,28 @@ void count_witnesses(const Names& names, const Status& status, StopAdvice& advic
   } else if (left < majority) {
     lines.emplace_back("A fleet needs three witnesses to spare one.");
   }
+}
+
+void count_machines(const Names& names, const Status& status, StopAdvice& advice) {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<MachineId> unheard;
+  for (const MachineStatus& machine : status.machines) {
+    if (!machine.heard && machine.machine != status.machine) unheard.push_back(machine.machine);
+  }
+  const std::size_t missed = unheard.size() + 1;
+  const std::size_t left = status.machines.size() - missed;
+  if (are_enough_to_vouch(left, missed)) {
+    if (left < kCopies)
+      advice.notes.emplace_back("A save takes three machines, so saves wait until it is back.");
+    return;
+  }
+  unheard.resize(std::min(unheard.size(), kMostNamed));
+  advice.obstacles.push_back(fmt::format(
+      "Without it, {} of {} are heard: too few for a sure fetch, or to save after a boot. {}", left,
+      counted(status.machines.size(), "machine"),
+      unheard.empty() ? "A fleet needs three machines to spare one."
+                      : fmt::format("Start one of {} first, or retire those that are off for good.",
+                                    fmt::join(names.machines(unheard), ", "))));
 }
 
 void explain_next_boot(const Status& status, StopAdvice& advice) {
@@ -101,6 +124,7 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   }
   if (!is_retired) {
     count_witnesses(names, status, advice);
+    count_machines(names, status, advice);
     explain_next_boot(status, advice);
   }
   // Even a retired machine may be one of the earlier witnesses that such a boot waits for.

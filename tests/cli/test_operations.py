@@ -127,21 +127,40 @@ def test_a_machine_is_not_safe_to_stop_if_too_few_would_record_its_next_boot(she
     shell.run("init --machines 7")
     shell.start_agents(*(f"m{index}" for index in range(7)))
     shell.wait_until_all_heard()
-    for name in ("m6", "m5", "m4"):
+    for name in ("m6", "m5"):
         shell.until("status -m m0 --safe-to-stop")
         shell.agents[name].terminate()
         assert shell.agents[name].finish() == 0
+    assert "record its next boot" not in shell.run("status -m m0 --safe-to-stop", None)
+    shell.agents["m4"].terminate()
+    assert shell.agents["m4"].finish() == 0
     eventually(
         lambda: "6 others, it does not hear 3" in shell.run("status -m m0 --safe-to-stop", 1)
     )
 
 
-def test_machines_that_have_never_started_do_not_make_it_unsafe_to_stop(shell):
+def test_scaling_in_is_called_safe_only_while_fetches_stay_sure(shell):
+    shell.boot("--machines 12")
+    shell.run("publish --as w0 kept")
+    for name in ("m11", "m10", "m9", "m8", "m7"):
+        shell.until(f"status -m {name} --safe-to-stop")
+        shell.agents[name].terminate()
+        assert shell.agents[name].finish() == 0
+    assert shell.until("fetch w0 -m m0") == "kept"
+    answer = shell.run("status -m m6 --safe-to-stop", 1)
+    assert "6 of 12 machines" in answer and "Start one of m7, m8" in answer
+
+
+def test_machines_that_have_never_started_need_not_record_the_next_boot(shell):
     shell.boot("--machines 5")
     for index in range(5, 9):
         shell.run(f"fleet add machine m{index} local")
     eventually(lambda: len(shell.json("status -m m0", None)["machines"]) == 9)
-    shell.until("status -m m0 --safe-to-stop")
+
+    def obstacles():
+        return shell.json("status -m m0 --safe-to-stop", 1)["reasons"]
+
+    eventually(lambda: ["4 of 9 machines" in line for line in obstacles()] == [True])
 
 
 def test_status_does_not_pass_off_a_frozen_agents_answers_as_current(shell):
