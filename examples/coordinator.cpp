@@ -9,7 +9,9 @@
 #include <algorithm>
 #include <hearsay/worker.hpp>
 #include <iostream>
+#include <list>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "state_protocol.hpp"
@@ -26,8 +28,6 @@ using hearsay::WorkerId;
 constexpr auto kKeepersKnownAfter = 500ms;
 constexpr auto kAnswerTimeout = 500ms;
 constexpr auto kGiveUpAfter = 10s;
-// Agents keep a version of so many lives before the last.
-constexpr std::uint32_t kEarlierLivesKept = 3;
 constexpr const char* kMayBeStale = ", but a newer one may be out of reach";
 
 struct Recovery {
@@ -38,9 +38,18 @@ struct Recovery {
   std::vector<WorkerId> without;              // Those that have said that they lack it.
   Clock::duration patience = kAnswerTimeout;  // For a fetch.
   bool is_unpublished = false;  // Only then can it be lost: machines that are away may come back.
-  bool is_guess = false;        // There may have been no such life.
   bool is_late = false;         // And has been called so.
   std::string told;             // The last answer, which was not the final one.
+};
+
+// Between two lives of a worker that were seen, others may have passed.
+struct Gap {
+  WorkerId subject = 0;
+  Incarnation after = 0;
+  Incarnation before = 0;
+  std::set<Incarnation> found = {};
+  Clock::time_point next_attempt = Clock::now();
+  Clock::duration patience = kAnswerTimeout;
 };
 
 using Life = std::pair<WorkerId, Incarnation>;
@@ -57,7 +66,8 @@ class Coordinator {
   void take_change(const hearsay::Change& change) {
     using Kind = hearsay::Change::Kind;
     if (change.kind == Kind::missed) {
-      std::cout << "missed some changes: a short life may go unrecovered" << std::endl;
+      std::cout << "missed some changes: a short life that published nothing may go unseen"
+                << std::endl;
       return look_at_all();
     }
     look_at(change.worker);
@@ -79,11 +89,7 @@ class Coordinator {
       if (seen.incarnation != 0 && !has_ended(seen.cause))
         recoveries_[{subject, seen.incarnation}] = {};
       // Whole lives may have passed as well.
-      for (Incarnation life = life_before(subject, now.incarnation);
-           !is_first_look && life > seen.incarnation; life = life_before(subject, life)) {
-        recoveries_[{subject, life}] = {};
-      }
-      if (!is_first_look) guess_lives(subject, seen.incarnation, now);
+      if (!is_first_look) open_gap({subject, seen.incarnation, now.incarnation});
       seen = {.incarnation = now.incarnation};
     }
     // A worker that is only silent may run on, so what was recovered then is not its last state.
@@ -117,10 +123,11 @@ class Coordinator {
     for (const auto& [subject, seen] : seen_) {
       if (seen.cause != Cause::none && !has_ended(seen.cause)) look_at(subject);
     }
+    gaps_.remove_if([&](Gap& gap) { return Clock::now() >= gap.next_attempt && search(gap); });
     for (auto entry = recoveries_.begin(); entry != recoveries_.end();) {
       auto& [life, recovery] = *entry;
       // When this machine is the one cut off, everyone looks dead and nobody can be asked.
-      if (!worker_.coverage().reliable) recovery = {.is_guess = recovery.is_guess};
+      if (!worker_.coverage().reliable) recovery = {};
       const bool is_over = Clock::now() >= recovery.next_attempt && attempt(life, recovery);
       entry = is_over ? recoveries_.erase(entry) : std::next(entry);
     }
@@ -139,17 +146,38 @@ class Coordinator {
     return worker_.freshest(subject, {.incarnation = life}).earlier;
   }
 
-  // Nothing names a life that only published, and that this machine never heard of. But while its
-  // agent runs, a worker's starts mostly get consecutive numbers, and a wrong guess finds nothing.
-  void guess_lives(WorkerId subject, Incarnation seen, const hearsay::Presence& now) {
-    const auto guess = [&](Incarnation life) {
-      if (seen < life && life < now.incarnation)
-        recoveries_.try_emplace({subject, life}, Recovery{.is_guess = true});
-    };
-    for (std::uint32_t step = 1; step <= kEarlierLivesKept; ++step) {
-      if (seen != 0) guess(seen + step);
-      if (step <= now.restarts) guess(now.incarnation - step);
+  void open_gap(Gap gap) {
+    for (Incarnation life = life_before(gap.subject, gap.before); life > gap.after;
+         life = life_before(gap.subject, life)) {
+      gap.found.insert(life);
+      recoveries_[{gap.subject, life}] = {};
     }
+    gaps_.push_back(std::move(gap));
+  }
+
+  // Only a fetch names a life that did nothing but publish, and that this machine never heard of.
+  // Returns whether its list is final.
+  bool search(Gap& gap) {
+    const auto state = fetch_within(gap.patience, {gap.subject, 0});
+    gap.next_attempt = Clock::now() + kAnswerTimeout;
+    if (!state) return means_unpublished(state.error());
+    for (const Incarnation life : state->incarnations) {
+      if (gap.after < life && life < gap.before && gap.found.insert(life).second)
+        recoveries_.try_emplace({gap.subject, life});
+    }
+    return !state->out_of_reach;
+  }
+
+  // A slow link gets more time at the next try.
+  hearsay::Result<hearsay::State> fetch_within(Clock::duration& patience, const Life& life) {
+    auto state = worker_.fetch(life.first, Clock::now() + patience, {.incarnation = life.second});
+    if (!state && state.error().code == hearsay::Errc::timed_out)
+      patience = std::min<Clock::duration>(2 * patience, kGiveUpAfter);
+    return state;
+  }
+
+  static bool means_unpublished(const hearsay::Error& error) {
+    return error.code == hearsay::Errc::empty || error.code == hearsay::Errc::unknown_worker;
   }
 
   // Returns whether the recovery is over.
@@ -157,7 +185,6 @@ class Coordinator {
     const bool is_final = fetch(life, recovery);
     recovery.next_attempt = Clock::now() + kAnswerTimeout;
     if (is_final || !recovery.told.empty()) return is_final;
-    if (recovery.is_guess) return recovery.is_unpublished;
     const bool has_keeper = ask_next_keeper(life, recovery);
     if (has_keeper || !recovery.is_unpublished || may_have_silent_keeper(life.first))
       recovery.last_hope = Clock::now();
@@ -187,15 +214,9 @@ class Coordinator {
   // Naming the incarnation keeps a successor's first state from passing for the dead one's last.
   // Returns whether the answer is final.
   bool fetch(const Life& life, Recovery& recovery) {
-    const auto [subject, incarnation] = life;
-    const auto state =
-        worker_.fetch(subject, Clock::now() + recovery.patience, {.incarnation = incarnation});
+    const auto state = fetch_within(recovery.patience, life);
     if (!state) {
-      const hearsay::Errc code = state.error().code;
-      recovery.is_unpublished =
-          code == hearsay::Errc::empty || code == hearsay::Errc::unknown_worker;
-      if (code == hearsay::Errc::timed_out)
-        recovery.patience = std::min<Clock::duration>(2 * recovery.patience, kGiveUpAfter);
+      recovery.is_unpublished = means_unpublished(state.error());
       return recovery.is_unpublished && !recovery.told.empty();
     }
     recovery.is_unpublished = false;
@@ -203,7 +224,7 @@ class Coordinator {
     const std::string answer = std::string(hearsay::as_text(state->bytes)) + " from its agents" +
                                (is_newest ? doubt_about(life) : kMayBeStale);
     if (std::exchange(recovery.told, answer) != answer)
-      std::cout << "recovered " << name_of(subject) << " at state " << answer << std::endl;
+      std::cout << "recovered " << name_of(life.first) << " at state " << answer << std::endl;
     return is_newest;
   }
 
@@ -244,6 +265,7 @@ class Coordinator {
   std::map<WorkerId, std::string> names_;
   std::map<WorkerId, Seen> seen_;
   std::map<Life, Recovery> recoveries_;
+  std::list<Gap> gaps_;
 };
 
 // Returns only on failure.

@@ -579,6 +579,8 @@ typedef struct hearsay_state {
   bool out_of_reach;
   const hearsay_machine_id* kept_on; /* The machines that `copies` counts. */
   size_t kept_on_count;
+  const uint64_t* incarnations; /* Those of which a version is kept in reach, newest first. */
+  size_t incarnation_count;
 } hearsay_state;
 
 /* A stamp of zeros lets go. */

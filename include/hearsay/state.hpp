@@ -19,6 +19,9 @@ struct State {
   bool out_of_reach = false;
   std::size_t size = 0;                 ///< Of the version, even if `bytes` were not asked for.
   std::vector<MachineId> kept_on = {};  ///< The machines that `copies` counts.
+  /// The worker's incarnations of which a version is kept in reach, newest first, whichever one was
+  /// asked for. Each can be named in `FetchOptions`.
+  std::vector<Incarnation> incarnations = {};
 };
 
 struct FetchOptions {

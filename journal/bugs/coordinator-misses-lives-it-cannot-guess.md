@@ -1,11 +1,11 @@
 # examples/coordinator.cpp misses a life that only published, if that lay amid many others while its agent was down
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the model that fixed the clients
 - Promises: B8
-- Test: tests/bugs/coordinator-misses-lives-it-cannot-guess.sh, expected to fail
-- Cost: none
+- Test: `test_the_coordinator_recovers_lives_that_published_while_its_agent_was_down` in tests/cli/test_examples.py
+- Cost: up to 33 bytes in an answer, and a survey where the worker's machine has not caught up
 
 ## How it showed
 
@@ -17,4 +17,5 @@ What is left of [coordinator-misses-lives-while-agent-down](coordinator-misses-l
 
 ## Fix
 
-Not fixed. More guesses only move the limit. A fetch would have to name the next earlier incarnation that published, which is a new field on the wire, at the desks and in three APIs.
+More guesses only move the limit. Every fetch now lists the incarnations of which a version is kept, and the example fetches once for each gap between two lives that it saw, or until the answer is sure.
+A machine that has lost its disk can vouch for its running worker's newest version before it has the earlier ones back. Its answer then says that its list is short, and a survey completes it.

@@ -22,7 +22,9 @@ const hearsay_state* release(State state) {
       .newer = to_c(state.newer),
       .out_of_reach = state.out_of_reach,
       .kept_on = memory.list(state.kept_on, [](MachineId one) { return one; }),
-      .kept_on_count = state.kept_on.size()});
+      .kept_on_count = state.kept_on.size(),
+      .incarnations = memory.list(state.incarnations, [](Incarnation one) { return one; }),
+      .incarnation_count = state.incarnations.size()});
 }
 
 }  // namespace

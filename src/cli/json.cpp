@@ -64,6 +64,7 @@ Json state_json(const Names& names, const std::string& worker, const State& stat
           {"copies", state.copies},
           {"newer", stamp_json(state.newer)},
           {"out_of_reach", state.out_of_reach},
+          {"incarnations", array_of(state.incarnations, incarnation_json)},
           {"hex", fmt::format("{:02x}", fmt::join(state.bytes, ""))}};
 }
 

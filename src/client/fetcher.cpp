@@ -236,7 +236,8 @@ std::optional<State> Fetcher::read(Held& held) {
                 .newer = reply.newer,
                 .out_of_reach = reply.out_of_reach != 0,
                 .size = reply.length,
-                .kept_on = {kept_on.begin(), kept_on.end()}};
+                .kept_on = {kept_on.begin(), kept_on.end()},
+                .incarnations = {reply.incarnations.begin(), reply.incarnations.end()}};
     // Under a later lease, the agent may have written over what was being copied. A desk that it
     // has closed reads as zeros.
     std::atomic_thread_fence(std::memory_order_acquire);

@@ -7,10 +7,12 @@
 // itself, so a client that is slow, stopped or dead holds up no other.
 #pragma once
 
+#include <algorithm>
 #include <hearsay/types.hpp>
 
 #include "base/time.hpp"
 #include "ipc/latch.hpp"
+#include "ipc/set_marks.hpp"
 
 namespace hearsay {
 
@@ -43,6 +45,23 @@ struct DeskRequest {
   bool operator==(const DeskRequest&) const = default;
 };
 
+// How many incarnations of a subject have their last version kept.
+inline constexpr std::size_t kKeptIncarnations = 4;
+
+// The newest so many of those that were added.
+struct IncarnationList {
+  std::array<Incarnation, kKeptIncarnations> newest_first{};  // And then zeros.
+
+  void add(Incarnation incarnation) {
+    for (Incarnation& listed : newest_first) {
+      if (listed == incarnation) return;
+      if (listed < incarnation) std::swap(listed, incarnation);
+    }
+  }
+  [[nodiscard]] auto begin() const { return newest_first.begin(); }
+  [[nodiscard]] auto end() const { return std::ranges::find(newest_first, Incarnation{0}); }
+};
+
 struct Reply {
   static constexpr std::size_t kMostMachines = 3;
 
@@ -55,6 +74,8 @@ struct Reply {
   std::uint8_t out_of_reach = 0;
   std::array<MachineId, kMostMachines> kept_on{};
   std::uint8_t is_event = 0;  // Of `stamp`, as in `Publication`.
+  IncarnationList incarnations = {};
+  Impasse impasse = {};
 };
 
 struct DeskPlace {

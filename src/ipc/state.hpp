@@ -7,6 +7,7 @@
 
 #include "base/time.hpp"
 #include "ipc/latch.hpp"
+#include "ipc/set_marks.hpp"
 
 namespace hearsay {
 
@@ -56,6 +57,7 @@ struct StateHeader {
   // have it.
   alignas(64) Latch<Stamp> copied;
   std::atomic<bool> has_buffers;  // Agent. False where the memory bounds have no room for them.
+  std::atomic<Impasse> impasse;   // Agent.
 };
 
 // That a worker or an agent keeps a subject's state as of a stamp.

@@ -102,6 +102,7 @@ struct ColumnGroup {
   std::array<Column, kBlockCells> columns;
   std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
   std::array<Seqlock<HealthRecord>, kBlockCells> health;
+  std::array<std::atomic<SetMark>, kBlockCells> set_marks;
 };
 
 // The agent's record of a worker of this machine.
@@ -367,6 +368,9 @@ class View {
   }
   [[nodiscard]] Seqlock<KeeperTable>& keepers(std::size_t subject) const {
     return visit(groups[subject / kBlockCells].keepers[subject % kBlockCells]);
+  }
+  [[nodiscard]] std::atomic<SetMark>& set_mark(std::size_t subject) const {
+    return visit(groups[subject / kBlockCells].set_marks[subject % kBlockCells]);
   }
   [[nodiscard]] bool is_member(std::size_t worker) const {
     return (header->members[worker / kBlockCells].load(std::memory_order_relaxed) &

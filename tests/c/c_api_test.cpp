@@ -104,6 +104,8 @@ TEST_F(CApi, StateIsHeldPublishedAndFetched) {
   EXPECT_EQ(hearsay_stamp_compare(state->stamp, version), 0);
   EXPECT_EQ(state->bytes, nullptr);
   EXPECT_EQ(state->size, 3);
+  ASSERT_EQ(state->incarnation_count, 1);
+  EXPECT_EQ(state->incarnations[0], version.incarnation);
   EXPECT_EQ(state->kept_on_count, state->copies);
   EXPECT_EQ(std::count(state->kept_on, state->kept_on + state->kept_on_count, state->source), 1);
   hearsay_free(state);

@@ -226,13 +226,23 @@ def test_the_coordinator_recovers_lives_that_published_while_its_agent_was_down(
         fetch = f"fetch {name} -m m3 --incarnation {life}"
         return f"recovered {name} at state {shell.until(fetch)} "
 
+    def amid_idle_lives(name):
+        def idle():
+            for _ in range(4):
+                shell.run(f"receive --as {name} --timeout 1ms", None)
+
+        idle()
+        line = end(name, live(name, 20))
+        idle()
+        return line
+
     shell.boot("--machines 5 --workers 3")
     first = live("w1", 3)
     coordinator = shell.start("fleet.toml w0", "example_coordinator")
     coordinator.wait_for("watching 3 workers")
     shell.agents["m0"].terminate()
     shell.agents["m0"].wait()
-    lines = [end("w1", first), end("w1", live("w1", 20)), end("w2", live("w2", 20))]
+    lines = [end("w1", first), amid_idle_lives("w1"), end("w2", live("w2", 20))]
     live("w1", 1)
     live("w2", 1)
     shell.start_agents("m0")

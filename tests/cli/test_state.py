@@ -27,7 +27,9 @@ def test_a_state_is_fetched_byte_for_byte_after_two_machines_are_lost(shell):
 def test_an_earlier_incarnation_is_fetched_by_name(shell):
     shell.boot("--machines 2")
     first = shell.json("publish --as w0 precious")["stamp"]
-    shell.run("publish --as w0 ''")
+    second = shell.json("publish --as w0 ''")["stamp"]
+    kept = [second["incarnation"], first["incarnation"]]
+    assert shell.json("fetch w0 -m m1")["incarnations"] == kept
     assert shell.run("fetch w0 -m m1") == ""
     assert shell.run(f"fetch w0 -m m1 --incarnation {first['incarnation']}") == "precious"
 

@@ -95,7 +95,7 @@ std::string describe_view() {
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),
-            AT(keepers));
+            AT(keepers), AT(set_marks));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
             AT(quiet_ms));
   STRUCTURE(HeardBounds, AT(after), AT(before));
@@ -114,7 +114,8 @@ std::string describe_view() {
 std::string describe_state() {
   std::string text;
   STRUCTURE(StateGeometry, AT(max_state_bytes), AT(desks), AT(snapshot_desks), AT(has_buffers));
-  STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied), AT(has_buffers));
+  STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied), AT(has_buffers),
+            AT(impasse));
   STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(is_event), AT(checksum));
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
@@ -123,7 +124,7 @@ std::string describe_state() {
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
   STRUCTURE(Reply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
-            AT(out_of_reach), AT(kept_on), AT(is_event));
+            AT(out_of_reach), AT(kept_on), AT(is_event), AT(incarnations), AT(impasse));
   return text;
 }
 

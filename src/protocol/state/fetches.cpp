@@ -83,7 +83,8 @@ void Fetches::on_found(std::uint64_t number, const Found& found) {
                   .source = found.source,
                   .copies = static_cast<std::uint8_t>(found.copies.count),
                   .out_of_reach = found.out_of_reach,
-                  .is_event = found.is_event};
+                  .is_event = found.is_event,
+                  .incarnations = found.incarnations};
   static_assert(sizeof found.copies.items <= sizeof posted.reply.kept_on);
   std::ranges::copy(found.copies.span(), posted.reply.kept_on.begin());
   posted.answered.store(taken.request, std::memory_order_release);

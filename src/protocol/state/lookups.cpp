@@ -34,6 +34,8 @@ void StateAnswer::put(Buffer& out) const {
   out.byte(found.is_event ? 1 : 0);
   out.varint(found.copies.count);
   for (const MachineId machine : found.copies.span()) out.varint(machine);
+  out.byte(lists_all ? 1 : 0);
+  for (const Incarnation incarnation : found.incarnations.newest_first) out.varint(incarnation);
   out.append(found.bytes);
 }
 
@@ -44,6 +46,8 @@ StateAnswer StateAnswer::take(Reader& in, const StateGeometry& geometry) {
   found.is_event = in.byte() != 0;
   for (std::size_t left = in.below(kCopies + 1); left != 0; --left)
     found.copies.push(take_machine(in));
+  answer.lists_all = in.byte() != 0;
+  for (std::size_t left = kKeptIncarnations; left != 0; --left) found.incarnations.add(in.varint());
   found.bytes = in.take(in.rest().size());
   return answer;
 }
@@ -121,6 +125,7 @@ void Lookups::note_seen(WorkerId subject, Stamp stamp) {
 
 void Lookups::finish(Lookup& lookup, Found found) {
   found.last = lookup.last;
+  found.incarnations = lookup.incarnations;
   note_seen(lookup.question.subject, std::max({found.stamp, found.last, lookup.newest}));
   if (lookup.newest > found.stamp) found.newer = lookup.newest;
   found.out_of_reach = !lookup.is_complete || (!found.stamp.known() && found.newer.known());
@@ -153,6 +158,7 @@ void Lookups::on_survey(const Survey& survey) {
     }
     const Incarnation wanted = lookup.question.incarnation;
     for (const Survey::Sighting& one : survey.sightings.at(lookup.question.subject)) {
+      lookup.incarnations.add(one.stamp.incarnation);
       if (wanted != 0 && one.stamp.incarnation != wanted) continue;
       lookup.candidates.push_back(one);
       lookup.newest = std::max(lookup.newest, one.stamp);
@@ -194,8 +200,10 @@ void Lookups::on_answer(MachineId machine, Reader& in) {
     lookup.last = std::max(lookup.last, found.last);
   lookup.newest = std::max(lookup.newest, found.newer);
   lookup.is_complete |= answer.is_sure;
-  const bool is_best = lookup.survey == 0 ? answer.is_sure && !found.newer.known()
-                                          : found.stamp >= lookup.candidates.front().stamp;
+  for (const Incarnation incarnation : found.incarnations) lookup.incarnations.add(incarnation);
+  const bool is_best = lookup.survey == 0
+                           ? answer.is_sure && answer.lists_all && !found.newer.known()
+                           : found.stamp >= lookup.candidates.front().stamp;
   is_best ? finish(lookup, found) : go_on(lookup);
 }
 

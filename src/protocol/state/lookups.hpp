@@ -18,6 +18,7 @@ struct Found {
   Bytes bytes;                   // Empty if `length` is over what was asked for.
   Placement::Machines copies{};  // The machines in reach that have it synced.
   bool out_of_reach = false;     // A saved version later than `stamp` may exist out of reach.
+  IncarnationList incarnations = {};
 };
 
 // One agent's question to another, or to itself.
@@ -36,6 +37,7 @@ struct StateAnswer {
   std::uint64_t number = 0;
   bool is_sure = false;  // No saved version is later than `found.stamp` or `found.newer`.
   Found found;
+  bool lists_all = false;  // No saved version is of an incarnation that `found` leaves out.
 
   void put(Buffer& out) const;
   static StateAnswer take(Reader& in, const StateGeometry& geometry);
@@ -83,6 +85,7 @@ class Lookups final : Requester {
     bool is_complete = false;  // No saved version is later than `newest` or the candidates.
     Stamp newest;              // That anyone has spoken of.
     Stamp last;                // As in `Found`.
+    IncarnationList incarnations;
   };
 
   Written write(const Request& request, Session& session) override;

@@ -30,6 +30,8 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   result.found.last = publications_.last_of(subject, incarnation);
   result.is_sure = placement_.is_home(subject) && !recovery_.may_be_replaced() &&
                    (recovery_.has_all_of(subject) || publications_.is_latest(subject, stamp));
+  result.found.incarnations = store_.incarnations_of(subject);
+  result.lists_all = recovery_.has_all_of(subject);
   if (version == nullptr) return result;
   const Store::Key key{subject, stamp.incarnation};
   if (context_.now - owed.asked_at < context_.tuning.state.recount_timeout &&

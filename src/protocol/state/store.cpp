@@ -12,6 +12,12 @@ const Store::Version* Store::find(WorkerId subject, Incarnation incarnation) con
   return nullptr;
 }
 
+IncarnationList Store::incarnations_of(WorkerId subject) const {
+  IncarnationList kept;
+  for (const auto& [key, version] : versions_of(subject)) kept.add(key.second);
+  return kept;
+}
+
 bool Store::is_obsolete(Key key) const {
   const auto later = std::ranges::count_if(versions_of(key.first), [&](const auto& entry) {
     return entry.first > key && (entry.second.written.stamp.known() || entry.second.is_missing());

@@ -18,9 +18,6 @@
 
 namespace hearsay {
 
-// How many incarnations of a subject have their last version kept.
-inline constexpr std::size_t kKeptIncarnations = 4;
-
 class Store {
  public:
   using Key = StoreRoom::Key;
@@ -84,6 +81,7 @@ class Store {
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] const std::map<Key, Version>& versions() const { return versions_; }
+  [[nodiscard]] IncarnationList incarnations_of(WorkerId subject) const;
   // Whether so many later incarnations have reached a disk that this one is no longer kept.
   [[nodiscard]] bool is_obsolete(Key key) const;
   // Whether the bytes of that version are here, or are not needed.

@@ -1,0 +1,31 @@
+// What shared memory has of the sets of machines that keep published state.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <hearsay/types.hpp>
+
+namespace hearsay {
+
+// What this machine has vouched for in one worker's set.
+struct SetMark {
+  static constexpr std::uint64_t kTermLimit = std::uint64_t{1} << 61;
+
+  std::uint64_t term : 61 = 0;        // The latest in which it has acted.
+  std::uint64_t is_sealed : 1 = 0;    // It gives no more receipts in that term.
+  std::uint64_t is_promised : 1 = 0;  // It has taken the copies for the set that follows.
+  std::uint64_t is_whole : 1 = 0;     // It has lost and dropped nothing since it last took them.
+};
+
+enum class StateObstacle : std::uint8_t;
+
+// Why a fetch is unsure or a save waits, and the first few machines that could end that.
+struct alignas(8) Impasse {
+  StateObstacle obstacle{};
+  std::uint8_t count = 0;
+  std::array<MachineId, 3> awaited{};
+};
+static_assert(std::atomic<SetMark>::is_always_lock_free &&
+              std::atomic<Impasse>::is_always_lock_free);
+
+}  // namespace hearsay
