@@ -65,6 +65,7 @@ void FileWatcher::look() {
     loop_->post(
         [this, read = std::move(*fleet)]() mutable { events_.on_fleet_file(std::move(read)); });
   }
+  loop_->post([this, at = fleet_file_.version().current_at] { events_.on_fleet_file_read(at); });
   if (auto keys = key_file_.poll(load_keys)) {
     loop_->post([this, read = std::move(*keys)] { events_.on_key_file(read); });
   }

@@ -14,6 +14,8 @@ class FileEvents {
  public:
   virtual ~FileEvents() = default;
   virtual void on_fleet_file(Result<Fleet> fleet) = 0;
+  // Every edit up to that wall time has been reported.
+  virtual void on_fleet_file_read(Time wall_time) = 0;
   virtual void on_key_file(const Result<std::vector<Key>>& keys) = 0;
   virtual void on_run_folder_removed() = 0;
   virtual void on_cpu_sample(CpuSample sample) = 0;
@@ -27,6 +29,7 @@ class WatchedFile {
       : file_(std::move(file)), version_(version) {}
 
   [[nodiscard]] const std::filesystem::path& path() const { return file_; }
+  [[nodiscard]] const os::FileVersion& version() const { return version_; }
 
   // The result of `load`, if the file has changed. A failure may be transient, such as a lack of
   // descriptors, so every tenth poll tries again, and returns a result that differs.

@@ -117,8 +117,7 @@ Loop::Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<Loop
       log_(options.log, 20),
       resolver_(queue),
       host_(folders_, everything_, *queue, resolver_, std::move(parts.tls), options.log),
-      metrics_port_(std::make_unique<MetricsPort>(Site::of(parts.loaded.fleet, machine_),
-                                                  parts.loaded.file, queue)) {}
+      metrics_port_(std::make_unique<MetricsPort>(Site::of(parts.loaded.fleet, machine_), queue)) {}
 
 void Loop::End::operator()(Loop* loop) const {
   std::unique_ptr<Loop> ending(loop);
@@ -162,6 +161,7 @@ Result<> Loop::listen_and_start(Parts& parts) {
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
+  on_fleet_file_read(parts.loaded.version.current_at);
 
   file_watcher_ =
       std::make_unique<FileWatcher>(WatchedFile(parts.loaded.file, parts.loaded.version),
@@ -289,7 +289,14 @@ void Loop::on_fleet_file(Result<Fleet> fleet) {
   // Two agents of one host that swap ports must not each wait for the other.
   const bool loses_listener = gives_to_another(*fleet, machine_, &MachineEntry::address);
   const bool loses_metrics = gives_to_another(*fleet, machine_, &MachineEntry::metrics);
-  const auto reloaded = host_.node().reload(std::move(*fleet), os::now());
+  const auto reloaded = host_.node().reload(*fleet, os::now());
+  const View view = host_.files().view();
+  std::array<std::uint64_t, blocks_for(kMaxWorkers)> left_out{};
+  for (const WorkerEntry& worker : fleet->workers) {
+    if (!reloaded && !worker.retired && !view.is_member(worker.id) && !view.is_retired(worker.id))
+      left_out[worker.id / kBlockCells] |= bit_of(worker.id);
+  }
+  std::copy(left_out.begin(), left_out.end(), view.header->left_out.begin());
   if (!reloaded) {
     // The file is good, but the run folder may be full for now.
     if (reloaded.error().code == Errc::io) reload_at_ = os::now() + kReloadRetry;

@@ -35,6 +35,9 @@ class Loop final : public FileEvents {
   void move_metrics(bool must_leave);
 
   void on_fleet_file(Result<Fleet> fleet) override;
+  void on_fleet_file_read(Time wall_time) override {
+    host_.files().view().header->file_judged_at.store(wall_time);
+  }
   void on_key_file(const Result<std::vector<Key>>& keys) override;
   void on_run_folder_removed() override;
   void on_cpu_sample(CpuSample sample) override;

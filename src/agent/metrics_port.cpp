@@ -28,14 +28,11 @@ void MetricsPort::move(const std::string& address, bool must_leave,
 
 Result<> MetricsPort::start(const std::string& address) {
   if (!observer_) {
-    const auto loaded = LoadedFleet::load(fleet_file_);
-    if (!loaded) return fail(loaded.error());
-    auto view = MappedView::open(site_);
-    if (!view) return fail(view.error());
+    const auto agent = LocalAgent::open(site_);
+    if (!agent) return fail(agent.error());
     // The pages of this second mapping count again as the agent's resident memory.
     constexpr std::size_t kMostMapped = 512 << 10;
-    observer_ = std::make_unique<ViewObserver>(
-        std::move(*view), std::make_unique<Directory>(*loaded, site_.folder), kMostMapped);
+    observer_ = std::make_unique<ViewObserver>(*agent, kMostMapped);
   }
   auto server = http::MetricsServer::start(
       address, [this] { return observer_->status(); },

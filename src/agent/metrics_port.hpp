@@ -11,8 +11,8 @@ namespace hearsay::agent {
 // that its threads use, since a resolver or a mount that hangs can make it outlive the loop.
 class MetricsPort {
  public:
-  MetricsPort(Site site, std::filesystem::path fleet_file, std::shared_ptr<LoopQueue> loop)
-      : site_(std::move(site)), fleet_file_(std::move(fleet_file)), loop_(std::move(loop)) {}
+  MetricsPort(Site site, std::shared_ptr<LoopQueue> loop)
+      : site_(std::move(site)), loop_(std::move(loop)) {}
 
   // Moves the server, or stops it if `address` is empty. The view must be ready. It may wait for
   // a resolver, or for a request to end. If it fails, the server stays where it was, unless it
@@ -27,7 +27,6 @@ class MetricsPort {
   Result<> start(const std::string& address);
 
   Site site_;
-  std::filesystem::path fleet_file_;
   std::shared_ptr<LoopQueue> loop_;
   std::atomic<bool> is_stopping_ = false;
   std::unique_ptr<ViewObserver> observer_;

@@ -2,11 +2,12 @@
 
 #include "base/assert.hpp"
 #include "fleet/files.hpp"
-#include "fleet/listing.hpp"
+#include "fleet/name_table.hpp"
 #include "ipc/desks.hpp"
 #include "ipc/reserves.hpp"
 #include "os/futex.hpp"
 #include "protocol/common/memory_plan.hpp"
+#include "protocol/links/greeting.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -128,11 +129,17 @@ Result<> SharedFiles::publish_names(const Fleet& fleet) {
     sharing_ = *sharing;
     access_ = fleet.access;
   }
+  // Clients go by the view's digest, so they never see the names of a fleet that is refused.
+  const std::filesystem::path file = folder_.names(digest_of(fleet));
+  const auto in_force = folder_.names(view().header->fleet_digest.load());
+  os::remove_entries(folder_.path, [&](const std::filesystem::path& other) {
+    return other.extension() == os::RunFolder::kNamesExtension && other != file &&
+           other != in_force;
+  });
   // Replacing the file takes a free page, which the run folder may not have.
-  const std::string listing = format_listing(fleet);
-  if (read_config(folder_.listing(), Readers::anyone) != listing) {
-    if (Result<> written =
-            write_config(folder_.listing(), listing, Readers::owner, Outlasts::process);
+  const std::string table = NameTable::format(fleet);
+  if (read_config(file, Readers::anyone) != table) {
+    if (Result<> written = write_config_like(folder_.view(), file, table, Outlasts::process);
         !written)
       return written;
   }

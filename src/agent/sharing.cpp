@@ -60,12 +60,12 @@ Result<> Sharing::allow(const std::filesystem::path& path, const Rights& rights)
 Result<> Sharing::apply(const os::RunFolder& folder, const std::filesystem::path& file) const {
   // Whoever can read a file can lock it, and so keep the next agent from starting.
   if (file == folder.agent_lock()) return allow(file, {"rw-", "---", "---"});
-  if (file == folder.view() || file == folder.listing()) return allow(file, {"rw-", "r--", "r--"});
+  if (file == folder.view() || file.extension() == os::RunFolder::kNamesExtension)
+    return allow(file, {"rw-", "r--", "r--"});
   return allow(file, {"rw-", "rw-", "---"});
 }
 
 Result<> Sharing::apply(const os::RunFolder& folder) const {
-  constexpr Rights kEnter{"rwx", "--x", "--x"};
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder.path, error), end; entry != end;
        entry.increment(error)) {
@@ -77,9 +77,9 @@ Result<> Sharing::apply(const os::RunFolder& folder) const {
   struct stat status {};
   if ((workers_ || observers_) && stat(parent.c_str(), &status) == 0 &&
       status.st_uid == geteuid() && (status.st_mode & S_IXOTH) == 0) {
-    if (Result<> done = allow(parent, kEnter); !done) return done;
+    if (Result<> done = allow(parent, {"rwx", "r-x", "r-x"}); !done) return done;
   }
-  return allow(folder.path, kEnter);
+  return allow(folder.path, {"rwx", "--x", "--x"});
 }
 
 }  // namespace hearsay::agent

@@ -19,8 +19,8 @@ struct Options {
 };
 
 Exit run(const Options& options) {
-  Names names(options.fleet);
-  const auto observer = observe(names, options.machine);
+  Names names(options.fleet, options.machine);
+  const auto observer = observe(names);
   std::mutex names_mutex;
   const auto machine_name = [&](MachineId id) {
     const std::scoped_lock lock(names_mutex);

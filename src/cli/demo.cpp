@@ -72,8 +72,8 @@ class Demo {
     fmt::print("1. Three agents start, joined by TLS, with five workers between them.\n");
     flush_output();
     if (!agents_.start()) throw Failure(Exit::no, "interrupted");
-    observer_ = observe(names_, "m0");
-    source_ = must(Worker::open({.fleet = names_.file(), .name = kStageNames[kSource]}));
+    observer_ = observe(names());
+    source_ = must(Worker::open({.fleet = scratch_.file(), .name = kStageNames[kSource]}));
     for (WorkerId stage = kParse; stage < kStageCount; ++stage) start_stage(stage);
     for (WorkerId stage = kSource; stage < kStageCount; ++stage) {
       wait_for("the workers to start",
@@ -105,7 +105,7 @@ class Demo {
     fmt::print("   Another machine has flagged it after {}.\n", rough(Clock::now() - killed));
     wait_for("the last reader", [&] { return !observer_->freshest(kEnrich).readers.empty(); });
     fmt::print("\n   $ hearsay why enrich\n   {}\n\n",
-               fmt::join(sentences(names_, http::explain(*observer_, kEnrich, {})), "\n   "));
+               fmt::join(sentences(names(), http::explain(*observer_, kEnrich, {})), "\n   "));
   }
 
   void show_restart() {
@@ -116,7 +116,7 @@ class Demo {
     send_along({kEnrich, kAudit});
     wait_for("the news", [&] { return observer_->knows(kAudit, kEnrich).stamp.incarnation > old; });
     for (const Stage holder : {kStore, kAudit}) {
-      fmt::print("   {} knows {}.\n", names_.worker(holder),
+      fmt::print("   {} knows {}.\n", names().worker(holder),
                  describe(observer_->knows(holder, kEnrich).stamp));
     }
     fmt::print("   The new incarnation is higher, so old news can never pass for new.\n\n");
@@ -135,7 +135,7 @@ class Demo {
   void keep_running() {
     fmt::print("The fleet runs until Ctrl-C. In another terminal, try:\n");
     for (const char* command : {"dashboard", "status", "watch", "freshest", "snapshot"}) {
-      fmt::print("  {} {} -f {}\n", program_invocation_name, command, names_.file().string());
+      fmt::print("  {} {} -f {}\n", program_invocation_name, command, scratch_.file().string());
     }
     fmt::print("  kill -STOP {0}    # stalls store; undo with kill -CONT {0}\n",
                stages_[kStore]->pid());
@@ -148,9 +148,11 @@ class Demo {
   }
 
  private:
+  [[nodiscard]] Names names() const { return {scratch_.file(), "m0"}; }
+
   void start_stage(WorkerId stage) {
     stages_[stage].emplace(std::vector<std::string>{this_program(), "demo-stage", "--fleet",
-                                                    names_.file(), kStageNames[stage]},
+                                                    scratch_.file(), kStageNames[stage]},
                            ProcessOptions{.graceful = true});
   }
 
@@ -177,7 +179,7 @@ class Demo {
     headings.insert(headings.end(), kStageNames.begin(), kStageNames.end());
     Table table(headings);
     for (WorkerId holder = kSource; holder < kStageCount; ++holder) {
-      std::vector row{fmt::format("{} on {}", names_.worker(holder), names_.home_of(holder))};
+      std::vector row{fmt::format("{} on {}", names().worker(holder), names().home_of(holder))};
       for (WorkerId subject = kSource; subject < kStageCount; ++subject) {
         const Stamp stamp = observer_->knows(holder, subject).stamp;
         row.push_back(stamp.known() ? std::to_string(stamp.event) : ".");
@@ -191,7 +193,6 @@ class Demo {
 
   // Destroyed from the bottom up: workers, then agents, then files.
   ScratchFleet scratch_;
-  Names names_{scratch_.file()};
   LocalAgents agents_{scratch_.file(), true};
   std::unique_ptr<Observer> observer_;
   std::unique_ptr<Worker> source_;

@@ -99,8 +99,8 @@ void print_health(const Names& names, Health health, const Silent& silent) {
 }
 
 Exit show_health(const ViewOptions& options) {
-  Names names(options.fleet);
-  const auto observer = observe(names, options.machine);
+  Names names(options.fleet, options.machine);
+  const auto observer = observe(names);
   names.take_homes(*observer);
   const Health health = observer->health();
   // Unlike `silent`, this lists a worker from the moment that it crashes.
@@ -136,8 +136,8 @@ struct HistoryOptions : ViewOptions {
 };
 
 Exit show_history(const HistoryOptions& options) {
-  const Names names(options.fleet);
-  const auto observer = observe(names, options.machine);
+  const Names names(options.fleet, options.machine);
+  const auto observer = observe(names);
   Health health = options.worker ? http::health_of(*observer, names.id_of(*options.worker))
                                  : observer->health();
   std::ranges::reverse(health.history);

@@ -37,18 +37,18 @@ LocalAgents::~LocalAgents() {
   std::error_code ignored;
   for (auto& [id, process] : agents_) {
     process.child.reset();
-    const os::RunFolder folder{names_.fleet().run_dir_of(*names_.fleet().machine(id))};
+    const os::RunFolder folder{file_.fleet.run_dir_of(*file_.fleet.machine(id))};
     if (process.keeps_folder || !os::check_own_folder(folder.path)) continue;
     // Someone may have started another agent in this one's place.
     if (const auto lock = os::LockFile::acquire(folder.agent_lock(), "the agent", 0)) {
       std::filesystem::remove_all(folder.path, ignored);
     }
   }
-  if (!agents_.empty()) std::filesystem::remove(names_.fleet().run_dir, ignored);
+  if (!agents_.empty()) std::filesystem::remove(file_.fleet.run_dir, ignored);
 }
 
 bool LocalAgents::start() {
-  for (const MachineEntry& machine : names_.fleet().machines) {
+  for (const MachineEntry& machine : file_.fleet.machines) {
     if (machine.retired) continue;
     if (!is_local(machine)) {
       throw Failure(Exit::usage,
@@ -56,14 +56,14 @@ bool LocalAgents::start() {
                                 "machine of this fleet",
                                 machine.name, machine.address));
     }
-    if (const auto status = local_status(names_, machine)) {
+    if (const auto status = local_status(finder_, machine)) {
       throw Failure(Exit::in_use, fmt::format("the agent of {} is already running, as process {}",
                                               machine.name, status->pid));
     }
   }
   std::set<MachineId> had_folder;
-  for (const MachineEntry& machine : names_.fleet().machines) {
-    if (exists(names_.fleet().run_dir_of(machine))) had_folder.insert(machine.id);
+  for (const MachineEntry& machine : file_.fleet.machines) {
+    if (exists(file_.fleet.run_dir_of(machine))) had_folder.insert(machine.id);
   }
   start_missing();
   for (auto& [id, process] : agents_) process.keeps_folder = had_folder.contains(id);
@@ -73,17 +73,18 @@ bool LocalAgents::start() {
 }
 
 bool LocalAgents::await_running() {
-  const auto is_retired = [&](MachineId id) { return names_.fleet().machine(id)->retired; };
+  const auto is_retired = [&](MachineId id) { return file_.fleet.machine(id)->retired; };
   for (const auto& [id, unused] : agents_) {
-    const MachineEntry& machine = *names_.fleet().machine(id);
+    const MachineEntry& machine = *file_.fleet.machine(id);
     while (!machine.retired &&
-           local_status(names_, machine).value_or(Status{}).state != AgentState::running) {
+           local_status(finder_, machine).value_or(Status{}).state != AgentState::running) {
       if (stop_requested()) return false;
       for (auto& [other, process] : agents_) {
         const auto code = process.child->exit_code();
         if (!code || is_retired(other)) continue;
-        throw Failure(*code > 0 && *code < 128 ? static_cast<Exit>(*code) : Exit::system,
-                      fmt::format("the agent of {} did not start", names_.machine(other)));
+        throw Failure(
+            *code > 0 && *code < 128 ? static_cast<Exit>(*code) : Exit::system,
+            fmt::format("the agent of {} did not start", file_.fleet.machine(other)->name));
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
@@ -91,8 +92,19 @@ bool LocalAgents::await_running() {
   return true;
 }
 
+// Keeps the old fleet unless the new one may replace it.
+bool LocalAgents::reload() {
+  const auto version = os::FileVersion::of(file_.file);
+  if (std::exchange(last_read_, version) == version && Clock::now() < retry_at_) return false;
+  auto newer = LoadedFleet::load(file_.file);
+  retry_at_ = newer ? kNever : Clock::now() + std::chrono::seconds(2);
+  if (!newer || !check_successor(file_.fleet, newer->fleet)) return false;
+  file_ = std::move(*newer);
+  return true;
+}
+
 std::size_t LocalAgents::supervise() {
-  if (names_.reload()) start_missing();
+  if (reload()) start_missing();
   stop_retired();
   std::size_t running = 0;
   for (auto& [id, process] : agents_) {
@@ -100,7 +112,8 @@ std::size_t LocalAgents::supervise() {
     if (!code) {
       ++running;
     } else if (!std::exchange(process.reported, true)) {
-      warn(fmt::format("the agent of {} exited with code {}", names_.machine(id), *code));
+      warn(
+          fmt::format("the agent of {} exited with code {}", file_.fleet.machine(id)->name, *code));
     }
   }
   return running;
@@ -108,18 +121,21 @@ std::size_t LocalAgents::supervise() {
 
 void LocalAgents::stop_retired() {
   for (auto& [id, process] : agents_) {
-    if (!names_.fleet().machine(id)->retired || process.child->exit_code()) continue;
-    const std::optional<Status> status = local_status(names_, *names_.fleet().machine(id));
-    if (status && advise_on_stopping(names_, *status).obstacles.empty())
+    if (!file_.fleet.machine(id)->retired || process.child->exit_code()) continue;
+    const auto agent = finder_.agent(file_.fleet.machine(id)->name);
+    if (!agent) continue;
+    const Names names(finder_, *agent);
+    if (names.fleet().machine(id)->retired &&
+        advise_on_stopping(names, observe(names)->status()).obstacles.empty())
       process.child->signal(SIGTERM);
   }
 }
 
 void LocalAgents::start_missing() {
-  for (const MachineEntry& machine : names_.fleet().machines) {
-    if (agents_.contains(machine.id) || !is_to_run(names_.fleet(), machine)) continue;
+  for (const MachineEntry& machine : file_.fleet.machines) {
+    if (agents_.contains(machine.id) || !is_to_run(file_.fleet, machine)) continue;
     std::vector<std::string> arguments{this_program(), "agent",     "--fleet",
-                                       names_.file(),  "--machine", machine.name};
+                                       file_.file,     "--machine", machine.name};
     if (quiet_) arguments.emplace_back("--quiet");
     agents_[machine.id].child.emplace(arguments, ProcessOptions{.graceful = true});
   }

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "cli/view.hpp"
-#include "os/folders.hpp"
+#include "fleet/loaded_fleet.hpp"
 #include "spawn/process.hpp"
 
 namespace hearsay::cli {
@@ -12,7 +12,8 @@ namespace hearsay::cli {
 class LocalAgents {
  public:
   // With `quiet`, the agents log only errors.
-  LocalAgents(const std::filesystem::path& file, bool quiet) : names_(file), quiet_(quiet) {}
+  LocalAgents(const std::filesystem::path& file, bool quiet)
+      : file_(must(LoadedFleet::load(file))), finder_(must(Finder::at(file))), quiet_(quiet) {}
   // Stops the agents and deletes their shared memory. Their records on disk stay.
   ~LocalAgents();
 
@@ -23,6 +24,7 @@ class LocalAgents {
   std::size_t supervise();
 
  private:
+  bool reload();
   bool await_running();
   void start_missing();
   void stop_retired();
@@ -34,7 +36,10 @@ class LocalAgents {
     bool keeps_folder = false;
   };
 
-  Names names_;
+  LoadedFleet file_;
+  os::FileVersion last_read_ = file_.version;
+  Deadline retry_at_ = kNever;  // A failure may pass, as a lack of descriptors does.
+  Finder finder_;
   bool quiet_;
   std::map<MachineId, Started> agents_;
 };

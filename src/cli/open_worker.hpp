@@ -6,26 +6,46 @@
 
 #include "cli/failure.hpp"
 #include "cli/table.hpp"
+#include "cli/view.hpp"
 #include "client/admission.hpp"
 #include "fleet/units.hpp"
+#include "os/clock.hpp"
 
 namespace hearsay::cli {
 
 // Waits for the agent, since `hearsay up &` may have come just before. After a second it says
 // why it is waiting, or gives up if the command's own `timeout` is no longer than that.
+template <class Attempt>
+auto await_agent(std::optional<Duration> timeout, Attempt attempt) {
+  constexpr Duration kQuietWait = std::chrono::seconds(1);
+  const Duration most = WorkerOptions{}.timeout;
+  const Duration rest = std::min(timeout.value_or(most), most) - kQuietWait;
+  auto result = attempt(kQuietWait);
+  if (result || result.error().code != Errc::no_agent || rest <= Duration{}) {
+    return must(std::move(result));
+  }
+  warn("waiting " + format_duration(rest) + " more: " + result.error().message());
+  return must(attempt(rest));
+}
+
+// Those of the agent that the worker would open on.
+inline Names names_for(const std::string& fleet, const std::string& worker,
+                       std::optional<Duration> timeout) {
+  const Finder finder = must(Finder::at(fleet));
+  const auto find_home = [&](Duration wait) {
+    return os::retry_until(os::time_after(wait), Errc::no_agent,
+                           [&] { return finder.home_of(worker); });
+  };
+  return {finder, await_agent(timeout, find_home)};
+}
+
 inline std::unique_ptr<Worker> open_worker(WorkerOptions options, Role role,
                                            std::optional<Duration> timeout) {
-  constexpr Duration kQuietWait = std::chrono::seconds(1);
-  const Duration rest = std::min(timeout.value_or(options.timeout), options.timeout) - kQuietWait;
-  options.timeout = kQuietWait;
   options.inherit = Inherit::leave;
-  auto worker = open_in_role(options, role);
-  if (worker || worker.error().code != Errc::no_agent || rest <= Duration{}) {
-    return must(std::move(worker));
-  }
-  warn("waiting " + format_duration(rest) + " more: " + worker.error().message());
-  options.timeout = rest;
-  return must(open_in_role(options, role));
+  return await_agent(timeout, [&](Duration wait) {
+    options.timeout = wait;
+    return open_in_role(options, role);
+  });
 }
 
 // Returns this incarnation's outcomes. Those of earlier ones are only mentioned, since they are for

@@ -38,15 +38,16 @@ std::uint64_t purge(Drops& drops, Purges::Order order, const os::Bell& agent, Ti
 }
 
 Exit run(const Options& options) {
-  const Names names(options.fleet);
+  const Finder finder = must(Finder::at(options.fleet));
+  const Names names(finder, must(finder.home_of(options.worker)));
   const WorkerEntry& worker = active_worker(names.fleet(), options.worker);
   // A sender may have been retired since it filled the queue.
   const WorkerEntry* retired = options.from ? names.fleet().worker(*options.from) : nullptr;
   const WorkerId sender = retired != nullptr ? retired->id
                           : options.from     ? names.id_of(*options.from)
                                              : Purges::kAnySender;
-  const Site site = Site::of(names.fleet(), *names.fleet().machine(worker.machine));
-  const MappedView view = must(MappedView::open(site));
+  const MappedView& view = names.agent().view;
+  const Site& site = view.site();
   const Latch<Permit>* permit = view.view().permit(worker.id);
   if (permit == nullptr || !permit->load().hosted)
     throw Failure(site.no_agent("has no mailbox for worker " + worker.name).value());

@@ -68,9 +68,9 @@ Exit knows(const KnowsOptions& options) {
   if (options.workers.size() > (options.group.empty() ? 2 : 1)) {
     throw Failure(Exit::usage, "name one worker or two, or one after --group");
   }
-  const Names names(options.fleet);
+  const Names names(options.fleet, options.machine);
   const std::vector<WorkerId> ids = names.ids_of(options.workers);
-  const auto observer = observe(names, options.machine);
+  const auto observer = observe(names);
   if (!options.group.empty()) return show_known_by(names, *observer, options);
 
   const Claim claim = has_holder ? ask_until_fresh([&] { return observer->knows(ids[0], ids[1]); })
@@ -150,12 +150,12 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
 }
 
 Exit freshest(const FreshestQuery& options) {
-  Names names(options.fleet);
+  Names names(options.fleet, options.machine);
   const std::vector<WorkerId> exclude = names.ids_of(options.exclude);
   const FreshestOptions filter{.exclude = exclude,
                                .previous_incarnation = options.previous,
                                .incarnation = options.incarnation};
-  const auto observer = observe(names, options.machine);
+  const auto observer = observe(names);
   names.take_homes(*observer);
   const bool all = !options.worker;
   const std::vector<WorkerId> subject =
@@ -212,9 +212,9 @@ struct SilentOptions : ViewOptions {
 };
 
 Exit silent(const SilentOptions& options) {
-  Names names(options.fleet);
+  Names names(options.fleet, options.machine);
   const Duration threshold = options.threshold.value_or(names.fleet().settings.silence_threshold);
-  const auto observer = observe(names, options.machine);
+  const auto observer = observe(names);
   names.take_homes(*observer);
   const Silent answer = observer->silent(threshold, options.state ? Silence::state : Silence::life);
   if (options.json) {
@@ -262,9 +262,9 @@ void print_change(const Names& names, const Change& change, bool json) {
 }
 
 Exit watch(const WatchOptions& options) {
-  Names names(options.fleet);
+  Names names(options.fleet, options.machine);
   const std::vector<WorkerId> wanted = names.ids_of(options.workers);
-  const auto observer = observe(names, options.machine);
+  const auto observer = observe(names);
   const auto changes = must(observer->watch());
   fmt::print(stderr, "Watching from {}.\n", names.machine(observer->status().machine));
   bool reliable = true;

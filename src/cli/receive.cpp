@@ -101,7 +101,7 @@ class Unwritten {
 };
 
 Exit run(const Options& options) {
-  Names names(options.fleet);
+  Names names = names_for(options.fleet, options.name, options.limits.timeout);
   const auto worker = open_worker({.fleet = options.fleet,
                                    .name = options.name,
                                    .confirm = Confirm::manual,

@@ -89,7 +89,7 @@ std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId>
 std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
                                                     const std::map<WorkerId, SavedState>& saved,
                                                     const ThisHost& host, const Options& options) {
-  const auto observer = observe(names, options.machine);
+  const auto observer = observe(names);
   const Deadline deadline = deadline_after(options.timeout);
   std::vector<WorkerId> unsettled;
   unsettled.reserve(saved.size());
@@ -122,7 +122,7 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
     if (names.fleet().worker(id)->moves != 0 && !settled.contains(id) && !host.has(home_of(id)))
       homeless.insert(id);
   }
-  const auto observer = observe(names, options.machine);
+  const auto observer = observe(names);
   const Deadline began = Clock::now();
   for (const Deadline deadline = deadline_after(options.timeout);
        !homeless.empty() && Clock::now() < deadline;) {
@@ -193,9 +193,12 @@ void print_results(const Names& names, const std::map<WorkerId, Restoration>& re
 }
 
 Exit restore(const Options& options) {
-  const Names names(options.fleet);
+  const Deadline deadline = deadline_after(options.timeout);
+  const Finder finder = must(Finder::at(options.fleet));
+  const Names names(finder, must(os::retry_until(os::to_time(deadline), Errc::no_agent,
+                                                 [&] { return finder.agent(options.machine); })));
   const Fleet& fleet = names.fleet();
-  ThisHost host = await_agents(names, options.machine, deadline_after(options.timeout));
+  ThisHost host = await_agents(names, options.machine, deadline);
   const auto is_local = [&](WorkerId id) {
     return host.running.contains(fleet.worker(id)->machine);
   };

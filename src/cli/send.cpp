@@ -180,13 +180,12 @@ class Sender {
 };
 
 Exit run(const Options& options) {
-  const WorkerId peer = Names(options.fleet).id_of(options.to);
   if (options.from == options.to) {
     throw Failure(Exit::usage, "--from and --to must differ, since this command receives nothing");
   }
   if (options.expires > SendOptions::kLongestLife)
     throw Failure(Exit::usage, "--expires can be 30 days at most");
-  Sender sender(options, peer);
+  Sender sender(options, names_for(options.fleet, options.from, options.timeout).id_of(options.to));
   catch_stop_signals();
   try {
     sender.send_all();

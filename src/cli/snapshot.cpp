@@ -7,7 +7,6 @@
 #include "cli/table.hpp"
 #include "client/mapped_view.hpp"
 #include "fleet/files.hpp"
-#include "fleet/listing.hpp"
 #include "os/clock.hpp"
 
 namespace hearsay::cli {
@@ -18,31 +17,28 @@ struct Options : ViewOptions {
   std::optional<Duration> timeout = kStateTimeout;
 };
 
-// The agent's own, since this command's fleet file may be older or newer. A retired one has no
-// name.
-std::map<WorkerId, std::string> workers_in_force(const Fleet& fleet, Queries& agent) {
-  const os::RunFolder folder{fleet.run_dir_of(*fleet.machine(agent.status().machine))};
-  const std::string listing = must(read_config(folder.listing(), Readers::anyone));
-  std::map<WorkerId, std::string> workers;
-  for (std::string_view rest = listing; const auto listed = take_listed_name(rest);) {
-    if (listed->kind != ListedName::Kind::machine) workers.emplace(listed->id, listed->name);
+// Workers that the agent lacks, and whose state a backup may therefore miss.
+std::map<WorkerId, std::string> find_missing(const Names& names, const Options& options) {
+  const Fleet& in_force = names.fleet();
+  std::map<WorkerId, std::string> missing;
+  const auto add = [&](WorkerId id, const std::string& name, std::string_view source) {
+    if (in_force.worker(id) == nullptr && in_force.worker(name) == nullptr &&
+        missing.emplace(id, name).second) {
+      warn(fmt::format("{} has {}, but the agent does not", source, name));
+    }
+  };
+  if (const std::optional<Fleet>& file = names.finder().hints()) {
+    for (const WorkerEntry& worker : file->workers) {
+      if (!worker.retired) add(worker.id, worker.name, options.fleet);
+    }
   }
-  return workers;
-}
-
-// Those that have started by other machines' fleet files.
-std::vector<WorkerId> heard_of_only(const Fleet& fleet, Queries& agent,
-                                    const std::map<WorkerId, std::string>& listed) {
-  const MappedView mapped =
-      must(MappedView::open(Site::of(fleet, *fleet.machine(agent.status().machine))));
-  const View view = mapped.view();
-  std::vector<WorkerId> workers;
+  const View view = names.agent().view.view();
+  for (const WorkerId id : view.left_out()) add(id, names.worker(id), "the fleet");
   for (std::size_t index = 0; index < view.column_count(); ++index) {
     const auto id = static_cast<WorkerId>(index);
-    if (!listed.contains(id) && fleet.worker(id) == nullptr && view.life(id).incarnation != 0)
-      workers.push_back(id);
+    if (view.life(id).incarnation != 0) add(id, names.worker(id), "another machine");
   }
-  return workers;
+  return missing;
 }
 
 // Writes each entry in the forms that were asked for.
@@ -118,34 +114,21 @@ class Writer {
 };
 
 Exit take_snapshot(const Options& options) {
-  const Names names(options.fleet);
-  const auto observer = observe(names, options.machine);
-  const std::map<WorkerId, std::string> workers = workers_in_force(names.fleet(), *observer);
-  std::vector<WorkerEntry> unknown;
-  std::ranges::copy_if(
-      names.fleet().workers, std::back_inserter(unknown),
-      [&](const WorkerEntry& one) { return !one.retired && !workers.contains(one.id); });
-
-  for (const WorkerId id : heard_of_only(names.fleet(), *observer, workers))
-    unknown.push_back({.id = id, .name = names.worker(id)});
-
+  const Names names(options.fleet, options.machine);
+  const auto observer = observe(names);
+  const std::map<WorkerId, std::string> missing = find_missing(names, options);
   std::vector<WorkerId> ids;
-  for (const auto& [id, name] : workers) {
-    if (!name.empty()) ids.push_back(id);
+  for (const WorkerEntry& worker : names.fleet().workers) {
+    if (!worker.retired) ids.push_back(worker.id);
   }
-  Writer writer(options, names, ids.size() + unknown.size());
+  Writer writer(options, names, ids.size() + missing.size());
   if (!ids.empty()) {
     // Time that is spent on writing, as into a slow pipe, is no wait for the keepers.
     const auto snapshot = must(observer->snapshot(kNever, {.workers = ids}));
     while (const auto state = must(snapshot->next(deadline_after(options.timeout))))
-      writer.add(workers.at(state->worker), *state);
+      writer.add(names.worker(state->worker), *state);
   }
-  for (const WorkerEntry& worker : unknown) {
-    warn(fmt::format("{} has {}, but the agent's fleet file does not",
-                     names.fleet().worker(worker.id) != nullptr ? options.fleet : "another machine",
-                     worker.name));
-    writer.add(worker.name, {.worker = worker.id, .out_of_reach = true});
-  }
+  for (const auto& [id, name] : missing) writer.add(name, {.worker = id, .out_of_reach = true});
   return writer.finish();
 }
 

@@ -33,7 +33,8 @@ std::string read_input(std::size_t limit) {
 
 Exit publish_state(const PublishOptions& options) {
   // Opening starts an incarnation, so bad input is refused first.
-  const std::size_t limit = Names(options.fleet).fleet().settings.max_state_bytes;
+  const std::size_t limit =
+      names_for(options.fleet, options.worker, options.timeout).fleet().settings.max_state_bytes;
   const std::string state = options.text ? *options.text : read_input(limit);
   if (state.size() > limit) {
     throw Failure(Exit::usage, "the state is over max_state_bytes, which is " + rough_size(limit));
@@ -63,11 +64,10 @@ struct FetchQuery : ViewOptions {
 };
 
 Exit fetch_state(const FetchQuery& options) {
-  const Names names(options.fleet);
+  const Names names(options.fleet, options.machine);
   const WorkerId id = names.id_of(options.worker);
-  const Result<State> state =
-      observe(names, options.machine)
-          ->fetch(id, deadline_after(options.timeout), {.incarnation = options.incarnation});
+  const Result<State> state = observe(names)->fetch(id, deadline_after(options.timeout),
+                                                    {.incarnation = options.incarnation});
   if (!state) {
     const Error& error = state.error();
     if (error.code != Errc::empty && error.code != Errc::out_of_reach) throw Failure(error);

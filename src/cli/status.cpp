@@ -124,6 +124,10 @@ void print_status(const Names& names, const Status& status, bool all) {
              rough_size(status.metric("resident_bytes")),
              rough_size(status.metric("memory_bound_bytes")),
              format_duration(status.event_resolution));
+  fmt::print("Fleet record: entry {}.{}\n", status.metric("record_entry"),
+             status.metric("record_can_change") != 0
+                 ? ""
+                 : " It cannot change: too few witnesses are heard.");
   print_network(names, status, all);
   print_queues(names, status);
   if (!all) return;
@@ -164,8 +168,8 @@ Exit show_safety(const Names& names, MachineId machine, const StopAdvice& advice
 }
 
 Exit run(const Options& options) {
-  const Names names(options.fleet);
-  const auto agent = observe(names, options.machine);
+  const Names names(options.fleet, options.machine);
+  const auto agent = observe(names);
   const Status status = agent->status();
   if (options.safe_to_stop)
     return show_safety(names, status.machine, advise_on_stopping_now(names, *agent), options.json);

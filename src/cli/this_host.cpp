@@ -32,9 +32,10 @@ bool could_listen_here(Address address) {
 }
 
 // Its own address may not be up yet, so the signs that it belongs here count too.
-bool could_run_here(const Fleet& fleet, const MachineEntry& machine, const std::string& host) {
-  return is_there(fleet.run_dir_of(machine)) || is_there(fleet.state_dir_of(machine)) ||
-         is_named_like(machine.name, host) ||
+bool could_run_here(const Finder& finder, const MachineEntry& machine, const std::string& host) {
+  const std::optional<Fleet>& file = finder.hints();
+  return is_there(finder.site(machine.name).folder.path) ||
+         (file && is_there(file->state_dir_of(machine))) || is_named_like(machine.name, host) ||
          is_named_like(must(parse_address(machine.address)).host, host) ||
          could_listen_here(must(parse_address(machine.listen)));
 }
@@ -51,12 +52,12 @@ ThisHost look_around(const Names& names, const std::string& only, std::set<Machi
   ThisHost host;
   for (const MachineEntry& machine : names.fleet().machines) {
     if (machine.retired || (!only.empty() && machine.name != only)) continue;
-    if (const std::optional<Status> status = local_status(names, machine)) {
+    if (const std::optional<Status> status = local_status(names.finder(), machine)) {
       host.running.insert(machine.id);
       for (const MachineStatus& other : status->machines) {
         if (other.heard) heard.insert(other.machine);
       }
-    } else if (!only.empty() || could_run_here(names.fleet(), machine, name)) {
+    } else if (!only.empty() || could_run_here(names.finder(), machine, name)) {
       host.missing.insert(machine.id);
     }
   }
@@ -87,7 +88,8 @@ ThisHost await_agents(const Names& names, const std::string& only, Deadline dead
     bool awaits_proof = false;
     for (const MachineEntry& machine : fleet.machines) {
       // An agent makes its run folder before it can be heard, so this must be looked at second.
-      if (!host.missing.contains(machine.id) || !has_no_agent({fleet.run_dir_of(machine)})) {
+      if (!host.missing.contains(machine.id) ||
+          !has_no_agent(names.finder().site(machine.name).folder)) {
         absent_since.erase(machine.id);
         elsewhere.erase(machine.id);
         continue;

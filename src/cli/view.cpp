@@ -33,8 +33,11 @@ const MachineEntry& active_machine(const Fleet& fleet, std::string_view name) {
   return active(fleet.machine(name), "machine", name);
 }
 
-Names::Names(std::filesystem::path file)
-    : file_(std::move(file)), loaded_(must(LoadedFleet::load(file_))) {}
+Names::Names(const std::filesystem::path& fleet, const std::string& machine)
+    : finder_(must(Finder::at(fleet))), agent_(must(finder_.agent(machine))) {}
+
+Names::Names(Finder finder, LocalAgent agent)
+    : finder_(std::move(finder)), agent_(std::move(agent)) {}
 
 WorkerId Names::id_of(std::string_view worker) const { return active_worker(fleet(), worker).id; }
 
@@ -72,12 +75,13 @@ void Names::take_homes(Queries& agent) {
 }
 
 bool Names::reload() {
-  const auto version = os::FileVersion::of(file_);
-  if (std::exchange(last_read_, version) == version && Clock::now() < retry_at_) return false;
-  auto newer = LoadedFleet::load(file_);
-  retry_at_ = newer ? kNever : Clock::now() + std::chrono::seconds(2);
-  if (!newer || !check_successor(fleet(), newer->fleet)) return false;
-  loaded_ = std::move(*newer);
+  agent_.view.follow(os::now());
+  const std::uint64_t digest = agent_.view.view().header->fleet_digest.load();
+  if (digest == agent_.names.digest()) return false;
+  auto newer = MappedNames::open(agent_.view.site(), digest);
+  if (!newer) return false;
+  agent_.names = std::move(*newer);
+  fleet_ = agent_.names->fleet();
   return true;
 }
 
@@ -85,17 +89,14 @@ void Names::learn(WorkerId id) {
   if (fleet().worker(id) == nullptr) reload();
 }
 
-std::unique_ptr<Observer> observe(const Names& names, const std::string& machine) {
-  // A retired machine's agent runs on while it hands its copies on.
-  if (!machine.empty() && names.fleet().machine(machine) == nullptr)
-    active_machine(names.fleet(), machine);
-  return must(open_observer(names.loaded(), machine, {}));
+std::unique_ptr<Observer> observe(const Names& names) {
+  return std::make_unique<ViewObserver>(names.agent());
 }
 
-std::optional<Status> local_status(const Names& names, const MachineEntry& machine) {
-  const auto observer = open_observer(names.loaded(), machine.name, {});
-  if (!observer) return std::nullopt;
-  Status status = (*observer)->status();
+std::optional<Status> local_status(const Finder& finder, const MachineEntry& machine) {
+  const auto agent = LocalAgent::open(finder.site(machine.name));
+  if (!agent || agent->machine_name() != machine.name) return std::nullopt;
+  Status status = ViewObserver(*agent).status();
   if (status.state == AgentState::stopped) return std::nullopt;
   return status;
 }
@@ -125,7 +126,7 @@ Exit verdict(bool yes, const Coverage& coverage, const Names& names, Observer& o
   const std::vector<WorkerId> left_out = dynamic_cast<ViewObserver&>(observer).left_out();
   warn(left_out.empty()
            ? "this answer is not reliable: what this machine has heard so far does not settle it"
-           : fmt::format("this answer is not reliable: the agent's fleet file lacks {}, such as "
+           : fmt::format("this answer is not reliable: the agent has no room for {}, such as "
                          "{}. Its log may say why",
                          counted(left_out.size(), "worker"), names.worker(left_out.front())));
   return Exit::no_view;

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "cli/failure.hpp"
-#include "fleet/loaded_fleet.hpp"
+#include "client/finder.hpp"
 
 namespace hearsay::cli {
 
@@ -13,44 +13,45 @@ namespace hearsay::cli {
 const WorkerEntry& active_worker(const Fleet& fleet, std::string_view name);
 const MachineEntry& active_machine(const Fleet& fleet, std::string_view name);
 
+// The fleet that one agent has in force.
 class Names {
  public:
-  explicit Names(std::filesystem::path file);
+  // Does not wait for an agent to start. An empty `machine` takes the first on this host.
+  Names(const std::filesystem::path& fleet, const std::string& machine);
+  Names(Finder finder, LocalAgent agent);
 
-  [[nodiscard]] const std::filesystem::path& file() const { return file_; }
-  [[nodiscard]] const LoadedFleet& loaded() const { return loaded_; }
-  [[nodiscard]] const Fleet& fleet() const { return loaded_.fleet; }
+  [[nodiscard]] const Finder& finder() const { return finder_; }
+  [[nodiscard]] const LocalAgent& agent() const { return agent_; }
+  // Without paths.
+  [[nodiscard]] const Fleet& fleet() const { return fleet_; }
   [[nodiscard]] WorkerId id_of(std::string_view worker) const;
   [[nodiscard]] std::vector<WorkerId> ids_of(const std::vector<std::string>& workers) const;
 
-  // An id that this copy of the fleet file lacks reads as "#id".
+  // An id that the agent lacks reads as "#id".
   [[nodiscard]] std::string worker(WorkerId id) const;
   [[nodiscard]] std::string machine(MachineId id) const;
   [[nodiscard]] std::vector<std::string> machines(std::span<const MachineId> ids) const;
   [[nodiscard]] std::optional<MachineId> home_id(WorkerId id) const;
   [[nodiscard]] std::string home_of(WorkerId id) const;
-  // From now on, a worker's home is where that agent has it now, whatever this file says.
+  // From now on, a worker's home is where it was last heard to start, if that is news.
   void take_homes(Queries& agent);
 
-  // Reads the file again if it has changed. Like an agent, keeps the old fleet unless the new one
-  // may replace it.
+  // Follows the agent, and says whether its names have changed.
   bool reload();
-  // For commands that run long: reads the file again if `id` is new.
+  // For commands that run long: does so if `id` is new.
   void learn(WorkerId id);
 
  private:
-  std::filesystem::path file_;
-  LoadedFleet loaded_;
+  Finder finder_;
+  LocalAgent agent_;
+  Fleet fleet_ = agent_.names->fleet();
   std::map<WorkerId, MachineId> homes_;
-  os::FileVersion last_read_ = loaded_.version;
-  Deadline retry_at_ = kNever;  // A failure may pass, as a lack of descriptors does.
 };
 
-// Does not wait for an agent to start. An empty `machine` takes the first on this host.
-std::unique_ptr<Observer> observe(const Names& names, const std::string& machine);
+std::unique_ptr<Observer> observe(const Names& names);
 
 // Nothing unless that machine's agent is running on this host.
-std::optional<Status> local_status(const Names& names, const MachineEntry& machine);
+std::optional<Status> local_status(const Finder& finder, const MachineEntry& machine);
 
 // "event 7 of incarnation 12", or "nothing".
 std::string describe(const Stamp& stamp);

@@ -28,14 +28,14 @@ void add_health_json(const Names& names, const Explanation& found, Json& json) {
 }
 
 Exit run(const Options& options) {
-  Names names(options.fleet);
+  Names names(options.fleet, options.machine);
   const WorkerEntry& worker = active_worker(names.fleet(), options.worker);
-  const auto observer = observe(names, options.machine);
+  const auto observer = observe(names);
 
   std::vector<Status> agents;
   for (const MachineEntry& machine : names.fleet().machines) {
     if (!options.machine.empty() && machine.name != options.machine) continue;
-    if (auto status = local_status(names, machine)) agents.push_back(std::move(*status));
+    if (auto status = local_status(names.finder(), machine)) agents.push_back(std::move(*status));
   }
   // First, since it may wait, and the rest should be of now.
   const Published published = find_published(*observer, std::array{worker.id});

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/finder.hpp"
 #include "ipc/reserves.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -9,39 +10,25 @@
 namespace hearsay {
 namespace {
 
-// The little of the fleet file that is kept while waiting.
 struct Applicant {
   WorkerId id;
-  std::uint32_t moves;
   std::string title;
   Site site;
-  std::unique_ptr<Directory> directory;
+  MappedNames names;
   NewsSubjects news_subjects;
-  Role role = {};
+  Role role;
 };
 
-Result<Applicant> identify(const WorkerOptions& options) {
-  const auto loaded = LoadedFleet::load(options.fleet);
-  if (!loaded) return fail(loaded.error());
-  const Fleet& fleet = loaded->fleet;
-  const WorkerEntry* entry = fleet.worker(options.name);
-  if (entry == nullptr || entry->retired) return Directory::lacks(loaded->file, options.name);
-  if (const auto allowed = check_permission(fleet.access, Use::work); !allowed)
-    return fail(allowed.error());
+// `home` knows every name in the options.
+Applicant identify(const LocalAgent& home, const WorkerOptions& options, Role role) {
+  const NameTable::Entry& entry = *home.names->worker(options.name);
   NewsSubjects subjects{};
   if (options.news_about_all) subjects.fill(~std::uint64_t{0});
   for (const std::string& name : options.news_about) {
-    const WorkerEntry* subject = fleet.worker(name);
-    if (subject == nullptr) return Directory::lacks(loaded->file, name);
-    subjects[subject->id / kBlockCells] |= bit_of(subject->id);
+    const WorkerId subject = home.names->worker(name)->id;
+    subjects[subject / kBlockCells] |= bit_of(subject);
   }
-  const Site site = Site::of(fleet, *fleet.machine(entry->machine));
-  return Applicant{entry->id,
-                   entry->moves,
-                   "worker " + options.name,
-                   site,
-                   std::make_unique<Directory>(*loaded, site.folder),
-                   subjects};
+  return {entry.id, "worker " + options.name, home.view.site(), home.names, subjects, role};
 }
 
 // Why the agent cannot start this worker now, if there is a reason.
@@ -54,7 +41,7 @@ Result<> check_agent(View view, const Applicant& applicant) {
   if (pulse.state == AgentState::waiting) {
     std::vector<std::string> names;
     for (const MachineId witness : ViewReader(view, nullptr).status(now).waiting_for) {
-      names.push_back(applicant.directory->machine_name(witness));
+      names.push_back(applicant.names.machine_name(witness));
     }
     if (names.empty()) return site.no_agent("is waiting for its start to be recorded");
     return site.no_agent(fmt::format("is waiting for witnesses: {}", fmt::join(names, ", ")));
@@ -62,13 +49,7 @@ Result<> check_agent(View view, const Applicant& applicant) {
   const Latch<Permit>* permit = view.permit(applicant.id);
   if (permit == nullptr || !permit->load().hosted) {
     return site.no_agent(
-        fmt::format("has no mailbox for {}: its fleet file may differ, or its log may say why",
-                    applicant.title));
-  }
-  // It would draw an incarnation below those that the worker has had elsewhere.
-  if (permit->load().moves < applicant.moves) {
-    return site.no_agent(
-        fmt::format("has not taken up the fleet file that moved {} back", applicant.title));
+        fmt::format("has no mailbox for {}: its log may say why", applicant.title));
   }
   return {};
 }
@@ -120,10 +101,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (const Permit permit = seat.permit->load(); permit.request == request) {
-      if (permit.moves >= applicant.moves) return {};
-      break;
-    }
+    if (seat.permit->load().request == request) return {};
     const Time now = os::now();
     if (now >= until || view.removed(now) || seat.memory.is_unlinked()) break;
     header.life.store(view.view().time_at(now), std::memory_order_relaxed);
@@ -134,25 +112,28 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
   });
 }
 
-Result<Admission> attempt(Applicant& applicant, Time deadline) {
-  auto view = MappedView::open(applicant.site);
-  if (!view) return fail(view.error());
-  if (const auto able = check_agent(view->view(), applicant); !able) return fail(able.error());
-  auto seat = take_seat(view->view(), applicant, deadline);
+Result<Admission> attempt(LocalAgent home, const Applicant& applicant, Time deadline) {
+  MappedView& view = home.view;
+  if (const auto able = check_agent(view.view(), applicant); !able) return fail(able.error());
+  auto directory = std::make_unique<Directory>(home);
+  auto seat = take_seat(view.view(), applicant, deadline);
   if (!seat) return fail(seat.error());
-  const auto permitted = await_permit(*view, *seat, applicant, deadline);
+  const auto permitted = await_permit(view, *seat, applicant, deadline);
   if (!permitted) return fail(permitted.error());
-  return Admission{std::move(*view), std::move(*seat), std::move(applicant.directory)};
+  return Admission{std::move(view), std::move(*seat), std::move(directory)};
 }
 
 }  // namespace
 
 Result<Admission> admit(const WorkerOptions& options, Role role) {
-  auto applicant = identify(options);
-  if (!applicant) return fail(applicant.error());
-  applicant->role = role;
+  const auto finder = Finder::at(options.fleet);
+  if (!finder) return fail(finder.error());
   const Time deadline = os::time_after(options.timeout);
-  return os::retry_until(deadline, Errc::no_agent, [&] { return attempt(*applicant, deadline); });
+  return os::retry_until(deadline, Errc::no_agent, [&] {
+    return finder->home_of(options.name, options.news_about).and_then([&](const LocalAgent& home) {
+      return attempt(home, identify(home, options, role), deadline);
+    });
+  });
 }
 
 }  // namespace hearsay

@@ -48,7 +48,7 @@ class Answering : public Interface {
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       interest_.note_holders(now);
-      const std::vector<WorkerId> lacking = directory_->left_out(view_.view());
+      const std::vector<WorkerId> lacking = view_.view().left_out();
       std::vector<Freshest> all = reader.freshest_all(options, now, want_rows(now));
       for (const WorkerId q : lacking) {
         const auto place = std::ranges::lower_bound(all, q, {}, &Freshest::subject);
@@ -107,10 +107,7 @@ class Answering : public Interface {
       handle().glance(
           [&](const ViewReader& reader, Time) { return reader.note_fetched(q, version, event); });
     };
-    const auto is_new = [this](const View& view, WorkerId q) { return is_newcomer(view, q); };
-    const auto lacking = [this](const View& view) { return directory_->left_out(view); };
-    return make_snapshot({[this] { return handle().check_in(); }, note_fetched, is_new, lacking},
-                         options, deadline);
+    return make_snapshot({[this] { return handle().check_in(); }, note_fetched}, options, deadline);
   }
 
   std::vector<Member> members() final { return members_from(0, SIZE_MAX); }
@@ -124,12 +121,12 @@ class Answering : public Interface {
     return directory().find(name);
   }
 
-  // As in `Directory`.
+  // As in `View`.
   std::vector<WorkerId> left_out() {
-    return ask([&](const ViewReader&, Time) { return directory_->left_out(view_.view()); });
+    return ask([&](const ViewReader&, Time) { return view_.view().left_out(); });
   }
 
-  // Up to date. Reading the fleet file takes milliseconds, so it is done outside the lock.
+  // Up to date. Mapping new names takes system calls, so it is done outside the lock.
   const Directory& directory() {
     directory_->follow(digest());
     return *directory_;
@@ -140,23 +137,8 @@ class Answering : public Interface {
       : view_(std::move(view)),
         groups_(view_.view().groups),
         directory_(std::move(directory)),
-        opened_at_(view_.now()),
         interest_(view_.site().folder) {
     directory_->follow(view_.view().header->fleet_digest.load());
-  }
-
-  // Whether this handle knows of that worker, and the agent's fleet file lacks it.
-  [[nodiscard]] bool is_left_out(const View& view, WorkerId id) const {
-    return !directory_->worker_name(id).empty() &&
-           std::ranges::binary_search(directory_->left_out(view), id);
-  }
-  // Likewise, and it may yet. One that has run for long enough, and has not just woken, has refused
-  // the file or reads another.
-  [[nodiscard]] bool is_newcomer(const View& view, WorkerId id) const {
-    constexpr Time kTakeUpWithin = 10 * kSecond;
-    if (!is_left_out(view, id)) return id < view.column_count() && view.is_member(id);
-    const Pulse pulse = view.header->pulse.load();
-    return pulse.beat - opened_at_ < kTakeUpWithin || pulse.listened_until != 0;
   }
 
   // Under the handle's lock: moves on to the view that has replaced a removed one.
@@ -207,7 +189,7 @@ class Answering : public Interface {
   template <class Question>
   auto ask_about_all(Question question) {
     return ask([&](const ViewReader& reader, Time now) {
-      const bool has_all = directory_->left_out(view_.view()).empty();
+      const bool has_all = view_.view().left_out().empty();
       auto answer = question(reader, now);
       rely_only_if(answer.coverage, has_all);
       return answer;
@@ -216,7 +198,6 @@ class Answering : public Interface {
 
   std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
-  const Time opened_at_;
   RowInterest interest_;  // Guarded by the handle's lock.
 };
 

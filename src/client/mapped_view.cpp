@@ -29,7 +29,8 @@ Result<> check_contents(const Site& site, const os::Mapping& mapping) {
     return fail(Errc::io, fmt::format("{} is cut short: it should have {} bytes",
                                       site.folder.view().native(), needed));
   }
-  if (header->fleet_id != site.fleet_id) return site.no_agent("belongs to another fleet");
+  if (site.fleet_id && header->fleet_id != site.fleet_id)
+    return site.no_agent("belongs to another fleet");
   if (header->pulse.load().state == AgentState::stopped) return site.no_agent("is not running");
   if (const auto own = os::namespace_offset(); own && *own != header->namespace_offset) {
     return site.no_agent("is in a time namespace with another clock, so no age would be right");
@@ -85,7 +86,9 @@ Result<MappedView> MappedView::open(const Site& site) {
 MappedView::MappedView(Site site, os::Mapping mapping)
     : site_(std::move(site)),
       mapping_(std::make_shared<os::Mapping>(std::move(mapping))),
-      view_(mapping_->data()) {}
+      view_(mapping_->data()) {
+  site_.fleet_id = view_.header->fleet_id;
+}
 
 Time MappedView::now() const { return view_.time_at(os::now()); }
 

@@ -13,7 +13,7 @@ namespace hearsay {
 // Where one machine's agent keeps its shared memory.
 struct Site {
   os::RunFolder folder;
-  std::uint64_t fleet_id = 0;
+  std::optional<std::uint64_t> fleet_id;  // Unset: whichever fleet is found there first.
   std::string machine_name;
   Access access;
 

@@ -8,8 +8,8 @@ namespace hearsay {
 class ViewObserver final : public Answering<Observer, ViewObserver> {
  public:
   // With a `groups_limit`, no more of the view's columns than that is resident at a time.
-  ViewObserver(MappedView view, std::unique_ptr<Directory> directory, std::size_t groups_limit = 0)
-      : Answering(std::move(view), std::move(directory)), groups_limit_(groups_limit) {}
+  explicit ViewObserver(const LocalAgent& agent, std::size_t groups_limit = 0)
+      : Answering(agent.view, std::make_unique<Directory>(agent)), groups_limit_(groups_limit) {}
 
  private:
   friend Answering;
@@ -41,9 +41,5 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
   os::KernelTick kernel_tick_;
   Time glanced_at_ = 0;
 };
-
-// `Observer::open` for a caller that has read the fleet file, which is most of the cost.
-Result<std::unique_ptr<Observer>> open_observer(const LoadedFleet& loaded,
-                                                const std::string& machine, Duration timeout);
 
 }  // namespace hearsay

@@ -93,7 +93,6 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<> rest_in_stream(Call& call, Deadline deadline);
   void await_message(Call& call, Result<Message>& result, Deadline deadline);
   Result<Message> next_message(const Deadline* deadline);
-  void allow_for_newcomer(Result<MessageId>& result, WorkerId peer);
   void claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline);
   Result<Message> refuse_receive(Errc obstacle);
   template <class Question>

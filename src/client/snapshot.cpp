@@ -18,18 +18,6 @@ bool has_member(const View& view, std::size_t q) {
   return q < view.column_count() && view.is_member(q);
 }
 
-// Whether the agent has taken up all of those workers.
-Result<bool> has_members(const SnapshotOwner& owner, const View& view,
-                         std::span<const WorkerId> subjects) {
-  bool has_all = true;
-  for (const WorkerId q : subjects) {
-    if (has_member(view, q)) continue;
-    if (!owner.is_newcomer(view, q)) return fail(Errc::unknown_worker);
-    has_all = false;
-  }
-  return has_all;
-}
-
 // All that is held of one machine's run folder.
 struct Visit {
   MappedView view;
@@ -42,13 +30,12 @@ struct Visit {
 class DeskSnapshot final : public StateStream {
  public:
   DeskSnapshot(SnapshotOwner owner, std::vector<WorkerId> subjects, const SnapshotOptions& options,
-               Deadline deadline, bool has_newcomers, std::span<const WorkerId> left_out)
+               Deadline deadline, std::span<const WorkerId> left_out)
       : owner_(std::move(owner)),
         subjects_(std::move(subjects)),
         incarnation_(options.incarnation),
         with_bytes_(options.with_bytes),
         deadline_(deadline),
-        has_newcomers_(has_newcomers),
         left_out_(left_out.rbegin(), left_out.rend()) {}
   DeskSnapshot(const DeskSnapshot&) = delete;
   ~DeskSnapshot() override {
@@ -58,7 +45,6 @@ class DeskSnapshot final : public StateStream {
   Result<std::optional<State>> next(Deadline deadline) override;
 
  private:
-  Result<> await_newcomers(Time until);
   Result<> follow_view();
   [[nodiscard]] tl::unexpected<Error> explain_timeout() const;
 
@@ -68,27 +54,9 @@ class DeskSnapshot final : public StateStream {
   Incarnation incarnation_;
   bool with_bytes_;
   Deadline deadline_;
-  bool has_newcomers_;
   std::vector<WorkerId> left_out_;  // The agent cannot be asked about these.
   std::optional<Visit> visit_;
 };
-
-Result<> DeskSnapshot::await_newcomers(Time until) {
-  while (has_newcomers_) {
-    const Result<bool> has_all = owner_.check_in().and_then(
-        [&](const MappedView& mapped) { return has_members(owner_, mapped.view(), subjects_); });
-    if (!has_all) return fail(has_all.error());
-    if (*has_all) break;
-    const Time now = os::now();
-    if (now >= until) {
-      return fail(Errc::timed_out,
-                  "the deadline passed: this machine's agent has not taken up that worker");
-    }
-    os::sleep_until(std::min(until, now + kLookForDeskEvery));
-  }
-  has_newcomers_ = false;
-  return {};
-}
 
 Result<> DeskSnapshot::follow_view() {
   const Result<MappedView> view = owner_.check_in();
@@ -129,7 +97,6 @@ tl::unexpected<Error> DeskSnapshot::explain_timeout() const {
 Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   const Time until = os::to_time(std::min(deadline, deadline_));
-  if (const Result<> awaited = await_newcomers(until); !awaited) return fail(awaited.error());
   if (!left_out_.empty()) {
     State state{.worker = left_out_.back(),
                 .stamp = {},
@@ -168,16 +135,16 @@ Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
   const Result<MappedView> mapped = owner.check_in();
   if (!mapped) return fail(mapped.error());
   const View view = mapped->view();
-  const Result<bool> has_all = has_members(owner, view, options.workers);
-  if (!has_all) return fail(has_all.error());
+  if (!std::ranges::all_of(options.workers, [&](WorkerId q) { return has_member(view, q); }))
+    return fail(Errc::unknown_worker);
   std::vector<WorkerId> subjects(options.workers.begin(), options.workers.end());
-  const auto left_out = subjects.empty() ? owner.left_out(view) : std::vector<WorkerId>();
+  const auto left_out = subjects.empty() ? view.left_out() : std::vector<WorkerId>();
   for (std::size_t q = 0; options.workers.empty() && q < view.column_count(); ++q) {
     if (has_member(view, q) && !std::ranges::binary_search(left_out, q))
       subjects.push_back(static_cast<WorkerId>(q));
   }
   return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options, deadline,
-                                        !*has_all, left_out);
+                                        left_out);
 }
 
 }  // namespace hearsay

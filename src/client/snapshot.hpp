@@ -13,9 +13,6 @@ struct SnapshotOwner {
   // Shows life, and returns the view that the handle now reads, or why it cannot go on.
   std::function<Result<MappedView>()> check_in;
   std::function<void(WorkerId, Stamp version, Stamp event)> note_fetched;
-  std::function<bool(const View&, WorkerId)> is_newcomer;
-  // The workers of the handle's fleet file that the agent lacks.
-  std::function<std::vector<WorkerId>(const View&)> left_out;
 };
 
 Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,

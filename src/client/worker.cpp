@@ -59,18 +59,6 @@ void SeatedWorker::count_refusals(std::uint64_t count) {
   if (!call.obstacle(Stage::open)) endpoint_.count_refusals(count);
 }
 
-// A worker that the agent has yet to take up has no room so far.
-void SeatedWorker::allow_for_newcomer(Result<MessageId>& result, WorkerId peer) {
-  if (result || result.error().code != Errc::unknown_worker) return;
-  if (is_newcomer(view_.view(), peer)) {
-    result = fail(Errc::no_room, "this machine's agent has not yet taken up that worker");
-  } else if (is_left_out(view_.view(), peer)) {
-    result = fail(Errc::unknown_worker,
-                  "this machine's agent has not taken up the fleet file with that worker: its log "
-                  "may say why");
-  }
-}
-
 void SeatedWorker::claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline) {
   const Time until = std::clamp(os::to_time(deadline), call.now, call.now + kLongestClaim) +
                      (counts_lack_of_room_ ? 0 : kBetweenSlices);
@@ -86,7 +74,6 @@ Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const Sen
     Result<MessageId> result =
         endpoint_.try_send(peer, payload, call.view_time(),
                            view_.view().time_at(os::to_time_no_later(options.expires)));
-    allow_for_newcomer(result, peer);
     count_send(call, result);
     return result;
   }();
@@ -101,7 +88,6 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
     const Time expires_at = view_.view().time_at(os::to_time_no_later(options.expires));
     Result<MessageId> result =
         endpoint_.try_send(peer, payload, call.view_time(), expires_at, Spare::leave);
-    allow_for_newcomer(result, peer);
     if (lacks_room(result)) await_room(call, result, peer, payload, deadline, expires_at);
     count_send(call, result);
     return result;
@@ -113,7 +99,6 @@ void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId pe
                               Deadline deadline, Time expires_at) {
   const auto attempt = [&](Spare spare) {
     result = endpoint_.try_send(peer, payload, call.view_time(), expires_at, spare);
-    allow_for_newcomer(result, peer);
     if (lacks_room(result)) claim_room(call, peer, payload, deadline);
     return !lacks_room(result);
   };
@@ -148,7 +133,6 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
     const auto attempt = [&] {
       endpoint_.try_send_to_all(peers, payload, call.view_time(), expires_at, results);
       for (std::size_t index = 0; index < peers.size(); ++index) {
-        allow_for_newcomer(results[index], peers[index]);
         if (deadline && lacks_room(results[index]))
           claim_room(call, peers[index], payload, *deadline);
       }

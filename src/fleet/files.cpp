@@ -113,18 +113,18 @@ Result<> replace(const std::filesystem::path& file, std::string_view text, Outla
 
 }  // namespace
 
-Result<std::string> read_config(const std::filesystem::path& file, Readers readers) {
+Result<> scan_config(const std::filesystem::path& file, Readers readers, const TakePart& take) {
   const os::Uncancelled uncancelled;
   const os::Descriptor opened = open_to_read(file);
   struct stat status {};
   if (!opened || fstat(opened.get(), &status) != 0) return refused(Errc::bad_config, "read", file);
-  std::string text;
-  text.reserve(std::min(static_cast<std::size_t>(status.st_size), kMaxConfigBytes));
+  const auto size = std::min(static_cast<std::size_t>(status.st_size), kMaxConfigBytes);
+  std::size_t total = 0;
   std::array<char, 16384> chunk{};
   while (const ssize_t count = TEMP_FAILURE_RETRY(read(opened.get(), chunk.data(), chunk.size()))) {
     if (count < 0) return refused(Errc::bad_config, "read", file);
-    text.append(chunk.data(), static_cast<std::size_t>(count));
-    if (text.size() > kMaxConfigBytes) {
+    take({chunk.data(), static_cast<std::size_t>(count)}, size);
+    if (total += static_cast<std::size_t>(count); total > kMaxConfigBytes) {
       return fail(Errc::bad_config, file.string() + " is too large to be a configuration file");
     }
   }
@@ -134,7 +134,16 @@ Result<std::string> read_config(const std::filesystem::path& file, Readers reade
                     " (a file that root owns may also let its group read: for a Kubernetes "
                     "Secret, set defaultMode to 0440 and give the pod an fsGroup)");
   }
-  return text;
+  return {};
+}
+
+Result<std::string> read_config(const std::filesystem::path& file, Readers readers) {
+  std::string text;
+  const auto append = [&](std::string_view part, std::size_t size) {
+    if (text.empty()) text.reserve(size);
+    text += part;
+  };
+  return scan_config(file, readers, append).map([&] { return std::move(text); });
 }
 
 Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers,
@@ -146,8 +155,8 @@ Result<> write_config(const std::filesystem::path& file, std::string_view text, 
 }
 
 Result<> write_config_like(const std::filesystem::path& model, const std::filesystem::path& file,
-                           std::string_view text) {
-  return replace(file, text, Outlasts::power_loss, [&](int fd) -> Result<> {
+                           std::string_view text, Outlasts outlasts) {
+  return replace(file, text, outlasts, [&](int fd) -> Result<> {
     if (copy_all_access(fd, model)) return {};
     auto failure = refused(Errc::io, "keep the owner, group and mode of", model);
     failure.value().detail += "; edit it as root, or as its owner and a member of its group";

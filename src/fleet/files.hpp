@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <hearsay/types.hpp>
 
 namespace hearsay {
@@ -11,6 +12,9 @@ enum class Readers : std::uint8_t { anyone, owner };
 // With `Readers::owner`, refuses a file that others have any access to, except that the group of
 // a file that root owns may read it. Fails with `bad_config`.
 Result<std::string> read_config(const std::filesystem::path& file, Readers readers);
+// The same, a part at a time. `size` is what the whole file is expected to have.
+using TakePart = std::function<void(std::string_view part, std::size_t size)>;
+Result<> scan_config(const std::filesystem::path& file, Readers readers, const TakePart& take);
 
 // A sync can take seconds on a busy disk, so a file that is void after a boot should have none.
 enum class Outlasts : std::uint8_t { power_loss, process };
@@ -24,6 +28,6 @@ Result<> write_config(const std::filesystem::path& file, std::string_view text, 
 // `model`, which may be the file itself. If this user cannot give it those, it is written only
 // if nobody loses the right to read it.
 Result<> write_config_like(const std::filesystem::path& model, const std::filesystem::path& file,
-                           std::string_view text);
+                           std::string_view text, Outlasts outlasts = Outlasts::power_loss);
 
 }  // namespace hearsay

@@ -1,6 +1,4 @@
-// The names of a fleet, as text that is cheap to read. An agent leaves the listing of its fleet
-// file in its run folder. Running workers then need not parse the file, which takes far more
-// memory.
+// The names that agents before version 0.5 left in their run folders, for an upgrade to read.
 //
 // Each line is "<kind> <id> <machine id> <name>". Machines come first, then workers, each in order
 // of id. A retired worker's line has no name. One that has moved ends in " <moves>".
@@ -19,11 +17,6 @@ struct ListedName {
   std::string_view name;
   std::uint16_t moves = 0;
 };
-
-std::string format_listing(const Fleet& fleet);
-
-// `listing` without its retired workers, and with each line of `file` whose id it has not heard of.
-std::string merge_listings(std::string_view listing, std::string_view file);
 
 // Takes the first line off `listing`. Nothing at its end, or if the line is malformed.
 std::optional<ListedName> take_listed_name(std::string_view& listing);

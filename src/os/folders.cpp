@@ -9,7 +9,7 @@
 
 #include <bit>
 
-#include "base/time.hpp"
+#include "os/clock.hpp"
 #include "os/descriptor.hpp"
 
 namespace hearsay::os {
@@ -65,9 +65,12 @@ Result<> make_private_folder(const std::filesystem::path& folder) {
 }
 
 FileVersion FileVersion::of(const std::filesystem::path& file) {
+  // Files are stamped by this clock, which lags the precise one.
+  const Time now = read_clock(CLOCK_REALTIME_COARSE);
   struct stat status {};
-  if (stat(file.c_str(), &status) != 0) return {};
-  return {status.st_ino, status.st_size, status.st_ctim.tv_sec * kSecond + status.st_ctim.tv_nsec};
+  if (stat(file.c_str(), &status) != 0) return {.current_at = now - 1};
+  const Time changed_at = status.st_ctim.tv_sec * kSecond + status.st_ctim.tv_nsec;
+  return {status.st_ino, status.st_size, changed_at, std::max(changed_at, now - 1)};
 }
 
 std::optional<std::uint64_t> tmpfs_id(const std::filesystem::path& path) {

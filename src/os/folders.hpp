@@ -23,11 +23,16 @@ Result<> make_private_folder(const std::filesystem::path& folder);
 // open them, and two that opened different files of one name would not meet.
 struct RunFolder {
   static constexpr std::string_view kMailboxExtension = ".mailbox";
+  static constexpr std::string_view kNamesExtension = ".names";
 
   std::filesystem::path path;
 
   [[nodiscard]] std::filesystem::path view() const { return path / "view"; }
   [[nodiscard]] std::filesystem::path state() const { return path / "state"; }
+  [[nodiscard]] std::filesystem::path names(std::uint64_t digest) const {
+    return path / std::to_string(digest).append(kNamesExtension);
+  }
+  // Where agents before version 0.5 left their names.
   [[nodiscard]] std::filesystem::path listing() const { return path / "names"; }
   [[nodiscard]] std::filesystem::path boot() const { return path / "boot"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
@@ -51,9 +56,12 @@ struct FileVersion {
   std::uint64_t inode = 0;
   std::int64_t size = 0;
   std::int64_t changed_at = 0;
+  std::int64_t current_at = 0;  // No later version has an earlier `changed_at`.
 
   static FileVersion of(const std::filesystem::path& file);
-  friend bool operator==(const FileVersion&, const FileVersion&) = default;
+  friend bool operator==(const FileVersion& a, const FileVersion& b) {
+    return a.inode == b.inode && a.size == b.size && a.changed_at == b.changed_at;
+  }
 };
 
 // The random number that tells the tmpfs of this path from every other. Nothing for another file

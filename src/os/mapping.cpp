@@ -30,6 +30,8 @@ Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
   auto opened =
       open_file(file, (writable ? O_RDWR : O_RDONLY) | (access == Access::create ? O_CREAT : 0));
   if (!opened) return fail(opened.error());
+  if (struct stat status{}; reserve == kAsItIs && fstat(opened->get(), &status) == 0)
+    reserve = static_cast<std::size_t>(status.st_size);
   void* data =
       mmap(nullptr, reserve, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, opened->get(), 0);
   if (data == MAP_FAILED) {

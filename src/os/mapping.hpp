@@ -12,6 +12,9 @@ class Mapping {
  public:
   enum class Access : std::uint8_t { read, write, create };
 
+  // As `reserve`, for a file that never grows.
+  static constexpr std::size_t kAsItIs = 0;
+
   // On failure `errno` is kept.
   static Result<Mapping> open(const std::filesystem::path& file, Access access,
                               std::size_t reserve);

@@ -94,8 +94,10 @@ def test_a_broken_fleet_file_is_reported_with_its_line(shell):
     file = shell.folder / "fleet.toml"
     file.write_text(file.read_text() + 'w2 = { id = 1, machine = "m0" }\n')
     line = len(file.read_text().splitlines())
-    for command in ["agent", "up", "silent", "fleet check", "fleet retire worker w0", "key add"]:
+    for command in ["agent", "up", "fleet check", "fleet retire worker w0", "key add"]:
         assert f'fleet.toml:{line}: worker "w2": id: already taken' in shell.run(command, 3)
+    file.write_text('format = 1\nid = "xyz"\n')
+    assert "fleet.toml:2: id: expected" in shell.run("silent", 3)
 
 
 def test_an_agent_does_not_guess_its_machine(shell):

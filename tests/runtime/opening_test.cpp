@@ -16,7 +16,7 @@ using Start = RunningFleet::Start;
 TEST(Opening, SaysWhatIsWrong) {
   RunningFleet fleet({.machines = 1, .workers = 1}, Start::none);
   EXPECT_EQ(code_of(Worker::open({fleet.folder() / "missing.toml", "w0"})), Errc::bad_config);
-  EXPECT_EQ(code_of(fleet.try_open(7)), Errc::unknown_worker);
+  EXPECT_EQ(code_of(fleet.try_open(7, 0s)), Errc::no_agent);
   EXPECT_EQ(code_of(fleet.try_open(0, 0s)), Errc::no_agent);
   EXPECT_THAT(message_of(fleet.try_open(0, 0s)), HasSubstr("hearsay agent --machine m0"));
   EXPECT_EQ(code_of(Observer::open({fleet.file(), "", 0s})), Errc::no_agent);
@@ -25,6 +25,7 @@ TEST(Opening, SaysWhatIsWrong) {
 
   fleet.start(0);
   const auto worker = fleet.open(0);
+  EXPECT_EQ(code_of(fleet.try_open(7)), Errc::unknown_worker);
   EXPECT_EQ(code_of(fleet.try_open(0, 0s)), Errc::name_in_use);
   EXPECT_EQ(code_of(fleet.try_start(0)), Errc::name_in_use);
   pass(*worker, *worker);
@@ -45,15 +46,14 @@ TEST(Opening, WaitsForTheAgentAndSaysWhomThatWaitsFor) {
   EXPECT_TRUE(early.get());
 }
 
-TEST(Opening, WaitsForAnAgentThatHasMissedTheWorkersMoves) {
+TEST(Opening, CountsOnlyTheMovesThatItsAgentHas) {
   RunningFleet fleet({.machines = 1, .workers = 1});
   const Incarnation unmoved = fleet.open(0)->incarnation();
   Fleet newer = must(load_fleet(fleet.file()));
   newer.workers[0].moves = 2;
   const fs::path newer_file = fleet.file().parent_path() / "newer.toml";
   must(save_fleet(newer, newer_file));
-  EXPECT_THAT(message_of(Worker::open({.fleet = newer_file, .name = "w0", .timeout = 0s})),
-              HasSubstr("has not taken up the fleet file that moved worker w0 back"));
+  EXPECT_EQ(must(Worker::open({newer_file, "w0"}))->incarnation(), unmoved + 1);
 
   fs::rename(newer_file, fleet.file());
   EXPECT_GT(fleet.open(0)->incarnation(), 2 * unmoved);
