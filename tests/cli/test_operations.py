@@ -186,7 +186,7 @@ def test_the_dashboard_names_machines_without_workers(shell):
     eventually(lambda: [machine["name"] for machine in answer()["unheard_machines"]] == ["m2"])
 
 
-def test_the_dashboard_reads_an_older_fleet_file_again_only_when_it_changes(shell):
+def test_the_dashboard_names_a_worker_that_its_fleet_file_lacks_and_never_reads_that_again(shell):
     shell.boot("--machines 1 --workers 1")
     copy = shell.folder / "older.toml"
     padding = "#" * 99 + "\n"
@@ -204,12 +204,10 @@ def test_the_dashboard_reads_an_older_fleet_file_again_only_when_it_changes(shel
 
     shell.run("fleet add worker extra --on m0")
     shell.listener("extra").kill()
-    eventually(lambda: names() == {"#1"})
+    eventually(lambda: names() == {"extra"})
     before = bytes_read()
-    assert [names() for _ in range(10)] == 10 * [{"#1"}]
+    assert [names() for _ in range(10)] == 10 * [{"extra"}]
     assert bytes_read() - before < copy.stat().st_size
-    copy.write_text((shell.folder / "fleet.toml").read_text())
-    assert names() == {"extra"}
 
 
 def test_the_demo_tells_its_story_and_ends(shell):
