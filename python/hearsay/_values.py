@@ -224,6 +224,8 @@ class State(NamedTuple):
     """Of the version, even if its bytes were not asked for."""
     kept_on: list[int] = []
     """The machines that `copies` counts."""
+    incarnations: list[int] = []
+    """The worker's incarnations of which a version is kept in reach, newest first."""
 
 
 class Presence(NamedTuple):

@@ -391,7 +391,8 @@ PyObject* to_python(const hearsay_state& state) {
         state.bytes != nullptr ? static_cast<Py_ssize_t>(state.size) : 0);
   };
   return record<"State">(state.worker, state.stamp, bytes, state.source, state.copies, state.newer,
-                         state.out_of_reach, state.size, list(state.kept_on, state.kept_on_count));
+                         state.out_of_reach, state.size, list(state.kept_on, state.kept_on_count),
+                         list(state.incarnations, state.incarnation_count));
 }
 
 PyObject* to_python(const hearsay_status& status) {

@@ -26,6 +26,7 @@ def test_a_dead_workers_state_is_fetched(fleet, w0, w1):
     state = w1.fetch(w0.id, PATIENCE)
     assert (state.worker, state.stamp, state.bytes) == (w0.id, stamp, b"\0precious")
     assert w1.knows(w0.id) >= stamp
+    assert state.incarnations == [stamp.incarnation]
     with hearsay.Observer(fleet, "m1") as observer:
         states = {state.worker: state.bytes for state in observer.snapshot(PATIENCE)}
         assert states == {0: b"\0precious", 1: b"", 2: b"", 3: b""}
