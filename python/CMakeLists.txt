@@ -13,6 +13,12 @@ set_target_properties(python_native PROPERTIES
   LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET hidden)
 
 file(MAKE_DIRECTORY ${package})
+file(GLOB old_links ${package}/*.py)
+foreach(link IN LISTS old_links)
+  if(NOT EXISTS ${link})
+    file(REMOVE ${link})
+  endif()
+endforeach()
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/hearsay hearsay/*.py)
 foreach(module IN LISTS modules)
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/hearsay/${module} ${package}/${module} SYMBOLIC)

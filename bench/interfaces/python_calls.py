@@ -70,7 +70,8 @@ def time_messages(watch: Stopwatch, scene: Scene, worker: hearsay.Worker) -> Non
         return True
 
     def receive() -> bool:
-        return worker.receive(PATIENCE).payload == payload
+        with worker.receive(PATIENCE) as message:
+            return message.payload == payload
 
     def send_copies() -> bool:
         sent = worker.send_to_all([scene.sink] * 3, payload, PATIENCE)
@@ -125,7 +126,8 @@ async def time_async_messages(scene: Scene, worker: hearsay.AsyncWorker) -> Time
         return True
 
     async def receive() -> bool:
-        return (await worker.receive(PATIENCE)).payload == payload
+        with await worker.receive(PATIENCE) as message:
+            return message.payload == payload
 
     async def round_trip() -> object:
         return await worker.send(scene.echo, payload) and await receive()

@@ -47,10 +47,11 @@ def with_hearsay(load: Load, receiving: bool) -> float:
                 worker.send(peer, payload)
             worker.flush()
             return 0
-        worker.receive()
+        worker.confirm(worker.receive())
         started = time.perf_counter()
         for _ in range(load.messages - 1):
-            payload = worker.receive().payload
+            with worker.receive() as message:
+                payload = message.payload
         assert payload == load.payload
         return load.rate_since(started)
 
@@ -64,10 +65,11 @@ def with_hearsay_asyncio(load: Load, receiving: bool) -> float:
                     await worker.send(peer, payload)
                 await worker.flush()
                 return 0
-            await worker.receive()
+            worker.confirm(await worker.receive())
             started = time.perf_counter()
             for _ in range(load.messages - 1):
-                payload = (await worker.receive()).payload
+                with await worker.receive() as message:
+                    payload = message.payload
             assert payload == load.payload
             return load.rate_since(started)
 

@@ -23,12 +23,17 @@ static hearsay_code send_all(hearsay_worker* worker, long count, size_t size) {
   return code;
 }
 
-static hearsay_code receive_all(hearsay_worker* worker, long count) {
+static hearsay_code take(hearsay_worker* worker) {
   hearsay_message message;
-  hearsay_code code = hearsay_worker_receive(worker, HEARSAY_FOREVER, &message);
+  const hearsay_code code = hearsay_worker_receive(worker, HEARSAY_FOREVER, &message);
+  return code == HEARSAY_OK ? hearsay_worker_confirm(worker, message.id) : code;
+}
+
+static hearsay_code receive_all(hearsay_worker* worker, long count) {
+  hearsay_code code = take(worker);
   const double started = now();
   for (long received = 1; received < count && code == HEARSAY_OK; ++received) {
-    code = hearsay_worker_receive(worker, HEARSAY_FOREVER, &message);
+    code = take(worker);
   }
   printf("%f\n", (double)(count - 1) / (now() - started));
   return code;
@@ -42,8 +47,8 @@ int main(int argc, char** argv) {
   const bool sending = strcmp(argv[1], "send") == 0;
   const long count = strtol(argv[3], NULL, 10);
   hearsay_worker* worker = NULL;
-  hearsay_code code = hearsay_worker_open(argv[2], sending ? "w0" : "w1", HEARSAY_CONFIRM_AUTOMATIC,
-                                          10 * HEARSAY_SECOND, &worker);
+  hearsay_code code = hearsay_worker_open(
+      argv[2], sending ? "w0" : "w1", HEARSAY_CONFIRM_ONE_AT_A_TIME, 10 * HEARSAY_SECOND, &worker);
   if (code == HEARSAY_OK) {
     code =
         sending ? send_all(worker, count, strtoul(argv[4], NULL, 10)) : receive_all(worker, count);

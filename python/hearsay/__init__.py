@@ -24,7 +24,9 @@ from ._errors import (
     TooLarge,
     Undelivered,
     UnknownWorker,
+    Unsettled,
 )
+from ._modes import Confirm
 from ._native import Message
 from ._queries import Observer, Queries, Watch
 from ._snapshot import Snapshot
@@ -36,7 +38,6 @@ from ._values import (
     Change,
     ChangeKind,
     Claim,
-    Confirm,
     Coverage,
     CrashLoop,
     Fate,
@@ -142,6 +143,7 @@ __all__ = [
     "TooLarge",
     "Undelivered",
     "UnknownWorker",
+    "Unsettled",
     "Verdict",
     "Watch",
     "Worker",

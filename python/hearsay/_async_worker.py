@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-import sys
 import threading
 import weakref
 from collections import Counter
@@ -14,16 +13,16 @@ from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, Loop, NewsAbout, Steps, opener
+from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, NewsAbout, Steps, opener
 from ._errors import Closed, Empty, Error, TimedOut
 from ._fanout import Fanout
 from ._lines import Lines, Ticket
+from ._modes import Confirm
 from ._native import Message
-from ._places import Place
 from ._queries import Path
 from ._readable import Readable
 from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version
-from ._values import Confirm, Interest, MessageId, Stamp, State
+from ._values import Interest, MessageId, Stamp, State
 from ._waiting import ROOM_SLICE, Deadline, left_of, open_patiently, room_wait, slices
 
 if TYPE_CHECKING:
@@ -72,8 +71,6 @@ def keep_alive(reference: weakref.ref[AsyncWorker]) -> None:
     worker = reference()
     if worker is not None and worker._live is not None:
         worker.coverage()  # Any call is a sign of life.
-        worker._confirming.let_go_of_ended()
-        worker._readers.let_go_of_ended()
         asyncio.get_running_loop().call_later(HEARTBEAT, keep_alive, reference)
 
 
@@ -90,12 +87,12 @@ class AsyncWorker(BaseWorker):
         fleet: Path,
         name: str,
         *,
-        confirm: Confirm = Confirm.AUTOMATIC,
+        confirm: Confirm = Confirm.ONE_AT_A_TIME,
         timeout: float | None = 10,
         news_about: NewsAbout = (),
     ) -> None:
-        self._options = opener(fleet, name, news_about), timeout, Confirm(confirm)
-        self._name = name
+        super().__init__(confirm)
+        self._options = opener(fleet, name, confirm, news_about), timeout
         self._opening = asyncio.Lock()
         self._has_opened = False
         self._fetching = asyncio.Semaphore(MOST_FETCHES)
@@ -105,17 +102,14 @@ class AsyncWorker(BaseWorker):
         self._turn_is_over = itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
 
     async def __aenter__(self) -> AsyncWorker:
-        attempt, timeout, confirm = self._options
         async with self._opening:
             if not self._has_opened:
-                self._succeed(self._name)
-                self._adopt(await open_in_background(attempt, timeout), confirm)
+                self._adopt(await open_in_background(*self._options))
                 self._has_opened = True
                 keep_alive(weakref.ref(self))
             elif self._live is None:
                 # Calls that still wait would take another incarnation's answers for their own.
                 raise Closed("an AsyncWorker opens only once: make a new one")
-        self._confirming.enter(sys._getframe().f_back)
         return self
 
     def __await__(self) -> Generator[Any, None, AsyncWorker]:
@@ -173,20 +167,18 @@ class AsyncWorker(BaseWorker):
                 if not self._giving_way[peer]:
                     del self._giving_way[peer]
 
-    # `receive` and `close` note their caller at once, since `wait_for` and `shield` run the
-    # coroutine in a task of its own.
+    # It notes its caller at once, since `wait_for` and `shield` may run it in a task of its own.
     def receive(self, timeout: float | None = None) -> Coroutine[Any, Any, Message]:
-        """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
-        place = self._confirming.locate(sys._getframe().f_back)
-        self._confirming.come_back(self._handle, place)
-        return self._receive(place, timeout)
+        """Waits for a message, which must then be settled, as by `with message:`.
 
-    async def _receive(self, place: Place, timeout: float | None) -> Message:
-        place.note_relay(sys._getframe())
+        Raises TimedOut, Unsettled, or Empty when drained after `stop_receiving`.
+        """
+        return self._receive(self._receiver(), timeout)
+
+    async def _receive(self, receiver: object, timeout: float | None) -> Message:
         if next(self._turn_is_over):
             await asyncio.sleep(0)
-        # Whatever is in the hand by now came from another receive that the task has under way.
-        if (message := self._take(_native.receive_now, place, comes_back=False)) is not None:
+        if (message := _native.receive_now[self._live, receiver]) is not None:
             return message
         deadline, waits = Deadline(timeout), slices(timeout, NO_MESSAGE_IN_TIME)
         while True:
@@ -196,7 +188,7 @@ class AsyncWorker(BaseWorker):
                     await self._wait(ticket, Interest.MESSAGES, seconds, deadline)
                     if _native.wait_for_message(self._live, 0):
                         break
-            if (message := self._take(_native.receive_now, place, comes_back=False)) is not None:
+            if (message := _native.receive_now[self._live, receiver]) is not None:
                 return message
 
     def __aiter__(self) -> AsyncIterator[Message]:
@@ -230,13 +222,13 @@ class AsyncWorker(BaseWorker):
         finally:
             self._fetching.release()
 
-    def close(self, timeout: float | None = 10) -> Coroutine[Any, Any, None]:
-        """Flushes, and ends the incarnation even if that raises.
+    async def close(self, timeout: float | None = 10) -> None:
+        """Flushes, and ends the incarnation even if that raises, or it raises Unsettled.
 
         While another's `close` is under way, it waits for that and raises the same. After it, it
         does nothing.
         """
-        return self._run_closing(self._close(sys._getframe().f_back, timeout))
+        await self._run_closing(self._closing(timeout))
 
     async def _run_closing(self, steps: Steps) -> None:
         self._readable.wake()
@@ -272,23 +264,24 @@ class AsyncWorker(BaseWorker):
 
     async def __aexit__(self, error_type: type[BaseException] | None, *error: object) -> None:
         if error_type is None:
-            await self._run_closing(self._leave(sys._getframe().f_back))
+            await self._run_closing(self._leaving())
         else:
             self.abandon()
 
 
-class AsyncMessages(Loop[AsyncWorker]):
+class AsyncMessages:
+    def __init__(self, worker: AsyncWorker) -> None:
+        self._worker = worker
+
     def __aiter__(self) -> AsyncMessages:
         return self
 
     def __anext__(self) -> Coroutine[Any, Any, Message]:
         """Like `receive`, it notes its caller at once."""
-        place = self._locate(sys._getframe().f_back)
-        self._worker._confirming.come_back(self._worker._handle, place)
-        return self._next(place)
+        return self._next(self._worker._receiver())
 
-    async def _next(self, place: Place) -> Message:
+    async def _next(self, receiver: object) -> Message:
         try:
-            return await self._worker._receive(place, None)
+            return await self._worker._receive(receiver, None)
         except (Closed, Empty):
             raise StopAsyncIteration from None

@@ -3,26 +3,20 @@
 from __future__ import annotations
 
 import os
-import sys
 import threading
 import weakref
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from types import FrameType
-from typing import TYPE_CHECKING, Generic, TypeVar
+from typing import TYPE_CHECKING
 
 from . import _native
-from ._automatic import Automatic
-from ._confirming import Individual
 from ._errors import Closed, Error, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
-from ._failures import Readers
 from ._fanout import NO_ROOM, NO_ROOM_IN_TIME
-from ._handlers import Handler, current_task
-from ._manual import Manual
+from ._handlers import current_handler
+from ._modes import Confirm
 from ._native import Message
-from ._places import Place
 from ._queries import Path, Queries
-from ._values import Confirm, MessageId, Outcome, Stamp, Stats
+from ._values import MessageId, Outcome, Stamp, Stats
 from ._waiting import Deadline, slices
 
 if TYPE_CHECKING:
@@ -34,9 +28,9 @@ UNCOPIED = "the state did not have all of its copies in time"
 
 # The interest in a flush that can finish.
 FLUSH = 8
-# How long `close` waits for other handlers, which may themselves be waiting for it to return.
+# How long `close` waits for handlers to settle their messages. They may be waiting for it.
 HANDLER_GRACE = 1.0
-# Nothing announces that a handler has ended or a `close` is over, so it is looked for this often.
+# Nothing announces that a message is settled or a `close` is over, so it is looked for this often.
 CLOSE_SLICE = 0.002
 CLOSE_TIMEOUT = 10
 
@@ -57,18 +51,11 @@ def packed(news_about: NewsAbout) -> bytes:
     return b"".join(name + b"\0" for name in names)
 
 
-def opener(fleet: Path, name: str, news_about: NewsAbout) -> Callable[[], object]:
+def opener(fleet: Path, name: str, confirm: Confirm, news_about: NewsAbout) -> Callable[[], object]:
     """One attempt to open the worker, which does not wait for an agent to start."""
-    names = os.fsencode(fleet), os.fsencode(name), packed(news_about), news_about is True
-    return lambda: _native.open_worker(*names)
-
-
-_MODES: dict[Confirm, Callable[[], Individual]] = {
-    Confirm.AUTOMATIC: Automatic,
-    Confirm.MANUAL: Manual,
-    Confirm.INDIVIDUAL: Individual,
-}
-_closed: set[weakref.ref[BaseWorker]] = set()
+    mode = list(Confirm).index(Confirm(confirm))
+    options = os.fsencode(fleet), os.fsencode(name), mode, packed(news_about), news_about is True
+    return lambda: _native.open_worker(*options)
 
 
 class Closure:
@@ -77,13 +64,13 @@ class Closure:
     def __init__(self, deadline: Deadline) -> None:
         self.deadline = deadline
         self.thread = threading.get_native_id()
-        self.handler: Handler | None = current_task()  # None once it is over.
+        self.handler: object = current_handler()  # None once it is over.
         # Not the exception itself, whose traceback would keep the worker alive.
         self.failure: tuple[type[Error], str] | None = TimedOut, UNFLUSHED
-        self.told: weakref.WeakSet[Handler] = weakref.WeakSet()
+        self.told: weakref.WeakSet[object] = weakref.WeakSet()
 
     def tell(self) -> None:
-        self.told.add(current_task())
+        self.told.add(current_handler())
         if self.failure is not None:
             raise self.failure[0](self.failure[1])
 
@@ -94,16 +81,16 @@ class BaseWorker(Queries):
     id: int
     incarnation: int
 
-    _confirming = Individual()
-    _readers = Readers()  # Until it is open, when no call gets as far as to use it.
     _closure: Closure | None = None
-    _name = ""
+    _is_ending = False
     _live: object = None  # The handle again, until closing begins.
     _flush_failure = ""  # Why the last flush failed.
 
-    def _adopt(self, handle: object, confirm: Confirm) -> None:
-        self._confirming, self._readers = _MODES[confirm](), Readers()
+    def __init__(self, confirm: Confirm) -> None:
+        self._is_manual = confirm == Confirm.MANUAL
         self._fd = _native.new_descriptor()
+
+    def _adopt(self, handle: object) -> None:
         self._live = self._handle = handle
         self._busy: list[Deadline] = []
         self._busy_lock = threading.RLock()
@@ -119,7 +106,11 @@ class BaseWorker(Queries):
     @property
     def earlier_outcomes_lost(self) -> bool:
         """True if earlier incarnations may have run whose messages' outcomes were lost."""
-        return self._readers.outcomes_lost(self._handle, sys._getframe().f_back)
+        return _native.outcomes_lost(self._handle)
+
+    def dismiss_lost_outcomes(self) -> None:
+        """`dismiss`, for `earlier_outcomes_lost`. That stays true for this incarnation."""
+        _native.dismiss_lost_outcomes(self._handle)
 
     def try_send(
         self, peer: int, payload: ReadableBuffer, *, expires: float | None = None
@@ -147,14 +138,36 @@ class BaseWorker(Queries):
             raise
 
     def try_receive(self) -> Message | None:
-        """The next message, or None if there is none."""
-        return self._take(_native.try_receive, self._confirming.locate(sys._getframe().f_back))
+        """The next message, or None if there is none. Raises Unsettled."""
+        return _native.try_receive[self._live, self._receiver()]
 
-    def confirm(self, id: MessageId) -> None:
-        """Says that this message has been handled. `Confirm` says which others that covers."""
-        if isinstance(id, Message):
-            raise TypeError("expected a message's id, not the message: use message.id")
-        self._confirming.confirm(self._handle, sys._getframe().f_back, id)
+    def _receiver(self) -> object:
+        """Who is asking for a message, where one's `confirm` could cover another's.
+
+        A handler has one such reference for as long as the native worker keeps it.
+        """
+        return weakref.ref(current_handler()) if self._is_manual else None
+
+    def confirm(self, id: MessageId | Message) -> None:
+        """Says that this message's work is done. `Confirm` says which others that covers.
+
+        Any thread or task may settle any message. Only the first settlement counts.
+        """
+        _native.confirm(self._handle, id)
+
+    def reject(self, id: MessageId | Message | None = None) -> None:
+        """Says that this message's work failed, or with no id, that of all that are unsettled.
+
+        Its sender is told UNKNOWN, and it is not delivered again.
+        """
+        if id is None:
+            _native.reject_all(self._handle)
+        else:
+            _native.reject(self._handle, id)
+
+    def has_unsettled(self) -> bool:
+        """Whether any message that was received is neither confirmed nor rejected."""
+        return _native.has_unsettled(self._handle)
 
     def tick(self) -> Stamp:
         """Records a local event, which is always a new one."""
@@ -194,12 +207,18 @@ class BaseWorker(Queries):
 
     def outcomes(self) -> list[Outcome]:
         """What became of sent messages, each reported once. Works after `close` too."""
-        return self._readers.outcomes(self._handle, sys._getframe().f_back)
+        return _native.outcomes[self._handle]
+
+    def dismiss(self, outcome: Outcome) -> None:
+        """Says that this failure has been acted on, so that no later incarnation is told of it.
+
+        Works after `close` too, until the successor opens.
+        """
+        _native.dismiss(self._handle, outcome)
 
     def stop_receiving(self) -> None:
         """Takes no more messages into the queue, so that the rest can be drained."""
-        self._confirming.begin_drain(sys._getframe().f_back)
-        if not self._readers.is_closing:
+        if not self._is_ending:
             _native.stop_receiving(self._handle)
 
     def stats(self) -> Stats:
@@ -209,44 +228,8 @@ class BaseWorker(Queries):
     def abandon(self) -> None:
         """Ends the incarnation as a crash would: it confirms nothing and waits for nothing."""
         if self._handle is not None:
-            self._readers.abandon()
+            self._is_ending = True
             self._live = self._handle = None
-            self._confirming = Individual()
-
-    def __del__(self) -> None:
-        if self._handle is not None and self._readers.has_last_words():
-            if not self._readers.has_left_last_words(self, sys._getframe(), is_dropped=True):
-                _native.end_in_order(self._handle)
-            self.abandon()  # Reading the frames' variables may have put off their collection.
-
-    def _succeed(self, name: str) -> None:
-        """Call before opening, which answers for all that a closed handle of this name gave."""
-        self._name = name
-        for reference in _closed.copy():
-            if (old := reference()) is not None and old._name == name:
-                readers = old._readers
-                if readers.has_last_words() and readers.has_left_last_words(
-                    old, sys._getframe(1), is_dropped=False
-                ):
-                    old.abandon()
-
-    def _take(
-        self,
-        receive: _native._Handover[tuple[object, list[Message] | None], Message | None],
-        place: Place,
-        comes_back: bool = True,
-    ) -> Message | None:
-        """Return the message with no further call: a signal handler might raise, and drop it."""
-        confirming = self._confirming
-        # Also once closing has begun, which may be waiting for this handler.
-        hand = confirming.come_back(self._handle, place) if comes_back else confirming.hand(place)
-        message = None
-        try:
-            message = receive[self._live, hand]
-            return message
-        finally:
-            if message is None:
-                confirming.idle(self._handle, place)
 
     def _flushing(self, timeout: float | None) -> Steps:
         """The native flush of a count that has failed goes on failing, so one that is cancelled or
@@ -262,29 +245,21 @@ class BaseWorker(Queries):
                 self._flush_failure = str(error)
                 raise
 
-    def _close(
-        self, frame: FrameType | None, timeout: float | None, is_exit: bool = False
-    ) -> Steps:
-        """Settles at the call, and not at the first step, what the closer answers for."""
-        deadline, place = Deadline(timeout), Place(frame)
-        self._confirming.finish(self._handle, place)
-        name = self._readers.name_of_closer(place if self._closure is None else None)
-        return self._closing(place.handler, name, deadline, is_exit)
-
-    def _leave(self, frame: FrameType | None) -> Steps:
+    def _leaving(self) -> Steps:
         """The normal end of a `with` block, which outwaits a `close` that is under way."""
         others = 0.0 if self._closure is None else self._closure.deadline.left() + HANDLER_GRACE
-        return self._close(frame, max(CLOSE_TIMEOUT, others), is_exit=True)
+        return self._closing(max(CLOSE_TIMEOUT, others), is_exit=True)
 
     def _can_wait_for(self, closure: Closure) -> bool:
         return True
 
-    def _closing(self, closer: Handler, name: int, deadline: Deadline, is_exit: bool) -> Steps:
+    def _closing(self, timeout: float | None, is_exit: bool = False) -> Steps:
+        deadline = Deadline(timeout)
         if self._closure is None and self._live is not None:
-            yield from self._ending(Closure(deadline), closer, name)
+            yield from self._ending(Closure(deadline))
         elif self._closure is None or (self._closure.handler is None and not is_exit):
             return
-        if (closure := self._closure) is None or current_task() in closure.told:
+        if (closure := self._closure) is None or current_handler() in closure.told:
             return
         if closure.handler is not None and not self._can_wait_for(closure):
             return
@@ -293,17 +268,14 @@ class BaseWorker(Queries):
             yield 0, next(waits)
         closure.tell()
 
-    def _ending(self, closure: Closure, closer: Handler, name: int) -> Steps:
+    def _ending(self, closure: Closure) -> Steps:
         """Does nothing if another thread's closure comes first."""
         grace, failure = Deadline(HANDLER_GRACE), None
         try:
             if self._closure is not None or self._live is None:
                 return
-            self._closure, self._readers.is_closing, self._live = closure, True, None
-            _closed.add(weakref.ref(self, _closed.discard))
-            while self._confirming.awaits_others(self._handle, closer, closure.handler):
-                if min(closure.deadline.left(), grace.left()) <= 0:
-                    break
+            self._closure, self._is_ending, self._live = closure, True, None
+            while self.has_unsettled() and min(closure.deadline.left(), grace.left()) > 0:
                 self.coverage()  # Any call is a sign of life.
                 yield 0, CLOSE_SLICE
             _native.begin_close(self._handle)
@@ -315,33 +287,9 @@ class BaseWorker(Queries):
         finally:
             if self._closure is closure:
                 try:
-                    if _native.close(self._handle, name):
+                    if _native.close(self._handle):
                         closure.failure = failure
                 except Error as error:
                     closure.failure = type(error), str(error)
                 finally:
                     closure.handler = None
-                    self._confirming = Individual()  # The old one's frames may hold this worker.
-
-
-AnyWorker = TypeVar("AnyWorker", bound=BaseWorker)
-
-
-class Loop(Generic[AnyWorker]):
-    """The iterator of a `for` over a worker. It is dropped as the loop is left, and so learns of
-    an exception that leaves it, or else where it was left with none."""
-
-    _escapes: list[type[BaseException]] | None = None
-
-    def __init__(self, worker: AnyWorker) -> None:
-        self._worker = worker
-
-    def _locate(self, frame: FrameType | None) -> Place:
-        place = self._worker._confirming.locate(frame)
-        place.is_of_loop = True
-        if place.escapes is not self._escapes:
-            # First, or an interruption right here would be held against the last message.
-            self._worker._confirming.come_back(self._worker._handle, place)
-            self._witness = _native.witness((place.escapes, place.stands))
-            self._escapes = place.escapes
-        return place

@@ -80,6 +80,12 @@ class Undelivered(Error):
     code = "undelivered"
 
 
+class Unsettled(Error):
+    """A message that was received is neither confirmed nor rejected."""
+
+    code = "unsettled"
+
+
 class Closed(Error):
     """The handle has been closed."""
 

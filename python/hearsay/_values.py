@@ -7,15 +7,6 @@ from enum import IntFlag, StrEnum, auto
 from typing import NamedTuple
 
 
-class Confirm(StrEnum):
-    AUTOMATIC = auto()
-    """By its handler's next receive or orderly `close`, or by anyone's once that has returned."""
-    MANUAL = auto()
-    """By `confirm`, with its sender's earlier ones that no third handler has or has raised over."""
-    INDIVIDUAL = auto()
-    """By `confirm` alone, which covers just the one. For messages passed on to other handlers."""
-
-
 class Interest(IntFlag):
     """What makes a worker's descriptor readable."""
 

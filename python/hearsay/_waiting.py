@@ -132,7 +132,7 @@ def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
             return _yielding(attempt)
         except (NoAgent, NameInUse) as error:
             if isinstance(error, NameInUse) and not has_collected:
-                # A worker that was dropped with a message in hand may be in a cycle of references.
+                # A worker that was dropped may be in a cycle of references, as with a traceback.
                 has_collected = True
                 gc.collect()
                 continue

@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import sys
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING
 
 from . import _native
 from ._base_worker import (
@@ -14,19 +13,18 @@ from ._base_worker import (
     UNCOPIED,
     BaseWorker,
     Closure,
-    Loop,
     NewsAbout,
     Steps,
     opener,
 )
 from ._errors import Closed, Empty, Error
 from ._fanout import Fanout
-from ._handlers import current_task
+from ._handlers import current_handler
+from ._modes import Confirm
 from ._native import Message
-from ._places import Place
 from ._queries import BlockingQueries, Path
 from ._snapshot import POLL_SLICE
-from ._values import Confirm, Interest, MessageId, Stamp
+from ._values import Interest, MessageId, Stamp
 from ._waiting import (
     ROOM_SLICE,
     SLICE,
@@ -49,7 +47,7 @@ class Worker(BaseWorker, BlockingQueries):
     """Opens a new incarnation of the named worker, waiting up to `timeout` for its agent.
 
     Every call is safe from any thread. Leaving a `with` block calls `close`, or `abandon` if an
-    exception is on its way out, so a message whose handler raised is not confirmed.
+    exception is on its way out.
     """
 
     def __init__(
@@ -57,13 +55,12 @@ class Worker(BaseWorker, BlockingQueries):
         fleet: Path,
         name: str,
         *,
-        confirm: Confirm = Confirm.AUTOMATIC,
+        confirm: Confirm = Confirm.ONE_AT_A_TIME,
         timeout: float | None = 10,
         news_about: NewsAbout = (),
     ) -> None:
-        confirm = Confirm(confirm)
-        self._succeed(name)
-        self._adopt(open_patiently(opener(fleet, name, news_about), timeout), confirm)
+        super().__init__(confirm)
+        self._adopt(open_patiently(opener(fleet, name, confirm, news_about), timeout))
         self._interest: int = Interest.MESSAGES
         self._waiters = Interests()
 
@@ -107,12 +104,13 @@ class Worker(BaseWorker, BlockingQueries):
         return fanout.results
 
     def receive(self, timeout: float | None = None) -> Message:
-        """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
-        return self._receive(self._confirming.locate(sys._getframe().f_back), timeout)
+        """Waits for a message, which must then be settled, as by `with message:`.
 
-    def _receive(self, place: Place, timeout: float | None) -> Message:
-        waits = None
-        while (message := self._take(_native.receive_now, place)) is None:
+        Raises TimedOut, Unsettled, or Empty when drained after `stop_receiving`.
+        """
+        receiver, waits = self._receiver(), None
+        # Nothing is called once it has a message: a signal handler might raise, and drop it.
+        while (message := _native.receive_now[self._live, receiver]) is None:
             waits = waits or slices(timeout, NO_MESSAGE_IN_TIME)
             if wait := self._share_wait(Interest.MESSAGES, next(waits)):
                 _native.wait_for_message(self._live, wait)
@@ -154,17 +152,17 @@ class Worker(BaseWorker, BlockingQueries):
         self._run(self._flushing(timeout))
 
     def close(self, timeout: float | None = 10) -> None:
-        """Flushes, and ends the incarnation even if that raises.
+        """Flushes, and ends the incarnation even if that raises, or it raises Unsettled.
 
         While another's `close` is under way, it waits for that and raises the same. After it, it
         does nothing.
         """
-        self._run(self._close(sys._getframe().f_back, timeout))
+        self._run(self._closing(timeout))
 
     def _can_wait_for(self, closure: Closure) -> bool:
         """Not from a signal handler that has interrupted it, or stands in its greenlet's way."""
         return closure.thread != threading.get_native_id() or (
-            shares_its_thread() and closure.handler is not current_task()
+            shares_its_thread() and closure.handler is not current_handler()
         )
 
     def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
@@ -182,23 +180,24 @@ class Worker(BaseWorker, BlockingQueries):
             self._interest = interest
         return _native.worker_fd(self._live, self._fd, self._interest)
 
-    def __enter__(self) -> Self:
-        self._confirming.enter(sys._getframe().f_back)
-        return self
-
     def __exit__(self, error_type: type[BaseException] | None, *error: object) -> None:
         if error_type is None:
-            self._run(self._leave(sys._getframe().f_back))
+            self._run(self._leaving())
         else:
             self.abandon()
 
 
-class Messages(Loop[Worker]):
+class Messages:
+    """Not a generator, which an error such as Unsettled would end for good."""
+
+    def __init__(self, worker: Worker) -> None:
+        self._worker = worker
+
     def __iter__(self) -> Messages:
         return self
 
     def __next__(self) -> Message:
         try:
-            return self._worker._receive(self._locate(sys._getframe().f_back), None)
+            return self._worker.receive()
         except (Closed, Empty):
             raise StopIteration from None

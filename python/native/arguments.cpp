@@ -4,7 +4,28 @@
 #include <cmath>
 #include <limits>
 
+#include "message.hpp"
+
 namespace hearsay::python {
+namespace {
+
+bool refuse(PyObject* from, const char* expected) {
+  PyErr_Format(PyExc_TypeError, "expected %s, not %R", expected, Py_TYPE(from));
+  return false;
+}
+
+template <class... Fields>
+bool read_tuple(PyObject* from, const char* expected, Fields&... fields) {
+  // As when an id has been through JSON.
+  const Owned copy(PyList_Check(from) ? PyList_AsTuple(from) : Py_NewRef(from));
+  if (!copy) return false;
+  if (!PyTuple_Check(copy.get()) || PyTuple_Size(copy.get()) != sizeof...(fields))
+    return refuse(from, expected);
+  Py_ssize_t index = 0;
+  return (read(PyTuple_GetItem(copy.get(), index++), fields) && ...);
+}
+
+}  // namespace
 
 bool read(PyObject* from, bool& to) {
   const int truth = PyObject_IsTrue(from);
@@ -67,6 +88,26 @@ bool read(PyObject* from, const char*& to) {
 
 bool read(PyObject* from, Payload& to) {
   return PyObject_GetBuffer(from, &to.view, PyBUF_SIMPLE) == 0;
+}
+
+bool read(PyObject* from, hearsay_message_id& to) {
+  if (const hearsay_message_id* id = id_of_message(from)) {
+    to = *id;
+    return true;
+  }
+  return read_tuple(from, "a message or its id", to.sender, to.receiver, to.incarnation, to.number);
+}
+
+bool read(PyObject* from, hearsay_outcome& to) {
+  PyObject* name = nullptr;
+  if (!read_tuple(from, "one Outcome", to.first, to.last, name)) return false;
+  for (const hearsay_fate fate : {HEARSAY_DELIVERED, HEARSAY_NOT_DELIVERED, HEARSAY_UNKNOWN}) {
+    to.fate = fate;
+    if (PyUnicode_Check(name) &&
+        PyUnicode_CompareWithASCIIString(name, hearsay_fate_name(fate)) == 0)
+      return true;
+  }
+  return refuse(name, "a Fate");
 }
 
 bool read(PyObject* from, hearsay_queries*& to) {

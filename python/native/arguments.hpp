@@ -47,7 +47,8 @@ bool read(PyObject* from, WorkerIds& to);
 bool read(PyObject* from, Time& to);
 bool read(PyObject* from, const char*& to);  // From bytes.
 bool read(PyObject* from, Payload& to);
-bool read(PyObject* from, hearsay_message_id& to);  // From a message.
+bool read(PyObject* from, hearsay_message_id& to);  // From a message too.
+bool read(PyObject* from, hearsay_outcome& to);
 inline bool read(PyObject* from, PyObject*& to) { return (to = from) != nullptr; }
 bool read(PyObject* from, hearsay_queries*& to);  // From a worker or an observer.
 

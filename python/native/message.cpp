@@ -1,6 +1,7 @@
-// hearsay.Message. Most handlers read only the payload and the sender, so the other fields become
-// Python objects when they are asked for.
-#include "arguments.hpp"
+// Most handlers read only the payload and the sender, so the other fields become Python objects
+// when they are asked for.
+#include "message.hpp"
+
 #include "values.hpp"
 
 namespace hearsay::python {
@@ -11,6 +12,7 @@ struct Message {
   hearsay_message fields;  // Its payload pointer is stale.
   PyObject* payload;
   PyObject* entries;  // The bytes that its news points at, if it has any.
+  std::weak_ptr<hearsay_worker> worker;
 };
 
 PyTypeObject* message_class = nullptr;
@@ -20,6 +22,7 @@ Message& message_of(PyObject* self) { return *reinterpret_cast<Message*>(self); 
 void destroy(PyObject* self) {
   Py_XDECREF(message_of(self).payload);
   Py_XDECREF(message_of(self).entries);
+  std::destroy_at(&message_of(self).worker);
   PyObject_Free(self);
   Py_DECREF(reinterpret_cast<PyObject*>(message_class));
 }
@@ -40,13 +43,32 @@ PyObject* get_payload(PyObject* self, void* /*closure*/) {
   return Py_NewRef(message_of(self).payload);
 }
 
+PyObject* enter(PyObject* self, PyObject* /*unused*/) { return Py_NewRef(self); }
+
+// Native, so that no signal handler can raise between the block's end and the settlement.
+PyObject* leave(PyObject* self, PyObject* const* arguments, Py_ssize_t count) {
+  if (count != 3) return PyErr_Format(PyExc_TypeError, "expected 3 arguments");
+  const hearsay_message_id id = message_of(self).fields.id;
+  const std::shared_ptr<hearsay_worker> worker = message_of(self).worker.lock();
+  if (arguments[0] != Py_None) {
+    // The worker's end gives `unknown` too, and must not hide the block's own exception.
+    if (worker) hearsay_worker_reject(worker.get(), id);
+    return none();
+  }
+  const hearsay_code code = worker ? hearsay_worker_confirm(worker.get(), id) : HEARSAY_CLOSED;
+  if (code != HEARSAY_CLOSED) return code == HEARSAY_OK ? none() : raise(code);
+  if (worker && !hearsay_worker_has_unsettled(worker.get())) return none();
+  return raise(code, "the worker ended before this message could be confirmed");
+}
+
 }  // namespace
 
-PyObject* to_python(const hearsay_message& message) {
+PyObject* new_message(const hearsay_message& message, std::weak_ptr<hearsay_worker> worker) {
   Owned self(PyType_GenericAlloc(message_class, 0));
   if (!self) return nullptr;
   Message& made = message_of(self.get());
   made.fields = message;
+  std::construct_at(&made.worker, std::move(worker));
   if (const hearsay_news& news = message.news; news.entry_count != 0) {
     made.entries =
         PyBytes_FromStringAndSize(reinterpret_cast<const char*>(news.entries),
@@ -60,13 +82,8 @@ PyObject* to_python(const hearsay_message& message) {
   return made.payload == nullptr ? nullptr : self.release();
 }
 
-bool read(PyObject* from, hearsay_message_id& to) {
-  if (Py_TYPE(from) != message_class) {
-    PyErr_SetString(PyExc_TypeError, "expected a hearsay.Message");
-    return false;
-  }
-  to = message_of(from).fields.id;
-  return true;
+const hearsay_message_id* id_of_message(PyObject* object) {
+  return Py_TYPE(object) == message_class ? &message_of(object).fields.id : nullptr;
 }
 
 bool add_message_class(PyObject* module) {
@@ -80,9 +97,15 @@ bool add_message_class(PyObject* module) {
       {"news", get<&hearsay_message::news>, nullptr,
        "Whether the sender knew anything newer about third parties."},
       {}};
+  static PyMethodDef methods[] = {
+      {"__enter__", enter, METH_NOARGS},
+      {"__exit__", reinterpret_cast<PyCFunction>(reinterpret_cast<void (*)()>(leave)),
+       METH_FASTCALL, "Confirms the message, or rejects it if an exception leaves the block."},
+      {}};
   PyType_Slot slots[] = {{Py_tp_dealloc, reinterpret_cast<void*>(destroy)},
                          {Py_tp_repr, reinterpret_cast<void*>(describe)},
                          {Py_tp_getset, attributes},
+                         {Py_tp_methods, methods},
                          {}};
   PyType_Spec spec{.name = "hearsay.Message",
                    .basicsize = sizeof(Message),

@@ -7,6 +7,7 @@
 #include "arguments.hpp"
 #include "descriptor.hpp"
 #include "handover.hpp"
+#include "message.hpp"
 #include "values.hpp"
 
 namespace hearsay::python {
@@ -57,12 +58,22 @@ constexpr auto kAsk<Function> = +[](Handle* handle) {
   return result(Function(handle, &value), value);
 };
 
+// Exports one that gives only a code.
+template <auto Function>
+constexpr auto kAct = nullptr;
+template <class... Parameters, hearsay_code (*Function)(Parameters...)>
+constexpr auto kAct<Function> = +[](Parameters... values) { return result(Function(values...)); };
+
 // False if the time ran out.
 PyObject* finished(hearsay_code code) {
   return code == HEARSAY_TIMED_OUT ? to_python(false) : result(code, true);
 }
 
-PyObject* open_worker(const char* fleet, const char* name, const Payload& news_about, bool all) {
+PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm,
+                      const Payload& news_about, bool all) {
+  // `confirm` is a place in the order of `hearsay.Confirm`.
+  static_assert(HEARSAY_CONFIRM_ONE_AT_A_TIME == 0 && HEARSAY_CONFIRM_MANUAL == 1 &&
+                HEARSAY_CONFIRM_INDIVIDUAL == 2);
   // Each name ends in a zero byte.
   std::vector<const char*> names;
   const auto* const first = static_cast<const char*>(news_about.view.buf);
@@ -71,7 +82,7 @@ PyObject* open_worker(const char* fleet, const char* name, const Payload& news_a
   names.push_back(nullptr);
   hearsay_worker* worker = nullptr;
   const auto code = without_gil([&] {
-    return hearsay_worker_open_with_news(fleet, name, HEARSAY_CONFIRM_INDIVIDUAL, 0,
+    return hearsay_worker_open_with_news(fleet, name, static_cast<hearsay_confirm>(confirm), 0,
                                          all ? nullptr : names.data(), names.size() - 1, &worker);
   });
   return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
@@ -116,29 +127,9 @@ PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payl
   return PyTuple_Pack(2, results.get(), why.get());
 }
 
-// Confirms the messages of a list, and empties it. It is not an error if the worker has ended: the
-// receive that follows says so.
-PyObject* confirm_all(PyObject* handle, PyObject* hand) {
-  hearsay_worker* worker = nullptr;
-  const Py_ssize_t count = PyList_Size(hand);
-  if (handle == Py_None || count == 0) return none();
-  if (count < 0 || !read(handle, worker)) return nullptr;
-  for (Py_ssize_t index = 0; index < count; ++index) {
-    hearsay_message_id id;
-    if (!read(PyList_GetItem(hand, index), id)) return nullptr;
-    hearsay_worker_confirm(worker, id);
-  }
-  return PyList_SetSlice(hand, 0, count, nullptr) == 0 ? none() : nullptr;
-}
-
 PyObject* wait_for_message(hearsay_worker* worker, Time timeout) {
   const auto wait = [&] { return hearsay_worker_wait_for_message(worker, timeout.ns); };
   return finished(timeout.ns == 0 ? wait() : without_gil(wait));
-}
-
-PyObject* confirm(hearsay_worker* worker, hearsay_worker_id sender, hearsay_worker_id receiver,
-                  std::uint64_t incarnation, std::uint64_t number) {
-  return result(hearsay_worker_confirm(worker, {sender, receiver, incarnation, number}));
 }
 
 PyObject* busy_for(hearsay_worker* worker, Time span) {
@@ -150,21 +141,14 @@ PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout)
   return finished(timeout.ns == 0 ? flush() : without_gil(flush));
 }
 
-// Any task will do. Naming one keeps the library from walking a greenlet's stack.
-PyObject* begin_close(hearsay_worker* worker) {
-  hearsay_call_as(1);
-  hearsay_worker_begin_close(worker);
-  hearsay_call_as(0);
-  return none();
-}
-
 // It ends the last payload's life, so it keeps the GIL, and does not wait.
-PyObject* close(hearsay_worker* worker, std::uint64_t reader) {
-  return finished(call_as(reader, [&] { return hearsay_worker_close(worker, 0); }));
-}
-
-PyObject* outcomes_lost(hearsay_worker* worker, std::uint64_t reader) {
-  return to_python(call_as(reader, [&] { return hearsay_worker_earlier_outcomes_lost(worker); }));
+PyObject* close(hearsay_worker* worker) {
+  const hearsay_code code = hearsay_worker_close(worker, 0);
+  if (code != HEARSAY_UNSETTLED) return finished(code);
+  return raise(code,
+               "the worker has closed with a message unsettled, whose sender is told `unknown`: "
+               "put each message's work under `with message:`, or call worker.confirm(message.id) "
+               "after it. To give up on those in hand, call worker.reject() before closing");
 }
 
 void destroy_descriptor(Descriptor* descriptor) { delete descriptor; }
@@ -274,54 +258,57 @@ PyObject* wait_for_agent(hearsay_agent* agent, Time timeout) {
   return finished(without_gil([&] { return hearsay_agent_wait(agent, timeout.ns); }));
 }
 
-PyMethodDef functions[] = {exported<open_worker>("open_worker"),
-                           exported<kPlain<hearsay_worker_self>>("worker_id"),
-                           exported<kPlain<hearsay_worker_incarnation>>("incarnation"),
-                           exported<kPlain<hearsay_worker_max_message_bytes>>("max_message_bytes"),
-                           exported<try_send>("try_send"),
-                           exported<send>("send"),
-                           exported<send_to_all>("send_to_all"),
-                           exported<kPlain<hearsay_worker_count_refusals>>("count_refusals"),
-                           exported<wait_for_message>("wait_for_message"),
-                           exported<confirm>("confirm"),
-                           exported<confirm_all>("confirm_all"),
-                           exported<kAsk<hearsay_worker_tick>>("tick"),
-                           exported<witness>("witness"),
-                           exported<outcomes_lost>("outcomes_lost"),
-                           exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
-                           exported<busy_for>("busy_for"),
-                           exported<flush_first>("flush_first"),
-                           exported<begin_close>("begin_close"),
-                           exported<close>("close"),
-                           exported<end_in_order>("end_in_order"),
-                           exported<new_descriptor>("new_descriptor"),
-                           exported<worker_fd>("worker_fd"),
-                           exported<kPlain<hearsay_worker_stats>>("stats"),
-                           exported<open_observer>("open_observer"),
-                           exported<kPlain<hearsay_query_knows>>("knows"),
-                           exported<kPlain<hearsay_query_knows_that>>("knows_that"),
-                           exported<freshest>("freshest"),
-                           exported<freshest_all>("freshest_all"),
-                           exported<silent>("silent"),
-                           exported<kPlain<hearsay_query_presence>>("presence"),
-                           exported<known_by>("known_by"),
-                           exported<kAsk<hearsay_query_members>>("members"),
-                           exported<find>("find"),
-                           exported<kPlain<hearsay_query_coverage>>("coverage"),
-                           exported<kAsk<hearsay_query_status>>("status"),
-                           exported<kAsk<hearsay_query_health>>("health"),
-                           exported<open_watch>("open_watch"),
-                           exported<try_next>("try_next"),
-                           exported<watch_fd>("watch_fd"),
-                           exported<hold>("hold"),
-                           exported<publish>("publish"),
-                           exported<wait_for_copies>("wait_for_copies"),
-                           exported<open_snapshot>("open_snapshot"),
-                           exported<next_state>("next_state"),
-                           exported<start_agent>("start_agent"),
-                           exported<kPlain<hearsay_agent_stop>>("stop_agent"),
-                           exported<wait_for_agent>("wait_for_agent"),
-                           {}};
+PyMethodDef functions[] = {
+    exported<open_worker>("open_worker"),
+    exported<kPlain<hearsay_worker_self>>("worker_id"),
+    exported<kPlain<hearsay_worker_incarnation>>("incarnation"),
+    exported<kPlain<hearsay_worker_max_message_bytes>>("max_message_bytes"),
+    exported<try_send>("try_send"),
+    exported<send>("send"),
+    exported<send_to_all>("send_to_all"),
+    exported<kPlain<hearsay_worker_count_refusals>>("count_refusals"),
+    exported<wait_for_message>("wait_for_message"),
+    exported<kAct<hearsay_worker_confirm>>("confirm"),
+    exported<kAct<hearsay_worker_reject>>("reject"),
+    exported<kAct<hearsay_worker_reject_all>>("reject_all"),
+    exported<kPlain<hearsay_worker_has_unsettled>>("has_unsettled"),
+    exported<kAsk<hearsay_worker_tick>>("tick"),
+    exported<kAct<hearsay_worker_dismiss>>("dismiss"),
+    exported<kPlain<hearsay_worker_earlier_outcomes_lost>>("outcomes_lost"),
+    exported<kPlain<hearsay_worker_dismiss_lost_outcomes>>("dismiss_lost_outcomes"),
+    exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
+    exported<busy_for>("busy_for"),
+    exported<flush_first>("flush_first"),
+    exported<kPlain<hearsay_worker_begin_close>>("begin_close"),
+    exported<close>("close"),
+    exported<new_descriptor>("new_descriptor"),
+    exported<worker_fd>("worker_fd"),
+    exported<kPlain<hearsay_worker_stats>>("stats"),
+    exported<open_observer>("open_observer"),
+    exported<kPlain<hearsay_query_knows>>("knows"),
+    exported<kPlain<hearsay_query_knows_that>>("knows_that"),
+    exported<freshest>("freshest"),
+    exported<freshest_all>("freshest_all"),
+    exported<silent>("silent"),
+    exported<kPlain<hearsay_query_presence>>("presence"),
+    exported<known_by>("known_by"),
+    exported<kAsk<hearsay_query_members>>("members"),
+    exported<find>("find"),
+    exported<kPlain<hearsay_query_coverage>>("coverage"),
+    exported<kAsk<hearsay_query_status>>("status"),
+    exported<kAsk<hearsay_query_health>>("health"),
+    exported<open_watch>("open_watch"),
+    exported<try_next>("try_next"),
+    exported<watch_fd>("watch_fd"),
+    exported<hold>("hold"),
+    exported<publish>("publish"),
+    exported<wait_for_copies>("wait_for_copies"),
+    exported<open_snapshot>("open_snapshot"),
+    exported<next_state>("next_state"),
+    exported<start_agent>("start_agent"),
+    exported<kPlain<hearsay_agent_stop>>("stop_agent"),
+    exported<wait_for_agent>("wait_for_agent"),
+    {}};
 
 PyModuleDef definition{.m_base = PyModuleDef_HEAD_INIT,
                        .m_name = "hearsay._native",

@@ -10,7 +10,6 @@ namespace hearsay::python {
 PyObject* to_python(const hearsay_stamp& stamp);
 PyObject* to_python(const hearsay_message_id& id);
 PyObject* to_python(const hearsay_news& news);
-PyObject* to_python(const hearsay_message& message);  // Copies the payload.
 PyObject* to_python(const hearsay_outcomes& outcomes);
 PyObject* to_python(const hearsay_stats& stats);
 PyObject* to_python(const hearsay_members& members);
@@ -47,8 +46,5 @@ PyObject* to_python(const Answer* answer) {
 // Finds the package's classes, which cannot be imported once the interpreter is exiting. Returns
 // false with an exception set.
 bool import_classes();
-
-// Adds the class Message to the module. Returns false with an exception set.
-bool add_message_class(PyObject* module);
 
 }  // namespace hearsay::python

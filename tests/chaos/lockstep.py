@@ -88,9 +88,10 @@ def offer_load(fleet):
         for worker in workers:
             with suppress(hearsay.Retryable):
                 worker.try_send(random.choice(workers).id, bytes(200))
-            while worker.try_receive() is not None:
-                pass
-            worker.outcomes()
+            while (message := worker.try_receive()) is not None:
+                worker.confirm(message)
+            for outcome in worker.outcomes():
+                worker.dismiss(outcome)
         time.sleep(0.0005)
 
 

@@ -18,13 +18,13 @@ function(add_python_tests prefix)
     add_test(NAME ${prefix}.${name} COMMAND ${ARGN} -q -p no:cacheprovider ${file})
     set_tests_properties(${prefix}.${name} PROPERTIES ENVIRONMENT "${environment}")
   endforeach()
-  # It starts an interpreter for each of several hundred rows.
+  # It starts an interpreter for each of 150 rows.
   set_tests_properties(${prefix}.test_endings PROPERTIES TIMEOUT 1800 COST 1000)
 endfunction()
 
 add_python_tests(python ${PYTEST})
 
-# The package reads CPython's frames, which differ from one version to the next.
+# Versions of CPython differ in when signal handlers run, and in asyncio.
 set(HEARSAY_MORE_PYTHONS "" CACHE STRING "Other interpreters to test with, each with pytest and gevent")
 foreach(python IN LISTS HEARSAY_MORE_PYTHONS)
   execute_process(COMMAND ${python} -c "import sys; print(end='%d.%d' % sys.version_info[:2])"

@@ -93,6 +93,17 @@ def fates(sender):
     ]
 
 
+def take(worker):
+    """Receives a message, and confirms it."""
+    with worker.receive(PATIENCE) as message:
+        return message
+
+
+async def take_in_task(worker):
+    with await worker.receive() as message:
+        return message
+
+
 def work(error):
     if error:
         raise error

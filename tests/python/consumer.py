@@ -1,13 +1,11 @@
-"""Usage: consumer.py FLEET KIND ENDING CLOSER STYLE
+"""Usage: consumer.py FLEET KIND ENDING CLOSER
 
 Takes one message as w1, and prints "done" if it has handled it. test_endings.py runs each choice.
 """
 
 import sys
 
-FLEET, KIND, ENDING, CLOSER, STYLE = sys.argv[1:]
-MAY_CATCH = KIND == "task that may catch"
-KIND = "task" if MAY_CATCH else KIND
+FLEET, KIND, ENDING, CLOSER = sys.argv[1:]
 if KIND == "greenlet":
     from gevent import monkey
 
@@ -23,16 +21,27 @@ from concurrent.futures import ThreadPoolExecutor  # noqa: E402
 
 import hearsay  # noqa: E402
 
+# A signal's handler may end the worker while the work is still under way.
+EXPECTED = [hearsay.Unsettled] if ENDING.startswith("signal") else []
 gives_up = threading.Event()
+
+
+def close():
+    with contextlib.suppress(*EXPECTED):
+        worker.close(0)
+
+
+async def close_in_task():
+    with contextlib.suppress(*EXPECTED):
+        await worker.close(0)
 
 
 def on_signal(number, frame):
     signal.signal(number, signal.SIG_DFL)
     if ENDING == "signal closes":
-        del number, frame
         if KIND == "task":
-            return asyncio.ensure_future(worker.close(0))
-        worker.close(0)
+            return asyncio.ensure_future(close_in_task())
+        close()
     if KIND == "pool":  # Its threads are joined at exit.
         gives_up.set()
     sys.exit()
@@ -54,51 +63,15 @@ def work():
     print("done", flush=True)
 
 
-# The package judges a function by its bytecode, so the loop must be in the very function that
-# catches, and a row must have no `except` but its own. Hence `consume` is put together from text.
-CONSUME = """
-{async_}def consume():
+def consume():
     try:
-        if STYLE == "for":
-            {async_}for _ in worker:{body}
-        else:
-            while {await_}worker.receive():{body}
-"""
-BODY = """
-                {await_}{work}()
-                if ENDING == "return":
-                    return
-                break"""
-CATCH = """
-    except BaseException:
-        pass
-"""
-CATCH_OR_RAISE = """
-    except BaseException:
-        if CLOSER != "with, caught":
-            raise
-"""
-FINALLY = """
+        for message in worker:
+            with message:
+                work()
+                break
     finally:
         if CLOSER == "own finally":
-            {await_}worker.close(0)
-"""
-
-
-def make_consume():
-    words, ending = {"async_": "", "await_": "", "work": "work"}, FINALLY
-    if KIND == "task":
-        words = {"async_": "async ", "await_": "await ", "work": "work_in_task"}
-    if MAY_CATCH:
-        ending = CATCH_OR_RAISE + FINALLY
-    elif KIND == "task" and CLOSER == "with, caught":
-        ending = CATCH
-    made = {}
-    exec((CONSUME + ending).format(body=BODY.format(**words), **words), globals(), made)
-    return made["consume"]
-
-
-consume = make_consume()
+            close()
 
 
 def run_handler():
@@ -120,9 +93,9 @@ def run_handler():
 
 def take_over():
     threading.main_thread().join()
-    with contextlib.suppress(hearsay.Closed):
+    with contextlib.suppress(hearsay.Closed, *EXPECTED):
         worker.try_receive()
-    worker.close(0)
+    close()
 
 
 def in_threads():
@@ -130,7 +103,7 @@ def in_threads():
     worker = hearsay.Worker(FLEET, "w1", timeout=60)
     print("open", flush=True)
     if CLOSER == "atexit":
-        atexit.register(worker.close, 0)
+        atexit.register(close)
     if CLOSER == "another":
         threading.Thread(target=take_over).start()
     with worker if CLOSER.startswith("with") else contextlib.nullcontext():
@@ -141,7 +114,7 @@ def in_threads():
                 raise
         finally:
             if CLOSER == "finally":
-                worker.close(0)
+                close()
 
 
 async def work_in_task():
@@ -158,10 +131,23 @@ async def work_in_task():
     work()
 
 
+async def consume_in_task():
+    try:
+        async for message in worker:
+            with message:
+                return await work_in_task()
+    except BaseException:
+        if CLOSER != "with, caught":
+            raise
+    finally:
+        if CLOSER == "own finally":
+            await close_in_task()
+
+
 async def take_over_in_task():
-    with contextlib.suppress(hearsay.Closed):
+    with contextlib.suppress(hearsay.Closed, *EXPECTED):
         worker.try_receive()
-    await worker.close(0)
+    await close_in_task()
 
 
 async def in_tasks():
@@ -169,13 +155,13 @@ async def in_tasks():
     worker = await hearsay.AsyncWorker(FLEET, "w1", timeout=60)
     print("open", flush=True)
     if CLOSER == "atexit":
-        atexit.register(lambda: asyncio.run(worker.close(0)))
+        atexit.register(lambda: asyncio.run(close_in_task()))
     async with worker if CLOSER.startswith("with") else contextlib.nullcontext():
         try:
-            await asyncio.wait([asyncio.create_task(consume())])
+            await asyncio.wait([asyncio.create_task(consume_in_task())])
         finally:
             if CLOSER == "finally":
-                await worker.close(0)
+                await close_in_task()
             if CLOSER == "another":
                 await asyncio.create_task(take_over_in_task())
 

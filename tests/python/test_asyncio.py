@@ -4,10 +4,10 @@ import os
 import threading
 
 import pytest
-from conftest import PATIENCE, fates, in_event_loop
+from conftest import PATIENCE, in_event_loop, take_in_task
 
 import hearsay
-from hearsay import AsyncWorker, Fate
+from hearsay import AsyncWorker
 
 
 @in_event_loop
@@ -16,7 +16,8 @@ async def test_tasks_send_and_receive_on_one_worker_under_back_pressure(fleet):
 
     async def echo(worker):
         async for message in worker:
-            await worker.send(message.sender, message.payload)
+            with message:
+                await worker.send(message.sender, message.payload)
 
     async def send_all(worker, peer):
         for payload in payloads:
@@ -25,7 +26,7 @@ async def test_tasks_send_and_receive_on_one_worker_under_back_pressure(fleet):
     async with AsyncWorker(fleet, "w0") as client, AsyncWorker(fleet, "w1") as server:
         tasks = asyncio.gather(echo(server), send_all(client, server.id))
         for payload in payloads:
-            assert (await client.receive()).payload == payload
+            assert (await take_in_task(client)).payload == payload
         await client.close()
     await tasks
     assert {outcome.fate for outcome in client.outcomes()} == {hearsay.Fate.DELIVERED}
@@ -38,7 +39,8 @@ async def test_a_cancelled_receive_takes_nothing(fleet):
         await asyncio.sleep(0)
         worker.try_send(worker.id, b"x")
         cancelled.cancel()
-        assert (await patient).payload == b"x"
+        with await patient as message:
+            assert message.payload == b"x"
         with pytest.raises(hearsay.TimedOut):
             await worker.receive(0.01)
 
@@ -52,7 +54,7 @@ async def test_a_backlog_does_not_starve_other_tasks(fleet):
             await asyncio.sleep(0.005)
         other = asyncio.create_task(asyncio.sleep(0))
         for _ in range(200):
-            await worker.receive()
+            await take_in_task(worker)
         assert other.done()
 
 
@@ -98,42 +100,9 @@ async def test_a_flush_does_not_wait_for_later_messages(fleet, w1):
 
 
 @in_event_loop
-async def test_a_task_confirms_no_message_of_another(fleet, w0):
-    async def handle(worker):
-        async for message in worker:
-            await (stuck if message.payload == b"slow" else asyncio.sleep(0))
-            fast_is_done.set()
-
-    stuck, fast_is_done = asyncio.Future(), asyncio.Event()
-    async with AsyncWorker(fleet, "w1") as worker:
-        tasks = asyncio.gather(handle(worker), handle(worker))
-        w0.send(worker.id, b"slow")
-        w0.send(worker.id, b"fast")
-        await fast_is_done.wait()
-        tasks.cancel()
-        await asyncio.wait([tasks])
-    assert fates(w0) == [Fate.UNKNOWN] * 2
-
-
-@in_event_loop
-async def test_a_receive_that_runs_in_a_task_of_its_own_is_still_confirmed(fleet, w0):
-    async def next_message(worker):
-        return await worker.receive()
-
-    worker = await AsyncWorker(fleet, "w1")
-    for _ in range(3):
-        w0.send(worker.id, b"x")
-    await asyncio.wait_for(worker.receive(), PATIENCE)
-    await asyncio.create_task(next_message(worker))
-    await asyncio.create_task(worker.receive())
-    await asyncio.create_task(worker.close())
-    assert fates(w0) == [Fate.DELIVERED] * 3
-
-
-@in_event_loop
 async def test_sending_to_all_waits_for_room(fleet):
     async def take(worker):
-        return [len((await worker.receive()).payload) for _ in range(40)]
+        return [len((await take_in_task(worker)).payload) for _ in range(40)]
 
     a, b, c = [await AsyncWorker(fleet, name) for name in ("w0", "w1", "w2")]
     readers = asyncio.gather(take(b), take(c))
@@ -173,7 +142,7 @@ async def test_sends_that_overlap_keep_the_order_in_which_they_began(fleet, size
     async with AsyncWorker(fleet, "w0") as sender:
         sends = asyncio.gather(*map(send, range(200)))
         async with AsyncWorker(fleet, "w1") as reader:
-            assert [(await reader.receive()).payload[0] for _ in range(200)] == list(range(200))
+            assert [(await take_in_task(reader)).payload[0] for _ in range(200)] == list(range(200))
         assert [id.number for id in await sends] == list(range(1, 201))
 
 

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, eventually, in_event_loop, run, work
+from conftest import PATIENCE, eventually, in_event_loop, run
 
 import hearsay
 from hearsay import AsyncWorker
@@ -50,14 +50,15 @@ def test_a_verdict_is_raised_once_to_each_handler(w0):
         w0.close()
 
 
-def test_a_handler_that_closes_second_has_its_message_confirmed(w0, w1, monkeypatch):
+@pytest.mark.parametrize("mode", hearsay.Confirm)
+def test_close_gives_a_handler_time_to_confirm(w0, open_worker, monkeypatch, mode):
     monkeypatch.setattr(hearsay._base_worker, "HANDLER_GRACE", PATIENCE)
+    worker = open_worker("w1", confirm=mode)
     w0.send(1, b"")
-    w1.receive(PATIENCE)
-    with ThreadPoolExecutor() as pool:
-        pool.submit(w1.close, PATIENCE)
-        eventually(lambda: w1._live is None)
-        w1.close(PATIENCE)
+    with ThreadPoolExecutor() as pool, worker.receive(PATIENCE):
+        closing = pool.submit(worker.close, PATIENCE)
+        eventually(lambda: worker._live is None)
+    closing.result()
     w0.flush(PATIENCE)
 
 
@@ -162,7 +163,7 @@ def test_an_open_that_waits_for_its_agent_lets_other_greenlets_run(fleet):
     assert run(fleet, program) == "ran\n"
 
 
-def test_a_greenlet_that_drops_a_closed_worker_answers_for_its_failures(fleet):
+def test_a_greenlet_that_has_dismissed_its_failures_may_drop_the_closed_worker(fleet):
     program = """
         from gevent import monkey; monkey.patch_all()
         import gevent, hearsay
@@ -173,7 +174,7 @@ def test_a_greenlet_that_drops_a_closed_worker_answers_for_its_failures(fleet):
                 worker.send(3, b"")
             close(worker)
             gevent.sleep(0.01)
-            print(len(worker.outcomes()))
+            print(len([worker.dismiss(outcome) for outcome in worker.outcomes()]))
             del worker
 
         def close(worker):
@@ -199,33 +200,3 @@ def test_a_closed_worker_that_is_left_until_exit_under_gevent_goes_quietly(fleet
         print(len(worker.outcomes()))
     """
     assert run(fleet, program) == "1\n"
-
-
-@pytest.mark.parametrize("error", [None, LookupError])
-def test_sessions_in_a_retry_loop_answer_for_what_they_read_after_closing(fleet, w1, error):
-    class Service:
-        def session(self):
-            self.worker = hearsay.Worker(fleet, "w0")
-            self.worker.send(1, b"", expires=0)
-            with pytest.raises(hearsay.Undelivered):
-                self.worker.close(PATIENCE)
-            counts.append(len(self.worker.outcomes()))
-
-    def retry(service):
-        for _ in range(2):
-            try:
-                service.session()
-            except LookupError:
-                pass
-
-    def retry_with_the_work(service):
-        for _ in range(2):
-            try:
-                service.session()
-                work(error)
-            except LookupError:
-                pass
-
-    counts = []
-    (retry_with_the_work if error else retry)(Service())
-    assert counts == [1, 2 if error else 1]

@@ -11,11 +11,10 @@ from conftest import PATIENCE, fates, new_fleet_file
 import hearsay
 from hearsay import Fate
 
-KINDS = ["main", "thread", "pool", "greenlet", "task", "task that may catch"]
-ORDERLY = ["return", "break"]
-ENDINGS = [*ORDERLY, "raise", "cancel", "signal exits", "signal closes"]
+KINDS = ["main", "thread", "pool", "greenlet", "task"]
+ENDINGS = ["done", "raise", "cancel", "signal exits", "signal closes"]
 CLOSERS = ["with", "with, caught", "finally", "own finally", "atexit", "another"]
-ROWS = list(itertools.product(KINDS, ENDINGS, CLOSERS, ["for", "receive"]))
+ROWS = list(itertools.product(KINDS, ENDINGS, CLOSERS))
 
 
 @pytest.fixture(scope="module")
@@ -27,11 +26,11 @@ def sender(tmp_path_factory):
             worker.abandon()
 
 
-@pytest.mark.parametrize("kind, ending, closer, style", ROWS)
-def test_delivered_means_done(sender, kind, ending, closer, style):
+@pytest.mark.parametrize("kind, ending, closer", ROWS)
+def test_delivered_means_done(sender, kind, ending, closer):
     fleet, w0 = sender
     program = Path(__file__).with_name("consumer.py")
-    command = [sys.executable, program, fleet, kind, ending, closer, style]
+    command = [sys.executable, program, fleet, kind, ending, closer]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen(command, **pipes) as consumer:
         try:
@@ -40,11 +39,7 @@ def test_delivered_means_done(sender, kind, ending, closer, style):
             out, err = consumer.communicate(timeout=PATIENCE)
         finally:
             consumer.kill()
-    if (kind, ending, style) == ("task that may catch", "break", "receive"):
-        # It ends where a catch could have led, so either fate is true.
-        assert fates(w0) in ([Fate.DELIVERED], [Fate.UNKNOWN])
-        assert (out, err) == ("began\ndone\n", "")
-    elif ending in ORDERLY:
+    if ending == "done":
         assert (fates(w0), out, err) == ([Fate.DELIVERED], "began\ndone\n", "")
     else:
         assert (fates(w0), out) == ([Fate.UNKNOWN], "began\n"), err

@@ -3,7 +3,7 @@ import math
 import time
 
 import pytest
-from conftest import PATIENCE, eventually
+from conftest import PATIENCE, eventually, take
 
 import hearsay
 from hearsay import Cause, Holdup, IncidentKind
@@ -66,6 +66,6 @@ def test_health_names_what_slow_messages_wait_for(w0, w1, observer):
         assert time.monotonic() < deadline
         w0.send(w1.id, b"late")
         time.sleep(0.4)
-        w1.receive()
+        take(w1)
     assert slow[0][:3] == (w1.id, w0.id, Holdup.READER)
     assert slow[0].percent > 50 and slow[0].wait > 0.25

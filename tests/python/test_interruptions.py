@@ -69,10 +69,11 @@ def test_an_interrupted_receive_has_taken_nothing(w0, open_worker, mode, call):
                         message = worker.receive() if call == "receive" else worker.try_receive()
                     storm.is_on = False
                     messages.append(message)
+                    if mode is Confirm.ONE_AT_A_TIME:
+                        worker.confirm(message)
     assert [message.id.number for message in messages] == list(range(1, w0.stats().sent + 1))
     for message in {Confirm.MANUAL: messages[-1:], Confirm.INDIVIDUAL: messages}.get(mode, []):
         worker.confirm(message.id)
-    worker.try_receive()
     worker.close()
     assert set(fates(w0)) == {Fate.DELIVERED}
 
@@ -86,8 +87,9 @@ def test_an_interrupted_receive_of_a_task_has_taken_nothing(fleet, w0):
                 while worker.stats().unread:
                     with contextlib.suppress(Interruption):
                         storm.arm()
-                        await worker.receive()
+                        message = await worker.receive()
                         storm.is_on = False
+                        worker.confirm(message)
                         count += 1
         worker.abandon()
         return count
@@ -97,18 +99,16 @@ def test_an_interrupted_receive_of_a_task_has_taken_nothing(fleet, w0):
 
 def test_an_interrupted_call_of_outcomes_has_taken_nothing(w0):
     storm, told = Storm(), []
-    while storm.count < 200:
-        w0.send_to_all([1, 2, 3], b"", expires=0)
-        with contextlib.suppress(hearsay.Undelivered):
-            w0.flush(PATIENCE)
-        with storm:
-            found = None
-            while found is None:
+    with storm:
+        while storm.count < 200:
+            w0.send_to_all([1, 2, 3], b"", expires=0)
+            with contextlib.suppress(hearsay.Undelivered):
+                w0.flush(PATIENCE)
+            for _ in range(200):  # A call is too short to be hit often.
                 with contextlib.suppress(Interruption):
                     storm.arm()
-                    found = w0.outcomes()
+                    told += w0.outcomes()
                     storm.is_on = False
-        told += found
     assert sum(one.last.number - one.first.number + 1 for one in told) == w0.stats().sent
 
 
@@ -126,7 +126,8 @@ def test_a_message_that_finds_no_memory_comes_with_the_next_receive(fleet, w0):
             worker.receive()
         except MemoryError:
             resource.setrlimit(resource.RLIMIT_AS, limit)
-            print(len(worker.receive(1).payload))
+            with worker.receive(1) as message:
+                print(len(message.payload))
         worker.close()"""
     w0.send(1, payload)
     assert run(fleet, program) == f"{len(payload)}\n"

@@ -1,7 +1,7 @@
 """What only a whole program shows: how it exits, and how it runs under gevent."""
 
 import pytest
-from conftest import eventually, fates, run, slow_to_start
+from conftest import eventually, fates, run
 
 from hearsay import Cause, Fate
 
@@ -25,7 +25,7 @@ def test_closing_works_while_the_interpreter_exits(fleet, w0, last_act):
     start = """
         import atexit, threading, hearsay
         worker = hearsay.Worker(FLEET, "w1")
-        worker.receive()"""
+        worker.confirm(worker.receive())"""
     run(fleet, start + LAST_ACTS[last_act])
     assert fates(w0) == [Fate.DELIVERED]
     eventually(lambda: w0.presence(1).cause is Cause.CLOSED)
@@ -55,15 +55,16 @@ def test_every_wait_lets_other_greenlets_run(fleet_file):
     program = """
         from gevent import monkey; monkey.patch_all()
         import gevent, hearsay
+        drain = lambda worker: len([worker.confirm(message) for message in worker])
         agents = gevent.spawn_later(0.01, lambda: [hearsay.Agent(FLEET, m) for m in ("m0", "m1")])
         a, b = (hearsay.Worker(FLEET, name, timeout=None) for name in ("w0", "w1"))
-        reader = gevent.spawn(lambda: sum(1 for _ in b))
+        reader = gevent.spawn(lambda: drain(b))
         a.send(1, b"")
         a.flush()
         late = gevent.spawn_later(0.01, hearsay.Worker, FLEET, "w3")
         for _ in range(20):
             a.send(3, bytes(1 << 20))
-        gevent.spawn(lambda: sum(1 for _ in late.get()))
+        gevent.spawn(lambda: drain(late.get()))
         a.send(1, b"")
         a.close(None)
         b.close()
@@ -71,49 +72,3 @@ def test_every_wait_lets_other_greenlets_run(fleet_file):
         agents.get()[0].wait()
         print(reader.get(), {outcome.fate.name for outcome in a.outcomes()})"""
     assert run(fleet_file, program) == "2 {'DELIVERED'}\n"
-
-
-@slow_to_start
-def test_a_greenlet_confirms_no_message_of_another(fleet, w0):
-    for _ in range(2):
-        w0.send(1, b"x")
-    program = """
-        from gevent import monkey; monkey.patch_all()
-        import gevent, gevent.event, hearsay
-        worker, taken = hearsay.Worker(FLEET, "w1"), gevent.event.Event()
-        slow = gevent.spawn(lambda: (worker.receive(), taken.set(), gevent.sleep(600)))
-        taken.wait()
-        worker.receive()
-        slow.kill()
-        worker.close()"""
-    run(fleet, program)
-    assert fates(w0) == [Fate.UNKNOWN] * 2
-
-
-@pytest.mark.parametrize("patch", ["", "from gevent import monkey; monkey.patch_all()"])
-@pytest.mark.parametrize(
-    "last_act, fate",
-    [
-        ("pass", Fate.DELIVERED),
-        ("raise KeyboardInterrupt", Fate.UNKNOWN),
-        ("sys.exit()", Fate.UNKNOWN),
-        ("threading.excepthook = lambda failure: None; 1 / 0", Fate.UNKNOWN),
-    ],
-)
-@slow_to_start
-def test_a_thread_confirms_its_message_only_by_returning(fleet, w0, patch, last_act, fate):
-    w0.send(1, b"x")
-    program = f"""
-        {patch}
-        import sys, threading, time, hearsay
-        worker = hearsay.Worker(FLEET, "w1")
-        def handle():
-            worker.receive()
-            {last_act}
-        thread = threading.Thread(target=handle)
-        thread.start()
-        thread.join()
-        time.sleep(0.01)  # Its greenlet ends a moment later.
-        worker.close()"""
-    run(fleet, program)
-    assert fates(w0) == [fate]

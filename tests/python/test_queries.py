@@ -5,7 +5,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, eventually
+from conftest import PATIENCE, eventually, take
 
 import hearsay
 from hearsay import Cause
@@ -19,7 +19,7 @@ def observer(fleet):
 
 def test_an_observer_learns_who_holds_what(observer, w0, w1):
     w0.send(w1.id, b"")
-    stamp = w1.receive(PATIENCE).stamp
+    stamp = take(w1).stamp
 
     def holders():
         w1.try_receive()  # A silent worker is left out.
@@ -44,7 +44,7 @@ def test_freshest_answers_about_a_named_incarnation(observer, open_worker):
         subject = open_worker("w0")
         incarnations.append(subject.incarnation)
         subject.send(reader.id, b"")
-        reader.receive(PATIENCE)
+        take(reader)
 
         def is_named():
             reader.try_receive()
@@ -62,7 +62,7 @@ def test_freshest_all_keeps_each_subjects_holders_apart(observer, open_worker):
     readings = {worker.id: [] for worker in workers}
     for sender, reader in itertools.permutations(workers, 2):
         sender.send(reader.id, b"")
-        message = reader.receive(PATIENCE)
+        message = take(reader)
         readings[sender.id].insert(0, (reader.id, reader.incarnation, message.send_count))
 
     def settled():

@@ -6,7 +6,7 @@ import functools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, in_event_loop, new_fleet_file
+from conftest import PATIENCE, in_event_loop, new_fleet_file, take
 
 from hearsay import Agent, AsyncWorker, MessageId, NoRoom, TimedOut
 
@@ -56,8 +56,7 @@ def test_a_large_send_that_does_not_wait_keeps_no_room_from_small_ones(w0, open_
         while send(2, PAYLOAD, expires=PATIENCE):
             sent += 1
     for _ in range(sent):
-        receiver.receive(PATIENCE)
-    receiver.try_receive()
+        take(receiver)
     w0.flush(PATIENCE)
     for _ in range(20):
         w0.try_send(2, PAYLOAD[:10_000])
@@ -90,7 +89,8 @@ def test_a_large_send_that_waits_in_slices_gets_through_a_stream(tmp_path, to_al
                     while True:
                         sender.try_send(2, bytes(200))
                 for _ in range(20):
-                    receiver.try_receive()
+                    if message := receiver.try_receive():
+                        receiver.confirm(message)
                 await asyncio.sleep(0.001)
 
         streaming = asyncio.create_task(stream())

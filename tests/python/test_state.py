@@ -1,14 +1,14 @@
 import asyncio
 
 import pytest
-from conftest import PATIENCE, eventually
+from conftest import PATIENCE, eventually, take
 
 import hearsay
 
 
 def test_a_keeper_is_named_until_it_lets_go(fleet, w0, w1):
     w0.send(w1.id, b"state")
-    message = w1.receive(PATIENCE)
+    message = take(w1)
     with pytest.raises(hearsay.InvalidArgument):
         w1.hold(w0.id, hearsay.Stamp(w0.incarnation, 1000))
     w1.hold(w0.id, message.stamp)
@@ -70,9 +70,9 @@ def test_news_names_the_third_parties_asked_about(open_worker, w0, about, named)
     messages, stamps = [], [hearsay.Stamp()]
     for _ in range(2):
         w2.send(w0.id, b"")
-        stamps.append(w0.receive(PATIENCE).stamp)
+        stamps.append(take(w0).stamp)
         w0.send(w1.id, b"payload")
-        messages.append(w1.receive(PATIENCE))
+        messages.append(take(w1))
     for message, before, after in zip(messages, stamps, stamps[1:]):
         assert message.payload == b"payload"
         assert message.news.entries == (((w2.id, before, after),) if named else ())

@@ -4,7 +4,7 @@ import selectors
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, eventually
+from conftest import PATIENCE, eventually, take
 
 import hearsay
 from hearsay import Fate
@@ -33,15 +33,15 @@ def test_any_buffer_can_be_sent_and_a_payload_outlives_the_next_receive(w0, w1):
     payloads.append(os.urandom(w0.max_message_bytes))
     for payload in payloads:
         w0.send(w1.id, payload)
-    messages = [w1.receive(PATIENCE) for _ in payloads]
+    messages = [take(w1) for _ in payloads]
     w1.close()
     assert [message.payload for message in messages] == [bytes(payload) for payload in payloads]
 
 
-def test_leaving_a_with_block_confirms_and_flushes(fleet):
+def test_leaving_a_with_block_flushes(fleet):
     with hearsay.Worker(fleet, "w0") as sender, hearsay.Worker(fleet, "w1") as receiver:
         sent = sender.send(receiver.id, b"x")
-        receiver.receive(PATIENCE)
+        take(receiver)
     assert sender.outcomes() == [hearsay.Outcome(sent, sent, Fate.DELIVERED)]
     sender.close()
     with pytest.raises(hearsay.Closed):
@@ -70,10 +70,12 @@ def test_manual_confirming(w0, open_worker):
     w0.flush(PATIENCE)
 
 
-def test_confirming_a_message_instead_of_its_id_says_so(w0):
-    w0.send(w0.id, b"")
-    with pytest.raises(TypeError, match=r"use message\.id"):
-        w0.confirm(w0.receive(PATIENCE))
+def payloads_of(worker):
+    payloads = []
+    for message in worker:
+        with message:
+            payloads.append(message.payload)
+    return payloads
 
 
 def test_iterating_ends_when_the_queue_is_drained(w0, w1):
@@ -81,7 +83,7 @@ def test_iterating_ends_when_the_queue_is_drained(w0, w1):
         w0.send(w1.id, payload)
     eventually(lambda: w1.stats().unread == 2)
     w1.stop_receiving()
-    assert [message.payload for message in w1] == [b"1", b"2"]
+    assert payloads_of(w1) == [b"1", b"2"]
 
 
 def test_a_full_channel_refuses_or_waits(w0, open_worker):
@@ -105,12 +107,12 @@ def test_one_payload_goes_to_all_that_have_room(w0, w1, open_worker):
     sent, unknown, full = w0.send_to_all(iter([w1.id, 99, absent]), payload)
     assert (type(unknown), type(full)) == (hearsay.UnknownWorker, hearsay.NoRoom)
     assert "worker" in str(unknown) and "send buffer" in str(full)
-    message = w1.receive(PATIENCE)
+    message = take(w1)
     assert (message.id, message.payload) == (sent, payload)
     assert isinstance(w0.send_to_all([absent], payload, timeout=0.03)[0], hearsay.TimedOut)
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(w0.send_to_all, [absent, w1.id], payload, None)
-        second = w1.receive(PATIENCE)
+        second = take(w1)
         open_worker("w3")
         assert [id.receiver for id in waiting.result()] == [absent, w1.id]
     assert second.id.number == 2 and w1.try_receive() is None
@@ -123,7 +125,7 @@ def test_threads_share_a_worker(w0, w1):
 
     with ThreadPoolExecutor() as pool:
         senders = [pool.submit(send_all, thread) for thread in range(3)]
-        received = [tuple(map(int, w1.receive(PATIENCE).payload.split())) for _ in range(6000)]
+        received = [tuple(map(int, take(w1).payload.split())) for _ in range(6000)]
     for thread, sender in enumerate(senders):
         sender.result()
         assert [count for source, count in received if source == thread] == list(range(2000))
@@ -131,7 +133,7 @@ def test_threads_share_a_worker(w0, w1):
 
 def test_closing_ends_another_threads_loop(w0, w1):
     with ThreadPoolExecutor() as pool:
-        payloads = pool.submit(lambda: [message.payload for message in w1])
+        payloads = pool.submit(payloads_of, w1)
         w0.send(w1.id, b"x")
         w0.flush(PATIENCE)
         w1.close()
@@ -158,6 +160,9 @@ def test_a_worker_can_be_given_to_a_selector(w0, w1):
         (lambda w: w.receive(-1), hearsay.TimedOut, "no message"),
         (lambda w: w.receive(float("nan")), hearsay.InvalidArgument, "NaN"),
         (lambda w: w.close(float("nan")), hearsay.InvalidArgument, "NaN"),
+        (lambda w: w.confirm(None), TypeError, "a message or its id"),
+        (lambda w: w.reject(1), TypeError, "a message or its id"),
+        (lambda w: w.dismiss(w.outcomes()), TypeError, "one Outcome"),
         (lambda w: w.find("nobody"), hearsay.UnknownWorker, "nobody"),
         (lambda w: w.find("w1\0"), ValueError, "null"),
         (lambda w: w.known_by([0, "w1"], 0), TypeError, "find"),
