@@ -178,13 +178,14 @@ def test_an_asker_whose_clock_is_not_the_agents_is_refused(shell):
 def test_a_worker_that_the_agent_lacks_is_not_denied_its_holders(shell):
     shell.boot("--machines 1 --workers 1")
     shell.until("freshest")
-    shutil.copy(shell.folder / "fleet.toml", shell.folder / "ahead.toml")
-    shell.run("fleet add worker new --on m0 -f ahead.toml")
-    eventually(lambda: "lacks 1 worker, such as new" in shell.run("freshest -f ahead.toml", 4))
-    [line] = [line for line in shell.last.stdout.decode().splitlines() if line.startswith("new")]
+    file = shell.folder / "fleet.toml"
+    crowd = (f'new{id} = {{ id = {id}, machine = "m0" }}\n' for id in range(1, 501))
+    file.write_text(file.read_text() + "".join(crowd))
+    assert "no room for 500 workers, such as #1" in shell.until("freshest", 4)
+    [line] = [line for line in shell.last.stdout.decode().splitlines() if line.startswith("#1 ")]
     assert "not reliable" in line
     for query in ("silent", "health", "why w0"):
-        eventually(lambda: "such as new" in shell.run(f"{query} -f ahead.toml", 4))
+        eventually(lambda: "such as #1" in shell.run(query, 4))
 
 
 def test_why_says_when_its_holders_are_not_reliable(shell):
