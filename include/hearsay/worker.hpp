@@ -81,7 +81,7 @@ enum Interest : std::uint8_t {
 };
 
 struct WorkerOptions {
-  std::filesystem::path fleet;
+  std::filesystem::path fleet;  ///< The fleet file, its `run_dir`, or a machine's folder in that.
   std::string name;
   Confirm confirm = Confirm::automatic;
   Duration timeout = std::chrono::seconds(10);  ///< How long `open` waits for the agent.
@@ -89,6 +89,9 @@ struct WorkerOptions {
   /// The names of the third parties that `News::entries` lists; or all, later members included.
   std::vector<std::string> news_about = {};
   bool news_about_all = false;
+  /// A worker that has moved opens only once its old machine has evicted it. This states that the
+  /// old machine is off. If it is not, the worker can be open on both, and read out of order.
+  bool take_over = false;
 };
 
 struct SendOptions {

@@ -17,6 +17,7 @@ struct Applicant {
   MappedNames names;
   NewsSubjects news_subjects;
   Role role;
+  bool takes_over;
 };
 
 // `home` knows every name in the options.
@@ -28,7 +29,23 @@ Applicant identify(const LocalAgent& home, const WorkerOptions& options, Role ro
     const WorkerId subject = home.names->worker(name)->id;
     subjects[subject / kBlockCells] |= bit_of(subject);
   }
-  return {entry.id, "worker " + options.name, home.view.site(), home.names, subjects, role};
+  return {entry.id, "worker " + options.name, home.view.site(), home.names, subjects,
+          role,     options.take_over};
+}
+
+tl::unexpected<Error> explain_hold(View view, const Applicant& applicant, MachineId holder) {
+  const Status status = ViewReader(view, nullptr).status(view.time_at(os::now()));
+  const bool can_change = status.metric("record_can_change") != 0;
+  return applicant.site.no_agent(fmt::format(
+      "waits for machine {} to release {}, which may still be open there: {}",
+      applicant.names.machine_name(holder), applicant.title,
+      can_change
+          ? "start or reconnect that machine's agent; or, once the machine is off, open with "
+            "take_over or run `hearsay fleet move worker` again with --force"
+      : status.metric("record_entry") == 0
+          ? "no worker moves until all of the witnesses have started once"
+          : "no worker moves until most of the witnesses are heard, or `hearsay fleet recover` has "
+            "given them up"));
 }
 
 // Why the agent cannot start this worker now, if there is a reason.
@@ -47,7 +64,9 @@ Result<> check_agent(View view, const Applicant& applicant) {
     return site.no_agent(fmt::format("is waiting for witnesses: {}", fmt::join(names, ", ")));
   }
   const Latch<Permit>* permit = view.permit(applicant.id);
-  if (permit == nullptr || !permit->load().hosted) {
+  const Permit state = permit != nullptr ? permit->load() : Permit();
+  if (state.is_held && !applicant.takes_over) return explain_hold(view, applicant, state.held_by);
+  if (!state.is_held && !state.hosted) {
     return site.no_agent(
         fmt::format("has no mailbox for {}: its log may say why", applicant.title));
   }
@@ -92,6 +111,8 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
 Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& applicant,
                       Time deadline) {
   MailboxHeader& header = *seat.mailbox.header;
+  // It counts only for this move, and while this process has the lock.
+  header.takes_over.store(applicant.takes_over ? seat.permit->load().moves : 0);
   const std::uint64_t request =
       Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects, applicant.role);
   seat.agent_bell.ring();
@@ -101,12 +122,17 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (seat.permit->load().request == request) return {};
+    const Permit permit = seat.permit->load();
+    if (permit.request == request) return {};
+    if (!permit.hosted && !(permit.is_held && header.takes_over.load() == permit.moves))
+      until = std::min(until, os::now() + kLifeEvery);
     const Time now = os::now();
     if (now >= until || view.removed(now) || seat.memory.is_unlinked()) break;
     header.life.store(view.view().time_at(now), std::memory_order_relaxed);
     if (!os::futex_wait(header.futex, seen, std::min(until, now + kLifeEvery))) until = deadline;
   }
+  if (const Permit permit = seat.permit->load(); permit.is_held)
+    return explain_hold(view.view(), applicant, permit.held_by);
   return check_agent(view.view(), applicant).and_then([&]() -> Result<> {
     return applicant.site.no_agent("has not given an incarnation to " + applicant.title);
   });
