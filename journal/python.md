@@ -48,6 +48,8 @@ slice also waits for what others have sent since.
 
 ## Who is handling a message
 
+This describes the package up to 0.4.0. [Programs now settle their messages](python-settling.md), and only `MANUAL` still asks who is calling.
+
 The library confirms single messages, and the package notes which thread, greenlet or task got each. Two other signs were
 rejected without a trial. The life of the `Message` object fails both ways: `receive().payload` drops it before the handling,
 and a list of messages keeps it after. Asking only `current_task()` inside the coroutine names the wrong task under

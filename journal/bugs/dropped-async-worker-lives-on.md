@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), leads
 - Promises: P7
-- Test: `test_a_dropped_async_worker_ends` in tests/python/test_answering.py
+- Test: `test_a_dropped_async_worker_ends` in tests/python/test_settling.py
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients, and the model that fixed the clients
 - Promises: P11
-- Test: `test_a_greenlet_that_drops_a_closed_worker_answers_for_its_failures` in tests/python/test_closing.py
+- Test: `test_a_greenlet_that_has_dismissed_its_failures_may_drop_the_closed_worker` in tests/python/test_closing.py
 - Cost: dropping such a worker starts a thread
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P12, P13
-- Test: `test_greenlets_of_one_thread_have_a_hand_each` in tests/python/test_answering.py
+- Test: `test_a_second_greenlet_is_refused` in tests/python/test_batches.py
 - Cost: none
 
 ## How it showed

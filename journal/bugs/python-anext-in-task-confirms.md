@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), review-core
 - Promises: P12, P13, M3
-- Test: `test_a_step_that_runs_in_a_task_of_its_own_is_its_callers` in tests/python/test_answering.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P12, M3
-- Test: `test_generators_that_helper_tasks_drive_have_a_hand_each` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: The last message of such a generator is `unknown` unless the program confirms it
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, P13
-- Test: tests/python/test_dispatchers.py, and `test_an_error_that_a_dispatcher_in_c_has_caught_is_not_dealt_with` in tests/python/test_callbacks.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: an error that the program catches does not count as dealt with unless the function that raised is shown to have been run directly
 
 ## How it showed

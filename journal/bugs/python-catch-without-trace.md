@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the model that fixed the clients
 - Promises: P13, M3
-- Test: `test_a_catch_that_leaves_no_trace_is_no_return` in tests/python/test_catching.py, and two rows of `test_delivered_means_done` in tests/python/test_endings.py
+- Test: `test_delivered_means_done` in tests/cli/test_endings.py
 - Cost: where a catch could have led to the `close`, an orderly stop leaves the last message `unknown` unless the program confirms it
 
 ## How it showed

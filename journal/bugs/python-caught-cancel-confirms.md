@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), review-core
 - Promises: P13, M3
-- Test: `test_a_task_that_catches_its_cancellation_has_not_returned` in tests/python/test_answering.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P13, M3
-- Test: `test_a_catch_that_leaves_no_trace_is_no_return` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: a manager whose variable is bound twice counts as catching
 
 ## How it showed

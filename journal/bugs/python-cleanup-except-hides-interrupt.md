@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), later fixes to clients and answers
 - Promises: B4, P13
-- Test: `test_a_caught_interruption_is_no_return[with_a_drain_in_the_clean_ups_own_except]` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

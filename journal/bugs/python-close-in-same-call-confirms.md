@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, P13
-- Test: `test_a_source_that_closes_answers_for_no_catch_of_its_readers` in tests/python/test_draining.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: a loop that catches errors, over a source that closes the worker, leaves its last message `unknown` unless it confirms
 
 ## How it showed

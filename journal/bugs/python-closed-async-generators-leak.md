@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B5, R1
-- Test: `test_a_closed_generator_is_let_go_and_confirms_nothing` in tests/python/test_callbacks.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), later fixes to clients and answers
 - Promises: P13
-- Test: tests/python/test_generators.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed, and its likely cause

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, P13
-- Test: `test_a_done_callback_confirms_only_by_asking_again` in tests/python/test_callbacks.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: such a message is confirmed only by `confirm`, or by a receive within the callback that got it
 
 ## How it showed

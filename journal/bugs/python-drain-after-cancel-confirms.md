@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, P13
-- Test: `test_a_task_that_was_cancelled_confirms_nothing_by_asking_again` and `test_a_drain_confirms_nothing_that_ctrl_c_cut_short` in tests/python/test_draining.py
+- Test: `test_a_drain_confirms_nothing_that_ctrl_c_cut_short` in tests/python/test_settling.py
 - Cost: before Python 3.13, a failed `TaskGroup` counts as a cancellation, so its message needs `confirm`. So does the last message before a `stop_receiving` to which a caught Ctrl-C could have led
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: P13
-- Test: `test_a_drain_confirms_what_ctrl_c_cannot_have_cut_short` in tests/python/test_draining.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: a `with` block whose manager cannot be found by name still counts as catching, as it does for `close`
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: B4, P13
-- Test: `test_a_drain_confirms_nothing_that_ctrl_c_cut_short` in tests/python/test_draining.py
+- Test: `test_a_drain_confirms_nothing_that_ctrl_c_cut_short` in tests/python/test_settling.py
 - Cost: whoever calls `stop_receiving`, each message in hand to which a caught Ctrl-C could have led ends `unknown`
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P13, P15
-- Test: `test_an_eager_tasks_first_message_is_its_own` in tests/python/test_callbacks.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

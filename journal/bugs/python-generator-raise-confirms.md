@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: M3, P13
-- Test: `test_a_caught_interruption_is_no_return` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: A generator that is closed inside its own `try` or `with` leaves its last message `unknown` at `close`
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: M3
-- Test: `test_a_caught_interruption_is_no_return` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: The last message is `unknown` if the handler gets to `close` only by way of some caught exception
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the model that fixed the clients, from a lead
 - Promises: P13, M3
-- Test: the four `in_the_next_` cases of `test_a_catch_that_leaves_no_trace_is_no_return` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: a polling loop whose helper does anything before it receives, or is in a variable that may change, leaves its last message `unknown`
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: C10, P1
-- Test: `test_close_gives_a_handler_time_to_confirm_individually` in tests/python/test_callbacks.py
+- Test: `test_close_gives_a_handler_time_to_confirm` in tests/python/test_closing.py
 - Cost: a `close` with any message unconfirmed takes a second, if its timeout allows
 
 ## How it showed

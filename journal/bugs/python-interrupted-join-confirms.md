@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P12, P13, C10, P1
-- Test: `test_a_thread_runs_on_after_an_interrupted_join` in tests/python/test_answering.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P6, P13
-- Test: `test_a_callback_of_the_loop_is_over_when_a_task_closes` in tests/python/test_catching.py; `test_the_task_that_awaits_a_step_under_wait_for_has_its_message` and `test_that_task_may_close` in tests/python/test_generators.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

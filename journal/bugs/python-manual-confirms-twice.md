@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: M10, M2, P14
-- Test: `test_a_batch_with_many_gaps_is_confirmed_message_by_message` in tests/python/test_answering.py
+- Test: `test_a_batch_with_many_gaps_is_confirmed_message_by_message` in tests/python/test_batches.py
 - Cost: none
 
 ## How it showed

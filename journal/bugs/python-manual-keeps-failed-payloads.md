@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B5, R1, P1
-- Test: `test_jobs_that_raise_leave_no_payload_and_can_still_be_confirmed` in tests/python/test_callbacks.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

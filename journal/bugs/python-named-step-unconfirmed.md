@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: P13
-- Test: `test_an_error_that_has_reached_the_program_is_dealt_with` in tests/python/test_dispatchers.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P6, P13
-- Test: `test_an_earlier_cancellation_spoils_nothing` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

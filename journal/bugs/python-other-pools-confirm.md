@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the model that fixed the clients, from a lead
 - Promises: P13, M3
-- Test: tests/python/test_libraries.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: an error that a package from another folder catches, such as a retry decorator's, leaves the message `unknown`
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P13, P12, M3
-- Test: `test_delivered_means_done` in tests/python/test_endings.py, and `test_a_pools_next_job_does_not_answer_for_one_that_raised` in tests/python/test_answering.py
+- Test: `test_delivered_means_done` in tests/cli/test_endings.py
 - Cost: none beyond the rule's
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, P7, P1, M24
-- Test: `test_word_of_a_failure_stays_until_its_reader_has_lived_on` in tests/python/test_answering.py, and `Outcomes.AnExceptionAfterClosingLeavesWhatWasTakenThenToTheSuccessor` in tests/runtime/outcomes_test.cpp
+- Test: `test_word_of_a_failure_stays_until_it_is_dismissed` in tests/python/test_dismissing.py
 - Cost: A program that reads failures after `close` and then calls `sys.exit` has its successor told again
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P13
-- Test: `test_a_thread_that_threading_did_not_start_can_return` in tests/python/test_callbacks.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P13
-- Test: `test_the_very_next_receive_confirms_for_a_handler_that_has_returned` in tests/python/test_answering.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: A receive looks at up to 64 other handlers. With more at work, it takes a few receives
 
 ## How it showed

@@ -1,10 +1,10 @@
 # Python: the message of a pool job that has returned is not confirmed by any other receive or by `close`, while the pool keeps its thread
 
 - Rank: 2
-- State: given up
+- State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: none (a sentence of the manual, now corrected)
-- Test: tests/bugs/python-returned-pool-job-unconfirmed.sh, expected to fail
+- Test: `test_a_pools_job_confirms_while_the_pool_keeps_its_thread` in tests/python/test_settling.py
 - Cost: none
 
 ## How it showed
@@ -18,9 +18,11 @@ The handler is the thread, which still runs.
 
 ## Fix
 
-Not changed. The frames do show that the job has returned, but `await asyncio.to_thread(helper)` returns with the
+The package [no longer infers](../python-settling.md) that work was done. The job settles its own message.
+
+Three ways to infer it were weighed before. The frames do show that the job has returned, but `await asyncio.to_thread(helper)` returns with the
 message unhandled in just the same way, and would then be falsely `delivered`. The manual had called a job a handler,
-and now says that a pool's thread has not returned while it waits.
+and then said that a pool's thread has not returned while it waits.
 
 A second look tried to tell the two apart by the job's last instruction: a job that returns the constant `None` has not
 returned the message. But it may have put it in a queue, so that is no proof either. It would turn programs that now get

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: P8, M2
-- Test: `test_sessions_in_a_retry_loop_answer_for_what_they_read_after_closing` in tests/python/test_closing.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P10, M3
-- Test: `test_delivered_means_done` in tests/python/test_endings.py, and `test_no_kind_of_signal_handler_confirms_what_it_interrupted` in tests/python/test_answering.py
+- Test: `test_delivered_means_done` in tests/cli/test_endings.py
 - Cost: A `close` with a message in hand, from a function that began after the receive, walks the heap once
 
 ## How it showed

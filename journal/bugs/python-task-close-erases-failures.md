@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, P15
-- Test: `test_word_of_a_failure_stays_until_its_reader_has_lived_on` in tests/python/test_answering.py
+- Test: `test_word_of_a_failure_stays_until_it_is_dismissed` in tests/python/test_dismissing.py
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: P12, P13, M3
-- Test: `test_tasks_that_share_a_plain_worker_have_a_hand_each` in tests/python/test_answering.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

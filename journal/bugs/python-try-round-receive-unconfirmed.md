@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: P13
-- Test: `test_a_try_round_a_receive_leaves_doubt_only_if_work_is_in_it` in tests/python/test_polling.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: a property in that `try`, even as the timeout, counts as work
 
 ## How it showed

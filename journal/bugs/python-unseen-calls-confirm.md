@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P13, M3
-- Test: `test_a_catch_that_leaves_no_trace_is_no_return` in tests/python/test_catching.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: reading an attribute inside a `try` counts as work, and so does a call whose function cannot be found by name
 
 ## How it showed

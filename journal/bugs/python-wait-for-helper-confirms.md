@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, P12, P13
-- Test: `test_a_message_that_comes_through_wait_for_is_its_callers` in tests/python/test_callbacks.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P13
-- Test: tests/python/test_polling.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: none
 
 ## How it showed

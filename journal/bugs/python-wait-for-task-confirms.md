@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the model that fixed the clients
 - Promises: P12, M3
-- Test: `test_a_task_that_is_only_a_wait_for_has_handled_nothing` in tests/python/test_generators.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: as in [python-async-generator-shares-a-hand](python-async-generator-shares-a-hand.md)
 
 ## How it showed

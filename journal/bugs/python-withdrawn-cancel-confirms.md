@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: B4, P13
-- Test: `test_a_drain_confirms_nothing_whose_cancellation_was_withdrawn` in tests/python/test_draining.py
+- Test: went with [the inference](../python-settling.md)
 - Cost: before a drain, work under `asyncio.timeout` or a `TaskGroup` whose error is caught leaves its message `unknown`
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Python confirms only on proof that the work was done
 
+This was the rule up to 0.4.0. [Explicit settling](../python-settling.md) has replaced it.
+
 The package used to look for signs of failure: a hook on `Thread._invoke_excepthook`, `Task.cancelled()`, and the code of
 the signal handlers that were installed. Where it saw none, it confirmed. Each way to fail without that sign was a bug.
 

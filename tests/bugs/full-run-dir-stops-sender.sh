@@ -27,6 +27,7 @@ def serve(name, fleet, pipe, options):
             while True:
                 try: got.append(w.receive(0.05)) if names["reading"] else (w.coverage(), time.sleep(0.02))
                 except hearsay.TimedOut: pass
+                if "confirm" not in options and w.has_unsettled(): w.confirm(got[-1])
         except hearsay.Error: pass
     threading.Thread(target=read, daemon=True).start(); pipe.send(w.incarnation)
     while True:
