@@ -164,7 +164,8 @@ typedef enum hearsay_confirm {
 /* What makes `hearsay_worker_fd` readable. Combine with `|`. */
 enum { HEARSAY_MESSAGES = 1, HEARSAY_OUTCOMES = 2, HEARSAY_ROOM = 4, HEARSAY_FLUSH = 8 };
 
-/* `fleet` is the fleet file's path. `timeout_ns` is how long to wait for the agent. */
+/* `fleet` is the path of the fleet file or the run folder. `timeout_ns` is how long to wait for the
+ * agent. */
 hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_confirm confirm,
                                  int64_t timeout_ns, hearsay_worker** worker);
 /* The same, for a worker that wants these third parties named in its news. With `news_about` null,
@@ -173,6 +174,14 @@ hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
                                            hearsay_confirm confirm, int64_t timeout_ns,
                                            const char* const* news_about, size_t count,
                                            hearsay_worker** worker);
+/* A worker that has moved opens only once its old machine has evicted it. This flag states that the
+ * old machine is off. If it is not, the worker can be open on both, and read out of order. */
+enum { HEARSAY_TAKE_OVER = 1 };
+/* `hearsay_worker_open_with_news`, with a sum of such flags. */
+hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
+                                            hearsay_confirm confirm, int64_t timeout_ns,
+                                            const char* const* news_about, size_t count,
+                                            unsigned flags, hearsay_worker** worker);
 /* Flushes and ends the incarnation. The handle must still be destroyed. */
 hearsay_code hearsay_worker_close(hearsay_worker* worker, int64_t timeout_ns);
 /* Without a close, this ends the incarnation as a crash would, and confirms nothing. */

@@ -90,9 +90,10 @@ class AsyncWorker(BaseWorker):
         confirm: Confirm = Confirm.ONE_AT_A_TIME,
         timeout: float | None = 10,
         news_about: NewsAbout = (),
+        take_over: bool = False,
     ) -> None:
         super().__init__(confirm)
-        self._options = opener(fleet, name, confirm, news_about), timeout
+        self._options = opener(fleet, name, confirm, news_about, take_over), timeout
         self._opening = asyncio.Lock()
         self._has_opened = False
         self._fetching = asyncio.Semaphore(MOST_FETCHES)

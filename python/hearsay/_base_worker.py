@@ -51,11 +51,16 @@ def packed(news_about: NewsAbout) -> bytes:
     return b"".join(name + b"\0" for name in names)
 
 
-def opener(fleet: Path, name: str, confirm: Confirm, news_about: NewsAbout) -> Callable[[], object]:
+def opener(
+    fleet: Path, name: str, confirm: Confirm, news_about: NewsAbout, take_over: bool
+) -> Callable[[], object]:
     """One attempt to open the worker, which does not wait for an agent to start."""
+    # Text such as "false" must not pass for the statement that a machine is off.
+    if not isinstance(take_over, bool):
+        raise TypeError("take_over takes True or False")
     mode = list(Confirm).index(Confirm(confirm))
     options = os.fsencode(fleet), os.fsencode(name), mode, packed(news_about), news_about is True
-    return lambda: _native.open_worker(*options)
+    return lambda: _native.open_worker(*options, take_over)
 
 
 class Closure:

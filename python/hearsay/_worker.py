@@ -58,9 +58,10 @@ class Worker(BaseWorker, BlockingQueries):
         confirm: Confirm = Confirm.ONE_AT_A_TIME,
         timeout: float | None = 10,
         news_about: NewsAbout = (),
+        take_over: bool = False,
     ) -> None:
         super().__init__(confirm)
-        self._adopt(open_patiently(opener(fleet, name, confirm, news_about), timeout))
+        self._adopt(open_patiently(opener(fleet, name, confirm, news_about, take_over), timeout))
         self._interest: int = Interest.MESSAGES
         self._waiters = Interests()
 

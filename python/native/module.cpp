@@ -70,7 +70,7 @@ PyObject* finished(hearsay_code code) {
 }
 
 PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm,
-                      const Payload& news_about, bool all) {
+                      const Payload& news_about, bool all, bool take_over) {
   // `confirm` is a place in the order of `hearsay.Confirm`.
   static_assert(HEARSAY_CONFIRM_ONE_AT_A_TIME == 0 && HEARSAY_CONFIRM_MANUAL == 1 &&
                 HEARSAY_CONFIRM_INDIVIDUAL == 2);
@@ -82,8 +82,9 @@ PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm
   names.push_back(nullptr);
   hearsay_worker* worker = nullptr;
   const auto code = without_gil([&] {
-    return hearsay_worker_open_with_news(fleet, name, static_cast<hearsay_confirm>(confirm), 0,
-                                         all ? nullptr : names.data(), names.size() - 1, &worker);
+    return hearsay_worker_open_with_flags(fleet, name, static_cast<hearsay_confirm>(confirm), 0,
+                                          all ? nullptr : names.data(), names.size() - 1,
+                                          take_over ? HEARSAY_TAKE_OVER : 0, &worker);
   });
   return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
 }

@@ -26,15 +26,17 @@ Result<MessageId> send_within(Worker& worker, WorkerId peer, Bytes payload, int6
 
 }  // namespace
 
-hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
-                                           hearsay_confirm confirm, int64_t timeout_ns,
-                                           const char* const* news_about, size_t count,
-                                           hearsay_worker** worker) {
+hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
+                                            hearsay_confirm confirm, int64_t timeout_ns,
+                                            const char* const* news_about, size_t count,
+                                            unsigned flags, hearsay_worker** worker) {
   return guard([&]() -> Result<> {
     if (fleet == nullptr) return fail(Errc::invalid_argument, "the fleet file's path is null");
     if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
     if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_AUTOMATIC)
       return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
+    if ((flags & ~unsigned{HEARSAY_TAKE_OVER}) != 0)
+      return fail(Errc::invalid_argument, "flags has a bit that this version does not know");
     const std::span names(news_about, news_about == nullptr ? 0 : count);
     if (std::ranges::count(names, nullptr) != 0)
       return fail(Errc::invalid_argument, "a name in news_about is null");
@@ -43,9 +45,18 @@ hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
                                    .confirm = static_cast<Confirm>(confirm),
                                    .timeout = timeout(timeout_ns),
                                    .news_about = {names.begin(), names.end()},
-                                   .news_about_all = news_about == nullptr}),
+                                   .news_about_all = news_about == nullptr,
+                                   .take_over = (flags & HEARSAY_TAKE_OVER) != 0}),
                      worker);
   });
+}
+
+hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
+                                           hearsay_confirm confirm, int64_t timeout_ns,
+                                           const char* const* news_about, size_t count,
+                                           hearsay_worker** worker) {
+  return hearsay_worker_open_with_flags(fleet, name, confirm, timeout_ns, news_about, count, 0,
+                                        worker);
 }
 
 hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_confirm confirm,

@@ -5,6 +5,7 @@
 
 #include "fleet/signpost.hpp"
 #include "fleet/text.hpp"
+#include "os/cancellation.hpp"
 #include "os/clock.hpp"
 
 namespace hearsay {
@@ -79,6 +80,7 @@ const std::optional<Fleet>& Finder::hints() const {
 // In order of name.
 std::vector<std::string> Finder::folders() const {
   if (file_.empty() && is_machine_folder(run_dir_)) return {run_dir_.filename()};
+  const os::Uncancelled uncancelled;
   std::vector<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(run_dir_, error), end; entry != end;
