@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "agent/idle_copies.hpp"
+#include "agent/record_disk.hpp"
 #include "agent/sharing.hpp"
 #include "fleet/files.hpp"
 #include "fleet/text.hpp"
@@ -83,7 +84,8 @@ Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEnt
   if (!bell) return fail(bell.error());
   // The temporary files of stores that were cut short.
   os::remove_entries(state, [](const std::filesystem::path& file) {
-    return file.stem() == kRecordName && file.extension().native().size() == sizeof "XXXXXX";
+    return (file.stem() == kRecordName || file.stem() == RecordDisk::kName) &&
+           file.extension().native().size() == sizeof "XXXXXX";
   });
   return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
 }
@@ -102,11 +104,13 @@ Result<std::optional<std::filesystem::path>> MachineFolders::switch_to(
     aside = folder_of(head->fleet_id);
     moved = os::make_folders(*aside)
                 .and_then([&] { return move_between(state, *aside, kCopiesName); })
+                .and_then([&] { return move_between(state, *aside, RecordDisk::kName); })
                 .and_then([&] { return move_between(state, *aside, kRecordName); });
   }
   const std::filesystem::path own = folder_of(fleet_id);
   return moved.and_then([&] { return move_between(own, state, kRecordName); })
       .and_then([&] { return move_between(own, state, kCopiesName); })
+      .and_then([&] { return move_between(own, state, RecordDisk::kName); })
       .and_then([&] { return reclaim_copies(state, fleet_id); })
       .map([&] {
         rmdir(own.c_str());

@@ -12,10 +12,14 @@ SystemHost::SystemHost(const MachineFolders& folders, const os::Poller& poller, 
       io_log_(sink, 10),
       connections_(poller, std::move(tls), resolver, io_log_, *this),
       files_(folders.run),
+      record_disk_(folders.state),
       spills_(folders.spill_folder()),
       copies_(folders.copy_file()) {}
 
 Result<> SystemHost::start_node(NodeOptions options) {
+  const Result<std::string> record = record_disk_.read();
+  if (!record) return fail(record.error());
+  options.stored_fleet_record = as_bytes(*record);
   auto node = Node::start(*this, std::move(options), os::now());
   if (!node) return fail(node.error());
   node_ = std::move(*node);
@@ -44,10 +48,12 @@ void SystemHost::remove_all() {
   spill_thread_.post([this, still_mapped = files_.remove_all()] { spills_.discard_all(); });
 }
 
-void SystemHost::store(Bytes record) {
-  record_thread_.post([this, copy = std::string(as_text(record))] {
+void SystemHost::store(const StoreJob& job) {
+  record_thread_.post([this, job, copy = std::string(as_text(job.bytes))] {
     const Time start = os::now();
-    Result<> result = folders_.store_record(copy);
+    Result<> result = job.file == StoredFile::incarnations ? folders_.store_record(copy)
+                      : job.appends                        ? record_disk_.append(copy)
+                                                           : record_disk_.replace(copy);
     loop_.post([this, result = std::move(result), spent = os::now() - start] {
       ++node_->metrics().syncs;
       node_->metrics().sync_microseconds += static_cast<std::uint64_t>(spent / kMicrosecond);

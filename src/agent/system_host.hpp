@@ -4,6 +4,7 @@
 #include "agent/connections.hpp"
 #include "agent/copy_file.hpp"
 #include "agent/machine_folders.hpp"
+#include "agent/record_disk.hpp"
 #include "agent/shared_files.hpp"
 #include "agent/spill_files.hpp"
 #include "protocol/node.hpp"
@@ -55,7 +56,7 @@ class SystemHost final : public Host, public LinkEvents {
   void wake_futex(WorkerId worker) override { files_.wake_futex(worker); }
   void ring_bell(WorkerId worker) override { files_.ring_bell(worker); }
 
-  void store(Bytes record) override;
+  void store(const StoreJob& job) override;
   void work_on_copies(const CopyJob& job) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
@@ -82,8 +83,9 @@ class SystemHost final : public Host, public LinkEvents {
   Log io_log_;
   Connections connections_;
   SharedFiles files_;
-  SpillFiles spills_;  // For `spill_thread_`.
-  CopyFile copies_;    // For `copies_thread_`.
+  RecordDisk record_disk_;  // For `record_thread_`.
+  SpillFiles spills_;       // For `spill_thread_`.
+  CopyFile copies_;         // For `copies_thread_`.
   std::unique_ptr<Node> node_;
   // Declared last, so that they are joined before the memory that they use is unmapped. There are
   // three, so that no kind of work on the disk waits behind another.

@@ -52,6 +52,7 @@ Exchange::Exchange(Context& context, Network& network)
   gossip.carry(Topic::keepers, state.bulletin_part());
   gossip.carry(Topic::holders, holder_feed);
   gossip.carry(Topic::previews, previews);
+  network.record_carrier.wake_session = [this](MachineId to) { sessions.wake(to, context_.now); };
 }
 
 Result<> Exchange::grow(std::size_t columns) {
@@ -269,7 +270,7 @@ bool Exchange::is_refilling() const {
 }
 
 Time Exchange::next_due() const {
-  if (is_refilling()) return context_.now;
+  if (is_refilling() || network_.record_carrier.is_due()) return context_.now;
   const Time review = roster_version_ != roster.version()
                           ? reviewed_at_ + context_.policy.claims.period(kChannelReviewGap)
                           : kEndOfTime;
@@ -323,6 +324,7 @@ bool Exchange::fill_messages(Session& session) {
 bool Exchange::fill(Session& session, bool only_channels) {
   const bool statuses_left = inbound.fill(session);
   if (only_channels) return fill_messages(session) || statuses_left;
+  const bool record_left = network_.record_carrier.fill(session);
   const bool state_left = state.fill(session);
   // Ahead of messages, which would take all the room of a session that is overloaded.
   const bool requests_left = requests.fill(session);
@@ -331,7 +333,8 @@ bool Exchange::fill(Session& session, bool only_channels) {
   bool versions_left = versions_first && state.fill_versions(session);
   const bool messages_left = fill_messages(session);
   if (!versions_first) versions_left = state.fill_versions(session);
-  return requests_left || statuses_left || state_left || messages_left || versions_left;
+  return record_left || requests_left || statuses_left || state_left || messages_left ||
+         versions_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {
@@ -356,6 +359,8 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
       return inbound.on_owed_row(session, lane, in);
     case Record::row_taken:
       return owed_rows.on_taken(session.peer, in);
+    case Record::record_word:
+      return network_.record_carrier.on_word(session.peer, in);
     case Record::nominations:
       return inbound.on_nominations(in);
     case Record::rows:
@@ -380,6 +385,7 @@ void Exchange::on_reset(MachineId machine) {
   outbound.on_reset(machine);
   requests.on_reset(machine);
   piggyback.on_reset(machine);
+  network_.record_carrier.on_reset(machine);
 }
 
 }  // namespace hearsay

@@ -12,6 +12,16 @@ namespace hearsay {
 // Names one connection, and is never reused. Never 0.
 using LinkId = std::uint64_t;
 
+enum class StoredFile : std::uint8_t { incarnations, fleet_record };
+
+struct StoreJob {
+  StoredFile file = StoredFile::incarnations;
+  // Only to a fleet record whose last job, by this agent, succeeded. A crash may leave any part of
+  // the bytes. Otherwise they replace the file whole, or not at all.
+  bool appends = false;
+  Bytes bytes;
+};
+
 // No call blocks on the network or the disk, and none calls back into the `Node`: results come
 // later, through the `Node::on_` call named.
 class Host {
@@ -65,9 +75,9 @@ class Host {
 
   // ---- Disk.
 
-  // Copies the record, and replaces the stored one whole, synced. Ends in `on_stored`. One at a
-  // time.
-  virtual void store(Bytes record) = 0;
+  // Copies the bytes, and writes and syncs them. Each job ends in `on_stored`, and they take effect
+  // and end in order.
+  virtual void store(const StoreJob& job) = 0;
   // Ends in `on_copies_done`, until which the job's memory stays valid. One at a time.
   virtual void work_on_copies(const CopyJob& job) = 0;
   // Each worker's spill is one stream, addressed by offset, of which only a window is kept. It

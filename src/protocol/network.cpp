@@ -20,7 +20,7 @@ Time median(const Links& links, Time (*time_of)(const Link&)) {
 
 }  // namespace
 
-Network::Network(Context& context, NetworkUser& user, Floors floors)
+Network::Network(Context& context, NetworkUser& user, Floors floors, consensus::StoredRecord stored)
     : controller(context.tuning.network.cpu),
       pacer(context, controller),
       links(context, *this),
@@ -33,6 +33,7 @@ Network::Network(Context& context, NetworkUser& user, Floors floors)
       reservation(
           context, links, std::move(floors),
           [this](MachineId machine, std::uint64_t copy) { return hears_rival(machine, copy); }),
+      record_carrier(context, links, routes, reservation, std::move(stored)),
       context_(context),
       user_(user) {}
 
@@ -50,6 +51,8 @@ void Network::on_open(Link& link) {
     link.errand = true;
     put_record(link.control, Record::superseded, [&] { link.control.varint(newest); });
   }
+  // First, so that a machine that boots has heard of the record by the time it has the floors.
+  record_carrier.on_open(link);
   reservation.on_open(link);
 }
 
@@ -58,6 +61,7 @@ void Network::on_close(Link& link) {
   if (link.bit != 0) user_.on_way_lost(link.peer);
   dialler.on_close(link);
   reservation.on_close(link);
+  record_carrier.on_close(link);
 }
 
 void Network::give_way(const std::string& witness) {
@@ -104,6 +108,8 @@ void Network::on_record(Link& link, Record type, Reader& in) {
       reservation.on_record(link, type, in);
       // After a power loss, only disks remember a later copy that has gone.
       return give_way_to(reservation.floors().last_run(context_.self), link);
+    case Record::record_tidings:
+      return record_carrier.on_tidings(link, in);
     case Record::superseded:
       return give_way_to(in.varint(), link);
     default:
@@ -139,6 +145,8 @@ void Network::on_frame(Link& link) {
 }
 
 void Network::update() {
+  record_carrier.update();
+  if (record_carrier.is_replaced()) give_way("the fleet record");
   const std::uint64_t version = links.neighbours_version();
   links.reap();
   pacer.begin_turn(std::popcount(routes.grades().direct));
@@ -165,6 +173,7 @@ void Network::tick() {
   controller.publish(context_.policy, context_.now);
   links.tick();
   reservation.tick();
+  record_carrier.tick();
   if (!context_.ready()) return;
   dialler.tick();
   extra_links.tick();

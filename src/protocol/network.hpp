@@ -4,6 +4,7 @@
 #include "protocol/bases/base_flood.hpp"
 #include "protocol/epochs/reservation.hpp"
 #include "protocol/links/pacer.hpp"
+#include "protocol/record/record_carrier.hpp"
 #include "protocol/routing/arrivals.hpp"
 #include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/relay.hpp"
@@ -33,7 +34,7 @@ class NetworkUser {
 
 class Network final : LinkListener {
  public:
-  Network(Context& context, NetworkUser& user, Floors floors);
+  Network(Context& context, NetworkUser& user, Floors floors, consensus::StoredRecord stored);
 
   // Call at the start of each turn.
   void update();
@@ -58,6 +59,8 @@ class Network final : LinkListener {
   Dialler dialler;
   ExtraLinks extra_links;
   Reservation reservation;
+  RecordCarrier record_carrier;
+  RecordService& record = record_carrier.service();
 
  private:
   void on_open(Link& link) override;

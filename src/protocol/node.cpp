@@ -15,10 +15,11 @@ constexpr Time kLookAgain = kMillisecond;
 
 class RunningNode final : public Node, NetworkUser {
  public:
-  RunningNode(Host& host, NodeOptions& options, const SharedMemory& memory, Floors floors, Time now)
+  RunningNode(Host& host, NodeOptions& options, const SharedMemory& memory, Floors floors,
+              consensus::StoredRecord stored, Time now)
       : context_(host, std::move(options.fleet), options.machine, memory.plan, memory.view,
                  options.seed, now, options.tuning),
-        network_(context_, *this, std::move(floors)),
+        network_(context_, *this, std::move(floors), std::move(stored)),
         exchange_(context_, network_),
         pid_(options.pid),
         expected_at_(now) {
@@ -49,7 +50,7 @@ class RunningNode final : public Node, NetworkUser {
   }
   void on_stored(const Result<>& result, Time now) override {
     advance(now);
-    network_.reservation.on_stored(result);
+    context_.stores.on_stored(result);
   }
   void on_copies_done(const CopyJobEnd& end, Time now) override {
     advance(now);
@@ -85,6 +86,7 @@ class RunningNode final : public Node, NetworkUser {
     }
   }
   [[nodiscard]] const std::optional<Error>& failure() const override { return context_.failure; }
+  [[nodiscard]] RecordService& record() override { return network_.record; }
   [[nodiscard]] Metrics& metrics() override { return context_.metrics; }
 
  private:
@@ -286,6 +288,7 @@ Wait RunningNode::turn(Time now) {
   network_.links.review_clock();
   if (const auto range = network_.reservation.take_range()) take_up(*range);
   network_.update();
+  if (context_.failure) return {now + kTick, true};
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
     const bool ticks = context_.now >= next_tick_;
     if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
@@ -302,6 +305,17 @@ Wait RunningNode::turn(Time now) {
   return wait;
 }
 
+Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions& options) {
+  auto stored = consensus::load_record_file(options.stored_fleet_record, options.fleet.id);
+  if (!stored) {
+    if (stored.error().code == Errc::incompatible) return stored;
+    host.log(LogLevel::warning, stored.error().detail + ": starting without it");
+    stored.emplace();
+  }
+  if (stored->disk == 0) stored->has_strays = !options.stored_record.empty();
+  return stored;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::start(Host& host, NodeOptions options, Time now) {
@@ -310,10 +324,12 @@ Result<std::unique_ptr<Node>> Node::start(Host& host, NodeOptions options, Time 
     if (loaded.error().code == Errc::incompatible) return fail(loaded.error());
     host.log(LogLevel::warning, loaded.error().detail + ": starting as with an empty disk");
   }
+  Result<consensus::StoredRecord> stored = load_fleet_record(host, options);
+  if (!stored) return fail(stored.error());
   const Result<SharedMemory> memory = open_shared_memory(host, options, floors);
   if (!memory) return fail(memory.error());
   auto node = std::make_unique<RunningNode>(host, options, *memory, std::move(floors),
-                                            memory->view.time_at(now));
+                                            std::move(*stored), memory->view.time_at(now));
   if (const Result<> started = node->start(); !started) return fail(started.error());
   return node;
 }

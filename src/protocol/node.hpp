@@ -14,10 +14,14 @@
 
 namespace hearsay {
 
+class RecordService;
+
 struct NodeOptions {
   Fleet fleet;
   MachineId machine = 0;
-  Bytes stored_record;        // What `Host::store` last left on the disk; empty if nothing.
+  // What `Host::store` last left in each file; empty if nothing.
+  Bytes stored_record;
+  Bytes stored_fleet_record;
   std::uint64_t boot_id = 0;  // Shared memory from another boot is thrown away.
   Time namespace_offset = 0;  // Likewise, since every time in it would be off.
   std::uint64_t seed = 0;     // Truly random in a real agent: it tells clones apart.
@@ -67,6 +71,8 @@ class Node {
 
   // Set once the node can go no further: `superseded` or `io`. The agent must then stop.
   [[nodiscard]] virtual const std::optional<Error>& failure() const = 0;
+  // Run a turn after any call that changes it.
+  [[nodiscard]] virtual RecordService& record() = 0;
   // The host adds its own figures here.
   [[nodiscard]] virtual Metrics& metrics() = 0;
 };

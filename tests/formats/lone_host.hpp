@@ -28,7 +28,7 @@ class LoneHost final : Host {
   void step() {
     now += 10 * kMillisecond;
     for (const LinkId link : std::exchange(dials_, {})) node->on_closed(link, now);
-    if (std::exchange(storing_, false)) node->on_stored({}, now);
+    for (int left = std::exchange(stores_, 0); left != 0; --left) node->on_stored({}, now);
     if (std::exchange(has_copy_job_, false)) node->on_copies_done({}, now);
     node->turn(now);
   }
@@ -70,7 +70,7 @@ class LoneHost final : Host {
   bool is_open(WorkerId) override { return true; }
   void wake_futex(WorkerId) override {}
   void ring_bell(WorkerId) override {}
-  void store(Bytes) override { storing_ = true; }
+  void store(const StoreJob&) override { ++stores_; }
   void work_on_copies(const CopyJob&) override { has_copy_job_ = true; }
   void spill_write(WorkerId, std::uint64_t, Bytes bytes) override { spilled.append(bytes); }
   void spill_check(WorkerId, std::uint64_t, std::uint64_t) override {}
@@ -84,7 +84,7 @@ class LoneHost final : Host {
   Memory mailbox_;
   std::vector<LinkId> dials_;
   LinkId last_dial_ = 1000;
-  bool storing_ = false;
+  int stores_ = 0;
   bool has_copy_job_ = false;
 
  public:

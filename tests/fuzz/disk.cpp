@@ -73,7 +73,7 @@ void record(Bytes input) {
   const bool readable = floors.load(bytes.bytes(), fleet).has_value();
 
   sim::Rig rig(fleet);
-  rig.computers[0].disk.restore({bytes.bytes().begin(), bytes.bytes().end()});
+  rig.computers[0].disk.restore({sim::FileImage(bytes.bytes())});
   if (!rig.boot(400 * kMillisecond)) return;
   if (readable && era_of(rig.endpoint(kSender).incarnation()) <= floors.of(0).era) {
     sim::violate("reused", "an incarnation is not above the record");

@@ -90,7 +90,7 @@ TEST(OnlyWitness, StartsAboveTheWholeOfARecordedEraThatIsAheadOfItsClock) {
   floors.save(record, fleet.id);
   Twins twins(1, fleet, {});
   for (Computer& computer : twins.computers) {
-    computer.disk.restore({record.bytes().begin(), record.bytes().end()});
+    computer.disk.restore({FileImage(record.bytes())});
   }
   for (const SerialRange& range : twins.boot()) EXPECT_GE(range.first, (kEra + 1) << 16);
 }

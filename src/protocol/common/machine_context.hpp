@@ -9,6 +9,7 @@
 #include "base/metrics.hpp"
 #include "protocol/common/budget.hpp"
 #include "protocol/common/stays.hpp"
+#include "protocol/common/stores.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/control/cpu_sample.hpp"
@@ -35,6 +36,7 @@ struct MachineContext {
         awake_since(start) {}
 
   Host& host;
+  Stores stores{host};
   Tuning tuning;
   Fleet fleet;
   MachineId self;

@@ -223,7 +223,8 @@ void Reservation::store() {
   stored_at_ = context_.now;
   Buffer record;
   floors_.save(record, context_.fleet.id);
-  context_.host.store(record.bytes());
+  context_.stores.store({.file = StoredFile::incarnations, .bytes = record.bytes()},
+                        [this](const Result<>& result) { on_stored(result); });
 }
 
 void Reservation::on_stored(const Result<>& result) {

@@ -38,7 +38,6 @@ class Reservation {
   void on_open(Link& link);
   void on_close(const Link& link);
   void on_record(Link& link, Record type, Reader& in);
-  void on_stored(const Result<>& result);
   // Appends the table of floors to the link's next frame, if that peer has yet to get it. With it
   // go the moves that are known here and are not in the fleet file, and `may_versions_lead`.
   void put_owed(Link& link);
@@ -73,6 +72,7 @@ class Reservation {
   [[nodiscard]] bool awaits_clock() const;
   void propose();
   void store();
+  void on_stored(const Result<>& result);
   void vote(Link& link, std::uint64_t era);
   void answer(Link& link, std::uint64_t era, Verdict verdict);
   void on_verdict(Link& link, Reader& in);

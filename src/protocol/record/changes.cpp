@@ -34,7 +34,8 @@ class Editor {
     for (const MachineEntry& machine : change.machines) add(AddMachine{machine});
     for (const WorkerEntry& worker : change.workers) add(AddWorker{worker});
     for (const RecordedMachine& machine : record_.machines) {
-      if (machine.witness && !machine.retired) record_.witnesses.insert(machine.id);
+      if ((machine.witness || change.witnesses.contains(machine.id)) && !machine.retired)
+        record_.witnesses.insert(machine.id);
       record_.machines.edit(machine.id).may_keep_strays = change.stray_keepers.contains(machine.id);
     }
     record_.seated = entry_;

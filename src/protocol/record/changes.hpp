@@ -9,13 +9,14 @@
 
 namespace hearsay {
 
-// Expects an empty record. The machines that are marked become the witnesses.
+// Expects an empty record.
 struct FoundFleet {
   std::uint64_t lineage = 0;
   std::vector<MachineEntry> machines;
   std::vector<WorkerEntry> workers;
   // Those that may have copies from before the record. If there are any, every set is scattered.
   MachineList stray_keepers = {};
+  MachineList witnesses = {};  // Besides those that are marked.
 };
 
 // These two expect the name to be new, and the id too, unless the lowest free one will do.
@@ -93,6 +94,7 @@ struct ChangeRefusal {
     taken,  // A name, an id or an address.
     full,   // No id is free, or the machine has all the workers that it may.
     invalid,
+    out_of_reach,  // It needs more witnesses than other changes do. Try again later.
   };
   Cause cause = Cause::invalid;
   std::string reason;  // For a person.

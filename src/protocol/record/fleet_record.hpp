@@ -34,6 +34,7 @@ struct RecordedMachine : MachineEntry {
   bool may_keep_strays = false;  // It is a member of every scattered set.
   std::uint16_t workers = 0;     // How many it has that are not retired.
 
+  [[nodiscard]] const MachineEntry& as_listed() const { return *this; }
   friend bool operator==(const RecordedMachine&, const RecordedMachine&) = default;
 };
 
@@ -60,6 +61,7 @@ struct RecordedWorker : WorkerEntry {
   CopySet set = {};
   std::optional<MachineId> held_by = {};  // It moved from there, and may still be open there.
 
+  [[nodiscard]] const WorkerEntry& as_listed() const { return *this; }
   friend bool operator==(const RecordedWorker&, const RecordedWorker&) = default;
 };
 

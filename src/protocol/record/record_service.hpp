@@ -32,6 +32,8 @@ class RecordService {
   [[nodiscard]] virtual const FleetRecord& current() const = 0;
   // Whether an earlier agent of this run folder had a later entry, which had not reached the disk.
   [[nodiscard]] virtual bool has_regressed() const = 0;
+  // Whether a neighbour has a later entry. With no record, also for a while after one had any.
+  [[nodiscard]] virtual bool is_catching_up() const = 0;
   // Calls it after each change of `current`, and before the `Done` of any proposal in that.
   virtual void listen(Listener listener) = 0;
 
@@ -57,8 +59,9 @@ class RecordService {
   [[nodiscard]] virtual MachineList witnesses_in_doubt() const = 0;
 
   // The operator's statement that the witnesses out of reach are off for good. Starts a new lineage
-  // from this agent's record, at the next turn, with witnesses that are in reach. Fails with
-  // `no_agent` while this agent is not ready, has no record, or is catching up.
+  // from this agent's record, at the next turn, with witnesses that are in reach. An agent that
+  // waits for witnesses has only itself. Fails with `no_agent` while it has no record or is
+  // catching up, and with `invalid_argument` on a machine that is not in service.
   virtual Result<> recover() = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "protocol/tuning/bases.hpp"
 #include "protocol/tuning/epochs.hpp"
 #include "protocol/tuning/network.hpp"
+#include "protocol/tuning/record.hpp"
 #include "protocol/tuning/residents.hpp"
 #include "protocol/tuning/state.hpp"
 #include "protocol/tuning/transport.hpp"
@@ -21,6 +22,7 @@ struct Tuning {
   StateTuning state;
   EpochTuning epochs;
   BaseTuning bases;
+  RecordTuning record;
 };
 
 }  // namespace hearsay

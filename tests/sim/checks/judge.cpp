@@ -10,10 +10,12 @@ Judge::Judge(Site& site, std::vector<WorkerId> ids)
       messages(site.timeline, tally, lives, health),
       answers(site.timeline, tally, lives, health),
       states(site, tally, lives, health),
+      records(site),
       site_(site),
       pauses_(site.timeline) {}
 
 void Judge::watch(Computer& computer) {
+  records.watch(computer);
   computer.on_step = [this, &computer] { after_step(computer); };
   computer.on_heard = [this, &computer](const Voice& voice) {
     pauses_.note_heard(computer, voice);
@@ -39,6 +41,7 @@ void Judge::after_step(Computer& computer) {
   health.notice(computer);
   states.notice_damage(computer);
   states.notice_fleet(computer);
+  records.after_step(computer);
   notice_clocks(computer);
   if (computer.agent()->metrics().malformed_input != 0) {
     violate("malformed", "the agent on c{} could not read what honest peers wrote",

@@ -4,6 +4,7 @@
 #include "sim/checks/audit.hpp"
 #include "sim/checks/messages.hpp"
 #include "sim/checks/pauses.hpp"
+#include "sim/checks/records.hpp"
 #include "sim/checks/states.hpp"
 
 namespace hearsay::sim {
@@ -24,6 +25,7 @@ class Judge {
   Messages messages;
   Answers answers;
   States states;
+  Records records;
 
  private:
   void notice_clocks(const Computer& computer);

@@ -101,7 +101,7 @@ void Lives::begin(Computer& computer, const Permit& permit) {
 
 void Lives::require_synced(const Computer& computer, const Lifetime& life) const {
   Floors synced;
-  if (!synced.load(computer.disk.backups().back(), computer.fleet) ||
+  if (!synced.load(computer.disk.backups().back().incarnations.bytes(), computer.fleet) ||
       synced.of(computer.machine()).era < era_of(life.incarnation)) {
     violate("unsynced", "{} was permitted before a synced record covered it", life.label());
   }

@@ -15,12 +15,22 @@ void demand(Timeline& timeline, std::string_view check, Time limit,
   violate(check, "{}", *complaint());
 }
 
+void settle_record(Timeline& timeline, Records& records) {
+  const auto unsettled = [&] { return records.unsettled(); };
+  if (timeline.run_until([&] { return !unsettled(); }, kRecovery, kStride)) return;
+  if (!records.may_need_recovery()) violate("stuck record", "{}", *unsettled());
+  records.recover();
+  demand(timeline, "stuck record", kRecovery, unsettled);
+  timeline.run_for(kRecovery);
+}
+
 void run(Cluster& cluster, Faults& faults) {
   Timeline& timeline = cluster.site.timeline;
   Judge& judge = cluster.judge;
   const auto laggard = [&] { return cluster.laggard(Cluster::Excuse::none); };
   const Time timeout = cluster.fleet.settings.delivery_timeout.count();
   judge.keep_asking();
+  judge.records.keep_asking();
   judge.states.keep_fetching();
   // Most runs start clean, so that the promises about time bind from their first fault on.
   if (!timeline.random.one_in(4)) {
@@ -46,6 +56,7 @@ void run(Cluster& cluster, Faults& faults) {
   recover();
   timeline.run_for(kRecovery);
   recover();
+  settle_record(timeline, judge.records);
   for (Program& program : cluster.programs) {
     if (!program.working()) continue;
     const auto& peers = program.computer().fleet.workers;

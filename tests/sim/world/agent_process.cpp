@@ -52,7 +52,8 @@ Result<> AgentProcess::start() {
     return Node::start(*this,
                        {.fleet = computer_.fleet,
                         .machine = computer_.machine(),
-                        .stored_record = computer_.disk.record(),
+                        .stored_record = computer_.disk.record().incarnations.bytes(),
+                        .stored_fleet_record = computer_.disk.record().fleet_record.bytes(),
                         .boot_id = computer_.boot_id,
                         .seed = timeline_.random.next(),
                         .cores = computer_.cores,
@@ -84,7 +85,7 @@ std::optional<Time> AgentProcess::step() {
     violate("spinning", "the agent on c{} never waits", computer_.index());
   }
   Time next = timeline_.now() + std::min(wait_.until - now, 3600 * kSecond);
-  if (storing_) next = std::min(next, storing_->due);
+  if (!storing_.empty()) next = std::min(next, storing_.front().due);
   if (copy_job_) next = std::min(next, std::max(copy_job_due_, computer_.disk.hung_until));
   if (!spill_jobs_.empty()) next = std::min(next, spill_jobs_.front().due);
   return std::max(next, timeline_.now());
@@ -101,6 +102,11 @@ void AgentProcess::stop() {
 
 Result<> AgentProcess::offer(const Fleet& fleet) {
   return in_node([&] { return node_->reload(fleet, computer_.system_time()); });
+}
+
+void AgentProcess::use_record(const std::function<void(RecordService&)>& call) {
+  in_node([&] { call(node_->record()); });
+  computer_.wake_agent();
 }
 
 void AgentProcess::take_up_fleet() {
@@ -140,10 +146,11 @@ bool AgentProcess::read_links(Time now) {
 }
 
 void AgentProcess::finish_disk_work(Time now) {
-  if (storing_ && storing_->due <= timeline_.now()) {
-    const bool stored = computer_.disk.store(storing_->record);
-    storing_.reset();
-    timeline_.trace("c{} {} its record", computer_.index(), stored ? "syncs" : "fails to sync");
+  while (!storing_.empty() && storing_.front().due <= timeline_.now()) {
+    const bool stored = computer_.disk.store(storing_.front().job());
+    timeline_.trace("c{} {} its {} record", computer_.index(), stored ? "syncs" : "fails to sync",
+                    storing_.front().file == StoredFile::incarnations ? "incarnation" : "fleet");
+    storing_.pop_front();
     const Result<> result = stored ? Result<>{} : fail(Errc::io, "the disk refused");
     in_node([&] { node_->on_stored(result, now); });
   }
@@ -184,7 +191,8 @@ bool AgentProcess::perform(const SpillJob& job) {
 }
 
 void AgentProcess::interrupt_disk() {
-  if (storing_ && timeline_.random.one_in(2)) computer_.disk.store_without_sync(storing_->record);
+  if (!storing_.empty() && timeline_.random.one_in(2))
+    computer_.disk.store_without_sync(storing_.front().job());
   if (copy_job_ && copy_job_->kind == CopyJob::Kind::write)
     computer_.disk.copies.write_without_sync(*copy_job_);
   if (spill_jobs_.empty() || timeline_.random.one_in(2)) return;
@@ -310,11 +318,16 @@ void AgentProcess::wake_futex(WorkerId worker) {
   if (const auto lock = computer_.locks.find(worker); lock != computer_.locks.end()) lock->second();
 }
 
-void AgentProcess::store(Bytes record) {
+void AgentProcess::store(const StoreJob& job) {
   const Charge call = enter();
-  if (storing_) violate("host", "two records were stored at once");
-  timeline_.absorb(record);
-  storing_ = {timeline_.now() + computer_.disk.next_latency(), {record.begin(), record.end()}};
+  if (std::ranges::count(storing_, job.file, &Storing::file) != 0)
+    violate("host", "one file was stored twice at once");
+  timeline_.absorb(job.bytes);
+  const Time start = storing_.empty() ? timeline_.now() : storing_.back().due;
+  storing_.push_back({start + computer_.disk.next_latency(),
+                      job.file,
+                      job.appends,
+                      {job.bytes.begin(), job.bytes.end()}});
 }
 
 void AgentProcess::work_on_copies(const CopyJob& job) {

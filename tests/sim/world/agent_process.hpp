@@ -31,6 +31,9 @@ class AgentProcess final : public Host {
   [[nodiscard]] bool waits_for_links() const { return wait_.for_links; }
   [[nodiscard]] const std::optional<Error>& failure() const { return node_->failure(); }
   [[nodiscard]] const Metrics& metrics() const { return node_->metrics(); }
+  [[nodiscard]] const RecordService& record() const { return node_->record(); }
+  // Calls it on the record's service, as a part of the node would.
+  void use_record(const std::function<void(RecordService&)>& call);
   // The node's heap, its links' buffers and its mappings.
   [[nodiscard]] std::size_t memory() const;
 
@@ -60,7 +63,7 @@ class AgentProcess final : public Host {
     return count;
   }
   void wake_desks() override { const Charge call = enter(); }
-  void store(Bytes record) override;
+  void store(const StoreJob& job) override;
   void work_on_copies(const CopyJob& job) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
@@ -73,7 +76,11 @@ class AgentProcess final : public Host {
   struct Death {};
   struct Storing {
     Time due = 0;
-    Disk::Record record;
+    StoredFile file = StoredFile::incarnations;
+    bool appends = false;
+    std::vector<std::byte> bytes;
+
+    [[nodiscard]] StoreJob job() const { return {file, appends, bytes}; }
   };
   struct SpillJob {
     enum class Kind : std::uint8_t { write, read, check, discard, discard_all };
@@ -109,7 +116,7 @@ class AgentProcess final : public Host {
   bool fleet_changed_ = false;
   Wait wait_;
   Network::Input input_;
-  std::optional<Storing> storing_;
+  std::deque<Storing> storing_;
   std::optional<CopyJob> copy_job_;
   Time copy_job_due_ = 0;
   std::deque<SpillJob> spill_jobs_;

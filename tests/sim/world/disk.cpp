@@ -2,23 +2,18 @@
 
 namespace hearsay::sim {
 
-bool Disk::store(const Record& record) {
+bool Disk::store(const StoreJob& job) {
   if (full != 0) return false;
   if (failing != 0) {
-    if (random_.one_in(2)) store_without_sync(record);
+    if (random_.one_in(2)) store_without_sync(job);
     return false;
   }
-  restore(record);
+  store_and_sync(job);
   return true;
 }
 
-void Disk::restore(Record record) {
-  visible_ = record;
-  synced_.push_back(std::move(record));
-}
-
 void Disk::lose_power() {
-  if (visible_ != synced_.back()) restore(random_.one_in(4) ? visible_ : synced_.back());
+  lose_unsynced();
   copies.lose_power();
   damage_spills();
 }

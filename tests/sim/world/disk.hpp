@@ -1,28 +1,21 @@
-// One computer's disk: the incarnation record, the copies of state and the spilled queues.
+// One computer's disk: its two records, the copies of state and the spilled queues.
 #pragma once
 
 #include <map>
 
 #include "base/bytes.hpp"
 #include "sim/world/copy_file.hpp"
+#include "sim/world/record_files.hpp"
 
 namespace hearsay::sim {
 
-class Disk {
+class Disk : public RecordFiles {
  public:
-  using Record = std::vector<std::byte>;
-
-  explicit Disk(Random& random) : copies(random), random_(random) {}
+  explicit Disk(Random& random) : RecordFiles(random), copies(random), random_(random) {}
 
   [[nodiscard]] Time next_latency() const { return random_.spread(latency / 8, latency); }
 
-  // What a starting agent reads, which a power loss may still take back.
-  [[nodiscard]] const Record& record() const { return visible_; }
-  // Every record that was ever synced, oldest first. The first is empty.
-  [[nodiscard]] const std::vector<Record>& backups() const { return synced_; }
-  bool store(const Record& record);
-  void store_without_sync(const Record& record) { visible_ = record; }
-  void restore(Record record);
+  bool store(const StoreJob& job);
   void lose_power();
 
   CopyJobEnd perform(const CopyJob& job) { return copies.perform(job, full != 0, failing != 0); }
@@ -54,8 +47,6 @@ class Disk {
   };
 
   Random& random_;
-  Record visible_;
-  std::vector<Record> synced_{Record{}};
   std::map<WorkerId, Spill> spills_;
 };
 

@@ -14,6 +14,7 @@ void vary(AnswerTuning& tuning, Random& random);
 void vary(StateTuning& tuning, Random& random);
 void vary(EpochTuning& tuning, Random& random);
 void vary(BaseTuning& tuning, Random& random);
+void vary(RecordTuning& tuning, Random& random);
 
 // Half of the seeds keep the defaults, which is what users run.
 inline Tuning draw_tuning(std::uint64_t seed) {
@@ -31,6 +32,7 @@ inline Tuning draw_tuning(std::uint64_t seed) {
   vary_part(tuning.epochs);
   vary_part(tuning.state);
   vary_part(tuning.bases);
+  vary_part(tuning.record);
   return tuning;
 }
 

@@ -1,0 +1,250 @@
+#include "protocol/record/encoding.hpp"
+
+namespace hearsay::consensus {
+
+// ---- The record.
+
+void fields(auto& io, Is<MachineEntry> auto& machine) {
+  io.number(machine.id, kMaxMachines);
+  io.text(machine.name);
+  io.text(machine.address);
+  io.text(machine.listen);
+  io.text(machine.metrics);
+  io.text(machine.zone);
+  io.flags(machine.witness, machine.retired, machine.written_off);
+}
+
+void fields(auto& io, Is<WorkerEntry> auto& worker) {
+  io.number(worker.id, kMaxWorkers);
+  io.text(worker.name);
+  io.number(worker.machine, kMaxMachines);
+  io.number(worker.moves, std::uint64_t{1} << 32);
+  io.flags(worker.retired, worker.optional);
+}
+
+template <class Base, class Derived>
+auto& base_of(Derived& item) {
+  return static_cast<std::conditional_t<std::is_const_v<Derived>, const Base, Base>&>(item);
+}
+
+void fields(auto& io, Is<RecordedMachine> auto& machine) {
+  fields(io, base_of<MachineEntry>(machine));
+  io.number(machine.revision);
+  io.life(machine.life);
+  io.number(machine.admitted);
+  io.random(machine.disk);
+  io.flags(machine.may_keep_strays);
+}
+
+void fields(auto& io, Is<CopySet> auto& set) {
+  io.number(set.term);
+  if (set.term == 0) return;
+  io.number(set.size, kSetSize + 1);
+  for (auto& member : std::span(set.places).first(set.size)) io.number(member, kMaxMachines);
+  io.flags(set.has_writer);
+  io.number(set.writer, kMaxMachines);
+  io.number(set.moves, std::uint64_t{1} << 32);
+}
+
+void fields(auto& io, Is<RecordedWorker> auto& worker) {
+  fields(io, base_of<WorkerEntry>(worker));
+  io.number(worker.revision);
+  fields(io, worker.set);
+  io.maybe(worker.held_by, [&](auto& machine) { io.number(machine, kMaxMachines); });
+}
+
+void fields(auto& io, Is<FleetRecord> auto& record) {
+  io.constant(kRecordFormat);
+  io.number(record.entry);
+  io.random(record.mark);
+  io.random(record.lineage);
+  io.machines(record.witnesses);
+  io.number(record.seated);
+  io.list(record.machines, kMaxMachines);
+  io.list(record.workers, kMaxWorkers);
+}
+
+// ---- Its changes.
+
+void fields(auto& /*io*/, Is<NoChange> auto& /*change*/) {}
+
+void fields(auto& io, Is<FoundFleet> auto& change) {
+  io.random(change.lineage);
+  io.list(change.machines, kMaxMachines);
+  io.list(change.workers, kMaxWorkers);
+  io.machines(change.stray_keepers);
+  io.machines(change.witnesses);
+}
+
+void fields(auto& io, Is<AddMachine> auto& change) {
+  fields(io, change.machine);
+  io.flags(change.takes_any_id);
+}
+
+void fields(auto& io, Is<AddWorker> auto& change) {
+  fields(io, change.worker);
+  io.flags(change.takes_any_id);
+}
+
+void fields(auto& io, Is<EditMachine> auto& change) {
+  io.number(change.revision);
+  fields(io, change.machine);
+}
+
+void fields(auto& io, Is<EditWorker> auto& change) {
+  io.number(change.revision);
+  fields(io, change.worker);
+  io.flags(change.takes_over);
+}
+
+void fields(auto& io, Is<AdmittedMachine> auto& machine) {
+  io.number(machine.id, kMaxMachines);
+  io.number(machine.admitted);
+}
+
+void fields(auto& io, Is<ReleaseWorker> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.moves, std::uint64_t{1} << 32);
+  fields(io, change.holder);
+}
+
+void fields(auto& io, Is<AdmitLife> auto& change) {
+  io.number(change.machine, kMaxMachines);
+  io.life(change.life);
+  io.random(change.disk);
+}
+
+void fields(auto& io, Is<ReplaceSet> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.term);
+  io.list(change.members, kSetSize);
+  io.maybe(change.writer, [&](auto& writer) { fields(io, writer); });
+  io.number(change.moves, std::uint64_t{1} << 32);
+}
+
+void fields(auto& io, Is<ChangeWitness> auto& change) {
+  io.number(change.seated);
+  io.number(change.machine, kMaxMachines);
+  io.flags(change.sits);
+}
+
+void fields(auto& io, Is<Proposal> auto& proposal) {
+  io.random(proposal.tag);
+  io.choice(proposal.change);
+}
+
+void fields(auto& io, Is<RecordEntry> auto& entry) {
+  io.constant(kRecordFormat);
+  io.number(entry.number);
+  io.random(entry.follows);
+  io.random(entry.mark);
+  // The leader adds the admissions of its voters.
+  io.list(entry.proposals, kMostProposals + kMaxMachines);
+}
+
+// ---- Words.
+
+void fields(auto& io, Is<Ballot> auto& ballot) {
+  io.number(ballot.round);
+  io.random(ballot.tie);
+}
+
+void fields(auto& io, Is<Voice> auto& voice) {
+  io.life(voice.life);
+  io.random(voice.disk);
+}
+
+void fields(auto& io, Is<Petition> auto& petition) {
+  io.constant(kRecordFormat);
+  io.random(petition.lineage);
+  io.number(petition.basis);
+  io.machines(petition.written_off);
+  io.list(petition.proposals, kMostProposals);
+}
+
+void fields(auto& io, Is<Bid> auto& bid) {
+  io.number(bid.entry);
+  io.random(bid.follows);
+  fields(io, bid.ballot);
+  io.blob(bid.value);
+}
+
+void fields(auto& io, Is<Vote> auto& vote) {
+  fields(io, vote.ballot);
+  io.flags(vote.has_accepted, vote.has_strays);
+  fields(io, vote.voice);
+  fields(io, vote.accepted);
+  io.blob(vote.value);
+}
+
+void fields(auto& io, Is<Outbid> auto& outbid) {
+  fields(io, outbid.ballot);
+  fields(io, outbid.promised);
+}
+
+void fields(auto& io, Is<Query> auto& query) { io.random(query.nonce); }
+
+void fields(auto& io, Is<Reply> auto& reply) {
+  io.random(reply.nonce);
+  io.random(reply.lineage);
+  io.number(reply.highest);
+  fields(io, reply.voice);
+}
+
+void fields(auto& io, Is<Word> auto& word) { io.choice(word); }
+
+void fields(auto& io, Is<Position> auto& position) {
+  io.number(position.entry);
+  io.random(position.lineage);
+  io.random(position.mark);
+}
+
+void fields(auto& io, Is<Pull> auto& pull) {
+  io.number(pull.after);
+  io.number(pull.snapshot);
+  io.number(pull.offset, kMostSnapshotBytes);
+}
+
+void fields(auto& io, Is<PackedEntry> auto& entry) { io.blob(entry.bytes); }
+
+void fields(auto& io, Is<Entries> auto& piece) { io.list(piece.entries, kMostProposals); }
+
+void fields(auto& io, Is<Part> auto& part) {
+  io.number(part.snapshot);
+  io.number(part.size, kMostSnapshotBytes);
+  io.number(part.offset, kMostSnapshotBytes);
+  io.blob(part.bytes);
+}
+
+void fields(auto& io, Is<Tidings> auto& tidings) { io.choice(tidings); }
+
+Blob encode(const FleetRecord& record) { return pack(record); }
+Blob encode(const RecordEntry& entry) { return pack(entry); }
+Blob encode(const Proposal& proposal) { return pack(proposal); }
+Blob encode(const Word& word) { return pack(word); }
+Blob encode(const Tidings& tidings) { return pack(tidings); }
+
+std::optional<FleetRecord> decode_record(Bytes bytes) {
+  std::optional<FleetRecord> record = unpack<FleetRecord>(bytes);
+  if (!record) return std::nullopt;
+  Roll<RecordedMachine>& machines = record->machines;
+  const auto is_known = [&](MachineId id) { return machines.find(id) != nullptr; };
+  if (!std::ranges::all_of(record->witnesses, is_known)) return std::nullopt;
+  for (const RecordedWorker& worker : record->workers) {
+    if (!is_known(worker.machine) || !is_known(worker.held_by.value_or(worker.machine)) ||
+        !std::ranges::all_of(worker.set.members(), is_known) ||
+        (worker.set.has_writer && !is_known(worker.set.writer)))
+      return std::nullopt;
+    if (!worker.retired) ++machines.edit(worker.machine).workers;
+  }
+  record->machines_in_service =
+      static_cast<std::size_t>(std::ranges::count(machines, false, &MachineEntry::retired));
+  return record;
+}
+
+std::optional<RecordEntry> decode_entry(Bytes bytes) { return unpack<RecordEntry>(bytes); }
+std::optional<Proposal> decode_proposal(Bytes bytes) { return unpack<Proposal>(bytes); }
+std::optional<Word> decode_word(Bytes bytes) { return unpack<Word>(bytes); }
+std::optional<Tidings> decode_tidings(Bytes bytes) { return unpack<Tidings>(bytes); }
+
+}  // namespace hearsay::consensus

@@ -1,0 +1,114 @@
+#include "protocol/record/proposer.hpp"
+
+namespace hearsay::consensus {
+
+void Proposer::begin() {
+  if (std::exchange(highest_after_, record_.entry) != record_.entry) highest_ = {};
+  highest_ = {highest_.round + 1, world_.random()};
+  round_ = std::make_unique<Round>(
+      Round{.bid = {record_.entry + 1, record_.mark, highest_},
+            .witnesses = record_.entry == 0 ? founders_for(world_) : record_.witnesses});
+  begin_at_ = world_.now() + world_.tuning().entry_gap;
+  send_bid();
+}
+
+void Proposer::send_bid() {
+  round_->sent_at = world_.now();
+  const Word word = round_->bid;
+  for (const MachineId witness : round_->witnesses) {
+    if (!round_->voices.contains(witness)) world_.send(witness, word);
+  }
+}
+
+void Proposer::on_vote(MachineId witness, Vote vote) {
+  if (!round_ || vote.ballot != round_->bid.ballot || !round_->witnesses.contains(witness) ||
+      vote.has_accepted == round_->bid.value.empty())
+    return;
+  round_->voices.try_emplace(witness, vote.voice);
+  round_->has_strays |= vote.has_strays;
+  if (vote.accepted > round_->accepted) {
+    round_->accepted = vote.accepted;
+    round_->value = std::move(vote.value);
+  }
+}
+
+void Proposer::on_outbid(const Outbid& outbid) {
+  if (!round_ || outbid.ballot != round_->bid.ballot) return;
+  highest_ = std::max(highest_, outbid.promised);
+  round_.reset();
+  begin_at_ = world_.now() + static_cast<Time>(world_.random() % (kRetryGap / 2));
+}
+
+bool Proposer::has_quorum() const {
+  if (record_.entry == 0) return round_->voices.size() == round_->witnesses.size();
+  return are_enough(record_, round_->voices, docket_.written_off(), round_->adds_machine);
+}
+
+FoundFleet Proposer::founding() {
+  FoundFleet change{world_.random(), world_.file().machines, world_.file().workers};
+  change.witnesses = round_->witnesses;
+  for (const MachineEntry& machine : change.machines) {
+    if (round_->has_strays && world_.may_keep_strays(machine))
+      change.stray_keepers.insert(machine.id);
+  }
+  return change;
+}
+
+void Proposer::choose_value() {
+  std::optional<RecordEntry> entry = decode_entry(round_->value);
+  if (!entry) {
+    entry = {round_->bid.entry, round_->bid.follows, world_.random()};
+    if (record_.entry == 0) entry->proposals.push_back({.change = founding()});
+    // At once, since until then each entry may need every witness.
+    for (const auto& [witness, voice] : round_->voices) {
+      if (!record_.is_named(witness, voice.life))
+        entry->proposals.push_back({.change = AdmitLife{witness, voice.life, voice.disk}});
+    }
+    docket_.fill(entry->proposals);
+  }
+  round_->adds_machine = std::ranges::any_of(entry->proposals, [](const Proposal& proposal) {
+    return std::holds_alternative<AddMachine>(proposal.change);
+  });
+  round_->bid.value = encode(*entry);
+  round_->value = Blob();
+  round_->voices.clear();
+}
+
+void Proposer::ask_again_if_stuck() {
+  constexpr Time kWarningGap = 60 * kSecond;
+  const MachineList written_off = docket_.written_off();
+  const auto has_answered = [&](MachineId id) {
+    return round_->voices.contains(id) || written_off.contains(id) ||
+           record_.machines.find(id)->written_off;
+  };
+  if (record_.entry == 0 || !std::ranges::all_of(record_.witnesses, has_answered)) return;
+  // An empty disk may have been changed for the real one since it voted.
+  round_->voices.clear();
+  if (world_.now() - warned_at_ < kWarningGap) return;
+  warned_at_ = world_.now();
+  world_.warn(
+      "the fleet record cannot change, since most witnesses have empty disks or are written off: "
+      "bring their disks back, or run hearsay fleet recover");
+}
+
+std::optional<Blob> Proposer::update(bool leads) {
+  const bool is_founding = record_.entry == 0;
+  if (round_ && (!leads || round_->bid.entry != record_.entry + 1 ||
+                 (is_founding && round_->witnesses != founders_for(world_))))
+    round_.reset();
+  if (!round_) {
+    if (leads && (is_founding || !docket_.is_empty()) && world_.now() >= begin_at_) begin();
+  } else if (!has_quorum()) {
+    if (world_.now() - round_->sent_at < kRetryGap) return std::nullopt;
+    ask_again_if_stuck();
+    send_bid();
+  } else if (round_->bid.value.empty()) {
+    choose_value();
+    send_bid();
+  } else {
+    return std::move(std::exchange(round_, nullptr)->bid.value);
+  }
+  return std::nullopt;
+}
+
+}  // namespace hearsay::consensus

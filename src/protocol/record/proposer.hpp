@@ -1,0 +1,48 @@
+// The leader's part in Paxos: both phases, for one entry at a time. It keeps nothing on the disk.
+#pragma once
+
+#include "protocol/record/docket.hpp"
+#include "protocol/record/quorum.hpp"
+
+namespace hearsay::consensus {
+
+class Proposer {
+ public:
+  Proposer(Surroundings& world, const FleetRecord& record, Docket& docket)
+      : world_(world), record_(record), docket_(docket) {}
+
+  void on_vote(MachineId witness, Vote vote);
+  void on_outbid(const Outbid& outbid);
+  // Returns the next entry, once it is decided. With no record, the entry founds the fleet.
+  std::optional<Blob> update(bool leads);
+
+ private:
+  struct Round {
+    Bid bid;
+    MachineList witnesses;
+    Voices voices = {};    // In the present phase.
+    Ballot accepted = {};  // The highest that a vote has told of, and its value.
+    Blob value = {};
+    bool has_strays = false;
+    bool adds_machine = false;
+    Time sent_at = 0;
+  };
+
+  void begin();
+  void send_bid();
+  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] FoundFleet founding();
+  void choose_value();
+  void ask_again_if_stuck();
+
+  Surroundings& world_;
+  const FleetRecord& record_;
+  Docket& docket_;
+  std::unique_ptr<Round> round_;
+  Ballot highest_;  // That is known to have been promised for the entry after `highest_after_`.
+  EntryNumber highest_after_ = 0;
+  Time begin_at_ = kLongAgo;
+  Time warned_at_ = kLongAgo;
+};
+
+}  // namespace hearsay::consensus

@@ -1,0 +1,138 @@
+#include "protocol/record/record_carrier.hpp"
+
+#include "protocol/record/keeper.hpp"
+
+namespace hearsay {
+namespace {
+
+// A word goes in pieces, since the small lane always has room for one of these in the end.
+constexpr std::size_t kWordPieceBytes = 4 << 10;
+// An honest neighbour pulls one piece at a time. One that asks and never reads gets no more.
+constexpr std::size_t kMostQueuedTidings = 1 << 20;
+
+}  // namespace
+
+RecordCarrier::RecordCarrier(Context& context, Links& links, const Routes& routes,
+                             Reservation& reservation, consensus::StoredRecord stored)
+    : context_(context),
+      links_(links),
+      routes_(routes),
+      reservation_(reservation),
+      keeper_(std::make_unique<consensus::Keeper>(static_cast<Surroundings&>(*this),
+                                                  std::move(stored))) {
+  follow();
+  keeper_->listen([this](const RecordNews&) { follow(); });
+}
+
+RecordCarrier::~RecordCarrier() = default;
+
+RecordService& RecordCarrier::service() const { return *keeper_; }
+bool RecordCarrier::is_replaced() const { return keeper_->is_replaced(); }
+void RecordCarrier::update() { keeper_->update(); }
+bool RecordCarrier::is_due() const { return keeper_->is_due(); }
+void RecordCarrier::on_open(const Link& link) { keeper_->on_open(link.id, link.peer); }
+void RecordCarrier::on_close(const Link& link) { keeper_->on_close(link.id); }
+
+void RecordCarrier::follow() {
+  const FleetRecord& record = keeper_->current();
+  context_.metrics.record_entry = record.entry;
+  // So that a boot reserves an era which the record can admit.
+  const RecordedMachine* self = record.machines.find(context_.self);
+  if (self != nullptr && self->life.epoch != 0)
+    reservation_.remember(self->id, {.epoch = self->life.epoch, .copy = self->life.copy});
+}
+
+void RecordCarrier::tick() {
+  std::erase_if(outboxes_,
+                [&](const auto& one) { return one.second.sent == 0 && !in_reach(one.first); });
+  if (context_.now / kTick % 4 != 0) return;
+  Metrics& metrics = context_.metrics;
+  metrics.record_can_change = keeper_->hears_enough_witnesses() ? 1 : 0;
+  metrics.record_life_admitted = keeper_->is_named() ? 1 : 0;
+  metrics.record_witnesses_in_doubt = keeper_->witnesses_in_doubt().size();
+  metrics.record_rivals = keeper_->rivals();
+}
+
+bool RecordCarrier::may_keep_strays(const MachineEntry& machine) const {
+  return !machine.written_off && !reservation_.floors().accounted_for().contains(machine.id);
+}
+
+std::optional<Identity> RecordCarrier::in_reach(MachineId machine) const {
+  if (!context_.ready()) return std::nullopt;
+  if (machine == context_.self) return context_.identity;
+  if (routes_.hops(machine) == 0) return std::nullopt;
+  return routes_.identity(machine);
+}
+
+void RecordCarrier::store(const StoreJob& job, Stores::Then then) {
+  context_.stores.store(job, [this, then = std::move(then)](const Result<>& result) {
+    then(result);
+    keeper_->wake();
+  });
+}
+
+void RecordCarrier::tell(LinkId id, const consensus::Tidings& tidings) {
+  Link* link = links_.find(id);
+  if (link == nullptr || link->control.size() > kMostQueuedTidings) return;
+  put_record(link->control, Record::record_tidings, [&] { link->control.append(encode(tidings)); });
+  link->send_by(context_.now);
+  if (link->errand) links_.send_frame(*link);
+}
+
+void RecordCarrier::on_tidings(const Link& link, Reader& in) {
+  std::optional<consensus::Tidings> tidings = consensus::decode_tidings(in.rest());
+  if (!tidings || !keeper_->on_tidings(link.id, std::move(*tidings))) in.fail();
+}
+
+void RecordCarrier::send(MachineId machine, const consensus::Word& word) {
+  if (!in_reach(machine)) return;
+  consensus::Blob bytes = encode(word);
+  auto& [words, sent] = outboxes_[machine];
+  if (!words.empty() && words.front() == bytes) return;
+  const auto unsent = words.begin() + (sent != 0 ? 1 : 0);
+  const auto is_of_its_kind = [&](const consensus::Blob& other) { return other[0] == bytes[0]; };
+  words.erase(std::remove_if(unsent, words.end(), is_of_its_kind), words.end());
+  words.push_back(std::move(bytes));
+  wake_session(machine);
+}
+
+bool RecordCarrier::fill(Session& session) {
+  const auto found = outboxes_.find(session.peer);
+  if (found == outboxes_.end()) return false;
+  Outbox& outbox = found->second;
+  Lane& lane = session.small();
+  while (!outbox.words.empty()) {
+    if (!session.has_room(lane)) return true;
+    const Bytes rest = Bytes(outbox.words.front()).subspan(outbox.sent);
+    const bool is_last = rest.size() <= kWordPieceBytes;
+    put_record(lane.out, Record::record_word, [&] {
+      lane.out.byte(is_last ? 1 : 0);
+      lane.out.append(is_last ? rest : rest.first(kWordPieceBytes));
+    });
+    outbox.sent = is_last ? 0 : outbox.sent + kWordPieceBytes;
+    if (is_last) outbox.words.erase(outbox.words.begin());
+  }
+  outboxes_.erase(found);
+  return false;
+}
+
+void RecordCarrier::on_word(MachineId from, Reader& in) {
+  const bool is_last = in.below(2) != 0;
+  Buffer& bytes = partial_words_[from];
+  bytes.append(in.rest());
+  if (bytes.size() > consensus::kMostSnapshotBytes) in.fail();
+  if (!is_last || !in.ok()) return;
+  std::optional<consensus::Word> word = consensus::decode_word(bytes.bytes());
+  partial_words_.erase(from);
+  word ? keeper_->on_word(from, std::move(*word)) : in.fail();
+}
+
+void RecordCarrier::on_reset(MachineId machine) {
+  partial_words_.erase(machine);
+  if (const auto found = outboxes_.find(machine); found != outboxes_.end()) {
+    found->second.sent = 0;
+    wake_session(machine);
+  }
+}
+
+}  // namespace hearsay

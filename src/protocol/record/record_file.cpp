@@ -1,0 +1,181 @@
+#include "protocol/record/record_file.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "base/error.hpp"
+#include "protocol/record/history.hpp"
+
+//   file:   | magic: 8 | format: 4 | fleet id: 8 | frame ... |
+//   frame:  | checksum: 8 | length: 4 | disk: 8 | writer: 8 | writes | has strays: 1 | item ... |
+//   item:   | kind: 1 | length | bytes |
+//
+// A checksum is of what follows the length, seeded with the checksum before, or the fleet's id.
+
+namespace hearsay::consensus {
+namespace {
+
+constexpr std::uint64_t kRecordMagic = 0x4443'4552'5953'5248;  // "HRSYRECD"
+constexpr std::size_t kFrameHeadBytes = 12;
+
+enum class Item : std::uint8_t { snapshot, entry, pledge };
+
+void put_item(Buffer& out, Item kind, Bytes bytes) {
+  out.fixed(kind);
+  out.sized(bytes);
+}
+
+std::uint64_t checksum_of(Bytes body, std::uint64_t before) {
+  return XXH3_64bits_withSeed(body.data(), body.size(), before);
+}
+
+}  // namespace
+
+void fields(auto& io, Is<Pledge> auto& pledge) {
+  io.number(pledge.entry);
+  for (auto* ballot : {&pledge.promised, &pledge.accepted}) {
+    io.number(ballot->round);
+    io.random(ballot->tie);
+  }
+  io.blob(pledge.value);
+}
+
+namespace {
+
+bool take_item(Item kind, Bytes bytes, StoredRecord& stored) {
+  const auto assign = [](auto& place, auto value) {
+    if (value) place = std::move(*value);
+    return value.has_value();
+  };
+  if (kind == Item::snapshot) return assign(stored.record, decode_record(bytes));
+  if (kind == Item::pledge) return assign(stored.pledge, unpack<Pledge>(bytes));
+  const std::optional<RecordEntry> entry = decode_entry(bytes);
+  if (kind != Item::entry || !entry || !is_next(stored.record, entry->number, entry->follows))
+    return false;
+  apply_entry(stored.record, *entry);
+  return true;
+}
+
+bool take_frame(Reader in, StoredRecord& stored) {
+  stored.disk = in.fixed<std::uint64_t>();
+  stored.writer = in.fixed<std::uint64_t>();
+  stored.writes = in.below(kEntryLimit);
+  stored.has_strays = in.byte() != 0;
+  while (!in.empty()) {
+    const auto kind = in.fixed<Item>();
+    if (!take_item(kind, in.sized(), stored)) return false;
+  }
+  return in.ok();
+}
+
+}  // namespace
+
+Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
+  const auto damaged = [] { return fail(Errc::io, "the file of the fleet record is damaged"); };
+  StoredRecord stored;
+  if (file.empty()) return stored;
+  Reader in(file);
+  if (in.fixed<std::uint64_t>() != kRecordMagic) return damaged();
+  if (const auto format = in.fixed<std::uint32_t>(); format > kRecordFormat) {
+    return fail(Errc::incompatible,
+                fmt::format("the fleet record has format {}, and this version reads up to {}",
+                            format, kRecordFormat));
+  }
+  if (in.fixed<std::uint64_t>() != fleet_id && in.ok())
+    return fail(Errc::io, "the stored fleet record belongs to another fleet");
+  for (std::uint64_t before = fleet_id; !in.empty();) {
+    const auto checksum = in.fixed<std::uint64_t>();
+    const Bytes body = in.take(in.fixed<std::uint32_t>());
+    if (!in.ok() || checksum != checksum_of(body, std::exchange(before, checksum))) break;
+    if (!take_frame(Reader(body), stored)) return damaged();
+  }
+  if (stored.disk == 0) return damaged();
+  return stored;
+}
+
+RecordFile::RecordFile(Surroundings& world, const StoredRecord& stored, const FleetRecord& record,
+                       const Pledge& pledge)
+    : world_(world),
+      record_(record),
+      pledge_(pledge),
+      disk_(stored.disk != 0 ? stored.disk : world.random() | 1),
+      has_strays_(stored.has_strays),
+      // Without the file, the next agent would take this one's state folder for an old release's.
+      is_urgent_(stored.disk == 0) {
+  RecordInventory inventory = world_.inventory().live();
+  const bool has_all = inventory.writes == 0 ||
+                       (stored.writer == inventory.writer && stored.writes >= inventory.writes);
+  if (inventory.disk != disk_ || !has_all) {
+    if (inventory.disk != 0) ++inventory.renewals;
+    inventory.disk = disk_;
+    inventory.writer = world_.random();
+    inventory.writes = 0;
+    world_.inventory().store(inventory);
+  }
+  if (stored.writer == inventory.writer) writes_ = stored.writes;
+}
+
+MachineLife RecordFile::life() const {
+  const Identity identity = world_.in_reach(world_.self()).value_or(Identity());
+  return {identity.epoch, identity.copy, world_.inventory().live().renewals};
+}
+
+void RecordFile::note_entry(Bytes entry) {
+  is_behind_ = true;
+  needs_snapshot_ |= entries_.size() + entry.size() > tail_room_;
+  if (!needs_snapshot_) put_item(entries_, Item::entry, entry);
+}
+
+std::uint64_t RecordFile::note_pledge() {
+  is_urgent_ = true;
+  return writes_ + 1;
+}
+
+void RecordFile::update() {
+  if (is_writing_ || !(is_behind_ || is_urgent_)) return;
+  if ((is_urgent_ && !is_failing_) || world_.now() - written_at_ >= world_.tuning().store_gap)
+    write();
+}
+
+void RecordFile::write() {
+  const bool is_whole = std::exchange(needs_snapshot_, false) || tail_room_ == 0;
+  Buffer out;
+  if (is_whole) {
+    out.fixed(kRecordMagic);
+    out.fixed(kRecordFormat);
+    out.fixed(checksum_ = world_.file().id);
+  }
+  const std::size_t frame = out.size();
+  out.fixed(std::array<std::byte, kFrameHeadBytes>());
+  out.fixed(disk_);
+  out.fixed(world_.inventory().live().writer);
+  out.varint(++writes_);
+  out.byte(has_strays_ ? 1 : 0);
+  is_whole ? put_item(out, Item::snapshot, encode(record_)) : out.append(entries_.bytes());
+  if (pledge_.entry > record_.entry) put_item(out, Item::pledge, pack(pledge_));
+
+  const Bytes body = out.bytes().subspan(frame + kFrameHeadBytes);
+  out.patch(frame, checksum_ = checksum_of(body, checksum_));
+  out.patch(frame + sizeof checksum_, static_cast<std::uint32_t>(body.size()));
+  tail_room_ = is_whole ? std::max(out.size(), world_.tuning().tail_bytes)
+                        : tail_room_ - std::min(tail_room_, out.size());
+  entries_ = {};
+  is_behind_ = is_urgent_ = false;
+  is_writing_ = true;
+  written_at_ = world_.now();
+  world_.store({.file = StoredFile::fleet_record, .appends = !is_whole, .bytes = out.bytes()},
+               [this](const Result<>& result) { on_stored(result); });
+}
+
+void RecordFile::on_stored(const Result<>& result) {
+  is_writing_ = false;
+  const bool was_failing = std::exchange(is_failing_, !result);
+  if (result) {
+    synced_ = world_.inventory().live().writes = writes_;
+    return;
+  }
+  note_new_record();
+  if (!was_failing) world_.warn(result.error().message());
+}
+
+}  // namespace hearsay::consensus

@@ -1,0 +1,73 @@
+// The file that has a machine's record and its vote: a snapshot, and then a frame for each write.
+// It also tells whether the disk still has all that this life has answered for.
+#pragma once
+
+#include "protocol/record/surroundings.hpp"
+
+namespace hearsay::consensus {
+
+// What a witness has said about the entry after its record.
+struct Pledge {
+  EntryNumber entry = 0;
+  Ballot promised = {};
+  Ballot accepted = {};
+  Blob value = {};
+};
+
+struct StoredRecord {
+  FleetRecord record;
+  Pledge pledge;
+  std::uint64_t disk = 0;    // Drawn when the file was first made. 0 if there is none.
+  std::uint64_t writer = 0;  // Stands for the life that wrote last,
+  std::uint64_t writes = 0;  // which had then written so often.
+  bool has_strays = false;   // The state folder was in use before it had this file.
+};
+
+// Takes every frame before the first that is not whole. Fails with `io` if that leaves nothing or
+// the file is another fleet's, and with `incompatible` if it has a later format.
+Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id);
+
+class RecordFile {
+ public:
+  // It writes the record and the pledge as they are when a write begins.
+  RecordFile(Surroundings& world, const StoredRecord& stored, const FleetRecord& record,
+             const Pledge& pledge);
+
+  [[nodiscard]] std::uint64_t disk() const { return disk_; }
+  [[nodiscard]] bool has_strays() const { return has_strays_; }
+  // Its epoch is 0 until the agent is ready.
+  [[nodiscard]] MachineLife life() const;
+
+  void note_entry(Bytes entry);
+  void note_new_record() { needs_snapshot_ = is_behind_ = true; }
+  // Returns the number of a write that will have the pledge, and the record before it.
+  std::uint64_t note_pledge();
+  [[nodiscard]] bool has_synced(std::uint64_t write) const { return synced_ >= write; }
+
+  void update();
+
+ private:
+  void write();
+  void on_stored(const Result<>& result);
+
+  Surroundings& world_;
+  const FleetRecord& record_;
+  const Pledge& pledge_;
+  std::uint64_t disk_;
+  bool has_strays_;
+
+  Buffer entries_;  // As items of the next frame.
+  // What a new agent reads may end in a torn frame, or not be synced. So may what a failure leaves.
+  bool needs_snapshot_ = true;
+  bool is_behind_ = false;
+  bool is_urgent_ = false;
+  bool is_writing_ = false;
+  bool is_failing_ = false;
+  Time written_at_ = kLongAgo;
+  std::uint64_t writes_ = 0;
+  std::uint64_t synced_ = 0;
+  std::uint64_t checksum_ = 0;  // The last frame's.
+  std::size_t tail_room_ = 0;
+};
+
+}  // namespace hearsay::consensus

@@ -1,0 +1,90 @@
+#include "protocol/record/seats.hpp"
+
+namespace hearsay::consensus {
+namespace {
+
+// Floors spread once a second. A new witness has them before the next old one goes.
+constexpr Time kSettlingTime = 2 * kSecond;
+
+}  // namespace
+
+void Seats::watch() {
+  const Time now = world_.now();
+  // A pause of this agent, or a cut that leaves it alone, is nobody else's absence.
+  const Time passed = std::min(now - std::exchange(watched_at_, now), kSecond);
+  const bool is_in_touch = are_enough(record_, expected_voices(record_, world_));
+  if (std::exchange(seated_, record_.seated) != record_.seated) seated_at_ = now;
+  std::erase_if(absent_for_, [&](const auto& one) {
+    return !is_in_touch || !record_.witnesses.contains(one.first) || world_.in_reach(one.first);
+  });
+  for (const MachineId id : record_.witnesses) {
+    if (is_in_touch && !world_.in_reach(id)) absent_for_[id] += passed;
+  }
+}
+
+bool Seats::is_gone(const RecordedMachine& witness) const {
+  const auto found = absent_for_.find(witness.id);
+  return found != absent_for_.end() && found->second >= world_.tuning().witness_absence;
+}
+
+std::ptrdiff_t Seats::witnesses_in(const std::string& zone) const {
+  return std::ranges::count_if(
+      record_.witnesses, [&](MachineId id) { return record_.machines.find(id)->zone == zone; });
+}
+
+const RecordedMachine* Seats::best_candidate() const {
+  const auto rank = [&](const RecordedMachine& machine) {
+    return std::pair(!machine.witness, witnesses_in(machine.zone));
+  };
+  const RecordedMachine* best = nullptr;
+  for (const RecordedMachine& machine : record_.machines) {
+    if (!machine.retired && !record_.witnesses.contains(machine.id) &&
+        is_heard_named(machine, world_) && (best == nullptr || rank(machine) < rank(*best)))
+      best = &machine;
+  }
+  return best;
+}
+
+const RecordedMachine& Seats::worst_witness() const {
+  const auto rank = [&](MachineId id) {
+    const RecordedMachine& witness = *record_.machines.find(id);
+    return std::tuple(witness.retired, is_gone(witness), !witness.witness,
+                      !is_heard_named(witness, world_), witnesses_in(witness.zone), id);
+  };
+  return *record_.machines.find(std::ranges::max(record_.witnesses, {}, rank));
+}
+
+// Whether the rest could decide the entry after.
+bool Seats::can_spare(MachineId witness) const {
+  const std::size_t rest = record_.witnesses.size() - 1;
+  const auto named =
+      static_cast<std::size_t>(std::ranges::count_if(record_.witnesses, [&](MachineId id) {
+        return id != witness && is_heard_named(*record_.machines.find(id), world_);
+      }));
+  return 2 * named > rest && named >= std::min(kSetSize, record_.machines_in_service);
+}
+
+std::optional<ChangeWitness> Seats::next_change() const {
+  const auto marked = std::ranges::count_if(
+      record_.machines, [](const MachineEntry& one) { return one.witness && !one.retired; });
+  const std::size_t wanted = std::max(kDefaultWitnesses, static_cast<std::size_t>(marked));
+  const RecordedMachine* candidate = best_candidate();
+  if (candidate != nullptr && record_.witnesses.size() < wanted)
+    return ChangeWitness{record_.seated, candidate->id, true};
+
+  // The old one goes first, so that no majority comes to depend on a machine more.
+  const RecordedMachine& worst = worst_witness();
+  const auto is_better = [&] {
+    if (is_gone(worst)) return true;
+    if (absent_for_.size() > absent_for_.count(worst.id)) return false;
+    if (candidate->witness != worst.witness) return candidate->witness;
+    return witnesses_in(candidate->zone) + 1 < witnesses_in(worst.zone);
+  };
+  const bool should_go =
+      worst.retired || record_.witnesses.size() > wanted || (candidate != nullptr && is_better());
+  if (should_go && can_spare(worst.id) && world_.now() - seated_at_ >= kSettlingTime)
+    return ChangeWitness{record_.seated, worst.id, false};
+  return std::nullopt;
+}
+
+}  // namespace hearsay::consensus

@@ -1,0 +1,80 @@
+// Neighbours tell each other how far their records go, and pull what they lack, one piece at a time
+// and from one of them at a time. Nothing is sent while the record stands still.
+#pragma once
+
+#include <map>
+
+#include "protocol/record/history.hpp"
+#include "protocol/record/surroundings.hpp"
+
+namespace hearsay::consensus {
+
+class Spreading {
+ public:
+  // What a pull has brought. It may be out of date by the time it is taken.
+  struct Arrival {
+    std::optional<FleetRecord> record;
+    std::vector<std::pair<RecordEntry, Blob>> entries;
+  };
+
+  Spreading(Surroundings& world, const History& history)
+      : world_(world), history_(history), told_(history.record().entry) {}
+
+  void on_open(LinkId link, MachineId machine);
+  void on_close(LinkId link);
+  // False if it is malformed.
+  bool on_tidings(LinkId link, Tidings tidings);
+  Arrival take_arrival() { return std::exchange(arrival_, {}); }
+  // Call once the arrival is applied.
+  void update();
+
+  // Whether a neighbour has a later entry.
+  [[nodiscard]] bool is_behind() const;
+  // When one last said that it has any record, even if its link has closed since.
+  [[nodiscard]] Time heard_of_record_at() const { return heard_of_record_at_; }
+  // The neighbours whose records are of another history.
+  [[nodiscard]] std::size_t rivals() const;
+  // Whether a record there should replace this agent's.
+  [[nodiscard]] bool is_ahead(const Position& position) const;
+
+ private:
+  struct Neighbour {
+    MachineId machine = 0;
+    Position position = {};
+    // The lineage that this agent had when the two were found to differ, or 0.
+    std::uint64_t rival_of = 0;
+  };
+  struct Snapshot {
+    EntryNumber entry = 0;
+    Blob bytes = {};
+    Time used_at = 0;
+  };
+
+  bool on(LinkId link, const Position& position);
+  bool on(LinkId link, const Pull& pull);
+  bool on(LinkId link, Entries& piece);
+  bool on(LinkId link, const Part& part);
+  [[nodiscard]] bool is_source(const Neighbour& neighbour) const;
+  [[nodiscard]] bool is_rival(const Neighbour& neighbour) const;
+  void note_rival(Neighbour& neighbour);
+  void tell_position(LinkId link);
+  void pull();
+
+  Surroundings& world_;
+  const History& history_;
+  const FleetRecord& record_ = history_.record();
+  std::map<LinkId, Neighbour> neighbours_;
+  EntryNumber told_;
+  Time heard_of_record_at_ = kLongAgo;
+
+  bool may_be_behind_ = false;
+  LinkId source_ = 0;
+  bool is_pulling_ = false;
+  Time pulled_at_ = 0;
+  Time patience_ = kRetryGap / 2;  // After so long, another source is tried.
+  Snapshot incoming_;              // From the source.
+  Snapshot outgoing_;              // It stands still while the record moves on.
+  Arrival arrival_;
+};
+
+}  // namespace hearsay::consensus

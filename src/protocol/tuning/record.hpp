@@ -1,0 +1,25 @@
+// The values that tune the fleet record.
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.hpp"
+
+namespace hearsay {
+
+struct RecordTuning {
+  // Every machine pays for each entry, so changes that come sooner than this share one.
+  Time entry_gap = 20 * kMillisecond;
+  // An entry, or a piece of the record that a neighbour is handed, ends once it is this long. Signs
+  // of life wait behind a piece. At most 32 KiB.
+  std::size_t piece_bytes = 16 << 10;
+  // Of recent entries. A neighbour that lacks more gets the whole record. The file is written anew
+  // once it has this many, and as many as its snapshot.
+  std::size_t tail_bytes = 128 << 10;
+  // Entries reach the disk in groups, unless a vote waits for them.
+  Time store_gap = 200 * kMillisecond;
+  // A witness that has had no route for so long is replaced.
+  Time witness_absence = 60 * kSecond;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,93 @@
+#include "sim/checks/records.hpp"
+
+#include "sim/world/agent_process.hpp"
+
+namespace hearsay::sim {
+
+void Records::watch(const Computer& computer) {
+  if (!chronicle_) chronicle_ = std::make_unique<Chronicle>(site_.timeline, computer.fleet.id);
+  chronicle_->add_disk(computer.machine(), computer.disk);
+  watched_.resize(computer.index() + 1);
+}
+
+void Records::after_step(const Computer& computer) {
+  const RecordService& service = computer.agent()->record();
+  Watched& watched = watched_[computer.index()];
+  if (watched.agent_started_at != computer.agent_started_at) watched = {computer.agent_started_at};
+  if (std::exchange(watched.mark, service.current().mark) != service.current().mark) {
+    for (const Computer& any : site_.computers) {
+      for (const MachineEntry& machine : any.fleet.machines) {
+        if (machine.written_off) chronicle_->write_off(machine.id);
+      }
+    }
+    chronicle_->notice(service.current());
+  }
+  if (watched.asked && chronicle_->notice_answer(service, *watched.asked)) watched.asked.reset();
+}
+
+void Records::keep_asking() {
+  Timeline& timeline = site_.timeline;
+  timeline.after(timeline.random.between(0, 400 * kMillisecond), [this] { keep_asking(); });
+  const Computer& computer = timeline.random.pick(site_.computers);
+  if (!computer.serving()) return;
+  const Time deadline = computer.now() + 2 * kSecond;
+  computer.agent()->use_record([&](RecordService& service) {
+    if (timeline.random.one_in(2)) return service.propose(NoChange(), deadline, {});
+    watched_[computer.index()].asked = {service.ask_if_latest(deadline), chronicle_->latest()};
+  });
+}
+
+Computer* Records::furthest() const {
+  Computer* best = nullptr;
+  const auto rank = [](const Computer& computer) {
+    const FleetRecord& record = computer.agent()->record().current();
+    const RecordedMachine* self = record.machines.find(computer.machine());
+    return std::pair(record.entry, self != nullptr && !self->retired);
+  };
+  for (Computer& computer : site_.computers) {
+    if (computer.agent() != nullptr && (best == nullptr || rank(computer) > rank(*best)))
+      best = &computer;
+  }
+  return best;
+}
+
+Complaint Records::unsettled() const {
+  const Computer* leading = furthest();
+  if (leading == nullptr) return "no agent runs";
+  const FleetRecord& latest = leading->agent()->record().current();
+  if (latest.entry == 0) return "the fleet has no record";
+  for (const Computer& computer : site_.computers) {
+    if (computer.agent() == nullptr) continue;
+    const RecordService& service = computer.agent()->record();
+    if (service.current().mark != latest.mark || service.has_regressed()) {
+      return fmt::format("c{} has entry {}, and c{} entry {}", computer.index(),
+                         service.current().entry, leading->index(), latest.entry);
+    }
+    if (latest.machines.find(computer.machine()) != nullptr && !service.is_named())
+      return fmt::format("the life of c{} is not admitted", computer.index());
+    if (!service.hears_enough_witnesses())
+      return fmt::format("c{} hears too few witnesses", computer.index());
+  }
+  return std::nullopt;
+}
+
+bool Records::may_need_recovery() {
+  const auto runs = [&](MachineId witness) {
+    return std::ranges::any_of(site_.computers, [&](const Computer& computer) {
+      return computer.machine() == witness && computer.station.powered;
+    });
+  };
+  const Computer* leading = furthest();
+  return !chronicle_->binds() ||
+         (leading != nullptr &&
+          !std::ranges::all_of(leading->agent()->record().current().witnesses, runs));
+}
+
+void Records::recover() {
+  const Computer* leading = furthest();
+  if (leading == nullptr) return;
+  site_.timeline.trace("the operator recovers the fleet record on c{}", leading->index());
+  leading->agent()->use_record([](RecordService& service) { std::ignore = service.recover(); });
+}
+
+}  // namespace hearsay::sim

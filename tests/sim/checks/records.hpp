@@ -1,0 +1,38 @@
+// Holds the simulated agents to the chronicle, and keeps them proposing and asking.
+#pragma once
+
+#include "sim/checks/chronicle.hpp"
+#include "sim/world/site.hpp"
+
+namespace hearsay::sim {
+
+class Records {
+ public:
+  explicit Records(Site& site) : site_(site) {}
+
+  void watch(const Computer& computer);
+  void after_step(const Computer& computer);
+  void keep_asking();
+
+  // For a healed fleet: describes an agent that is behind another, or whose life is not admitted.
+  [[nodiscard]] Complaint unsettled() const;
+  // Whether too many disks were lost, or too many witnesses are gone, for the record to go on.
+  [[nodiscard]] bool may_need_recovery();
+  // As the operator would, on a machine with the latest record.
+  void recover();
+
+ private:
+  struct Watched {
+    Time agent_started_at = 0;
+    std::uint64_t mark = 0;
+    std::optional<Chronicle::Asked> asked = {};
+  };
+
+  [[nodiscard]] Computer* furthest() const;
+
+  Site& site_;
+  std::unique_ptr<Chronicle> chronicle_;
+  std::vector<Watched> watched_;  // By computer.
+};
+
+}  // namespace hearsay::sim
