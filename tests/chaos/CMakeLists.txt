@@ -5,7 +5,8 @@ target_include_directories(chaos_record PUBLIC .)
 target_link_libraries(chaos_record PUBLIC hearsay_base PkgConfig::libxxhash)
 
 # The checker links none of the library but the names of its enumerators.
-add_library(chaos_check STATIC check/clocks.cpp check/delivery.cpp check/digest.cpp check/drops.cpp
+add_library(chaos_check STATIC check/clocks.cpp check/delivery.cpp check/digest.cpp
+  check/digest_outcomes.cpp check/drops.cpp
   check/freshness.cpp check/history.cpp check/isolation.cpp check/knowledge.cpp check/life.cpp
   check/liveness.cpp check/saved_state.cpp check/state.cpp check/verdict.cpp)
 target_link_libraries(chaos_check PUBLIC chaos_record ZLIB::ZLIB Threads::Threads)
@@ -25,7 +26,7 @@ add_dependencies(checker_test hearsay-check)
 gtest_discover_tests(checker_test)
 
 add_library(chaos_client STATIC client/load.cpp client/recorded_queries.cpp
-  client/recorded_state.cpp client/recorded_worker.cpp)
+  client/recorded_settling.cpp client/recorded_state.cpp client/recorded_worker.cpp)
 target_link_libraries(chaos_client PUBLIC chaos_record hearsay_client hearsay_spawn)
 add_executable(hearsay-recorder client/main.cpp)
 target_link_libraries(hearsay-recorder PRIVATE chaos_client)

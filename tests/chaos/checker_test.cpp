@@ -116,6 +116,7 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::no_crash) continue;
     if (static_cast<Rule>(rule) == Rule::unknown_only_if_read) continue;
     if (static_cast<Rule>(rule) == Rule::unknown_needs_an_end) continue;
+    if (static_cast<Rule>(rule) == Rule::rejection_spares_others) continue;
     if (static_cast<Rule>(rule) == Rule::expiry_keeps_taking_sends) continue;
     if (static_cast<Rule>(rule) == Rule::failure_waits_its_time) continue;
     if (static_cast<Rule>(rule) == Rule::failure_is_told_again) continue;
@@ -405,16 +406,68 @@ TEST_F(Checker, ADeadSendersMessageVanishesUnlessItsSuccessorIsWarned) {
   expect_violations({});
 }
 
-TEST_F(Checker, AFailureIsToldAgainJustIfItsReaderDiedWithIt) {
+TEST_F(Checker, AFailureIsToldAgainJustIfItWasNotDismissed) {
   const Told failure{kB, {10, 2}, {10, 2}, kUnknown};
-  append(a1, {Calling{Call::outcomes}, failure, Returned{}});
+  append(a1, {Calling{Call::outcomes}, failure, Returned{}, Calling{Call::outcomes}, Returned{}});
   expect_violations({Rule::failure_is_told_again});
   a2.insert(a2.begin() + 2, failure);
   expect_violations({});
-  a1.emplace_back(Calling{Call::outcomes});
+  a1.emplace_back(Dismissing{failure, 0});
   expect_violations({});
-  a1.emplace_back(Returned{});
+  a1.emplace_back(Dismissing{failure, 1});
   expect_violations({Rule::one_outcome});
+}
+
+TEST_F(Checker, ACloseDismissesNothing) {
+  const Told failure{kB, {10, 2}, {10, 4}, kUnknown};
+  append(a1, {failure, Closed{at(2000), static_cast<Word>(Errc::timed_out)}});
+  std::erase_if(a2, [](const Entry& entry) {
+    const Told* told = std::get_if<Told>(&entry);
+    return told != nullptr && told->fate != kDelivered;
+  });
+  expect_violations({Rule::failure_is_told_again});
+  a1.emplace_back(Dismissing{failure, 0});
+  expect_violations({});
+}
+
+TEST_F(Checker, DeliveredButRejected) {
+  b2.emplace_back(Rejecting{kA, {11, 1}});
+  expect_violations({Rule::delivered_was_confirmed});
+}
+
+TEST_F(Checker, NobodyHearsThatADeadSendersMessageWasRejected) {
+  b1.emplace_back(Rejecting{kA, {10, 2}});
+  expect_violations({Rule::never_lost_in_silence});
+  nth<Told>(a2).first = {10, 2};
+  expect_violations({});
+}
+
+TEST_F(Checker, ARejectionExcusesOnlyItsOwnMessage) {
+  circumstances.sound = 3 * kSecond;
+  b2.insert(b2.end() - 2,
+            {Sent{at(8950), kC, 2}, Sent{at(8950), kC, 3}, Told{kC, {21, 2}, {21, 3}, kUnknown},
+             Alive{at(9900), 1}, Sent{at(9900), kC, 4}, Told{kC, {21, 4}, {21, 4}, kDelivered}});
+  nth<Closed>(b2).error = static_cast<Word>(Errc::undelivered);
+  c.insert(c.end() - 2,
+           {Received{kB, {21, 2}, 2, 1}, Received{kB, {21, 3}, 3, 1}, Rejecting{kB, {21, 3}},
+            Received{kB, {21, 4}, 4, 1}, Confirming{kB, {21, 4}}, Alive{at(9950), 1}});
+  expect_violations({Rule::rejection_spares_others});
+  c.emplace_back(Rejecting{kB, {21, 2}});
+  expect_violations({});
+  erase_all<Rejecting>(c);
+  expect_violations({Rule::unknown_needs_an_end, Rule::calm_means_delivered});
+}
+
+TEST_F(Checker, CloseFailsWithUnsettledJustIfAMessageIs) {
+  nth<Closed>(c).error = static_cast<Word>(Errc::unsettled);
+  expect_violations({Rule::close_tells_the_truth});
+  a1.emplace_back(Calling{Call::send, kC});
+  c.insert(c.end() - 2, Received{kA, {10, 1}, 5, 1});
+  expect_violations({});
+  nth<Closed>(c).error = 0;
+  expect_violations({Rule::close_tells_the_truth});
+  c.insert(c.end() - 2, Rejecting{kA, {10, 1}});
+  expect_violations({});
 }
 
 TEST_F(Checker, ASenderThatDiesInsideOutcomesIsNoExcuse) {
@@ -423,7 +476,7 @@ TEST_F(Checker, ASenderThatDiesInsideOutcomesIsNoExcuse) {
   expect_violations({Rule::never_lost_in_silence});
 }
 
-TEST_F(Checker, AWarningOfLostOutcomesDiesWithItsReader) {
+TEST_F(Checker, AWarningOfLostOutcomesVanishesUndismissed) {
   nth<Told>(a2, 1).first = {10, 5};
   nth<Opening>(a2).time = nth<Opened>(a2).time = at(5000);
   nth<Opened>(a2).incarnation = 12;
@@ -432,7 +485,7 @@ TEST_F(Checker, AWarningOfLostOutcomesDiesWithItsReader) {
   supervisor = {Opening{at(4900), kA}, Opened{at(4900), 11, kA, 1}, Calling{Call::outcomes},
                 Returned{}};
   expect_violations({Rule::never_lost_in_silence});
-  append(supervisor, {Calling{Call::outcomes}, Returned{}});
+  supervisor.emplace_back(DismissingLoss{at(4900)});
   expect_violations({});
 }
 

@@ -236,7 +236,7 @@ TEST_F(Incarnations, AWipeThatNobodyRemembersStillWarnsOfLostOutcomes) {
   start({.plan = {.machines = 1, .workers = 2}});
   RecordedWorker& first = open(0);
   exchange(first, open(1), 1);
-  // The warning of a first start stands until a second call, and one may have been enough so far.
+  // The recorder dismisses a first start's warning at its second call, and may have made just one.
   std::ignore = first.outcomes();
   EXPECT_FALSE(open(0).worker().earlier_outcomes_lost());
   drop(0);

@@ -54,6 +54,7 @@ struct Channel {
   std::vector<std::pair<const Life*, ToldRun>> told;
   std::vector<std::pair<const Life*, ReadRun>> read;
   std::vector<std::pair<const Life*, InHand>> in_hand;
+  std::set<Position> rejected;
 };
 
 class ChannelCheck {
@@ -98,13 +99,11 @@ class ChannelCheck {
     return ranges;
   }
 
-  // Whether an earlier life died with just this failure in hand. That excuses one repeat.
+  // Whether an earlier life left just this failure undismissed. That excuses one repeat.
   bool is_repeat(const Life& life, const Told& told) {
     const auto earlier = std::ranges::find_if(to_repeat_, [&](const auto& entry) {
-      const Told& before = entry.second.told;
       return entry.first->summary.incarnation < life.summary.incarnation &&
-             std::tie(before.first, before.last, before.fate) ==
-                 std::tie(told.first, told.last, told.fate);
+             entry.second.told == told;
     });
     if (earlier == to_repeat_.end()) return false;
     findings_.expect(true, Rule::failure_is_told_again, "");
@@ -130,8 +129,27 @@ class ChannelCheck {
                          receiver_, run.incarnation, run.last);
       }
       read_.add({run.incarnation, run.first, run.last});
-      confirmed_.add({run.incarnation, run.first, run.confirmed});
+      add_confirmed(confirmed_, run);
     }
+  }
+
+  void add_confirmed(Messages& messages, const ReadRun& run) const {
+    Word first = run.first;
+    for (auto at = channel_.rejected.lower_bound({run.incarnation, first});
+         at != channel_.rejected.end() && *at <= Position{run.incarnation, run.confirmed}; ++at) {
+      messages.add({run.incarnation, std::exchange(first, at->number + 1), at->number - 1});
+    }
+    messages.add({run.incarnation, first, run.confirmed});
+  }
+
+  // The first message of `range` that this life confirmed; 0 if there is none.
+  [[nodiscard]] Word first_confirmed_by(const Life& reader, const Range& range) const {
+    Messages confirmed;
+    for (const auto& [life, run] : channel_.read) {
+      if (life == &reader && run.last >= range.first && run.first <= range.last)
+        add_confirmed(confirmed, run);
+    }
+    return confirmed.first_in(range);
   }
 
   [[nodiscard]] bool may_be_from_close(const Life& life, const Told& told) const {
@@ -195,8 +213,15 @@ class ChannelCheck {
       expect_none(confirmed_.first_missing(range), Rule::delivered_was_confirmed,
                   "was never confirmed");
     }
-    if (range.incarnation == life.summary.incarnation &&
-        !may_be_purged(history_, life, receiver_, run)) {
+    if (range.incarnation != life.summary.incarnation) return;
+    if (const Life* rejecter = rejecter_of_last(history_, sender_, run.told)) {
+      if (!may_be_from_close(life, run.told) && run.told_by != 0 &&
+          history_.sound(run.last_sent_at, sender_, receiver_) &&
+          receiver_ran_throughout(life, run)) {
+        expect_none(first_confirmed_by(*rejecter, range), Rule::rejection_spares_others,
+                    "was confirmed");
+      }
+    } else if (!may_be_purged(history_, life, receiver_, run)) {
       check_patience(life, run);
       if (fate == Fate::unknown && must_have_been_read(life, run)) {
         expect_none(read_.first_missing({range.incarnation, range.last - 1, range.last - 1}),
@@ -221,17 +246,14 @@ class ChannelCheck {
         lives.back()->summary.closed_at == 0) {
       return;  // No successor lived long enough to be told.
     }
-    for (const auto& [life, run] : channel_.read) {
-      settled_.add({run.incarnation, run.first, run.confirmed});
-    }
+    for (const auto& [life, run] : channel_.read) add_confirmed(settled_, run);
     for (auto life = lives.rbegin(); life != lives.rend(); ++life) {
       const LifeSummary& summary = (*life)->summary;
       for (const auto& [holder, failure] : to_repeat_) {
-        if (holder != *life || failure.surely == 0 || summary.closed_at != 0) continue;
+        if (holder != *life || failure.surely == 0 || holder == lives.back()) continue;
         findings_.expect(false, Rule::failure_is_told_again,
-                         "{}->{}: {} died just after hearing of {} to {}, and no successor did",
-                         sender_, receiver_, summary.incarnation, failure.told.first,
-                         failure.told.last);
+                         "{}->{}: {} did not dismiss {} to {}, and no successor was told", sender_,
+                         receiver_, summary.incarnation, failure.told.first, failure.told.last);
       }
       if (const auto sent = channel_.sent.find(summary.incarnation);
           sent != channel_.sent.end() && summary.closed_at == 0) {
@@ -240,9 +262,8 @@ class ChannelCheck {
                          "{}->{}: {}#{} (of {}) was not confirmed, and no incarnation was told",
                          sender_, receiver_, sent->first, missing, sent->second);
       }
-      const bool lived_on = summary.closed_at != 0 || summary.outcomes_calls >= 2 ||
-                            summary.unfinished.call == Call::close;
-      if (summary.earlier_outcomes_lost != 0 && lived_on) return;
+      const bool has_the_word = summary.dismisses_loss != 0 || *life == lives.back();
+      if (summary.earlier_outcomes_lost != 0 && has_the_word) return;
     }
   }
 
@@ -271,6 +292,9 @@ void check_delivery(const History& history, Findings& findings) {
       }
       for (const InHand& failure : life->in_hand) {
         channels[{worker, failure.told.peer}].in_hand.emplace_back(life, failure);
+      }
+      for (const auto& [sender, position] : life->rejected) {
+        channels[{sender, worker}].rejected.insert(position);
       }
       for (const ReadRun& run : life->read) {
         channels[{run.sender, worker}].read.emplace_back(life, run);

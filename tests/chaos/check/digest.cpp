@@ -55,20 +55,12 @@ void Digester::on(const Opened& entry) {
 
 void Digester::on(const Calling& entry) {
   summary_.unfinished = entry;
-  summary_.outcomes_calls += entry.call == Call::outcomes ? 1 : 0;
-  closing_ |= entry.call == Call::close;
-  if (entry.call == Call::outcomes || entry.call == Call::close) {
-    for (InHand& failure : life_.in_hand) failure.surely = 0;
-  }
   // Waiting in the library is life too.
   in_long_call_ |= entry.call == Call::open || entry.call == Call::close;
 }
 
 void Digester::on(const Returned& entry) {
   if (summary_.unfinished.call == Call::outcomes) {
-    std::erase_if(life_.in_hand, [](const InHand& failure) { return failure.surely == 0; });
-    // What follows a close is let go of with the handle, of which there is no record.
-    for (InHand& failure : life_.in_hand) failure.surely = closing_ ? 0 : 1;
     const Word failures = std::exchange(failures_in_call_, 0);
     const bool was_refused = std::exchange(owes_failures_, false);
     if (was_refused || failures != 0) {
@@ -141,67 +133,6 @@ void Digester::on(const Carried& entry) {
                    summary_.worker, entry.sender_knew, entry.subject, summary_.incarnation,
                    entry.receiver_knows);
   note_knowledge(entry.subject, entry.receiver_knows);
-}
-
-void Digester::on(const Confirming& entry) {
-  std::vector<ReadRun>& runs = incoming_[entry.sender];
-  for (auto run = runs.rbegin(); run != runs.rend() && run->confirmed != run->last; ++run) {
-    if (Position{run->incarnation, run->first} > entry.position) continue;
-    const Position upto = std::min(entry.position, Position{run->incarnation, run->last});
-    run->confirmed = std::max(run->confirmed, upto.number);
-  }
-}
-
-void Digester::on(const Told& entry) {
-  failures_in_call_ += static_cast<Fate>(entry.fate) != Fate::delivered ? 1 : 0;
-  if (static_cast<Fate>(entry.fate) != Fate::delivered &&
-      summary_.sample.has(summary_.worker, entry.peer)) {
-    life_.in_hand.push_back({entry, summary_.unfinished.call == Call::outcomes ? 1U : 0U});
-  }
-  if (entry.last.incarnation == summary_.incarnation) return on_own_outcome(entry);
-  const bool is_failure = static_cast<Fate>(entry.fate) != Fate::delivered;
-  findings_.expect(
-      is_failure && entry.first <= entry.last && entry.last.incarnation < summary_.incarnation,
-      Rule::one_outcome, "{}->{}: {} to {} is no range for {} to inherit", summary_.worker,
-      entry.peer, entry.first, entry.last, summary_.incarnation);
-  outgoing_[entry.peer].told.push_back({entry});
-}
-
-void Digester::on_own_outcome(const Told& entry) {
-  Outgoing& channel = outgoing_[entry.peer];
-  const Position next{summary_.incarnation, channel.sent - channel.awaited.size() + 1};
-  const bool fits =
-      entry.first == next && entry.first <= entry.last && entry.last.number <= channel.sent;
-  findings_.expect(fits, Rule::one_outcome, "{}->{}: told of {} to {}, awaiting {} to {}",
-                   summary_.worker, entry.peer, entry.first, entry.last, next, channel.sent);
-  if (!fits) return;
-
-  const Word count = entry.last.number - entry.first.number + 1;
-  const auto fate = static_cast<Fate>(entry.fate);
-  Micros sent_at = 0;
-  for (Word index = count; index > 0 && sent_at == 0; --index) {
-    const Sent& sent = channel.awaited[index - 1];
-    if (fate != Fate::not_delivered || sent.expiring == 0) sent_at = sent.time;
-  }
-  note_wait(channel, channel.awaited.front().time);
-  channel.awaited.erase(channel.awaited.begin(), channel.awaited.begin() + count);
-  if (fate == Fate::delivered) {
-    summary_.delivered += count;
-    summary_.last_delivered_sent_at = std::max(summary_.last_delivered_sent_at, sent_at);
-  } else {
-    (fate == Fate::unknown ? summary_.unknown : summary_.not_delivered) += count;
-  }
-
-  const Position before{next.incarnation, next.number - 1};
-  if (channel.told.empty() || channel.told.back().told.last != before ||
-      channel.told.back().told.fate != entry.fate) {
-    channel.told.push_back({entry});
-  }
-  channel.told.back().told.last = entry.last;
-  if (fate == Fate::delivered || sent_at == 0) return;
-  channel.told.back().last_sent_at = sent_at;
-  channel.told.back().told_by = 0;
-  just_failed_.emplace_back(&channel, channel.told.size() - 1);
 }
 
 void Digester::on(const Reached& entry) {
@@ -288,21 +219,6 @@ void Digester::on(const Formed& entry) {
                    entry.subject, static_cast<Word>(entry.query));
 }
 
-Word Digester::unreported_failures() const {
-  return summary_.not_delivered + summary_.unknown - reported_failures_;
-}
-
-void Digester::on(const Flushed& entry) {
-  const bool all_told = std::ranges::all_of(
-      outgoing_, [](const auto& channel) { return channel.second.awaited.empty(); });
-  findings_.expect(all_told && (entry.error == 0) == (unreported_failures() == 0),
-                   Rule::flush_tells_the_truth,
-                   "worker {} ({}): flush gave error {} after {} failures, with {} outcome missing",
-                   summary_.worker, summary_.incarnation, entry.error, unreported_failures(),
-                   all_told ? "no" : "an");
-  reported_failures_ += unreported_failures();
-}
-
 void Digester::on(const Alive& entry) {
   now_ = entry.time;
   for (const auto& [channel, run] : just_failed_) channel->told[run].told_by = now_;
@@ -313,20 +229,6 @@ void Digester::on(const Alive& entry) {
 }
 
 void Digester::on(const LoadEnded& entry) { summary_.load_ended_at = entry.time; }
-
-void Digester::on(const Closed& entry) {
-  summary_.closed_at = entry.time;
-  on(Alive{entry.time});
-  for (const auto& [peer, channel] : outgoing_) {
-    findings_.expect(channel.awaited.empty(), Rule::never_lost_in_silence,
-                     "{}->{}: {} closed with no outcome for its last {} messages", summary_.worker,
-                     peer, summary_.incarnation, channel.awaited.size());
-  }
-  const Word failed = unreported_failures();
-  findings_.expect(entry.error != 0 || failed == 0, Rule::close_tells_the_truth,
-                   "worker {} ({}): close succeeded, though {} messages failed", summary_.worker,
-                   summary_.incarnation, failed);
-}
 
 void Digester::on(const Resident& entry) {
   Word& peak = entry.role == Role::agent ? summary_.agent_peak_bytes : summary_.worker_peak_bytes;
@@ -375,6 +277,9 @@ Life Digester::finish() && {
   for (const auto& [sender, runs] : incoming_) {
     if (!summary_.sample.has(sender, summary_.worker)) continue;
     life_.read.insert(life_.read.end(), runs.begin(), runs.end());
+  }
+  for (const Rejecting& message : rejected_) {
+    if (summary_.sample.has(message.sender, summary_.worker)) life_.rejected.push_back(message);
   }
   for (const auto& [source, taken] : closest_calls_) life_.taken_in_time.push_back(taken);
   std::ranges::stable_sort(life_.knows, {}, &Knows::subject);

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "check/life.hpp"
@@ -35,7 +36,10 @@ class Digester {
   void on(const Received& entry);
   void on(const Carried& entry);
   void on(const Confirming& entry);
+  void on(const Rejecting& entry) { rejected_.insert(entry); }
   void on(const Told& entry);
+  void on(const Dismissing& entry);
+  void on(const DismissingLoss& /*entry*/) { summary_.dismisses_loss = 1; }
   void on(const Reached& entry);
   void on(const Knows& entry);
   void on(const Claimed& entry);
@@ -73,6 +77,7 @@ class Digester {
   void on(const DiskLost& entry) { life_.disks_lost.push_back(entry); }
 
   void on_own_outcome(const Told& entry);
+  [[nodiscard]] bool has_unsettled() const;
   [[nodiscard]] Word unreported_failures() const;
   void note_wait(Outgoing& channel, Micros since) const;
   void note_knowledge(Word subject, Stamp stamp);
@@ -82,6 +87,7 @@ class Digester {
   Findings& findings_ = life_.findings;
   std::map<Word, Outgoing> outgoing_;
   std::map<Word, std::vector<ReadRun>> incoming_;
+  std::set<Rejecting> rejected_;
   std::unordered_map<Word, Stamp> known_;
   Word reported_failures_ = 0;  // By a `flush` that failed for them.
   std::vector<std::pair<Outgoing*, std::size_t>> just_failed_;  // Runs, since the last `Alive`.
@@ -90,7 +96,6 @@ class Digester {
   Word failures_in_call_ = 0;   // Of the last `outcomes`.
   bool owes_failures_ = false;  // A channel with expiry has refused a send until they are read.
   bool in_long_call_ = false;
-  bool closing_ = false;
   Micros now_ = 0;  // The last `Alive`.
 };
 

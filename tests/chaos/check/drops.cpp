@@ -1,4 +1,4 @@
-// Messages that expire: none is handed over after its time.
+// Messages that fail with no fault: by expiry, a purge or a rejection.
 #include <algorithm>
 #include <hearsay/worker.hpp>
 
@@ -31,6 +31,14 @@ bool may_be_purged(const History& history, const Life& sender, Word receiver, co
       return sent.from <= purge.to && sent.to + kLongestPurged >= purge.from;
     });
   });
+}
+
+const Life* rejecter_of_last(const History& history, Word sender, const Told& told) {
+  if (static_cast<Fate>(told.fate) != Fate::unknown) return nullptr;
+  for (const Life* life : history.lives_of(told.peer)) {
+    if (std::ranges::binary_search(life->rejected, Rejecting{sender, told.last})) return life;
+  }
+  return nullptr;
 }
 
 }  // namespace hearsay::chaos

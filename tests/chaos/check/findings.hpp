@@ -33,6 +33,7 @@
   X(not_delivered_never_was)     \
   X(unknown_only_if_read)        \
   X(unknown_needs_an_end)        \
+  X(rejection_spares_others)     \
   X(failure_waits_its_time)      \
   X(never_lost_in_silence)       \
   X(failure_is_told_again)       \

@@ -90,5 +90,7 @@ void check_state(const History& history, Findings& findings);
 
 // Whether a purge of the receiver's queue may explain the failure of the run's last message.
 bool may_be_purged(const History& history, const Life& sender, Word receiver, const ToldRun& run);
+// The life that rejected the last message of a range that is `unknown`. Else null.
+const Life* rejecter_of_last(const History& history, Word sender, const Told& told);
 
 }  // namespace hearsay::chaos

@@ -40,7 +40,8 @@ void check_sender(const History& history, const Life& life, Findings& findings) 
   for (const ToldRun& run : life.told) {
     const auto& [told, sent_at, told_by] = run;
     if (sent_at == 0 || !history.sound(sent_at, sender, told.peer) ||
-        may_be_purged(history, life, told.peer, run))
+        may_be_purged(history, life, told.peer, run) ||
+        rejecter_of_last(history, sender, told) != nullptr)
       continue;
     findings.expect(!both_were_reading(history, life, told.peer, {sent_at, sent_at + kLongestHold}),
                     Rule::healthy_channels_move,

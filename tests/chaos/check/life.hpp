@@ -23,7 +23,7 @@ struct LifeSummary {
   Word machine;
   Word incarnation;  // 0 if `open` did not return one.
   Word earlier_outcomes_lost;
-  Word outcomes_calls;
+  Word dismisses_loss;
   Micros opening_at;  // 0 for a supervisor's journal.
   Micros load_ended_at;
   Micros closed_at;
@@ -57,13 +57,14 @@ struct ToldRun {
   Micros told_by;       // When the last had failed at the latest; 0 if the record does not say.
 };
 
-// A failure that this life was told of, and is not known to have lived on from.
+// A failure that this life was told of, and is not known to have dismissed.
 struct InHand {
   Told told;
-  Word surely;  // It never began the call that would have shown that it had.
+  Word surely;  // It never began to.
 };
 
-// This life received every message from `first` to `last`, and asked to confirm up to `confirmed`.
+// This life received every message from `first` to `last`, and asked to confirm up to `confirmed`,
+// except those that it rejected.
 struct ReadRun {
   Word sender;
   Word incarnation;
@@ -93,6 +94,7 @@ struct Life {
   std::vector<SentRun> sent;
   std::vector<ToldRun> told;
   std::vector<ReadRun> read;
+  std::vector<Rejecting> rejected;
   std::vector<Knows> knows;
   std::vector<Claimed> claimed;
   std::vector<Judged> judged;

@@ -56,6 +56,7 @@ class Load {
         confirm_(confirm),
         random_(worker.worker().incarnation() + worker.worker().id()) {
     follow_members();
+    worker.leave_undismissed(options.undismissed_one_in);
   }
 
   Result<> run(const Requests& requests) {
@@ -173,6 +174,8 @@ class Load {
   }
 
   Result<> handle(const Result<Message>& message) {
+    if (message && one_in(options_.reject_one_in))
+      return one_in(4) ? worker_.reject_all() : worker_.reject(message->id);
     if (!message || !one_in(options_.hold_one_in) || !is_watched(message->sender) ||
         message->sender == worker_.worker().id()) {
       return unless_expected(message);
@@ -253,15 +256,13 @@ class Load {
       worker_.worker().stop_receiving();
       while (worker_.receive(Clock::now() + 100ms)) worker_.note(Alive{wall_now()});
     }
-    return close(random_() % 500 * 1ms, one_in(3));
+    return close(random_() % 500 * 1ms, confirm_ == Confirm::one_at_a_time && one_in(3));
   }
 
-  Result<> close(Duration patience, bool from_another_thread = false) {
-    if (confirm_ != Confirm::automatic) {
-      if (auto confirmed = worker_.confirm_all(); !confirmed) return confirmed;
-    }
+  Result<> close(Duration patience, bool forgets_to_confirm = false) {
     worker_.read_row(watched_);
-    return unless_expected(worker_.close(Clock::now() + patience, from_another_thread));
+    const Result<> closed = worker_.close(Clock::now() + patience, forgets_to_confirm);
+    return !closed && closed.error().code == Errc::unsettled ? Result<>() : unless_expected(closed);
   }
 
   RecordedWorker& worker_;

@@ -39,8 +39,8 @@ int main(int argc, char** argv) try {
   load.add_to(app);
   CLI11_PARSE(app, argc, argv);
 
-  constexpr std::array kModes{Confirm::manual, Confirm::automatic, Confirm::individual,
-                              Confirm::automatic};
+  constexpr std::array kModes{Confirm::manual, Confirm::one_at_a_time, Confirm::individual,
+                              Confirm::one_at_a_time};
   options.confirm = kModes.at((id + load.seed) % kModes.size());
   std::unique_ptr<Observer> observer;
   if (load.observers != 0 && id % load.observers == 0) {

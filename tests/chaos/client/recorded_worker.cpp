@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <future>
 #include <thread>
 
 #include "spawn/process.hpp"
@@ -13,8 +12,6 @@ namespace {
 
 // A probe about this subject has the message's time of expiry as its event.
 constexpr WorkerId kExpirySubject = 0xffff;
-
-Position position_of(const MessageId& id) { return {id.incarnation, id.number}; }
 
 template <class T>
 Word error_of(const Result<T>& result) {
@@ -125,14 +122,9 @@ Result<MessageId> RecordedWorker::send(WorkerId peer, std::size_t bytes,
   return returned(std::move(id));
 }
 
-void RecordedWorker::note_confirmations() {
-  for (const auto& [source, id] : unconfirmed_) note(Confirming{id.sender, position_of(id)});
-}
-
 Result<Message> RecordedWorker::receive(std::optional<Deadline> deadline) {
-  if (confirm_ == Confirm::automatic) {
-    note_confirmations();
-    unconfirmed_.clear();
+  if (confirm_ == Confirm::one_at_a_time) {
+    if (auto confirmed = confirm_all(); !confirmed) return tl::unexpected(confirmed.error());
   }
   note(Calling{Call::receive});
   const Micros asked = wall_now();
@@ -150,7 +142,7 @@ void RecordedWorker::note_message(const Message& message, Micros asked) {
   note(Received{message.sender, position_of(message.id), message.send_count, intact ? 1U : 0U,
                 message.news.exact ? 1U : 0U, adds_up(message.news) ? 1U : 0U});
   unconfirmed_[{message.sender, message.id.incarnation}] = message.id;
-  if (confirm_ == Confirm::individual) each_unconfirmed_.push_back(message.id);
+  each_unconfirmed_.push_back(message.id);
   note_own_event(every_call_is_an_event_);
 
   if (probes_.back().subject == kExpirySubject) {
@@ -174,41 +166,6 @@ std::optional<Stamp> RecordedWorker::knows_of_member(WorkerId subject) {
   const auto member = std::ranges::lower_bound(members_, subject, {}, &Member::id);
   if (member == members_.end() || member->id != subject || !worker_->find(member->name)) return {};
   return stamp;
-}
-
-Result<> RecordedWorker::confirm_all() {
-  note_confirmations();
-  std::vector<MessageId> ids = std::exchange(each_unconfirmed_, {});
-  held_back_ = 0;
-  for (const auto& [source, id] : std::exchange(unconfirmed_, {})) {
-    if (confirm_ == Confirm::manual) ids.push_back(id);
-  }
-  if (confirm_ == Confirm::individual) std::ranges::shuffle(ids, random_);
-  for (const MessageId& id : ids) {
-    if (auto confirmed = worker_->confirm(id); !confirmed) return confirmed;
-  }
-  return {};
-}
-
-// The record has the held message's channel as confirmed only up to the one before it, which is
-// all that its sender may be told.
-Result<> RecordedWorker::confirm_all_but_one() {
-  if (each_unconfirmed_.size() == held_back_) return confirm_all();
-  const MessageId held =
-      each_unconfirmed_[held_back_ + random_() % (each_unconfirmed_.size() - held_back_)];
-  std::erase(each_unconfirmed_, held);
-  decltype(unconfirmed_) later;
-  later.swap(unconfirmed_);
-  for (const auto& [source, id] : later) {
-    if (id.sender != held.sender) unconfirmed_.emplace(source, id);
-  }
-  std::erase_if(later, [&](const auto& entry) { return entry.first.first != held.sender; });
-  note(Confirming{held.sender, {held.incarnation, held.number - 1}});
-  Result<> result = confirm_all();
-  unconfirmed_ = std::move(later);
-  each_unconfirmed_.push_back(held);
-  held_back_ = 1;
-  return result;
 }
 
 Result<> RecordedWorker::compute(Duration span) {
@@ -243,11 +200,14 @@ Result<Stamp> RecordedWorker::tick(std::size_t count) {
 }
 
 std::vector<Outcome> RecordedWorker::outcomes() {
+  dismiss_what_was_told();
+  if (!std::exchange(has_asked_for_outcomes_, true))
+    has_loss_in_hand_ = worker_->earlier_outcomes_lost();
   note(Calling{Call::outcomes});
   std::vector<Outcome> outcomes = worker_->outcomes();
   for (const Outcome& outcome : outcomes) {
-    note(Told{outcome.first.receiver, position_of(outcome.first), position_of(outcome.last),
-              static_cast<Word>(outcome.fate)});
+    note(told_of(outcome));
+    if (outcome.fate != Fate::delivered) failures_in_hand_.push_back(outcome);
   }
   note(Returned{});
   return outcomes;
@@ -261,14 +221,15 @@ Result<> RecordedWorker::flush(Deadline deadline) {
   return result;
 }
 
-Result<> RecordedWorker::close(Deadline deadline, bool from_another_thread) {
-  if (confirm_ == Confirm::automatic && !from_another_thread) note_confirmations();
+Result<> RecordedWorker::close(Deadline deadline, bool forgets_to_confirm) {
+  // If that fails, so does the close.
+  if (!forgets_to_confirm) std::ignore = confirm_all();
   note(Alive{wall_now()});  // So that a gap before the call is not taken for waiting in it.
   note(Calling{Call::close});
-  const auto launch = from_another_thread ? std::launch::async : std::launch::deferred;
-  Result<> result = std::async(launch, [&] { return worker_->close(deadline); }).get();
+  Result<> result = worker_->close(deadline);
   note_if_timed_out(result, deadline);
   outcomes();
+  dismiss_what_was_told();
   note(Closed{wall_now(), error_of(result)});
   return result;
 }

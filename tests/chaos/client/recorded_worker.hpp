@@ -10,6 +10,17 @@
 
 namespace hearsay::chaos {
 
+inline Position position_of(const MessageId& id) { return {id.incarnation, id.number}; }
+
+inline Told told_of(const Outcome& outcome) {
+  return {outcome.first.receiver, position_of(outcome.first), position_of(outcome.last),
+          static_cast<Word>(outcome.fate)};
+}
+
+// It takes its time, so that a kill often finds it at work. Under `Confirm::one_at_a_time` it
+// confirms a message just before the next receive, and it dismisses a failure just before the next
+// call of `outcomes`. Its `close` does both.
+//
 // For one thread. Destroying it without `close` ends the incarnation as a crash would.
 class RecordedWorker {
  public:
@@ -22,10 +33,15 @@ class RecordedWorker {
   // Without a deadline these do not wait.
   Result<MessageId> send(WorkerId peer, std::size_t bytes, std::optional<Deadline> deadline = {});
   Result<Message> receive(std::optional<Deadline> deadline = {});
-  // Unless that is automatic: confirms all that has been received.
+  // Confirms all that has been received.
   Result<> confirm_all();
   // With `Confirm::individual`: the same in any order, but for one that came since the last time.
   Result<> confirm_all_but_one();
+  // Of a message that it has not confirmed.
+  Result<> reject(const MessageId& id);
+  Result<> reject_all();
+  // It never dismisses one failure in this many, up to a few.
+  void leave_undismissed(unsigned one_in) { undismissed_one_in_ = one_in; }
   // Later sends expire after this long. With `std::nullopt` they never do.
   void set_lifetime(std::optional<Duration> lifetime) { lifetime_ = lifetime; }
   // Says that it is busy, and makes no call for that long.
@@ -35,8 +51,7 @@ class RecordedWorker {
   Result<Stamp> tick(std::size_t count = 1);
   std::vector<Outcome> outcomes();
   Result<> flush(Deadline deadline);
-  // Another thread's `close` must not confirm this thread's last message.
-  Result<> close(Deadline deadline, bool from_another_thread = false);
+  Result<> close(Deadline deadline, bool forgets_to_confirm = false);
 
   // Reads its own row for itself and `subjects`.
   void read_row(std::span<const WorkerId> subjects);
@@ -80,7 +95,7 @@ class RecordedWorker {
   void choose_probes(std::size_t count);
   void note_message(const Message& message, Micros asked);
   std::optional<Stamp> knows_of_member(WorkerId subject);
-  void note_confirmations();
+  void dismiss_what_was_told();
   void note_own_event(bool must_be_new);
   void ask_freshest(WorkerId subject);
   void ask_known_by(WorkerId subject);
@@ -111,8 +126,13 @@ class RecordedWorker {
   std::uint64_t send_count_ = 0;
   // The last message received from each incarnation of a sender, until it is confirmed.
   std::map<std::pair<WorkerId, Incarnation>, MessageId> unconfirmed_;
-  std::vector<MessageId> each_unconfirmed_;  // With `Confirm::individual`.
-  std::size_t held_back_ = 0;                // The first so many of those.
+  std::vector<MessageId> each_unconfirmed_;
+  std::size_t held_back_ = 0;  // The first so many of those.
+  std::vector<Outcome> failures_in_hand_;
+  bool has_asked_for_outcomes_ = false;
+  bool has_loss_in_hand_ = false;
+  unsigned undismissed_one_in_ = 0;
+  std::size_t left_undismissed_ = 0;
   Stamp own_;
   std::optional<Duration> lifetime_;
   WorkerOptions options_;

@@ -81,15 +81,31 @@ struct Carried {
   Stamp sender_knew;
   Stamp receiver_knows;
 };
+// It covers the channel's earlier messages too, but none that the worker has rejected.
 struct Confirming {
   Word sender;
   Position position;
+};
+struct Rejecting {
+  Word sender;
+  Position position;
+  friend constexpr auto operator<=>(const Rejecting&, const Rejecting&) = default;
 };
 struct Told {
   Word peer;
   Position first;
   Position last;
   Word fate;
+  friend constexpr bool operator==(const Told&, const Told&) = default;
+};
+// Written before the call, and again after it.
+struct Dismissing {
+  Told failure;
+  Word is_done;
+};
+// The worker is about to dismiss `earlier_outcomes_lost`.
+struct DismissingLoss {
+  Micros time;
 };
 // The worker's own newest event.
 struct Reached {
@@ -291,11 +307,11 @@ struct Purged {
 };
 
 // New kinds go last, so that the journals of an earlier release can still be read.
-using Entry =
-    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
-                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
-                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
-                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
-                 BusyUntil, Purging, Purged, Resuming, DiskLost, Polled>;
+using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
+                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
+                           LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
+                           Refused, HoldCalled, HoldMade, KeeperNamed, BestKept, Publishing,
+                           Published, Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged,
+                           Resuming, DiskLost, Polled, Rejecting, Dismissing, DismissingLoss>;
 
 }  // namespace hearsay::chaos
