@@ -283,12 +283,14 @@ hearsay::Error coordinate(hearsay::Worker& worker) {
     while (const auto change = (*watch)->try_next()) coordinator.take_change(*change);
     auto message = worker.try_receive();
     for (; message; message = worker.try_receive()) {
-      if (const auto note = example::decode(message->payload)) {
-        coordinator.take_answer(message->sender, *note);
-      }
+      const auto note = example::decode(message->payload);
+      if (note) coordinator.take_answer(message->sender, *note);
+      const auto settled = note ? worker.confirm(message->id) : worker.reject(message->id);
+      if (!settled) return settled.error();
     }
     if (!message.error().retryable()) return message.error();
-    std::ignore = worker.outcomes();  // A lost question shows as a missing answer.
+    // A lost question shows as a missing answer.
+    for (const hearsay::Outcome& outcome : worker.outcomes()) std::ignore = worker.dismiss(outcome);
     coordinator.advance();
   }
 }

@@ -9,6 +9,7 @@
 namespace hearsay::model {
 namespace {
 
+using test::consume;
 using test::must;
 
 const std::array<std::byte, 128> kPayload{};
@@ -28,14 +29,14 @@ void ping_pong(const char* name, Worker& a, Worker& b, Time count, Pause pause) 
   const Time cpu = os::read_clock(CLOCK_PROCESS_CPUTIME_ID);
   const std::jthread echo([&] {
     for (Time trip = 0; trip < count; ++trip) {
-      must(b.send(a.id(), must(b.receive(kNever)).payload, kNever));
+      must(b.send(a.id(), consume(b, kNever).payload, kNever));
     }
   });
   for (Time& trip : trips) {
     pause();
     const Time start = os::now();
     must(a.send(b.id(), kPayload, kNever));
-    must(a.receive(kNever));
+    consume(a, kNever);
     trip = os::now() - start;
   }
   fmt::print("{}: p50 {:.1f} us, p99 {:.1f} us; CPU a trip {:.1f} us\n", name,
@@ -50,7 +51,7 @@ void one_way(const char* name, Worker& a, Worker& b, Time messages, Pause pause)
   const Time sender_cpu = thread_cpu();
   Time receiver_cpu = 0;
   std::thread receiver([&] {
-    for (Time count = 0; count < messages; ++count) must(b.receive(kNever));
+    for (Time count = 0; count < messages; ++count) consume(b, kNever);
     receiver_cpu = thread_cpu();
   });
   for (Time count = 0; count < messages; ++count) {

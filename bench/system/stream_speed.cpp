@@ -20,7 +20,7 @@ void measure(std::size_t machines, std::size_t threads, std::size_t bytes, Time 
   const auto receiver = must(Worker::open({fleet.file(), "w1"}));
   const std::vector<std::byte> payload(bytes, std::byte{7});
   must(sender->send(1, payload, kNever));
-  must(receiver->receive(kNever));
+  test::consume(*receiver, kNever);
 
   const Time start = os::now();
   const Time cpu = os::read_clock(CLOCK_PROCESS_CPUTIME_ID);
@@ -36,7 +36,7 @@ void measure(std::size_t machines, std::size_t threads, std::size_t bytes, Time 
   }
   messages -= messages % static_cast<Time>(threads);
   for (Time count = 0; count < messages; ++count) {
-    const Message message = must(receiver->receive(kNever));
+    const Message message = test::consume(*receiver, kNever);
     if (std::cmp_not_equal(message.id.number, count + 2) ||
         as_text(message.payload) != as_text(payload))
       throw std::runtime_error("a message is not what was sent");

@@ -121,7 +121,7 @@ typedef struct hearsay_message {
   hearsay_stamp stamp;
   uint64_t send_count;
   hearsay_news news;
-  /* Valid until the next receive, destroy, or close by this thread. Copy it before a fork. */
+  /* Valid until the next receive, or destroy. Copy it before a fork. */
   const void* payload;
   size_t size;
 } hearsay_message;
@@ -157,8 +157,7 @@ typedef struct hearsay_stats {
 typedef enum hearsay_confirm {
   HEARSAY_CONFIRM_ONE_AT_A_TIME,
   HEARSAY_CONFIRM_MANUAL,
-  HEARSAY_CONFIRM_INDIVIDUAL,
-  HEARSAY_CONFIRM_AUTOMATIC
+  HEARSAY_CONFIRM_INDIVIDUAL
 } hearsay_confirm;
 
 /* What makes `hearsay_worker_fd` readable. Combine with `|`. */
@@ -182,7 +181,7 @@ hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
                                             hearsay_confirm confirm, int64_t timeout_ns,
                                             const char* const* news_about, size_t count,
                                             unsigned flags, hearsay_worker** worker);
-/* Flushes and ends the incarnation. The handle must still be destroyed. */
+/* Flushes and ends the incarnation, and confirms nothing. The handle must still be destroyed. */
 hearsay_code hearsay_worker_close(hearsay_worker* worker, int64_t timeout_ns);
 /* Without a close, this ends the incarnation as a crash would, and confirms nothing. */
 void hearsay_worker_destroy(hearsay_worker* worker);
@@ -214,19 +213,15 @@ hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_wo
                                         size_t count, const void* payload, size_t size,
                                         int64_t timeout_ns, int64_t lifetime_ns,
                                         hearsay_sent* results);
-/* For a binding that makes one wait out of many sends: see Worker::count_refusals. Give each of
- * them a timeout above 0, or it keeps no place in line for room. */
-void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count);
 
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message);
 hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
                                     hearsay_message* message);
-hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns);
+/* Settle each message by one of these three. Only the first gives HEARSAY_DELIVERED. */
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id);
 hearsay_code hearsay_worker_reject(hearsay_worker* worker, hearsay_message_id id);
 /* `reject` with no id. */
 hearsay_code hearsay_worker_reject_all(hearsay_worker* worker);
-bool hearsay_worker_has_unsettled(hearsay_worker* worker);
 /* `stamp` may be null. */
 hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp);
 hearsay_code hearsay_worker_busy_for(hearsay_worker* worker, int64_t span_ns);
@@ -235,14 +230,19 @@ hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outco
 hearsay_code hearsay_worker_dismiss(hearsay_worker* worker, hearsay_outcome outcome);
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker);
 void hearsay_worker_dismiss_lost_outcomes(hearsay_worker* worker);
-/* Says which task this thread's calls are from, where tasks are not threads. 0 is the thread. */
-void hearsay_call_as(uint64_t task);
 void hearsay_worker_stop_receiving(hearsay_worker* worker);
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns);
-hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count, int64_t timeout_ns);
-void hearsay_worker_begin_close(hearsay_worker* worker);
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest);
 hearsay_stats hearsay_worker_stats(hearsay_worker* worker);
+
+/* ---- For event loops and bindings (stepwise.hpp) ---- */
+
+hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns);
+/* Give each send of such a wait a timeout above 0, or it keeps no place in line for room. */
+void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count);
+hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count, int64_t timeout_ns);
+bool hearsay_worker_has_unsettled(hearsay_worker* worker);
+void hearsay_worker_begin_close(hearsay_worker* worker);
 
 /* ---- Answers (answers.hpp) ---- */
 

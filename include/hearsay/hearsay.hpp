@@ -3,4 +3,5 @@
 
 #include <hearsay/agent.hpp>
 #include <hearsay/observer.hpp>
+#include <hearsay/stepwise.hpp>
 #include <hearsay/worker.hpp>

@@ -6,6 +6,8 @@
 
 namespace hearsay {
 
+class Stepwise;
+
 /// Did the sender know anything newer than the receiver about third parties?
 struct News {
   enum class Verdict : std::uint8_t { nothing_newer, newer, cannot_tell };
@@ -35,8 +37,8 @@ struct Message {
   Stamp stamp;                   ///< The sender's event for this send.
   std::uint64_t send_count = 0;  ///< From 1, over all channels of the sender's incarnation.
   News news;
-  /// Points into shared memory. Valid until the next `receive` or `try_receive`, or until this
-  /// thread calls `close` or `begin_close`. Another thread's `close` leaves it intact.
+  /// Points into shared memory. Valid until the next `receive` or `try_receive` on any thread, or
+  /// until the worker is destroyed. Settling and closing leave it intact.
   Bytes payload;
 };
 
@@ -63,29 +65,21 @@ enum class Confirm : std::uint8_t {
   one_at_a_time,  ///< One. Until it is settled, a receive fails with `unsettled`.
   manual,         ///< Any number. A `confirm` covers that sender's earlier ones too. For batches.
   individual,     ///< Any number. A `confirm` covers just the one. For handlers that run at once.
-  automatic,      ///< By the next `receive` or `try_receive`, or its thread's orderly `close`.
-};
-
-/// What becomes of the failures that earlier incarnations left, and of `earlier_outcomes_lost`.
-enum class Inherit : std::uint8_t {
-  take,   ///< This incarnation answers for them.
-  leave,  ///< It is told, and so is the next. For a tool that borrows a program's name.
 };
 
 /// What makes `fd()` readable. Combine with `|`.
 enum Interest : std::uint8_t {
   kMessages = 1,  ///< `try_receive` has a message, or must be called to free a large last one.
-  kOutcomes = 2,  ///< `outcomes` has a range, or has not been called since it gave a failure.
+  kOutcomes = 2,  ///< `outcomes` has a range.
   kRoom = 4,      ///< Room was freed since a send was last refused; until the next send.
-  kFlush = 8,     ///< A `flush_first` that timed out can now finish.
+  kFlush = 8,     ///< A `Stepwise::flush_first` that timed out can now finish.
 };
 
 struct WorkerOptions {
   std::filesystem::path fleet;  ///< The fleet file, its `run_dir`, or a machine's folder in that.
   std::string name;
-  Confirm confirm = Confirm::automatic;
+  Confirm confirm = Confirm::one_at_a_time;
   Duration timeout = std::chrono::seconds(10);  ///< How long `open` waits for the agent.
-  Inherit inherit = Inherit::take;
   /// The names of the third parties that `News::entries` lists; or all, later members included.
   std::vector<std::string> news_about = {};
   bool news_about_all = false;
@@ -155,10 +149,6 @@ class Worker : public Queries {
   [[nodiscard]] virtual std::vector<Result<MessageId>> send_to_all(
       std::span<const WorkerId> peers, Bytes payload, std::optional<Deadline> deadline = {},
       const SendOptions& options = {}) = 0;
-  /// For a binding that makes one wait out of many sends. Adds `count` to `Stats::refused`. From
-  /// the first call on, a send that fails with `no_room` or `timed_out` is counted only by this,
-  /// and one that has timed out keeps its place before smaller ones for 50 ms.
-  virtual void count_refusals(std::uint64_t count) = 0;
 
   /// The next message. By the time it is returned, `knows(q)` is at least what the sender's was,
   /// for every `q`. Settle it with `confirm` or `reject`. Fails with `empty`, or under
@@ -176,11 +166,13 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<> confirm(const MessageId& id) = 0;
   /// "This message's work failed." Settles that one message, as `confirm` would. It may be partly
   /// handled, so its sender gets `unknown`. It is not delivered again.
+  ///
+  /// It waits only if the agent has yet to take about a thousand rejections (15 in a compact
+  /// mailbox), and then for at most a second in all. After that, confirmed messages between further
+  /// rejections may be `unknown` too.
   [[nodiscard]] virtual Result<> reject(const MessageId& id) = 0;
   /// Rejects every message that is unsettled, if any. For a program that has lost track of one.
   [[nodiscard]] virtual Result<> reject() = 0;
-  /// Whether any message that was received is neither confirmed nor rejected.
-  [[nodiscard]] virtual bool has_unsettled() = 0;
 
   /// Records a local event, which is always a new one.
   [[nodiscard]] virtual Result<Stamp> tick() = 0;
@@ -211,12 +203,8 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<> busy_for(Duration span) = 0;
 
   /// The outcomes not yet reported, each once. A channel's come in the order of their ids.
-  /// Works after `close` too.
-  ///
-  /// A failure counts as acted on when the thread that was given it calls `outcomes` again or
-  /// makes an orderly `close`. If the incarnation ends before that, its successor is told again.
-  /// One given after `close` also counts once the process destroys the handle in an orderly way,
-  /// or opens the successor. If this throws `std::bad_alloc`, it has taken nothing.
+  /// Each later incarnation is told of a failure again, until one dismisses it. Works after `close`
+  /// too. If this throws `std::bad_alloc`, it has taken nothing.
   [[nodiscard]] virtual std::vector<Outcome> outcomes() = 0;
   /// "I have acted on this failure", so no later incarnation is told of it. Pass it just as
   /// `outcomes` gave it. Any other range, a delivered one or a repeat does nothing. Works after
@@ -225,17 +213,11 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<> dismiss(const Outcome& outcome) = 0;
   /// Whether any message of earlier incarnations that has no outcome must be taken as `unknown`.
   /// It becomes true when this machine boots, when the worker moves here, or when over 512 failed
-  /// ranges (16 in a compact mailbox) were not acted on. It stays so for each successor, until the
-  /// first thread to ask has then closed or called `outcomes` twice.
+  /// ranges (16 in a compact mailbox) were undismissed at once, unless each was then dismissed just
+  /// once. It stays so for each successor, until one dismisses it.
   [[nodiscard]] virtual bool earlier_outcomes_lost() const = 0;
   /// `dismiss`, for that word. It stays true for this incarnation.
   virtual void dismiss_lost_outcomes() = 0;
-  /// For a runtime whose tasks share threads or move between them. From now on, what this thread
-  /// is told of failures and lost outcomes, and answers for, belongs to `task`: any number below
-  /// 2^63 that no other task of the process has had. 0 is the thread itself again. A handle
-  /// that is destroyed by a task answers for nothing, and a task's `close` does not look for a
-  /// signal handler or `exit` on its stack.
-  static void call_as(std::uint64_t task);
 
   /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold
   /// them for the next incarnation, and fail them as `not_delivered` after `delivery_timeout`.
@@ -245,21 +227,14 @@ class Worker : public Queries {
   /// with `undelivered` if a message of this incarnation has failed, unless a flush had already
   /// failed for it when this one began.
   [[nodiscard]] virtual Result<> flush(Deadline deadline) = 0;
-  /// The same for the first `count` messages, as `stats().sent` counted them just before the first
-  /// try. An event loop can repeat it on `kFlush`, without waiting for what was sent meanwhile,
-  /// as long as under about 8,000 are under way. The same count is the same flush: once any flush
-  /// has failed with `undelivered` since its first try, it does too, however often it is repeated.
-  [[nodiscard]] virtual Result<> flush_first(std::uint64_t count, Deadline deadline) = 0;
-  /// The part of `close` that comes before its flush, for an event loop that must not wait. After
-  /// it only `flush_first`, `outcomes`, `fd`, the queries and `close` work.
-  virtual void begin_close() = 0;
   /// Wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes`
   /// then has every range not yet reported, with `unknown` for messages still under way. It may
   /// pass the deadline to collect outcomes that its agent has. Unread messages fail back to their
-  /// senders. It confirms only its own thread's message, and only if it is orderly: not in a
-  /// `catch` block or a signal handler, and not run by an exception, `pthread_exit`,
-  /// `pthread_cancel`, `exit` or callers that it cannot see. If another thread has the last one,
-  /// this waits up to a second for it to receive again, which confirms it, or end, which does not.
+  /// senders.
+  ///
+  /// It confirms nothing. It first gives other threads up to a second, within the deadline, to
+  /// settle their messages. Any that are left are `unknown`, and it then fails with `unsettled`,
+  /// whose detail has the flush's error too.
   [[nodiscard]] virtual Result<> close(Deadline deadline) = 0;
 
   /// A level-triggered descriptor for poll or epoll, readable while any of `interest` holds, and
@@ -270,10 +245,8 @@ class Worker : public Queries {
 
   [[nodiscard]] virtual Stats stats() = 0;
 
-  /// Waits as `receive` does, but takes and confirms nothing, and a signal handler ends the wait.
-  /// For a runtime that must hold a lock of its own while it receives. Succeeds when a receive is
-  /// worth trying, and fails with `timed_out`. A mock need not have it.
-  [[nodiscard]] virtual Result<> wait_for_message(Deadline /*deadline*/) { return {}; }
+  /// More calls, for event loops and bindings. Include <hearsay/stepwise.hpp> to use them.
+  [[nodiscard]] virtual Stepwise& stepwise() = 0;
 };
 
 }  // namespace hearsay

@@ -33,7 +33,7 @@ hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
   return guard([&]() -> Result<> {
     if (fleet == nullptr) return fail(Errc::invalid_argument, "the fleet file's path is null");
     if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
-    if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_AUTOMATIC)
+    if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_INDIVIDUAL)
       return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
     if ((flags & ~unsigned{HEARSAY_TAKE_OVER}) != 0)
       return fail(Errc::invalid_argument, "flags has a bit that this version does not know");
@@ -126,7 +126,7 @@ hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_wo
 }
 
 void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count) {
-  object(worker)->count_refusals(count);
+  object(worker)->stepwise().count_refusals(count);
 }
 
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message) {
@@ -139,7 +139,7 @@ hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
 }
 
 hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns) {
-  return guard([&] { return object(worker)->wait_for_message(deadline(timeout_ns)); });
+  return guard([&] { return object(worker)->stepwise().wait_for_message(deadline(timeout_ns)); });
 }
 
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id) {
@@ -155,7 +155,7 @@ hearsay_code hearsay_worker_reject_all(hearsay_worker* worker) {
 }
 
 bool hearsay_worker_has_unsettled(hearsay_worker* worker) {
-  return object(worker)->has_unsettled();
+  return object(worker)->stepwise().has_unsettled();
 }
 
 hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp) {
@@ -186,8 +186,6 @@ hearsay_code hearsay_worker_dismiss(hearsay_worker* worker, hearsay_outcome outc
   });
 }
 
-void hearsay_call_as(uint64_t task) { Worker::call_as(task); }
-
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker) {
   return object(worker)->earlier_outcomes_lost();
 }
@@ -204,10 +202,12 @@ hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns) {
 
 hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count,
                                         int64_t timeout_ns) {
-  return guard([&] { return object(worker)->flush_first(count, deadline(timeout_ns)); });
+  return guard([&] { return object(worker)->stepwise().flush_first(count, deadline(timeout_ns)); });
 }
 
-void hearsay_worker_begin_close(hearsay_worker* worker) { object(worker)->begin_close(); }
+void hearsay_worker_begin_close(hearsay_worker* worker) {
+  object(worker)->stepwise().begin_close();
+}
 
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest) {
   return object(worker)->fd(interest);

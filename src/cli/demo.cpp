@@ -42,6 +42,7 @@ Exit run_stage(const StageOptions& options) {
     }
     // With --keep the user may stop any stage, so a refusal or a failure is no reason to exit.
     if (message && !message->payload.empty()) std::ignore = forward(*worker, message->payload);
+    if (message) must(worker->confirm(message->id));
     std::ignore = worker->outcomes();
     return false;
   });
@@ -170,7 +171,8 @@ class Demo {
       if (Clock::now() > deadline) {
         throw Failure(Exit::timed_out, fmt::format("the demo timed out waiting for {}", what));
       }
-      unless_timed_out(source_->receive(Clock::now() + 2ms));  // Keeps the source alive.
+      // This keeps the source alive. It has no use for a message.
+      if (unless_timed_out(source_->receive(Clock::now() + 2ms))) must(source_->reject());
     }
   }
 

@@ -41,7 +41,6 @@ inline Names names_for(const std::string& fleet, const std::string& worker,
 
 inline std::unique_ptr<Worker> open_worker(WorkerOptions options, Role role,
                                            std::optional<Duration> timeout) {
-  options.inherit = Inherit::leave;
   return await_agent(timeout, [&](Duration wait) {
     options.timeout = wait;
     return open_in_role(options, role);

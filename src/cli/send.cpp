@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <hearsay/worker.hpp>
+#include <hearsay/stepwise.hpp>
 
 #include "cli/command.hpp"
 #include "cli/json.hpp"
@@ -32,7 +32,7 @@ class Sender {
         peer_(peer),
         worker_(open_worker({.fleet = options.fleet, .name = options.from}, Role::only_sends,
                             options.timeout)) {
-    worker_->count_refusals(0);  // It waits for room in slices, so as to notice Ctrl-C.
+    worker_->stepwise().count_refusals(0);  // It waits for room in slices, so as to notice Ctrl-C.
   }
 
   void send_all() {
@@ -125,6 +125,8 @@ class Sender {
 
   void collect_outcomes() {
     for (const Outcome& outcome : own_outcomes(*worker_)) {
+      // The program whose name this is did not send these. The exit status covers them.
+      must(worker_->dismiss(outcome));
       if (!outcomes_.empty() && outcomes_.back().fate == outcome.fate) {
         outcomes_.back().last = outcome.last;
       } else {

@@ -4,11 +4,19 @@
 namespace hearsay {
 namespace {
 
-// How long `close` waits for another thread to finish with its message. That thread may itself be
-// waiting for `close` to return.
+// How long `close` waits for messages to be settled. A thread that has one may itself be waiting
+// for `close` to return.
 constexpr Time kHandlerGrace = kSecond;
 // An agent that runs refills a ring of outcomes well within this time.
 constexpr std::chrono::milliseconds kRefillGrace{250};
+
+Result<> unsettled_at_close(const Result<>& flushed) {
+  std::string detail =
+      "the worker has closed with a message unsettled, whose sender is told `unknown`: add "
+      "`confirm` after each message's work, or `reject` if that fails";
+  if (!flushed) detail += ". Also, " + flushed.error().message();
+  return fail(Errc::unsettled, std::move(detail));
+}
 
 }  // namespace
 
@@ -18,16 +26,7 @@ SeatedWorker::~SeatedWorker() {
     const std::lock_guard lock(tether_->mutex);
     tether_->worker = nullptr;
   }
-  if (stage_ == Stage::closed) {
-    // An exception or an exit may have come between taking a failure and acting on it.
-    Failures& failures = endpoint_.ledger().failures();
-    if (is_task_named() || may_be_cut_short()) {
-      failures.leave_taken();
-    } else {
-      failures.forget_taken();
-    }
-    return;
-  }
+  if (stage_ == Stage::closed) return;
   seat_.lock.release();
   seat_.agent_bell.ring();
 }
@@ -35,7 +34,7 @@ SeatedWorker::~SeatedWorker() {
 std::vector<Outcome> SeatedWorker::outcomes() {
   if (origin_.forked()) return {};
   const Call call(*this);
-  std::vector<Outcome> found = endpoint_.ledger().outcomes(calling_task());
+  std::vector<Outcome> found = endpoint_.ledger().outcomes();
   if (found.empty() && stage_ != Stage::closed) endpoint_.note_awaiting();
   return found;
 }
@@ -51,9 +50,7 @@ Result<> SeatedWorker::dismiss(const Outcome& outcome) {
 }
 
 bool SeatedWorker::earlier_outcomes_lost() const {
-  if (origin_.forked()) return true;
-  const std::lock_guard lock(mutex_);
-  return endpoint_.ledger().failures().take_lost(calling_task());
+  return origin_.forked() || endpoint_.ledger().failures().lost();
 }
 
 void SeatedWorker::dismiss_lost_outcomes() {
@@ -95,29 +92,12 @@ Result<> SeatedWorker::flush_first(std::uint64_t count, Deadline deadline) {
   return ledger.verdict_for_first(count, flush(call, ledger.target_for_first(count), deadline));
 }
 
-bool SeatedWorker::another_thread_has_message() const {
-  return endpoint_.payload_in_hand() && receiver_ != calling_thread() &&
-         os::thread_exists(receivers_kernel_id_);
-}
-
 // Every wait belongs to one stage, and fails when that ends.
 void SeatedWorker::enter_stage(Stage stage) {
   stage_ = stage;
   if (waiters_ == 0) return;
   header().futex.fetch_add(1);
   os::futex_wake_all(header().futex);
-}
-
-// That a thread has ended says nothing of how, so only its own call can finish its message. That
-// counts also when another thread has begun to close. What one closing call has seen cut short, no
-// later one answers for.
-void SeatedWorker::finish_own_message() {
-  const bool is_receiver = receiver_ == calling_thread();
-  if (may_be_cut_short()) {
-    has_closed_cut_short_ = true;
-    is_hand_cut_short_ |= is_receiver;
-  }
-  if (stage_ != Stage::closed && is_receiver && !is_hand_cut_short_) endpoint_.finish_message();
 }
 
 void SeatedWorker::stop_reading() {
@@ -128,7 +108,6 @@ void SeatedWorker::stop_reading() {
 void SeatedWorker::begin_close() {
   if (origin_.forked() || mutex_.is_held_by_caller()) return;
   const Call call(*this);
-  finish_own_message();
   if (stage_ == Stage::open) stop_reading();
 }
 
@@ -154,24 +133,21 @@ Result<> SeatedWorker::close(Deadline deadline) {
   // It has no detail, since the interrupted call may be in the allocator.
   if (mutex_.is_held_by_caller()) return fail(Errc::invalid_argument);
   Call call(*this);
-  Ledger& ledger = endpoint_.ledger();
-  finish_own_message();
-  if (!has_closed_cut_short_) ledger.failures().closing(calling_task());
   if (std::exchange(close_called_, true)) return fail(Errc::closed);
   const auto obstacle = call.obstacle(stage_);
   seat_.readiness.end(call.now);
   if (stage_ == Stage::open) {
     enter_stage(Stage::finishing);
-    // Nothing announces the end of a thread, so this polls.
+    // This polls, so that settling need not look for anyone to wake.
     for (const Time until = std::min(os::to_time(deadline), call.now + kHandlerGrace);
-         call.now < until && another_thread_has_message(); call.enter()) {
+         call.now < until && !obstacle && endpoint_.has_unsettled(); call.enter()) {
       call.leave();
       os::sleep_until(std::min(until, call.now + kMillisecond));
     }
     stop_reading();
   }
   Result<> result = obstacle ? fail(*obstacle) : last_flush(call, deadline);
-  if (!obstacle && endpoint_.must_settle_first()) result = fail(Errc::unsettled);
+  if (!obstacle && endpoint_.has_unsettled()) result = unsettled_at_close(result);
 
   final_stats_ = endpoint_.stats();
   endpoint_.finish_close();

@@ -34,14 +34,14 @@ std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now, const NewsSubj
 }
 
 Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Confirm confirm,
-                   Time now, Heir heir, SpareMemory spare)
+                   Time now, SpareMemory spare)
     : view_(view),
       mailbox_(taken_over(mailbox, view.column_count())),
       live_permit_(&permit),
       permit_(permit.load()),
       confirm_(confirm),
       buffer_(mailbox, view.column_count(), std::move(spare)),
-      ledger_(mailbox, buffer_, permit_, heir, view.column_count()),
+      ledger_(mailbox, buffer_, permit_, view.column_count()),
       stamp_{permit_.incarnation, 0},
       head_(permit_.inbox_start),
       tail_(permit_.inbox_start) {
@@ -236,9 +236,8 @@ void Endpoint::note_heard(WorkerId sender) {
   heard_ = sender;
 }
 
-void Endpoint::finish_message() {
+void Endpoint::end_last_payload() {
   if (!last_received_) return;
-  if (confirm_ == Confirm::automatic) std::ignore = confirm(*last_received_);
   free_inbox();
   note_heard(last_received_->sender);
   last_received_.reset();
@@ -326,8 +325,8 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
 
 [[gnu::flatten]] Result<Message> Endpoint::try_receive(Time now) {
   show_life(now);
-  if (must_settle_first()) return fail(Errc::unsettled);
-  finish_message();
+  if (confirm_ == Confirm::one_at_a_time && has_unsettled()) return fail(Errc::unsettled);
+  end_last_payload();
   Letterhead letter;
   const std::byte* const place = take_live_letter(letter, now);
   if (place == nullptr) return fail(Errc::empty);
@@ -383,11 +382,11 @@ Result<> Endpoint::reject(const MessageId& message) {
   return {};
 }
 
-void Endpoint::reject_all() {
-  while (const std::optional<Unconfirmed::Run> run = unconfirmed_.take_oldest_run()) {
-    note_rejected(run->sender, run->after, run->last);
-    release_settled(run->sender);
-  }
+void Endpoint::reject_oldest_run() {
+  const std::optional<Unconfirmed::Run> run = unconfirmed_.take_oldest_run();
+  if (!run) return;
+  note_rejected(run->sender, run->after, run->last);
+  release_settled(run->sender);
 }
 
 void Endpoint::note_rejected(WorkerId sender, Mark after, Mark through) {

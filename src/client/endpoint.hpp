@@ -23,7 +23,7 @@ class Endpoint final : public Asker {
   static std::uint64_t request(const Mailbox& mailbox, Time now,
                                const NewsSubjects& news_subjects = {}, Role role = {});
   Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Confirm confirm, Time now,
-           Heir heir = {}, SpareMemory spare = {});
+           SpareMemory spare = {});
 
   [[nodiscard]] WorkerId id() const override { return permit_.worker; }
   [[nodiscard]] Incarnation incarnation() const override { return permit_.incarnation; }
@@ -76,13 +76,14 @@ class Endpoint final : public Asker {
   Result<Message> try_receive(Time now);
   Result<> confirm(const MessageId& id);
   Result<> reject(const MessageId& id);
-  void reject_all();
+  // Rejects consecutive messages of one sender, unless none is unsettled.
+  void reject_oldest_run();
+  void reject_all() {
+    while (has_unsettled()) reject_oldest_run();
+  }
   // If not, a rejection makes earlier messages `unknown` too. The agent makes room (kMessages).
   [[nodiscard]] bool has_room_to_reject() const;
   [[nodiscard]] bool has_unsettled() const { return !unconfirmed_.empty(); }
-  [[nodiscard]] bool must_settle_first() const {
-    return confirm_ == Confirm::one_at_a_time && has_unsettled();
-  }
   Stamp tick(Time now);
   Result<> hold(WorkerId q, Stamp stamp, Time now);
   Result<Stamp> publish(Bytes state, Time now);
@@ -96,13 +97,12 @@ class Endpoint final : public Asker {
 
   // Outcomes and flushing.
   Ledger& ledger() { return ledger_; }
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   // The program has looked for an outcome or for room in vain, so statuses should not be put off.
   void note_awaiting();
 
-  // The last payload, until the next receive or `finish_message` ends its life.
+  // The last payload, until the next receive ends its life.
   [[nodiscard]] std::optional<Bytes> payload_in_hand() const;
-  // The program is done with that message, which confirms it if that is automatic.
-  void finish_message();
 
   // The first half of `close`: gives up the unread. Flush between the halves, but do not receive.
   void begin_close();
@@ -138,6 +138,7 @@ class Endpoint final : public Asker {
   void prefetch_letters();
   void prefetch_next_contact() const;
   bool has_message();
+  void end_last_payload();
   void free_inbox();
   const std::byte* take_letter();
   void note_reading(const Letterhead& letter);

@@ -37,14 +37,14 @@ std::string describe(const MessageId& first, const MessageId& last) {
 
 }  // namespace
 
-Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit, Heir heir,
+Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
                std::size_t columns)
     : mailbox_(mailbox),
       self_(permit.worker),
       incarnation_(permit.incarnation),
       first_recorded_(permit.first_binding),
       jumps_(mailbox.header->jumps.load()),
-      failures_(mailbox, permit, heir, columns) {
+      failures_(mailbox, permit, columns) {
   channels_.reserve(columns);
   unreported_.reserve(columns);
   inherited_.reserve(columns);
@@ -203,8 +203,7 @@ void Ledger::note_sent(WorkerId peer) {
 
 bool Ledger::has_outcomes() {
   collect();
-  // Asking for one more call lets an event loop show that it has acted on a failure.
-  return !unreported_.empty() || untaken() != 0 || gave_failure_;
+  return !unreported_.empty() || untaken() != 0;
 }
 
 // A report that failed half way would be made again, and the channels after it not at all.
@@ -246,15 +245,14 @@ void Ledger::set_aside_retired(const View& view) {
   });
 }
 
-std::vector<Outcome> Ledger::outcomes(Caller caller) {
-  failures_.came_back(caller);
+std::vector<Outcome> Ledger::outcomes() {
   if (!closed_) report_listed();
-  gave_failure_ = failures_.untaken() != 0;
+  const bool has_failures = failures_.untaken() != 0;
   std::vector<Outcome> found;
   found.reserve(untaken());
-  if (gave_failure_) failures_.take(caller, found);
+  if (has_failures) failures_.take(found);
   delivered_.move_to(found);
-  if (gave_failure_) std::ranges::sort(found, {}, &Outcome::first);
+  if (has_failures) std::ranges::sort(found, {}, &Outcome::first);
   return found;
 }
 
@@ -272,7 +270,6 @@ void Ledger::close() {
   }
   // That may have found more outcomes.
   report_listed();
-  failures_.close();
   closed_ = true;
 }
 

@@ -18,8 +18,8 @@ class Ledger {
     std::uint64_t failures_flushed = 0;
   };
 
-  // Takes over the failures that earlier incarnations never acted on.
-  Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit, Heir heir,
+  // Takes over the failures that earlier incarnations did not dismiss.
+  Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
          std::size_t columns);
 
   // The next message's number, or 0 if the channel has too many unread failures.
@@ -28,8 +28,9 @@ class Ledger {
 
   [[nodiscard]] bool has_outcomes();
   // If memory runs out, all is left for the next call.
-  std::vector<Outcome> outcomes(Caller caller = 1);
+  std::vector<Outcome> outcomes();
   [[nodiscard]] Failures& failures() { return failures_; }
+  [[nodiscard]] const Failures& failures() const { return failures_; }
   // Moves the outcomes for retired workers out of their contacts, which the agent wants back.
   void set_aside_retired(const View& view);
   // The worker is closing. From now on all outcomes are taken in unasked, since those that still
@@ -94,8 +95,7 @@ class Ledger {
   std::vector<WorkerId> unreported_;
   std::uint64_t failures_settled_ = 0;  // As of the last look that a send made.
   Failures failures_;
-  PackedOutcomes delivered_;   // Reported, but not yet taken.
-  bool gave_failure_ = false;  // The last call of `outcomes` did.
+  PackedOutcomes delivered_;  // Reported, but not yet taken.
   bool closing_ = false;
   bool closed_ = false;
 

@@ -3,6 +3,8 @@
 
 #include <sched.h>
 
+#include <hearsay/stepwise.hpp>
+
 #include "client/admission.hpp"
 #include "client/answering.hpp"
 #include "client/call_lock.hpp"
@@ -10,11 +12,10 @@
 #include "client/deadline_rounding.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
-#include "os/threads.hpp"
 
 namespace hearsay {
 
-class SeatedWorker final : public Answering<Worker, SeatedWorker> {
+class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwise {
  public:
   SeatedWorker(Admission admission, const WorkerOptions& options);
   ~SeatedWorker() override;
@@ -55,13 +56,14 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<> close(Deadline deadline) override;
   int fd(unsigned interest) override;
   Stats stats() override;
+  Stepwise& stepwise() override { return *this; }
 
  private:
   friend Answering;
 
   enum class Stage : std::uint8_t {
     open,
-    finishing,  // Another thread is still handling a message, and may confirm it.
+    finishing,  // Other threads may still settle their messages.
     flushing,
     closed  // The mailbox may be a successor's. Only its log of failures is still used.
   };
@@ -83,10 +85,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Time start_spinning(Time now);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
   Result<> last_flush(Call& call, Deadline deadline);
-  [[nodiscard]] bool another_thread_has_message() const;
   void enter_stage(Stage stage);
-  void finish_own_message();
   void stop_reading();
+  Result<> await_room_to_reject(Call& call);
   void count_send(Call& call, const Result<MessageId>& result);
   void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
                   Deadline deadline, Time expires_at);
@@ -94,7 +95,6 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   void await_message(Call& call, Result<Message>& result, Deadline deadline);
   Result<Message> next_message(const Deadline* deadline);
   void claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline);
-  Result<Message> refuse_receive(Errc obstacle);
   template <class Question>
   auto consult(Question question);
   template <class Question>
@@ -104,9 +104,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<MappedView> check_in();
   [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
 
-  mutable CallLock mutex_;
+  CallLock mutex_;
   Seat seat_;
-  mutable Endpoint endpoint_;  // Asking about lost outcomes takes that word.
+  Endpoint endpoint_;
   PageBudget page_budget_{[this] { view_.unmap_pages(); }};
   std::size_t columns_seen_ = 0;
   Conversation conversation_;
@@ -114,10 +114,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Stage stage_ = Stage::open;
   bool close_called_ = false;
   bool counts_lack_of_room_ = true;
-  bool has_closed_cut_short_ = false;  // Or begun to, on any thread.
-  bool is_hand_cut_short_ = false;
-  Caller receiver_ = 0;  // The thread that was given the last message.
-  std::int32_t receivers_kernel_id_ = 0;
+  Time rejections_wait_until_ = 0;  // Not 0 from when their log is found full until it has room.
   std::uint64_t received_in_a_row_ = 0;  // Since a receive last had to wait.
   Time called_at_ = 0;
   os::KernelTick kernel_tick_;

@@ -4,17 +4,12 @@
 #include <bit>
 #include <utility>
 
+#include "client/set_hash.hpp"
+
 namespace hearsay {
 namespace {
 
-// SplitMix64's finaliser. A sum of these over a wrong set of messages is zero once in 2^64 times.
-std::uint64_t mixed(std::uint64_t word) {
-  word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
-  word = (word ^ word >> 27) * 0x94d049bb133111eb;
-  return word ^ word >> 31;
-}
-
-std::uint64_t hash_of(Mark mark) { return mixed(mixed(mark.incarnation) + mark.number); }
+std::uint64_t hash_of(Mark mark) { return member_hash({mark.incarnation, mark.number}); }
 
 }  // namespace
 

@@ -13,6 +13,8 @@ constexpr std::size_t kLargestNappingPayload = 1024;
 constexpr Time kLongestClaim = 3 * kLifeEvery;
 constexpr Time kBetweenSlices = 50 * kMillisecond;
 constexpr Time kReceiverNap = 20 * kMicrosecond;
+// A running agent empties the log of rejections well within this time.
+constexpr Time kLongestWaitToReject = kSecond;
 constexpr std::uint64_t kStreamMessages = 256;
 
 }  // namespace
@@ -21,7 +23,6 @@ SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
     : Answering(std::move(admission.view), std::move(admission.directory)),
       seat_(std::move(admission.seat)),
       endpoint_(view_.view(), seat_.mailbox, *seat_.permit, options.confirm, view_.now(),
-                {options.inherit, this_process()},
                 {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
                  [this](auto part) { seat_.memory.release(part); },
                  [this](auto part) { seat_.memory.unmap_pages(part); }}) {
@@ -150,12 +151,6 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
   return results;
 }
 
-Result<Message> SeatedWorker::refuse_receive(Errc obstacle) {
-  const bool closing = stage_ == Stage::finishing || stage_ == Stage::flushing;
-  if (closing && receiver_ == calling_thread() && !is_hand_cut_short_) endpoint_.finish_message();
-  return fail(obstacle);
-}
-
 // Call on running dry.
 Result<> SeatedWorker::rest_in_stream(Call& call, Deadline deadline) {
   if (received_in_a_row_ < kStreamMessages || endpoint_.drained()) return {};
@@ -191,15 +186,13 @@ Result<> SeatedWorker::wait_for_message(Deadline deadline) {
 Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   Call call(*this, Call::RoughTime{});
-  if (const auto obstacle = call.obstacle(Stage::open)) return refuse_receive(*obstacle);
+  if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return [&] {
     Result<Message> result = endpoint_.try_receive(call.view_time());
     if (!result && deadline != nullptr && result.error().code == Errc::empty)
       await_message(call, result, *deadline);
     if (!result) return result;
     call.made_progress = true;
-    if (const Caller thread = calling_thread(); std::exchange(receiver_, thread) != thread)
-      receivers_kernel_id_ = os::thread_id();
     if (deadline == nullptr) return result;
     ++received_in_a_row_;
     if (conversation_.would_time(result->sender)) call.read_clock();
@@ -220,20 +213,39 @@ Result<> SeatedWorker::settle(Act act) {
   if (const auto obstacle = call.obstacle(std::min(stage_, Stage::finishing)))
     return fail(*obstacle);
   call.made_progress = true;
-  return act();
+  return act(call);
 }
 
 Result<> SeatedWorker::confirm(const MessageId& id) {
-  return settle([&] { return endpoint_.confirm(id); });
+  return settle([&](Call&) { return endpoint_.confirm(id); });
+}
+
+// A rejection that finds the log full makes confirmed messages before it `unknown` too. A stopped
+// agent costs one wait, not one for each rejection.
+Result<> SeatedWorker::await_room_to_reject(Call& call) {
+  while (!endpoint_.has_room_to_reject()) {
+    if (rejections_wait_until_ == 0) rejections_wait_until_ = call.now + kLongestWaitToReject;
+    if (call.now >= rejections_wait_until_) return {};
+    call.nap(kSenderNap);
+    if (const auto obstacle = call.obstacle(std::min(stage_, Stage::finishing)))
+      return fail(*obstacle);
+  }
+  rejections_wait_until_ = 0;
+  return {};
 }
 
 Result<> SeatedWorker::reject(const MessageId& id) {
-  return settle([&] { return endpoint_.reject(id); });
+  return settle([&](Call& call) {
+    return await_room_to_reject(call).and_then([&] { return endpoint_.reject(id); });
+  });
 }
 
 Result<> SeatedWorker::reject() {
-  return settle([&]() -> Result<> {
-    endpoint_.reject_all();
+  return settle([&](Call& call) -> Result<> {
+    while (endpoint_.has_unsettled()) {
+      if (Result<> room = await_room_to_reject(call); !room) return room;
+      endpoint_.reject_oldest_run();
+    }
     return {};
   });
 }

@@ -8,8 +8,6 @@
 #include <memory>
 #include <tuple>
 
-#include "os/descriptor.hpp"
-
 namespace hearsay::os {
 namespace {
 
@@ -61,14 +59,6 @@ int start_detached(const char* name, std::function<void()> body) {
   if (error == 0) std::ignore = job.release();
   return error;
 }
-
-std::int32_t thread_id() {
-  thread_local std::pair<Origin, pid_t> known{{}, gettid()};
-  if (known.first.forked()) known = {{}, gettid()};
-  return known.second;
-}
-
-bool thread_exists(std::int32_t id) { return tgkill(getpid(), id, 0) == 0 || errno != ESRCH; }
 
 void outrank_workers() {
   if (getpriority(PRIO_PROCESS, 0) != 0 || sched_getscheduler(0) != SCHED_OTHER) return;

@@ -1,7 +1,6 @@
 // Starting threads, and where they run.
 #pragma once
 
-#include <cstdint>
 #include <functional>
 #include <thread>
 
@@ -14,11 +13,6 @@ std::thread start_thread(const char* name, std::function<void()> body);
 // The same for a short job that nobody waits for. Its stack is small, since there may be many.
 // Returns 0, or why it could not start, as an errno.
 [[nodiscard]] int start_detached(const char* name, std::function<void()> body);
-
-// The kernel's number for the calling thread. Only its first call in a process is a system call.
-std::int32_t thread_id();
-// Whether that thread of this process has yet to end.
-bool thread_exists(std::int32_t id);
 
 // Raises the calling thread above ordinary ones, but not the threads that it starts. Only a
 // privileged process may, and one that was given another priority on purpose is left so.

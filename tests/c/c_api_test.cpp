@@ -29,9 +29,9 @@ class CApi : public testing::Test {
     };
     ASSERT_OK(hearsay_agent_start(file.c_str(), "m0", count_lines, &lines_logged, &agents[0]));
     ASSERT_OK(hearsay_agent_start(file.c_str(), "m1", nullptr, nullptr, &agents[1]));
-    ASSERT_OK(open("w0", HEARSAY_CONFIRM_AUTOMATIC, &w0));
+    ASSERT_OK(open("w0", HEARSAY_CONFIRM_ONE_AT_A_TIME, &w0));
     ASSERT_OK(open("w1", HEARSAY_CONFIRM_MANUAL, &w1));
-    ASSERT_OK(open("w2", HEARSAY_CONFIRM_AUTOMATIC, &w2));
+    ASSERT_OK(open("w2", HEARSAY_CONFIRM_ONE_AT_A_TIME, &w2));
   }
 
   void TearDown() override {
@@ -165,6 +165,33 @@ TEST_F(CApi, AMessageArrivesWithItsIdAndKnowledge) {
   EXPECT_EQ(hearsay_worker_stats(w1).received, 1U);
 }
 
+TEST_F(CApi, ARejectedMessageIsUnknownUntilItsSenderDismissesThat) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(hearsay_worker_send(w0, 2, "x", 1, kPatience, &sent));
+    ASSERT_OK(hearsay_worker_receive(w2, kPatience, &message));
+    EXPECT_EQ(hearsay_worker_receive(w2, HEARSAY_FOREVER, &message), HEARSAY_UNSETTLED);
+    EXPECT_TRUE(last_error_has("add `confirm`")) << hearsay_last_error();
+    EXPECT_TRUE(hearsay_worker_has_unsettled(w2));
+    ASSERT_OK(count == 0 ? hearsay_worker_reject(w2, message.id) : hearsay_worker_reject_all(w2));
+    EXPECT_FALSE(hearsay_worker_has_unsettled(w2));
+  }
+  EXPECT_EQ(hearsay_worker_flush(w0, kPatience), HEARSAY_UNDELIVERED);
+  for (int life = 0; life < 3; ++life) {
+    const hearsay_outcomes* outcomes = nullptr;
+    ASSERT_OK(hearsay_worker_outcomes(w0, &outcomes));
+    EXPECT_EQ(outcomes->count != 0, life < 2);
+    EXPECT_EQ(hearsay_worker_earlier_outcomes_lost(w0), life < 2);
+    for (const hearsay_outcome& outcome : std::span(outcomes->items, outcomes->count)) {
+      EXPECT_EQ(outcome.fate, HEARSAY_UNKNOWN);
+      EXPECT_TRUE(life == 0 || hearsay_worker_dismiss(w0, outcome) == HEARSAY_OK);
+    }
+    if (life == 1) hearsay_worker_dismiss_lost_outcomes(w0);
+    hearsay_free(outcomes);
+    hearsay_worker_destroy(std::exchange(w0, nullptr));
+    ASSERT_OK(open("w0", HEARSAY_CONFIRM_ONE_AT_A_TIME, &w0));
+  }
+}
+
 TEST_F(CApi, AMessageIsDeliveredOnceConfirmed) {
   ASSERT_NO_FATAL_FAILURE(pass_from_w0_to_w1());
   EXPECT_EQ(hearsay_worker_try_receive(w1, &message), HEARSAY_EMPTY);
@@ -188,6 +215,7 @@ TEST_F(CApi, TheDescriptorAnnouncesAnEmptyMessage) {
     return poll(&readable, 1, 0) == 1 && hearsay_worker_try_receive(w2, &message) == HEARSAY_OK;
   }));
   EXPECT_EQ(message.size, 0U);
+  ASSERT_OK(hearsay_worker_confirm(w2, message.id));
   EXPECT_EQ(hearsay_worker_receive(w2, 0, &message), HEARSAY_TIMED_OUT);
   hearsay_worker_stop_receiving(w2);
   EXPECT_EQ(hearsay_worker_receive(w2, kPatience, &message), HEARSAY_EMPTY);
@@ -195,9 +223,9 @@ TEST_F(CApi, TheDescriptorAnnouncesAnEmptyMessage) {
 
 TEST_F(CApi, RefusalsNameTheirCauseAndLeaveTheResultAlone) {
   hearsay_worker* other = nullptr;
-  EXPECT_EQ(open("nobody", HEARSAY_CONFIRM_AUTOMATIC, &other), HEARSAY_UNKNOWN_WORKER);
+  EXPECT_EQ(open("nobody", HEARSAY_CONFIRM_ONE_AT_A_TIME, &other), HEARSAY_UNKNOWN_WORKER);
   EXPECT_TRUE(last_error_has("nobody")) << hearsay_last_error();
-  EXPECT_EQ(open(nullptr, HEARSAY_CONFIRM_AUTOMATIC, &other), HEARSAY_INVALID_ARGUMENT);
+  EXPECT_EQ(open(nullptr, HEARSAY_CONFIRM_ONE_AT_A_TIME, &other), HEARSAY_INVALID_ARGUMENT);
   EXPECT_EQ(other, nullptr);
 
   const std::string large(hearsay_worker_max_message_bytes(w0) + 1, 'x');

@@ -391,6 +391,7 @@ TEST_F(Checker, ASuccessorIsToldOfAMessageThatHadItsOutcome) {
 
 TEST_F(Checker, DeliveredButNeverConfirmed) {
   erase_all<Confirming>(b2);
+  nth<Closed>(b2).error = static_cast<Word>(Errc::unsettled);
   expect_violations({Rule::delivered_was_confirmed});
 }
 
@@ -598,6 +599,7 @@ TEST_F(Checker, ASuccessorStartsWithLessUnlessItsMachineRebooted) {
 TEST_F(Checker, MessagesThatNobodyReadAreUnknownThoughOnlyWorkersWereHurt) {
   a1.insert(a1.begin() + 23,
             {Sent{at(1900), kC, 1}, Sent{at(1900), kC, 2}, Told{kC, {10, 1}, {10, 2}, kUnknown}});
+  a1.emplace_back(Dismissing{nth<Told>(a1), 1});
   for (std::size_t index = 0; index < 21; ++index) nth<Alive>(a1, index).reading = 0;
   expect_violations({});
   circumstances.sound = 9 * kSecond;
@@ -606,6 +608,7 @@ TEST_F(Checker, MessagesThatNobodyReadAreUnknownThoughOnlyWorkersWereHurt) {
 
 TEST_F(Checker, AMessageIsUnknownThoughItsReceiverRanOn) {
   a1.insert(a1.begin() + 21, {Sent{at(1850), kC, 1}, Told{kC, {10, 1}, {10, 1}, kUnknown}});
+  a1.emplace_back(Dismissing{nth<Told>(a1), 1});
   for (std::size_t index = 0; index < 21; ++index) nth<Alive>(a1, index).reading = 0;
   expect_violations({});
   circumstances.sound = 9 * kSecond;
@@ -639,6 +642,7 @@ TEST_F(Checker, AFailureIsReportedByOneFlushAndNoOther) {
 
 TEST_F(Checker, AMessageFailsBeforeItsTimeThoughItsReceiverRunsOn) {
   a1.insert(a1.begin() + 13, {Sent{at(1000), kC, 1}, Told{kC, {10, 1}, {10, 1}, kNotDelivered}});
+  a1.emplace_back(Dismissing{nth<Told>(a1), 1});
   circumstances.delivery_timeout = 100 * kMillisecond;
   expect_violations({});
   circumstances.delivery_timeout = 200 * kMillisecond;

@@ -21,8 +21,7 @@ int main(int argc, char** argv) {
   std::minstd_rand random(workers[0]->id() + 1);
   for (pollfd input{.fd = 0, .events = POLLIN}; ::poll(&input, 1, round_ms) <= 0;) {
     for (const auto& worker : workers) {
-      while (worker->try_receive()) {
-      }
+      while (const auto message = worker->try_receive()) std::ignore = worker->confirm(message->id);
       // Some members are dead on purpose, so refusals and failures are expected.
       std::ignore = worker->outcomes();
       std::ignore = worker->try_send(members[random() % members.size()].id, as_bytes("hello"));

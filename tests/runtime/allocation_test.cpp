@@ -105,7 +105,10 @@ TEST(Allocation, OutcomesThatRunOutOfMemoryTakeNothing) {
       ASSERT_EQ(hearsay_worker_outcomes(sender, &answer), HEARSAY_OK);
     }
     std::vector<hearsay_fate> fates;
-    for (const auto& one : std::span(answer->items, answer->count)) fates.push_back(one.fate);
+    for (const auto& one : std::span(answer->items, answer->count)) {
+      fates.push_back(one.fate);
+      EXPECT_EQ(hearsay_worker_dismiss(sender, one), HEARSAY_OK);
+    }
     EXPECT_THAT(fates, testing::ElementsAre(HEARSAY_DELIVERED, HEARSAY_UNKNOWN)) << allowed;
     EXPECT_TRUE(allowed != 0 || code == HEARSAY_IO);
     hearsay_free(answer);

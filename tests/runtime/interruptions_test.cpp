@@ -61,7 +61,7 @@ TEST(Interruptions, ACloseInAHandlerThatBrokeIntoACallFails) {
   struct sigaction action {};
   struct sigaction before {};
   action.sa_handler = [](int) {
-    interrupted->begin_close();
+    interrupted->stepwise().begin_close();
     verdict = code_of(interrupted->close(patiently()));
     mprotect(page, kBytes, PROT_READ);
   };

@@ -49,17 +49,18 @@ TEST_P(Messages, ArriveWithTheirIdStampAndPayload) {
 }
 
 TEST_P(Messages, CanBeWaitedForWithoutTakingOrConfirmingOne) {
-  EXPECT_EQ(code_of(b->wait_for_message(Clock::now() + 10ms)), Errc::timed_out);
+  EXPECT_EQ(code_of(b->stepwise().wait_for_message(Clock::now() + 10ms)), Errc::timed_out);
   const MessageId first = send(*a, 1, "first");
   EXPECT_EQ(as_text(take(*b).payload), "first");
-  auto waited = std::async(std::launch::async, [&] { return b->wait_for_message(patiently()); });
+  auto waited =
+      std::async(std::launch::async, [&] { return b->stepwise().wait_for_message(patiently()); });
   send(*a, 1, "second");
   must(waited.get());
-  EXPECT_EQ(code_of(a->flush_first(1, Clock::now() + 50ms)), Errc::timed_out);
+  EXPECT_EQ(code_of(a->stepwise().flush_first(1, Clock::now() + 50ms)), Errc::timed_out);
   must(b->confirm(first));
   EXPECT_EQ(as_text(must(b->try_receive()).payload), "second");
   b->stop_receiving();
-  must(b->wait_for_message(patiently()));
+  must(b->stepwise().wait_for_message(patiently()));
 }
 
 TEST_P(Messages, MayBeEmptyOrTheLargestOrToOneself) {
@@ -145,7 +146,7 @@ TEST_P(Messages, ReceivedButUnconfirmedAreUnknownWhenTheReceiverDies) {
 
 TEST_P(Messages, OfADeadSenderArriveAheadOfItsSuccessors) {
   EXPECT_TRUE(a->earlier_outcomes_lost());
-  for (int call = 0; call < 2; ++call) std::ignore = a->outcomes();
+  a->dismiss_lost_outcomes();
   const Incarnation first = a->incarnation();
   b.reset();
   EXPECT_TRUE(eventually([&] { return a->presence(1).cause == Cause::crashed; }));

@@ -6,7 +6,6 @@
 #include <future>
 #include <thread>
 
-#include "client/caller.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -50,11 +49,14 @@ class Outcomes : public testing::Test {
     return sender;
   }
 
-  [[nodiscard]] bool is_told(Worker& worker) const {
-    return std::ranges::any_of(worker.outcomes(), [&](const Outcome& outcome) {
-      return outcome.first <= failed && failed <= outcome.last && outcome.fate == Fate::unknown;
-    });
+  [[nodiscard]] std::optional<Outcome> failure_told(Worker& worker) const {
+    for (const Outcome& outcome : worker.outcomes()) {
+      if (outcome.first <= failed && failed <= outcome.last && outcome.fate == Fate::unknown)
+        return outcome;
+    }
+    return std::nullopt;
   }
+  [[nodiscard]] bool is_told(Worker& worker) const { return failure_told(worker).has_value(); }
   // The worker then crashes.
   [[nodiscard]] bool successor_is_told() const { return is_told(*fleet.open(0)); }
 
@@ -62,148 +64,99 @@ class Outcomes : public testing::Test {
   MessageId failed;
 };
 
-TEST_F(Outcomes, AFailureIsToldAgainUntilItsReaderLivesOn) {
-  EXPECT_TRUE(is_told(*sender_with_failure()));
-  EXPECT_TRUE(successor_is_told());
-  auto survivor = fleet.open(0);
-  EXPECT_TRUE(is_told(*survivor));
-  EXPECT_TRUE(readable(survivor->fd(kOutcomes)));
-  EXPECT_FALSE(is_told(*survivor));
-  survivor.reset();
-  EXPECT_FALSE(successor_is_told());
-}
-
-TEST_F(Outcomes, AnotherThreadDoesNotAnswerForAFailure) {
-  auto sender = sender_with_failure();
-  EXPECT_TRUE(is_told(*sender));
-  std::thread([&] {
-    EXPECT_FALSE(is_told(*sender));
-    must(sender->close(patiently()));
-  }).join();
-  EXPECT_TRUE(successor_is_told());
-}
-
-TEST_F(Outcomes, AnOrderlyEndKeepsWhatAnotherThreadTookAndNeverActedOn) {
-  for (const bool destroyed_first : {true, false}) {
-    auto sender = sender_with_failure();
-    std::thread([&] {
-      EXPECT_TRUE(sender->earlier_outcomes_lost());
-      EXPECT_TRUE(is_told(*sender));
-    }).join();
-    must(sender->close(patiently()));
-    EXPECT_FALSE(is_told(*sender));
-    if (destroyed_first) sender.reset();
-    const auto heir = fleet.open(0);
-    EXPECT_TRUE(is_told(*heir)) << destroyed_first;
-    std::thread([&] { EXPECT_TRUE(heir->earlier_outcomes_lost()); }).join();
-    must(heir->close(patiently()));
-  }
-}
-
-TEST_F(Outcomes, AThreadCanStillAnswerForItsFailureAfterAnothersClose) {
-  auto sender = sender_with_failure();
-  EXPECT_TRUE(is_told(*sender));
-  std::thread([&] { must(sender->close(patiently())); }).join();
-  EXPECT_FALSE(is_told(*sender));
-  EXPECT_FALSE(successor_is_told());
-}
-
-TEST_F(Outcomes, ClosingOverAnExceptionAnswersForNothing) {
-  for (const bool is_caught : {true, false}) {
-    auto worker = sender_with_failure();
-    const auto peer = fleet.open(2);
-    send(*peer, 0, "job");
-    const auto close = [](Worker* open) { EXPECT_TRUE(open->close(patiently())); };
-    try {
-      const std::unique_ptr<Worker, decltype(close)> guard(is_caught ? nullptr : worker.get());
-      EXPECT_TRUE(is_told(*worker));
-      take(*worker);
-      throw std::runtime_error("neither is dealt with");
-    } catch (const std::runtime_error&) {
-      if (is_caught) close(worker.get());
-    }
-    worker.reset();
-    EXPECT_EQ(code_of(peer->flush(patiently())), Errc::undelivered) << is_caught;
-    EXPECT_TRUE(successor_is_told()) << is_caught;
-  }
-}
-
-TEST_F(Outcomes, ACloseThatBeganOverAnExceptionStaysSo) {
-  auto worker = sender_with_failure();
-  const auto peer = fleet.open(2);
-  send(*peer, 0, "job");
-  try {
-    EXPECT_TRUE(is_told(*worker));
-    take(*worker);
-    throw std::runtime_error("neither is dealt with");
-  } catch (const std::runtime_error&) {
-    worker->begin_close();
-  }
-  EXPECT_EQ(code_of(worker->try_receive()), Errc::closed);
-  must(worker->close(patiently()));
-  worker.reset();
-  EXPECT_EQ(code_of(peer->flush(patiently())), Errc::undelivered);
-  EXPECT_TRUE(successor_is_told());
-}
-
-TEST_F(Outcomes, ClosingKeepsTheFailuresThatWereNeverTaken) {
+TEST_F(Outcomes, AFailureIsToldOnceToEachIncarnationUntilItIsDismissed) {
   must(sender_with_failure()->close(patiently()));
-  must(fleet.open(0)->close(patiently()));
-  const auto heir = fleet.open(0);
-  EXPECT_TRUE(is_told(*heir));
-  must(heir->close(patiently()));
+  EXPECT_TRUE(successor_is_told());
+  auto worker = fleet.open(0);
+  EXPECT_TRUE(is_told(*worker));
+  EXPECT_FALSE(is_told(*worker));
+  must(worker->close(patiently()));
+  worker = fleet.open(0);
+  must(worker->close(patiently()));
+  EXPECT_TRUE(is_told(*worker));
+
+  worker = fleet.open(0);
+  const Outcome failure = failure_told(*worker).value();
+  std::thread([&] { must(worker->dismiss(failure)); }).join();
+  must(worker->dismiss(failure));
+  worker.reset();
   EXPECT_FALSE(successor_is_told());
 }
 
-TEST_F(Outcomes, AFailureTakenAfterClosingIsNotToldAgain) {
-  for (const bool destroyed_first : {true, false}) {
-    auto sender = sender_with_failure();
-    must(sender->close(patiently()));
-    EXPECT_TRUE(is_told(*sender));
-    if (destroyed_first) sender.reset();
-    EXPECT_FALSE(successor_is_told());
-  }
+TEST_F(Outcomes, NoOtherRangeDismissesAFailure) {
+  auto sender = sender_with_failure();
+  const Outcome failure = failure_told(*sender).value();
+  Outcome wider = failure;
+  ++wider.last.number;
+  must(sender->dismiss(wider));
+  EXPECT_EQ(code_of(fleet.open(2)->dismiss(failure)), Errc::invalid_argument);
+  sender.reset();
+  EXPECT_TRUE(successor_is_told());
+}
+
+TEST_F(Outcomes, AFailureCanBeDismissedAfterClosing) {
+  const auto sender = sender_with_failure();
+  must(sender->close(patiently()));
+  must(sender->dismiss(failure_told(*sender).value()));
+  sender->dismiss_lost_outcomes();
+  const auto successor = fleet.open(0);
+  EXPECT_FALSE(is_told(*successor));
+  EXPECT_FALSE(successor->earlier_outcomes_lost());
 }
 
 TEST_F(Outcomes, AClosedHandleTakesNothingFromItsSuccessor) {
-  auto sender = sender_with_failure();
+  const auto sender = sender_with_failure();
   must(sender->close(patiently()));
   auto successor = fleet.open(0);
-  EXPECT_TRUE(is_told(*sender));
-  sender.reset();
+  must(sender->dismiss(failure_told(*sender).value()));
+  sender->dismiss_lost_outcomes();
   EXPECT_TRUE(is_told(*successor));
   successor.reset();
   EXPECT_TRUE(successor_is_told());
+  EXPECT_TRUE(fleet.open(0)->earlier_outcomes_lost());
 }
 
-TEST_F(Outcomes, ABorrowerIsToldAndLeavesEverything) {
-  sender_with_failure();
-  {
-    const auto tool =
-        must(Worker::open({.fleet = fleet.file(), .name = "w0", .inherit = Inherit::leave}));
-    EXPECT_TRUE(tool->earlier_outcomes_lost());
-    EXPECT_TRUE(is_told(*tool));
-    must(tool->close(patiently()));
-    EXPECT_FALSE(is_told(*tool));
-  }
-  const auto heir = fleet.open(0);
-  EXPECT_TRUE(heir->earlier_outcomes_lost());
-  EXPECT_TRUE(is_told(*heir));
-}
-
-TEST_F(Outcomes, LostRecordsAreToldOfUntilSomebodyAsksAndLivesOn) {
-  must(fleet.open(0)->close(patiently()));
-  for (const int calls : {0, 1, 2}) {
+TEST_F(Outcomes, LostRecordsAreToldOfUntilThatIsDismissed) {
+  for (const bool dismisses : {false, false, true}) {
     const auto worker = fleet.open(0);
-    EXPECT_TRUE(worker->earlier_outcomes_lost()) << calls;
-    for (int call = 0; call < calls; ++call) std::ignore = worker->outcomes();
+    if (dismisses) worker->dismiss_lost_outcomes();
+    EXPECT_TRUE(worker->earlier_outcomes_lost());
+    for (int call = 0; call < 3; ++call) std::ignore = worker->outcomes();
+    must(worker->close(patiently()));
   }
   EXPECT_FALSE(fleet.open(0)->earlier_outcomes_lost());
 }
 
+TEST_F(Outcomes, FailuresPastTheLogLeaveNoWarningOnlyIfAllAreDismissed) {
+  constexpr std::size_t kFailures = 600;
+  const auto receiver = fleet.open(1);
+  for (const bool dismisses_all : {true, false}) {
+    auto sender = fleet.open(0);
+    sender->dismiss_lost_outcomes();
+    std::vector<Outcome> failures;
+    const auto collect = [&] {
+      for (const Outcome& outcome : sender->outcomes()) {
+        if (outcome.fate != Fate::delivered) failures.push_back(outcome);
+      }
+      return failures.size() == kFailures;
+    };
+    for (std::size_t count = 0; count < kFailures; ++count) {
+      must(sender->send(1, {}, patiently(), {.expires = Clock::now()}));
+      send(*sender, 1, "");
+      receive(*receiver);
+      collect();
+    }
+    ASSERT_TRUE(eventually(collect));
+    if (!dismisses_all) failures.back() = failures[kFailures - 2];
+    for (const Outcome& failure : failures) must(sender->dismiss(failure));
+    sender.reset();
+    EXPECT_EQ(fleet.open(0)->earlier_outcomes_lost(), !dismisses_all);
+  }
+}
+
 TEST_F(Outcomes, MoreFailuresThanTheLogHoldsAreToldAsLostRecords) {
   const auto first = fleet.open(0);
-  EXPECT_TRUE(first->earlier_outcomes_lost());
+  first->dismiss_lost_outcomes();
   must(first->close(patiently()));
   // Each gives up on one message to a worker that is not running.
   for (int round = 0; round < 513; ++round) {
@@ -249,36 +202,37 @@ TEST_F(Outcomes, FlushesThatOverlapBothFail) {
 
 TEST_F(Outcomes, FlushesThatAnEventLoopRepeatsAllFail) {
   const auto sender = fleet.open(0);
-  auto receiver = fleet.open(1);
+  auto receiver = must(fleet.try_open(1, 30s, Confirm::manual));
   for (const std::uint64_t count : {1, 2}) {
     send(*sender, 1, "x");
     take(*receiver);
-    EXPECT_EQ(code_of(sender->flush_first(count, Clock::now())), Errc::timed_out);
+    EXPECT_EQ(code_of(sender->stepwise().flush_first(count, Clock::now())), Errc::timed_out);
   }
   receiver.reset();
   EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
   for (const std::uint64_t count : {1, 2, 2})
-    EXPECT_EQ(code_of(sender->flush_first(count, patiently())), Errc::undelivered) << count;
+    EXPECT_EQ(code_of(sender->stepwise().flush_first(count, patiently())), Errc::undelivered)
+        << count;
   pass(*sender, *fleet.open(2));
-  must(sender->flush_first(3, patiently()));
+  must(sender->stepwise().flush_first(3, patiently()));
 }
 
 TEST_F(Outcomes, NoneOfManyFlushesWaitsForALaterMessage) {
   constexpr std::uint64_t kFlushes = 2000;
   const auto sender = fleet.open(0);
-  const auto receiver = fleet.open(1);
+  const auto receiver = must(fleet.try_open(1, 30s, Confirm::manual));
   for (std::uint64_t count = 1; count <= kFlushes + 1; ++count) {
     send(*sender, count <= kFlushes ? 1 : 2, "");
-    ASSERT_EQ(code_of(sender->flush_first(count, Deadline{})), Errc::timed_out);
+    ASSERT_EQ(code_of(sender->stepwise().flush_first(count, Deadline{})), Errc::timed_out);
   }
   for (std::uint64_t count = 1; count <= kFlushes; ++count) {
     const MessageId id = must(receiver->receive(patiently())).id;
     if (count % 500 != 0) continue;
-    ASSERT_EQ(code_of(sender->flush_first(count, Deadline{})), Errc::timed_out);
+    ASSERT_EQ(code_of(sender->stepwise().flush_first(count, Deadline{})), Errc::timed_out);
     must(receiver->confirm(id));
-    must(sender->flush_first(count, patiently()));
+    must(sender->stepwise().flush_first(count, patiently()));
   }
-  EXPECT_EQ(code_of(sender->flush_first(kFlushes + 1, Deadline{})), Errc::timed_out);
+  EXPECT_EQ(code_of(sender->stepwise().flush_first(kFlushes + 1, Deadline{})), Errc::timed_out);
 }
 
 TEST_F(Outcomes, FlushesPastTheRecordsBoundStillWaitForAllOfTheirMessages) {
@@ -291,56 +245,39 @@ TEST_F(Outcomes, FlushesPastTheRecordsBoundStillWaitForAllOfTheirMessages) {
     const bool is_late = count == kFlushes - 10;
     const MessageId id = send(*sender, is_late ? 2 : 1, "");
     if (is_late) late = id;
-    ASSERT_EQ(code_of(sender->flush_first(count, Deadline{})), Errc::timed_out);
+    ASSERT_EQ(code_of(sender->stepwise().flush_first(count, Deadline{})), Errc::timed_out);
   }
   for (std::uint64_t count = 1; count < kFlushes; ++count)
     must(receiver->confirm(must(receiver->receive(patiently())).id));
-  must(sender->flush_first(1000, patiently()));
-  EXPECT_EQ(code_of(sender->flush_first(kFlushes - 5, Clock::now() + 100ms)), Errc::timed_out);
+  must(sender->stepwise().flush_first(1000, patiently()));
+  EXPECT_EQ(code_of(sender->stepwise().flush_first(kFlushes - 5, Clock::now() + 100ms)),
+            Errc::timed_out);
   take(*slow);
   must(slow->confirm(late));
-  must(sender->flush_first(kFlushes - 5, patiently()));
-}
-
-TEST_F(Outcomes, AnExceptionAfterClosingLeavesWhatWasTakenThenToTheSuccessor) {
-  try {
-    const auto sender = sender_with_failure();
-    must(sender->close(patiently()));
-    EXPECT_TRUE(is_told(*sender));
-    throw std::runtime_error("it is not dealt with");
-  } catch (const std::runtime_error&) {
-  }
-  EXPECT_TRUE(successor_is_told());
+  must(sender->stepwise().flush_first(kFlushes - 5, patiently()));
 }
 
 TEST_F(Outcomes, StateCanBeFetchedBetweenTheHalvesOfAClose) {
   const auto worker = fleet.open(0);
   const Stamp version = must(worker->publish(as_bytes("state")));
-  worker->begin_close();
+  worker->stepwise().begin_close();
   EXPECT_EQ(must(worker->fetch(0, patiently())).stamp, version);
   must(worker->close(patiently()));
   EXPECT_EQ(code_of(worker->fetch(0, patiently())), Errc::closed);
-}
-
-// The name is combined with incarnations, which count up in small steps as process ids do.
-TEST(ProcessNames, OfForkedChildrenHaveNothingInCommon) {
-  const std::uint64_t parents = this_process();
-  EXPECT_TRUE(succeeds(forked([&] { return (this_process() ^ parents) >> 32 != 0; })));
-  EXPECT_EQ(this_process(), parents);
 }
 
 TEST_F(Outcomes, AnEventLoopFlushesAndClosesWithoutWaiting) {
   const auto sender = fleet.open(0);
   const auto receiver = fleet.open(1);
   send(*sender, 1, "x");
-  EXPECT_EQ(code_of(sender->flush_first(1, Clock::now())), Errc::timed_out);
+  EXPECT_EQ(code_of(sender->stepwise().flush_first(1, Clock::now())), Errc::timed_out);
   send(*sender, 2, "to a worker that never runs");
-  sender->begin_close();
+  sender->stepwise().begin_close();
   EXPECT_EQ(code_of(sender->try_send(1, {})), Errc::closed);
   must(receiver->confirm(must(receiver->receive(patiently())).id));
   EXPECT_TRUE(eventually([&] { return !sender->outcomes().empty(); }));
   EXPECT_TRUE(readable(sender->fd(kFlush)));
-  must(sender->flush_first(1, Clock::now()));
+  must(sender->stepwise().flush_first(1, Clock::now()));
   EXPECT_EQ(code_of(sender->close(Clock::now())), Errc::timed_out);
 }
 
@@ -353,7 +290,7 @@ TEST_F(Outcomes, AMessageConfirmedOutOfTurnSaysNothingOfEarlierOnes) {
     take(*receiver);
   }
   for (const int index : {4, 1, 3, 0, 1}) must(receiver->confirm(ids.at(index)));
-  must(receiver->close(patiently()));
+  EXPECT_EQ(code_of(receiver->close(patiently())), Errc::unsettled);
   EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
   EXPECT_EQ(numbers_of(sender->outcomes()),
             (Numbers{{1, 2, Fate::delivered}, {3, 5, Fate::unknown}}));
@@ -365,42 +302,13 @@ TEST_F(Outcomes, ClosingLeavesAnotherThreadsMessageIntactAndUnconfirmed) {
   const std::string payload = noise(300'000);
   send(*sender, 1, payload);
   const Message message = must(receiver->receive(patiently()));
-  std::thread([&] { must(receiver->close(Clock::now())); }).join();
+  std::thread([&] { EXPECT_EQ(code_of(receiver->close(Clock::now())), Errc::unsettled); }).join();
   EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
   EXPECT_EQ(numbers_of(sender->outcomes()), (Numbers{{1, 1, Fate::unknown}}));
 
   const auto successor = fleet.open(1);
   for (int count = 0; count < 20; ++count) pass(*sender, *successor, std::string(300'000, 'z'));
   EXPECT_TRUE(as_text(message.payload) == payload);
-}
-
-TEST_F(Outcomes, AThreadThatHasEndedHandledItsMessageOnlyIfItSaidSo) {
-  const auto sender = fleet.open(0);
-  for (const bool throws : {false, true}) {
-    const auto receiver = fleet.open(1);
-    send(*sender, 1, "x");
-    std::thread(std::packaged_task<void()>([&] {
-      const Message message = must(receiver->receive(patiently()));
-      if (throws) throw std::runtime_error("the job was not done");
-      must(receiver->confirm(message.id));
-    })).join();
-    must(receiver->close(patiently()));
-    EXPECT_EQ(code_of(sender->flush(patiently())), throws ? Errc::undelivered : Errc{});
-  }
-}
-
-TEST_F(Outcomes, AHandlerThatClosesSecondConfirmsItsMessage) {
-  const auto sender = fleet.open(0);
-  const auto receiver = fleet.open(1);
-  send(*sender, 1, "x");
-  // This keeps the first close under way for as long as it takes.
-  send(*receiver, 0, "x");
-  take(*receiver);
-  const std::jthread first([&] { EXPECT_TRUE(receiver->close(patiently())); });
-  EXPECT_TRUE(eventually([&] { return code_of(receiver->tick()) == Errc::closed; }));
-  EXPECT_EQ(code_of(receiver->close(patiently())), Errc::closed);
-  must(sender->confirm(must(sender->receive(patiently())).id));
-  EXPECT_TRUE(sender->flush(patiently()));
 }
 
 TEST_F(Outcomes, VanishedFilesSpareTheMessageInHandAndFailTheRestOnceItIsConfirmed) {

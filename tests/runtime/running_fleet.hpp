@@ -34,7 +34,7 @@ class RunningFleet : public TempFleet {
   Agent& agent(MachineId machine) { return *agents_.at(machine); }
 
   [[nodiscard]] Result<std::unique_ptr<Worker>> try_open(
-      WorkerId id, Duration timeout = 30s, Confirm confirm = Confirm::automatic) const {
+      WorkerId id, Duration timeout = 30s, Confirm confirm = Confirm::one_at_a_time) const {
     return Worker::open({file(), "w" + std::to_string(id), confirm, timeout});
   }
   [[nodiscard]] std::unique_ptr<Worker> open(WorkerId id) const { return must(try_open(id)); }

@@ -71,7 +71,7 @@ TEST_F(WaitingForRoom, ALargeSendGetsThroughAStreamOfSmallOnes) {
 }
 
 TEST_F(WaitingForRoom, ABindingKeepsItsPlaceBetweenItsSlices) {
-  sender->count_refusals(0);
+  sender->stepwise().count_refusals(0);
   start_stream();
   for (int count = 0; count < 3; ++count) {
     const Deadline until = patiently();

@@ -18,7 +18,7 @@ namespace hearsay::chaos {
   X(unsigned, most_ticks, 1, "--most-ticks", "Ticks come in bursts of up to this many")            \
   X(double, quiet_share, 0.05, "--quiet-share", "Of its time a worker neither sends nor reads")    \
   X(double, expiring_share, 0, "--expiring-share", "Of its time a worker's messages expire")       \
-  X(unsigned, reject_one_in, 0, "--reject-one-in", "Reject one received message in this many")     \
+  X(unsigned, reject_one_in, 1000, "--reject-one-in", "Reject one received message in this many")  \
   X(unsigned, undismissed_one_in, 8, "--undismissed-one-in", "Leave one failure in this many")     \
   X(unsigned, busy_ms, 0, "--busy-ms", "Mean time between announced spells without a call")        \
   X(unsigned, purge_one_in, 0, "--purge-one-in", "One such spell in this many ends in a purge")    \

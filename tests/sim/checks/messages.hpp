@@ -28,9 +28,8 @@ struct SentMessage {
   bool confirmed = false;
   bool rejected = false;
   std::optional<Fate> outcome;
-  const Lifetime* told_to =
-      nullptr;             // It was given the failure, and has not shown that it lived on.
-  bool abandoned = false;  // It had no outcome when an incarnation of its sender closed.
+  const Lifetime* told_to = nullptr;  // It was given the failure, and has not dismissed it.
+  bool abandoned = false;             // It had no outcome when an incarnation of its sender closed.
 };
 
 // For the first message of a channel. Enough to lose a relay or two on the way.
@@ -60,8 +59,8 @@ class Messages {
   // When a sender last read as many runs of one channel's outcomes as its record holds. That
   // excuses nothing, and is long ago, while a running sender waits on a channel that stands still.
   [[nodiscard]] Time full_record_read_at() const;
-  // It has acted on the failures that it was given: all, or only its own.
-  void lived_on(const Lifetime& life, Inherit inherit);
+  // It has dismissed the failures that it was given: all, or only its own.
+  void dismissed(const Lifetime& life, bool only_its_own);
   void closed(const Lifetime& life);
   // Its flush succeeded, and covered all that it has sent.
   void flushed(const Lifetime& life);

@@ -94,9 +94,9 @@ void Messages::reported(const Lifetime& life, const std::vector<Outcome>& outcom
   }
 }
 
-void Messages::lived_on(const Lifetime& life, Inherit inherit) {
+void Messages::dismissed(const Lifetime& life, bool only_its_own) {
   for (SentMessage* message : std::exchange(senders_[&life].failures_in_hand, {})) {
-    if (inherit == Inherit::take || message->sender == &life) message->told_to = nullptr;
+    if (!only_its_own || message->sender == &life) message->told_to = nullptr;
   }
 }
 

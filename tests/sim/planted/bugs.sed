@@ -36,7 +36,7 @@ s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
 s/envelope\.mark <= before\.left/!PLANTED("timeout_is_not_delivered") \&\& &/
 
 # in client/failures.cpp
-s/out\.push_back\(kept\.outcome\);/& if (PLANTED("told_is_acted_on") \&\& kept.holder != nullptr) release(*kept.holder);/
+s/out\.push_back\(kept\.outcome\);/{ & if (PLANTED("told_is_acted_on")) release(places_[kept.place].holder); }/
 s/log_\.lost\.load\(\) != 0/(& \&\& !PLANTED("loss_told_once"))/
 
 # in client/unconfirmed.cpp

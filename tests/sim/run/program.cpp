@@ -7,7 +7,6 @@ namespace {
 constexpr Time kLongestSleep = 100 * kMillisecond;
 // The longest pause that must not get a worker flagged.
 constexpr Time kShortPause = 300 * kMillisecond;
-constexpr Caller kOnlyThread = 1;
 
 }  // namespace
 
@@ -48,9 +47,8 @@ void Program::close(Time patience, Time downtime) {
   downtime_ = downtime;
   life_->stopped_receiving_at = timeline_.now();
   if (habits_.confirm == Confirm::one_at_a_time) confirm_some();
-  endpoint().ledger().failures().closing(kOnlyThread);
-  judge_.messages.lived_on(*life_, process_->inherit);
-  life_->told_of_lost_outcomes = told_of_loss_;
+  dismiss_failures();
+  dismiss_loss();
   endpoint().begin_close();
   flush_target_ = endpoint().ledger().flush_target();
   process_->ring_if_needed();
@@ -103,7 +101,7 @@ void Program::heal() {
   close_by_ = flood_left_ = 0;
   healed_ = true;
   // Somebody must answer for what it has left to its successor.
-  if (process_ && process_->inherit == Inherit::leave) kill(0);
+  if (process_ && borrows_name_) kill(0);
   wake_within(0);
 }
 
@@ -149,8 +147,7 @@ bool Program::open() {
     process_.emplace(computer_, worker_, habits_.confirm,
                      [this] { wake_within(random_.spread(5 * kMicrosecond, 500 * kMicrosecond)); });
     // Only a successor, since healing replaces it.
-    if (!healed_ && !judge_.lives.of(worker_).empty() && random_.one_in(8))
-      process_->inherit = Inherit::leave;
+    borrows_name_ = !healed_ && !judge_.lives.of(worker_).empty() && random_.one_in(8);
     process_->news_subjects.fill(
         random_.pick<std::uint64_t>({0, random_.next(), ~std::uint64_t{0}}));
   }
@@ -161,8 +158,7 @@ bool Program::open() {
   unconfirmed_.clear();
   under_way_.clear();
   outcomes_calls_ = 0;
-  told_of_loss_ =
-      endpoint().ledger().failures().take_lost(kOnlyThread) && process_->inherit == Inherit::take;
+  undismissed_.clear();
   next_send_ = timeline_.now();
   return true;
 }
@@ -189,11 +185,26 @@ void Program::work() {
   if (process_->sleep(interest) != 0) wake_within(random_.spread(kMicrosecond, kMillisecond));
 }
 
+void Program::dismiss_failures() {
+  for (const Outcome& outcome : std::exchange(undismissed_, {})) {
+    if (outcome.fate != Fate::delivered &&
+        (!borrows_name_ || outcome.last.incarnation == life_->incarnation))
+      endpoint().ledger().failures().dismiss(outcome);
+  }
+  judge_.messages.dismissed(*life_, borrows_name_);
+}
+
+void Program::dismiss_loss() {
+  if (borrows_name_) return;
+  life_->told_of_lost_outcomes = endpoint().ledger().failures().lost();
+  endpoint().ledger().failures().dismiss_lost();
+}
+
 // Returns false if the program crashes over what it was told.
 bool Program::take_outcomes() {
-  judge_.messages.lived_on(*life_, process_->inherit);
-  if (++outcomes_calls_ == 2) life_->told_of_lost_outcomes = told_of_loss_;
-  const std::vector<Outcome> outcomes = endpoint().ledger().outcomes(kOnlyThread);
+  dismiss_failures();
+  if (++outcomes_calls_ == 2) dismiss_loss();
+  const std::vector<Outcome>& outcomes = undismissed_ = endpoint().ledger().outcomes();
   judge_.messages.reported(*life_, outcomes);
   for (const Outcome& outcome : outcomes) {
     const auto found = under_way_.find(outcome.last.receiver);
@@ -335,13 +346,11 @@ void Program::try_to_finish_closing() {
   judge_.messages.closed(life);
   // Some exit without asking, and some die as soon as they have.
   if (!random_.one_in(3)) {
-    judge_.messages.reported(life, ledger.outcomes(kOnlyThread));
+    undismissed_ = ledger.outcomes();
+    judge_.messages.reported(life, undismissed_);
     judge_.messages.require_all_reported(life);
   }
-  if (!random_.one_in(3)) {
-    ledger.failures().forget_taken();
-    judge_.messages.lived_on(life, process_->inherit);
-  }
+  if (!random_.one_in(3)) dismiss_failures();
   end(true);
   if (flushed) judge_.messages.flushed(life);
   computer_.wake_agent();

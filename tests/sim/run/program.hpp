@@ -67,6 +67,8 @@ class Program {
   void work();
   void read_messages();
   bool take_outcomes();
+  void dismiss_failures();
+  void dismiss_loss();
   void confirm_some();
   void reject_some();
   void send_due();
@@ -98,7 +100,8 @@ class Program {
   WorkerId flood_peer_ = 0;
   std::size_t flood_left_ = 0;
   std::size_t ticks_due_ = 0;
-  bool told_of_loss_ = false;
+  std::vector<Outcome> undismissed_;
+  bool borrows_name_ = false;  // So it leaves what it inherits to its successor.
   unsigned outcomes_calls_ = 0;
   bool healed_ = false;
 

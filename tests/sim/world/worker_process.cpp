@@ -27,7 +27,6 @@ bool WorkerProcess::try_open() {
     return false;
   }
   endpoint_.emplace(view(), mailbox(), *permit, confirm_, computer_.now(),
-                    Heir{inherit, permit->load().incarnation * 0x9e3779b97f4a7c15},
                     SpareMemory{[this](auto part) {
                                   mailbox_->allocate(part);
                                   return true;

@@ -30,8 +30,6 @@ class WorkerProcess {
   // Asks to be woken for these reasons, and returns those that hold already.
   unsigned sleep(unsigned interest);
 
-  Inherit inherit = Inherit::take;  // Until it is open.
-
   NewsSubjects news_subjects{};  // Set it before opening.
   Role role = Role::receives_too;
 

@@ -1,0 +1,38 @@
+// What only event loops and bindings need of a worker: its waiting calls, taken apart.
+#pragma once
+
+#include <hearsay/worker.hpp>
+
+namespace hearsay {
+
+/// Given by `Worker::stepwise`, and subject to that class's rules on threads, fork and errors.
+class Stepwise {
+ public:
+  /// Waits as `receive` does, but takes nothing, and a signal handler ends the wait. For a runtime
+  /// that must hold a lock of its own while it receives. Succeeds when a receive is worth trying,
+  /// and fails with `timed_out`.
+  [[nodiscard]] virtual Result<> wait_for_message(Deadline deadline) = 0;
+
+  /// For a binding that makes one wait out of many sends. Adds `count` to `Stats::refused`. From
+  /// the first call on, a send that fails with `no_room` or `timed_out` is counted only by this,
+  /// and one that has timed out keeps its place before smaller ones for 50 ms.
+  virtual void count_refusals(std::uint64_t count) = 0;
+
+  /// `flush` for the first `count` messages, as `stats().sent` counted them just before the first
+  /// try. An event loop can repeat it on `kFlush`, without waiting for what was sent meanwhile,
+  /// as long as under about 8,000 are under way. The same count is the same flush: once any flush
+  /// has failed with `undelivered` since its first try, it does too, however often it is repeated.
+  [[nodiscard]] virtual Result<> flush_first(std::uint64_t count, Deadline deadline) = 0;
+
+  /// Whether any message that was received is neither confirmed nor rejected.
+  [[nodiscard]] virtual bool has_unsettled() = 0;
+  /// The part of `close` that comes before its flush. It does not wait for unsettled messages, and
+  /// they can no longer be settled. After it only `flush_first`, `fd`, `close`, the queries and the
+  /// calls on outcomes work.
+  virtual void begin_close() = 0;
+
+ protected:
+  ~Stepwise() = default;
+};
+
+}  // namespace hearsay
