@@ -110,5 +110,52 @@ TEST_F(Distance, AFarHolderIsNamedUntilItIsSilent) {
   EXPECT_EQ(silent(kSecond).workers.size(), 4U);
 }
 
+// The far machine hangs for good, and its last frames reach the asker seconds later.
+class HeldFrames : public Distance, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    move_away(kFar, 10 * kMillisecond);
+    ASSERT_NO_FATAL_FAILURE(boot());
+    pass_on(kSubject, {kFar});
+    for (const std::size_t other : {0, 1, 3}) rig.cut(rig.computers[kFar], rig.computers[other]);
+    rig.run_for(4 * kSecond);
+    ASSERT_EQ(ids_of(observe(kAsker).holders), Ids{kFar});
+  }
+  Path& way() { return rig.network.path(far, near); }
+  void die_and_stay_dead() {
+    rig.computers[kFar].pause_agent(true);
+    crash(kFar);
+    rig.run_for(1050 * kMillisecond);
+    const std::uint64_t changes = asker().changes_end();
+    EXPECT_FALSE(rig.run_until([&] { return !observe(kAsker).holders.empty(); }, 4 * kSecond));
+    EXPECT_EQ(asker().changes_end(), changes);
+  }
+
+  Station& far = rig.computers[kFar].station;
+  Station& near = rig.computers[kAsker].station;
+};
+
+// The parameter is how many milliseconds of the link's opening get through in time.
+TEST_P(HeldFrames, OfANewLinkBringNoDeadHolderBack) {
+  rig.computers[kFar].kill_agent();
+  rig.run_for(20 * kMillisecond);
+  ASSERT_TRUE(rig.computers[kFar].start_agent());
+  rig.run_for(GetParam() * kMillisecond);
+  way().delay = 2200 * kMillisecond;
+  rig.run_for(150 * kMillisecond);
+  die_and_stay_dead();
+}
+
+// The first batch is all that the link has shown for seconds, when the second comes.
+TEST_F(HeldFrames, InTwoBatchesBringNoneBack) {
+  way().delay = 2200 * kMillisecond;
+  rig.run_for(300 * kMillisecond);
+  way().delay = 2900 * kMillisecond;
+  rig.run_for(300 * kMillisecond);
+  die_and_stay_dead();
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, HeldFrames, testing::Range(10, 110, 10));
+
 }  // namespace
 }  // namespace hearsay::sim

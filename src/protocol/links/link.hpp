@@ -25,13 +25,7 @@ class LinkClock {
   }
   // `proven` is what all of the peer's earlier words still prove. Its latest bound is loose by as
   // long as this machine's frames have lately been held up.
-  void learn_peer_bound(Time bound, Time proven) {
-    tight_peer_bound_ = std::min(bound, proven);
-    peer_bound_ = bound;
-    known_ = true;
-    least_round_trip_ = std::min(least_round_trip_, round_trip());
-    transits_[0] = std::min(transits_[0], this->bound() + tight_peer_bound_);
-  }
+  void learn_peer_bound(Time bound, Time proven);
   [[nodiscard]] bool is_known() const { return known_; }
 
   // This clock minus the peer's is at most this.
@@ -44,19 +38,21 @@ class LinkClock {
   [[nodiscard]] Time round_trip() const { return std::max<Time>(0, bound() + peer_bound_); }
   // Over the link's whole life, so that no queue or stall counts.
   [[nodiscard]] Time least_round_trip() const { return known_ ? least_round_trip_ : 0; }
-  // How old the promptest frame of the last second or two looked by `earliest`. It follows a path
-  // that grows longer, but not the backlog that comes after a cut or a pause.
-  [[nodiscard]] Time transit() const {
-    return known_ ? std::max<Time>(0, std::min(transits_[0], transits_[1])) : 0;
-  }
+  // How old the length of the way makes a frame look. One late frame may only have been held up, so
+  // this rises only after a second in which frames kept coming, and all were that late.
+  [[nodiscard]] Time transit() const { return transit_; }
 
  private:
   // A bound is at most two seconds old, and clocks drift by far less than this in that time.
   static constexpr Time kDriftMargin = kMillisecond;
 
   std::array<Time, 2> windows_{kEndOfTime, kEndOfTime};
-  std::array<Time, 2> transits_{kEndOfTime, kEndOfTime};  // However long ago the second was.
   Time window_began_ = 0;
+  Time observed_at_ = kLongAgo;
+  // Frames have kept coming since then, and this is how old the promptest of them looked.
+  Time steady_since_ = 0;
+  Time steady_transit_ = kEndOfTime;
+  Time transit_ = 0;
   Time peer_bound_ = 0;
   Time tight_peer_bound_ = 0;
   Time least_round_trip_ = kEndOfTime;
