@@ -5,12 +5,14 @@ namespace hearsay::sim {
 namespace {
 
 // To machine 1. It has yet to be started.
-WorkerId add_worker(Rig& rig) {
+WorkerId add_worker(Rig& rig, const Computer* untold = nullptr) {
   Fleet fleet = rig.computers[0].fleet;
   const auto added = static_cast<WorkerId>(fleet.workers.size() + 1);
   fleet.workers.emplace_back(fleet.workers[1]).id = added;
   fleet.workers.back().name = "added";
-  for (Computer& computer : rig.computers) computer.install(fleet);
+  for (Computer& computer : rig.computers) {
+    if (&computer != untold) computer.install(fleet);
+  }
   rig.workers.resize(added + 1);
   return added;
 }
@@ -273,6 +275,23 @@ TEST_F(ReliableHolders, ThreeReadersMayBeLeftOutTwelveSecondsAfterAWorkerIsAdded
   const Time added_at = rig.timeline.now();
   const WorkerId added = add_worker(rig);
   start(added);
+  pass_on(kSubject, {2, 3, 4, added});
+  rig.run_for(added_at + 12 * kSecond - rig.timeline.now());
+  for (std::size_t machine = 0; machine < kMachines; ++machine)
+    EXPECT_TRUE(observe(machine, {.exclude = Ids{3, 4, added}}).coverage.reliable) << machine;
+}
+
+// Machine 2 objects to the worker until it has the file, and machine 4 reads that much later.
+TEST_F(ReliableHolders, AnObjectionThatIsReadLateLastsNoLonger) {
+  const Time added_at = rig.timeline.now();
+  rig.computers[4].pause_agent(true);
+  const WorkerId added = add_worker(rig, &rig.computers[2]);
+  start(added);
+  rig.run_for(250 * kMillisecond);
+  rig.computers[2].install(rig.computers[0].fleet);
+  rig.run_for(4 * kSecond);
+  rig.computers[4].pause_agent(false);
+  rig.run_for(2 * kSecond);
   pass_on(kSubject, {2, 3, 4, added});
   rig.run_for(added_at + 12 * kSecond - rig.timeline.now());
   for (std::size_t machine = 0; machine < kMachines; ++machine)

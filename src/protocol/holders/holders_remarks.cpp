@@ -13,7 +13,7 @@ void Holders::take_remark(const HolderClaim& claim) {
   const auto is = [&](Remark remark) {
     return claim.holding.event == static_cast<std::uint64_t>(remark);
   };
-  if (is(Remark::objection)) doubts_.note_objection(claim.holding.worker);
+  if (is(Remark::objection)) doubts_.note_objection(claim.holding.worker, claim.holding.since());
   if (is(Remark::doubts)) doubts_.show();
   if (is(Remark::forgotten)) note_forgotten(claim.subject);
   if (is(Remark::recall)) {
@@ -43,7 +43,7 @@ void Holders::review_doubts() {
     if (!may_volunteer() || !context_.budgets.claims.has_plenty(context_.now)) return;
     outgoing_.push_back(make_remark(Remark::objection, worker));
     pay_to_volunteer();
-    doubts_.note_objection(worker);
+    doubts_.note_objection(worker, context_.now);
   }
 }
 

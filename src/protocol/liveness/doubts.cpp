@@ -7,10 +7,11 @@ void Doubts::grow() {
   context_.grow_table(disputes_);
 }
 
-void Doubts::note_objection(WorkerId worker) {
+void Doubts::note_objection(WorkerId worker, Time made_at) {
+  const AnswerTuning& tuning = context_.tuning.answers;
   disputed_.add(worker);
-  disputes_[worker] = {context_.now + context_.tuning.answers.objection_lasts,
-                       context_.now + context_.tuning.answers.objection_gap};
+  disputes_[worker] = {std::max(disputes_[worker].until, made_at + tuning.objection_lasts),
+                       context_.now + tuning.objection_gap};
 }
 
 void Doubts::show() const {

@@ -22,8 +22,8 @@ class Doubts {
 
   // Judges every worker afresh. Call a few times a second.
   void review();
-  // This machine's, or another's.
-  void note_objection(WorkerId worker);
+  // This machine's, or another's. It lasts from when it was made, however late it is read.
+  void note_objection(WorkerId worker, Time made_at);
   // The running workers that this machine should object to now, the longest unmentioned first.
   [[nodiscard]] std::span<const WorkerId> objections() const { return objections_; }
 
