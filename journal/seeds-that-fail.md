@@ -22,10 +22,10 @@ It ran 25,750 seeds, and three failed. None showed lost state or a false outcome
 
 | Commit | First seed | Seeds | Failed |
 |---|---|---|---|
-| 701f55d | 120000001 | 5,750 | 120003141, `unreliable` with three left out. By its trace, one machine took up a file late, and the check counts from the install. Not confirmed |
+| 701f55d | 120000001 | 5,750 | 120003141, `unreliable` with three left out: [fixed](bugs/late-objection-lasts-too-long.md) |
 | 701f55d | 123000001 | 5,000 | None |
-| 6356b1c | 121000001 | 5,000 | 121001974, `freshest`: [open](bugs/dead-holder-comes-back.md) |
+| 6356b1c | 121000001 | 5,000 | 121001974, `freshest`: [fixed](bugs/dead-holder-comes-back.md) |
 | 9b7f2dd | 122000001 | 6,000 | None |
-| bbfd2f1 | 124000001 | 4,000 | 124001375, `held up` for 3.1 s. Not traced |
+| bbfd2f1 | 124000001 | 4,000 | 124001375, `held up` for 3.1 s: [fixed](bugs/sweep-starves-spilled-reader.md) |
 
 Seeds 110001195, 110001209, 111001023, 112000815 and 114100160 failed on commits in between, all but the first as `unreliable`. They were not traced.
