@@ -57,6 +57,12 @@ def running_scene(programs: Path, workers: int, seed: int) -> Iterator[Scene]:
             raise subprocess.CalledProcessError(cast.returncode, command)
 
 
+def await_quiet(programs: Path, scene: Scene) -> None:
+    """The last interface has just closed w0, which was a holder. That must not be timed."""
+    command: Command = [programs / "hearsay", "freshest", "--fleet", scene.fleet]
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+
+
 def interfaces_in(programs: Path) -> dict[str, Callable[[Scene], Times]]:
     def native(language: str, scene: Scene) -> Times:
         arguments = [language, json.dumps(scene._asdict()), json.dumps(STREAMS)]
@@ -112,6 +118,7 @@ def main() -> None:
         with running_scene(programs, workers, options.seed) as scene:
             for name in chosen * options.repeats:
                 print(f"{workers} workers: {name}", file=sys.stderr)
+                await_quiet(programs, scene)
                 for feature, seconds in interfaces[name](scene).items():
                     results[feature][name][workers].append(seconds)
 

@@ -20,9 +20,9 @@ struct KnowsOptions : ViewOptions {
 
 // Asking is what makes the agent fetch a row or previews, so the first answer may be old.
 template <class Ask, class IsFresh>
-auto ask_until(Ask ask, IsFresh is_fresh) {
+auto ask_until(Ask ask, IsFresh is_fresh, Duration patience = std::chrono::milliseconds(300)) {
   using namespace std::chrono_literals;
-  const Deadline deadline = Clock::now() + 300ms;
+  const Deadline deadline = Clock::now() + patience;
   for (;; std::this_thread::sleep_for(10ms)) {
     auto answer = ask();
     if (is_fresh(answer) || Clock::now() >= deadline) return answer;
@@ -166,12 +166,19 @@ Exit freshest(const FreshestQuery& options) {
     return all ? observer->freshest_all(filter)
                : std::vector{observer->freshest(subject[0], filter)};
   };
-  const std::vector<Freshest> answers = ask_until(ask, [](const std::vector<Freshest>& some) {
+  const auto has_previews = [](const std::vector<Freshest>& some) {
     return std::ranges::none_of(some, [](const Freshest& one) {
       return !one.holders.empty() && !one.holders[0].behind &&
              one.holders[0].feed_age > std::chrono::milliseconds(500);
     });
-  });
+  };
+  const auto is_settled = [&](const std::vector<Freshest>& some) {
+    return !observer->coverage().reliable_in_view ||
+           std::ranges::all_of(some, &Coverage::reliable_in_view, &Freshest::coverage);
+  };
+  // A lost holder's place is filled in a second, and the rows that a proof needs come as soon.
+  const std::vector<Freshest> answers = ask_until([&] { return ask_until(ask, has_previews); },
+                                                  is_settled, std::chrono::milliseconds(1500));
 
   if (options.json) {
     for (const Freshest& answer : answers) {

@@ -1,0 +1,20 @@
+"""`hearsay freshest` is asked once, so it waits for an answer that is about to settle."""
+
+from conftest import eventually
+
+
+def test_freshest_waits_until_every_machine_has_seen_the_loss_of_a_holder(shell):
+    shell.boot("--machines 3 --workers 3")
+    holder = shell.listener("w1")
+    shell.run("send --from w0 --to w1 hello")
+    eventually(lambda: shell.json("freshest w0 -m m0", None)["readers"])
+    holder.kill()
+    eventually(lambda: shell.cause("w1") == "crashed")
+
+    def ask():
+        # On a busy host the agent itself can stall, which is another matter.
+        output = shell.run("freshest w0 -m m0", None)
+        return "this view is not reliable" not in output and output
+
+    assert "No holder of w0" in eventually(ask)
+    assert shell.last.returncode == 1, shell.last.stderr
