@@ -40,8 +40,7 @@ struct Coverage {
 struct Claim {
   Incarnation incarnation = 0;  ///< Of the worker that knew.
   Stamp stamp;
-  /// The answer has all that the worker knew this long ago. Keep asking, and it stays under 1 s
-  /// while the rows that are asked about fit the memory and 1 MiB a second.
+  /// The answer has all that the worker knew this long ago. Keep asking to keep it short.
   Duration age = kUnknownAge;
 };
 

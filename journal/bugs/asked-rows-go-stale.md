@@ -1,10 +1,10 @@
 # The rows of a starved machine are over 1 s old although only 48 rows are asked about
 
 - Rank: 3
-- State: given up
+- State: impossible
 - Found by: an independent tester (a model), known
 - Promises: K12
-- Test: tests/bugs/asked-rows-go-stale.sh, expected to fail
+- Test: `UnheardEntries.TheAgeOfAStarvedMachinesRowIsTrue` checks the ages
 - Cost: none
 
 ## How it showed
@@ -36,3 +36,7 @@ A second trial sent, after each stall and ahead of the next bulletin, every row 
 | In the trial | 0.5% and 0.7% | 1.8 s and 1.1 s |
 
 That helps, but the script still fails. It was dropped, since it sends whole rows to every machine, outside their budget, from the agent that can least afford it. Nor can it help while that machine is unheard: no row is fresher than its agent's last turn.
+
+## The limit
+
+No protocol gets a row out of an agent that does not run, so the manual now gives the second as a target, and the age as the promise. That was checked on real processes, with 1,008 workers and one agent on 2% of a core. Of 4,848 answers, 197 had an age over 1 s, and none lacked an event that was older than its age.

@@ -62,14 +62,17 @@ Coverage coverage_of(const Pulse& pulse, Time now) {
 }
 
 // The cause with which to list a worker whose state is not known to have been heard within the
-// threshold. Nothing while its agent, which is heard, has yet to say that it was not.
+// threshold. Nothing while its agent, which is heard, has yet to say that it was not. Once that
+// agent is unheard, the worker or a successor may have been sending, and the cause says so, unless
+// the agent had seen both its end and the whole silence.
 std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause cause, Time as_of,
                                       Time threshold) {
-  if (life.is_surely_unheard(threshold)) return cause;
-  if (age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;
-  if (life.is_machine_heard(as_of - life.transit) && !view.is_undecided(life.machine))
-    return std::nullopt;
-  return cause == Cause::none ? Cause::machine_unheard : cause;
+  const bool is_judged =
+      life.is_machine_heard(as_of - life.transit) && !view.is_undecided(life.machine);
+  if (life.is_surely_unheard(threshold))
+    return is_judged || cause != Cause::none ? cause : Cause::machine_unheard;
+  if (is_judged || age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;
+  return Cause::machine_unheard;
 }
 
 // The worker may then be within the threshold or past it, and nothing here can tell which. By
@@ -125,17 +128,15 @@ Coverage ViewReader::coverage(Time now) const {
       // Only one that never started has been silent for decades.
       if (threshold.count() >= -kLongAgo && cause != Cause::never_started) continue;
     }
+    Presence entry = presence_of(view_, q, life, *cause, now);
+    if (entry.is_excused()) continue;
     if (!of_life) cause = cause_if_unheard(view_, life, *cause, as_of, threshold.count());
     if (!cause || (of_life && cause == Cause::none && threshold.count() > 0)) continue;
+    entry.cause = *cause;
     // A long list that grew by doubling would take fresh pages at every call.
     if (answer.workers.size() == kShortList) answer.workers.reserve(kShortList + count - index);
-    const Presence& entry = answer.workers.emplace_back() =
-        presence_of(view_, q, life, *cause, now);
-    if (entry.is_excused()) {
-      answer.workers.pop_back();
-    } else if (may_be_listed_for_distance(life, kind, *cause, now, threshold)) {
-      rely_only_if(answer.coverage, false);
-    }
+    answer.workers.push_back(entry);
+    rely_only_if(answer.coverage, !may_be_listed_for_distance(life, kind, *cause, now, threshold));
   }
   return answer;
 }
