@@ -197,7 +197,7 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
   }
   if (expires_at != kEndOfTime && Duration(expires_at - exact(now)) > SendOptions::kLongestLife)
     return fail(Errc::invalid_argument, "a message can expire at most 30 days from now");
-  const std::uint64_t number = ledger_.next_number(peer, expires_at != kEndOfTime);
+  const std::uint64_t number = ledger_.next_number(peer);
   if (number == 0) {
     mailbox_.header->refused.add(peer, now);
     return fail(Errc::outcomes_unread);
@@ -356,6 +356,8 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
 
 bool Endpoint::may_have_received(const MessageId& message) const {
   if (message.receiver != id() || message.sender >= view_.column_count()) return false;
+  // Its contact may have been taken back.
+  if (view_.is_retired(message.sender)) return true;
   const Reading read = mailbox_.contact(message.sender).read.live();
   return read.reader == incarnation() && message.number != 0 &&
          Mark{message.incarnation, message.number} <= read.mark;
@@ -399,7 +401,9 @@ bool Endpoint::has_room_to_reject() const { return free_gap_places(mailbox_) != 
 // Raises the channel's `confirmed` mark to just before its oldest unsettled message. A rejection
 // must be noted first, or a crash in between would give `delivered`.
 void Endpoint::release_settled(WorkerId sender) {
-  const Contact contact = mailbox_.contact(sender);
+  const ContactSlot slot = mailbox_.slot(sender);
+  if (slot == 0) return;
+  const Contact contact = mailbox_.contact_at(slot);
   const Mark mark = unconfirmed_.before_oldest(sender).value_or(contact.read.live().mark);
   if (mark > contact.confirmed.live()) contact.confirmed.store(mark);
   note_heard(sender);

@@ -164,13 +164,12 @@ void Ledger::collect(bool report) {
   look();
 }
 
-// A slow reader of messages that expire makes a failure with each one that it takes, so the ring
-// would fill between any two calls of `outcomes`.
+// A reader that rejects messages, or is slow with ones that expire, can make a failure with each
+// that it takes. So the ring would fill between any two calls of `outcomes`.
 void Ledger::make_room(WorkerId peer) {
   const Channel& channel = channels_[peer];
-  const bool is_due =
-      (closing_ && channel.full && untaken() < kMostUntaken) ||
-      (channel.expires && channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty());
+  const bool is_due = (closing_ && channel.full && untaken() < kMostUntaken) ||
+                      (channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty());
   if (is_due && can_report()) update(peer, true);
 }
 
@@ -179,7 +178,7 @@ void Ledger::begin_close() {
   for (const WorkerId peer : unreported_) make_room(peer);
 }
 
-std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
+std::uint64_t Ledger::next_number(WorkerId peer) {
   if (const std::uint64_t failures = mailbox_.header->failures_settled.load();
       failures != failures_settled_) {
     failures_settled_ = failures;
@@ -188,10 +187,7 @@ std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
   if (channel.is_far_behind) update(peer, false);
-  if (expires) {
-    channel.expires = true;
-    make_room(peer);
-  }
+  make_room(peer);
   const bool is_refused = channel.unread_failures >= kMaxUnreadFailures || channel.is_far_behind;
   return is_refused ? 0 : channel.sent + 1;
 }

@@ -23,7 +23,7 @@ class Ledger {
          std::size_t columns);
 
   // The next message's number, or 0 if the channel has too many unread failures.
-  std::uint64_t next_number(WorkerId peer, bool expires);
+  std::uint64_t next_number(WorkerId peer);
   void note_sent(WorkerId peer);
 
   [[nodiscard]] bool has_outcomes();
@@ -63,7 +63,6 @@ class Ledger {
     std::uint64_t sent = 0;
     std::uint64_t settled : 57 = 0;         // Of this incarnation.
     std::uint64_t unread_failures : 3 = 0;  // It saturates.
-    bool expires : 1 = false;               // Some of its messages do.
     bool is_far_behind : 1 = false;         // As in `SendState`.
     bool listed : 1 = false;                // In `unreported_`.
     bool full : 1 = false;  // The agent can record no other fate until the outcomes are read.

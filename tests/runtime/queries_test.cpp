@@ -116,11 +116,9 @@ TEST_F(Asking, AChannelThatRefusesSendsIsStuckUntilItsOutcomesAreRead) {
   while (a->try_send(1, as_bytes("delivered"))) {
     must(b->confirm(must(b->receive(patiently())).id));
     must(a->flush(patiently()));
-    send(*a, 1, "lost");
-    must(b->receive(patiently()));
-    b.reset();
+    send(*a, 1, "rejected");
+    must(b->reject(must(b->receive(patiently())).id));
     EXPECT_EQ(code_of(a->flush(patiently())), Errc::undelivered);
-    b = fleet.open(1);
   }
   EXPECT_EQ(code_of(a->try_send(1, {})), Errc::outcomes_unread);
   ASSERT_TRUE(eventually([&] { return refused() == 1; }));

@@ -73,6 +73,25 @@ TEST_F(ExpiredUnsent, TeachesAReceiverWhoseQueueIsFull) {
   EXPECT_EQ(metrics(kLearner).rows_without_message, 1);
 }
 
+TEST_F(ExpiredUnsent, TeachesOnceFromBehindMessagesThatFillTheQueueOrWaitForASuccessor) {
+  for (const bool stops : {false, true}) {
+    ASSERT_NO_FATAL_FAILURE(SetUp());
+    for (std::uint64_t sent = 0; sent < metrics(kLearner).messages_accepted + 2; ++sent) {
+      send(kTeller, kLearner, 15'000);
+      rig->run_for(100 * kMillisecond);
+    }
+    if (stops) rig->endpoint(kLearner).stop_receiving();
+    rig->require_delivery(kThird, kTeller);
+    send(kTeller, kLearner, 1, kShortLife);
+    EXPECT_FALSE(learns_within(kShortLife - kMillisecond));
+    EXPECT_TRUE(learns_within(kSecond));
+    rig->run_for(kSecond);
+    rig->require_delivery(kThird, kTeller);
+    EXPECT_FALSE(learns_within(3 * kSecond));
+    EXPECT_TRUE(fates(kTeller).empty());
+  }
+}
+
 TEST_F(ExpiredUnsent, SaysThatEntriesWentWithIt) {
   rig->workers[kLearner].reset();
   rig->workers[kLearner] = std::make_unique<WorkerProcess>(computer(kLearner), kLearner);

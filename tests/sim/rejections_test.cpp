@@ -65,6 +65,16 @@ TEST_F(Rejecting, ALoneMessageIsUnknownAtOnce) {
   }
 }
 
+TEST_F(Rejecting, AHundredBetweenTwoLooksAtTheOutcomesRefusesNoSend) {
+  start_with(Confirm::individual);
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_TRUE(try_send(kSender, kReader)) << count;
+    reject_if_odd(take(1).at(0));
+    rig->run_for(50 * kMillisecond);
+  }
+  EXPECT_EQ(fates(kSender), odd_ones_unknown(200));
+}
+
 TEST_F(Rejecting, InAnyOrderLeavesTheRestExact) {
   start_with(Confirm::individual);
   std::vector<MessageId> ids = send_and_take(900);

@@ -1,4 +1,6 @@
 // Promise 4 while workers are replaced and the fleet grows, also when memory is short.
+#include <ranges>
+
 #include "protocol/common/memory_plan.hpp"
 #include "sim/channel_fixture.hpp"
 
@@ -72,6 +74,79 @@ TEST_F(Replacing, UnconfirmedMessagesOfRetiredWorkersKeepNobodyOut) {
     greet(batch, machine);
     ASSERT_EQ(read(0, kBatch, 5 * kSecond), kBatch) << machine;
   }
+}
+
+TEST_F(Replacing, UnsettledMessagesOfRetiredWorkersKeepNoContactAndCanStillBeSettled) {
+  rig->workers[0].reset();
+  rig->workers[0] = open(0, 0, Confirm::individual);
+  std::vector<MessageId> held;
+  for (const std::size_t machine : {1, 2, 3, 4}) {
+    const Batch batch = replace_all(machine);
+    rig->run_for(2 * kSecond);
+    greet(batch, machine);
+    rig->run_for(kSecond);
+    while (const Result<Message> message = rig->receive(0)) held.push_back(message->id);
+    ASSERT_EQ(held.size(), machine * kBatch);
+  }
+  EXPECT_LE(rig->workers[0]->mailbox().header->contacts_used, 1 + 2 * kBatch);
+  Endpoint& reader = rig->endpoint(0);
+  for (const MessageId& id : held)
+    EXPECT_TRUE(id.sender % 2 == 0 ? reader.confirm(id) : reader.reject(id));
+  EXPECT_FALSE(reader.has_unsettled());
+}
+
+TEST_F(Replacing, ASendThatFindsNoRoomForItsContactHoldsUpNoOtherChannel) {
+  // Their messages are unread, so their contacts stay.
+  const Batch old = replace_all(1);
+  greet(old, 1);
+  rig->run_for(kSecond);
+  const Batch fresh = replace_all(2);
+  const auto send_to = [&](const auto& process) { send(0, process->endpoint().id()); };
+  const auto gets = [&](const auto& process, std::uint64_t number) {
+    Result<Message> message;
+    return rig->run_until([&] { return (message = process->receive()).has_value(); },
+                          3 * kSecond) &&
+           message->id.number == number;
+  };
+  send_to(fresh.front());
+  ASSERT_TRUE(gets(fresh.front(), 1));
+  computer(0).run_folder_room = 0;
+  for (const std::uint64_t number : {2, 3}) {
+    std::ranges::for_each(fresh | std::views::reverse, send_to);
+    EXPECT_TRUE(gets(fresh.front(), number));
+    restart_agent(0);
+  }
+  ASSERT_FALSE(gets(fresh.at(1), 1));
+  computer(0).run_folder_room = SIZE_MAX;
+  for (const auto& process : fresh | std::views::drop(1))
+    ASSERT_TRUE(gets(process, 1) && gets(process, 2));
+}
+
+TEST_F(Replacing, AtTheLeastBoundNewSendersWaitUntilThoseThatRetiredHaveBeenRead) {
+  constexpr std::size_t kBatches = 4;
+  // Each file leaves machine 0 room for under a hundred more contacts.
+  const auto tighten = [&] {
+    Fleet tight = fleet;
+    const Geometry geometry = computer(0).view()->header->geometry;
+    std::uint64_t& bound = tight.settings.worker_memory;
+    while (check_memory(tight, 0, 1, Mailboxes::full, &geometry)) bound -= 32 << 10;
+    bound += 32 << 10;
+    computer(0).install(tight);
+    rig->run_for(kSecond);
+  };
+  Batch batch;
+  for (std::size_t count = 0; count < kBatches; ++count) {
+    batch = replace_all(1 + count % 4);
+    tighten();
+    greet(batch, 1 + count % 4);
+    rig->run_for(kSecond);
+    if (metrics(0).messages_accepted < (count + 1) * kBatch) {
+      EXPECT_EQ(read(0, (count + 1) * kBatch, 10 * kSecond), (count + 1) * kBatch);
+      return;
+    }
+  }
+  ADD_FAILURE() << "its contacts passed the bound: "
+                << rig->workers[0]->mailbox().header->contacts_used;
 }
 
 class Outgrown : public Channels {

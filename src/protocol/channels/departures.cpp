@@ -91,7 +91,7 @@ void Departures::send_row(Session& session, Resident& sender, WorkerId receiver,
   holders_.absorb(sender);
   const RunHeader run{.name = {sender.id, receiver},
                       .binding = binding,
-                      .first = sender.outbox.state_of(receiver).accepted,
+                      .first = sender.outbox.newest(receiver),
                       .knowledge = choose_knowledge(session, lane, sender, Channel{}, true),
                       .resent = true};
   put_record(lane.out, Record::owed_row, [&] {

@@ -161,7 +161,10 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
 // before their second turn. When a zone is down thousands wait for it, so the more there are, the
 // rarer their turns. Between turns only those that are held and may have come free are looked at.
 void Outbound::review(bool periodic) {
-  if (periodic) ++reviews_;
+  if (periodic) {
+    ++reviews_;
+    for (const auto& sender : residents_) any_held_ |= sender->outbox.retry_parked();
+  }
   if (!std::exchange(any_held_, false) && !periodic) return;
   std::size_t count = 0;
   for (const auto& sender : residents_) {

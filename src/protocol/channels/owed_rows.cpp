@@ -47,7 +47,7 @@ void Inbound::on_owed_row(Session& session, Lane& lane, Reader& in) {
   const Row* row = nullptr;
   if (!in.ok() || !read_knowledge(run, lane, in, row) || !in.ok() || !can_hold(run, row)) return;
   Resident* receiver = residents_.find(run.name.receiver);
-  if (receiver == nullptr || receiver->reception(run.binding) != Reception::open) return;
+  if (receiver == nullptr || receiver->reception(run.binding) > Reception::stopping) return;
   ++context_.metrics.rows_without_message;
   holders_.absorb(*receiver);
   MailboxHeader& header = *receiver->mailbox.header;

@@ -219,6 +219,14 @@ class Costs {
   [[nodiscard]] std::size_t contacts(std::size_t columns) const {
     return std::max(contacts_, planned_contacts(retired_, columns));
   }
+  // That every mailbox could have within both bounds.
+  [[nodiscard]] std::size_t most_contacts(const Geometry& geometry, std::size_t columns) const {
+    return contacts(columns) +
+           std::min(room_under(settings_.worker_memory, worker(geometry, columns)) / kContactBytes,
+                    room_under(settings_.agent_memory, agent(geometry, columns)) /
+                        std::max<std::size_t>(residents_, 1) /
+                        (kContactBytes + kResidentContactBytes));
+  }
   // All that a worker has to spare, if the agent can give that to each with half of its own.
   [[nodiscard]] std::uint32_t spare_blocks(const Geometry& geometry, std::size_t columns) const {
     const std::size_t blocks = std::min(

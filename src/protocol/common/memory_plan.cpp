@@ -306,6 +306,9 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   const auto fits_worker = [&] { return costs.worker(used, columns) <= workers_bound; };
   while (!(has_room() && fits_worker()) && used.send_blocks > least_blocks) used.send_blocks -= 64;
   plan.has_room = has_room();
+  Geometry tightest = used;
+  tightest.send_blocks = std::min(least_blocks, used.send_blocks);
+  plan.most_contacts = costs.most_contacts(tightest, columns);
   plan.send_blocks = used.send_blocks;
   plan.reserved_send_blocks = std::min(reserved, used.send_blocks);
   plan.groups_limit = mapping_limit(plan, settings, costs, used, columns);

@@ -50,9 +50,10 @@ struct MemoryPlan {
   std::uint32_t send_blocks = 0;
   std::uint32_t reserved_send_blocks = 0;  // Those of them that are allocated before they are used.
   std::size_t contacts = 0;                // For each mailbox, the empty one included.
-  std::uint32_t matrix_bytes = 0;          // Of the commitments, only the columns affect it.
-  std::size_t open_desks = 0;              // Those that were once closed stay so.
-  std::uint32_t groups_limit = 0;          // As in `ViewHeader`.
+  std::size_t most_contacts = 0;   // With those of retired workers, for which send blocks give way.
+  std::uint32_t matrix_bytes = 0;  // Of the commitments, only the columns affect it.
+  std::size_t open_desks = 0;      // Those that were once closed stay so.
+  std::uint32_t groups_limit = 0;  // As in `ViewHeader`.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
   std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.

@@ -57,8 +57,10 @@ bool Contacts::add(WorkerId worker) {
   const bool is_used = !free_.empty();
   if (!is_used) {
     const std::size_t slot = owners_.size();
-    if (slot == kContactSlots) return false;
-    if (const Result<> made = slot < reserved_ ? Result<>() : reserve(slot + kStepBeyondPlan);
+    const std::size_t most = std::clamp(context_.plan.most_contacts, reserved_, kContactSlots);
+    if (slot >= most) return false;
+    if (const Result<> made =
+            slot < reserved_ ? Result<>() : reserve(std::min(slot + kStepBeyondPlan, most));
         !made) {
       context_.warn("messages to and from worker " + std::to_string(worker) +
                     " wait for room in the run folder: " + made.error().message());

@@ -31,8 +31,8 @@ class Contacts {
   [[nodiscard]] bool is_retired(WorkerId worker) const;
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;
 
-  // Makes an empty contact for a worker that has none, also beyond the plan. False if the system
-  // has no memory for it.
+  // Makes an empty contact for a worker that has none, also beyond the plan. False if the bounds or
+  // the system have no memory for it.
   bool add(WorkerId worker);
 
   // Call each tick. Calls `release(worker)` for retired workers if places are short, which must say

@@ -39,15 +39,7 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
     if (ticket != 0 && ticket <= taken_) submitted.emplace_back(ticket, block);
   }
   std::ranges::sort(submitted);
-  for (const auto& [ticket, block] : submitted) {
-    enqueue(block);
-    // No agent has taken this message, or it would have a contact. So neither has one the later.
-    if (retry_at_ != 0) {
-      taken_ = ticket - 1;
-      break;
-    }
-  }
-  next_place_ = taken_ % ring_;
+  for (const auto& [ticket, block] : submitted) enqueue(block);
   // So that the first review takes them up.
   for (const WorkerId receiver : listed_) is_held_[receiver] = true;
   mailbox_.header->releases.store(++releases_);
@@ -56,7 +48,7 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
 
 void Outbox::grow() {
   places_.resize(context_.columns);
-  for (std::vector<bool>* bits : {&is_listed_, &is_in_use_, &is_held_, &has_aged_})
+  for (std::vector<bool>* bits : {&is_listed_, &is_in_use_, &is_held_, &has_aged_, &is_parked_})
     bits->resize(context_.columns);
 }
 
@@ -131,11 +123,10 @@ bool Outbox::release_channel(WorkerId receiver) {
 
 std::uint64_t Outbox::untaken() const {
   const std::uint64_t count = mailbox_.header->submitted.load(std::memory_order_acquire) - taken_;
-  return count <= ring_ && context_.now >= retry_at_ ? count : 0;
+  return count <= ring_ ? count : 0;
 }
 
 [[gnu::flatten]] WorkerId Outbox::take() {
-  if (context_.now < retry_at_) return kNoReceiver;
   const std::uint32_t place = next_place_;
   const std::uint32_t block = mailbox_.submissions[place];
   // Only the envelope, since a deep queue's payloads would leave the cache again before their turn.
@@ -149,10 +140,21 @@ std::uint64_t Outbox::untaken() const {
   } else {
     ++context_.metrics.malformed_input;
   }
-  if (context_.now < retry_at_) return kNoReceiver;
   ++taken_;
   next_place_ = place + 1 < ring_ ? place + 1 : 0;
   return receiver;
+}
+
+bool Outbox::retry_parked() {
+  if (parked_.empty() || context_.now < retry_at_) return false;
+  retry_at_ = context_.now + 4 * kTick;
+  is_parked_.assign(is_parked_.size(), false);
+  for (const std::uint32_t block : std::exchange(parked_, {})) {
+    messages_[block].queued = false;
+    const WorkerId receiver = usable_.has(block) ? enqueue(block) : kNoReceiver;
+    if (receiver != kNoReceiver) is_held_[receiver] = true;
+  }
+  return true;
 }
 
 void Outbox::expect_envelopes() const {
@@ -198,8 +200,10 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   bool sane = envelope.receiver < context_.columns && envelope.mark.incarnation != 0 &&
               envelope.mark.number >> 62 == 0 &&
               envelope.length <= mailbox_.geometry.max_message_bytes;
-  if (sane && places_[envelope.receiver] == 0 && !open_channel(envelope.receiver)) {
-    retry_at_ = context_.now + kSecond;
+  if (sane && places_[envelope.receiver] == 0 &&
+      (is_parked_[envelope.receiver] || !open_channel(envelope.receiver))) {
+    message.queued = is_parked_[envelope.receiver] = true;
+    parked_.push_back(block);
     return kNoReceiver;
   }
   sane = sane && this->channel(envelope.receiver).bytes <

@@ -21,7 +21,8 @@ struct alignas(kCacheLine) Waiting {
   Envelope envelope;
   std::uint32_t next = kNoMessage;
   bool queued = false;
-  bool follows = false;  // Its number is the next after that of the message before it.
+  bool has_taught : 1 = false;  // Its receiver has taken a row that left after it was sent.
+  bool follows : 1 = false;     // Its number is the next after that of the message before it.
   // From `envelope.sent_at`, which can be a little late, to no later than its acceptance.
   std::int16_t left_after_ms = kUndated;
   static constexpr std::int16_t kUndated = -10;
@@ -116,8 +117,11 @@ class Outbox {
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
   // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense or
-  // must wait for memory.
+  // must wait for a contact.
   WorkerId take();
+  // Tries those that wait for one again, now and then. Returns whether it did: their channels are
+  // then held, for a review to take up.
+  bool retry_parked();
   // The message that was taken so many before the last, unless it made no sense.
   [[nodiscard]] const Envelope* taken_before(std::uint64_t count) const {
     const std::uint32_t block = mailbox_.submissions[(taken_ - 1 - count) % ring_];
@@ -156,6 +160,12 @@ class Outbox {
   // Of an idle channel too.
   [[nodiscard]] SendState state_of(WorkerId receiver) const {
     return places_[receiver] != 0 ? channels_[places_[receiver]].state : stored_state(receiver);
+  }
+  // The channel's last message.
+  [[nodiscard]] Mark newest(WorkerId receiver) const {
+    const Channel& channel = channels_[places_[receiver]];
+    return channel.head != kNoMessage ? messages_[channel.tail].envelope.mark
+                                      : state_of(receiver).accepted;
   }
   // The channel has nothing open. Its record is kept only if a list of work still names it, or it
   // `spares_a_row`: the next run could then say what changed since the last.
@@ -234,7 +244,9 @@ class Outbox {
   void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
   // The reasons to wake the worker that have come up since the last call.
   std::uint32_t take_wake_reasons() { return std::exchange(wake_reasons_, 0); }
-  [[nodiscard]] std::uint64_t bytes() const { return blocks_held_ * kSendBlockBytes; }
+  [[nodiscard]] std::uint64_t bytes() const {
+    return (blocks_held_ + parked_.size()) * kSendBlockBytes;
+  }
 
   Testimony testimony;
 
@@ -256,7 +268,7 @@ class Outbox {
   void cover_block(std::uint32_t block);
   bool open_channel(WorkerId receiver);
   void list_debt(WorkerId receiver);
-  void owe_for_expired(WorkerId receiver, Mark last);
+  void owe_for_expired(WorkerId receiver, Mark last = kLastMark);
   bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);
   bool record_waiting(WorkerId receiver);
   bool keep_fate(WorkerId receiver, Mark last, Fate fate);
@@ -293,7 +305,10 @@ class Outbox {
   std::uint32_t next_place_ = 0;  // `taken_`, as a place in the ring.
   std::uint64_t releases_;
   std::uint64_t blocks_held_ = 0;
-  Time retry_at_ = 0;  // After the system had no memory for a contact.
+  // In order, the messages for receivers that had no room for a contact at the last try.
+  std::vector<std::uint32_t> parked_;
+  std::vector<bool> is_parked_;  // By receiver.
+  Time retry_at_ = 0;
   std::uint32_t wake_reasons_ = 0;
   bool any_expire_ = false;    // Some message may have had a time of expiry.
   bool settled_some_ = false;  // Since the last commit.

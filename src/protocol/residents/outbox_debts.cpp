@@ -15,7 +15,9 @@ void Outbox::owe_for_expired(WorkerId receiver, Mark last) {
   for (std::uint32_t index = channel.head; index != kNoMessage; index = messages_[index].next) {
     const Envelope& envelope = messages_[index].envelope;
     if (envelope.mark > last) return;
-    if (envelope.mark <= channel.state.accepted || envelope.expires_at > context_.now) continue;
+    if (envelope.mark <= channel.state.accepted || envelope.expires_at > context_.now ||
+        messages_[index].has_taught)
+      continue;
     channel.state.owes_row = 1;
     publish(receiver, channel.state);
     return list_debt(receiver);
@@ -23,6 +25,10 @@ void Outbox::owe_for_expired(WorkerId receiver, Mark last) {
 }
 
 std::span<Outbox::Debt> Outbox::debts() {
+  // A message can expire long before it is its turn for an outcome.
+  for (const WorkerId receiver : any_expire_ ? std::span(listed_) : std::span<WorkerId>()) {
+    if (is_held_[receiver] && !channel(receiver).in_flight()) owe_for_expired(receiver);
+  }
   std::erase_if(debts_, [&](const Debt& debt) {
     return state_of(debt.receiver).owes_row == 0 || contacts_.is_retired(debt.receiver);
   });
@@ -31,6 +37,10 @@ std::span<Outbox::Debt> Outbox::debts() {
 
 // A message that was given up since that row left may have been sent since, too.
 void Outbox::note_row_taken(WorkerId receiver, Mark through) {
+  for (std::uint32_t index = channel(receiver).head;
+       index != kNoMessage && messages_[index].envelope.mark <= through;
+       index = messages_[index].next)
+    messages_[index].has_taught = true;
   SendState state = state_of(receiver);
   if (state.owes_row == 0 || through < state.accepted) return;
   state.owes_row = 0;

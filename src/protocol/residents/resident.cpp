@@ -40,13 +40,13 @@ bool Resident::add_contact(WorkerId sender) {
   return true;
 }
 
+// Nobody reads the outcomes of a retired worker, so its messages need not have been settled.
 bool Resident::release_contact(WorkerId worker) {
   const Contact contact = mailbox.contact(worker);
   const Accepted accepted = contact.accepted.load();
-  const Mark confirmed = contact.confirmed.load();
-  const bool all_handled = accepted.binding < permit_.incarnation || confirmed >= accepted.mark ||
-                           (inbox.letters_left() == 0 && confirmed >= contact.read.load().mark);
-  if (!all_handled || correspondent(worker).owed || grants.room_of(worker) ||
+  const bool is_passed = accepted.binding < permit_.incarnation || inbox.letters_left() == 0 ||
+                         contact.read.load().mark >= accepted.mark;
+  if (!is_passed || correspondent(worker).owed || grants.room_of(worker) ||
       (context_.may_forget && !context_.may_forget(id, worker)) ||
       !outbox.release_channel(worker)) {
     return false;
