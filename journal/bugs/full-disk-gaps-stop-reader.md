@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: the model that fixed messages, from a reviewer's suspicion
 - Promises: O1, M12
-- Test: `UnlearntGaps.OnAFullDiskMakeTheirSenderWaitAndNobodyElse` and `OfManySendersWithAPageEachStopNoReaderOnAFullDisk` in tests/sim/gap_bounds_test.cpp
-- Cost: While the disk takes no gaps, senders that are far behind wait from about 65,000. If many such senders fill the memory for 3 s, the last resort can purge one that has less than a page of gaps
+- Test: `UnlearntGaps.OnAFullDiskCostNoMessageAndHoldUpNobody` and `OfManySendersWithAPageEachStopNoReaderOnAFullDisk` in tests/sim/gap_bounds_test.cpp
+- Cost: none, since gaps [no longer go to disk](../tables-of-outcomes.md)
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), known
 - Promises: M12
-- Test: `KeptFates.FindRoomOnAFullDiskWhereTheirLettersWere` in tests/sim/kept_fates_test.cpp
+- Test: `KeptFates.CostNoMessageOnAFullDisk` in tests/sim/kept_fates_test.cpp
 - Cost: none
 
 ## How it showed

@@ -1,11 +1,11 @@
 # A message that expires at its sender, behind a full queue, teaches its receiver nothing until that reads
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to messages
 - Promises: K34
-- Test: `tests/bugs/full-queue-withholds-expired-knowledge.sh`, expected to fail
-- Cost: none
+- Test: `ExpiredUnsent.TeachesOnceFromBehindMessagesThatFillTheQueueOrWaitForASuccessor` in tests/sim/owed_rows_test.cpp
+- Cost: four times a second, the agent looks through the held channels of a sender whose messages can expire
 
 ## How it showed
 
@@ -17,5 +17,5 @@ A row is owed only when its message gets its outcome, and that waits for the out
 
 ## Fix
 
-Not built. To owe the row as soon as any waiting message has expired would offer it again after each answer, since the message stays in the channel. The receiver would then go on learning with no message.
-So each message needs a mark that it has taught, which must outlast its agent, and the channel's whole backlog must be searched for expiries. The knowledge is only late, and nothing is wrong.
+A held channel owes the row as soon as any of its messages has expired. A row that is taken marks the messages that it covers, so it is not offered again.
+That mark was thought to need to outlast its agent. It does not, since a repeat does no harm. A receiver that is draining takes the row too. The test failed before the fix.

@@ -1,10 +1,10 @@
 # With a full run folder, one send that needs a new contact stops all of its sender's later messages
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), suspected bugs
 - Promises: O1, M7
-- Test: `tests/bugs/full-run-dir-stops-sender.sh`, expected to fail
+- Test: `Replacing.ASendThatFindsNoRoomForItsContactHoldsUpNoOtherChannel` in tests/sim/turnover_test.cpp
 - Cost: none
 
 ## How it showed
@@ -17,4 +17,6 @@ A worker held unconfirmed messages of 200 retired workers, so its contacts were 
 
 ## Fix
 
-Not tried. The message cannot simply fail, since its outcome would be kept in the contact that has no room. The client could refuse the send instead.
+The agent sets such messages aside, with the later ones of their channel, and goes on with the ring. They leave once there is room, and until then have no outcome, as behind a full queue.
+A refusal in the client was not built: an arriving message can take the last contact between the check and the agent's turn, so the agent would need this all the same.
+Unsettled messages of retired workers also [keep no contacts any more](least-bound-has-no-room-for-backlogs.md). The test failed before the fix.

@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: the model that fixed messages, from a reviewer's suspicion
 - Promises: B5
-- Test: `UnlearntGaps.TakeTheirMemoryFromTheSendBuffers` in tests/sim/gap_bounds_test.cpp
-- Cost: Send buffers and caches shrink while gaps take over 1 MiB. If that is not enough, new workers wait
+- Test: `UnlearntGaps.OnAFullDiskStayWithinTheLeastBound` in tests/sim/gap_bounds_test.cpp
+- Cost: they have [a fixed budget](../tables-of-outcomes.md)
 
 ## How it showed
 

@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: an independent tester (a model), core
 - Promises: B5
-- Test: `KeptFates.StayWithinTheQuotaAndHoldUpOnlyTheirOwnSender` in tests/sim/kept_fates_test.cpp
-- Cost: A sender waits once the gaps that it has not learnt of take half of the quota, or 4 MiB. That is about two million gaps
+- Test: `KeptFates.BehindOneUnsettledMessageDoNotStopTheirChannel` in tests/sim/kept_fates_test.cpp
+- Cost: none, since gaps [no longer go to disk](../tables-of-outcomes.md)
 
 ## How it showed
 

@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: a reviewer (a model), by reading
 - Promises: B5
-- Test: `SpillFiles.LeaveRoomForTheIncarnationRecordEvenFromGaps` in tests/runtime/spill_files_test.cpp
-- Cost: On a disk with under 1 MiB free, gaps stay in memory until the reader has made that much room
+- Test: `SpillFiles.LeaveRoomForTheIncarnationRecord` in tests/runtime/spill_files_test.cpp
+- Cost: none, since gaps [no longer go to disk](../tables-of-outcomes.md)
 
 ## How it showed
 

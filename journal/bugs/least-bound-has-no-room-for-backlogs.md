@@ -1,11 +1,11 @@
 # Near the least `agent_memory`, gaps and retired workers' contacts come on top of the bound
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the model that fixed messages, from a reviewer's suspicion
 - Promises: B5
-- Test: `UnlearntGaps.OnAFullDiskStayWithinTheLeastBound` in tests/sim/gap_bounds_test.cpp, expected to fail
-- Cost: none
+- Test: `UnlearntGaps.OnAFullDiskStayWithinTheLeastBound` in tests/sim/gap_bounds_test.cpp; `Replacing.AtTheLeastBoundNewSendersWaitUntilThoseThatRetiredHaveBeenRead` and `UnsettledMessagesOfRetiredWorkersKeepNoContactAndCanStillBeSettled` in tests/sim/turnover_test.cpp
+- Cost: a sender that is too far behind with its outcomes gets `unknown`
 
 ## How it showed
 
@@ -19,5 +19,5 @@ Both [take their memory from the other budgets](gaps-outside-memory-plan.md), an
 
 ## Fix
 
-Not found. Senders now wait at half the memory on a full disk, but a backlog that is already queued still makes gaps. To reserve the worst case would raise the least bounds, so old fleet files would be refused.
-To forget gaps would turn true outcomes into `unknown`, and a cap on contacts [kept new workers out](unconfirmed-retired-senders-block-new.md).
+Gaps have [a fixed budget](../tables-of-outcomes.md). A retired sender's contact is taken back once its messages have been read, settled or not, since nobody reads its outcomes.
+So a cap on contacts no longer [keeps new workers out](unconfirmed-retired-senders-block-new.md): at the bound they wait only until the reader has read. The two tests of contacts failed before the fix, and the first was the expected failure.

@@ -1,11 +1,11 @@
 # One unconfirmed message can stop its channel as "full", while the queue is empty
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to messages
 - Promises: M8
-- Test: `tests/bugs/one-unconfirmed-stops-channel.sh`, expected to fail. The words of `why` have no test
-- Cost: the manual now states the wait
+- Test: `KeptFates.BehindOneUnsettledMessageDoNotStopTheirChannel` in tests/sim/kept_fates_test.cpp
+- Cost: once the table is full, the oldest messages behind the unsettled one are `unknown`
 
 ## How it showed
 
@@ -17,9 +17,4 @@ Outcomes come in order, so all gaps behind the unconfirmed message must be kept.
 
 ## Fix
 
-Exact outcomes in order and a bounded disk leave only a wait, so some limit must stay. This was first called impossible for that reason. But the default quota is 8 GiB, and the wait begins at 4 MiB, which is a choice.
-
-We did not raise it. The notes that carry the archive through a crash list every page in about 45 bytes, are written whole after every 512 gaps (8 in a compact mailbox), and hold 1 MiB. So the limit could reach about 80 MiB at most, at twenty times the cost for each gap, and the bug would remain. To reach the quota, the index must go to disk too. That was not tried.
-The script uses a small quota to be quick. `QUOTA=8GiB` shows the 4 MiB.
-
-`why` of the receiver now gives this cause, and the manual the limit.
+Exact outcomes in order and bounded room leave only a wait, so exactness gives way: [the oldest gaps are merged](../tables-of-outcomes.md). The unsettled message itself keeps its true fate.

@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: the model that fixed messages, from a reviewer's suspicion
 - Promises: M8
-- Test: `UnlearntGaps.OfARetiredSenderGiveTheirQuotaBack` in tests/sim/gap_bounds_test.cpp
-- Cost: A sender that is retired while its gaps are on the receiver's disk gets `unknown` for those that it has not learnt of
+- Test: `KeptFates.BehindOneUnsettledMessageDoNotStopTheirChannel` in tests/sim/kept_fates_test.cpp
+- Cost: none, since gaps [no longer go to disk](../tables-of-outcomes.md)
 
 ## How it showed
 

@@ -58,6 +58,8 @@ s/std::min\(header\.busy_until\.load\(\), context_\.now\)/(PLANTED("busy_ignored
 s/>= letter\.expires_at\(\)/& + (PLANTED("expires_late") \&\& letter.lifetime != 0 ? kSecond : 0)/
 s/const auto purge = /&PLANTED("purge_waits_for_agent") ? std::nullopt : /
 s/if \(gap\.through > gap\.after/& \&\& !PLANTED("gap_unlogged")/
+s/if \(through <= after/& || PLANTED("rejection_unlogged")/
+s/if \(through > contact\.drops\.skipped\.live\(\)\.mark/& \&\& !PLANTED("status_hides_rejection")/
 
 # in protocol/routing/relay.cpp
 s/const bool looping =/& PLANTED("no_relaying") ||/
