@@ -273,6 +273,10 @@ struct ViewHeader {
   // For how long the system's clock has stood still, as other machines have shown. Every instant in
   // shared memory and on the wire is on the system's clock plus this.
   std::atomic<Time> hidden_time;
+  // It may also have stood still for this long in all, before that moment, but only wall clocks say
+  // so. The moment is 0 if none does.
+  std::atomic<Time> unsure_time;
+  std::atomic<Time> unsure_before;
   // Rises after `matrix_limit` is stored, and before what lies past that is released.
   std::atomic<std::uint32_t> arena_round;
   Time namespace_offset;  // What the agent's time namespace adds to the system's clock.
@@ -336,6 +340,21 @@ class View {
   [[nodiscard]] Time time_at(Time instant) const {
     return instant == kEndOfTime ? instant
                                  : instant + header->hidden_time.load(std::memory_order_relaxed);
+  }
+  // Whether a pause that was not counted may have followed that instant.
+  [[nodiscard]] bool is_unsure(Time instant) const {
+    const Time before = header->unsure_before.load(std::memory_order_acquire);
+    return before != 0 && instant <= before;
+  }
+  // The instant, put back by the most that such pauses can have lasted.
+  [[nodiscard]] Time earliest(Time instant) const {
+    return is_unsure(instant) ? instant - header->unsure_time.load() : instant;
+  }
+  // The instant, or an unknown one if such a pause may have followed it.
+  [[nodiscard]] Time if_sure(Time instant) const { return is_unsure(instant) ? kLongAgo : instant; }
+  // The same for a worker's last sign of life. An unknown one would excuse an optional worker.
+  [[nodiscard]] Time sign_if_sure(std::size_t worker, Time alive_at) const {
+    return is_optional(worker) ? earliest(alive_at) : if_sure(alive_at);
   }
   [[nodiscard]] std::size_t column_count() const {
     return header->columns.load(std::memory_order_acquire);

@@ -67,11 +67,11 @@ std::string describe_view() {
             AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(file_judged_at),
             AT(members), AT(optional), AT(retired), AT(left_out), AT(deadline_grain),
-            AT(hidden_time), AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written),
-            AT(residents), AT(permits), AT(changes), AT(status), AT(machines_behind),
-            AT(lacks_previews), AT(feeds_cut_short), AT(claims_as_of), AT(doubts_until),
-            AT(unheard_claims_as_of), AT(feeds), AT(least_transits), AT(undecided), AT(dealings),
-            AT(offsets), AT(excerpts), AT(record));
+            AT(hidden_time), AT(unsure_time), AT(unsure_before), AT(arena_round),
+            AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents), AT(permits),
+            AT(changes), AT(status), AT(machines_behind), AT(lacks_previews), AT(feeds_cut_short),
+            AT(claims_as_of), AT(doubts_until), AT(unheard_claims_as_of), AT(feeds),
+            AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts), AT(record));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then));
   STRUCTURE(Dealings, AT(shunned), AT(met), AT(newcomers), AT(inventory), AT(leavers),
