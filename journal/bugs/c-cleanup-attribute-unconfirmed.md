@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: M3
-- Test: `test_delivered_means_done[under_c_clean_up]` in tests/cli/test_endings.py
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: none
 
 ## How it showed

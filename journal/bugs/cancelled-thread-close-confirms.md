@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: M3
-- Test: `test_delivered_means_done` in tests/cli/test_endings.py
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: a walk of the stack in each `close`; no `close` confirms in a program that is linked with `-static`
 
 ## How it showed

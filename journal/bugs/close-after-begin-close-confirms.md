@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), later fixes to clients and answers
 - Promises: B4, M3
-- Test: `Outcomes.ACloseThatBeganOverAnExceptionStaysSo` in tests/runtime/outcomes_test.cpp
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: once any closing call has come during an exception, failures that were read are told to the successor again
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), review-core
 - Promises: M3, M24, M29, C10
-- Test: `Outcomes.AThreadThatHasEndedHandledItsMessageOnlyIfItSaidSo` and `Outcomes.ClosingOverAnExceptionAnswersForNothing` in tests/runtime/outcomes_test.cpp
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: A thread that ends with its last message in hand must call `confirm` first, or that message is `unknown`
 
 ## How it showed

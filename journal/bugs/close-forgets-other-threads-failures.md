@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: M24, B4
-- Test: `Outcomes.AnOrderlyEndKeepsWhatAnotherThreadTookAndNeverActedOn` in tests/runtime/outcomes_test.cpp
+- Test: `Outcomes.AFailureIsToldOnceToEachIncarnationUntilItIsDismissed` in tests/runtime/outcomes_test.cpp. [Only `dismiss` ends the word now](../confirming.md)
 - Cost: `earlier_outcomes_lost` stays true for the successor if the thread that asked first neither closes nor calls `outcomes` twice
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients, and the model that fixed the clients
 - Promises: B4, M3
-- Test: `test_delivered_means_done` with `exit_without_tables`, `fibre` and `private_catch`, in tests/cli/test_endings.py
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: in such code an orderly `close` confirms nothing either, so the last message is `unknown` unless the program confirms it. That includes callers in Rust, Go and compiled-at-run-time code
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the model that fixed the clients, from a lead
 - Promises: M3
-- Test: `test_an_exit_leaves_word_of_a_failure_to_the_successor` in tests/cli/test_endings.py
+- Test: `Outcomes.AFailureIsToldOnceToEachIncarnationUntilItIsDismissed` in tests/runtime/outcomes_test.cpp. [Only `dismiss` ends the word now](../confirming.md)
 - Cost: after an `exit` other than `main`'s return, the successor is told again
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: B4, M19, M24
-- Test: `ProcessNames.OfForkedChildrenHaveNothingInCommon` in tests/runtime/outcomes_test.cpp
+- Test: `Outcomes.AFailureIsToldOnceToEachIncarnationUntilItIsDismissed` in tests/runtime/outcomes_test.cpp. [Only `dismiss` ends the word now](../confirming.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: B4, M3
-- Test: `test_a_library_with_its_own_runtime_does_not_vouch_for_its_hosts_catch` in tests/cli/test_endings.py
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), recent fixes
 - Promises: M3
-- Test: `Outcomes.ACloseThatBeganOverAnExceptionStaysSo` in tests/runtime/outcomes_test.cpp
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: none
 
 ## How it showed

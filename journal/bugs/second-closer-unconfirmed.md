@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: M29
-- Test: `Outcomes.AHandlerThatClosesSecondConfirmsItsMessage` in tests/runtime/outcomes_test.cpp
+- Test: `Settling.ACloseConfirmsNothingAndEndsTheIncarnationBeforeItFails` in tests/runtime/settling_test.cpp. [No close confirms now](../confirming.md)
 - Cost: none
 
 ## How it showed
