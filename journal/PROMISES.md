@@ -1,5 +1,6 @@
 # What the brief and the documents promised at commit 3758520
 An independent reader (a model), who did not write the code, made this list. It is a record, and does not follow later changes.
+The entries marked (0.5.0) are the exception. They were rewritten with [explicit settling](confirming.md), by its author.
 
 ## The brief
 
@@ -103,7 +104,7 @@ The timeout is `delivery_timeout`, 5 s by default. "told" is the heading "What a
 - M7. Receiver not running: the message waits. It is `not_delivered` if no incarnation starts within the timeout. [promises.md: told]
 - M8. Receiver slow or paused: no failure, however long. Its queue grows to `spill_quota`, and then sends to it wait or are refused. [promises.md: told]
 - M9. Expired or purged before it is received: `not_delivered`, once the channel's earlier messages have outcomes, also while the receiver is paused. [promises.md: told; api.md: Messages that expire]
-- M10. Receiver crashes or closes: confirmed is `delivered`, received but unconfirmed is `unknown`, and queued is `not_delivered`. Later messages wait for its successor. [promises.md: told]
+- M10. (0.5.0) Receiver crashes or closes: confirmed is `delivered` unless an earlier message was unsettled, any other that was received is `unknown`, and queued is `not_delivered`. Later messages wait for its successor. [promises.md: told]
 - M11. After `stop_receiving`, queued messages can still be delivered. Later ones wait for the successor, and are `not_delivered` after the timeout. `receive` fails with `empty` once the agent has seen the stop and the queue is drained. [promises.md: told; worker.hpp: stop_receiving, receive]
 - M12. Receiver's disk full: no failure. Sends to it wait or are refused sooner. [promises.md: told]
 - M13. Receiver's disk hangs: no failure. Spilled messages wait, with their true age, and `why` names the disk. [promises.md: told]
@@ -112,20 +113,20 @@ The timeout is `delivery_timeout`, 5 s by default. "told" is the heading "What a
 - M16. Receiver's machine cut off, paused or without its agent for longer: messages that left are `unknown`, and those that never left are `not_delivered`. [promises.md: told]
 - M17. Receiver's machine reboots, or the receiver is moved or retired while open: messages that left are `unknown`. Later ones wait for its successor. [promises.md: told]
 - M18. Sender's agent down: no outcome until it is back. Sends succeed while the send buffer has room, and move again afterwards. [promises.md: told; worker.hpp: Worker]
-- M19. Sender crashes: its agent still delivers its messages, ahead of its successor's. The successor is told of the failures that were not acted on. [promises.md: told]
+- M19. (0.5.0) Sender crashes: its agent still delivers its messages, ahead of its successor's. The successor is told of the failures that were not dismissed. [promises.md: told]
 - M20. Sender's `close` times out: messages under way are `unknown`. Its agent still tries to deliver them. [promises.md: told]
-- M21. `earlier_outcomes_lost()` is true after the sender's machine boots, after a move, on a first start, and when over 512 failed ranges (16 in a compact mailbox) were not acted on. [promises.md: told; worker.hpp: earlier_outcomes_lost]
-- M22. It stays true for each successor, until one has asked, and has then closed or called `outcomes` twice. [worker.hpp: earlier_outcomes_lost]
+- M21. (0.5.0) `earlier_outcomes_lost()` is true after the sender's machine boots, after a move, on a first start, and when over 512 failed ranges (16 in a compact mailbox) were undismissed at once, unless each was then dismissed just once. [promises.md: told; worker.hpp: earlier_outcomes_lost]
+- M22. (0.5.0) It stays true for each successor, until one calls `dismiss_lost_outcomes`. [worker.hpp: earlier_outcomes_lost]
 - M23. `outcomes` reports each range once, and a channel's in order of id. It works after `close`. [worker.hpp: outcomes; promises.md: told]
-- M24. Word of a failure is kept until the thread that got it calls `outcomes` again or closes. Otherwise the successor is told too, each incarnation once. One given after `close` counts once the process destroys the handle or opens the successor. [worker.hpp: outcomes; api.md: Confirming and outcomes]
-- M25. With `Inherit::leave`, this incarnation is told of inherited failures and lost outcomes, and so is the next. [worker.hpp: Inherit]
+- M24. (0.5.0) Each incarnation is told of a failure once, until any thread passes that very range to `dismiss`. That works after `close` too, until the successor opens. [worker.hpp: outcomes, dismiss]
+- M25. (0.5.0) No other call dismisses anything, so a tool that borrows a name leaves what it inherits to the next incarnation. [api.md: Confirming and outcomes]
 - M26. A range of this incarnation has that incarnation at both ends. An inherited range is always a failure, covers all that was sent between its ends, and does not cover a clone's messages. [worker.hpp: Outcome; CHANGELOG.md: Fixed]
 - M27. A channel with too many unread failures refuses sends with `outcomes_unread`, until `outcomes` is called. [api.md: Confirming and outcomes, Errors]
 - M28. A worker keeps 512 failures of expiring messages unread, or 16 in a compact mailbox. Past that, sends on those channels, `flush` and `close` fail with `outcomes_unread`. [api.md: Messages that expire]
-- M29. `Confirm::automatic` is the default. It confirms on the next `receive`, `try_receive` or `close`. A destructor never confirms. [api.md: Confirming and outcomes]
-- M30. `Confirm::manual` confirms only by `confirm`, which covers the channel's earlier messages. `Confirm::individual` covers just the one. The sender hears once earlier ones are confirmed too. [worker.hpp: Confirm, confirm]
-- M31. `Confirm::individual` tracks 4,096 stretches of 512 messages in about 1 MiB. Past that it merges them, and the sender hears of a merged stretch once each message was confirmed exactly once. [api.md: Confirming and outcomes]
-- M32. `confirm` fails with `invalid_argument` if the id is past the last message received on its channel. [worker.hpp: confirm]
+- M29. (0.5.0) Only `confirm` gives `delivered`. A message that is rejected, or is unsettled when its worker ends, is `unknown`. Any thread may settle any message, and the first settlement counts. `reject()` rejects all that are unsettled. Under the default, `Confirm::one_at_a_time`, a receive fails with `unsettled` while one is. [api.md: Confirming and outcomes]
+- M30. (0.5.0) Under `Confirm::manual`, `confirm` covers the channel's earlier messages, except rejected ones. Otherwise it covers just the one. The sender hears once earlier ones are settled too. [worker.hpp: Confirm, confirm]
+- M31. (0.5.0) A worker tracks 4,096 stretches of 512 messages in about 1 MiB. Past that it merges them. A merged stretch ends once each message was settled exactly once, a `manual` confirm covers it, or `reject()` makes it all `unknown`. [api.md: Confirming and outcomes]
+- M32. (0.5.0) `confirm` and `reject` fail with `invalid_argument` if the id is past the last message received on its channel. `reject` waits only for a full log, and for at most a second in all. After that, confirmed messages between rejections may be `unknown` too. [worker.hpp: confirm, reject]
 - M33. A send copies the payload. A refused message uses no id. Without room, `try_send` gives `no_room`, and `send` waits and then gives `timed_out`. [worker.hpp: try_send, send]
 - M34. Payloads from empty to `max_message_bytes` (1 MiB by default) are allowed. A larger one gives `too_large`, and an unknown or retired peer `unknown_worker`. A worker may send to itself. [worker.hpp: max_message_bytes, try_send; api.md: Errors]
 - M35. `send_to_all` keeps the payload once, and gives an id or a refusal for each peer, in their order. By default it does not wait. With a deadline, channels with room do not wait for the others. [worker.hpp: send_to_all]
@@ -257,24 +258,24 @@ The timeout is `delivery_timeout`, 5 s by default. "told" is the heading "What a
 - C3. After `open`, a stopped agent is no error: messages wait for it. [api.md: top; worker.hpp: Worker]
 - C4. An `Observer` needs no name or local worker, and outlives restarts of the agent. It opens once the agent's process is up, even while that waits for witnesses. By default it reads the first running agent of this host. [observer.hpp: Observer]
 - C5. `Observer::open` fails with `bad_config`, `invalid_argument`, `no_agent`, `incompatible` or `io`. [observer.hpp: Observer]
-- C6. A payload and its `news.entries` are valid until the next receive, or until the same thread calls `close` or `begin_close`. Another thread's `close` leaves them intact. [worker.hpp: Message, News]
+- C6. (0.5.0) A payload and its `news.entries` are valid until the next receive, or until the worker is destroyed. Settling, closing and a receive that fails with `unsettled` leave them intact. [worker.hpp: Message, News, try_receive]
 - C7. Every call is safe from any thread. A `Watch`, a snapshot and receiving are for one thread at a time. [api.md: Threads, signals and fork; state.hpp: StateStream]
 - C8. Workers and observers start no threads and handle no signals. [api.md: Threads, signals and fork]
 - C9. `close` wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes` then has every unreported range. Unread messages fail back. [worker.hpp: close]
-- C10. If another thread has the last message, `close` waits up to a second for it to receive again or end. Otherwise that message is not confirmed, and is `unknown`. [worker.hpp: close; api.md: Threads, signals and fork]
-- C11. After `begin_close`, only `flush_first`, `outcomes`, `fd`, the queries and `close` work. It does not wait for the flush. [worker.hpp: begin_close]
+- C10. (0.5.0) `close` confirms nothing. It waits up to a second, within its deadline, for unsettled messages. Any that are left are `unknown`, and it fails with `unsettled` after ending the incarnation. [worker.hpp: close]
+- C11. (0.5.0) After `begin_close`, only `flush_first`, `fd`, `close`, the queries and the calls on outcomes work. It waits for nothing. [stepwise.hpp: begin_close]
 - C12. Destroying a worker without `close` is a crash. It confirms nothing and waits for nothing. Accepted messages are still delivered. [worker.hpp: ~Worker]
 - C13. In a forked child, calls fail with `forked`, answers are empty and `fd()` is -1. The child may destroy the handle or open another worker, and never keeps the parent's name in use. [api.md: Threads, signals and fork; worker.hpp: Worker]
 - C14. Calls fail with `closed` after `close`, and with `evicted` once the worker is moved or retired or its shared memory is removed. [worker.hpp: Worker; api.md: Errors]
 - C15. `retryable()` is true just for `empty`, `no_room`, `outcomes_unread`, `timed_out`, `no_agent`, `name_in_use` and `out_of_reach`. `message()` is one sentence. `bad_config` has the line and cause, and `io` the path and cause. [types.hpp: Errc, Error]
 - C16. `fd(interest)` is level-triggered, always the same descriptor, and follows the interest last given. The call that finds nothing clears it. [worker.hpp: fd]
-- C17. It is readable for `kMessages` (a message, or a large one to free), `kOutcomes` (a range, or a failure not yet followed by a call), `kRoom` (room freed since a refusal) and `kFlush` (a timed-out `flush_first` can finish). [worker.hpp: Interest]
+- C17. (0.5.0) It is readable for `kMessages` (a message, or a large one to free), `kOutcomes` (a range), `kRoom` (room freed since a refusal) and `kFlush` (a timed-out `flush_first` can finish). [worker.hpp: Interest]
 - C18. It also turns readable every 100 ms when idle, and stays so after `close` or an eviction. A loop on it never spins. [api.md: In your own event loop, Timing]
 - C19. `Watch::fd()` is readable within 50 ms of a change. A `Watch` may outlive its handle. `next` fails with `timed_out`. [observer.hpp: Watch]
-- C20. `wait_for_message` takes and confirms nothing, and a signal handler ends its wait. `try_receive` fails with `empty`, and `receive` with `timed_out`. [worker.hpp: wait_for_message, try_receive, receive]
+- C20. (0.5.0) `wait_for_message` takes nothing, and a signal handler ends its wait. `try_receive` fails with `empty`, and `receive` with `timed_out`. [stepwise.hpp: wait_for_message; worker.hpp: try_receive, receive]
 - C21. A call never times out early. On a busy machine, a deadline within 2 ms of the last timeout ends at most 0.8 ms late. [api.md: Timing]
 - C22. A message ends a wait, unless the deadline is within half a slot, or within two slots and 3.2 ms where CPU is short. `receive` spins for at most 0.8 ms. [api.md: Timing]
-- C23. Sending, receiving, confirming, `knows` and fast refusals allocate nothing, except once after the fleet grows and as `Confirm::individual` grows. `knows(p, q)` makes one system call for each row in 3 s. [api.md: Threads, signals and fork; types.hpp: Error]
+- C23. (0.5.0) Sending, receiving, confirming, `knows` and fast refusals allocate nothing, except once after the fleet grows and as more messages are unsettled at once. `knows(p, q)` makes one system call for each row in 3 s. [api.md: Threads, signals and fork; types.hpp: Error]
 - C24. `stats()` counts sent, received and refused messages, unread ones with those on disk, the send buffer, and all that the process maps. [worker.hpp: Stats]
 - C25. `Agent::start` returns once the agent listens. It fails with `bad_config`, `invalid_argument`, `name_in_use`, `incompatible` or `io`. Its threads block signals. Its workers outlive it. [agent.hpp: Agent; api.md: Threads, signals and fork]
 - C26. `Agent::stop` returns at once, and is safe in a signal handler. `wait` fails with `timed_out`, `superseded` or `io`. The destructor stops it and waits for its threads. [agent.hpp: Agent]
@@ -291,7 +292,7 @@ The timeout is `delivery_timeout`, 5 s by default. "told" is the heading "What a
 - X6. Times are nanoseconds. A timeout of 0 does not wait, and a negative one waits for ever. A negative lifetime never expires. An unknown age is `INT64_MAX`. [hearsay.h: top, hearsay_worker_send_expiring]
 - X7. One `hearsay_free` frees a `const T**` result with all its arrays and strings. A result may outlive its handle. [hearsay.h: top; api.md: C]
 - X8. The `destroy` calls and `hearsay_free` ignore null. A pointer may be null where its count is 0 or a comment allows it: `id`, `stamp`, `options`, `machine`, `log`, and `news_about` for all. [hearsay.h: top, each call]
-- X9. Destroying without closing is a crash, and confirms nothing. A payload is valid until the next receive, destroy, or close by this thread. A `hearsay_queries` lives as long as its owner. [hearsay.h: Workers; api.md: C]
+- X9. (0.5.0) Destroying without closing is a crash, and confirms nothing. A payload is valid until the next receive, or destroy. A `hearsay_queries` lives as long as its owner. [hearsay.h: Workers; api.md: C]
 - X10. `hearsay_watch_try_next` gives `HEARSAY_EMPTY` when caught up, and `hearsay_snapshot_next` at the end. A count of 0 means every worker, an incarnation of 0 the newest, and a stamp of zeros lets go. [hearsay.h: Observers, Kept and published state]
 - X11. `hearsay_stamp_compare` orders by incarnation, then event. A state's `bytes` is null if not asked for. `lost_reader` has incarnation 0 if there is none. [hearsay.h: Values, Answers, Kept and published state]
 - X12. `hearsay_agent_stop` is safe in a signal handler. `hearsay_agent_destroy` stops it and waits. The agent calls are in `hearsay`, not `hearsay-client`. [hearsay.h: An agent in this process]
@@ -309,9 +310,9 @@ The timeout is `delivery_timeout`, 5 s by default. "told" is the heading "What a
 - P9. `for` works on a worker, a watch and a snapshot, and `async for` on an `AsyncWorker`, a watch and a snapshot. A worker's ends on `close`, or when drained after `stop_receiving`. A watch's ends when it is closed. [api.md: Python; _queries.py: Watch; _snapshot.py: Snapshot]
 - P10. A signal handler may call `close` or `stop_receiving`, and confirms no message that it interrupted. [api.md: Python]
 - P11. Each wait releases the GIL, yields under gevent, and ends within 100 ms of Ctrl-C. Every call of a `Worker` is safe from any thread. [api.md: Python; _worker.py: Worker]
-- P12. Any number of threads, greenlets or tasks may receive from one worker. None confirms a message that another is handling. [api.md: Python]
-- P13. `AUTOMATIC` confirms when the handler receives again or closes. If the handler has returned, any other's next receive or `close` does. If it raised or was cancelled, never, also under gevent or a replaced `threading.excepthook`. [api.md: Python; CHANGELOG.md: Fixed]
-- P14. `MANUAL`: `confirm(id)` covers the sender's earlier messages, except those of a third handler that still runs or has raised. `INDIVIDUAL` covers just the one. [api.md: Python]
+- P12. (0.5.0) Under `INDIVIDUAL`, any number of threads, greenlets or tasks may receive from one worker. Any of them may settle any message. [api.md: Python]
+- P13. (0.5.0) `with message:` confirms if the block ends normally, also by `break` or `return`, and rejects if any exception leaves it. [api.md: Python]
+- P14. (0.5.0) Under `MANUAL`, a receive raises `Unsettled` while a message that another thread, greenlet or task received is unsettled. [api.md: Python]
 - P15. An `AsyncWorker` opens with `async with` or `await`, serves any number of tasks of one loop, and is alive while that loop runs. [api.md: Python; _async_worker.py: AsyncWorker]
 - P16. A cancelled `send` has sent nothing. A cancelled `receive` has taken nothing. A cancelled `flush` has hidden no failure. After a cancelled `send_to_all`, the channels that had room have their messages. [api.md: Python; _async_worker.py]
 - P17. `with worker.busy(s)` counts as alive until the block ends, for up to `s`. Blocks may overlap, across threads and tasks too. [_worker.py: busy]
@@ -489,16 +490,16 @@ Messages
 
 - E24. (!) B4, M2: `unknown` does not say whether a message arrived. It may be read later, even after the sender was told. A 5 s cut is enough. [promises.md: top, 4, told]
 - E25. (!) B4, M15: Messages are not durable. Unread ones are lost with their receiver or its machine, and senders are told. A replaced disk or a damaged spill fails them too. [promises.md: top, Not promised; operations.md: Stopping a machine]
-- E26. (!) B4, M2, M21: After the sender's reboot or move, or over 512 failed ranges (16 if compact) not acted on, there is only one flag, and no word of which messages failed. The flag is also true on a first start. [promises.md: told; worker.hpp: earlier_outcomes_lost]
+- E26. (0.5.0) (!) B4, M2, M21: After the sender's reboot or move, or over 512 failed ranges (16 if compact) not dismissed, there is only one flag, and no word of which messages failed. The flag is also true on a first start. [promises.md: told; worker.hpp: earlier_outcomes_lost]
 - E27. (!) B4, M2: A successful send is only accepted. The error comes only through `outcomes`, `flush` or `close`. A crashed sender's successor hears of failures alone, in ranges whose ends need not be real messages. [promises.md: top; worker.hpp: Outcome]
 - E28. (!) B4, M8, M23: A message to a paused reader, behind a hung disk or behind an unconfirmed one has no outcome for as long as that lasts, even past the timeout. [promises.md: told]
-- E29. (!) M3, M29: By default, asking for the next message confirms the last. One that was handed on and then lost counts as `delivered`. [promises.md: top]
+- E29. (0.5.0) M3, M29: A program can confirm wrongly, as by swallowing an error inside `with message:`. Its sender is then told `delivered`. [api.md: Python]
 - E30. (!) B4, M1: There is no order between channels, or between two incarnations of a receiver that run at once on a machine and its clone. [promises.md: Not promised]
 - E31. M9, M15, M37, U7: If senders are over 1,023 gaps behind, older ones are `unknown` after a restart of the receiver's agent or damage to its disk. [promises.md: told]
 - E32. (!) M12: With a full disk and senders about 115,000 gaps behind, the queued messages of those furthest behind are dropped as `not_delivered`. [promises.md: told]
 - E33. M24: A failure can be told to more than one incarnation, so acting on it must be safe to repeat. [api.md: Confirming and outcomes]
 - E34. (!) B4, M38, P6: A flush does not fail for a message that an earlier flush already failed for, nor for an earlier incarnation's. [worker.hpp: flush]
-- E35. M31: In a merged stretch, each message must be confirmed exactly once. [api.md: Confirming and outcomes]
+- E35. (0.5.0) M31: In a merged stretch, each message must be settled exactly once. [api.md: Confirming and outcomes]
 - E36. M36: A message may expire early on another machine. [api.md: Messages that expire]
 - E37. O7, M16: Under overload, a real cut fails messages up to 3.8 s later. [promises.md: 7]
 
@@ -543,7 +544,7 @@ Silence and ages
 
 Clients, operation and access
 
-- E68. C6, C7, X9: Each receive ends the last payload's life, so only one thread should receive. In C, no call may run on a handle being destroyed, and a runtime that moves tasks between threads must confirm before closing. [worker.hpp: Worker; hearsay.h: top; api.md: C]
+- E68. (0.5.0) C6, C7, X9: Each receive ends the last payload's life, so only one thread should receive. In C, no call may run on a handle being destroyed. [worker.hpp: Worker; hearsay.h: top]
 - E69. C16, C19, C21, C27: A descriptor may be readable with nothing to do, and must not be read or closed. Short deadlines can end late. The log callback must not block, and default log lines can be dropped. [worker.hpp: fd; api.md: Timing; agent.hpp: AgentOptions]
 - E70. P9, P15: An `AsyncWorker` belongs to one loop. A snapshot is read once. Tuples gain fields, so read them by name. [api.md: Python; _snapshot.py: Snapshot]
 - E71. F12: While a file with a mistake is in place, no worker or command can start. [operations.md: Changing the fleet]
