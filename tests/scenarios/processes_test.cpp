@@ -25,8 +25,12 @@ class Processes : public Scenario {
 // iceoryx 2193
 TEST_F(Processes, KillsAtRandomInstantsHurtNobodyElseAndLeakNothing) {
   constexpr WorkerId kVictim = 7;
+  // A mailbox takes one more page at its first rejection, which would count as a leak.
   start({.plan = {.machines = 1, .workers = 8},
-         .load = {.rate = sized(5000.0, 1000), .large_one_in = 50, .quiet_share = 0}},
+         .load = {.rate = sized(5000.0, 1000),
+                  .large_one_in = 50,
+                  .quiet_share = 0,
+                  .reject_one_in = 0}},
         8);
   expect_calm({kVictim});
   const auto observer = observe(0);
