@@ -1,5 +1,5 @@
 // Word of failed messages that has left its channel's record of outcomes, but that no incarnation
-// of the sender has yet taken and lived on. The agent never reads it.
+// of the sender has yet dismissed. The agent never reads it.
 #pragma once
 
 #include <atomic>
@@ -7,17 +7,13 @@
 
 namespace hearsay {
 
-// A closed handle may free what it has taken while its successor runs. So every word here names the
+// A closed handle may dismiss a failure while its successor runs. So every word here names the
 // incarnation that holds it, or is 0 if it is free, and is freed by compare-and-swap from that
 // name. A successor puts its own name on all that it finds.
 struct LoggedFailure {
   std::atomic<Incarnation> holder;
   Outcome outcome;
 };
-
-// An incarnation's other name, for what a caller still had in hand when it closed. `collected_by`
-// does not cover that.
-constexpr Incarnation unanswered(Incarnation holder) { return ~holder; }
 
 // Its places are `Mailbox::failures`.
 struct FailureLog {
@@ -29,8 +25,6 @@ struct FailureLog {
   std::atomic<Incarnation> overflowed;
   // The `Permit::first_binding` whose start of records has been noted in `lost`.
   std::atomic<std::uint64_t> records_from;
-  // Names the process and incarnation that last took its outcomes after closing.
-  std::atomic<std::uint64_t> collected_by;
   std::atomic<std::uint64_t> used;  // No place from here on has ever been used.
 };
 

@@ -43,7 +43,7 @@ std::string describe_mailbox() {
             AT(arrived_at), AT(ordinal), AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
             AT(spilled_letters), AT(binding), AT(last), AT(last_sender), AT(damaged), AT(staged));
-  STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used));
+  STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(used));
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
   STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number));
