@@ -68,6 +68,7 @@ Result<MachineEntry> complete_machine(MachineEntry machine, const HostDefaults& 
 
 Result<std::vector<MachineEntry>> parse_hosts(std::string_view text, const std::string& source,
                                               const HostDefaults& defaults) {
+  if (const auto cause = why_not_plain_text(text)) return fail(mistake_at(source, 1, *cause));
   std::vector<MachineEntry> machines;
   std::map<std::string, std::size_t> line_of;  // Addresses and names: only addresses have colons.
   for (const Line& line : content_lines(text)) {

@@ -8,7 +8,7 @@
 #include <fstream>
 #include <iostream>
 
-#include "cli/json.hpp"
+#include "cli/json_values.hpp"
 #include "cli/manifest.hpp"
 #include "cli/table.hpp"
 #include "fleet/files.hpp"
@@ -23,6 +23,8 @@ namespace fs = std::filesystem;
 // Besides the hexadecimal, a line of `snapshot --json` has less than this.
 constexpr std::size_t kMostLineOverhead = 4096;
 
+constexpr std::string_view kIsNoLine =
+    "this is damaged, or is not a line of `hearsay snapshot --json`";
 constexpr std::string_view kWasOutOfReach = "its newest state was out of the snapshot's reach";
 
 [[noreturn]] void refuse(const std::string& place, std::string_view cause) {
@@ -135,17 +137,23 @@ class SavedReader {
   void read_lines(std::istream& in) {
     const fs::path& file = input_.path;
     if (!in) throw_errno("read " + file.string());
-    std::string line(2 * fleet_.settings.max_state_bytes + kMostLineOverhead, 0);
-    for (std::size_t number = 1; in.peek() != EOF; ++number) {
-      const std::string place = fmt::format("{}:{}", file.string(), number);
-      if (!in.getline(line.data(), std::ssize(line)))
+    JsonValues values(in, 2 * fleet_.settings.max_state_bytes + kMostLineOverhead);
+    if (const auto cause = why_not_plain_text(values.start())) refuse(file, *cause);
+    while (values.find_next()) {
+      using Fault = JsonValues::Fault;
+      const std::string place = fmt::format("{}:{}", file.string(), values.line());
+      const auto line = values.take();
+      if (in.bad()) break;
+      if (line) {
+        read_line(place, *line);
+      } else if (line.error() == Fault::too_long) {
         refuse(place, "this line is too long for a state within max_state_bytes");
-      const std::string_view text(line.data(), in.gcount() - (in.eof() ? 0 : 1));
-      if (text.find_first_not_of(" \t\r") == std::string_view::npos) continue;
-      if (in.eof() && input_.unchecked && !Json::accept(text)) {
+      } else if (line.error() == Fault::not_json) {
+        refuse(place, kIsNoLine);
+      } else if (input_.unchecked) {
         warn(place + ": this is cut short, and is left out");
       } else {
-        read_line(place, text);
+        refuse(place, "this is cut short. To take what is there, give --unchecked");
       }
     }
     if (in.bad()) throw_errno("read " + file.string());
@@ -162,8 +170,7 @@ class SavedReader {
   std::map<WorkerId, SavedState> states;
 
  private:
-  void read_line(const std::string& place, std::string_view text) try {
-    const Json line = Json::parse(text);
+  void read_line(const std::string& place, const Json& line) try {
     const auto name = line.at("worker").get<std::string>();
     const State state = read_state(place, line);
     const std::optional<Seal> seal = read_seal(line);
@@ -178,7 +185,7 @@ class SavedReader {
     add(place, name, state.stamp.known() ? std::optional(as_text(state.bytes)) : std::nullopt,
         is_foreign ? Stamp{} : newest, is_unsure(state));
   } catch (const Json::exception&) {
-    refuse(place, "this is cut short, or is not a line of `hearsay snapshot --json`");
+    refuse(place, kIsNoLine);
   }
 
   // Version 0.3 wrote "#id" for a worker that only its agent's fleet file had.

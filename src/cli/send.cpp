@@ -10,6 +10,7 @@
 #include "cli/open_worker.hpp"
 #include "cli/signals.hpp"
 #include "cli/table.hpp"
+#include "fleet/text.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -40,9 +41,10 @@ class Sender {
     std::string pending;
     while (read_more(pending)) {
       if (!options_.whole) send_lines(pending);
-      check_size(pending.size() - (options_.whole || !pending.ends_with('\r') ? 0 : 1));
+      check_size((options_.whole ? pending : text_in(pending)).size());
     }
-    if (options_.whole || !pending.empty()) send(pending);
+    if (options_.whole) return send(pending);
+    if (const std::string_view last = text_in(pending); !last.empty()) send(last);
   }
 
   // Waits for the outcomes, closes, and prints them.
@@ -85,16 +87,23 @@ class Sender {
     ++sent_;
   }
 
+  // What is left to send of input that is read as lines.
+  [[nodiscard]] std::string_view text_in(std::string_view pending) const {
+    if (sent_ != 0) return pending;
+    if (const auto cause = why_not_plain_text(pending))
+      throw Failure(Exit::usage, "standard input: " + *cause + ", or send its bytes with --whole");
+    return pending.substr(pending.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  }
+
   // Leaves an unfinished last line in `pending`.
   void send_lines(std::string& pending) {
-    std::size_t start = 0;
-    for (std::size_t end = 0; (end = pending.find('\n', start)) != std::string::npos;
-         start = end + 1) {
-      std::string_view line = std::string_view(pending).substr(start, end - start);
-      if (line.ends_with('\r')) line.remove_suffix(1);
-      send(line);
+    std::string_view text = text_in(pending);
+    for (std::size_t end = 0; (end = text.find_first_of("\r\n")) != text.npos;
+         text.remove_prefix(end + 1)) {
+      const bool is_second_half = std::exchange(line_end_, text[end]) == '\r' && text[0] == '\n';
+      if (!is_second_half) send(text.substr(0, end));
     }
-    pending.erase(0, start);
+    pending.erase(0, pending.size() - text.size());
   }
 
   // False at the end of input. Calls the library while it waits, so that the worker shows life.
@@ -177,6 +186,7 @@ class Sender {
   WorkerId peer_;
   std::unique_ptr<Worker> worker_;
   std::uint64_t sent_ = 0;
+  char line_end_ = 0;  // The last that was read.
   bool warned_ = false;
   std::vector<Outcome> outcomes_;  // Of this incarnation, with like neighbours joined.
 };

@@ -39,6 +39,7 @@ std::optional<Key> parse_key(std::string_view hex) {
 Result<std::vector<Key>> load_keys(const std::filesystem::path& file) {
   const auto text = read_config(file, Readers::owner);
   if (!text) return fail(text.error());
+  if (const auto cause = why_not_plain_text(*text)) return fail(mistake_at(file, 1, *cause));
   std::vector<Key> keys;
   for (const Line& line : content_lines(*text)) {
     const auto key = parse_key(line.text);

@@ -1,6 +1,7 @@
 #include "fleet/text.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace hearsay {
 
@@ -52,8 +53,23 @@ std::string to_hex(Bytes bytes) {
   return hex;
 }
 
+std::optional<std::string> why_not_plain_text(std::string_view start) {
+  if (start.starts_with("\xFF\xFE") || start.starts_with("\xFE\xFF"))
+    return "this is UTF-16; convert it with `iconv -f UTF-16 -t UTF-8`";
+  constexpr auto kPackers = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"\x1F\x8B", "gunzip"},
+       {"\x28\xB5\x2F\xFD", "unzstd"},
+       {"\xFD\x37\x7A\x58\x5A", "unxz"},
+       {"BZh91AY&SY", "bunzip2"},
+       {"PK\x03\x04", "unzip"}});
+  for (const auto& [magic, command] : kPackers) {
+    if (start.starts_with(magic))
+      return "this is compressed; unpack it with `" + std::string(command) + "`";
+  }
+  return std::nullopt;
+}
+
 std::vector<Line> content_lines(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<Line> lines;
   for (std::size_t number = 1; !text.empty(); ++number) {

@@ -1,4 +1,4 @@
-// What the readers of the fleet file, the key file and host lists share.
+// What the readers of the fleet file, the key file, host lists and other text share.
 #pragma once
 
 #include <charconv>
@@ -36,6 +36,11 @@ std::optional<T> parse_number(std::string_view text, int base = 10) {
   if (error != std::errc{} || stop != end) return std::nullopt;
   return value;
 }
+
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+// If input that starts so is UTF-16 or compressed, says so and what to do. Otherwise nothing.
+std::optional<std::string> why_not_plain_text(std::string_view start);
 
 struct Line {
   std::size_t number = 0;  // From 1.

@@ -187,7 +187,8 @@ def test_bad_input_is_named_and_restores_nothing(shell):
         (lines.replace(b"fdfeff", b"fdfefg", 1), "cut short or damaged"),
         (lines + lines, "twice"),
         (b"[1]", "bad:1"),
-        (bytes(1 << 20), "too long"),
+        (bytes(1 << 20), "bad:1: this is damaged"),
+        (b'{"hex": "' + b"0" * (1 << 20), "too long"),
         (b"", "no state"),
     ]:
         (shell.folder / "bad").write_bytes(content)
