@@ -17,9 +17,9 @@ struct Backlog {
   static constexpr std::size_t kMostFeeders = 3;
 
   WorkerId worker = 0;
-  std::uint64_t unread = 0;
-  Duration oldest_unread{};  ///< When last reported.
-  std::int64_t growth = 0;   ///< In messages a second, lately. Negative while it drains.
+  std::uint64_t unread = 0;  ///< When last reported, as are all of these figures.
+  Duration oldest_unread{};
+  std::int64_t growth = 0;  ///< In messages a second, lately. Negative while it drains.
   std::uint32_t senders = 0;
   std::vector<Feeder> feeders;  ///< The senders with the most messages in it, the most first.
   std::int64_t growth_per_minute = 0;  ///< Finer than `growth`, for one that changes slowly.
@@ -86,14 +86,16 @@ struct Incident {
     stalled,
     resumed,  ///< After a stall.
     restarted,
-    machine_lost,  ///< It is down or cut off, or the asker's own machine is cut off.
+    /// It is down or cut off, or the asker's own machine is cut off. Of that one, it marks a gap:
+    /// its agent was away, and missed the stalls and closes that came and went meanwhile.
+    machine_lost,
     machine_back,
   };
   Kind kind = Kind::crashed;
   std::uint16_t subject = 0;  ///< A `MachineId` if `is_about_machine()`, and else a `WorkerId`.
   std::uint32_t times = 1;
-  Duration age{};  ///< Of the last time.
-  Duration first_age{};
+  Duration age{};        ///< Of the last time.
+  Duration first_age{};  ///< Restarts whose news came late lie somewhere between the two.
 
   [[nodiscard]] bool is_about_machine() const { return kind >= Kind::machine_lost; }
 };

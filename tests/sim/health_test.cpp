@@ -30,6 +30,14 @@ class HealthOfAFleet : public testing::Test {
     return kinds;
   }
 
+  // With no `times` if there is none.
+  Incident incident(Kind kind, std::uint16_t subject) {
+    for (const Incident& one : health().history) {
+      if (one.kind == kind && one.subject == subject) return one;
+    }
+    return {.times = 0};
+  }
+
   // Faster than its agent looks for deaths.
   void crash_and_restart(WorkerId worker) {
     rig.workers[worker].reset();
@@ -78,6 +86,57 @@ TEST_F(HealthOfAFleet, CrashesWhileTheAskersAgentIsDownAreAllCountedAndKeepTheir
   for (const Incident& incident : health().history) {
     if (incident.kind != Kind::crashed) continue;
     EXPECT_NEAR(seconds(incident.age.count()), 11, 0.3);
+  }
+}
+
+TEST_F(HealthOfAFleet, ACrashWhileItsOwnAgentIsDownOrPausedKeepsItsTime) {
+  rig.computers[0].kill_agent();
+  rig.computers[1].pause_agent(true);
+  rig.run_for(2 * kSecond);
+  for (const WorkerId worker : {0, 1}) rig.workers[worker].reset();
+  rig.run_for(70 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.computers[1].pause_agent(false);
+  rig.run_for(6 * kSecond);
+  for (const WorkerId worker : {0, 1})
+    EXPECT_NEAR(seconds(incident(Kind::crashed, worker).age.count()), 76, 0.3);
+}
+
+TEST_F(HealthOfAFleet, ACrashAfterALongStallIsNotDatedByTheStall) {
+  auto stalled = std::move(rig.workers[0]);
+  rig.run_for(20 * kSecond);
+  stalled.reset();
+  rig.run_for(3 * kSecond);
+  EXPECT_NEAR(seconds(incident(Kind::crashed, 0).age.count()), 3, 0.3);
+}
+
+TEST_F(HealthOfAFleet, TheAskersOwnAbsenceIsOnRecordWithTheRestartsInIt) {
+  rig.computers[2].kill_agent();
+  rig.run_for(5 * kSecond);
+  for (int crash = 0; crash < 3; ++crash) crash_and_restart(0);
+  rig.run_for(38 * kSecond);
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_NEAR(seconds(incident(Kind::machine_lost, 2).age.count()), 46, 0.3);
+  EXPECT_NEAR(seconds(incident(Kind::machine_back, 2).age.count()), 3, 0.3);
+  EXPECT_EQ(incident(Kind::restarted, 0).times, 3U);
+  EXPECT_GT(incident(Kind::restarted, 0).first_age, 41s);
+
+  rig.computers[2].pause_agent(true);
+  rig.run_for(2 * kSecond);
+  rig.computers[2].pause_agent(false);
+  rig.run_for(kSecond);
+  EXPECT_EQ(incident(Kind::machine_lost, 2).times, 2U);
+}
+
+TEST_F(HealthOfAFleet, TheSharesOfABacklogAddUpToItWhileItGrowsAndDrains) {
+  for (int step = 0; step < 700; ++step) {
+    ASSERT_TRUE(step < 400 ? rig.send(1 + step % 2, 0, {}).has_value()
+                           : rig.receive(0).has_value());
+    rig.run_for(10 * kMillisecond);
+    if (step < 250) continue;
+    const Backlog backlog = health().backlogs.at(0);
+    ASSERT_EQ(backlog.feeders.at(0).unread + backlog.feeders.at(1).unread, backlog.unread);
   }
 }
 

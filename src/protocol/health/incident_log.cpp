@@ -5,6 +5,8 @@ namespace {
 
 using Kind = Incident::Kind;
 
+constexpr Time kLookEvery = kHeardWithin / 2;
+
 class NameList {
  public:
   void add(const std::string& name) {
@@ -34,11 +36,12 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
     Seqlock<HealthRecord>& record = context.view.health(worker);
     if (record.torn()) record.edit([](HealthRecord& torn) { torn = {}; });
     const Life life = context.view.life(worker);
-    workers_.push_back({.crashed = record.peek().crashes.incarnation,
+    workers_.push_back({.started = life.incarnation,
+                        .crashed = record.peek().crashes.incarnation,
                         .closed = life.phase == Phase::closed ? life.incarnation : 0,
                         .stalled_since = life.alive_at,
                         .crashes = record.peek().crashes.total,
-                        .known = life.incarnation != 0});
+                        .restarts = life.restarts});
   }
   const std::uint64_t end = ring_.written.load();
   std::vector<IncidentEntry> entries;
@@ -129,6 +132,36 @@ bool IncidentLog::has_resumed(WorkerId worker) const {
   return roster_.alive_at(worker) > workers_[worker].stalled_since + kLeastStall;
 }
 
+// Starts that this machine never saw show in the count that the worker's own agent keeps.
+std::uint32_t IncidentLog::count_restarts(const ChangeEntry& change) {
+  Told& told = workers_[change.worker];
+  const Incarnation last = std::exchange(told.started, change.incarnation);
+  if (last == change.incarnation) return 0;
+  const LifeRecord& life = roster_.life(change.worker);
+  // Those that came before this machine knew of the worker may be of any age.
+  if (last == 0) {
+    told.restarts = life.restarts;
+    return 0;
+  }
+  const bool is_same_count = last >> kMovesShift == change.incarnation >> kMovesShift &&
+                             serial_of(last) >= life.machine_epoch;
+  const std::uint32_t next = is_same_count ? told.restarts + 1 : 0;
+  told.restarts = life.incarnation == change.incarnation ? std::max(next, life.restarts) : next;
+  // An optional worker may have closed before each of the others, which is no incident.
+  return context_.view.is_optional(change.worker) ? 1 : told.restarts - next + 1;
+}
+
+// No report has the time of a start. If its news is late, it lies between that and the news before.
+void IncidentLog::note_restarts(const ChangeEntry& change, std::uint32_t times) {
+  const Time heard_at = ring_.heard_at[roster_.machine_of(change.worker)];
+  const bool is_late = heard_at != 0 && change.at - heard_at >= kHeardWithin + kLookEvery;
+  add({.times = times,
+       .first_at = is_late ? heard_at : change.at,
+       .at = change.at,
+       .subject = change.worker,
+       .kind = Kind::restarted});
+}
+
 void IncidentLog::follow(const ChangeEntry& change) {
   Told& told = workers_[change.worker];
   // A higher threshold takes a stalled worker off the list for a while, with no sign of life.
@@ -139,11 +172,9 @@ void IncidentLog::follow(const ChangeEntry& change) {
   const bool was_stalled = std::exchange(told.stalled, false);
   // An optional worker is meant to come and go.
   const bool was_excused = std::exchange(told.excused, change.kind == Change::Kind::closed);
-  // A restart that came before this machine knew of the worker may be of any age.
-  const bool was_known = std::exchange(told.known, told.known || change.incarnation != 0);
+  const std::uint32_t restarts = count_restarts(change);
   if (was_excused || told.excused) return;
-  if (change.kind == Change::Kind::restarted && was_known)
-    add(Kind::restarted, change.worker, change.at);
+  if (restarts != 0) note_restarts(change, restarts);
   if (change.kind == Change::Kind::came_back && was_stalled)
     add(Kind::resumed, change.worker, change.at);
   note_cause(change);
@@ -230,6 +261,14 @@ void IncidentLog::follow_machines() {
   if (!found.empty()) context_.host.log(LogLevel::info, "now hears " + found.text());
 }
 
+// What came and went while this agent was away is not on record, so its absence is.
+void IncidentLog::follow_self() {
+  const Time last_ran = std::exchange(ring_.heard_at[context_.self], context_.now);
+  if (last_ran == 0 || context_.now - last_ran < kHeardWithin) return;
+  add(Kind::machine_lost, context_.self, last_ran);
+  add(Kind::machine_back, context_.self, context_.now);
+}
+
 void IncidentLog::tick() {
   grow();
   const ViewHeader& header = *context_.view.header;
@@ -239,9 +278,10 @@ void IncidentLog::tick() {
     const ChangeEntry change = header.changes[next_change_ % kChangeRing].load();
     if (change.kind != Change::Kind::missed) follow(change);
   }
+  follow_self();
   // The log gets a few lines a second at most, however many machines change.
   if (context_.now < next_look_) return;
-  next_look_ = context_.now + kHeardWithin / 2;
+  next_look_ = context_.now + kLookEvery;
   follow_causes();
   follow_machines();
 }

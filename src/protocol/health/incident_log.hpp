@@ -19,13 +19,14 @@ class IncidentLog {
  private:
   // What the ring has been told of a worker.
   struct Told {
+    Incarnation started = 0;
     Incarnation crashed = 0;
     Incarnation closed = 0;
     Time stalled_since = kLongAgo;  // Its last sign of life before its latest stall.
     std::uint32_t crashes = 0;
+    std::uint32_t restarts = 0;  // Up to `started`, as its own agent counts them.
     bool stalled = false;
     bool excused = false;
-    bool known = false;  // Some incarnation of it.
   };
   // Only a machine that has been heard can be lost: not a new one, or one that is slow to start.
   enum class Hearing : std::uint8_t { awaited, heard, never_heard, lost };
@@ -40,12 +41,15 @@ class IncidentLog {
   void add(IncidentEntry entry);
   std::uint16_t& place_of(const IncidentEntry& entry);
   [[nodiscard]] Time time_of(const ChangeEntry& change) const;
+  std::uint32_t count_restarts(const ChangeEntry& change);
+  void note_restarts(const ChangeEntry& change, std::uint32_t times);
   void follow(const ChangeEntry& change);
   void begin_count_for(WorkerId worker, Incarnation crashed);
   void note_boot(const Life& taken);
   void note_cause(const ChangeEntry& change);
   void follow_causes();
   void follow_machines();
+  void follow_self();
 
   const Context& context_;
   const Roster& roster_;
