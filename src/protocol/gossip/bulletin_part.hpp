@@ -48,6 +48,8 @@ class BulletinPart {
   virtual void expect(MachineId /*machine*/) const {}
   // Also called, with no bytes, for a regular bulletin that has no such section.
   virtual void take(const Source& source, Reader& in) = 0;
+  // Shows in the view how late the machines' claims are now, as each tick does.
+  virtual void show_lateness() {}
 };
 
 }  // namespace hearsay

@@ -142,8 +142,13 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   // Its workers are about to show life. Until the next count, take its feeds to be behind.
   if ((flags & kRegular) != 0 && !roster_.is_heard(source.machine))
     context_.view.header->machines_behind.fetch_add(1);
+  const auto is_late = [&] {
+    return !roster_.is_heard(source.machine) || are_feeds_behind(source.machine);
+  };
+  const bool was_late = is_late();
   read_sections(source, (flags & kRegular) != 0, in);
   if (!in.ok()) return;
+  has_return_ |= was_late && !is_late();
   if ((flags & kRegular) != 0) keep(source.machine, {written_at, transit}, body);
   // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
   const bool urgent = (flags & kUrgent) != 0 || subscriptions_.is_mending(source.machine);
@@ -167,21 +172,30 @@ Time Gossip::next_due() const { return std::min(hurry_due(), urgent_at()); }
 
 // A claim counts only where its holder is known to be running, so lives go with it if they changed.
 void Gossip::update() {
+  // A returning machine's claims are in the tables by now. To wait for the tick would deny every
+  // answer for as long as forty machines return in a second.
+  if (std::exchange(has_return_, false)) {
+    for (const Topic topic : kOrder) parts_[index_of(topic)]->show_lateness();
+    count_feeds_behind();
+  }
   if (context_.now >= parts_[index_of(Topic::previews)]->urgent_at()) write_previews();
   if (context_.now >= next_due()) write(hurried_);
 }
 
+bool Gossip::are_feeds_behind(MachineId machine) const {
+  const FeedTimes& times = context_.view.header->feeds[machine];
+  const Time oldest = std::min(times.holders.load(std::memory_order_relaxed),
+                               times.keepers.load(std::memory_order_relaxed));
+  return context_.now - oldest >= kFeedBehind;
+}
+
 void Gossip::count_feeds_behind() const {
-  ViewHeader& view = *context_.view.header;
   std::uint32_t behind = 0;
   for (std::size_t index = 0; index < origins_.size(); ++index) {
-    const FeedTimes& times = view.feeds[index];
-    const Time oldest = std::min(times.holders.load(std::memory_order_relaxed),
-                                 times.keepers.load(std::memory_order_relaxed));
-    behind += context_.now - oldest >= kFeedBehind &&
-              roster_.is_in_answers(static_cast<MachineId>(index));
+    const auto machine = static_cast<MachineId>(index);
+    behind += are_feeds_behind(machine) && roster_.is_in_answers(machine);
   }
-  view.machines_behind.store(behind, std::memory_order_relaxed);
+  context_.view.header->machines_behind.store(behind, std::memory_order_relaxed);
 }
 
 // An idle fleet passes bulletins along one dimension in each of the ticks after they are written,

@@ -47,6 +47,7 @@ class Gossip {
   void keep(MachineId machine, Dating dating, Bytes body);
   void pass_on(Audience audience, MachineId origin, Dating dating, bool urgent, Bytes body,
                const Link* from);
+  [[nodiscard]] bool are_feeds_behind(MachineId machine) const;
   void count_feeds_behind() const;
   [[nodiscard]] Time hurry_due() const;
   [[nodiscard]] Time urgent_at() const;
@@ -61,6 +62,7 @@ class Gossip {
   std::uint64_t sequence_ = 0;
   Time lives_written_at_ = 0;
   bool hurried_ = false;
+  bool has_return_ = false;  // A bulletin of this turn has brought its machine's feeds up to date.
   Buffer body_;
   Buffer section_;
 };

@@ -16,6 +16,7 @@ class HolderFeed final : public Feed {
         clocks_(clocks) {}
 
   void tick();
+  void show_lateness() override { publish_claims_as_of(); }
   // Call each turn, before bulletins are written.
   void update();
   [[nodiscard]] Time next_due() const { return announce_at_; }

@@ -128,6 +128,9 @@ Time Holders::notice(WorkerId subject, Stamp stamp) {
 
 void Holders::note_gap(Time from) {
   review_pace();
+  // A boot's first agent has no worker yet. If it said that its claims were behind until it had
+  // made two passes, every machine's answers would be in doubt meanwhile.
+  if (is_unknown(updated_at_) && context_.identity.run == 1) passes_began_.fill(context_.now);
   from = std::max(from, updated_at_);
   // The last agent's dates are lost, and it may have been holding a claim back.
   const Time held_back = is_unknown(updated_at_) ? previewed_hold_off_ : 0;

@@ -45,6 +45,8 @@ class Roster {
   void tick(AgentState state, std::int32_t pid);
   // Those since the last call.
   std::vector<Revival> take_revivals() { return std::exchange(revivals_, {}); }
+  // Shows the oldest claims of the machines that are unheard or just back, and have living workers.
+  void show_unheard_claims();
   // This agent has not been listening, so for a while silence proves nothing.
   void note_gap(Time from, Time catch_up);
 
@@ -124,7 +126,6 @@ class Roster {
   void publish(WorkerId worker, const Life& life);
   [[nodiscard]] Time quiet_since(WorkerId worker) const;
   void judge_overdue();
-  void show_unheard_claims();
   [[nodiscard]] Time claims_as_of(MachineId machine) const;
   void judge(WorkerId worker, Time as_of);
   [[nodiscard]] Standing standing(WorkerId worker, const Life& life) const;

@@ -25,6 +25,7 @@ class SignsOfLife final : public BulletinPart {
   void put(bool is_regular, Buffer& out) override;
   void expect(MachineId machine) const override;
   void take(const Source& source, Reader& in) override;
+  void show_lateness() override { roster_.show_unheard_claims(); }
 
  private:
   struct Origin {

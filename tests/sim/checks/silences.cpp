@@ -15,7 +15,7 @@ constexpr Time kLongestFlight = 2 * kSecond;
 // While routes mend, most machines can be heard late for a moment.
 constexpr Time kLongestUnusable = 300 * kMillisecond;
 // Before an idle worker's last sign of life is `kSilence` old.
-constexpr Time kDeafnessNoticed = 750 * kMillisecond;
+constexpr Time kDeafnessNoticed = 700 * kMillisecond + kSlack;
 
 const Presence* find_flag(const Silent& answer, WorkerId worker) {
   const auto found = std::ranges::find(answer.workers, worker, &Presence::worker);
@@ -150,7 +150,8 @@ void Silences::check_modest(const Questioner& asker, const Coverage& coverage) {
   const Computer& here = asker.computer;
   if (coverage.reliable && !coverage.reliable_in_view)
     violate("unreliable", "c{} is reliable, but not for the machines that it hears", here.index());
-  if (coverage.machines <= 2 || health_.deaf_since(here) > timeline_.now() - kDeafnessNoticed ||
+  const Time judged_at = timeline_.now() - std::min(coverage.agent_age.count(), kAgentOverdue);
+  if (coverage.machines <= 2 || health_.deaf_since(here) > judged_at - kDeafnessNoticed ||
       !health_.joined(here, here, timeline_.now())) {
     return;
   }
