@@ -127,7 +127,7 @@ class Coordinator {
     for (auto entry = recoveries_.begin(); entry != recoveries_.end();) {
       auto& [life, recovery] = *entry;
       // When this machine is the one cut off, everyone looks dead and nobody can be asked.
-      if (!worker_.coverage().reliable) recovery = {};
+      if (!worker_.coverage().reliable_in_view) recovery = {};
       const bool is_over = Clock::now() >= recovery.next_attempt && attempt(life, recovery);
       entry = is_over ? recoveries_.erase(entry) : std::next(entry);
     }

@@ -17,8 +17,11 @@ groups:
         annotations:
           summary: "The agent at {{ $labels.instance }} is stalled or waiting for witnesses"
 
+      # While no side has half of the fleet, machines that hear each other are not the ones at fault.
       - alert: HearsayMachineCutOff
-        expr: hearsay_machines_heard < hearsay_machines / 2 and hearsay_ready == 1
+        expr: >-
+          hearsay_machines_heard < hearsay_machines / 2 and hearsay_ready == 1
+          unless (hearsay_view_reliable_in_view == 1 unless on (job) hearsay_view_reliable == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -29,8 +32,24 @@ groups:
         expr: min by (job) (hearsay_machines - hearsay_machines_heard - hearsay_machines_excused) > 0
         for: 2m
         labels: {severity: warning}
-        annotations:
-          summary: "Every agent misses at least {{ $value }} of the machines"
+        annotations: &unheard
+          summary: >-
+            {{ $value }} of
+            {{ printf "max(hearsay_machines{job=%q} - hearsay_machines_excused)" $labels.job
+              | query | first | value }} machines are unheard
+          machines: >-
+            {{ range $place, $one := printf `max by (machine) (hearsay_machine_unheard{job=%q}
+              and on (job, instance) hearsay_machines_heard
+              == on (job) group_left max by (job) (hearsay_machines_heard))` $labels.job
+              | query | sortByLabel "machine" }}{{ if $place }}, {{ end }}{{ label "machine" $one }}{{ end }}
+
+      - alert: HearsayMostMachinesUnheard
+        expr: >-
+          min by (job) (hearsay_machines - hearsay_machines_heard - hearsay_machines_excused)
+          > max by (job) (hearsay_machines_heard)
+        for: 1m
+        labels: {severity: critical}
+        annotations: *unheard
 
       - alert: HearsayWitnessMajorityLost
         expr: max by (job) (hearsay_witnesses_heard / hearsay_witnesses) <= 0.5
@@ -130,6 +149,7 @@ groups:
           increase(hearsay_spill_failures_total[5m])
           + increase(hearsay_spills_damaged_total[5m]) > 0
           or increase(hearsay_spill_stalls_total[5m]) > 0
+          or max without (worker, worker_id) (hearsay_queue_disk_wait_seconds) > 60
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write or read back its queues on disk"
@@ -186,7 +206,7 @@ groups:
           summary: "{{ $labels.instance }} keeps refusing connections or input"
 
       - alert: HearsayFleetFileRefused
-        expr: increase(hearsay_fleet_reloads_refused_total[15m]) > 0
+        expr: hearsay_files_refused > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refused a changed fleet file or key file"
+          summary: "{{ $labels.instance }} refuses the fleet file or key file that is in place"

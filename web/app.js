@@ -5,7 +5,7 @@ import "./gestures.js";
 import { drawHealth } from "./health.js";
 import { drawLists } from "./lists.js";
 import { refreshMatrix } from "./matrix.js";
-import { isTrusted, model, refreshModel } from "./model.js";
+import { isTrusted, model, refreshModel, unheardShare } from "./model.js";
 import { drawSearch } from "./search.js";
 import { drawWorker, refreshWorker, revealWorker } from "./worker.js";
 
@@ -20,7 +20,7 @@ function lostMachines() {
   // The count of machines that are heard is a moment newer than their list.
   if (names.length === 0) return "";
   const rest = names.length - MOST_NAMED;
-  const named = names.slice(0, MOST_NAMED).join(", ") + (rest > 0 ? ` and ${count(rest)} more` : "");
+  const named = names.slice(0, MOST_NAMED).join(", ") + (rest > 0 ? ` and ${count(rest)} more, listed under Silent` : "");
   return ` Down or cut off, and perhaps still running: ${named}.`;
 }
 
@@ -30,11 +30,15 @@ function warningFor(view) {
   // The view cannot tell an agent that has exited from one that is frozen.
   const trouble = view.agent === "waiting" ? `is waiting for the witnesses ${view.waiting_for.join(", ")}`
     : `has been stopped or stalled for ${duration(view.agent_age_ms)}`;
+  const { size } = model.unheardMachines;
+  const heading = size > 0 ? `${unheardShare()} ${size === 1 ? "is" : "are"} unheard` : "Partial view";
+  const waits = view.agent === "waiting" ? ` Its agent ${trouble}.` : "";
   return {
     stale: ["Stale view", `The agent on ${here} ${trouble}. Nothing below is current.`],
     unreliable: ["Unreliable view", `${heard} It is cut off, or has just started or stalled, so the fault ` +
       "is more likely here than with the workers flagged below."],
-    partial: ["Partial view", heard + lostMachines()],
+    in_view: [heading, `${heard}${waits} All below is right for the machines that it hears.${lostMachines()}`],
+    partial: [heading, heard + lostMachines()],
   }[view.quality];
 }
 
@@ -46,7 +50,7 @@ function drawBanner(quality, warning) {
 }
 
 function drawTotals() {
-  const { workers, silent, unheard, view } = model;
+  const { workers, silent, neverStarted, unheard, view } = model;
   const expected = workers.length - model.excused.size;
   const machines = view.machines - view.machines_excused;
   const show = (id, text, flagged, isKnown = isTrusted()) =>
@@ -54,7 +58,9 @@ function drawTotals() {
   show("total-alive", `${count(expected - silent.size)} / ${count(expected)}`);
   show("total-machines", `${count(view.machines_heard)} / ${count(machines)}`, view.machines_heard < machines,
     view.quality !== "stale");
-  show("total-silent", count(silent.size), silent.size > 0);
+  show("total-silent", count(silent.size - neverStarted), silent.size > neverStarted);
+  show("total-unstarted", count(neverStarted));
+  byId("total-unstarted").parentElement.hidden = neverStarted === 0;
   show("total-loops", count(model.crashLoops.size), model.crashLoops.size > 0);
   show("total-backlogs", count(model.backlogs.size), model.backlogs.size > 0);
   show("total-held", count(model.heldUp.size), model.heldUp.size > 0);
@@ -64,12 +70,15 @@ function drawTotals() {
 
 function verdict(quality) {
   if (quality === "stale" || quality === "unreliable") return `${quality} view`;
-  const troubles = [[model.silent, "silent", "silent"], [model.crashLoops, "crash loop"], [model.backlogs, "backlog"]]
-    .filter(([flagged]) => flagged.size > 0).map(([flagged, ...words]) => plural(flagged.size, ...words));
-  if (model.stuckChannels > 0) troubles.push(plural(model.stuckChannels, "stuck channel"));
+  const troubles = [[model.silent.size - model.neverStarted, "silent", "silent"], [model.crashLoops.size, "crash loop"],
+    [model.backlogs.size, "backlog"], [model.stuckChannels, "stuck channel"],
+    [model.unheard.size, "state unheard", "states unheard"]]
+    .filter(([number]) => number > 0).map((words) => plural(...words));
+  if (model.unheardMachines.size > 0) troubles.unshift(`${unheardShare()} unheard`);
   if (model.slow.length > 0) troubles.push("slow messages");
+  if (model.neverStarted > 0) troubles.push(`${count(model.neverStarted)} never started`);
   if (troubles.length > 0) return troubles.join(", ");
-  return quality === "partial" ? "partial view" : "all alive";
+  return quality === "whole" ? "all alive" : "partial view";
 }
 
 // A browser may slow or freeze a hidden tab, so there the title says when it was true.

@@ -47,6 +47,16 @@ export const workerHash = (worker) => `#${new URLSearchParams({ worker: worker.n
 export const selectedName = () => new URLSearchParams(location.hash.slice(1)).get("worker");
 export const workerLink = (worker) => element("a", { href: workerHash(worker) }, worker.name);
 
+// So is the selected machine.
+export const selectedMachineName = () => new URLSearchParams(location.hash.slice(1)).get("machine");
+export const machineLink = (name) => element("a", { href: `#${new URLSearchParams({ machine: name })}` }, name);
+
+// The API gives incarnations as strings of any length, since they do not fit a number.
+export const isEarlier = (stamp, { incarnation }) => BigInt(stamp.incarnation) < BigInt(incarnation ?? 0);
+
+// A worker's machine is where it belongs now, which need not be where it ended.
+export const sinceMoved = ({ moved_since: hasMoved }) => (hasMoved ? " (moved there since)" : "");
+
 // A name and its machine's in one cell, so that long ones wrap as wholes.
 export const located = (who, machine) =>
   element("span", {}, who, " ", element("small", { className: "home" }, machine));
@@ -63,9 +73,18 @@ export const STATES = {
   machine_unheard: { label: "machine unheard", meaning: "Its agent is not heard, so it may well still run." },
   closed: { label: "closed", meaning: "It closed, or was moved while it was open." },
   excused: { label: "optional, not running", meaning: "It has closed or not started, and need not run." },
+  not_restarted: { label: "not restarted", meaning: "It ran before its machine booted, and has not opened since." },
   never_started: { label: "never started", meaning: "It has not opened since its machine booted." },
   unknown: { label: "not known", meaning: "This machine's view cannot be trusted now." },
 };
+
+// Where not all troubles fit, the earlier of these show. Those that can come by the thousand with
+// nothing new amiss are last.
+export const URGENCY = ["crashed", "stalled", "crash_loop", "machine_unheard", "not_restarted", "backlog", "held_up",
+  "closed", "unheard", "never_started"];
+
+// Lower is more urgent.
+export const rankOf = (state) => (URGENCY.includes(state) ? URGENCY.indexOf(state) : URGENCY.length);
 
 export const badge = (state) => element("span", { className: `badge ${state}` }, STATES[state].label);
 

@@ -1,7 +1,7 @@
-// The machines as tiles. They are built once for each fleet file; a refresh only changes classes.
-import { STATES, badge, byId, element, selectedName, workerHash } from "./common.js";
+// The machines as tiles. They are built once for each fleet file; a refresh only changes classes and order.
+import { STATES, badge, byId, element, rankOf, selectedName, workerHash } from "./common.js";
 import { shorten } from "./labels.js";
-import { model, selectedWorker, stateOf } from "./model.js";
+import { describeWorker, model, selectedMachine, selectedWorker, stateOf } from "./model.js";
 
 const MOST_NAMED = 80;
 const LONGEST_LABEL = 12;
@@ -42,26 +42,23 @@ export function drawFleet() {
     byId("fleet").classList.toggle("nameless", labels.length === 0);
     byId("fleet").replaceChildren(...machines.map((machine, index) => buildTile(machine, labels[index] ?? "")));
   }
-  const troubled = new Set([model.silent, model.crashLoops, model.backlogs, model.heldUp]
-    .flatMap((flagged) => [...flagged.keys()]).map((id) => model.byId.get(id).machine));
   for (const [id, tile] of tiles) {
-    tile.classList.toggle("lost", model.unheardMachines.has(id));
-    tile.classList.toggle("troubled", troubled.has(id));
+    const isLost = model.unheardMachines.has(id);
+    const states = [isLost ? "machine_unheard" : "none", ...model.machines.get(id).workers.map((worker) => stateOf(worker.id))];
+    tile.style.setProperty("--rank", Math.min(...states.map(rankOf)));
+    tile.classList.toggle("lost", isLost);
     tile.classList.toggle("picked", id === selectedWorker()?.machine);
   }
   const selected = selectedName();
   for (const [worker, square] of squares) {
-    const state = stateOf(worker.id);
-    if (!square.classList.contains(state)) {
-      square.className = state;
-      square.title = `${worker.name} on ${worker.machine_name}: ${STATES[state].label}`;
-    }
+    const title = describeWorker(worker);
+    if (square.title !== title) Object.assign(square, { className: stateOf(worker.id), title });
     square.classList.toggle("selected", worker.name === selected);
   }
 }
 
-// Fades all machines but those; null fades nothing.
-export function highlight(machines) {
+// Fades all machines but those, or else all but the selected one, if there is one.
+export function highlight(machines = selectedMachine() && [selectedMachine().id]) {
   const wanted = new Set(machines);
   for (const [id, tile] of tiles) tile.classList.toggle("faded", !!machines && !wanted.has(id));
 }

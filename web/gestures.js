@@ -1,6 +1,6 @@
 // Works the heat map by mouse, touch and keyboard.
 import { byId, workerHash } from "./common.js";
-import { canvas, cursorCell, isOnCursor, pan, place, pointAt, stepCursor, zoom } from "./matrix.js";
+import { canvas, cursorCell, isOnCursor, markAt, pan, place, pointAt, stepCursor, zoom } from "./matrix.js";
 import { revealWorker } from "./worker.js";
 
 const SLOP = { mouse: 3, touch: 10, pen: 10 }; // How far a press may move and still be a tap.
@@ -12,11 +12,10 @@ let tap = null; // Where the press began, while it may still be a tap.
 
 const distance = (a, b) => Math.hypot(a.x - b.x, a.y - b.y);
 
-function pick(role) {
-  const cell = cursorCell();
-  if (!cell) return;
-  if (location.hash === workerHash(cell[role])) revealWorker();
-  else location.hash = workerHash(cell[role]);
+function pick(worker) {
+  if (!worker) return;
+  if (location.hash === workerHash(worker)) revealWorker();
+  else location.hash = workerHash(worker);
 }
 
 canvas.addEventListener("wheel", (event) => {
@@ -48,7 +47,8 @@ canvas.onpointerup = (event) => {
   if (!tap) return;
   const isSecond = event.pointerType === "touch" && isOnCursor(tap);
   if (!isSecond) pointAt(tap);
-  if (isSecond || event.pointerType !== "touch") pick("subject");
+  const picksCell = isSecond || event.pointerType !== "touch";
+  pick(markAt(tap) ?? (picksCell && cursorCell()?.subject));
   tap = null;
 };
 
@@ -62,7 +62,7 @@ canvas.onkeydown = (event) => {
   byId("matrix-readout").setAttribute("aria-live", "polite");
   if (event.key in ARROWS) stepCursor(...ARROWS[event.key].map((step) => step * (event.shiftKey ? 10 : 1)));
   else if (event.key in ZOOMS) zoom(ZOOMS[event.key]);
-  else if (event.key === "Enter") pick(event.shiftKey ? "knower" : "subject");
+  else if (event.key === "Enter") pick(cursorCell()?.[event.shiftKey ? "knower" : "subject"]);
   else return;
   event.preventDefault();
 };

@@ -13,6 +13,8 @@ const INCIDENTS = {
   machine_back: ["heard again", "none"],
 };
 
+const GAP_ENDS = { machine_lost: ["gap begins", "unknown"], machine_back: ["gap ends", "unknown"] };
+
 const OBSTACLES = {
   receiver_not_running: "the receiver is not running",
   receiver_unreachable: "the receiver is out of reach",
@@ -44,13 +46,18 @@ export function feedersOf({ feeders, senders }) {
   return element("div", {}, ...named, ...(rest > 0 ? [element("small", {}, `and ${count(rest)} more`)] : []));
 }
 
-// What happened, and when.
-export function incidentCells({ kind, times, first_time_ms, time_ms }) {
-  const [words, colour] = INCIDENTS[kind];
+export const INCIDENT_HEADINGS = ["Who", "What", "When"];
+
+export function incidentRow({ kind, id, name, machine_name: machine, gap, times, first_time_ms, time_ms }) {
+  const [words, colour] = (gap ? GAP_ENDS : INCIDENTS)[kind];
   const [first, last] = [clockTime(first_time_ms), clockTime(time_ms)];
-  return [element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${count(times)} times` : words),
+  return [machine !== undefined ? `machine ${machine}` : linkTo(id, name),
+    element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${count(times)} times` : words),
     first === last ? last : element("div", {}, element("div", {}, `from ${first}`), element("div", {}, `to ${last}`))];
 }
+
+export const gapNote = (incidents) => (incidents.some(({ gap }) => gap)
+  ? `Stalls and closes that came and went while the agent of ${model.view.machine_name} was away are missing.` : "");
 
 export const SLOW_HEADINGS = ["Slow messages to", "Waiting for", "Share", "Wait"];
 
@@ -86,9 +93,7 @@ export function drawHealth() {
     [linkTo(loop.id), streakOf(loop), `${duration(loop.last_age_ms)} ago`]);
 
   const since = `since ${model.view.machine_name} booted`;
-  drawList("history", ["Who", "What", "When"], model.history, (incident) =>
-    [incident.machine_name !== undefined ? `machine ${incident.machine_name}` : linkTo(incident.id, incident.name),
-      ...incidentCells(incident)],
-  model.historyIsCut ? "Earlier incidents have been forgotten."
-    : model.history.length === 0 ? `No incident has been recorded ${since}.` : `These were recorded ${since}.`);
+  const reach = model.historyIsCut ? "Earlier incidents have been forgotten."
+    : model.history.length === 0 ? `No incident has been recorded ${since}.` : `These were recorded ${since}.`;
+  drawList("history", INCIDENT_HEADINGS, model.history, incidentRow, `${reach} ${gapNote(model.history)}`);
 }

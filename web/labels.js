@@ -1,5 +1,5 @@
-// Shortens names for the heat map's edges. Real names often differ only in the middle or at the
-// end, so a label keeps the parts that tell its name from the others in view.
+// Shortens names for the tiles and the heat map's edges. Real names often differ only in the middle
+// or at the end, so a label keeps the parts that tell its name from the others in view.
 
 const BREVITIES = [{ longest: 8, nearest: 1 }, { longest: 3, nearest: 2 }, { longest: 1, nearest: 0 }];
 
@@ -41,17 +41,32 @@ function label(name, others, fits) {
   return text;
 }
 
-// Cuts the words that all names end in, such as a domain.
-function withoutSharedEnd(names) {
-  const shared = [...names[0].matchAll(/[-_.]/g)].map(({ index }) => names[0].slice(index))
-    .find((end) => names.every((name) => name.length > end.length && name.endsWith(end)));
-  return shared && new Set(names).size > 1 ? names.map((name) => `${name.slice(0, -shared.length)}…`) : names;
+function tally(texts) {
+  const counts = new Map();
+  for (const text of texts) counts.set(text, (counts.get(text) ?? 0) + 1);
+  return counts;
 }
 
-// `fits(text)` says whether there is room.
+// The longest first.
+const endsOf = (name) => [...name.matchAll(/(?<=.)[-_.]/g)].map(({ index }) => name.slice(index));
+
+// Cuts the words that most of the names that do not fit end in, such as a domain.
+function withoutSharedEnd(names, fits) {
+  const long = names.filter((name) => !fits(name));
+  const counts = tally(long.flatMap(endsOf));
+  const cut = names.map((name) => {
+    const shared = !fits(name) && endsOf(name).find((end) => counts.get(end) > Math.max(1, long.length / 2));
+    return shared ? `${name.slice(0, -shared.length)}…` : name;
+  });
+  const uses = tally(cut);
+  return cut.map((text, index) => (uses.get(text) === 1 ? text : names[index]));
+}
+
+// `fits(text)` says whether there is room. Only names that end alike affect each other's labels.
 export function shorten(whole, fits) {
-  if (whole.every(fits)) return whole;
-  const names = withoutSharedEnd(whole);
+  const names = withoutSharedEnd(whole, fits);
   const ends = names.map((name) => label(name, [], fits));
-  return new Set(ends).size === new Set(names).size ? ends : names.map((name) => label(name, names, fits));
+  const uses = tally(ends);
+  const alike = names.filter((_, index) => uses.get(ends[index]) > 1);
+  return ends.map((end, index) => (uses.get(end) === 1 ? end : label(names[index], alike, fits)));
 }

@@ -1,9 +1,10 @@
 // The tables of silent workers and of those whose state is unheard.
-import { badge, byId, count, duration, element, located, note, plural, render, table, workerLink } from "./common.js";
-import { CANNOT_TELL, allClear, model } from "./model.js";
+import {
+  badge, byId, count, duration, element, located, machineLink, note, plural, rankOf, render, sinceMoved, table, workerLink,
+} from "./common.js";
+import { CANNOT_TELL, allClear, causeOf, model } from "./model.js";
 
 const MAX_ROWS = 100;
-const URGENCY = ["crashed", "stalled", "machine_unheard", "closed", "never_started"];
 
 const expanded = new Set();
 
@@ -26,16 +27,16 @@ function silentEntries(silent) {
     ({ machine: name, cause: "machine_unheard", silent_for_ms: unheard_for_ms }));
   const workers = silent.filter(({ id, cause }) =>
     cause !== "machine_unheard" || !model.unheardMachines.has(model.byId.get(id).machine));
-  const rank = ({ cause }) => URGENCY.indexOf(cause);
+  const rank = (entry) => rankOf(causeOf(entry));
   return [...workers.sort((a, b) => a.id - b.id), ...lostMachines].sort((a, b) => rank(a) - rank(b));
 }
 
 function silentRow(entry) {
-  const verdict = [badge(entry.cause), duration(entry.silent_for_ms)];
+  const verdict = [badge(causeOf(entry)), duration(entry.silent_for_ms)];
   const worker = model.byId.get(entry.id);
   const saved = entry.copies > 0 ? `, state kept on ${plural(entry.copies, "machine")}` : "";
-  if (worker) return [located(workerLink(worker), worker.machine_name + saved), ...verdict, count(entry.unread)];
-  return [`machine ${entry.machine}`, ...verdict, "–"];
+  if (!worker) return [element("span", {}, "machine ", machineLink(entry.machine)), ...verdict, "–"];
+  return [located(workerLink(worker), worker.machine_name + sinceMoved(entry) + saved), ...verdict, count(entry.unread)];
 }
 
 function unheardRow({ id, unheard_for_ms, unread }) {

@@ -1,14 +1,15 @@
 // The zoomable heat map. The server samples each viewport into a tile. While the next tile is on
 // its way the last ones are stretched into place, so moving never waits for the network.
-import { STATES, ask, byId, count, duration, oneAtATime, render } from "./common.js";
+import { STATES, ask, byId, count, duration, oneAtATime, rankOf, render } from "./common.js";
 import { shorten } from "./labels.js";
-import { model, selectedWorker, stateOf } from "./model.js";
+import { describeWorker, model, selectedWorker, stateOf } from "./model.js";
 import { colourOf } from "./palette.js";
 
 const SAMPLES = 200;
 const MIN_SPAN = 8;
 const MARGIN = 38; // For the axis labels and the strips of silent workers.
 const STRIP = 6;
+const REACH = 6; // How far beside a mark a click still picks it.
 const LINE = 12; // Of a label.
 const isCoarse = () => matchMedia("(pointer: coarse)").matches;
 const HINT = "Each row is what one worker knows. " + (isCoarse()
@@ -26,6 +27,7 @@ let side = 0; // Of the cells' square, in CSS pixels.
 let tile = null;
 let overview = null; // The last tile of the whole fleet, which fills what a move uncovers.
 let cursor = null; // The cell that the readout describes, in positions.
+let pointedMark = null; // Or the worker whose mark it describes.
 let drawPending = false;
 
 const clamp = (value, least, most) => Math.max(least, Math.min(most, value));
@@ -94,6 +96,10 @@ function requestDraw() {
   drawPending = true;
 }
 
+// The workers that are marked on the edges, the most urgent last.
+const marked = () => [model.unheard, model.heldUp, model.backlogs, model.crashLoops, model.silent]
+  .flatMap((flagged) => [...flagged.keys()]).map((id) => ({ id, rank: rankOf(stateOf(id)) })).sort((a, b) => b.rank - a.rank);
+
 // Draws along the top edge; the caller turns the context for the left edge.
 function drawAxis(context, first, title, flipped) {
   const last = Math.min(Math.ceil(first + viewport.span), total) - 1;
@@ -106,9 +112,7 @@ function drawAxis(context, first, title, flipped) {
     context.fillRect(flipped ? side - to : from, -STRIP - 2, to - from, STRIP);
   };
   // Sampling may skip a single worker; its mark here is never skipped.
-  for (const flagged of [model.unheard, model.heldUp, model.backlogs, model.crashLoops, model.silent]) {
-    for (const id of flagged.keys()) mark(id, stateColours.get(stateOf(id)));
-  }
+  for (const { id } of marked()) mark(id, stateColours.get(stateOf(id)));
   if (selectedWorker()) mark(selectedWorker().id, themeColour("text"));
 
   context.fillStyle = themeColour("muted");
@@ -199,6 +203,7 @@ export function cursorCell() {
 }
 
 function describe(cell) {
+  if (pointedMark) return describeWorker(pointedMark);
   if (!cell) return HINT;
   const [knower, subject] = [cell.knower.name, cell.subject.name];
   if (cell.behind === null) return `Nothing is known of what ${knower} knows of ${subject}.`;
@@ -226,7 +231,19 @@ export function zoom(factor, { x, y } = cursorPlace() ?? { x: side / 2, y: side 
   move(viewport.row + y * shift, viewport.column + x * shift, span);
 }
 
+// The worker whose mark is at a place on either edge. Of marks that are too narrow to aim at, it is
+// the most urgent nearby.
+export function markAt({ x, y }) {
+  if ((x < 0) === (y < 0)) return null;
+  const position = y < 0 ? viewport.column + x / scale() : viewport.row + y / scale();
+  const distance = ({ id }) => Math.abs(model.byId.get(id).position + 0.5 - position) * scale();
+  const [best] = marked().filter((mark) => distance(mark) <= Math.max(REACH, scale() / 2))
+    .sort((a, b) => a.rank - b.rank || distance(a) - distance(b));
+  return best ? model.byId.get(best.id) : null;
+}
+
 export function pointAt(point) {
+  pointedMark = point && markAt(point);
   cursor = point && point.x >= 0 && point.y >= 0
     ? { row: viewport.row + point.y / scale(), column: viewport.column + point.x / scale() } : null;
   requestDraw();

@@ -1,5 +1,5 @@
 // The latest answers about the fleet, indexed for the page's parts.
-import { ask, selectedName, workerLink } from "./common.js";
+import { STATES, ask, count, selectedMachineName, selectedName, sinceMoved, workerLink } from "./common.js";
 
 const indexed = (entries) => new Map(entries.map((entry) => [entry.id, entry]));
 
@@ -9,8 +9,10 @@ export const model = {
   byId: new Map(),
   byName: new Map(),
   machines: new Map(),
+  machinesByName: new Map(),
   view: null,
   silent: new Map(), // By the fleet's threshold.
+  neverStarted: 0, // Of those.
   unheard: new Set(), // Only those that are not silent as well.
   listed: { silent: [], unheard: [] }, // By the lists' own thresholds, and for nothing else.
   excused: new Set(),
@@ -34,21 +36,26 @@ function setMembers({ version, workers, machines: all }) {
     machines.get(id).workers.push(worker);
     worker.position = position;
   });
-  const byName = new Map(workers.map((worker) => [worker.name, worker]));
-  Object.assign(model, { version, workers, machines, byName, byId: indexed(workers) });
+  const named = (entries) => new Map([...entries].map((entry) => [entry.name, entry]));
+  Object.assign(model,
+    { version, workers, machines, byName: named(workers), machinesByName: named(machines.values()), byId: indexed(workers) });
 }
+
+// A key of STATES. A worker that a reboot took is trouble of another order than one that never ran.
+export const causeOf = ({ cause, incarnation }) => (cause === "never_started" && incarnation ? "not_restarted" : cause);
 
 export async function refreshModel(thresholds) {
   const fleet = await ask("fleet", thresholds);
   if (fleet.members_version !== model.version) setMembers(await ask("members"));
-  // The fleet file may have changed between the two answers. An agent that waits for witnesses has
-  // heard nobody yet, so what it lists says nothing of the workers.
-  const hasListened = fleet.view.agent !== "waiting";
+  // The fleet file may have changed between the two answers. Until an agent that waits for witnesses
+  // has listened to the others, what it lists says nothing of the workers.
+  const hasListened = fleet.view.agent !== "waiting" || fleet.view.reliable_in_view;
   const isKnown = ({ id }) => hasListened && model.byId.has(id);
   model.view = fleet.view;
   model.excused = new Set(fleet.excused.filter((id) => isKnown({ id })));
   model.silent = indexed(fleet.flagged.filter(isKnown));
-  model.unheardIsReliable = fleet.unheard_reliable;
+  model.neverStarted = [...model.silent.values()].filter((entry) => causeOf(entry) === "never_started").length;
+  model.unheardIsReliable = fleet.unheard_reliable_in_view;
   const isOnlyUnheard = ({ id }) => model.unheardIsReliable && isKnown({ id }) && !model.silent.has(id);
   model.unheard = new Set(fleet.flagged_unheard.filter((id) => isOnlyUnheard({ id })));
   model.listed = { silent: fleet.silent.filter(isKnown), unheard: fleet.unheard.filter(isOnlyUnheard) };
@@ -68,14 +75,17 @@ export async function refreshModel(thresholds) {
 
 export const CANNOT_TELL = "This cannot be told now: this machine's own view is not reliable.";
 
-export const isTrusted = () => ["whole", "partial"].includes(model.view.quality);
+export const isTrusted = () => ["whole", "partial", "in_view"].includes(model.view.quality);
+
+export const unheardShare = () =>
+  `${count(model.unheardMachines.size)} of ${count(model.view.machines - model.view.machines_excused)} machines`;
 
 // Finding no trouble means that there is none only in a view that can be trusted.
 export const allClear = (words) => (isTrusted() ? words : CANNOT_TELL);
 
 // A key of STATES.
 export function stateOf(id) {
-  if (model.silent.has(id)) return model.silent.get(id).cause;
+  if (model.silent.has(id)) return causeOf(model.silent.get(id));
   if (model.excused.has(id)) return "excused";
   if (!isTrusted()) return "unknown";
   if (model.crashLoops.has(id)) return "crash_loop";
@@ -88,3 +98,7 @@ export function stateOf(id) {
 export const linkTo = (id, name = `worker ${id}`) => (model.byId.has(id) ? workerLink(model.byId.get(id)) : name);
 
 export const selectedWorker = () => model.byName.get(selectedName());
+export const selectedMachine = () => model.machinesByName.get(selectedMachineName());
+
+export const describeWorker = ({ id, name, machine_name }) =>
+  `${name} on ${machine_name}${sinceMoved(model.silent.get(id) ?? {})}: ${STATES[stateOf(id)].label}`;

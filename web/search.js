@@ -1,6 +1,6 @@
-// Finds the workers that have every word in their own or their machine's name, and the machines
-// that have no worker to stand for them.
-import { badge, byId, count, element, note, render, workerLink } from "./common.js";
+// Finds the workers that have every word in their own or their machine's name. A word that is a
+// machine's whole name stands for that machine alone, so that "m2" does not find "m20".
+import { badge, byId, count, element, machineLink, note, plural, render, workerLink } from "./common.js";
 import { highlight } from "./fleet.js";
 import { model, stateOf } from "./model.js";
 
@@ -19,18 +19,27 @@ function find(typed) {
   // Two names may differ only in case.
   const exactness = ({ name }) =>
     [text, ...words].includes(name.toLowerCase()) + [typed, ...typed.split(/\s+/)].includes(name);
-  const bare = [...model.machines.values()].filter(({ workers }) => workers.length === 0)
-    .map(({ id, name }) => ({ name, machine: id, machine_name: name, isMachine: true }));
-  return [...model.workers, ...bare]
-    .filter(({ name, machine_name }) => words.every((word) => `${name} ${machine_name}`.toLowerCase().includes(word)))
-    .sort((a, b) => exactness(b) - exactness(a));
+  const machines = [...model.machines.values()];
+  const wholeNames = new Set(machines.map(({ name }) => name.toLowerCase()));
+  const isOn = (machine, word) => (wholeNames.has(word) ? machine.toLowerCase() === word : machine.toLowerCase().includes(word));
+  // Otherwise a machine's workers stand for it.
+  const isListed = (machine) => exactness(machine) > 0 || machine.workers.length === 0;
+  return [
+    ...model.workers.filter(({ name, machine_name }) =>
+      words.every((word) => name.toLowerCase().includes(word) || isOn(machine_name, word))),
+    ...machines.filter((machine) => isListed(machine) && words.every((word) => isOn(machine.name, word)))
+      .map((machine) => ({ ...machine, machine: machine.id, isMachine: true })),
+  ].sort((a, b) => exactness(b) - exactness(a));
 }
 
-const machineCells = ({ name, machine }) => [element("span", {}, name), element("small", {}, "has no workers"),
+const untabbed = (link) => Object.assign(link, { tabIndex: -1 });
+
+const machineCells = ({ name, machine, workers }) => [untabbed(machineLink(name)),
+  element("small", {}, `a machine with ${plural(workers.length, "worker")}`),
   ...(model.unheardMachines.has(machine) ? [badge("machine_unheard")] : [])];
 
-const workerCells = (worker) => [Object.assign(workerLink(worker), { tabIndex: -1 }),
-  element("small", {}, worker.machine_name), badge(stateOf(worker.id))];
+const workerCells = (worker) => [untabbed(workerLink(worker)),
+  element("small", {}, untabbed(machineLink(worker.machine_name))), badge(stateOf(worker.id))];
 
 const option = (entry, index) =>
   element("div", { id: `option-${index}`, role: "option", ariaSelected: index === active },

@@ -1,11 +1,13 @@
 // The selected worker: its life, who knows most about it, and who read its last messages.
 import {
-  STATES, ask, badge, byId, count, duration, element, located, note, plural, render, selectedName, table,
+  STATES, ask, badge, byId, count, duration, element, isEarlier, located, machineLink, note, plural, render,
+  selectedMachineName, selectedName, sinceMoved, table,
 } from "./common.js";
 import {
-  SLOW_HEADINGS, STUCK_HEADINGS, feedersOf, incidentCells, oldestOf, slowRow, streakOf, stuckRow, trend,
+  SLOW_HEADINGS, STUCK_HEADINGS, feedersOf, gapNote, incidentRow, oldestOf, slowRow, streakOf, stuckRow, trend,
 } from "./health.js";
-import { isTrusted, linkTo, model, selectedWorker, stateOf } from "./model.js";
+import { machinePanel } from "./machine.js";
+import { causeOf, isTrusted, linkTo, model, selectedWorker, stateOf } from "./model.js";
 
 const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
 const heading = (title, explanation) => element("h3", {}, title, element("small", {}, explanation));
@@ -14,7 +16,7 @@ const heading = (title, explanation) => element("h3", {}, title, element("small"
 function savedState({ stamp, bytes, machines, newer, out_of_reach, error }, presence) {
   if (error) return [["Published state", `not known: ${error}`]];
   if (!stamp) return newer || out_of_reach ? [["Published state", "out of reach"]] : [];
-  const earlier = stamp.incarnation < presence.incarnation ? ", of an earlier incarnation" : "";
+  const earlier = isEarlier(stamp, presence) ? ", of an earlier incarnation" : "";
   return [["Published state", `${plural(bytes, "byte")}${earlier}`],
     ["Kept on", element("div", {}, ...machines.map((name) => element("div", {}, name)))],
     ["Version", `event ${count(stamp.event)} of incarnation ${stamp.incarnation}`],
@@ -43,7 +45,7 @@ function facts({ presence, newest, published, busy_for_ms, queue }) {
     ["Incarnation", presence.incarnation ?? "none known"],
     ["Restarts", count(presence.restarts)],
     ...(loop ? [["Crash loop", streakOf(loop)]] : []),
-    ["Unread messages", count(presence.unread)],
+    ["Unread messages", count((backlog ?? presence).unread)],
     ...(backlog ? [["Oldest unread", oldestOf(backlog)], ["Trend", trend(backlog)],
       ["Filled by", feedersOf(backlog)]] : []),
     ...(queue ? queueFacts(queue) : []),
@@ -64,8 +66,16 @@ const holdups = ({ stuck, slow, feeds }, worker) => [
     feeds.map(({ id, messages, oldest_unread_ms }) => [linkTo(id), count(messages), duration(oldest_unread_ms)])),
 ];
 
+// The panel is too narrow for a third column.
+function ownIncidentRow(incident) {
+  const [who, what, when] = incidentRow(incident);
+  const machine = incident.machine_name !== undefined ? [element("small", { className: "whose" }, who)] : [];
+  return [element("span", {}, ...machine, what), when];
+}
+
 const ownHistory = ({ history, history_is_cut: isCut }) => [
-  ...section("History", "of it and its machine", ["What", "When"], history.map(incidentCells)),
+  ...section("History", "of it and its machine", ["What", "When"], history.map(ownIncidentRow)),
+  ...[gapNote(history)].filter(Boolean).map(note),
   ...(isCut ? [note(`Only the latest ${history.length} are shown.`)] : []),
 ];
 
@@ -89,7 +99,7 @@ const ageOf = ({ age_ms }) => duration(age_ms);
 // Unlike a holder, a keeper may well have the state of an earlier incarnation.
 function keepersOf({ freshest: { keepers }, presence }) {
   const event = ({ stamp }) => (stamp === null ? "unchecked"
-    : (stamp.incarnation < presence.incarnation ? "earlier, " : "") + count(stamp.event));
+    : (isEarlier(stamp, presence) ? "earlier, " : "") + count(stamp.event));
   return keepers.length === 0 ? []
     : ranking("Keepers", "say that they keep its state", keepers, { Event: event, Age: ageOf });
 }
@@ -105,8 +115,9 @@ const machinesBehind = ({ machines_behind: behind }) => (behind === 0 ? []
   : [element("p", { className: "note warning" },
     `News from ${plural(behind, "machine")} is behind, so there may be better ones than those below.`)]);
 
-const doubt = ({ reliable }) => (reliable ? [] : [element("p", { className: "note warning" },
-  "This answer is not reliable now, so there may be better ones than those below.")]);
+const doubt = ({ reliable, reliable_in_view: isInView }) => (reliable ? [] : [element("p", { className: "note warning" },
+  isInView ? "These are the best on the machines that are heard. The others may have better ones."
+    : "This answer is not reliable now, so there may be better ones than those below.")]);
 
 function rankings({ holders, readers, lost_reader }) {
   return [
@@ -134,6 +145,7 @@ export async function refreshWorker() {
 }
 
 export function drawWorker() {
+  if (selectedMachineName()) return render(byId("worker"), ...machinePanel());
   const { worker, answer } = latest ?? {};
   if (!worker) {
     const hint = selectedName() ? `The fleet has no worker named ${selectedName()}.`
@@ -141,10 +153,11 @@ export function drawWorker() {
     return render(byId("worker"), element("h2", {}, "Worker"), note(hint));
   }
   const { cause, excused } = answer.presence;
-  const own = excused ? "excused" : cause !== "none" && cause;
+  const own = excused ? "excused" : cause !== "none" && causeOf(answer.presence);
   const state = (isTrusted() && own) || stateOf(worker.id);
   render(byId("worker"),
-    element("h2", {}, worker.name, element("small", {}, `on ${worker.machine_name}`), badge(state)),
+    element("h2", {}, worker.name,
+      element("small", {}, "on ", machineLink(worker.machine_name), sinceMoved(answer.presence)), badge(state)),
     note(STATES[state].meaning),
     facts(answer),
     ...holdups(answer, worker),

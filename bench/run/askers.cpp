@@ -254,7 +254,7 @@ void play_dashboard(Stage& stage, Queries& queries) {
     if (count % (kTurnsInSecond / 10) == 0) board.write(timed);
     const RunTime asked_at = timed.time;
     const RunTime answered_at = asked_at + timed.span();
-    const bool reliable = silent.coverage.reliable;
+    const bool reliable = silent.coverage.reliable_in_view;
 
     for (const Presence& entry : silent.workers) {
       flagged.add(entry, answered_at, asked_at);

@@ -276,8 +276,15 @@ void Loop::on_cpu_sample(CpuSample sample) {
 
 void Loop::refuse_file(std::string_view kind, const Error& error) {
   ++host_.node().metrics().fleet_reloads_refused;
+  refused_files_.insert(kind);
+  host_.node().metrics().files_refused = refused_files_.size();
   log_.write(LogLevel::error, fmt::format("the changed {} is refused, and the old one stays: {}",
                                           kind, error.message()));
+}
+
+void Loop::accept_file(std::string_view kind) {
+  refused_files_.erase(kind);
+  host_.node().metrics().files_refused = refused_files_.size();
 }
 
 void Loop::on_fleet_file(Result<Fleet> fleet) {
@@ -303,6 +310,7 @@ void Loop::on_fleet_file(Result<Fleet> fleet) {
     return refuse_file("fleet file", reloaded.error());
   }
 
+  accept_file("fleet file");
   file_watcher_->follow_key_file(key_file);
   const MachineEntry before = std::exchange(machine_, machine);
   if (machine.listen != before.listen) {
@@ -336,6 +344,7 @@ void Loop::move_listener() {
 
 void Loop::on_key_file(const Result<std::vector<Key>>& keys) {
   if (!keys) return refuse_file("key file", keys.error());
+  accept_file("key file");
   host_.connections().set_keys(*keys);
   log_.info(fmt::format("the key file changed; keys accepted: {}", keys->size()));
 }

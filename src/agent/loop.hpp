@@ -1,6 +1,8 @@
 // The agent's event loop. It is made, run and ended on one thread.
 #pragma once
 
+#include <set>
+
 #include "agent/file_watcher.hpp"
 #include "agent/metrics_port.hpp"
 #include "agent/system_host.hpp"
@@ -42,6 +44,7 @@ class Loop final : public FileEvents {
   void on_run_folder_removed() override;
   void on_cpu_sample(CpuSample sample) override;
   void refuse_file(std::string_view kind, const Error& error);
+  void accept_file(std::string_view kind);
 
   const MachineFolders folders_;
   const std::shared_ptr<LoopQueue> queue_;
@@ -62,6 +65,7 @@ class Loop final : public FileEvents {
   std::optional<Time> stopping_since_;
   bool has_withdrawn_ = false;
   bool has_blamed_disk_ = false;
+  std::set<std::string_view> refused_files_;  // By kind.
   Time reload_at_ = kEndOfTime;
   Time sampled_at_ = 0;
   Time cpu_time_ = 0;  // This thread's, by then.

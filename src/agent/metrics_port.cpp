@@ -1,7 +1,5 @@
 #include "agent/metrics_port.hpp"
 
-#include "http/excused_machines.hpp"
-
 namespace hearsay::agent {
 
 Result<> MetricsPort::serve_on(const std::string& address, bool must_leave) {
@@ -42,7 +40,11 @@ Result<> MetricsPort::start(const std::string& address) {
           return observer_->members_from(first, most);
         });
       },
-      [this](const Status& status) { return http::excused_machines(*observer_, status).size(); },
+      [this](const Status& status) {
+        return http::machine_figures(*observer_, status, [this](MachineId id) {
+          return observer_->directory().machine_name(id);
+        });
+      },
       [this] { return is_stopping_.load(); });
   if (!server) return fail(server.error());
   server_ = std::move(*server);

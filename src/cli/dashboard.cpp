@@ -32,7 +32,13 @@ Exit run(const Options& options) {
     names.learn(id);
     return names.worker(id);
   };
-  auto started = http::Dashboard::start(*observer, options.listen, {machine_name, worker_name});
+  const auto has_moved_since = [&](const Presence& presence) {
+    const std::scoped_lock lock(names_mutex);
+    names.reload();
+    return names.has_moved_since(presence);
+  };
+  auto started = http::Dashboard::start(*observer, options.listen,
+                                        {machine_name, worker_name, has_moved_since});
   if (!started && started.error().code == Errc::bad_config) {
     throw Failure(Exit::usage, "--listen: " + started.error().message());
   }

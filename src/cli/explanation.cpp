@@ -49,7 +49,7 @@ std::string describe_life(const Names& names, const Presence& presence) {
     since = fmt::format("for {}, since {}", rough(age), utc_time(age));
   }
   return fmt::format(fmt::runtime(pattern), fmt::arg("worker", names.worker(presence.worker)),
-                     fmt::arg("machine", names.home_of(presence.worker)), fmt::arg("when", when),
+                     fmt::arg("machine", names.home_of(presence)), fmt::arg("when", when),
                      fmt::arg("since", since));
 }
 
@@ -99,9 +99,14 @@ void describe_knowledge(const Names& names, const Explanation& explanation,
     lines.push_back(fmt::format("{} keeps its newest state: {}{}.", who(names, keepers[0]),
                                 describe(keepers[0].stamp), is_earlier ? ", an earlier one" : ""));
   }
-  if (!explanation.current.coverage.reliable ||
-      (explanation.current.holders.empty() && !explanation.previous.coverage.reliable)) {
+  const auto is = [&](bool Coverage::*sure) {
+    return explanation.current.coverage.*sure &&
+           (!explanation.current.holders.empty() || explanation.previous.coverage.*sure);
+  };
+  if (!is(&Coverage::reliable_in_view)) {
     lines.emplace_back("Who has heard of it or keeps its state is not reliably known here.");
+  } else if (!is(&Coverage::reliable)) {
+    lines.emplace_back("Workers on the machines that are unheard may know more of it.");
   }
 }
 
@@ -120,9 +125,10 @@ std::string describe_backlog(const Explanation& explanation) {
 void describe_health(const Names& names, const Explanation& explanation,
                      std::vector<std::string>& lines) {
   for (const Backlog& backlog : explanation.health.backlogs) {
-    lines.push_back(fmt::format("That is a backlog {} old, {}, and filled by {}.",
-                                rough(backlog.oldest_unread), describe_trend(backlog),
-                                describe_feeders(names, backlog)));
+    lines.push_back(
+        fmt::format("That is a backlog {} old, {}, and filled by {}, of {} when last reported.",
+                    rough(backlog.oldest_unread), describe_trend(backlog),
+                    describe_feeders(names, backlog), backlog.unread));
   }
   const std::vector<Slowness>& slow = explanation.health.slow;
   for (const Slowness& one : std::span(slow).first(std::min(slow.size(), kSlownessShown)))

@@ -7,22 +7,27 @@
 
 #include "cli/command.hpp"
 #include "cli/table.hpp"
+#include "http/excused_machines.hpp"
 #include "http/hearers.hpp"
 
 namespace hearsay::cli {
 namespace {
 
-// An unheard machine takes one row, after the others, so that a cut does not bury a crash.
-Table silent_table(const Names& names, const Silent& silent) {
+// An unheard machine takes one row. Those and the workers that never started come last, so that
+// they do not bury a crash.
+Table silent_table(const Names& names, const Silent& silent, std::span<const MachineStatus> lost) {
   Table table({"SILENT", "MACHINE", "CAUSE", "FOR"});
   const auto add = [&](const std::string& who, const Presence& presence) {
-    table.add({who, names.home_of(presence.worker), std::string(name(presence.cause)),
+    table.add({who, names.home_of(presence), std::string(name(presence.cause)),
                rough(presence.silent_for)});
   };
   std::map<std::string, std::vector<Presence>> unheard;
+  std::vector<Presence> unstarted;
   for (const Presence& presence : silent.workers) {
     if (presence.cause == Cause::machine_unheard) {
-      unheard[names.home_of(presence.worker)].push_back(presence);
+      unheard[names.home_of(presence)].push_back(presence);
+    } else if (presence.incarnation == 0) {
+      unstarted.push_back(presence);
     } else {
       add(names.worker(presence.worker), presence);
     }
@@ -32,7 +37,25 @@ Table silent_table(const Names& names, const Silent& silent) {
     add(workers.size() == 1 ? names.worker(latest.worker) : counted(workers.size(), "worker"),
         latest);
   }
+  for (const MachineStatus& one : lost) {
+    if (const std::string machine = names.machine(one.machine); !unheard.contains(machine))
+      table.add({"-", machine, std::string(name(Cause::machine_unheard)), rough(one.unheard_for)});
+  }
+  for (const Presence& presence : unstarted) add(names.worker(presence.worker), presence);
   return table;
+}
+
+void print_lost(const Names& names, const Status& status, std::span<const MachineStatus> lost) {
+  constexpr std::size_t kMostNamed = 8;
+  if (lost.empty()) return;
+  std::vector<std::string> named;
+  for (const MachineStatus& one : lost.first(std::min(lost.size(), kMostNamed)))
+    named.push_back(names.machine(one.machine));
+  const std::size_t heard = std::ranges::count(status.machines, true, &MachineStatus::heard);
+  fmt::print(
+      "{}: {}{}.\n", describe_unheard(lost.size(), lost.size() + heard), fmt::join(named, ", "),
+      lost.size() > kMostNamed ? fmt::format(" and {} more, listed below", lost.size() - kMostNamed)
+                               : "");
 }
 
 // A rate that whole messages a second would round away is given by the minute.
@@ -67,8 +90,9 @@ std::string describe_holdup(const Names& names, const Slowness& slow) {
   return "a starved machine: the agent of " + machine + " is kept from running";
 }
 
-void print_health(const Names& names, Health health, const Silent& silent) {
-  Table flagged = silent_table(names, silent);
+void print_health(const Names& names, Health health, const Silent& silent,
+                  std::span<const MachineStatus> lost) {
+  Table flagged = silent_table(names, silent, lost);
   Table loops({"CRASH LOOP", "MACHINE", "CRASHES", "FIRST", "LAST"});
   for (const CrashLoop& loop : health.crash_loops) {
     loops.add({names.worker(loop.worker), names.home_of(loop.worker), std::to_string(loop.crashes),
@@ -109,6 +133,14 @@ Exit show_health(const ViewOptions& options) {
     const Presence presence = observer->presence(member.id);
     if (presence.is_silent()) silent.workers.push_back(presence);
   }
+  // One that hears nobody, or is not listening, cannot tell whose fault that is.
+  const Status status = observer->status();
+  std::vector<MachineStatus> lost;
+  if (status.coverage.reliable_in_view) lost = http::lost_machines(*observer, status);
+  const auto lost_json = [](const Names& known, const MachineStatus& one) {
+    return Json{{"machine", known.machine(one.machine)},
+                {"unheard_for_ms", milliseconds(one.unheard_for)}};
+  };
   const auto list = [&](const auto& items, auto convert) {
     return array_of(items, [&](const auto& item) { return convert(names, item); });
   };
@@ -118,13 +150,15 @@ Exit show_health(const ViewOptions& options) {
   };
   if (options.json) {
     print_json({{"silent", list(silent.workers, presence_json)},
+                {"unheard_machines", list(lost, lost_json)},
                 {"crash_loops", list(health.crash_loops, crash_loop_json)},
                 {"backlogs", list(health.backlogs, backlog_json)},
                 {"slow", list(health.slow, slowness_json)},
                 {"busy", list(health.busy, busy_json)},
                 {"coverage", coverage_json(health.coverage)}});
   } else {
-    print_health(names, health, silent);
+    print_lost(names, status, lost);
+    print_health(names, health, silent, lost);
   }
   return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty() &&
                      health.slow.empty(),
@@ -154,6 +188,11 @@ Exit show_history(const HistoryOptions& options) {
   return verdict(true, health.coverage, names, *observer);
 }
 
+bool marks_gap(const Names& names, const Incident& incident) {
+  return http::marks_gap(incident,
+                         static_cast<MachineId>(names.agent().view.view().header->machine));
+}
+
 std::string subject_of(const Names& names, const Incident& incident) {
   return incident.is_about_machine() ? names.machine(incident.subject)
                                      : names.worker(incident.subject);
@@ -180,11 +219,15 @@ std::string describe_feeders(const Names& names, const Backlog& backlog) {
 }
 
 std::string describe(const Names& names, const Incident& incident) {
-  return fmt::format(
-      "{} {} {}{}", utc_time(incident.age), subject_of(names, incident), name(incident.kind),
-      incident.times > 1
-          ? fmt::format(" {} times since {}", incident.times, utc_time(incident.first_age))
-          : "");
+  std::string text = fmt::format("{} {} {}", utc_time(incident.age), subject_of(names, incident),
+                                 name(incident.kind));
+  if (incident.times > 1 || incident.first_age != incident.age)
+    text +=
+        fmt::format(" {} since {}", counted(incident.times, "time"), utc_time(incident.first_age));
+  if (!marks_gap(names, incident)) return text;
+  return text + (incident.kind == Incident::Kind::machine_lost
+                     ? " (this agent was away: stalls and closes may be missing from here on)"
+                     : " (the gap ends)");
 }
 
 std::string describe(const Names& names, const Slowness& slow) {
@@ -229,6 +272,7 @@ Json incident_json(const Names& names, const Incident& incident) {
           {"kind", name(incident.kind)},
           {incident.is_about_machine() ? "machine" : "worker", subject_of(names, incident)},
           {"times", incident.times},
+          {"gap", marks_gap(names, incident)},
           {"first", utc_time(incident.first_age)}};
 }
 

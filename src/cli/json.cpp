@@ -18,7 +18,8 @@ Json coverage_json(const Coverage& coverage) {
   return object_of({{"machines_heard", coverage.machines_heard},
                     {"machines", coverage.machines},
                     {"agent_age_ms", milliseconds(coverage.agent_age)},
-                    {"reliable", coverage.reliable}});
+                    {"reliable", coverage.reliable},
+                    {"reliable_in_view", coverage.reliable_in_view}});
 }
 
 Json presence_json(const Names& names, const Presence& presence) {
@@ -29,6 +30,7 @@ Json presence_json(const Names& names, const Presence& presence) {
                     {"silent_for_ms", milliseconds(presence.silent_for)},
                     {"unheard_for_ms", milliseconds(presence.unheard_for)},
                     {"report_age_ms", milliseconds(presence.report_age)},
+                    {"moved_since", names.has_moved_since(presence)},
                     {"restarts", presence.restarts},
                     {"unread", presence.unread},
                     {"optional", presence.optional}});
@@ -53,7 +55,8 @@ Json freshest_json(const Names& names, const Freshest& answer) {
         answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()},
        {"earlier", incarnation_json(answer.earlier)},
        {"machines_behind", answer.machines_behind},
-       {"reliable", answer.coverage.reliable}});
+       {"reliable", answer.coverage.reliable},
+       {"reliable_in_view", answer.coverage.reliable_in_view}});
 }
 
 Json state_json(const Names& names, const std::string& worker, const State& state) {

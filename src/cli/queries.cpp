@@ -143,7 +143,7 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
     table.add({names.worker(answer.subject), winner(answer.holders), winner(answer.readers) + lost,
                winner(answer.keepers),
                describe(newest) + (is_earlier ? " (an earlier one)" : "") +
-                   (answer.coverage.reliable ? "" : " (not reliable)"),
+                   (answer.coverage.reliable_in_view ? "" : " (not reliable)"),
                brief_published(names, published, answer.subject)});
   }
   table.print();
@@ -206,8 +206,8 @@ Exit freshest(const FreshestQuery& options) {
     fmt::print("Machines whose claims are late, and may be better than these: {}\n",
                answers.front().machines_behind);
   }
-  const auto unsure =
-      std::ranges::find_if(answers, [](const Freshest& one) { return !one.coverage.reliable; });
+  const auto unsure = std::ranges::find_if(
+      answers, [](const Freshest& one) { return !one.coverage.reliable_in_view; });
   return verdict(all || !answers.front().holders.empty(),
                  unsure != answers.end() ? unsure->coverage : observer->coverage(), names,
                  *observer);
@@ -235,7 +235,7 @@ Exit silent(const SilentOptions& options) {
   } else {
     Table table({"WORKER", "MACHINE", "CAUSE", "SILENT FOR", "UNHEARD FOR", "RESTARTS", "UNREAD"});
     for (const Presence& presence : answer.workers) {
-      table.add({names.worker(presence.worker), names.home_of(presence.worker),
+      table.add({names.worker(presence.worker), names.home_of(presence),
                  std::string(name(presence.cause)), rough(presence.silent_for),
                  rough(presence.unheard_for), std::to_string(presence.restarts),
                  std::to_string(presence.unread)});
@@ -274,12 +274,13 @@ Exit watch(const WatchOptions& options) {
   const auto observer = observe(names);
   const auto changes = must(observer->watch());
   fmt::print(stderr, "Watching from {}.\n", names.machine(observer->status().machine));
-  bool reliable = true;
+  std::pair reliance{true, true};
   return stream(options.limits, [&](Deadline deadline) {
     // A dead agent reports no changes, which would look like a healthy fleet.
-    if (const Coverage coverage = observer->coverage(); coverage.reliable != reliable) {
-      reliable = coverage.reliable;
-      if (reliable) {
+    const Coverage coverage = observer->coverage();
+    if (const std::pair now{coverage.reliable, coverage.reliable_in_view};
+        std::exchange(reliance, now) != now) {
+      if (coverage.reliable) {
         warn("this view is reliable again");
       } else {
         warn_of(coverage);

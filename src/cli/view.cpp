@@ -70,6 +70,16 @@ std::string Names::home_of(WorkerId id) const {
   return home ? machine(*home) : "?";
 }
 
+bool Names::has_moved_since(const Presence& presence) const {
+  const WorkerEntry* entry = fleet().worker(presence.worker);
+  return entry != nullptr && presence.incarnation != 0 &&
+         presence.incarnation >> kMovesShift < entry->moves;
+}
+
+std::string Names::home_of(const Presence& presence) const {
+  return home_of(presence.worker) + (has_moved_since(presence) ? " (moved there since)" : "");
+}
+
 void Names::take_homes(Queries& agent) {
   for (const Member& member : agent.members()) homes_[member.id] = member.machine;
 }
@@ -106,7 +116,18 @@ std::string describe(const Stamp& stamp) {
   return fmt::format("event {} of incarnation {}", stamp.event, stamp.incarnation);
 }
 
+std::string describe_unheard(std::size_t unheard, std::size_t machines) {
+  return fmt::format("{} of {} machines {} unheard", fmt::group_digits(unheard),
+                     fmt::group_digits(machines), unheard == 1 ? "is" : "are");
+}
+
 void warn_of(const Coverage& coverage) {
+  if (coverage.reliable_in_view) {
+    return warn(
+        fmt::format("this view is right for the {} of {} that it hears, but not reliable for the "
+                    "rest, which may be running",
+                    coverage.machines_heard, counted(coverage.machines, "machine")));
+  }
   warn(fmt::format(
       "this view is not reliable, so the fault may be on this machine: its agent "
       "hears {} of {}, and last updated the answers {} ago",
@@ -121,7 +142,8 @@ Exit verdict(bool yes, const Coverage& coverage) {
 }
 
 Exit verdict(bool yes, const Coverage& coverage, const Names& names, Observer& observer) {
-  if (coverage.reliable || !observer.coverage().reliable) return verdict(yes, coverage);
+  if (coverage.reliable_in_view || !observer.coverage().reliable_in_view)
+    return verdict(yes, coverage);
   flush_output();
   const std::vector<WorkerId> left_out = dynamic_cast<ViewObserver&>(observer).left_out();
   warn(left_out.empty()

@@ -33,6 +33,10 @@ class Names {
   [[nodiscard]] std::vector<std::string> machines(std::span<const MachineId> ids) const;
   [[nodiscard]] std::optional<MachineId> home_id(WorkerId id) const;
   [[nodiscard]] std::string home_of(WorkerId id) const;
+  // Whether the worker has been moved since the incarnation that the entry is about.
+  [[nodiscard]] bool has_moved_since(const Presence& presence) const;
+  // Its home, marked if that is not where that incarnation ran.
+  [[nodiscard]] std::string home_of(const Presence& presence) const;
   // From now on, a worker's home is where it was last heard to start, if that is news.
   void take_homes(Queries& agent);
 
@@ -55,6 +59,9 @@ std::optional<Status> local_status(const Finder& finder, const MachineEntry& mac
 
 // "event 7 of incarnation 12", or "nothing".
 std::string describe(const Stamp& stamp);
+
+// "600 of 1,000 machines are unheard".
+std::string describe_unheard(std::size_t unheard, std::size_t machines);
 
 // For a view that is not reliable.
 void warn_of(const Coverage& coverage);

@@ -47,6 +47,11 @@ bool Directory::has_moved_since(WorkerId id, Incarnation incarnation, std::uint6
   return entry != nullptr && incarnation >> kMovesShift < entry->moves;
 }
 
+std::string Directory::machine_name(MachineId id) const {
+  const std::lock_guard lock(mutex_);
+  return names_.machine_name(id);
+}
+
 std::string Directory::worker_name(WorkerId id) const {
   const std::lock_guard lock(mutex_);
   const NameTable::Entry* entry = names_->worker(id);

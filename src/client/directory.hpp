@@ -26,6 +26,7 @@ class Directory {
   bool has_moved_since(WorkerId id, Incarnation incarnation, std::uint64_t digest);
   // Empty if there is none, or it is retired.
   [[nodiscard]] std::string worker_name(WorkerId id) const;
+  [[nodiscard]] std::string machine_name(MachineId id) const;
 
  private:
   const Site site_;

@@ -45,6 +45,7 @@ std::size_t number(const Request& request, const std::string& name, std::size_t 
 
 std::string_view quality_of(const Status& status, std::size_t excused) {
   const Coverage& coverage = status.coverage;
+  if (coverage.reliable_in_view && !coverage.reliable) return "in_view";
   if (status.state != AgentState::running || coverage.agent_age >= std::chrono::seconds(1)) {
     return "stale";
   }
@@ -54,6 +55,8 @@ std::string_view quality_of(const Status& status, std::size_t excused) {
 
 Json view_json(const Status& status, std::size_t excused, const FleetNames& names) {
   return {{"quality", quality_of(status, excused)},
+          {"reliable", status.coverage.reliable},
+          {"reliable_in_view", status.coverage.reliable_in_view},
           {"machine", status.machine},
           {"machine_name", names.machine(status.machine)},
           {"agent", name(status.state)},
@@ -103,21 +106,20 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
   const milliseconds silent(number(request, "silent_ms", 1000, 1, kMaxThresholdMs));
   const milliseconds unheard(number(request, "unheard_ms", kUnheardMs, 1, kMaxThresholdMs));
   Json machines = Json::array();
-  const std::vector<MachineId> scaled_in = excused_machines(queries, status);
-  for (const MachineStatus& machine : status.machines) {
-    if (machine.heard || std::ranges::binary_search(scaled_in, machine.machine)) continue;
+  for (const MachineStatus& machine : lost_machines(queries, status)) {
     machines.push_back({{"id", machine.machine},
                         {"name", names.machine(machine.machine)},
                         {"unheard_for_ms", in_ms(machine.unheard_for)}});
   }
   const auto members = members_by_machine(queries);
+  const auto entry_json = [&](const Presence& entry) { return presence_json(entry, names); };
   // The thresholds only choose what to list. A worker's state does not depend on them.
   Json flagged = Json::array();
   Json excused = Json::array();
   for (const Member& member : members) {
     const Presence presence = queries.presence(member.id);
     if (presence.is_silent()) {
-      flagged.push_back(presence_json(presence));
+      flagged.push_back(entry_json(presence));
       if (const State* state = published.version_of(member.id))
         flagged.back()["copies"] = state->copies;
     }
@@ -134,9 +136,11 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"flagged", std::move(flagged)},
           {"flagged_unheard", array_of(flagged_state.workers, std::mem_fn(&Presence::worker))},
           {"excused", std::move(excused)},
-          {"silent", array_of(queries.silent(silent, Silence::life).workers, presence_json)},
-          {"unheard", array_of(unheard_state.workers, presence_json)},
+          {"silent", array_of(queries.silent(silent, Silence::life).workers, entry_json)},
+          {"unheard", array_of(unheard_state.workers, entry_json)},
           {"unheard_reliable", unheard_state.coverage.reliable && flagged_state.coverage.reliable},
+          {"unheard_reliable_in_view",
+           unheard_state.coverage.reliable_in_view && flagged_state.coverage.reliable_in_view},
           {"unheard_machines", std::move(machines)},
           {"backlogs",
            array_of(health.backlogs, [&](auto& each) { return backlog_json(each, names); })},
@@ -144,7 +148,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"stuck_channels", stuck_channels},
           {"slow", slow_json(health.slow, names)},
           {"crash_loops", array_of(health.crash_loops, crash_loop_json)},
-          {"history", history_json(health.history, incidents, names)},
+          {"history", history_json(health.history, incidents, status.machine, names)},
           {"history_is_cut",
            health.history.size() > incidents || health.history.size() == Health::kMostIncidents}};
 }
@@ -163,7 +167,7 @@ Json worker_answer(const Request& request, Queries& queries, const Status& statu
             {"oldest_unread_ms", in_ms(feeding.backlog.oldest_unread)}};
   };
   return {{"name", *name},
-          {"presence", presence_json(found.presence)},
+          {"presence", presence_json(found.presence, names)},
           {"newest", stamp_json(queries.knows(*id))},
           {"published", published_json(published, *id, names.machine)},
           {"freshest", freshest_json(found.current)},
@@ -173,7 +177,7 @@ Json worker_answer(const Request& request, Queries& queries, const Status& statu
           {"stuck", stuck_json(found.stuck, names)},
           {"slow", slow_json(health.slow, names)},
           {"feeds", array_of(found.feeds, feeding_json)},
-          {"history", history_json(health.history, kIncidentsOfAWorker, names)},
+          {"history", history_json(health.history, kIncidentsOfAWorker, status.machine, names)},
           {"history_is_cut", health.history.size() > kIncidentsOfAWorker}};
 }
 

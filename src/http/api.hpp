@@ -14,6 +14,8 @@ namespace hearsay::http {
 struct FleetNames {
   std::function<std::string(MachineId)> machine;
   std::function<std::string(WorkerId)> worker;
+  // Whether the worker has been moved since the incarnation that the entry is about.
+  std::function<bool(const Presence&)> has_moved_since;
 };
 
 // Answers a request for a path under /api/.

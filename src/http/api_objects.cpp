@@ -1,5 +1,7 @@
 #include "http/api_objects.hpp"
 
+#include "http/hearers.hpp"
+
 namespace hearsay::http {
 
 Json in_ms(Duration duration) {
@@ -8,7 +10,7 @@ Json in_ms(Duration duration) {
              : Json(std::chrono::floor<std::chrono::milliseconds>(duration).count());
 }
 
-Json presence_json(const Presence& presence) {
+Json presence_json(const Presence& presence, const FleetNames& names) {
   return {{"id", presence.worker},
           {"incarnation", incarnation_json(presence.incarnation)},
           {"cause", name(presence.cause)},
@@ -17,7 +19,8 @@ Json presence_json(const Presence& presence) {
           {"restarts", presence.restarts},
           {"unread", presence.unread},
           {"report_age_ms", in_ms(presence.report_age)},
-          {"excused", presence.is_excused()}};
+          {"excused", presence.is_excused()},
+          {"moved_since", names.has_moved_since(presence)}};
 }
 
 Json holder_json(const Holder& holder) {
@@ -37,7 +40,8 @@ Json freshest_json(const Freshest& freshest) {
           {"lost_reader",
            freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()},
           {"machines_behind", freshest.machines_behind},
-          {"reliable", freshest.coverage.reliable}};
+          {"reliable", freshest.coverage.reliable},
+          {"reliable_in_view", freshest.coverage.reliable_in_view}};
 }
 
 Json backlog_json(const Backlog& backlog, const FleetNames& names) {
@@ -70,13 +74,15 @@ Json slow_json(const std::vector<Slowness>& all, const FleetNames& names) {
   });
 }
 
-Json history_json(std::vector<Incident> history, std::size_t most, const FleetNames& names) {
+Json history_json(std::vector<Incident> history, std::size_t most, MachineId here,
+                  const FleetNames& names) {
   history.resize(std::min(history.size(), most));
   const Duration since_1970 = std::chrono::system_clock::now().time_since_epoch();
   return array_of(history, [&](const Incident& incident) {
     Json json = {{"kind", name(incident.kind)},
                  {"id", incident.subject},
                  {"times", incident.times},
+                 {"gap", marks_gap(incident, here)},
                  {"first_time_ms", in_ms(since_1970 - incident.first_age)},
                  {"time_ms", in_ms(since_1970 - incident.age)}};
     if (incident.is_about_machine()) {

@@ -7,13 +7,14 @@
 namespace hearsay::http {
 
 Json in_ms(Duration duration);
-Json presence_json(const Presence& presence);
+Json presence_json(const Presence& presence, const FleetNames& names);
 Json holder_json(const Holder& holder);
 Json freshest_json(const Freshest& freshest);
 Json backlog_json(const Backlog& backlog, const FleetNames& names);
 Json crash_loop_json(const CrashLoop& loop);
 Json slow_json(const std::vector<Slowness>& all, const FleetNames& names);
-Json history_json(std::vector<Incident> history, std::size_t most, const FleetNames& names);
+Json history_json(std::vector<Incident> history, std::size_t most, MachineId here,
+                  const FleetNames& names);
 Json stuck_json(const std::vector<StuckChannel>& all, const FleetNames& names);
 Json queue_json(const QueueStatus& queue);
 

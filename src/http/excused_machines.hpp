@@ -1,6 +1,7 @@
-// Machines that have been scaled in, which the metrics and the dashboard do not count as lost.
+// Tells the machines that have been scaled in from those that are lost.
 #pragma once
 
+#include <algorithm>
 #include <hearsay/observer.hpp>
 #include <map>
 
@@ -22,6 +23,16 @@ inline std::vector<MachineId> excused_machines(Queries& queries, const Status& s
     if (verdict.value_or(false)) excused.push_back(machine);
   }
   return excused;
+}
+
+// The other unheard machines, in order of id.
+inline std::vector<MachineStatus> lost_machines(Queries& queries, const Status& status) {
+  const std::vector<MachineId> excused = excused_machines(queries, status);
+  std::vector<MachineStatus> lost = status.machines;
+  std::erase_if(lost, [&](const MachineStatus& one) {
+    return one.heard || std::ranges::binary_search(excused, one.machine);
+  });
+  return lost;
 }
 
 }  // namespace hearsay::http

@@ -26,14 +26,17 @@ struct Explanation : Hearers {
   }
 };
 
-// A backlog names only its top senders, but a sender's own agent knows all that it feeds.
+// A backlog names only its top senders, but a sender's own agent knows all that it feeds. That
+// count is of another moment, so it is held to what the named ones leave.
 inline std::uint64_t share_of(const Backlog& backlog, WorkerId sender,
                               std::span<const Status> agents) {
   const auto named = std::ranges::find(backlog.feeders, sender, &Feeder::sender);
   if (named != backlog.feeders.end()) return named->unread;
+  std::uint64_t rest = backlog.unread;
+  for (const Feeder& feeder : backlog.feeders) rest -= std::min(rest, feeder.unread);
   for (const Status& agent : agents) {
     for (const FedBacklog& fed : agent.fed_backlogs) {
-      if (fed.sender == sender && fed.receiver == backlog.worker) return fed.queued;
+      if (fed.sender == sender && fed.receiver == backlog.worker) return std::min(fed.queued, rest);
     }
   }
   return 0;

@@ -34,8 +34,13 @@ inline Hearers hearers_of(Queries& queries, WorkerId worker) {
           only_about(earlier, [&](Incarnation one) { return one < presence.incarnation; })};
 }
 
-// `health`, with only what is about the worker or its machine. The backlogs are all kept, since it
-// may feed any of them.
+// Whether it is the beginning or the end of a time in which the asker's own agent was away.
+inline bool marks_gap(const Incident& incident, MachineId here) {
+  return incident.is_about_machine() && incident.subject == here;
+}
+
+// `health`, with only what is about the worker or its machine, and the gaps in that record. The
+// backlogs are all kept, since it may feed any of them.
 inline Health health_of(Queries& queries, WorkerId worker) {
   const std::vector<Member> members = queries.members();
   const auto home_of = [&](WorkerId id) {
@@ -51,8 +56,10 @@ inline Health health_of(Queries& queries, WorkerId worker) {
     return slow.machine != machine && home_of(slow.receiver) != machine &&
            home_of(slow.sender) != machine;
   });
+  const MachineId here = queries.status().machine;
   std::erase_if(health.history, [&](const Incident& incident) {
-    return incident.subject != (incident.is_about_machine() ? machine : worker);
+    return incident.subject != (incident.is_about_machine() ? machine : worker) &&
+           !marks_gap(incident, here);
   });
   return health;
 }

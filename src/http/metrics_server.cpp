@@ -141,12 +141,21 @@ void add_health(Exposition& out, const Status& status, bool is_ready) {
   out.gauge("machines", "Machines in the fleet", coverage.machines);
   out.gauge("machines_heard", "Machines heard within the last second", coverage.machines_heard);
   out.gauge("view_reliable", "1 if this machine's answers can be relied on", coverage.reliable);
+  out.gauge("view_reliable_in_view", "1 if they can for the machines that it hears",
+            coverage.reliable_in_view);
   out.gauge("witnesses", "Witnesses in the fleet", witnesses(true) + witnesses(false));
   out.gauge("witnesses_heard", "Witnesses heard within the last second", witnesses(true));
   out.gauge("witnesses_awaited", "Witnesses that have not recorded this start",
             status.waiting_for.size());
   out.gauge("event_resolution_seconds", "The interval within which sends share an event",
             seconds(status.event_resolution));
+}
+
+void add_machines(Exposition& out, const MachineFigures& machines) {
+  out.gauge("machines_excused", "Unheard machines that have been scaled in", machines.excused);
+  for (const std::string& name : machines.unheard)
+    out.gauge("machine_unheard", "1 for an unheard machine that this one stands in for", 1,
+              {{"machine", name}});
 }
 
 void add_links(Exposition& out, const Status& status) {
@@ -180,6 +189,8 @@ void add_queues(Exposition& out, const Status& status, const MetricsServer::Work
               seconds(queue.oldest_unread), labels);
     out.gauge("queue_spilled_bytes", "The part of a worker's queue that is on disk",
               queue.spilled_bytes, labels);
+    out.gauge("queue_disk_wait_seconds", "How long a worker's queue has waited for the disk",
+              seconds(queue.disk_wait), labels);
     out.gauge("send_buffer_bytes", "Bytes of a worker's messages that no receiver has accepted",
               queue.send_buffer_bytes, labels);
     out.counter("send_refusals", "Sends refused to a worker's current incarnation", queue.refusals,
@@ -242,13 +253,13 @@ void add_stuck_channels(Exposition& out, const Status& status) {
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(std::string_view address,
                                                             StatusSource status, WorkerNames names,
                                                             WorkerSource workers,
-                                                            ExcusedMachines excused,
+                                                            MachineSource machines,
                                                             IsStopping is_stopping) {
   std::unique_ptr<MetricsServer> metrics(new MetricsServer);
   metrics->status_ = std::move(status);
   metrics->names_ = std::move(names);
   metrics->workers_ = std::move(workers);
-  metrics->excused_ = std::move(excused);
+  metrics->machines_ = std::move(machines);
   metrics->is_stopping_ = std::move(is_stopping);
   auto server = Server::start(address, std::bind_front(&MetricsServer::answer, metrics.get()));
   if (!server) return fail(server.error());
@@ -278,8 +289,7 @@ Reply MetricsServer::answer(const Request& request) {
   const Status status = status_();
   Exposition out;
   add_health(out, status, why_not_ready(status).empty());
-  out.gauge("machines_excused", "Unheard machines that have been scaled in",
-            excused_ ? excused_(status) : 0);
+  add_machines(out, machines_ ? machines_(status) : MachineFigures());
   add_links(out, status);
   add_queues(out, status, names_);
   add_stuck_channels(out, status);

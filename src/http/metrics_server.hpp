@@ -15,14 +15,14 @@ class MetricsServer {
   using StatusSource = std::function<Status()>;
   using WorkerNames = std::function<std::string(WorkerId)>;
   using WorkerSource = std::function<FigurePages(const Status&)>;
-  using ExcusedMachines = std::function<std::size_t(const Status&)>;
+  using MachineSource = std::function<MachineFigures(const Status&)>;
   using IsStopping = std::function<bool()>;
 
   // `address` is host:port or [v6]:port. Without `names`, queues are labelled by id alone.
   // Fails with `bad_config` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> start(
       std::string_view address, StatusSource status, WorkerNames names = {},
-      WorkerSource workers = {}, ExcusedMachines excused = {}, IsStopping is_stopping = {});
+      WorkerSource workers = {}, MachineSource machines = {}, IsStopping is_stopping = {});
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
 
@@ -35,7 +35,7 @@ class MetricsServer {
   StatusSource status_;
   WorkerNames names_;
   WorkerSource workers_;
-  ExcusedMachines excused_;
+  MachineSource machines_;
   IsStopping is_stopping_;
   std::unique_ptr<Server> server_;  // Last, so that its thread ends first.
 };

@@ -2,21 +2,38 @@
 
 #include <algorithm>
 
+#include "http/excused_machines.hpp"
+
 namespace hearsay::http {
 
 std::vector<MachineId> exported_machines(const Status& status) {
   const auto& machines = status.machines;
   const auto self = std::ranges::find(machines, status.machine, &MachineStatus::machine);
   if (status.state != AgentState::running || self == machines.end()) return {};
+  const Coverage& coverage = status.coverage;
+  const bool stands_in =
+      self->witness || coverage.reliable ||
+      (coverage.reliable_in_view && 10 * coverage.machines_heard >= coverage.machines);
   std::vector<MachineId> exported{status.machine};
   for (std::size_t back = 1; back < machines.size(); ++back) {
     const MachineStatus& other =
         machines[(self - machines.begin() + machines.size() - back) % machines.size()];
     if (other.heard && other.serves_metrics) break;
-    if (other.heard || status.coverage.reliable || self->witness) exported.push_back(other.machine);
+    if (other.heard || stands_in) exported.push_back(other.machine);
   }
   std::ranges::sort(exported);
   return exported;
+}
+
+MachineFigures machine_figures(Queries& queries, const Status& status,
+                               const std::function<std::string(MachineId)>& name_of) {
+  MachineFigures figures{.excused = excused_machines(queries, status).size()};
+  const std::vector<MachineId> exported = exported_machines(status);
+  for (const MachineStatus& lost : lost_machines(queries, status)) {
+    if (std::ranges::binary_search(exported, lost.machine))
+      figures.unheard.push_back(name_of(lost.machine));
+  }
+  return figures;
 }
 
 FigurePages worker_figures(Queries& queries, const Status& status, MemberPages members) {

@@ -16,9 +16,16 @@ struct WorkerFigures {
 // This machine, and those just before it, in the ring of ids, that are unheard or serve no metrics.
 // Empty while the agent is not running, since its neighbour then stands in for it.
 //
-// Many machines may be cut off at once, and each would export the whole fleet. So of the agents
-// whose view is not reliable, only witnesses stand in for an unheard machine.
+// Many machines may be cut off at once, and each would export the whole fleet. So only witnesses,
+// and agents that hear a tenth of the fleet, stand in for an unheard machine.
 std::vector<MachineId> exported_machines(const Status& status);
+
+struct MachineFigures {
+  std::size_t excused = 0;           // In the whole fleet.
+  std::vector<std::string> unheard;  // Of the others, those that this agent stands in for.
+};
+MachineFigures machine_figures(Queries& queries, const Status& status,
+                               const std::function<std::string(MachineId)>& name_of);
 
 // These give a few workers at a time, in order from an id on, and none only at the end. One agent
 // may export the whole fleet, whose figures would not fit its memory bound.

@@ -44,6 +44,10 @@ tests:
       - {series: 'hearsay_machines_heard{instance="a"}', values: 500x5 480x13 477x20}
       - {series: 'hearsay_machines_excused{instance="a"}', values: 0x5 20x35}
       - {series: 'hearsay_machines_heard{instance="b"}', values: 1x40}
+      - {series: 'hearsay_machine_unheard{instance="b",machine="m0"}', values: 1x40}
+      - {series: 'hearsay_machine_unheard{instance="a",machine="m7"}', values: _x20 1x20}
+      - {series: 'hearsay_machine_unheard{instance="a",machine="m8"}', values: _x20 1x20}
+      - {series: 'hearsay_machine_unheard{instance="a",machine="m9"}', values: _x20 1x20}
       - {series: 'hearsay_machines_excused{instance="b"}', values: 0x5 20x35}
     alert_rule_test:
       - {eval_time: 18m, alertname: HearsayMachinesUnheard}
@@ -51,7 +55,35 @@ tests:
         alertname: HearsayMachinesUnheard
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Every agent misses at least 3 of the machines"}
+            exp_annotations: {summary: "3 of 480 machines are unheard", machines: "m7, m8, m9"}
+      - {eval_time: 35m, alertname: HearsayMostMachinesUnheard}
+
+  # Three of five machines go off, and later come back behind a cut.
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_ready{job="h",instance="a"}', values: 1x40}
+      - {series: 'hearsay_machines{job="h",instance="a"}', values: 5x40}
+      - {series: 'hearsay_machines_excused{job="h",instance="a"}', values: 0x40}
+      - {series: 'hearsay_machines_heard{job="h",instance="a"}', values: 5x19 2x20}
+      - {series: 'hearsay_view_reliable{job="h",instance="a"}', values: 1x19 0x20}
+      - {series: 'hearsay_view_reliable_in_view{job="h",instance="a"}', values: 1x40}
+      - {series: 'hearsay_view_reliable{job="h",instance="c"}', values: _x30 1x10}
+      - {series: 'hearsay_machine_unheard{job="h",instance="a",machine="m2"}', values: _x20 1x20}
+      - {series: 'hearsay_machine_unheard{job="h",instance="a",machine="m3"}', values: _x20 1x20}
+      - {series: 'hearsay_machine_unheard{job="h",instance="a",machine="m4"}', values: _x20 1x20}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: HearsayMostMachinesUnheard}
+      - {eval_time: 25m, alertname: HearsayMachineCutOff}
+      - eval_time: 25m
+        alertname: HearsayMostMachinesUnheard
+        exp_alerts:
+          - exp_labels: {job: h, severity: critical}
+            exp_annotations: {summary: "3 of 5 machines are unheard", machines: "m2, m3, m4"}
+      - eval_time: 35m
+        alertname: HearsayMachineCutOff
+        exp_alerts:
+          - exp_labels: {job: h, instance: a, severity: critical}
+            exp_annotations: {summary: "a hears fewer than half of the machines"}
 
   - interval: 1m
     input_series:
@@ -182,14 +214,28 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'hearsay_fleet_reloads_refused_total{instance="a"}', values: 0x29 1x10}
+      - {series: 'hearsay_files_refused{instance="a"}', values: 0x19 1x100 0x10}
     alert_rule_test:
       - {eval_time: 18m, alertname: HearsayFleetFileRefused}
-      - eval_time: 35m
+      - {eval_time: 125m, alertname: HearsayFleetFileRefused}
+      - eval_time: 115m
         alertname: HearsayFleetFileRefused
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "a refused a changed fleet file or key file"}
+            exp_annotations: {summary: "a refuses the fleet file or key file that is in place"}
+
+  # A disk that hangs for good is counted once.
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_spill_stalls_total{instance="a"}', values: 0x19 1x20}
+      - {series: 'hearsay_queue_disk_wait_seconds{instance="a",worker_id="7"}', values: 0x19 30+60x20}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: HearsaySpillFailing}
+      - eval_time: 35m
+        alertname: HearsaySpillFailing
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a cannot write or read back its queues on disk"}
 
   # w1 crashes. w2's machine is cut off from the fleet, but not from Prometheus. w3's is gone.
   # w4 is optional.

@@ -32,6 +32,11 @@ const { x, y, width, height } = arguments[0].getBoundingClientRect();
 return arguments[0].contains(document.elementFromPoint(x + width / 2, y + height / 2));
 """
 
+SHORTEN = """
+const [names, most, done] = arguments;
+import("/labels.js").then(({ shorten }) => done(shorten(names, (text) => text.length <= most)));
+"""
+
 CENTRE = """
 arguments[0].scrollIntoView({ block: "center" });
 return arguments[0].getBoundingClientRect();
@@ -82,8 +87,14 @@ class Browser(webdriver.Chrome):
             send("touchMove" if step else "touchStart", places)
         send("touchEnd", [])
 
+    def labels(self, names, longest):
+        return self.execute_async_script(SHORTEN, names, longest)
+
+    def colour(self, row, column):
+        return self.execute_script(PIXEL, row, column)
+
     def hue(self, row, column):
-        red, green, blue, alpha = self.execute_script(PIXEL, row, column)
+        red, green, blue, alpha = self.colour(row, column)
         if alpha == 0:
             return "blank"
         if red > green > blue:

@@ -79,6 +79,12 @@ TEST_F(DashboardTest, SaysHowGoodItsViewIs) {
   EXPECT_EQ(get("/api/fleet")["view"]["quality"], "partial");
   EXPECT_EQ(get("/api/fleet")["unheard_machines"].size(), 100);
   fleet.cut(100);
+  EXPECT_EQ(get("/api/fleet")["view"]["quality"], "in_view");
+  for (json coverage : {get("/api/fleet")["view"], get("/api/worker?name=worker-17")["freshest"]}) {
+    EXPECT_EQ(coverage["reliable"], false);
+    EXPECT_EQ(coverage["reliable_in_view"], true);
+  }
+  fleet.cut(1);
   EXPECT_EQ(get("/api/matrix")["view"]["quality"], "unreliable");
   fleet.state = AgentState::stopped;
   EXPECT_EQ(get("/api/members")["view"]["quality"], "stale");

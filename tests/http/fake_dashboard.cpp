@@ -1,8 +1,9 @@
 // Usage: fake_dashboard [MACHINES]
 // The real dashboard over a fake fleet of 4,000 workers, or of that many machines with long names.
 // It prints its address, then obeys lines of standard input: "cut <first lost machine>", "scale-in
-// <first machine>", "retire <workers>", "crash <worker>", "excuse <worker>", "incidents <old ones>"
-// , "agent <0, 1 or 2 for waiting>", and "slow", "stuck", "pause", "doubt" or "twins" with 0 or 1.
+// <first machine>", "retire <workers>", "crash <worker>", "excuse <worker>", "incidents <old
+// ones>", "never-start <workers>", "agent <0, 1 or 2 for waiting>", and "slow", "stuck", "pause",
+// "doubt", "twins", "move", "gap" or "listen" with 0 or 1.
 #include <iostream>
 
 #include "fake_fleet.hpp"
@@ -28,6 +29,10 @@ int main(int argc, char** argv) {
     if (order == "pause") fleet.is_paused = value != 0;
     if (order == "doubt") fleet.is_doubtful = value != 0;
     if (order == "twins") fleet.has_twins = value != 0;
+    if (order == "never-start") fleet.never_started = value;
+    if (order == "move") fleet.has_moved = value != 0;
+    if (order == "gap") fleet.has_gap = value != 0;
+    if (order == "listen") fleet.is_listening = value != 0;
     if (order == "agent")
       fleet.state =
           std::array{AgentState::stopped, AgentState::running, AgentState::waiting}[value];

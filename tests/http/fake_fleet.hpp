@@ -38,7 +38,8 @@ class FakeFleet final : public Queries {
   explicit FakeFleet(unsigned machine_count) : machines(machine_count), reachable_(machine_count) {}
 
   [[nodiscard]] FleetNames names() const {
-    return {machine_name, std::bind_front(&FakeFleet::name_of, this)};
+    return {machine_name, std::bind_front(&FakeFleet::name_of, this),
+            [this](const Presence& entry) { return has_moved && entry.worker == kCrashed; }};
   }
 
   // Cuts off the machines from `first_lost` on; all of them are reachable if that is `machines`.
@@ -48,16 +49,21 @@ class FakeFleet final : public Queries {
   }
 
   std::atomic<AgentState> state = AgentState::running;
-  std::atomic<unsigned> retired = 0;  // The workers with the highest ids.
+  std::atomic<bool> is_listening = false;  // While it waits.
+  std::atomic<unsigned> retired = 0;       // The workers with the highest ids.
   std::atomic<unsigned> also_crashed = kCrashed;
   std::atomic<unsigned> excused = 0xffff;
   std::atomic<bool> scaled_in = false;  // The machines that are cut off.
   std::atomic<bool> is_slow = false;
   std::atomic<unsigned> old_incidents = 0;
-  std::atomic<bool> is_stuck = false;     // The channel from `kSender` to `kStopped`.
-  std::atomic<bool> is_paused = false;    // `kPaused`, for less than the fleet's threshold.
-  std::atomic<bool> is_doubtful = false;  // Every answer of `freshest`.
-  std::atomic<bool> has_twins = false;    // Workers 0 and 1, whose names differ only in case.
+  std::atomic<bool> is_stuck = false;       // The channel from `kSender` to `kStopped`.
+  std::atomic<bool> is_paused = false;      // `kPaused`, for less than the fleet's threshold.
+  std::atomic<bool> is_doubtful = false;    // Every answer of `freshest`.
+  std::atomic<bool> has_twins = false;      // Workers 0 and 1, whose names differ only in case.
+  std::atomic<unsigned> never_started = 0;  // The workers with the lowest ids, but for the crashed.
+  std::atomic<bool> has_moved =
+      false;                          // `kCrashed` since its crash, and `kSaved` before a restart.
+  std::atomic<bool> has_gap = false;  // In the history.
   const MachineId machines;
 
   Stamp knows(WorkerId q) override {
@@ -72,7 +78,7 @@ class FakeFleet final : public Queries {
 
   Freshest freshest(WorkerId q, const FreshestOptions& options) override {
     Freshest answer{.subject = q, .coverage = coverage()};
-    if (is_doubtful) answer.coverage.reliable = false;
+    if (is_doubtful) answer.coverage.reliable = answer.coverage.reliable_in_view = false;
     if (options.previous_incarnation && q != kRestarted) return answer;
     const auto holder = [](WorkerId id, Stamp stamp, std::uint64_t send_count = 0) {
       return Holder{.worker = id,
@@ -82,6 +88,7 @@ class FakeFleet final : public Queries {
                     .send_count = send_count};
     };
     if (q == kCrashed) answer.keepers = {{holder(4, {kIncarnation - 1, 55})}, 1};
+    if (q == kSaved && has_moved) answer.keepers = {{holder(4, {kIncarnation, 7})}, 1};
     if (q == kBereaved) answer.lost_reader = holder(kCrashed, knows(q), 78);
     answer.holders = {{holder(1, knows(q)), holder(2, knows(q))}, 2};
     answer.readers = {{holder(3, knows(q), 77)}, 1};
@@ -100,6 +107,10 @@ class FakeFleet final : public Queries {
                         : q == kCrashed     ? Cause::crashed
                         : q == also_crashed ? Cause::crashed
                                             : Cause::none;
+    if (q < never_started && cause == Cause::none)
+      return {q, 0, Cause::never_started, kUnknownAge, kUnknownAge};
+    // With one digit more.
+    if (q == kSaved && has_moved) return {q, 9 * kIncarnation};
     if (q == kSaved && cause == Cause::crashed)
       return {q, kIncarnation, cause, kEvent, kUnknownAge};
     const Duration age = kEvent * (now() - last_event(q));
@@ -153,7 +164,14 @@ class FakeFleet final : public Queries {
     };
     return std::make_unique<Stream>();
   }
-  Coverage coverage() override { return {reachable_, machines, {}, 2 * reachable_ >= machines}; }
+  Coverage coverage() override {
+    const bool runs = state == AgentState::running;
+    return {reachable_,
+            machines,
+            {},
+            runs && 2 * reachable_ >= machines,
+            (runs || is_listening) && reachable_ > 1};
+  }
 
   Status status() override {
     Status answer{.state = state, .coverage = coverage()};
@@ -192,6 +210,10 @@ class FakeFleet final : public Queries {
                               {Kind::machine_back, 7, 1, 50min, 50min},
                               {Kind::machine_lost, 7, 1, 1h, 1h},
                               {Kind::closed, kRetired, 1, 90min, 90min}}};
+    if (has_gap) {
+      answer.history.push_back({Kind::machine_back, 0, 1, 100min, 100min});
+      answer.history.push_back({Kind::machine_lost, 0, 1, 101min, 101min});
+    }
     if (is_slow)
       answer.slow = {{8, 1, Holdup::reader, 8, 69, 525ms}, {9, 2, Holdup::window, 2, 12, 810ms}};
     for (WorkerId id = 0; id < static_cast<WorkerId>(old_incidents); ++id)

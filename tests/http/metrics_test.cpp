@@ -44,8 +44,9 @@ httplib::Response get(const Status& status, const char* path) {
       return {{{7, "ingest-7", 0, "m0"}, crashed, true}};
     };
   };
+  const auto machines = [](const Status&) { return MachineFigures{.unheard = {"m2"}}; };
   const auto server = MetricsServer::start(
-                          "127.0.0.1:0", [&] { return status; }, names, workers)
+                          "127.0.0.1:0", [&] { return status; }, names, workers, machines)
                           .value();
   const auto result = httplib::Client("127.0.0.1", server->port()).Get(path);
   return result ? *result : httplib::Response();
@@ -87,6 +88,7 @@ TEST(Metrics, ReportTheStatus) {
            R"(hearsay_message_wait_seconds_bucket{le="+Inf"} 250000)",
            R"(hearsay_slow_messages_total{holdup="window"} 250000)",
            "hearsay_message_wait_seconds_sum 0.25",
+           R"(hearsay_machine_unheard{machine="m2"} 1)",
            "hearsay_links_broken 1",
            "hearsay_link_queued_bytes 15",
            "hearsay_machines_heard 499",
@@ -139,6 +141,15 @@ TEST(Metrics, OfACutOffAgentHaveOthersWorkersOnlyIfItIsAWitness) {
   EXPECT_THAT(exported_machines(status), testing::ElementsAre(0, 1, 2));
   status.state = AgentState::stopped;
   EXPECT_TRUE(exported_machines(status).empty());
+}
+
+TEST(Metrics, OfAMinorityHaveTheLostMachinesUnlessItIsUnderATenth) {
+  Status status{.machine = 1, .state = AgentState::running, .coverage = {2, 20, {}, false, true}};
+  status.machines = {
+      {0}, {.machine = 1, .heard = true}, {.machine = 2, .heard = true, .serves_metrics = true}};
+  EXPECT_THAT(exported_machines(status), testing::ElementsAre(0, 1));
+  status.coverage.machines = 21;
+  EXPECT_THAT(exported_machines(status), testing::ElementsAre(1));
 }
 
 TEST(Metrics, PassPromtool) {

@@ -8,11 +8,6 @@ from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.support.select import Select
 
-SHORTEN = """
-const [names, done] = arguments;
-import("/labels.js").then(({ shorten }) => done(shorten(names, (text) => text.length <= 10)));
-"""
-
 HIDE_TAB = """
 Object.defineProperty(document, "hidden", { value: true });
 document.dispatchEvent(new Event("visibilitychange"));
@@ -132,7 +127,7 @@ def test_follows_the_fleet_file(page, server):
 
 
 def test_says_when_it_cannot_be_trusted(page, server):
-    server.order("cut 100")
+    server.order("cut 1")
     page.shows("#banner", "Unreliable view")
     server.order("agent 0")
     page.shows("#banner", "The agent on host-0 has been stopped or stalled")
@@ -147,7 +142,7 @@ def test_a_long_threshold_calls_no_crashed_worker_alive(page, server):
     page.shows("#worker h2", "crashed")
     assert page.count("#fleet .crashed") == 1
     assert page.one("#total-alive").text == "3,999 / 4,000"
-    assert page.title == "(1 silent, 1 crash loop, 2 backlogs) Hearsay"
+    assert page.title == "(1 silent, 1 crash loop, 2 backlogs, 1 state unheard) Hearsay"
 
 
 def test_the_title_gives_no_false_all_clear(page, server):
@@ -162,11 +157,11 @@ def test_the_title_gives_no_false_all_clear(page, server):
     title_matches(r"\(1 silent, .* at [\d: -]+\) Hearsay")
     server.order("retire 3990")
     server.order("cut 400")
-    title_matches(r"\(partial view at .*")
+    title_matches(r"\(100 of 500 machines unheard at .*")
     server.order("agent 0")
     title_matches(r"\(stale view\) Hearsay")
     server.order("agent 1")
-    title_matches(r"\(partial view at .*")
+    title_matches(r"\(100 of 500 machines unheard at .*")
     server.stdin.close()
     title_matches(r"\(stale view\) Hearsay")
 
@@ -205,7 +200,7 @@ def test_long_names_stay_distinguishable(page, server):
         ["ingest-primary-1", "ingest-primary-10", "ingest-primary-100"],
     ]
     for names in groups:
-        labels = page.execute_async_script(SHORTEN, names)
+        labels = page.labels(names, 10)
         assert len(set(labels)) == len(names) and max(map(len, labels)) <= 10, labels
 
 
@@ -315,7 +310,7 @@ def test_search_takes_several_words_and_arrow_keys_and_reaches_every_result(page
 
     def scrolled_to_the_end():
         page.execute_script("document.getElementById('options').scrollTop = 1e6")
-        return page.count("#options a") == 1109
+        return page.count("#options > div > a") == 1109
 
     page.until(scrolled_to_the_end, "the last result")
 

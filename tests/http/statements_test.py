@@ -106,10 +106,10 @@ def test_history_says_when_its_record_begins(page, server):
     assert page.one("#history").text == "No incident has been recorded since host-0 booted."
 
 
-@pytest.mark.parametrize("trouble", ["agent 0", "agent 2", "cut 100", "exit"])
+@pytest.mark.parametrize("trouble", ["agent 0", "agent 2", "cut 1", "exit"])
 def test_a_view_that_cannot_be_trusted_gives_no_all_clear(page, server, trouble):
     server.order(CALM)
-    page.get(server.url + "#worker=worker-1")
+    page.get(server.url + "#worker=worker-0")
     for words in ALL_CLEARS:
         page.shows("main", words)
     if trouble == "exit":
@@ -118,7 +118,7 @@ def test_a_view_that_cannot_be_trusted_gives_no_all_clear(page, server, trouble)
         server.order(trouble)
     page.shows("#banner", "view")
     page.shows("#worker h2", "not known")
-    assert set(totals(page)) - {"100 / 500" if trouble == "cut 100" else "?"} <= {"?"}
+    assert set(totals(page)) - {"1 / 500" if trouble == "cut 1" else "?"} <= {"?"}
     assert not [words for words in ALL_CLEARS if words in page.one("main").text]
     assert page.count("#fleet .none") == 0
 
