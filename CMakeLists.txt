@@ -70,7 +70,7 @@ if(HEARSAY_BUILD_TESTS)
   include_directories(tests)
   hearsay_add_folders(tests/*)
   # These keep no real time, so a busy host cannot fail them.
-  foreach(folder sim model)
+  foreach(folder sim sim/planted model)
     set_property(DIRECTORY tests/${folder} PROPERTY LABELS simulated)
   endforeach()
 endif()

@@ -150,12 +150,17 @@ void RecordedWorker::ask_observer(Observer& observer, WorkerId subject) {
                age_in_micros(claim), asked});
 }
 
-// The agent may have stalled unseen between two polls that are far apart.
-void RecordedWorker::note_coverage(Micros asked, const Coverage& coverage) {
+// The agent may have stalled unseen between two polls that are far apart. Each new agent has its
+// own time to catch up.
+void RecordedWorker::note_coverage(Queries& asker, Micros asked, const Coverage& coverage) {
   const bool is_needless = !coverage.reliable &&
                            coverage.agent_age < std::chrono::milliseconds(50) &&
                            2 * coverage.machines_heard > coverage.machines;
   const bool follows_last = asked - std::exchange(polled_at_, asked) < 500 * kMillisecond;
+  if (is_needless) {
+    const std::int32_t agent = asker.status().pid;
+    if (std::exchange(doubted_agent_, agent) != agent) doubted_since_ = 0;
+  }
   doubted_since_ = !is_needless ? 0 : follows_last && doubted_since_ != 0 ? doubted_since_ : asked;
   note(Polled{asked, is_needless ? doubted_since_ : asked});
 }
@@ -164,7 +169,7 @@ void RecordedWorker::ask_silent(Queries& asker, std::span<const WorkerId> subjec
   const Micros asked = wall_now();
   const Silent answer = asker.silent(std::chrono::microseconds(kSilence));
   const Micros answered = wall_now();
-  note_coverage(asked, answer.coverage);
+  note_coverage(asker, asked, answer.coverage);
   for (const WorkerId subject : subjects) {
     const Presence said = entry_for(subject, answer);
     // Blame rests on the subject's own agent, so it must be right even in an unreliable answer.

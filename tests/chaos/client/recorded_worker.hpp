@@ -62,7 +62,7 @@ class RecordedWorker {
   // Asks `silent`, and records what it says of each of `subjects`.
   void ask_silent(Queries& asker, std::span<const WorkerId> subjects);
   // The same for silence about state.
-  void note_coverage(Micros asked, const Coverage& coverage);
+  void note_coverage(Queries& asker, Micros asked, const Coverage& coverage);
   void ask_unheard(std::span<const WorkerId> subjects);
   // Records what an observer on this machine knows of `subject`.
   void ask_observer(Observer& observer, WorkerId subject);
@@ -110,6 +110,7 @@ class RecordedWorker {
   std::unique_ptr<Watch> watch_;
   Micros polled_at_ = 0;
   Micros doubted_since_ = 0;
+  std::int32_t doubted_agent_ = 0;
   std::unique_ptr<StateStream> fetch_;
   Micros fetch_began_ = 0;
   std::unique_ptr<StateStream> own_fetch_;
