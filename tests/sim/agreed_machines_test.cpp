@@ -1,5 +1,6 @@
 // A side of a cut gains no majority by changing the fleet file, and a fleet that boots with nearly
 // all of its machines saves whatever the file has changed.
+#include "protocol/epochs/floors.hpp"
 #include "sim/lookalikes_fixture.hpp"
 
 namespace hearsay::sim {
@@ -225,6 +226,14 @@ TEST_F(LookalikesOfSeven, AnyFiveSaveAfterAPowerLoss) {
 }
 
 TEST_F(LookalikesOfSeven, AFleetThatBootsWithOneMoreMachineSavesWithoutTwoWitnesses) {
+  // A new fleet stores its agreement within seconds. One that loses it waits for every machine.
+  const auto has_stored_agreement = [](const Computer& computer) {
+    Floors floors;
+    return floors.load(computer.disk.backups().back().incarnations.bytes(), computer.fleet) &&
+           floors.agreed_limit() == 7;
+  };
+  ASSERT_TRUE(rig.run_until(
+      [&] { return std::ranges::all_of(rig.computers, has_stored_agreement); }, 5 * kSecond));
   power_off({0, 1, 2, 3, 4, 5, 6});
   const Fleet file = with_machines(first_file(), 8);
   install(file);

@@ -88,7 +88,8 @@ TEST_F(LateWordOfEight, AKeeperDoesNotPassForNeverStartedWhileItsFloorIsOnItsWay
   part({kAsker, kRelay}, {8, 9, 10});
   ASSERT_TRUE(opens_on(0, 10));
   const Stamp saved = publish_and_wait(0, "precious");
-  ASSERT_EQ(keeping(), (Machines{8, 9, 10}));
+  // Stand-ins may have taken it while the new machines were starting.
+  ASSERT_TRUE(rig.run_until([&] { return keeping() == Machines{8, 9, 10}; }, 5 * kSecond));
   rig.run_for(5 * kSecond);
   power_off({8, 9, 10});
   const Machines rest{0, 1, 2, 6, 7};

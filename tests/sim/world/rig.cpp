@@ -3,8 +3,16 @@
 #include "protocol/common/wire.hpp"
 
 namespace hearsay::sim {
+namespace {
 
-Rig::Rig(const Fleet& fleet) : Site(1, {}) {
+std::uint64_t chosen_seed() {
+  const char* seed = std::getenv("HEARSAY_RIG_SEED");
+  return seed != nullptr ? std::stoull(seed) : 1;
+}
+
+}  // namespace
+
+Rig::Rig(const Fleet& fleet) : Site(chosen_seed(), {}) {
   for (const MachineEntry& machine : fleet.machines) add_computer(machine.id, fleet);
   for (const WorkerEntry& worker : fleet.workers) {
     workers.push_back(std::make_unique<WorkerProcess>(computer_of(worker.id), worker.id));

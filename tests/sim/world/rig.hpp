@@ -1,4 +1,5 @@
 // A healthy fleet with every worker open, for tests that drive the workers by hand.
+// HEARSAY_RIG_SEED gives it other delays, which shows whether a test rests on luck.
 #pragma once
 
 #include "sim/world/site.hpp"
