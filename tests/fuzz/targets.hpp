@@ -17,6 +17,8 @@ void mailbox(Bytes input);
 void record(Bytes input);
 // The input edits the file of published state that an agent starts from.
 void copies(Bytes input);
+// The input edits the fleet record's entries, snapshots, words or file.
+void fleet_record(Bytes input);
 // The input edits a queue that has spilled to disk.
 void spill(Bytes input);
 // The input says what a holder of the key seals in TLS records, and how they are harmed and cut up.

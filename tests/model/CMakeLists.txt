@@ -29,3 +29,43 @@ model_test(LeaveCopiesOfTheOnlyWitnessToChance fails
   -DONLY_WITNESS -DOWN_VOTE=1 -DCOPIES=2 -DRESTARTS=0)
 # A model in which no start could speak would hold too.
 model_test(LetASecondStartSpeak fails -DCLAIM_NO_SECOND_START_SPEAKS)
+
+# The fleet record and what is built on it. README.md has the larger searches.
+function(search_test model name verdict)
+  list(TRANSFORM ARGN PREPEND -D OUTPUT_VARIABLE flags)
+  add_test(NAME Model.${model}.${name}
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${CMAKE_CURRENT_SOURCE_DIR}/${model}.cpp ${verdict} ${flags})
+  set_tests_properties(Model.${model}.${name} PROPERTIES LABELS no_sanitizer)
+endfunction()
+
+search_test(record HoldsWithTwoLostDisks holds WITNESSES=4)
+search_test(record HoldsForAReader holds READER=1 ROUNDS=1)
+search_test(record HoldsAcrossAnAdmission holds WITNESSES=3 LOST=1 ENTRIES=2)
+search_test(record HoldsAcrossANewSeat holds WITNESSES=3 MACHINES=4 SEATS=1 DISKS=3 ENTRIES=2)
+search_test(record HoldsAcrossALostSeat holds WITNESSES=4 SEATS=-1 DISKS=3 ENTRIES=2 LOST=1)
+search_test(record NeedsLives fails DISKS_ARE_TRUSTED LOST=1)
+search_test(record NeedsAdmission fails CATCH_UP_IS_ENOUGH LOST=1)
+search_test(record NeedsEveryDoubtfulWitness fails ALL_BUT_ONE)
+search_test(record NeedsLivesForNewSeats fails
+  NEW_SEATS_ARE_TRUSTED WITNESSES=4 MACHINES=5 SEATS=1 ENTRIES=2 READER=1 LOST=1)
+search_test(record NeedsTheUnseatedToRemember fails THE_UNSEATED_FORGET SEATS=-1 ENTRIES=2 LIVES=1)
+search_test(record NeedsThreeForEveryAnswer fails ONLY_DECISIONS_NEED_THREE WITNESSES=3 DISKS=3)
+search_test(record CanForkIfThreeDisksAreLost fails LOST=3)
+search_test(record CanForkIfTwoOfThreeAre fails WITNESSES=3)
+
+search_test(sets HoldAcrossABoot holds BOOTS=1)
+search_test(sets HoldWithTwoLostDisks holds MACHINES=3 BOOTS=2)
+search_test(sets HoldWhenChangesRace holds MACHINES=3 CHANGES=2 BOOTS=0)
+search_test(sets FailWith.NO_COMPARE fails NO_COMPARE CHANGES=2 BOOTS=0)
+foreach(flag DISKS_ARE_TRUSTED TWO_DISKS_ARE_ENOUGH NO_SEAL TWO_OPEN_ARE_ENOUGH
+    WITNESSES_ARE_NOT_ASKED ANY_LIFE_MAY_JOIN DROP_BEFORE_ADMISSION LOST=3)
+  search_test(sets FailWith.${flag} fails ${flag})
+endforeach()
+
+search_test(reuse Holds holds)
+foreach(flag EVERY_CELL_COUNTS ONE_ENTRY_IS_ENOUGH VOTES_TELL_NO_ENTRY ANY_ERA_WILL_DO ROWS_PASS_ENTRIES)
+  search_test(reuse FailsWith.${flag} fails ${flag})
+endforeach()
+
+# Only so that clang-tidy knows their flags.
+add_library(hearsay_models OBJECT EXCLUDE_FROM_ALL record.cpp reuse.cpp sets.cpp)

@@ -28,10 +28,13 @@ void Member::start() {
     identity_ = {.epoch = ++chamber_.last_epoch, .copy = random()};
   }
   const auto stored = load_record_file(disk.record().fleet_record.bytes(), file().id);
-  if (!stored) violate("malformed", "{}", stored.error().message());
-  keeper = std::make_unique<Keeper>(*this, *stored);
-  keeper->listen([this](const RecordNews&) { chamber_.chronicle.notice(record()); });
-  chamber_.chronicle.notice(record());
+  if (!stored && chamber_.is_honest) violate("malformed", "{}", stored.error().message());
+  keeper = std::make_unique<Keeper>(*this, stored.value_or(StoredRecord()));
+  const auto notice = [this](const RecordNews&) {
+    if (chamber_.is_honest) chamber_.chronicle.notice(record());
+  };
+  keeper->listen(notice);
+  notice({});
   chamber_.relink();
   wake();
 }
@@ -84,8 +87,8 @@ void Member::send(MachineId machine, const Word& word) {
       const Time delay = chance.spread(50 * kMicrosecond, chamber_.longest_delay);
       chamber_.timeline.after(delay, [this, &other, bytes] {
         const std::optional<Word> read = decode_word(*bytes);
-        if (!read) violate("malformed", "a word cannot be read");
-        if (other.runs()) other.keeper->on_word(machine_, *read);
+        if (!read && chamber_.is_honest) violate("malformed", "a word cannot be read");
+        if (read && other.runs()) other.keeper->on_word(machine_, *read);
         other.wake();
       });
     }
@@ -184,7 +187,8 @@ void Chamber::carry(const Member& from, LinkId link, Blob bytes) {
   timeline.at(wire.busy_until, [this, &to, link, bytes = std::move(bytes)] {
     if (!wires_.contains(link)) return;
     const std::optional<Tidings> read = decode_tidings(bytes);
-    if (!read || !to.keeper->on_tidings(link, *read)) violate("malformed", "tidings were refused");
+    const bool is_taken = read && to.keeper->on_tidings(link, *read);
+    if (!is_taken && is_honest) violate("malformed", "tidings were refused");
     to.wake();
   });
 }

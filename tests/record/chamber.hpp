@@ -92,6 +92,7 @@ class Chamber {
   RecordTuning tuning;
   Chronicle chronicle{timeline, file.id};
   std::deque<Member> members;
+  bool is_honest = true;  // Otherwise the test forges words, and nothing is checked.
   Time longest_delay = kMillisecond;
   std::uint64_t loss_percent = 0;  // As many are repeated.
   std::size_t bytes_sent = 0;

@@ -51,6 +51,9 @@ target_link_libraries(snapshot_time PRIVATE hearsay_sim_world)
 add_executable(channel_costs channel_costs.cpp)
 target_link_libraries(channel_costs PRIVATE hearsay_sim_world)
 
+add_executable(record_costs record_costs.cpp)
+target_link_libraries(record_costs PRIVATE hearsay_sim_world)
+
 add_executable(row_ages row_ages.cpp)
 target_link_libraries(row_ages PRIVATE hearsay_sim_world)
 

@@ -103,9 +103,9 @@ RecordFile::RecordFile(Surroundings& world, const StoredRecord& stored, const Fl
       // Without the file, the next agent would take this one's state folder for an old release's.
       is_urgent_(stored.disk == 0) {
   RecordInventory inventory = world_.inventory().live();
-  const bool has_all = inventory.writes == 0 ||
-                       (stored.writer == inventory.writer && stored.writes >= inventory.writes);
-  if (inventory.disk != disk_ || !has_all) {
+  const bool is_intact = inventory.writes == 0 ||
+                         (stored.writer == inventory.writer && stored.writes >= inventory.writes);
+  if (inventory.disk != disk_ || !is_intact) {
     if (inventory.disk != 0) ++inventory.renewals;
     inventory.disk = disk_;
     inventory.writer = world_.random();

@@ -1,0 +1,108 @@
+// The bytes of the fleet record, and what becomes of a file that has been harmed.
+#include <gtest/gtest.h>
+
+#include "formats/golden.hpp"
+#include "protocol/record/record_file.hpp"
+#include "record/samples.hpp"
+
+namespace hearsay::consensus {
+namespace {
+
+// A file of three frames, whose records have entries 1, 2 and 3. The last has a vote too.
+class RecordFormat : public testing::Test, Surroundings {
+ protected:
+  RecordFormat() {
+    FleetRecord record;
+    Pledge pledge;
+    RecordFile writer(*this, {.has_strays = true}, record, pledge);
+    for (const RecordEntry& entry : std::span(entries).first(3)) {
+      apply_entry(record, entry);
+      writer.note_entry(encode(entry));
+      if (entry.number == 3) pledge = {4, {3, 0xb3}, {2, 0xb2}, encode(entries[3])};
+      writer.note_pledge();
+      writer.update();
+    }
+  }
+
+  [[nodiscard]] Result<StoredRecord> load(Bytes bytes) const {
+    return load_record_file(bytes, fleet_.id);
+  }
+  // How many frames end by that offset.
+  [[nodiscard]] EntryNumber frames_within(std::size_t size) const {
+    return std::ranges::upper_bound(ends_, size) - ends_.begin();
+  }
+
+  std::vector<RecordEntry> entries = sample_entries();
+  Buffer stored;
+
+ private:
+  [[nodiscard]] MachineId self() const override { return 0; }
+  [[nodiscard]] const RecordTuning& tuning() const override { return tuning_; }
+  [[nodiscard]] Time now() const override { return 0; }
+  std::uint64_t random() override { return ++drawn_; }
+  void warn(std::string_view) override {}
+  [[nodiscard]] const Fleet& file() const override { return fleet_; }
+  [[nodiscard]] bool may_keep_strays(const MachineEntry&) const override { return false; }
+  [[nodiscard]] std::optional<Identity> in_reach(MachineId) const override { return {}; }
+  void send(MachineId, const Word&) override {}
+  void tell(LinkId, const Tidings&) override {}
+  void store(const StoreJob& job, Stores::Then then) override {
+    if (!job.appends) stored.clear();
+    stored.append(job.bytes);
+    ends_.push_back(stored.size());
+    then({});
+  }
+  [[nodiscard]] Latch<RecordInventory>& inventory() const override { return inventory_; }
+
+  Fleet fleet_ = test::sample_fleet();
+  RecordTuning tuning_;
+  mutable Latch<RecordInventory> inventory_{};
+  std::uint64_t drawn_ = 0xd0;
+  std::vector<std::size_t> ends_;
+};
+
+TEST_F(RecordFormat, IsUnchanged) {
+  std::string text;
+  FleetRecord record;
+  for (const RecordEntry& entry : entries) {
+    text += test::dump("entry " + std::to_string(entry.number), encode(entry));
+    for (const auto& refusal : apply_entry(record, entry).refusals)
+      EXPECT_FALSE(refusal) << refusal->reason;
+  }
+  text += test::dump("a snapshot of entry 3", encode(sample_record()));
+  for (const Word& word : sample_words(sample_record()))
+    text += test::dump("word " + std::to_string(word.index()), encode(word));
+  for (const Tidings& tidings : sample_tidings(sample_record()))
+    text += test::dump("tidings " + std::to_string(tidings.index()), encode(tidings));
+  test::expect_golden("record.txt", text + test::dump("a file of three frames", stored.bytes()));
+}
+
+TEST_F(RecordFormat, AFileGivesBackItsRecordAndItsVote) {
+  const StoredRecord loaded = load(stored.bytes()).value();
+  EXPECT_EQ(loaded.record, sample_record());
+  EXPECT_EQ(loaded.pledge.promised, (Ballot{3, 0xb3}));
+  EXPECT_EQ(loaded.pledge.value, encode(entries[3]));
+  EXPECT_EQ(loaded.writes, 3);
+  EXPECT_TRUE(loaded.has_strays);
+}
+
+TEST_F(RecordFormat, ACutOrAFlippedBitCostsTheFramesFromThereOn) {
+  const auto entry_in = [&](Bytes bytes) {
+    return load(bytes).value_or(StoredRecord()).record.entry;
+  };
+  for (std::size_t place = 0; place < stored.size(); ++place) {
+    EXPECT_EQ(entry_in(stored.bytes().first(place)), frames_within(place)) << place;
+    Blob harmed = blob_of(stored.bytes());
+    harmed[place] ^= std::byte{4};
+    EXPECT_EQ(entry_in(harmed), frames_within(place)) << place;
+  }
+}
+
+TEST_F(RecordFormat, ALaterFormatAndAnotherFleetAreToldApart) {
+  EXPECT_EQ(load_record_file(stored.bytes(), 1).error().code, Errc::io);
+  stored.patch(8, kRecordFormat + 1);
+  EXPECT_EQ(load(stored.bytes()).error().code, Errc::incompatible);
+}
+
+}  // namespace
+}  // namespace hearsay::consensus
