@@ -249,7 +249,7 @@ class Mirrored {
                    1,
                    computer_.now()};
   NoNetwork nobody_;
-  hearsay::Network network_{context_, nobody_, {}};
+  hearsay::Network network_{context_, nobody_, {}, {}};
   Exchange exchange_{context_, network_};
   std::deque<Session> sessions_;
   std::vector<std::uint8_t> other_work_;
