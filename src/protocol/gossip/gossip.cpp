@@ -148,7 +148,12 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   const bool was_late = is_late();
   read_sections(source, (flags & kRegular) != 0, in);
   if (!in.ok()) return;
-  has_return_ |= was_late && !is_late();
+  // To wait for the tick would deny every answer for as long as forty machines return in a second.
+  // A starved machine must, since to it they all come and go.
+  if (was_late && !is_late() && !context_.policy.starved) {
+    for (const Topic topic : kOrder) parts_[index_of(topic)]->show_lateness();
+    count_feeds_behind();
+  }
   if ((flags & kRegular) != 0) keep(source.machine, {written_at, transit}, body);
   // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
   const bool urgent = (flags & kUrgent) != 0 || subscriptions_.is_mending(source.machine);
@@ -172,12 +177,6 @@ Time Gossip::next_due() const { return std::min(hurry_due(), urgent_at()); }
 
 // A claim counts only where its holder is known to be running, so lives go with it if they changed.
 void Gossip::update() {
-  // A returning machine's claims are in the tables by now. To wait for the tick would deny every
-  // answer for as long as forty machines return in a second.
-  if (std::exchange(has_return_, false)) {
-    for (const Topic topic : kOrder) parts_[index_of(topic)]->show_lateness();
-    count_feeds_behind();
-  }
   if (context_.now >= parts_[index_of(Topic::previews)]->urgent_at()) write_previews();
   if (context_.now >= next_due()) write(hurried_);
 }

@@ -62,7 +62,6 @@ class Gossip {
   std::uint64_t sequence_ = 0;
   Time lives_written_at_ = 0;
   bool hurried_ = false;
-  bool has_return_ = false;  // A bulletin of this turn has brought its machine's feeds up to date.
   Buffer body_;
   Buffer section_;
 };

@@ -16,7 +16,10 @@ class HolderFeed final : public Feed {
         clocks_(clocks) {}
 
   void tick();
-  void show_lateness() override { publish_claims_as_of(); }
+  void show_lateness() override {
+    holders_.place_offers();
+    publish_claims_as_of();
+  }
   // Call each turn, before bulletins are written.
   void update();
   [[nodiscard]] Time next_due() const { return announce_at_; }

@@ -77,6 +77,8 @@ class Holders {
   void preview(const HolderClaim& claim) const { tables_.preview(claim); }
   // Another machine's claim. It is in its table after the next `update`.
   void offer(const HolderClaim& claim);
+  // Puts those that wait into the tables, as each turn does.
+  void place_offers();
   // Whether, since the last call, a claim of that machine's named a holder not known to run.
   bool take_unknown_holder(MachineId origin) {
     const bool had_one = has_unknown_holder_[origin];
@@ -167,7 +169,6 @@ class Holders {
 
   Time first_learnt(WorkerId subject, Stamp stamp);
   Time notice(WorkerId subject, Stamp stamp);
-  void place_offers();
   void place_turned_away();
   void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
