@@ -124,6 +124,7 @@ typedef struct hearsay_message {
   /* Valid until the next receive, or destroy. Copy it before a fork. */
   const void* payload;
   size_t size;
+  bool may_have_expired;
 } hearsay_message;
 
 typedef enum hearsay_fate {

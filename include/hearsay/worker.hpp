@@ -40,6 +40,8 @@ struct Message {
   /// Points into shared memory. Valid until the next `receive` or `try_receive` on any thread, or
   /// until the worker is destroyed. Settling and closing leave it intact.
   Bytes payload;
+  /// It has expired if this machine was paused for as long as a neighbour's wall clock suggests.
+  bool may_have_expired = false;
 };
 
 enum class Fate : std::uint8_t {

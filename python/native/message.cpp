@@ -96,6 +96,8 @@ bool add_message_class(PyObject* module) {
        "From 1, over all channels of the sender's incarnation."},
       {"news", get<&hearsay_message::news>, nullptr,
        "Whether the sender knew anything newer about third parties."},
+      {"may_have_expired", get<&hearsay_message::may_have_expired>, nullptr,
+       "It has, if this machine was paused for as long as a neighbour's wall clock suggests."},
       {}};
   static PyMethodDef methods[] = {
       {"__enter__", enter, METH_NOARGS},

@@ -47,6 +47,7 @@ Json message_json(const Names& names, const Message& message) {
        {"number", message.id.number},
        {"stamp", stamp_json(message.stamp)},
        {"send_count", message.send_count},
+       {"may_have_expired", message.may_have_expired},
        {"news",
         object_of({{"verdict", kVerdicts.at(static_cast<std::size_t>(message.news.verdict))},
                    {"count", message.news.count},

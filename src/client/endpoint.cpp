@@ -346,12 +346,16 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
     news.entries = news_entries_;
   }
   news.entries_cut |= take_entries_dropped(mailbox_);
+  const bool may_have_expired =
+      letter.lifetime != 0 && view_.is_unsure(letter.arrived_at) &&
+      letter.expires_at() - view_.header->unsure_time.load() <= exact(now);
   return Message{.id = {letter.sender, id(), letter.mark.incarnation, letter.mark.number},
                  .sender = letter.sender,
                  .stamp = {letter.mark.incarnation, letter.event},
                  .send_count = letter.send_count,
                  .news = news,
-                 .payload = last_payload_};
+                 .payload = last_payload_,
+                 .may_have_expired = may_have_expired};
 }
 
 bool Endpoint::may_have_received(const MessageId& message) const {
