@@ -28,7 +28,8 @@ inline hearsay_message to_c(const Message& message) {
                    reinterpret_cast<const hearsay_news_entry*>(message.news.entries.data()),
                    message.news.entries.size(), message.news.entries_cut},
           .payload = message.payload.data(),
-          .size = message.payload.size()};
+          .size = message.payload.size(),
+          .may_have_expired = message.may_have_expired};
 }
 
 inline hearsay_outcome to_c(const Outcome& outcome) {

@@ -37,6 +37,10 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     resident->outbox.testimony.note_saved(resident->mailbox.header->state.copied.live());
     signs.heard_before = has_caught_up_ ? resident->outbox.testimony.heard_before() : context_.now;
     signs.machine_heard_at = resident->outbox.testimony.vouched_until();
+    // A worker that runs is about to show life again, and must not look silent until then.
+    if (life.phase != Phase::running || signs.quiet_for >= kLeastStall)
+      signs.alive_at = context_.view.sign_if_sure(resident->id, signs.alive_at);
+    signs.heard_after = context_.view.if_sure(signs.heard_after);
     put_signs(signs_, resident->id, signs, context_.now);
     roll_.varint(resident->id);
     roll_.byte(static_cast<unsigned>(life.phase));
