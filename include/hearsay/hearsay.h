@@ -264,6 +264,7 @@ typedef struct hearsay_coverage {
   uint32_t machines;
   int64_t agent_age_ns;
   bool reliable;
+  bool reliable_in_view;
 } hearsay_coverage;
 
 typedef struct hearsay_claim {

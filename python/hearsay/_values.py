@@ -156,12 +156,14 @@ class Member(NamedTuple):
 
 
 class Coverage(NamedTuple):
-    """How much of the fleet an answer rests on."""
+    """How much of the fleet an answer rests on. One that is only `reliable_in_view` is right for
+    the machines that are heard, and the others may be running behind a cut."""
 
     machines_heard: int
     machines: int
     agent_age: float
     reliable: bool
+    reliable_in_view: bool
 
 
 class Claim(NamedTuple):

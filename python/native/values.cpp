@@ -232,7 +232,8 @@ class FreshestMaker {
     const auto keepers = list(freshest.keepers.items, freshest.keepers.count,
                               [](const hearsay_holder& one) { return part(one); });
     // The answers of one call differ in nothing else of their coverage.
-    Owned& coverage = coverages_[freshest.coverage.reliable ? 1 : 0];
+    Owned& coverage =
+        coverages_[int{freshest.coverage.reliable} + int{freshest.coverage.reliable_in_view}];
     if (!coverage) coverage.reset(to_python(freshest.coverage));
     return record<"Freshest">(
         ids_.get(freshest.subject, freshest.subject, freshest.subject), ranking(freshest.holders),
@@ -263,7 +264,7 @@ class FreshestMaker {
     return holders_.get(one.worker, {subject, one.worker}, whole)();
   }
 
-  std::array<Owned, 2> coverages_;
+  std::array<Owned, 3> coverages_;
   Shared<hearsay_worker_id> ids_;
   Shared<std::uint64_t> incarnations_;
   Shared<std::int64_t> ages_;
@@ -332,7 +333,8 @@ PyObject* to_python(const hearsay_members& members) { return list(members.items,
 
 PyObject* to_python(const hearsay_coverage& coverage) {
   return record<"Coverage">(coverage.machines_heard, coverage.machines,
-                            seconds(coverage.agent_age_ns), coverage.reliable);
+                            seconds(coverage.agent_age_ns), coverage.reliable,
+                            coverage.reliable_in_view);
 }
 
 PyObject* to_python(const hearsay_claim& claim) {

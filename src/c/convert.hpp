@@ -50,7 +50,8 @@ inline hearsay_coverage to_c(const Coverage& coverage) {
   return {.machines_heard = coverage.machines_heard,
           .machines = coverage.machines,
           .agent_age_ns = coverage.agent_age.count(),
-          .reliable = coverage.reliable};
+          .reliable = coverage.reliable,
+          .reliable_in_view = coverage.reliable_in_view};
 }
 
 inline hearsay_claim to_c(const Claim& claim) {

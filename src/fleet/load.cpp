@@ -348,6 +348,7 @@ Fleet read_fleet(const TomlPieces& pieces, const std::filesystem::path& folder) 
 }  // namespace
 
 Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& file) {
+  if (const auto cause = why_not_plain_text(text)) return fail(mistake_at(file, 1, *cause));
   const Result<TomlPieces> pieces = cut_into_pieces(text, file);
   if (!pieces) return fail(pieces.error());
   try {

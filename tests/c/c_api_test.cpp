@@ -310,6 +310,7 @@ TEST_F(CApi, AnObserversAnswersOutliveIt) {
   ASSERT_OK(hearsay_query_find(queries, "w3", &id));
   EXPECT_EQ(id, 3);
   ASSERT_TRUE(eventually([&] { return hearsay_query_coverage(queries).machines_heard == 2; }));
+  ASSERT_TRUE(eventually([&] { return hearsay_query_coverage(queries).reliable_in_view; }));
   const hearsay_members* members = nullptr;
   ASSERT_OK(hearsay_query_members(queries, &members));
   const hearsay_status* status = nullptr;

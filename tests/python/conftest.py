@@ -17,11 +17,11 @@ PATIENCE = 60
 
 
 @contextlib.contextmanager
-def new_fleet_file(folder, *more_options):
-    """w0 and w2 are on machine m0, and w1 and w3 on m1. No agent is running."""
+def new_fleet_file(folder, *more_options, machines=2):
+    """Of two machines, w0 and w2 are on m0, and w1 and w3 on m1. No agent is running."""
     file = folder / "fleet.toml"
     with tempfile.TemporaryDirectory(prefix="hearsay-test-", dir="/dev/shm") as run_folder:
-        options = ["-f", file, "--machines", "2", "--workers", "4", "--run-dir", run_folder]
+        options = ["-f", file, f"--machines={machines}", "--workers", "4", "--run-dir", run_folder]
         subprocess.run([os.environ["HEARSAY_PROGRAM"], "init", *options, *more_options], check=True)
         with ports_kept(file):
             yield file

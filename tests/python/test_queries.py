@@ -5,7 +5,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, eventually, take
+from conftest import PATIENCE, eventually, new_fleet_file, take
 
 import hearsay
 from hearsay import Cause
@@ -145,3 +145,21 @@ def test_a_watch_in_a_forked_child_says_whose_it_is(w0):
         finally:
             os._exit(1)
     assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_minority_is_reliable_only_in_view(tmp_path):
+    with new_fleet_file(tmp_path, machines=5) as file, hearsay.Agent(file, "m0"):
+        with hearsay.Agent(file, "m1") as second, hearsay.Agent(file, "m2") as third:
+            with hearsay.Observer(file, "m0") as observer:
+
+                def reliance():
+                    answers = [observer.silent(1), observer.freshest(0), *observer.freshest_all()]
+                    return {(a.coverage.reliable, a.coverage.reliable_in_view) for a in answers}
+
+                for name in ["w0", "w1"]:
+                    hearsay.Worker(file, name, timeout=PATIENCE).close()
+                eventually(lambda: reliance() == {(True, True)})
+                third.close()
+                eventually(lambda: reliance() == {(False, True)})
+                second.close()
+                eventually(lambda: reliance() == {(False, False)})
