@@ -77,6 +77,25 @@ struct RunHeader {
   }
 };
 
+// What a run has before each payload. Its fields are steps from the message before, or from zeros.
+struct MessageHead {
+  std::uint64_t event = 0;
+  std::uint64_t send_count = 0;
+  std::uint64_t expiry = 0;  // Only in a run that is `expiring`.
+  std::size_t length = 0;
+
+  void put(Buffer& out, const MessageHead& last, bool expiring) const {
+    out.step(last.event, event);
+    out.step(last.send_count, send_count);
+    if (expiring) out.step(last.expiry, expiry);
+    out.varint(length);
+  }
+  static MessageHead take(Reader& in, const MessageHead& last, bool expiring, std::size_t longest) {
+    return {in.step(last.event), in.step(last.send_count), expiring ? in.step(last.expiry) : 0,
+            in.below(longest + 1)};
+  }
+};
+
 inline void put_mark(Buffer& out, Mark mark, Mark from) {
   out.step(from.incarnation, mark.incarnation);
   out.step(from.number, mark.number);

@@ -149,14 +149,14 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
     std::uint32_t ahead = message->next;
     for (std::size_t step = 0; step < kMostExpected; ++step) ahead = outbox.expect_payload(ahead);
     const std::size_t limit = lane.out.size() + std::clamp(session.room, kLeastRunBytes, kRunBytes);
+    MessageHead last_head;
     while (lane.out.size() < limit) {
       ahead = outbox.expect_payload(ahead);
-      lane.out.step(last->event, message->envelope.event);
-      lane.out.step(last->send_count, message->envelope.send_count);
-      if (run.expiring)
-        lane.out.step(expiry_on_the_wire(last->expires_at),
-                      expiry_on_the_wire(message->envelope.expires_at));
-      lane.out.varint(message->envelope.length);
+      const Envelope& envelope = message->envelope;
+      const MessageHead head{envelope.event, envelope.send_count,
+                             run.expiring ? expiry_on_the_wire(envelope.expires_at) : 0,
+                             envelope.length};
+      head.put(lane.out, std::exchange(last_head, head), run.expiring);
       outbox.copy_payload(*message, lane.out);
       last = &message->envelope;
       ++count;

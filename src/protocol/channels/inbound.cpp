@@ -345,13 +345,14 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   std::size_t refused = 0;
   Letterhead letter{.sender = sender, .mark = run.first, .arrived_at = context_.now};
   std::uint64_t queued = 0;
-  std::uint64_t expires = 0;
+  MessageHead head;
   for (; !in.empty(); ++letter.mark.number) {
-    letter.event = in.step(letter.event);
-    letter.send_count = in.step(letter.send_count);
-    if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, expires = in.step(expires));
     const Geometry& geometry = context_.plan.geometry;
-    Bytes payload = in.take(in.below(geometry.max_message_bytes + std::size_t{1}));
+    head = MessageHead::take(in, head, run.expiring, geometry.max_message_bytes);
+    letter.event = head.event;
+    letter.send_count = head.send_count;
+    if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, head.expiry);
+    Bytes payload = in.take(head.length);
     if (!in.ok()) break;
     // A repeat teaches nothing, since no letter would tell of that. What the next run leaves out as
     // unchanged came with a later copy of this message, or else this run is marked as resent and

@@ -1,6 +1,7 @@
 // A bulletin is a head and then sections, one for each topic that has something to say.
 #pragma once
 
+#include "ipc/life.hpp"
 #include "protocol/gossip/edition.hpp"
 
 namespace hearsay {
@@ -10,6 +11,34 @@ enum class Topic : std::uint8_t { holders, row, keepers, health, life, previews,
 inline constexpr std::size_t kTopics = 7;
 
 constexpr std::size_t index_of(Topic topic) { return static_cast<std::size_t>(topic); }
+
+struct BulletinHead {
+  static constexpr unsigned kUrgent = 1;
+  static constexpr unsigned kRegular = 2;
+  static constexpr unsigned kAudienceShift = 4;
+
+  MachineId origin = 0;
+  Edition edition;
+  unsigned flags = 0;
+
+  void put(Buffer& out) const {
+    out.varint(origin);
+    edition.put(out);
+    out.byte(flags);
+  }
+  static BulletinHead take(Reader& in) { return {take_machine(in), Edition::take(in), in.byte()}; }
+};
+
+// The transit takes the lowest byte of a bulletin's time, since on a narrow link each byte counts.
+inline constexpr Time kTransitMask = UINT8_MAX;
+
+// Appends the record of a head and its sections, and returns its size.
+inline std::size_t put_dated_bulletin(Buffer& out, Time written_at, Time transit, Bytes body) {
+  return put_record(out, Record::bulletin, [&] {
+    out.fixed((written_at & ~kTransitMask) | transit / kTransitUnit);
+    out.append(body);
+  });
+}
 
 inline void put_section(Buffer& out, std::uint64_t number, Bytes body) {
   out.varint(number);

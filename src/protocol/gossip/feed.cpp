@@ -27,6 +27,11 @@ void Feed::put_piece(const Piece& piece, Time now, Buffer& out) {
   out.append(piece.entries);
 }
 
+void Feed::put_page(std::uint64_t version, const Piece& piece, Time now, Buffer& out) {
+  out.varint(version);
+  put_piece(piece, now, out);
+}
+
 Feed::Piece Feed::take_piece(Time written_at, Reader& in) {
   const auto from = in.below<std::uint64_t>(kVersionLimit);
   return {from, from + in.below<std::uint64_t>(kVersionLimit), written_at - take_age(in),
@@ -78,8 +83,7 @@ void Feed::put_repair(const Ask& ask, const Session& session, Lane& lane) {
         return (++keys > changes && entries_.size() >= enough) || entries_.size() >= kMostPageBytes;
       });
   last = {to != log_.version() ? to : 0, log_.version()};
-  lane.out.varint(log_.version());
-  put_piece({from, to, told_until(), entries_.bytes()}, context_.now, lane.out);
+  put_page(log_.version(), {from, to, told_until(), entries_.bytes()}, context_.now, lane.out);
 }
 
 // ---- Other machines' feeds.

@@ -22,6 +22,17 @@ namespace hearsay {
 
 class Feed : public BulletinPart, Repairable {
  public:
+  struct Piece {
+    std::uint64_t from = 0;
+    std::uint64_t to = 0;
+    Time told_until = kLongAgo;
+    Bytes entries;
+  };
+
+  static void put_piece(const Piece& piece, Time now, Buffer& out);
+  // The body of a repair, from a feed that has reached `version`.
+  static void put_page(std::uint64_t version, const Piece& piece, Time now, Buffer& out);
+
   void put(bool is_regular, Buffer& out) final;
   void note_losses() final { is_recap_due_ = traits_.has_recaps; }
   void expect(MachineId machine) const final;
@@ -64,12 +75,6 @@ class Feed : public BulletinPart, Repairable {
   const Roster& roster_;
 
  private:
-  struct Piece {
-    std::uint64_t from = 0;
-    std::uint64_t to = 0;
-    Time told_until = kLongAgo;
-    Bytes entries;
-  };
   // Every version up to `whole` has come, and every one after `tail` up to `head`.
   struct Origin {
     struct Page {
@@ -108,7 +113,6 @@ class Feed : public BulletinPart, Repairable {
   };
 
   void recap(Piece& piece);
-  static void put_piece(const Piece& piece, Time now, Buffer& out);
   static Piece take_piece(Time written_at, Reader& in);
   void put_repair(const Ask& ask, const Session& session, Lane& lane) final;
   void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) final;

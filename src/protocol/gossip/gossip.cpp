@@ -11,13 +11,6 @@ constexpr Time kBulletinKeptFor = 8 * kTick;
 // Enough for some hundred workers, or a few and many claims.
 constexpr std::size_t kLargestKept = 2 << 10;
 
-// The transit takes the lowest byte of a bulletin's time, since on a narrow link each byte counts.
-constexpr Time kTransitMask = UINT8_MAX;
-
-constexpr unsigned kUrgent = 1;
-constexpr unsigned kRegular = 2;
-constexpr unsigned kAudienceShift = 4;
-
 // Lives come first, since the other topics name workers and count only those known to run.
 constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers, Topic::holders};
 
@@ -25,10 +18,8 @@ constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers, Topic::h
 
 // Returns its size.
 std::size_t Gossip::put_bulletin(Link& link, Dating dating, Bytes body) {
-  const std::size_t size = put_record(link.control, Record::bulletin, [&] {
-    link.control.fixed((dating.written_at & ~kTransitMask) | dating.transit / kTransitUnit);
-    link.control.append(body);
-  });
+  const std::size_t size =
+      put_dated_bulletin(link.control, dating.written_at, dating.transit, body);
   context_.count_knowledge(&Metrics::bulletin_bytes, size);
   return size;
 }
@@ -68,22 +59,21 @@ void Gossip::pass_on(Audience audience, MachineId origin, Dating dating, bool ur
 
 void Gossip::start_body(unsigned flags) {
   body_.clear();
-  body_.varint(context_.self);
-  Edition::of(context_.identity, ++sequence_).put(body_);
-  body_.byte(flags);
+  BulletinHead{context_.self, Edition::of(context_.identity, ++sequence_), flags}.put(body_);
 }
 
 void Gossip::write_previews() {
   section_.clear();
   parts_[index_of(Topic::previews)]->put(false, section_);
-  start_body(kUrgent | static_cast<unsigned>(Audience::holders) << kAudienceShift);
+  start_body(BulletinHead::kUrgent | static_cast<unsigned>(Audience::holders)
+                                         << BulletinHead::kAudienceShift);
   put_section(body_, index_of(Topic::previews), section_.bytes());
   pass_on(Audience::holders, context_.self, {context_.now}, true, body_.bytes(), nullptr);
 }
 
 void Gossip::write(bool is_regular) {
   const bool urgent = !is_regular || hurried_ || urgent_at() != kEndOfTime;
-  start_body((urgent ? kUrgent : 0) | (is_regular ? kRegular : 0));
+  start_body((urgent ? BulletinHead::kUrgent : 0) | (is_regular ? BulletinHead::kRegular : 0));
   // What keeps others' bulletins from this machine most likely keeps its own from them.
   const bool are_some_lost = is_regular && subscriptions_.has_lately_missed_any();
   for (const Topic topic : kOrder) {
@@ -125,14 +115,14 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   const Time transit =
       std::min((dating & kTransitMask) * kTransitUnit + link.clock.transit(), kMostTransit);
   const Bytes body = in.rest();
-  const Source source{take_machine(in), Edition::take(in), written_at, transit};
-  const unsigned flags = in.byte();
+  const auto [origin, edition, flags] = BulletinHead::take(in);
+  const Source source{origin, edition, written_at, transit};
   if (source.edition.sequence == 0) in.fail();
   if (!in.ok() || source.machine == context_.self) return;
   // A machine's entries in every table have left the cache since its last bulletin.
   for (const Topic topic : kOrder) parts_[index_of(topic)]->expect(source.machine);
   // An audience that only a later version knows has no subscribers here, so all must get it.
-  const std::size_t number = flags >> kAudienceShift;
+  const std::size_t number = flags >> BulletinHead::kAudienceShift;
   const auto audience = static_cast<Audience>(number < kAudiences ? number : 0);
   Edition& newest = audience == Audience::all ? entry_for(origins_, source.machine).newest
                                               : entry_for(newest_for_some_, source.machine);
@@ -140,13 +130,13 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   newest = source.edition;
   if (audience == Audience::all) subscriptions_.note_bulletin(source.machine, link);
   // Its workers are about to show life. Until the next count, take its feeds to be behind.
-  if ((flags & kRegular) != 0 && !roster_.is_heard(source.machine))
+  if ((flags & BulletinHead::kRegular) != 0 && !roster_.is_heard(source.machine))
     context_.view.header->machines_behind.fetch_add(1);
   const auto is_late = [&] {
     return !roster_.is_heard(source.machine) || are_feeds_behind(source.machine);
   };
   const bool was_late = is_late();
-  read_sections(source, (flags & kRegular) != 0, in);
+  read_sections(source, (flags & BulletinHead::kRegular) != 0, in);
   if (!in.ok()) return;
   // To wait for the tick would deny every answer for as long as forty machines return in a second.
   // A starved machine must, since to it they all come and go.
@@ -154,9 +144,10 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
     for (const Topic topic : kOrder) parts_[index_of(topic)]->show_lateness();
     count_feeds_behind();
   }
-  if ((flags & kRegular) != 0) keep(source.machine, {written_at, transit}, body);
+  if ((flags & BulletinHead::kRegular) != 0) keep(source.machine, {written_at, transit}, body);
   // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
-  const bool urgent = (flags & kUrgent) != 0 || subscriptions_.is_mending(source.machine);
+  const bool urgent =
+      (flags & BulletinHead::kUrgent) != 0 || subscriptions_.is_mending(source.machine);
   pass_on(audience, source.machine, {written_at, transit}, urgent, body, &link);
 }
 

@@ -18,9 +18,15 @@ void put_ask(Buffer& out, const Ask& ask) {
   out.varint(ask.held);
 }
 
+}  // namespace
+
 Ask take_ask(Reader& in) { return {static_cast<Topic>(in.byte()), take_worker(in), in.varint()}; }
 
-}  // namespace
+void put_repair_head(const MachineContext& context, const Ask& ask, Buffer& out) {
+  put_ask(out, ask);
+  Edition::of(context.identity, 0).put(out);
+  put_clock(out, context.now);
+}
 
 Repairs::Repairs(Context& context, Requests& requests, const OriginClocks& clocks)
     : context_(context), requests_(requests), clocks_(clocks) {
@@ -63,9 +69,7 @@ Requester::Written Repairs::write(const Request& request, Session& session) {
     return Written::awaits_answer;
   }
   const std::size_t size = put_record(lane.out, Record::repair, [&] {
-    put_ask(lane.out, ask);
-    Edition::of(context_.identity, 0).put(lane.out);
-    put_clock(lane.out, context_.now);
+    put_repair_head(context_, ask, lane.out);
     owners_[index_of(ask.topic)]->put_repair(ask, session, lane);
   });
   context_.count_knowledge(

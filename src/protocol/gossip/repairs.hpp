@@ -14,6 +14,10 @@ struct Ask {
   std::uint64_t held = 0;  // The version that the asker has.
 };
 
+Ask take_ask(Reader& in);
+// What an answer has before its topic's own part.
+void put_repair_head(const MachineContext& context, const Ask& ask, Buffer& out);
+
 // The two ends of one topic.
 class Repairable {
  public:

@@ -123,10 +123,7 @@ void Subscriptions::subscribe(std::size_t audience) {
     while (!wanted.empty() && wanted.back() == 0) wanted = wanted.first(wanted.size() - 1);
     if (std::ranges::equal(wanted, link.wanted[audience]) || !has_room(link)) continue;
     link.wanted[audience].assign(wanted.begin(), wanted.end());
-    put_record(link.control, Record::subscription, [&] {
-      link.control.byte(static_cast<unsigned>(audience));
-      link.control.append(std::as_bytes(wanted));
-    });
+    put_subscription(link.control, static_cast<Audience>(audience), wanted);
     link.send_by(context_.now);
   }
 }

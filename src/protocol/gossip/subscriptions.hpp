@@ -8,6 +8,13 @@
 
 namespace hearsay {
 
+inline void put_subscription(Buffer& out, Audience audience, ConstMasks machines) {
+  put_record(out, Record::subscription, [&] {
+    out.byte(static_cast<unsigned>(audience));
+    out.append(std::as_bytes(machines));
+  });
+}
+
 class Subscriptions {
  public:
   Subscriptions(Context& context, const Links& links, const Routes& routes)

@@ -9,19 +9,6 @@ constexpr Time kRetimingGap = 2 * kSecond;
 constexpr Time kInspectionLag = 500 * kMillisecond;
 constexpr Time kAnnouncementShifts = 8;
 
-void put_claims(const Context& context, std::span<const HolderClaim> claims, Buffer& out) {
-  const std::uint64_t base = context.identity.epoch;
-  for (const HolderClaim& claim : claims) {
-    put_cued(out, claim.holding.worker, claim.cue);
-    out.step(base, claim.holding.incarnation);
-    out.varint(claim.subject);
-    out.step(base, claim.subject_incarnation);
-    out.varint(claim.holding.event);
-    out.varint(claim.holding.send_count);
-    put_age(out, context.now - claim.holding.since());
-  }
-}
-
 // Visits those whose workers this machine has room for.
 template <class Visit>
 void take_claims(Context& context, const Source& source, Reader& in, Visit visit) {
@@ -44,6 +31,19 @@ void take_claims(Context& context, const Source& source, Reader& in, Visit visit
 }
 
 }  // namespace
+
+void put_claims(const Context& context, std::span<const HolderClaim> claims, Buffer& out) {
+  const std::uint64_t base = context.identity.epoch;
+  for (const HolderClaim& claim : claims) {
+    put_cued(out, claim.holding.worker, claim.cue);
+    out.step(base, claim.holding.incarnation);
+    out.varint(claim.subject);
+    out.step(base, claim.subject_incarnation);
+    out.varint(claim.holding.event);
+    out.varint(claim.holding.send_count);
+    put_age(out, context.now - claim.holding.since());
+  }
+}
 
 void HolderPreviews::put(bool /*is_regular*/, Buffer& out) {
   put_claims(context_, holders_.previews(), out);

@@ -6,6 +6,8 @@
 
 namespace hearsay {
 
+void put_claims(const Context& context, std::span<const HolderClaim> claims, Buffer& out);
+
 class HolderFeed final : public Feed {
  public:
   HolderFeed(Context& context, Roster& roster, Holders& holders, Repairs& repairs,

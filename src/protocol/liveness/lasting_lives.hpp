@@ -29,6 +29,18 @@ inline void put_lasting(Buffer& out, const LastingLives& lives, const Life& life
   }
 }
 
+// One worker's entry in the roll of the agent with that epoch.
+inline void put_roll_entry(Buffer& out, std::uint64_t epoch, WorkerId worker, const Life& life,
+                           const LastingLives& lives) {
+  out.varint(worker);
+  out.byte(static_cast<unsigned>(life.phase));
+  if (life.phase == Phase::never_started) return;
+  out.step(epoch, life.incarnation);
+  out.varint(life.binding - life.incarnation);
+  out.varint(life.restarts);
+  put_lasting(out, lives, life);
+}
+
 // Adds to `lives`, which may go back to before that machine booted.
 inline void take_lasting(Reader& in, Incarnation current, LastingLives& lives) {
   for (std::size_t count = in.below(LastingLives::kCapacity + 1); count != 0; --count) {

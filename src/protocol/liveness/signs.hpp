@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/common/context.hpp"
+#include "protocol/liveness/origin_clocks.hpp"
 
 namespace hearsay {
 
@@ -22,6 +23,13 @@ inline void put_signs(Buffer& out, WorkerId worker, const Life& life, Time now) 
   if (may_have_been_heard) out.varint(in_ms(now - life.heard_before));
   if (is_quiet) out.varint(in_ms(life.quiet_for));
   if (is_older) put_age(out, now - life.machine_heard_at);
+}
+
+inline void put_life_section(Buffer& out, Time now, Bytes roll, Bytes signs, unsigned flags) {
+  put_clock(out, now);
+  out.sized(roll);
+  out.sized(signs);
+  if (flags != 0) out.byte(flags);
 }
 
 inline WorkerId take_signs(Reader& in, Time written_at, Life& life) {

@@ -8,6 +8,20 @@ constexpr Time kSpreadWithin = 10 * kMillisecond;
 
 }  // namespace
 
+void LinkStates::State::put(Buffer& out, MachineId origin) const {
+  put_record(out, Record::link_state, [&] {
+    out.varint(origin);
+    put_identity(out, identity);
+    out.varint(sequence);
+    out.varint(edges.size());
+    for (const Edge edge : edges) {
+      out.varint(edge.to);
+      out.byte(edge.cost);
+    }
+    out.byte(handicap);
+  });
+}
+
 void LinkStates::brief_new_links() {
   for (Link* link : links_.neighbours()) {
     if (std::exchange(link->briefed, true)) continue;
@@ -65,19 +79,7 @@ void LinkStates::recall(MachineId machine, std::uint64_t epoch) {
 void LinkStates::put_owed(Link& link) {
   if (link.states_owed.none()) return;
   for (std::size_t origin = 0; origin < states_.size(); ++origin) {
-    if (!link.states_owed[origin]) continue;
-    const State& state = states_[origin];
-    put_record(link.control, Record::link_state, [&] {
-      link.control.varint(origin);
-      put_identity(link.control, state.identity);
-      link.control.varint(state.sequence);
-      link.control.varint(state.edges.size());
-      for (const Edge edge : state.edges) {
-        link.control.varint(edge.to);
-        link.control.byte(edge.cost);
-      }
-      link.control.byte(state.handicap);
-    });
+    if (link.states_owed[origin]) states_[origin].put(link.control, static_cast<MachineId>(origin));
   }
   link.states_owed.reset();
 }

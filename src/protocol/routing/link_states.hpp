@@ -20,6 +20,15 @@ class LinkStates {
     friend bool operator==(Edge, Edge) = default;
   };
 
+  struct State {
+    Identity identity;
+    std::uint64_t sequence = 0;
+    std::vector<Edge> edges;  // In order of id.
+    std::uint8_t handicap = 0;
+
+    void put(Buffer& out, MachineId origin) const;
+  };
+
   LinkStates(MachineContext& context, const Links& links) : context_(context), links_(links) {}
 
   // Returns the machine whose identity changed, if any.
@@ -53,13 +62,6 @@ class LinkStates {
   [[nodiscard]] std::size_t size() const { return states_.size(); }
 
  private:
-  struct State {
-    Identity identity;
-    std::uint64_t sequence = 0;
-    std::vector<Edge> edges;  // In order of id.
-    std::uint8_t handicap = 0;
-  };
-
   void spread(MachineId origin, const Link* from);
 
   MachineContext& context_;

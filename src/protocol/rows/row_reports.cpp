@@ -15,11 +15,7 @@ bool has_row(Form form) { return form == Form::row || form == Form::landmark; }
 
 void RowReports::start_head(Form form, std::span<const RowOwner> owners) {
   head_.clear();
-  head_.varint(context_.self);
-  Edition::of(context_.identity, ++sequence_).put(head_);
-  put_clock(head_, context_.now);
-  head_.byte(static_cast<unsigned>(form));
-  put_owners(context_, head_, owners);
+  put_report_head(context_, head_, ++sequence_, form, owners);
 }
 
 // Each link has its own reference row, so the row may be written anew for each. Returns the least

@@ -1,5 +1,7 @@
 #include "protocol/rows/row_wire.hpp"
 
+#include "protocol/liveness/origin_clocks.hpp"
+
 namespace hearsay {
 
 RowOwner owner_of(const Resident& resident) {
@@ -18,6 +20,15 @@ void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> o
     out.varint(owner.version != 0 ? owner.version - row_version(context.identity.run, 0) : 0);
     if (owner.version != 0) put_age(out, context.now - owner.as_of);
   }
+}
+
+void put_report_head(const Context& context, Buffer& out, std::uint64_t sequence,
+                     RowReport::Form form, std::span<const RowOwner> owners) {
+  out.varint(context.self);
+  Edition::of(context.identity, sequence).put(out);
+  put_clock(out, context.now);
+  out.byte(static_cast<unsigned>(form));
+  put_owners(context, out, owners);
 }
 
 void take_owners(Context& context, Reader& in, const Edition& origin, Time written_at,

@@ -29,6 +29,9 @@ struct RowReport {
 };
 
 void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> owners);
+// All of a report but its landmark and its row.
+void put_report_head(const Context& context, Buffer& out, std::uint64_t sequence,
+                     RowReport::Form form, std::span<const RowOwner> owners);
 // Leaves out the workers that this machine has no room for.
 void take_owners(Context& context, Reader& in, const Edition& origin, Time written_at,
                  std::vector<RowOwner>& owners);

@@ -10,12 +10,12 @@ constexpr std::size_t kLoopbackBytes = 128 << 10;
 constexpr Time kFirstRetry = 100 * kMicrosecond;
 constexpr Time kLastRetry = 3 * kMillisecond;
 
+}  // namespace
+
 std::uint64_t tag_of(const Identity& from, const Identity& to) {
   const std::array both{from, to};
   return XXH3_64bits(both.data(), sizeof both);
 }
-
-}  // namespace
 
 Sessions::Sessions(Context& context, Routes& routes, Relay& relay, ExtraLinks& extra_links,
                    SessionUser& user)

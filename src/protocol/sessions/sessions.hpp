@@ -12,6 +12,9 @@
 
 namespace hearsay {
 
+// The `Segment::tag` of what one agent sends another.
+std::uint64_t tag_of(const Identity& from, const Identity& to);
+
 class SessionUser {
  public:
   virtual ~SessionUser() = default;
