@@ -165,8 +165,13 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
   app.add_option("--control-port", args.part.control_port, "The leader's UDP and TCP port")
       ->check(between(1, 65'535))
       ->capture_default_str();
+  app.add_option("--churn", args.plan.churn,
+                 "Percent of the workers that start again each second, after a kill or a close");
+  app.add_option("--upgrade-batch", args.plan.upgrade_batch,
+                 "Restart every agent once, so many at a time");
   app.add_option("--failing", args.failing,
-                 "Ids of machines that will be failed, such as 7,20-29: their messages count apart")
+                 "Ids of machines that will be failed, such as 7,20-29, or 0-99/3 for every third: "
+                 "their messages count apart")
       ->delimiter(',');
   app.add_option("--outage", args.outages,
                  "Fail them from here: kill, power, freeze, restart or rolling, then from and "
@@ -214,16 +219,22 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
 
 std::vector<MachineId> parse_machine_ranges(const std::vector<std::string>& ranges) {
   std::set<MachineId> machines;
-  for (const std::string& range : ranges) {
+  for (const std::string& text : ranges) {
+    const std::size_t slash = text.find('/');
+    const std::string range = text.substr(0, slash);
+    MachineId step = 1;
     const std::size_t dash = range.find('-');
     MachineId first = 0;
     MachineId last = 0;
     if (!CLI::detail::lexical_cast(range.substr(0, dash), first) ||
         !CLI::detail::lexical_cast(range.substr(dash + 1), last) || first > last ||
-        last >= kMaxMachines) {
-      throw BadUsage(fmt::format("--failing: \"{}\" is not a machine's id, or a range", range));
+        last >= kMaxMachines ||
+        (slash != text.npos && !CLI::detail::lexical_cast(text.substr(slash + 1), step)) ||
+        step == 0) {
+      throw BadUsage(fmt::format("--failing: \"{}\" is not a machine's id, or a range", text));
     }
-    for (MachineId machine = first; machine <= last; ++machine) machines.insert(machine);
+    for (std::size_t machine = first; machine <= last; machine += step)
+      machines.insert(static_cast<MachineId>(machine));
   }
   return {machines.begin(), machines.end()};
 }

@@ -53,10 +53,11 @@ Address leader_address(const Fleet& fleet, const FleetPart& part) {
 std::unique_ptr<System> make_peer(const Plan& plan, const std::vector<Address>& hosts,
                                   const RunOptions& options) {
   if (!options.peer) return nullptr;
-  if (plan.queries || plan.publish != 0 || !plan.outages.empty() ||
-      plan.test == Workload::backlog || plan.threads > 1) {
+  if (plan.queries || plan.publish != 0 || !plan.outages.empty() || plan.churn != 0 ||
+      plan.upgrade_batch != 0 || plan.test == Workload::backlog || plan.threads > 1) {
     throw BadUsage(
-        "--queries, --publish, --outage, --threads and --test backlog are for Hearsay alone");
+        "--queries, --publish, --outage, --churn, --upgrade-batch, --threads and --test backlog "
+        "are for Hearsay alone");
   }
   return options.peer(plan, hosts);
 }

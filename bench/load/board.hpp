@@ -39,7 +39,8 @@ class SharedArray {
 // Written by one worker alone, and by its successor.
 struct alignas(64) WorkerSlot {
   std::atomic<bool> opened;
-  std::atomic<bool> settled;  // It has sent its last message, and read every outcome.
+  std::atomic<bool> settled;     // It has sent its last message, and read every outcome.
+  std::atomic<bool> must_close;  // Only this one is the host's to write.
   std::atomic<std::uint64_t> sent;
   std::atomic<std::uint64_t> received;
   // These two are read once the worker has ended.

@@ -41,8 +41,8 @@ struct Note {
     copies_time,      // Nanoseconds from a `publish` by `who` until `wait_for_copies` succeeded.
     copies_missing,   // It had not by the end of the run.
     longest_wait,     // Nanoseconds, from the machine `subject` to the host of the machine `who`.
-    polls,            // The dashboard's calls of `silent`,
-    usable_polls,     // and those that were reliable.
+    polls,            // Of the `Call` in `subject`,
+    usable_polls,  // and those that were reliable in view and called no machine in reach unheard.
   };
 
   [[nodiscard]] RunTime as_of() const { return RunTime(static_cast<RunTime::rep>(stamp.event)); }

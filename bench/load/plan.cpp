@@ -108,6 +108,10 @@ void validate(const Plan& plan) {
   require(plan.quiet_rate == 0 || plan.quiet_share > 0, "--quiet-rate needs --quiet-share");
   require(plan.quiet_rate * plan.quiet_share <= plan.rate * (1 - plan.quiet_share),
           "--quiet-rate: the quiet workers cannot get more than the busy ones send");
+  require(plan.test == Workload::load || (plan.churn == 0 && plan.upgrade_batch == 0),
+          "--churn and --upgrade-batch go only with --test load");
+  require(plan.churn >= 0 && plan.churn * plan.windows * plan.seconds <= 50,
+          "--churn may restart from none to half of the workers within the run");
   validate_outages(plan);
   validate_shapes(plan);
   validate_stream(plan);

@@ -91,8 +91,11 @@ struct Plan {
   std::uint32_t threads = 1;
 
   std::uint64_t backlog = 0;       // Messages that the backlog test piles up.
-  std::vector<MachineId> failing;  // Machines that will fail.
+  std::vector<MachineId> failing;  // Machines that will fail, in order.
   std::vector<Outage> outages;     // In order of time. With none, something outside fails them.
+
+  double churn = 0;                 // Percent of the workers that start again each second.
+  std::uint32_t upgrade_batch = 0;  // Every agent restarts once, so many at a time.
 
   bool queries = false;
   bool alternate_queries = false;  // Only in every second window, and with no workers failed.
@@ -111,7 +114,7 @@ struct Plan {
     return failing.empty() ? 0 : std::size_t{10} * std::min(total_seconds(), kSecondsInTenths);
   }
   [[nodiscard]] bool fails(MachineId machine) const {
-    return std::ranges::count(failing, machine) > 0;
+    return std::ranges::binary_search(failing, machine);
   }
   [[nodiscard]] bool asks_in(std::uint32_t window) const {
     return !(alternate_queries || alternate_publish) || window % 2 == 1;

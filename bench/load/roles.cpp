@@ -57,11 +57,12 @@ class Player {
         break;
     }
     courier_.done_sending();
-    while (!board_.finished()) receive(RunTime::max());
+    while (!is_over()) receive(RunTime::max());
     courier_.close();
   }
 
  private:
+  [[nodiscard]] bool is_over() const { return board_.finished() || board_.slot(self_).must_close; }
   [[nodiscard]] bool running() const { return courier_.now() < board_.end(); }
   [[nodiscard]] RunTime warmup_end() const { return std::chrono::seconds(stage_.plan.warmup); }
   [[nodiscard]] RunTime next_time() const {
@@ -126,8 +127,9 @@ class Player {
   }
 
   void carry_load() {
-    while ((running() || send_is_due()) && !board_.finished()) take_turn(board_.end());
+    while ((running() || send_is_due()) && !is_over()) take_turn(board_.end());
     note_if_held_up();  // The run may have finished meanwhile.
+    if (board_.slot(self_).must_close) return;
     // A worker that never caught up must not look better for it.
     while (next_time() < board_.end()) {
       const Send send = take_send();

@@ -105,6 +105,27 @@ void cast_for_queries(const Plan& plan, std::vector<WorkerId> candidates, Roster
   watch_some(candidates, kWatched / 2, roster);
 }
 
+// Evenly over the windows, and of the workers that have no other part.
+void cast_for_churn(const Plan& plan, std::vector<WorkerId> candidates, Roster& roster) {
+  const std::uint32_t seconds = plan.windows * plan.seconds;
+  const std::int64_t count =
+      std::llround(plan.churn / 100 * static_cast<double>(plan.workers() * seconds));
+  std::erase_if(candidates, [&](WorkerId worker) {
+    return roster.faulted[worker] || std::ranges::count(roster.watched, worker) > 0;
+  });
+  if (count > std::ssize(candidates)) throw BadUsage("--churn: too few workers have no other part");
+  // The hot workers come first in the order that was given.
+  Random(plan.seed, kRosterStream + 1).shuffle(candidates);
+  for (std::int64_t index = 0; index < count; ++index) {
+    const WorkerId victim = candidates[static_cast<std::size_t>(index)];
+    roster.faults.push_back({index % 2 == 0 ? Fault::Kind::routine_kill : Fault::Kind::close,
+                             victim,
+                             std::chrono::seconds(plan.warmup) +
+                                 Duration(std::chrono::seconds(seconds)) / count * index});
+    roster.faulted[victim] = true;
+  }
+}
+
 }  // namespace
 
 Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan)) {
@@ -126,11 +147,13 @@ Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan
   asking_machine = static_cast<MachineId>(plan.machines - 1);
   while (asking_machine > 0 && plan.fails(asking_machine)) --asking_machine;
   if (plan.queries) cast_for_queries(plan, active, *this);
+  cast_for_churn(plan, active, *this);
+  std::ranges::sort(faults, {}, &Fault::victim);
 }
 
 const Fault* Roster::fault_of(WorkerId worker) const {
-  const auto fault = std::ranges::find(faults, worker, &Fault::victim);
-  return fault == faults.end() ? nullptr : &*fault;
+  const auto fault = std::ranges::lower_bound(faults, worker, {}, &Fault::victim);
+  return fault == faults.end() || fault->victim != worker ? nullptr : &*fault;
 }
 
 }  // namespace hearsay::bench

@@ -5,9 +5,16 @@
 
 namespace hearsay::bench {
 
-// Something that `--queries` does to a worker.
+// Something that `--queries` or `--churn` does to a worker. None suffers two.
 struct Fault {
-  enum class Kind : std::uint8_t { kill, pause };
+  enum class Kind : std::uint8_t {
+    kill,
+    pause,
+    routine_kill,  // Too many for their last readers to be judged.
+    close,
+  };
+  [[nodiscard]] bool ends_victim() const { return kind != Kind::pause; }
+
   Kind kind = Kind::kill;
   WorkerId victim = 0;
   RunTime at{};
@@ -34,7 +41,7 @@ struct Roster {
   WorkerId source = 0;
   WorkerId sink = 0;
 
-  std::vector<Fault> faults;       // In order of time.
+  std::vector<Fault> faults;       // In order of victim.
   std::vector<WorkerId> watched;   // Their records are what `knows(p, q)` is checked against.
   std::vector<WorkerId> traced;    // The watched workers that `freshest` is checked on too.
   std::vector<WorkerId> stranded;  // Workers of a failing machine whose last readers are judged.

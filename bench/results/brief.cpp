@@ -46,6 +46,7 @@ std::string format_brief(const Summary& summary) {
                                     {"hops", "/hops_per_message"},
                                     {"bytes", "/knowledge_bytes_per_hop"},
                                     {"exact", "/exact_share"},
+                                    {"worst_window", "/worst_window_p99_ms"},
                                     {"p99_without", "/publish_effect/without/p99_ms"},
                                     {"p99_with", "/publish_effect/with/p99_ms"},
                                     {"fetch_p50", "/fetch_p50_ms"},
@@ -59,6 +60,7 @@ std::string format_brief(const Summary& summary) {
                                     {"lost", "/lost"},
                                     {"false_flags", "/false_flags"},
                                     {"usable", "/usable_polls_share"},
+                                    {"usable_freshest", "/usable_freshest_share"},
                                     {"violations", "/violations"},
                                     {"crashes", "/crashes"},
                                     {"complete", "/complete"}});

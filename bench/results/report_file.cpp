@@ -88,6 +88,8 @@ void visit_plain_fields(SomePlan& plan, Visit visit) {
   visit("backlog", plan.backlog);
   visit("failing", plan.failing);
   visit("outages", plan.outages);
+  visit("churn", plan.churn);
+  visit("upgrade_batch", plan.upgrade_batch);
   visit("queries", plan.queries);
   visit("alternate_queries", plan.alternate_queries);
   visit("publish", plan.publish);

@@ -70,8 +70,7 @@ class Judge {
 
   // The latest that its subject's fault can have lasted until.
   RunTime end_of(const Fault& fault) {
-    const bool killed = fault.kind == Fault::Kind::kill;
-    const Note* end = first(killed ? Kind::reopened : Kind::fault_ended, fault.victim);
+    const Note* end = first(fault.ends_victim() ? Kind::reopened : Kind::fault_ended, fault.victim);
     return end != nullptr ? end->time + end->span() + clock_margin_ : RunTime::max();
   }
 
@@ -113,7 +112,7 @@ class Judge {
     const Note* began = first(Kind::fault_began, flag.subject);
     if (fault == nullptr || began == nullptr || flag.time < began->time - clock_margin_)
       return nullptr;
-    return fault->kind == Fault::Kind::kill || fault->lasts >= silence() ? fault : nullptr;
+    return fault->ends_victim() || fault->lasts >= silence() ? fault : nullptr;
   }
 
   bool excused(const Note& flag) {
@@ -145,7 +144,8 @@ class Judge {
     const bool in_fault = fault != nullptr && flag.as_of() - kTick <= end_of(*fault);
     if (cause == Cause::stalled) return in_fault || was_held_up(flag);
     const Note* successor = first(Kind::reopened, flag.subject);
-    return cause == Cause::crashed && in_fault && fault->kind == Fault::Kind::kill &&
+    return in_fault && fault->ends_victim() &&
+           cause == (fault->kind == Fault::Kind::close ? Cause::closed : Cause::crashed) &&
            (successor == nullptr || flag.stamp.incarnation < successor->stamp.incarnation);
   }
 

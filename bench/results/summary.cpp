@@ -80,14 +80,15 @@ void add_last_readers(Summary& out, const LastReaders& readers) {
   out["kills"] = readers.asked;
 }
 
-void add_polls(Summary& out, const Report& report) {
+void add_polls(Summary& out, const Report& report, Call call, const char* name) {
   double polls = 0;
   double usable = 0;
   for (const Note& note : report.notes) {
+    if (note.subject != static_cast<WorkerId>(call)) continue;
     if (note.kind == Note::Kind::polls) polls += static_cast<double>(note.value);
     if (note.kind == Note::Kind::usable_polls) usable += static_cast<double>(note.value);
   }
-  if (polls > 0) out["usable_polls_share"] = usable / polls;
+  if (polls > 0) out[name] = usable / polls;
 }
 
 void add_score(Summary& out, const Score& score, const Plan& plan) {
@@ -251,7 +252,10 @@ Summary summarise(const Report& report, bool per_host) {
   if (!plan.failing.empty()) add_outages(out, report);
   const Score score = plan.queries ? score_answers(report) : Score{};
   if (plan.queries) add_score(out, score, plan);
-  if (plan.queries) add_polls(out, report);
+  add_polls(out, report, Call::silent, "usable_polls_share");
+  add_polls(out, report, Call::freshest, "usable_freshest_share");
+  if (plan.churn > 0)
+    out["restarts"] = std::ranges::count(report.notes, Note::Kind::reopened, &Note::kind);
   if (plan.alternate_queries) out["query_effect"] = query_effect(report);
   if (plan.publish != 0) add_fetching(out, report);
   if (plan.alternate_publish) out["publish_effect"] = query_effect(report);
@@ -260,6 +264,8 @@ Summary summarise(const Report& report, bool per_host) {
 
   for (std::uint32_t window = 0; plan.windows > 1 && window < plan.windows; ++window) {
     add_stretch(out["windows"].emplace_back(), report, window, window + 1);
+    out["worst_window_p99_ms"] = std::max(out.value("worst_window_p99_ms", 0.0),
+                                          out["windows"].back()["p99_ms"].get<double>());
   }
   add_host_tables(out, report, per_host);
   if (plan.open_loop()) {

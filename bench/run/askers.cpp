@@ -47,6 +47,22 @@ Note time_calls(const Board& board, Call call, std::uint32_t count, Ask ask) {
           .value = static_cast<std::uint64_t>((board.now() - began).count()) / count};
 }
 
+class Polls {
+ public:
+  explicit Polls(Call call)
+      : notes_{{{.kind = Note::Kind::polls, .subject = static_cast<WorkerId>(call)},
+                {.kind = Note::Kind::usable_polls, .subject = static_cast<WorkerId>(call)}}} {}
+
+  void count(bool is_usable) {
+    ++notes_[0].value;
+    notes_[1].value += is_usable ? 1 : 0;
+  }
+  [[nodiscard]] std::span<const Note> notes() const { return notes_; }
+
+ private:
+  std::array<Note, 2> notes_;
+};
+
 class Coordinator {
  public:
   Coordinator(Stage& stage, Queries& queries)
@@ -71,6 +87,8 @@ class Coordinator {
     board_.write(notes_);
     notes_.clear();
   }
+
+  void finish() { board_.write(polls_.notes()); }
 
  private:
   // A worker whose last reader is asked for, from one time to another.
@@ -133,7 +151,7 @@ class Coordinator {
         time_calls(board_, Call::knows_pair, count,
                    [&] { std::ignore = queries_.knows(anyone(), anyone()); }),
         time_calls(board_, Call::freshest, count,
-                   [&] { std::ignore = queries_.freshest(anyone()); })};
+                   [&] { polls_.count(queries_.freshest(anyone()).coverage.reliable_in_view); })};
     if (keep_times) notes_.insert(notes_.end(), times.begin(), times.end());
   }
 
@@ -141,6 +159,7 @@ class Coordinator {
   Board& board_;
   Queries& queries_;
   Random random_{stage_.plan.seed, kAskerStream + 1};
+  Polls polls_{Call::freshest};
   std::vector<Subject> subjects_;
   std::vector<Note> notes_;
 };
@@ -199,6 +218,7 @@ class Spells {
 void play_coordinator(Stage& stage, Queries& queries) {
   Coordinator coordinator(stage, queries);
   take_turns(stage, [&](std::uint64_t count) { coordinator.turn(count); });
+  coordinator.finish();
 }
 
 void play_collector(Stage& stage, Queries& queries) {
@@ -245,8 +265,7 @@ void play_dashboard(Stage& stage, Queries& queries) {
   Spells flagged(board, Note::Kind::flagged);
   Spells blamed(board, Note::Kind::blamed);
   Spells unheard(board, Note::Kind::unheard);
-  Note polls{.kind = Note::Kind::polls};
-  Note usable{.kind = Note::Kind::usable_polls};
+  Polls polls(Call::silent);
   take_turns(stage, [&](std::uint64_t count) {
     Silent silent;
     const Note timed =
@@ -255,6 +274,7 @@ void play_dashboard(Stage& stage, Queries& queries) {
     const RunTime asked_at = timed.time;
     const RunTime answered_at = asked_at + timed.span();
     const bool reliable = silent.coverage.reliable_in_view;
+    bool is_usable = reliable;
 
     for (const Presence& entry : silent.workers) {
       flagged.add(entry, answered_at, asked_at);
@@ -263,6 +283,8 @@ void play_dashboard(Stage& stage, Queries& queries) {
         blamed.add(entry, answered_at, asked_at - age);
       } else if (reliable) {
         unheard.add(entry, answered_at, asked_at);
+        const MachineId machine = stage.plan.machine_of[entry.worker];
+        is_usable = is_usable && (stage.plan.fails(machine) || board.absent(machine));
       }
     }
     for (const Fault& fault : stage.roster.faults) {
@@ -272,11 +294,10 @@ void play_dashboard(Stage& stage, Queries& queries) {
     flagged.end_answer();
     blamed.end_answer();
     if (reliable) unheard.end_answer();
-    ++polls.value;
-    usable.value += reliable ? 1 : 0;
+    polls.count(is_usable);
   });
   for (Spells* spells : {&flagged, &blamed, &unheard}) spells->end_answer();
-  board.write(std::array{polls, usable});
+  board.write(polls.notes());
 }
 
 }  // namespace hearsay::bench

@@ -34,6 +34,7 @@ class Children {
   // Waits for all of a role to end, and kills those that miss the deadline, as crashed.
   void await(Role role, Deadline deadline);
 
+  [[nodiscard]] bool is_running(pid_t pid) const { return living_.contains(pid); }
   [[nodiscard]] std::size_t running(Role role) const;
   // Those that failed, or were killed by something else.
   [[nodiscard]] std::uint32_t crashes() const { return crashes_; }

@@ -131,10 +131,10 @@ class Host {
     }
     for (const Fault& fault : stage_.roster.faults) {
       if (!workers_.contains(fault.victim)) continue;
-      faults_.emplace(fault.at, [&] { begin_fault(fault); });
-      faults_.emplace(fault.at + fault.lasts, [&] { end_fault(fault); });
+      schedule_fault(fault.at, [&] { begin_fault(fault); });
+      schedule_fault(fault.at + fault.lasts, [&] { end_fault(fault); });
     }
-    for (const auto& [at, step] : faults_) agenda_.emplace(at, [this] { inject_faults(); });
+    if (plan_.upgrade_batch != 0) schedule_upgrade();
     for (const Outage& outage : plan_.outages) {
       if (outage.kind == Outage::Kind::rolling) {
         schedule_rolling(outage);
@@ -145,16 +145,35 @@ class Host {
     }
   }
 
+  void schedule_fault(RunTime at, std::function<void()> step) {
+    faults_.emplace(at, std::move(step));
+    agenda_.emplace(at, [this] { inject_faults(); });
+  }
+
+  // Each batch goes in the middle of its share of the windows. Failing machines are left to fail.
+  void schedule_upgrade() {
+    const std::uint32_t count = (plan_.machines - 1) / plan_.upgrade_batch + 1;
+    const Duration share = Duration(std::chrono::seconds(plan_.windows * plan_.seconds)) / count;
+    std::map<std::uint32_t, std::vector<MachineId>> batches;
+    for (const MachineId machine : record_.machines) {
+      if (!plan_.fails(machine)) batches[machine / plan_.upgrade_batch].push_back(machine);
+    }
+    for (const auto& [index, batch] : batches) {
+      agenda_.emplace(std::chrono::seconds(plan_.warmup) + share * index + share / 2,
+                      [this, machines = batch] { restart_agents(machines); });
+    }
+  }
+
+  void restart_agents(const std::vector<MachineId>& machines) {
+    for (const MachineId machine : machines) children_.signal(system_.agent(machine), SIGTERM);
+    for (const MachineId machine : machines) start_agent_again(machine, false);
+  }
+
   void schedule_rolling(const Outage& outage) {
     const Duration step = (outage.ended - outage.began) / std::ssize(plan_.failing);
     RunTime at = outage.began;
     for (const MachineId machine : plan_.failing) {
-      if (hosts(machine)) {
-        agenda_.emplace(at, [this, machine] {
-          children_.signal(system_.agent(machine), SIGTERM);
-          start_agent_again(machine, false);
-        });
-      }
+      if (hosts(machine)) agenda_.emplace(at, [this, machine] { restart_agents({machine}); });
       at += step;
     }
   }
@@ -186,15 +205,22 @@ class Host {
 
   void begin_fault(const Fault& fault) {
     const RunTime from = board_.now();
-    children_.signal(workers_[fault.victim], fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP);
+    if (fault.kind == Fault::Kind::close) {
+      board_.slot(fault.victim).must_close = true;
+    } else {
+      children_.signal(workers_[fault.victim], fault.ends_victim() ? SIGKILL : SIGSTOP);
+    }
     note_step(Note::Kind::fault_began, fault, from);
   }
 
   void end_fault(const Fault& fault) {
     // Like a supervisor, it starts the successor only once the victim has gone.
-    if (fault.kind == Fault::Kind::kill) children_.await(workers_[fault.victim]);
+    children_.reap();
     const RunTime from = board_.now();
-    if (fault.kind == Fault::Kind::kill) {
+    if (fault.ends_victim() && children_.is_running(workers_[fault.victim]))
+      return schedule_fault(from + 1ms, [&] { end_fault(fault); });
+    if (fault.ends_victim()) {
+      board_.slot(fault.victim).must_close = false;
       spawn_worker(fault.victim);
     } else {
       children_.signal(workers_[fault.victim], SIGCONT);

@@ -46,6 +46,23 @@ TEST(Roster, KeepsVictimsWatchedWorkersAndFailingMachinesApart) {
   EXPECT_EQ(roster.asking_machine, 14);
 }
 
+TEST(Roster, ChurnsEvenlyAndSparesWorkersThatHaveAnotherPart) {
+  const Plan plan = sample_plan(
+      8000, 1000, {.seconds = 5, .windows = 12, .failing = {3}, .churn = 0.3, .queries = true});
+  const Roster roster(plan);
+  std::map<Fault::Kind, std::map<std::int64_t, int>> starts;
+  for (const Fault& fault : roster.faults) {
+    EXPECT_EQ(roster.fault_of(fault.victim), &fault);
+    ++starts[fault.kind][fault.at / 1s];
+  }
+  for (const Fault::Kind kind : {Fault::Kind::routine_kill, Fault::Kind::close}) {
+    EXPECT_EQ(starts[kind].size(), 60U);
+    for (const auto& [second, count] : starts[kind]) EXPECT_NEAR(count, 12, 1) << second;
+  }
+  EXPECT_EQ(std::ranges::count(roster.faulted, true), 8 + roster.faults.size());
+  for (const WorkerId worker : roster.watched) EXPECT_FALSE(roster.faulted[worker]);
+}
+
 TEST(Traffic, RisesToItsPeak) {
   const auto sends = sends_of(sample_plan(128, 16, {.peak = 1.4, .peak_from = 50}), 5, 100s);
   const auto calm =

@@ -80,6 +80,16 @@ TEST(Run, RestartsAgentsUnderTheirWorkers) {
   EXPECT_GT(summary["outages"][1]["own"]["sent"], 0);
 }
 
+TEST(Run, RestartsWorkersAndUpgradesAgentsWithNoLossToTheRest) {
+  const Plan plan{
+      .warmup = 0, .seconds = 2, .windows = 2, .rate = 100, .churn = 10, .upgrade_batch = 2};
+  const Summary summary = summarise(run_here(plan, {.machines = 4, .workers = 10}, kNoGenerator));
+  EXPECT_TRUE(clean(summary)) << summary;
+  EXPECT_EQ(summary["restarts"], 4);
+  EXPECT_GT(summary["faulted"]["received"], 0);
+  EXPECT_GE(summary["worst_window_p99_ms"], summary["p99_ms"]);
+}
+
 TEST(Run, TimesRoundTrips) {
   const Plan plan{.test = Workload::pingpong, .warmup = 0, .seconds = 1, .payload = 128};
   EXPECT_LT(run_clean(plan, 2)["rtt_p50_us"], kInfiniteMs);

@@ -31,6 +31,7 @@ Faults::Faults(LocalFleet& fleet, unsigned kinds, std::uint64_t seed, Duration m
   offer(kRollingReboots, 8, &Faults::reboot_next_machine);
   offer(kReplacements, 4, &Faults::replace_machine);
   offer(kBlackouts, 1, &Faults::black_out);
+  offer(kWideOutages, 1, &Faults::lose_many_machines);
   offer(kFullDisks, 4, &Faults::fill_disk);
   offer(kMistakes, 2, &Faults::ship_bad_file);
 }

@@ -25,10 +25,11 @@ enum FaultKind : std::uint16_t {
   kReplacements = 1024,  // A machine is retired, and its disk goes when `--safe-to-stop` allows it.
   kBlackouts = 2048,     // Every machine reboots at once.
   kFullDisks = 4096,
+  kWideOutages = 8192,  // A third of the machines, or 60%, lose power together.
 };
 inline constexpr unsigned kHarmfulFaults = kWorkerFaults | kAgentFaults | kMachineFaults |
                                            kLinkFaults | kClones | kRollingReboots | kReplacements |
-                                           kBlackouts | kFullDisks;
+                                           kBlackouts | kFullDisks | kWideOutages;
 
 // A seed fixes the order of the faults and their targets, but not how processes are scheduled.
 class Faults {
@@ -71,6 +72,7 @@ class Faults {
   void reboot_next_machine();
   void replace_machine();
   void black_out();
+  void lose_many_machines();
   void fill_disk();
 
   void run_clone(MachineId machine, Duration duration);

@@ -204,7 +204,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
       {"links", kLinkFaults},        {"fleet", kFleetChanges},        {"keys", kKeyRotations},
       {"rolling", kRollingRestarts}, {"mistakes", kMistakes},         {"clones", kClones},
       {"reboots", kRollingReboots},  {"replacements", kReplacements}, {"blackouts", kBlackouts},
-      {"disks", kFullDisks}};
+      {"disks", kFullDisks},         {"outages", kWideOutages}};
   const auto options = std::make_shared<RunOptions>();
   CLI::App& command = *app.add_subcommand("run", "Hurt, heal and judge a fleet on this host");
   command.option_defaults()->always_capture_default();

@@ -79,6 +79,20 @@ void Faults::black_out() {
     host.reboot(Disk::kept, below(duration / 1ms + 1) * 1ms);
 }
 
+// A new fleet's machines are dealt to its zones in turn, so every third one stands for a zone.
+void Faults::lose_many_machines() {
+  const auto [lost, among] = below(2) == 0 ? std::pair(1U, 3U) : std::pair(3U, 5U);
+  const std::size_t shift = below(among);
+  const Duration duration = any_duration() + 1500ms;
+  std::vector<MachineId> machines;
+  for (const auto& [machine, host] : fleet_.hosts()) {
+    if ((machine + shift) % among < lost) machines.push_back(machine);
+  }
+  log(fmt::format("cut the power of {} for {} ms", fmt::join(machines, ","), duration / 1ms));
+  for (const MachineId machine : machines) fleet_.host(machine).pause(kForever);
+  for (const MachineId machine : machines) fleet_.host(machine).reboot(Disk::kept, duration);
+}
+
 void Faults::fill_disk() {
   const MachineId machine = any_machine();
   const Duration duration = any_duration() + 300ms;
