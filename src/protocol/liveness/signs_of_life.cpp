@@ -18,7 +18,6 @@ constexpr unsigned kBootUnknown = 4;
 
 void SignsOfLife::put(bool is_regular, Buffer& out) {
   if (!is_regular) return;
-  put_clock(out, context_.now);
   roll_.clear();
   signs_.clear();
   // Only other machines' claims can tell a new boot when its workers were last heard.
@@ -27,7 +26,6 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
   for (const auto& resident : residents_) {
     if (!resident->is_reported_here()) continue;
     const Life life = resident->life();
-    const bool started = life.phase != Phase::never_started;
     // The roster's report can be a tick old.
     Life signs = context_.view.life(resident->id);
     // Or it is of a successor on another machine, whose life is not this incarnation's.
@@ -42,21 +40,14 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
       signs.alive_at = context_.view.sign_if_sure(resident->id, signs.alive_at);
     signs.heard_after = context_.view.if_sure(signs.heard_after);
     put_signs(signs_, resident->id, signs, context_.now);
-    roll_.varint(resident->id);
-    roll_.byte(static_cast<unsigned>(life.phase));
-    if (!started) continue;
-    roll_.step(context_.identity.epoch, life.incarnation);
-    roll_.varint(life.binding - life.incarnation);
-    roll_.varint(life.restarts);
-    time_life(context_, resident->id, life);
-    put_lasting(roll_, context_.view.column(resident->id).lasting.peek(), life);
+    if (life.phase != Phase::never_started) time_life(context_, resident->id, life);
+    put_roll_entry(roll_, context_.identity.epoch, resident->id, life,
+                   context_.view.column(resident->id).lasting.peek());
   }
-  out.sized(roll_.bytes());
-  out.sized(signs_.bytes());
   const unsigned flags = (has_caught_up_ ? 0 : kUndecided) |
                          (context_.failing_disks[context_.self] ? kDiskFails : 0) |
                          (context_.unknown_boots[context_.self] ? kBootUnknown : 0);
-  if (flags != 0) out.byte(flags);
+  put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(), flags);
 }
 
 void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
