@@ -24,3 +24,5 @@ Here only the wall clock shows the pause, and a neighbour that boots behind a cu
 - A first version waited 150 ms before it gave up being reliable, to spare ordinary fleets a flicker. The test caught a reliable answer in that time.
 
 [What is left](wall-clock-alone-hides-pause.md) has no cure.
+
+This guess has since been [replaced](../rules/a-wall-clock-moves-no-time.md): such a pause is shown, and not counted.

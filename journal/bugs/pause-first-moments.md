@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), known bugs
 - Promises: see below
-- Test: tests/bugs/pause-first-moments.sh, expected to fail
+- Test: none, since it is a stated limit
 - Cost: none
 
 ## How it showed, and its likely cause
@@ -28,3 +28,5 @@ It could be shortened where no frame comes at all, and that was weighed:
 
 - A fleet of three or more is already unreliable after 0.7 s. The same for a fleet of two would make the survivor of any outage unreliable for as long as that lasts, so that such a fleet could never report a lost machine.
 - Holding back messages that expire while no neighbour is heard would stop the reader's one queue, and so the channels of its living senders, for up to 30 days. That breaks promise 6 at every cut, to spare a pause that comes with one.
+
+The proof was checked again. A mark on the doubtful answers does not help either: any answer may be the first after a pause, so all would carry it. The manual therefore defines ages and expiry by the machine's own clock plus what its neighbours have shown, in one place. A program's own deadlines go by that clock too.

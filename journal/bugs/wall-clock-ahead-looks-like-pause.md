@@ -1,17 +1,17 @@
 # A neighbour whose wall clock is ahead can make a machine count a pause that never was
 
 - Rank: 3
-- State: impossible
+- State: fixed
 - Found by: the model that fixed the answers
 - Promises: L3, M36
-- Test: `Machines/HiddenPause.ALoneLateNeighbourWhoseWallClockIsAheadShowsNone`, expected to fail
-- Cost: none
+- Test: `Machines/HiddenPause.ALoneLateNeighbourWhoseWallClockIsAheadShowsNone`
+- Cost: see [the rule](../rules/a-wall-clock-moves-no-time.md)
 
 ## How it showed
 
 It is the cost of counting [a pause that only booted neighbours show](pause-outlives-neighbours.md), and 0.3.0 had neither. Ages are then too long by the wall clock's gain, and messages expire early. Their outcomes stay true, and [nobody is blamed](made-up-pause-blames-busy-worker.md).
 
-## Why it cannot be fixed
+## Why no guess is right
 
 L18 says that a pause is counted once a neighbour is heard that was not paused. Each case that is left has a twin in which L18 applies, and in which the machine reads the same clocks and bytes.
 
@@ -22,8 +22,8 @@ L18 says that a pause is counted once a neighbour is heard that was not paused. 
 
 So one of the two promises must give. Counting errs towards long ages and `not_delivered`. Not counting hands over expired messages, and gives short ages as reliable. A wrong wall clock is also the rarer fault where a time server runs.
 
-## What the simulator excuses
+## Fix
 
-It used to excuse any made-up pause beside a clone or a recent cut, if some wall clock had ever gained as much. Now it follows what each machine has heard, and excuses only these two cases: a boot that greets with a wall clock that much ahead of its predecessor's last, with no later word from the predecessor, nor in the second case from a neighbour met 2 s before.
+[The guess is deleted](../rules/a-wall-clock-moves-no-time.md). The second case now counts nothing. The first counts only the time for which both copies ran, and up to a second more, where it counted the whole gain. That is all that the simulator still excuses.
 
-Three planted bugs show that it can fail. Two put back [clone-makes-up-pause](clone-makes-up-pause.md) and [corrected-clock-makes-up-pause](corrected-clock-makes-up-pause.md).
+Three planted bugs show that its check can fail. One counts every gain, and two put back [clone-makes-up-pause](clone-makes-up-pause.md) and [corrected-clock-makes-up-pause](corrected-clock-makes-up-pause.md).

@@ -1,11 +1,11 @@
 # Machines that are paused together never count the pause, if their other neighbours were down well before it
 
 - Rank: 2
-- State: impossible
+- State: fixed
 - Found by: the model that fixed the clients
 - Promises: M36, L1
-- Test: tests/bugs/wall-clock-alone-hides-pause.sh, expected to fail
-- Cost: none
+- Test: `UnsureTime` in tests/sim/unsure_time_test.cpp
+- Cost: see [the rule](../rules/a-wall-clock-moves-no-time.md)
 
 ## How it showed
 
@@ -17,4 +17,6 @@ It takes both [fellow-guest-hides-pause](fellow-guest-hides-pause.md) and [early
 
 ## Fix
 
-Nothing was changed. In another history nobody is paused, and m0 boots behind a cut with its wall clock 10 s ahead. m1 and m2 read the same clocks and bytes in both. The first needs the messages to expire, and the second, in which clocks need not agree, needs them not to. To choose the pause would let any one machine with a wrong clock expire the queues of all its neighbours, and end their workers' `busy_for`.
+It cannot be counted. In another history nobody is paused, and m0 boots behind a cut with its wall clock 10 s ahead. m1 and m2 read the same clocks and bytes in both. The first needs the messages to expire, and the second, in which clocks need not agree, needs them not to. To choose the pause would let any one machine with a wrong clock expire the queues of all its neighbours, and end their workers' `busy_for`.
+
+That proof holds, but only for answers that must choose. [They now say that they cannot tell](../rules/a-wall-clock-moves-no-time.md), which is true in both histories.

@@ -127,7 +127,7 @@ class Judge {
     out.lost_reader = {.worker = static_cast<WorkerId>(lost.worker),
                        .incarnation = lost.incarnation,
                        .stamp = {evidence.field.incarnation(), lost.event},
-                       .age = age_of(lost.since(), now_),
+                       .age = age_of(view_.if_sure(lost.since()), now_),
                        .send_count = lost.send_count};
     if (lost.worker >= columns_) return;
     const MachineId machine = view_.vitals(lost.worker).machine.load();
@@ -140,7 +140,7 @@ class Judge {
       holder.worker = candidate.worker;
       holder.incarnation = candidate.incarnation;
       holder.stamp = {field.incarnation(), candidate.event};
-      holder.age = age_of(candidate.since, now_);
+      holder.age = age_of(view_.if_sure(candidate.since), now_);
       holder.send_count = candidate.send_count;
       const Duration own_age = feed_age(view_, candidate.machine, &FeedTimes::holders, now_);
       date_by_feed(std::max(own_age, field.least_age), holder);

@@ -118,7 +118,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     out.entries[out.count++] = {.worker = static_cast<WorkerId>(held.keeper),
                                 .incarnation = held.incarnation,
                                 .stamp = held.stamp,
-                                .age = age_of(held.since(), now),
+                                .age = age_of(view.if_sure(held.since()), now),
                                 .send_count = held.detail};
     date_by_feed(ages.of(held), out.entries[out.count - 1]);
   }

@@ -41,16 +41,17 @@ Cause cause_of(const Life& life, Time as_of, Time now, Time threshold) {
 }
 
 Presence presence_of(const View& view, WorkerId q, const Life& life, Cause cause, Time now) {
-  return {
-      .worker = q,
-      .incarnation = life.incarnation,
-      .cause = cause,
-      .silent_for = age_of(life.alive_at, now),
-      .unheard_for = age_of(life.heard_after, now),
-      .restarts = life.restarts,
-      .unread = life.unread,
-      .optional = view.is_optional(q),
-      .report_age = life.machine_heard_at != 0 ? age_of(life.machine_heard_at, now) : kUnknownAge};
+  const Time reported_at =
+      life.is_machine_heard(now) ? life.machine_heard_at : view.if_sure(life.machine_heard_at);
+  return {.worker = q,
+          .incarnation = life.incarnation,
+          .cause = cause,
+          .silent_for = age_of(view.sign_if_sure(q, life.alive_at), now),
+          .unheard_for = age_of(view.if_sure(life.heard_after), now),
+          .restarts = life.restarts,
+          .unread = life.unread,
+          .optional = view.is_optional(q),
+          .report_age = life.machine_heard_at != 0 ? age_of(reported_at, now) : kUnknownAge};
 }
 
 Coverage coverage_of(const Pulse& pulse, Time now) {
@@ -98,10 +99,11 @@ Stamp ViewReader::knows(WorkerId q) const {
 
 Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {
   if (std::max(p, q) >= view_.column_count()) return {};
-  if (asker_ == nullptr) return view_.matrix_cell(p, q, now);
-  if (p == asker_->id()) return {asker_->incarnation(), asker_->knows(q), Duration(0)};
-  const Claim claim = view_.matrix_cell(p, q, now);
-  asker_->learn(q, claim.stamp);
+  if (asker_ != nullptr && p == asker_->id())
+    return {asker_->incarnation(), asker_->knows(q), Duration(0)};
+  Claim claim = view_.matrix_cell(p, q, now);
+  if (view_.is_unsure(now - claim.age.count())) claim.age = kUnknownAge;
+  if (asker_ != nullptr) asker_->learn(q, claim.stamp);
   return claim;
 }
 
@@ -113,13 +115,21 @@ Coverage ViewReader::coverage(Time now) const {
   const Pulse pulse = view_.header->pulse.load();
   Silent answer{.workers = {}, .coverage = coverage_of(pulse, now)};
   const Time as_of = pulse.as_of(now);
+  // A worker that has shown no life since may be past the threshold by time that was never counted.
+  // One that runs is given the time to show it.
+  const Time unsure_before = std::min(view_.header->unsure_before.load(), now - kHeardWithin);
   const bool of_life = kind == Silence::life;
   const Time life_threshold = of_life ? threshold.count() : view_.header->silence_threshold.load();
   for (std::size_t index = 0, count = view_.column_count(); index < count; ++index) {
     const auto q = static_cast<WorkerId>(index);
     const Time last = of_life ? view_.vitals(q).alive_at.load() : view_.heard(q).after.load();
     const bool may_have_ended = of_life && view_.vitals(q).running.load() == 0;
-    if ((age_of(last, now) < threshold && !may_have_ended) || !view_.is_member(q)) continue;
+    if (age_of(last, now) < threshold && !may_have_ended) {
+      if (of_life && last <= unsure_before && age_of(view_.earliest(last), now) >= threshold)
+        rely_only_if(answer.coverage, !view_.is_member(q));
+      continue;
+    }
+    if (!view_.is_member(q)) continue;
     const Life life = current_life(view_, asker_, q);
     std::optional cause = cause_of(life, as_of, now, life_threshold);
     // One that has ended is listed at once.

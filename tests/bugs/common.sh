@@ -23,7 +23,3 @@ halves() { local n=$1 ms=$2 rate=$3 i; shift 3; build wire "$HERE/wire.cpp"
   [ $rate = 0 ] || { tc qdisc add dev ta root tbf rate $rate burst 16k latency ${QUEUE:-50ms}; $FAR tc qdisc add dev tb root tbf rate $rate burst 16k latency ${QUEUE:-50ms}; }
   [ -z "$CC" ] || { ip route replace 10.9.0.0/16 dev ta congctl $CC; $FAR ip route replace 10.9.0.0/16 dev tb congctl $CC; }
   init --hosts hosts "$@"; for ((i = 0; i < n; i++)); do if ((i < n / 2)); then agent m$i; else WRAP=$FAR agent m$i; fi; done; }
-# guests: after it, $GUEST runs a command whose clocks `hold_back SECONDS` sets back.
-guests() { g++ -O1 -shared -fPIC "$HERE/behind.cpp" -o behind.so || exit 99; printf '\0' > lag; GUEST="env LD_PRELOAD=$T/behind.so"; }
-hold_back() { printf '%b' "\\0$(printf %o "$1")" 1<> lag; }
-await_file() { for _ in {1..200}; do [ -e "$1" ] || sleep 0.05; done; [ -e "$1" ] || exit 99; }

@@ -1,69 +1,8 @@
-// A hypervisor pauses a machine, and its clocks stand still meanwhile.
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
-
-#include "sim/world/agent_process.hpp"
-#include "sim/world/rig.hpp"
+// A machine counts the time that its neighbours show its clock to have missed, and no other.
+#include "sim/pause_fixture.hpp"
 
 namespace hearsay::sim {
 namespace {
-
-constexpr WorkerId kMachines = 4;
-constexpr Time kDelay = 5 * kMillisecond;
-
-// The machine that is paused. The fleet's clock follows machine 0.
-class HiddenPause : public testing::TestWithParam<WorkerId> {
- protected:
-  void SetUp() override {
-    for (const Computer& a : rig.computers) {
-      for (const Computer& b : rig.computers) rig.network.path(a.station, b.station).delay = kDelay;
-    }
-    ASSERT_TRUE(rig.boot());
-    rig.run_for(3 * kSecond);
-  }
-
-  // `before_stop` is what its worker does just after its agent's last turn.
-  void pause(
-      Time duration, const std::function<void()>& before_stop = [] {}) {
-    guest.pause_agent(true);
-    const Time stopped_at = guest.system_time();
-    before_stop();
-    auto process = std::move(rig.workers[GetParam()]);
-    rig.run_for(duration);
-    const Time missed = guest.system_time() - stopped_at;
-    guest.clocks.origin -= missed;
-    guest.clocks.wall_origin -= missed;
-    rig.workers[GetParam()] = std::move(process);
-    guest.pause_agent(false);
-  }
-  void power_off(WorkerId machine) {
-    rig.workers[machine].reset();
-    rig.computers[machine].power_off();
-  }
-  void power_on(WorkerId machine) {
-    rig.computers[machine].power_on();
-    ASSERT_TRUE(rig.computers[machine].start_agent());
-  }
-  void reboot(WorkerId machine) {
-    power_off(machine);
-    power_on(machine);
-  }
-  [[nodiscard]] bool is_reliable() const {
-    return guest.view()->header->pulse.load().is_reliable(guest.now());
-  }
-  void send_expiring(WorkerId from, WorkerId to, Time lifetime) {
-    const Time now = rig.computer_of(from).now();
-    ASSERT_TRUE(rig.endpoint(from).try_send(to, as_bytes("x"), now, now + lifetime));
-    rig.workers[from]->ring_if_needed();
-  }
-  bool receives(WorkerId worker) {
-    return rig.run_until([&] { return rig.receive(worker).has_value(); }, 2 * kSecond);
-  }
-  static Time made_up(const Computer& computer) { return computer.now() - computer.system_time(); }
-
-  Rig rig{make_fleet(kMachines, kMachines)};
-  Computer& guest = rig.computers[GetParam()];
-};
 
 TEST_P(HiddenPause, AgesCountIt) {
   rig.require_delivery(3, 2);
@@ -200,7 +139,6 @@ TEST_P(HiddenPause, ACloneShowsNoneWhileItsOriginalIsHeard) {
   EXPECT_EQ(made_up(guest), 0);
 }
 
-// Expected to fail: journal/bugs/wall-clock-ahead-looks-like-pause.md
 TEST_P(HiddenPause, ALoneLateNeighbourWhoseWallClockIsAheadShowsNone) {
   for (const Computer& other : rig.computers) rig.cut(guest, other);
   rig.computers[2].clocks.wall_origin += 3600 * kSecond;
@@ -208,7 +146,7 @@ TEST_P(HiddenPause, ALoneLateNeighbourWhoseWallClockIsAheadShowsNone) {
   rig.run_for(3 * kSecond);
   rig.mend(guest, rig.computers[2]);
   rig.run_for(6 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(made_up(guest), 0), "made_up");
+  EXPECT_EQ(made_up(guest), 0);
 }
 
 TEST_P(HiddenPause, NeighboursThatBootWithOtherWallClocksShowNone) {
@@ -294,9 +232,9 @@ TEST_P(HiddenPause, NeighboursThatWentDownLongBeforeItShowItBeforeAnyAnswerIsRel
     }
   });
   ASSERT_TRUE(rig.run_until([&] { return is_reliable(); }, 5 * kSecond));
-  EXPECT_GE(made_up(guest), 10 * kSecond);
+  EXPECT_GE(unsure(guest), 10 * kSecond);
   rig.run_for(5 * kSecond);
-  EXPECT_LT(made_up(guest), 10 * kSecond + 100 * kMillisecond);
+  EXPECT_EQ(made_up(guest), 0);
 }
 
 // The witness is younger than the silence, as in a fleet whose machines have all rebooted in turn.

@@ -9,14 +9,13 @@ constexpr Time kSettling = 2 * kSecond;
 constexpr Time kKeepEvery = 250 * kMillisecond;
 // How long a frame that an earlier agent read may have been on its way.
 constexpr Time kLongestWait = 5 * kSecond;
-constexpr Time kLeastSuspected = 100 * kMillisecond;
-// A machine that boots is heard sooner than this, unless something is in the way.
-constexpr Time kLateGreeting = kSecond;
-// Every neighbour sends a frame in the first of these times, and several in the second. A link that
-// was down is dialled again in the third.
+constexpr Time kLeastOverlap = 100 * kMillisecond;
+// A hardware clock keeps whole seconds, so any boot can gain up to this.
+constexpr Time kBootError = kSecond;
+constexpr std::size_t kMostGains = 64;
+// Every neighbour sends a frame in the first of these times, and several in the second.
 constexpr Time kNextWord = 150 * kMillisecond;
 constexpr Time kWaitForReplaced = 400 * kMillisecond;
-constexpr Time kWaitForOthers = 1200 * kMillisecond;
 constexpr Time kGreetingTime = 50 * kMillisecond;
 // Whatever a peer says, the clock stays within what the wire takes.
 constexpr Time kLatest = Time{1} << 58;
@@ -26,14 +25,31 @@ Time drift_in(Time span) { return span / 1000; }
 
 }  // namespace
 
-bool HiddenPauses::Suspicion::has_overlap() const { return overlap >= kLeastSuspected; }
+bool HiddenPauses::Gain::has_overlap() const { return std::min(overlap, span) >= kLeastOverlap; }
+
+Time HiddenPauses::Gain::least_span() const { return has_overlap() ? kLeastOverlap : kBootError; }
 
 HiddenPauses::HiddenPauses(ViewHeader& view, Time now)
-    : kept_(view.offsets), started_at_(now), reviewed_at_(now) {
-  for (Latch<ClockOffset>& kept : kept_) {
+    : view_(view), started_at_(now), reviewed_at_(now) {
+  for (Latch<ClockOffset>& kept : view.offsets) {
     if (const ClockOffset& offset = kept.live(); offset.is_known)
       entry_for(peers_, offset.machine).present.offset = offset;
   }
+  if (const Time before = view.unsure_before.load(); before != 0)
+    gains_.push_back({.before = before, .span = view.unsure_time.load()});
+}
+
+void HiddenPauses::show_gains() {
+  std::erase_if(gains_, [](const Gain& one) { return one.span < one.least_span(); });
+  if (gains_.size() > kMostGains) {
+    gains_[1] = {.before = gains_[1].before,
+                 .span = std::min(gains_[0].span + gains_[1].span, kLatest)};
+    gains_.erase(gains_.begin());
+  }
+  Time total = 0;
+  for (const Gain& one : gains_) total = std::min(total + one.span + kGreetingTime, kLatest);
+  view_.unsure_time.store(total);
+  view_.unsure_before.store(gains_.empty() ? 0 : gains_.back().before);
 }
 
 HiddenPauses::Copy& HiddenPauses::turn_to(MachineId peer, const Identity& identity, Time now) {
@@ -47,8 +63,14 @@ HiddenPauses::Copy& HiddenPauses::turn_to(MachineId peer, const Identity& identi
 
 void HiddenPauses::note_wall_clock(MachineId peer, const Identity& identity, Time system_clock,
                                    Time wall_clock, Time now) {
-  turn_to(peer, identity, now).offset.wall_lead =
-      std::min(wall_clock, kEndOfTime / 2) - system_clock;
+  const Time lead = std::min(wall_clock, kEndOfTime / 2) - system_clock;
+  ClockOffset& offset = turn_to(peer, identity, now).offset;
+  offset.wall_lead = lead;
+  if (offset.is_known) view_.offsets[peer % kKeptOffsets].store(offset);
+  const auto gain = std::ranges::find(gains_, identity.copy, &Gain::copy);
+  if (gain == gains_.end() || lead >= gain->wall_lead) return;
+  gain->span -= std::exchange(gain->wall_lead, lead) - lead;
+  show_gains();
 }
 
 void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_for,
@@ -61,59 +83,56 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
   if (!is_new || !before.is_known) return;
   const Time last_word =
       is_unknown(replaced.spoke_at) ? before.at - kLongestWait : replaced.spoke_at;
-  const Suspicion found{
-      .replaced_copy = before.copy,
-      .gained = std::min(wall_clock - now - before.wall_lead - before.least, kLatest),
-      .overlap = running_for - drift_in(running_for) - (now - last_word),
-      .known_by = std::max(before.at, now - kSettling),
-      .was_alone = now - heard_at_ > kNextWord};
+  Gain gain{.copy = identity.copy,
+            .replaced_copy = before.copy,
+            .after = last_word,
+            .before = now,
+            .span = std::min(wall_clock - now - before.wall_lead - before.least, kLatest),
+            .wall_lead = present.offset.wall_lead,
+            .overlap = running_for - drift_in(running_for) - (now - last_word)};
   // The replaced copy's only frames may have waited for this agent. Then the gain can be that wait.
-  const Time surely_gained = found.gained - (before.most - before.least);
-  if (found.gained < found.overlap || surely_gained < kLeastSuspected) return;
-  if (!found.has_overlap() && running_for < kLateGreeting) return;
-  if (std::ranges::count(suspicions_, before.copy, &Suspicion::replaced_copy) == 0)
-    suspicions_.push_back(found);
+  if (gain.span < gain.overlap || gain.span - (before.most - before.least) < gain.least_span())
+    return;
+  gains_.push_back(gain);
+  show_gains();
 }
 
 Time HiddenPauses::review(Time now) {
   // Nobody could be heard while this agent was stalled.
   const Time listened = std::min(now - std::exchange(reviewed_at_, now), kNextWord / 2);
-  Time missed = 0;
-  for (Suspicion& one : suspicions_) {
-    one.listened += listened;
-    if (one.listened >= (one.has_overlap() ? kWaitForReplaced : kWaitForOthers))
-      missed = std::max(missed, one.gained + kGreetingTime);
-  }
-  return count(missed, now);
-}
-
-bool HiddenPauses::is_in_doubt() const {
-  return std::ranges::any_of(suspicions_, [](const Suspicion& one) {
-    return one.was_alone || one.has_overlap() || one.listened >= kNextWord;
+  for (Gain& one : gains_) one.listened += listened;
+  const auto due = std::ranges::find_if(gains_, [](const Gain& one) {
+    return one.has_overlap() && one.listened >= kWaitForReplaced;
   });
+  if (due == gains_.end()) return 0;
+  // What is left must be either nothing, or enough to be shown.
+  const bool is_all = due->span < due->overlap + drift_in(due->overlap) + kBootError;
+  return count(is_all ? due->span + kGreetingTime : due->overlap, due->after, now);
 }
 
-// It errs on the long side, so that no age is short and nothing expires late.
-Time HiddenPauses::count(Time missed, Time now) {
+bool HiddenPauses::is_in_doubt() const { return std::ranges::any_of(gains_, &Gain::has_overlap); }
+
+// For a pause that came `after` that moment. It errs on the long side, so that no age is short and
+// nothing expires late.
+Time HiddenPauses::count(Time missed, Time after, Time now) {
   if (missed <= 0) return 0;
   missed += drift_in(missed);
-  for (Suspicion& one : suspicions_) {
-    one.gained -= missed;
+  for (Gain& one : gains_) {
+    if (one.before < after) continue;
+    one.span -= missed;
     one.overlap -= missed;
   }
-  std::erase_if(suspicions_, [](const Suspicion& one) { return one.gained < kLeastSuspected; });
+  show_gains();
   return std::max<Time>(std::min(missed, kLatest - now), 0);
 }
 
 Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_at, Time now) {
   Copy& speaker = turn_to(peer, identity, now);
   const ClockOffset& offset = speaker.offset;
-  std::erase_if(suspicions_, [&](const Suspicion& one) {
-    return one.replaced_copy == identity.copy ||
-           (!one.has_overlap() && offset.is_known && speaker.met_at <= one.known_by);
-  });
+  if (std::erase_if(gains_, [&](const Gain& one) { return one.replaced_copy == identity.copy; }) !=
+      0)
+    show_gains();
   if (!offset.is_known) return 0;
-  heard_at_ = now;
   speaker.spoke_at = std::min(sent_at - offset.most, now);
   const Time ahead = sent_at - now;
   const Time drift = drift_in(now - offset.at);
@@ -122,7 +141,7 @@ Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_a
   } else if (now >= settling_until_) {
     return 0;
   }
-  const Time missed = count(ahead - offset.least + drift, now);
+  const Time missed = count(ahead - offset.least + drift, offset.at, now);
   if (settling_until_ == kEndOfTime) settling_until_ = now + missed + kSettling;
   return missed;
 }
@@ -138,7 +157,7 @@ void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
   }
   const bool is_due = !offset.is_known || now / kKeepEvery != offset.at / kKeepEvery;
   offset = {offset.copy, std::min(least, most), most, now, offset.wall_lead, peer, true};
-  if (is_due) kept_[peer % kKeptOffsets].store(offset);
+  if (is_due) view_.offsets[peer % kKeptOffsets].store(offset);
 }
 
 Time HiddenPauses::most_ahead(MachineId peer, Time now) const {

@@ -5,11 +5,13 @@
 // ages, timeouts and expiry the pause is like a suspend. Neighbours are compared by their system
 // clocks, which leave out their own corrections, so that one correction cannot set off another.
 //
-// A neighbour that has booted meanwhile has a new system clock, so only a gain of its wall clock
-// can show the pause. But wall clocks get set. The gain counts in two cases:
-// - Its agent has run for longer than this machine has missed the last one. Then it is a pause or a
-//   clone, and only the replaced copy's word can clear that up: others may have been paused too.
-// - Its agent had been running for a while before it was heard, and no older acquaintance speaks.
+// A neighbour that has booted meanwhile has a new system clock. It shows a pause by having run for
+// longer than this machine has missed its last boot. So does a clone, and that overlap counts only
+// if its wall clock has gained as much and the last boot stays unheard.
+//
+// Any further gain of a wall clock is a pause or a wrong clock, and nothing can tell which, since
+// every other neighbour may have been paused too. It is never counted. The view shows it as unsure
+// time, until that clock is set back or a system clock shows the pause.
 #pragma once
 
 #include "protocol/common/machine_context.hpp"
@@ -25,7 +27,7 @@ class HiddenPauses {
   // Call before the first `observe` on a link, with what the peer's clocks have read.
   void greet(MachineId peer, const Identity& identity, Time running_for, Time system_clock,
              Time wall_clock, Time now);
-  // The peer's wall clock has been set since, which is no gain.
+  // The peer's wall clock has been set since, which is no gain, and may take one back.
   void note_wall_clock(MachineId peer, const Identity& identity, Time system_clock, Time wall_clock,
                        Time now);
 
@@ -38,10 +40,10 @@ class HiddenPauses {
   // even after a pause too short to notice. `bound` must have been called for the peer.
   [[nodiscard]] Time most_ahead(MachineId peer, Time now) const;
 
-  // Call at every turn. Returns the time of a suspected pause that nobody has cleared up, which the
-  // caller must add to its clock.
+  // Call at every turn. Returns the time of an overlap that nobody has cleared up, which the caller
+  // must add to its clock.
   Time review(Time now);
-  // Whether there is a suspicion, other than one that a neighbour's next word will likely end.
+  // Whether an overlap waits for that.
   [[nodiscard]] bool is_in_doubt() const;
 
  private:
@@ -56,29 +58,35 @@ class HiddenPauses {
     Copy present;
     Copy other;
   };
-  struct Suspicion {
+  // A boot's wall clock is ahead of where its predecessor's would be.
+  struct Gain {
+    std::uint64_t copy = 0;
     std::uint64_t replaced_copy = 0;
-    Time gained = 0;    // By the wall clock.
-    Time overlap = 0;   // For how long both copies have run, if there was no pause.
-    Time known_by = 0;  // A neighbour that was met by then is an older acquaintance.
-    bool was_alone = false;
-    Time listened = 0;  // For a word that clears it up.
+    // If it was a pause, that came between these two.
+    Time after = 0;
+    Time before = 0;
+    Time span = 0;
+    Time wall_lead = 0;  // The least that the boot has told.
+    Time overlap = 0;    // For how long both copies have run, if there was no pause.
+    Time listened = 0;   // For a word of the replaced one.
 
     [[nodiscard]] bool has_overlap() const;
+    // Any less is an ordinary error of a clock.
+    [[nodiscard]] Time least_span() const;
   };
 
   Copy& turn_to(MachineId peer, const Identity& identity, Time now);
-  Time count(Time missed, Time now);
+  Time count(Time missed, Time after, Time now);
+  void show_gains();
 
-  std::span<Latch<ClockOffset>, kKeptOffsets> kept_;
+  ViewHeader& view_;
   std::vector<Acquaintance> peers_;  // By machine. They outlast links, as a pause does.
   // The first word after a pause may have waited, and show only a part of it. So for a while the
   // offsets stay as they were, and any rise counts.
   Time settling_until_ = kLongAgo;
   Time started_at_;
   Time reviewed_at_;
-  Time heard_at_ = kLongAgo;           // Any acquaintance.
-  std::vector<Suspicion> suspicions_;  // At most one for each copy that was replaced.
+  std::vector<Gain> gains_;  // Oldest first.
 };
 
 }  // namespace hearsay

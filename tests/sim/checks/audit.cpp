@@ -148,6 +148,12 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
+  // Where a wall clock suggests a pause since, the age is rightly left open.
+  for (const Computer* one :
+       {&observer.computer, &std::as_const(*lives_.ranked(q).back()->computer)}) {
+    if (one->view()->is_unsure(one->now() - truth - last.on_its_way.value_or(kQuerySlack)))
+      return std::nullopt;
+  }
   const Time early = last.on_its_way.value_or(kQuerySlack);
   const Computer& here = observer.computer;
   const auto hops = static_cast<Time>(

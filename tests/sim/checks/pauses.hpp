@@ -1,5 +1,6 @@
 // No simulated clock ever stands still, so every pause that an agent makes up for was none. It is
-// excused only if what that machine has heard is what docs/promises.md says looks like one.
+// excused only for the time that a clone, whose wall clock is ahead, has run beside its original.
+// An agent may be unsure of its clock only if it has heard some boot's wall clock gain.
 #pragma once
 
 #include "sim/world/computer.hpp"
@@ -18,22 +19,19 @@ class Pauses {
   // One boot of a neighbour. Times are true ones.
   struct Acquaintance {
     Voice voice;  // As last heard.
-    Time met_at = 0;
     Time heard_at = 0;
     Time heard_by = 0;  // The start of the listener's agent that heard it.
   };
-  // A boot that has greeted with a wall clock ahead of an earlier one's.
+  // A clone that has greeted with a wall clock ahead of its original's.
   struct Lookalike {
-    std::uint64_t boot = 0;
     std::uint64_t replaced = 0;
-    Time at = 0;
-    Time gain = 0;
-    bool is_clone = false;  // Otherwise it is late.
+    Time span = 0;
   };
   struct Listener {
     std::map<std::uint64_t, Acquaintance> boots;
     std::vector<Lookalike> lookalikes;
     Time made_up = 0;
+    bool has_heard_gain = false;
   };
 
   const Timeline& timeline_;

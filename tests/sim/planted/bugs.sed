@@ -75,7 +75,7 @@ s/std::exchange\(news_, look\(\)\)/std::exchange(news_, PLANTED("always_in_doubt
 # in protocol/liveness/hidden_pauses.cpp
 s/ahead > offset\.most \+ drift \+ kMargin/(PLANTED("delay_is_a_pause") ? ahead > offset.least : &)/
 s/return one\.replaced_copy == identity\.copy/return (one.replaced_copy == identity.copy \&\& !PLANTED("original_is_no_witness"))/
-s/speaker\.met_at <= one\.known_by/& \&\& !PLANTED("neighbour_is_no_witness")/
+s/^  gains_\.push_back\(gain\);/if (PLANTED("wall_clock_counts")) gain.overlap = gain.span;\n&/
 
 # in protocol/links/links.cpp
 s/^  tell_wall_lead\(\);/if (!PLANTED("stale_wall_clock")) &/
@@ -85,7 +85,7 @@ s/merge\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored")) &\nfor (const
 
 # in client/view_reader.cpp
 s/if \(entry\.is_excused\(\)/& || (PLANTED("minority_omits_unheard") \&\& !pulse.hears_most \&\& cause == Cause::machine_unheard)/
-s/age_of\(life\.alive_at, now\),/age_of(life.alive_at, PLANTED("ages_stand_still") ? view.header->pulse.load().as_of(now) : now),/
+s/life\.alive_at\), now\),/life.alive_at), PLANTED("ages_stand_still") ? view.header->pulse.load().as_of(now) : now),/
 
 # in protocol/holders/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
