@@ -35,7 +35,7 @@ struct Truth {
 
 // An agent and its workers, each of which sends to a random other ten times a second.
 int run_machine(const test::TempFleet& fleet, const MachineEntry& machine, Truth& truth) {
-  const auto agent = must(Agent::start({fleet.file(), machine.name}));
+  [[maybe_unused]] const auto agent = must(Agent::start({fleet.file(), machine.name}));
   const std::vector<WorkerEntry>& all = fleet.fleet().workers;
   std::vector<std::unique_ptr<Worker>> workers;
   for (const WorkerEntry& entry : all) {

@@ -11,8 +11,11 @@ JsonValues::JsonValues(std::istream& in, std::size_t most_bytes)
 }
 
 void JsonValues::count_lines() {
-  for (; counted_ != gptr(); last_counted_ = *counted_++)
-    line_ += *counted_ == '\r' || (*counted_ == '\n' && last_counted_ != '\r') ? 1 : 0;
+  for (const char c : std::string_view(counted_, gptr())) {
+    line_ += c == '\r' || (c == '\n' && last_counted_ != '\r') ? 1 : 0;
+    last_counted_ = c;
+  }
+  counted_ = gptr();
 }
 
 JsonValues::int_type JsonValues::underflow() {
