@@ -301,6 +301,17 @@ TEST(WitnessSeats, PassFromAnAbsentWitnessToItsZoneAndBack) {
   EXPECT_TRUE(fleet.seats({0, 1, 2, 3, 4}));
 }
 
+TEST(WitnessSeats, PassFromAWitnessWhoseDiskFailsOrHangsAndBack) {
+  Settled fleet(7);
+  fleet[0].is_disk_failing = true;
+  fleet[1].disk_latency = 1000 * kSecond;
+  ASSERT_TRUE(fleet.decides(2));
+  EXPECT_TRUE(fleet.seats({2, 3, 4, 5, 6}, 70 * kSecond));
+  fleet[0].is_disk_failing = false;
+  EXPECT_TRUE(fleet.seats({0, 2, 3, 4, 5}));
+  EXPECT_TRUE(fleet.settle());
+}
+
 TEST(WitnessSeats, OutlastEveryFirstWitness) {
   Settled fleet(10);
   for (const Indices& dying : {Indices{0, 1}, Indices{2, 3}, Indices{4}}) {

@@ -306,7 +306,7 @@ void Reservation::advance() {
   for (const Peer& peer : peers_) votes += peer.recorded && is_witness(peer.machine);
   const bool clone_gone =
       clone_last_heard_ == 0 || context_.now - clone_last_heard_ > 2 * kRetryInterval;
-  if (2 * votes > witnesses && context_.now >= usable_at_ && clone_gone) {
+  if (2 * votes > witnesses && context_.now >= usable_at_ && clone_gone && !awaits_record()) {
     range_ = won_range();
     wanted_ = false;
     finish();

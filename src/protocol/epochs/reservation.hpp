@@ -43,6 +43,10 @@ class Reservation {
   void put_owed(Link& link);
   void tick();
 
+  // Whether the fleet record is behind that of a machine that was asked, and so may have other
+  // witnesses than those that count.
+  std::function<bool()> awaits_record = [] { return false; };
+
  private:
   enum class Step : std::uint8_t { idle, gathering, storing, asking };
   enum class Verdict : std::uint8_t { recorded, too_low, in_use };

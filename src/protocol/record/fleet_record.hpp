@@ -34,6 +34,8 @@ struct RecordedMachine : MachineEntry {
   bool may_keep_strays = false;  // It is a member of every scattered set.
   std::uint16_t workers = 0;     // How many it has that are not retired.
 
+  // That life began because its disk had long failed or hung, and ends once it works.
+  [[nodiscard]] bool lacks_disk() const { return admitted != 0 && disk == 0; }
   [[nodiscard]] const MachineEntry& as_listed() const { return *this; }
   friend bool operator==(const RecordedMachine&, const RecordedMachine&) = default;
 };

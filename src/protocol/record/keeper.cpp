@@ -162,7 +162,11 @@ void Keeper::take_arrival() {
 // What the record needs of this agent for its own sake.
 std::optional<RecordChange> Keeper::next_chore() {
   const FleetRecord& record = current();
-  if (!is_named() && record.machines.find(world_.self()) != nullptr && !is_replaced())
+  const RecordedMachine* self = record.machines.find(world_.self());
+  if (is_named() && self->disk != file_.disk() &&
+      (self->lacks_disk() || record.witnesses.contains(self->id)))
+    file_.begin_new_life();
+  if (!is_named() && self != nullptr && !is_replaced())
     return AdmitLife{world_.self(), life(), file_.disk()};
   if (acceptor_.is_left_waiting()) return NoChange();
   if (world_.now() - seats_seen_at_ < kRetryGap && record.seated != record.entry) return {};

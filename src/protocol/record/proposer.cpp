@@ -16,7 +16,11 @@ void Proposer::send_bid() {
   round_->sent_at = world_.now();
   const Word word = round_->bid;
   for (const MachineId witness : round_->witnesses) {
-    if (!round_->voices.contains(witness)) world_.send(witness, word);
+    // A clone may have voted where the named life can now be reached.
+    const auto voice = round_->voices.find(witness);
+    if (voice == round_->voices.end() ||
+        (record_.entry != 0 && !record_.is_named(witness, voice->second.life)))
+      world_.send(witness, word);
   }
 }
 
@@ -24,7 +28,8 @@ void Proposer::on_vote(MachineId witness, Vote vote) {
   if (!round_ || vote.ballot != round_->bid.ballot || !round_->witnesses.contains(witness) ||
       vote.has_accepted == round_->bid.value.empty())
     return;
-  round_->voices.try_emplace(witness, vote.voice);
+  if (Voice& voice = round_->voices[witness]; !record_.is_named(witness, voice.life))
+    voice = vote.voice;
   round_->has_strays |= vote.has_strays;
   if (vote.accepted > round_->accepted) {
     round_->accepted = vote.accepted;

@@ -17,7 +17,7 @@ Count count_voices(const FleetRecord& record, const Voices& voices,
     if (const auto voice = voices.find(id); voice != voices.end()) {
       ++count.answered;
       if (record.is_named(id, voice->second.life)) ++count.named;
-      if (witness.admitted != 0 && witness.disk != voice->second.disk) ++count.empty;
+      if (witness.disk != 0 && witness.disk != voice->second.disk) ++count.empty;
     } else if (witness.written_off || written_off.contains(id)) {
       ++count.answered;
       ++count.empty;
@@ -55,8 +55,8 @@ MachineList founders_for(const Surroundings& world) {
 
 bool is_heard_named(const RecordedMachine& machine, const Surroundings& world) {
   const std::optional<Identity> heard = world.in_reach(machine.id);
-  return heard && machine.admitted != 0 && heard->epoch == machine.life.epoch &&
-         heard->copy == machine.life.copy;
+  return heard && machine.admitted != 0 && !machine.lacks_disk() &&
+         heard->epoch == machine.life.epoch && heard->copy == machine.life.copy;
 }
 
 Voices expected_voices(const FleetRecord& record, const Surroundings& world) {

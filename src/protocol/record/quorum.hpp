@@ -28,7 +28,7 @@ Voices expected_voices(const FleetRecord& record, const Surroundings& world);
 // machines choosing the same.
 std::optional<MachineId> leader_of(const FleetRecord& record, const Surroundings& world);
 
-// Whether a route leads to the machine, and to the run folder of its recorded life.
+// Whether a route leads to the machine, in the run folder of a recorded life with a disk.
 bool is_heard_named(const RecordedMachine& machine, const Surroundings& world);
 
 }  // namespace hearsay::consensus

@@ -20,6 +20,7 @@ RecordCarrier::RecordCarrier(Context& context, Links& links, const Routes& route
       reservation_(reservation),
       keeper_(std::make_unique<consensus::Keeper>(static_cast<Surroundings&>(*this),
                                                   std::move(stored))) {
+  reservation_.awaits_record = [this] { return keeper_->is_catching_up(); };
   follow();
   keeper_->listen([this](const RecordNews&) { follow(); });
 }

@@ -115,6 +115,11 @@ RecordFile::RecordFile(Surroundings& world, const StoredRecord& stored, const Fl
   if (stored.writer == inventory.writer) writes_ = stored.writes;
 }
 
+std::uint64_t RecordFile::disk() const {
+  const Time now = world_.now();
+  return now - unsynced_since_.value_or(now) < world_.tuning().witness_absence ? disk_ : 0;
+}
+
 MachineLife RecordFile::life() const {
   const Identity identity = world_.in_reach(world_.self()).value_or(Identity());
   return {identity.epoch, identity.copy, world_.inventory().live().renewals};
@@ -163,6 +168,7 @@ void RecordFile::write() {
   is_behind_ = is_urgent_ = false;
   is_writing_ = true;
   written_at_ = world_.now();
+  if (!unsynced_since_) unsynced_since_ = written_at_;
   world_.store({.file = StoredFile::fleet_record, .appends = !is_whole, .bytes = out.bytes()},
                [this](const Result<>& result) { on_stored(result); });
 }
@@ -172,6 +178,7 @@ void RecordFile::on_stored(const Result<>& result) {
   const bool was_failing = std::exchange(is_failing_, !result);
   if (result) {
     synced_ = world_.inventory().live().writes = writes_;
+    unsynced_since_.reset();
     return;
   }
   note_new_record();

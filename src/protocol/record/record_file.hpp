@@ -33,10 +33,12 @@ class RecordFile {
   RecordFile(Surroundings& world, const StoredRecord& stored, const FleetRecord& record,
              const Pledge& pledge);
 
-  [[nodiscard]] std::uint64_t disk() const { return disk_; }
+  // 0 while no write has succeeded for long.
+  [[nodiscard]] std::uint64_t disk() const;
   [[nodiscard]] bool has_strays() const { return has_strays_; }
   // Its epoch is 0 until the agent is ready.
   [[nodiscard]] MachineLife life() const;
+  void begin_new_life() { ++world_.inventory().live().renewals; }
 
   void note_entry(Bytes entry);
   void note_new_record() { needs_snapshot_ = is_behind_ = true; }
@@ -64,6 +66,7 @@ class RecordFile {
   bool is_writing_ = false;
   bool is_failing_ = false;
   Time written_at_ = kLongAgo;
+  std::optional<Time> unsynced_since_;
   std::uint64_t writes_ = 0;
   std::uint64_t synced_ = 0;
   std::uint64_t checksum_ = 0;  // The last frame's.

@@ -32,7 +32,8 @@ class RecordService {
   [[nodiscard]] virtual const FleetRecord& current() const = 0;
   // Whether an earlier agent of this run folder had a later entry, which had not reached the disk.
   [[nodiscard]] virtual bool has_regressed() const = 0;
-  // Whether a neighbour has a later entry. With no record, also for a while after one had any.
+  // Whether it lacks an entry that a neighbour had when they met. With no record, also for a while
+  // after one had any. It ends however busy the record is.
   [[nodiscard]] virtual bool is_catching_up() const = 0;
   // Calls it after each change of `current`, and before the `Done` of any proposal in that.
   virtual void listen(Listener listener) = 0;

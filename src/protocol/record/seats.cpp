@@ -24,7 +24,8 @@ void Seats::watch() {
 
 bool Seats::is_gone(const RecordedMachine& witness) const {
   const auto found = absent_for_.find(witness.id);
-  return found != absent_for_.end() && found->second >= world_.tuning().witness_absence;
+  return witness.lacks_disk() ||
+         (found != absent_for_.end() && found->second >= world_.tuning().witness_absence);
 }
 
 std::ptrdiff_t Seats::witnesses_in(const std::string& zone) const {

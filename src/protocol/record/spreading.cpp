@@ -28,8 +28,9 @@ bool Spreading::is_source(const Neighbour& neighbour) const {
 }
 
 bool Spreading::is_behind() const {
-  return may_be_behind_ &&
-         std::ranges::any_of(neighbours_, [&](const auto& one) { return is_source(one.second); });
+  return may_be_behind_ && std::ranges::any_of(neighbours_, [&](const auto& one) {
+           return is_source(one.second) && one.second.first_told > record_.entry;
+         });
 }
 
 std::size_t Spreading::rivals() const {
@@ -66,7 +67,9 @@ bool Spreading::on_tidings(LinkId link, Tidings tidings) {
 }
 
 bool Spreading::on(LinkId link, const Position& position) {
-  neighbours_[link].position = position;
+  Neighbour& neighbour = neighbours_[link];
+  neighbour.position = position;
+  if (neighbour.first_told == 0) neighbour.first_told = position.entry;
   heard_of_record_at_ = world_.now();
   may_be_behind_ = true;
   return true;

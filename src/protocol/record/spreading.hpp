@@ -28,7 +28,7 @@ class Spreading {
   // Call once the arrival is applied.
   void update();
 
-  // Whether a neighbour has a later entry.
+  // Whether it lacks an entry that a neighbour had when it first told of any.
   [[nodiscard]] bool is_behind() const;
   // When one last said that it has any record, even if its link has closed since.
   [[nodiscard]] Time heard_of_record_at() const { return heard_of_record_at_; }
@@ -41,6 +41,7 @@ class Spreading {
   struct Neighbour {
     MachineId machine = 0;
     Position position = {};
+    EntryNumber first_told = 0;
     // The lineage that this agent had when the two were found to differ, or 0.
     std::uint64_t rival_of = 0;
   };

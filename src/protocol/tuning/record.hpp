@@ -18,7 +18,7 @@ struct RecordTuning {
   std::size_t tail_bytes = 128 << 10;
   // Entries reach the disk in groups, unless a vote waits for them.
   Time store_gap = 200 * kMillisecond;
-  // A witness that has had no route for so long is replaced.
+  // A witness that has had no route, or no working disk, for so long is replaced.
   Time witness_absence = 60 * kSecond;
 };
 
