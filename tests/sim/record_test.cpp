@@ -1,7 +1,7 @@
 // The fleet record in whole agents: its words in sessions, its pieces on links, and its memory.
 #include <gtest/gtest.h>
 
-#include "protocol/common/memory_plan.hpp"
+#include "protocol/common/memory_costs.hpp"
 #include "protocol/record/record_service.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
@@ -40,11 +40,12 @@ class Agents : public Site {
   }
 };
 
-Fleet with_retired_workers(std::size_t machines, std::size_t workers) {
+Fleet with_retired_workers(std::size_t machines, std::size_t workers, std::size_t name_length) {
   Fleet fleet = make_fleet(machines, workers);
   fleet.settings.worker_memory = 64 << 20;
+  fleet.settings.agent_memory = Settings().agent_memory;
   for (WorkerEntry& worker : std::span(fleet.workers).subspan(1)) {
-    worker.name.resize(63, 'x');
+    worker.name.resize(name_length, 'x');
     worker.retired = true;
   }
   return fleet;
@@ -52,7 +53,7 @@ Fleet with_retired_workers(std::size_t machines, std::size_t workers) {
 
 // Its disk may name witnesses that are none any more, and workers that have moved away.
 TEST(RecordInAgents, ABootHasTheRecordOfThoseThatItAsksBeforeItServes) {
-  Agents fleet(with_retired_workers(6, 4000));
+  Agents fleet(with_retired_workers(6, 4000, 63));
   ASSERT_TRUE(fleet.settle());
   Computer& far = fleet.computers[5];
   const EntryNumber entry = far.agent()->record().current().entry;
@@ -67,24 +68,27 @@ TEST(RecordInAgents, ABootHasTheRecordOfThoseThatItAsksBeforeItServes) {
   EXPECT_GE(far.agent()->record().current().entry, entry);
 }
 
-// Each computer checks its bound after every step.
-TEST(RecordInAgents, TheLargestIsFoundedAndHandedOnWithinTheLeastBoundThatThePlanTakes) {
-  Fleet file = with_retired_workers(6, kMaxWorkers);
-  for (file.settings.agent_memory = 16 << 20; !plan_memory(file, 0, nullptr);)
-    file.settings.agent_memory += 1 << 20;
-  Agents fleet(file);
-  fmt::print("before {}\n", heap_of(fleet.computers[1]));
-  ASSERT_TRUE(fleet.settle());
-  fleet.computers[0].agent()->use_record([](RecordService& one) { EXPECT_TRUE(one.recover()); });
-  std::size_t most = 0;
-  ASSERT_TRUE(fleet.run_until([&] {
-    return std::ranges::all_of(fleet.computers, [&](const Computer& computer) {
-      most = std::max(most, heap_of(computer));
-      return is_named(computer) && computer.agent()->record().current().entry > kLineageSpan;
-    });
-  }));
-  fmt::print("bound {} most {} now {}\n", file.settings.agent_memory, most,
-             heap_of(fleet.computers[1]));
+TEST(RecordInAgents, TheLargestIsFoundedAndReplacedWithinItsShareOfTheMemoryPlan) {
+  for (const std::size_t name_length : {6, 16, 63}) {
+    const Fleet file = with_retired_workers(6, kMaxWorkers, name_length);
+    Agents fleet(file);
+    std::size_t most = 0;
+    for (Computer& one : fleet.computers)
+      one.on_step = [&] { most = std::max(most, heap_of(one)); };
+    ASSERT_TRUE(fleet.settle());
+    fleet.computers[0].agent()->use_record([](RecordService& one) { EXPECT_TRUE(one.recover()); });
+    ASSERT_TRUE(fleet.run_until([&] {
+      return std::ranges::all_of(fleet.computers, [&](const Computer& computer) {
+        return is_named(computer) && computer.agent()->record().current().entry > kLineageSpan;
+      });
+    }));
+    using namespace memory_costs;
+    const std::size_t share =
+        kMaxWorkers * (kAgentColumnBytes + kResidentColumnBytes) + long_name_bytes(file);
+    EXPECT_LE(most, share + kMaxWorkers * kParsedEntryBytes) << name_length;
+    fleet.timeline.run_for(4 * kSecond);
+    for (const Computer& one : fleet.computers) EXPECT_LE(heap_of(one), share) << name_length;
+  }
 }
 
 }  // namespace

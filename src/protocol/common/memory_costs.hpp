@@ -118,6 +118,19 @@ inline Geometry modest_geometry(const Sizing& sizing, std::size_t columns) {
   return geometry;
 }
 
+// The agent's bytes for each id include the fleet record, but no name too long to lie in its
+// string. While a whole record comes in, that takes the room of a parsed file, and its names count
+// again.
+inline std::size_t long_name_bytes(const Fleet& fleet) {
+  constexpr std::size_t kAllocatorBytes = 17;
+  std::size_t bytes = 0;
+  for (const WorkerEntry& worker : fleet.workers) {
+    if (worker.name.size() > std::string().capacity())
+      bytes += 4 * (worker.name.size() + kAllocatorBytes);
+  }
+  return bytes;
+}
+
 // What a machine needs at most, if its shared memory has a given geometry.
 class Costs {
  public:
@@ -129,6 +142,7 @@ class Costs {
         state_(fleet, residents, kind != Mailboxes::bare,
                fixed != nullptr ? &fixed->state : nullptr),
         entries_(fleet.workers.size() + fleet.machines.size()),
+        name_bytes_(kind != Mailboxes::bare ? long_name_bytes(fleet) : 0),
         retired_(retired_workers(fleet)),
         machines_(fleet.machines.size()),
         links_(Topology(fleet, machine).neighbours().size()) {
@@ -169,7 +183,7 @@ class Costs {
     for (const std::uint32_t extent : extents_) {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
-    return kAgentProcessBytes + state_.agent_bytes(columns) + links_ * kBytesPerLink +
+    return kAgentProcessBytes + name_bytes_ + state_.agent_bytes(columns) + links_ * kBytesPerLink +
            View::bytes(geometry, columns) + added_to_arena_ + columns * kAgentColumnBytes +
            residents_ * resident + blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) +
            least_references(columns) + 6 * least_buffer(columns);
@@ -255,6 +269,7 @@ class Costs {
   std::size_t residents_;
   StatePlan state_;
   std::size_t entries_;
+  std::size_t name_bytes_;  // Bounds that an earlier release took find it in their margin.
   std::size_t retired_;
   std::size_t contacts_ = 0;
   std::size_t machines_;

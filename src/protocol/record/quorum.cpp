@@ -40,16 +40,12 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
 
 MachineList founders_for(const Surroundings& world) {
   MachineList founders;
-  const auto add = [&](std::size_t most, auto is_wanted) {
-    for (const MachineEntry& machine : world.file().machines) {
-      if (founders.size() < most && !machine.retired && is_wanted(machine))
-        founders.insert(machine.id);
-    }
-  };
-  add(kMaxMachines, [](const MachineEntry& machine) { return machine.witness; });
-  add(kSetSize,
-      [&](const MachineEntry& machine) { return world.in_reach(machine.id).has_value(); });
-  add(kSetSize, [](const MachineEntry&) { return true; });
+  for (const MachineEntry& machine : world.file().machines) {
+    if (machine.witness && !machine.retired) founders.insert(machine.id);
+  }
+  for (const MachineEntry& machine : world.file().machines) {
+    if (founders.size() < kSetSize && !machine.retired) founders.insert(machine.id);
+  }
   return founders;
 }
 

@@ -18,7 +18,7 @@ bool are_enough(const FleetRecord& record, const Voices& voices,
                 const MachineList& written_off = {}, bool adds_machine = false);
 
 // Those that must all vote for the first entry, and become its witnesses: the ones that the file
-// marks, and others to make three, so that two empty disks cannot found a second fleet.
+// marks, and the lowest others to make three, so that two empty disks cannot found a second fleet.
 MachineList founders_for(const Surroundings& world);
 
 // What the witnesses in reach would probably answer with.

@@ -87,11 +87,13 @@ void RecordCarrier::on_tidings(const Link& link, Reader& in) {
 
 void RecordCarrier::send(MachineId machine, const consensus::Word& word) {
   if (!in_reach(machine)) return;
-  consensus::Blob bytes = encode(word);
+  Packed bytes = std::make_shared<const consensus::Blob>(encode(word));
+  if (const Packed last = last_word_.lock(); last && *last == *bytes) bytes = last;
+  last_word_ = bytes;
   auto& [words, sent] = outboxes_[machine];
-  if (!words.empty() && words.front() == bytes) return;
+  if (!words.empty() && *words.front() == *bytes) return;
   const auto unsent = words.begin() + (sent != 0 ? 1 : 0);
-  const auto is_of_its_kind = [&](const consensus::Blob& other) { return other[0] == bytes[0]; };
+  const auto is_of_its_kind = [&](const Packed& other) { return other->front() == bytes->front(); };
   words.erase(std::remove_if(unsent, words.end(), is_of_its_kind), words.end());
   words.push_back(std::move(bytes));
   wake_session(machine);
@@ -104,7 +106,7 @@ bool RecordCarrier::fill(Session& session) {
   Lane& lane = session.small();
   while (!outbox.words.empty()) {
     if (!session.has_room(lane)) return true;
-    const Bytes rest = Bytes(outbox.words.front()).subspan(outbox.sent);
+    const Bytes rest = Bytes(*outbox.words.front()).subspan(outbox.sent);
     const bool is_last = rest.size() <= kWordPieceBytes;
     put_record(lane.out, Record::record_word, [&] {
       lane.out.byte(is_last ? 1 : 0);

@@ -39,9 +39,10 @@ class RecordCarrier final : consensus::Surroundings {
   void on_reset(MachineId machine);
 
  private:
+  using Packed = std::shared_ptr<const consensus::Blob>;
   struct Outbox {
-    std::vector<consensus::Blob> words;  // Each starts with its kind.
-    std::size_t sent = 0;                // Of the first.
+    std::vector<Packed> words;  // Each starts with its kind.
+    std::size_t sent = 0;       // Of the first.
   };
 
   void follow();
@@ -66,6 +67,7 @@ class RecordCarrier final : consensus::Surroundings {
   const Routes& routes_;
   Reservation& reservation_;
   std::map<MachineId, Outbox> outboxes_;
+  std::weak_ptr<const consensus::Blob> last_word_;  // The witnesses share one bid.
   std::map<MachineId, Buffer> partial_words_;
   std::unique_ptr<consensus::Keeper> keeper_;
 };
