@@ -39,7 +39,7 @@ From `record_costs`, on simulated machines with no CPU to spare and syncs of up 
 | Machines | Workers | All lives admitted | Entries a second, at 1,000 changes | Wait: median, longest | Sent by each agent: idle, and then |
 |---|---|---|---|---|---|
 | 125 | 2,000 | 0.77 s after the start | 49 | 13 ms, 26 ms | 347 to 362 KB a second, 441 |
-@ROW@
+| 250 | 4,000 | 0.84 s | 48 | 13 ms, 28 ms | 721 to 725, 803 |
 | 1,000 | 1,000 | 0.98 s | 49 | 14 ms, 28 ms | 476 to 501, 628 |
 
 None of the idle bytes are the record's, which sends and stores nothing while it stands still. The simulator could not allocate 8,000 open workers on 1,000 machines.
