@@ -14,6 +14,7 @@ class TemporaryFleet {
   ~TemporaryFleet();
 
   [[nodiscard]] std::filesystem::path file() const { return folder_ / "fleet.toml"; }
+  [[nodiscard]] const Fleet& fleet() const { return fleet_; }
 
  private:
   std::filesystem::path folder_;

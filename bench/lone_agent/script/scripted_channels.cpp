@@ -1,0 +1,175 @@
+#include "bench/lone_agent/script/scripted_channels.hpp"
+
+namespace hearsay::lone {
+namespace {
+
+// How long an answer waits for a message that is going its way.
+constexpr Time kAnswerDelay = 25 * kMillisecond;
+// After so long in one update, further messages share a row, so that the script keeps up.
+constexpr Time kTimeForRows = 500 * kMicrosecond;
+constexpr std::size_t kMostSharingARow = 8;
+
+}  // namespace
+
+Knowledge ScriptedChannels::choose_knowledge(const Lane& lane) {
+  const bool is_exact = valve_.is_open() && (valve_.admits_on_base(row_, row_version_, coded_) ||
+                                             valve_.admits_without_base(row_, lane.writer));
+  return is_exact ? Knowledge::row : Knowledge::machine_row;
+}
+
+void ScriptedChannels::send(WorkerId sender, WorkerId receiver) {
+  const Life& life = cast_.workers[sender].life;
+  cast_.counts.messages.sent += 1;
+  if (cast_.errs(Fault::lose_in)) return;
+  Mark& mark = pair_of(sender, receiver).sent;
+  mark = {life.incarnation, mark.incarnation == life.incarnation ? mark.number + 1 : 1};
+  const MessageId id{sender, receiver, mark.incarnation, mark.number};
+  Stamp quoted = row_.get(letters_.quoted(id));
+  if (cast_.errs(Fault::overstate)) quoted.incarnation = ~Incarnation{0};
+  Bytes payload = letters_.write(id, quoted, cast_.random);
+  if (cast_.errs(Fault::garble)) payload = payload.subspan(1);
+
+  answer(life.machine);
+  Account& account = accounts_[life.machine];
+  Lane& lane = sessions_.lane_from(life.machine);
+  const RunHeader run{.name = {sender, receiver},
+                      .binding = cast_.board.workers[cast_.options.place_of(receiver)].binding,
+                      .first = mark,
+                      .knowledge = choose_knowledge(lane),
+                      .leads = true,
+                      .tallied = account.awaited < kMostTallied,
+                      .alive_at = context_.now};
+  account.awaited += run.tallied ? 1 : 0;
+  const bool is_exact = run.knowledge == Knowledge::row;
+  std::size_t knowledge_bytes = 0;
+  put_record(lane.out, Record::run, [&] {
+    run.put(lane.out);
+    const std::size_t before = lane.out.size();
+    is_exact ? lane.writer.write_row(row_, row_version_, coded_, lane.out)
+             : context_.machine_row.merge(row_);
+    knowledge_bytes = lane.out.size() - before;
+    const MessageHead head{.event = row_.get(sender).event,
+                           .send_count = cast_.send_count(sender),
+                           .length = payload.size()};
+    head.put(lane.out, {}, false);
+    lane.out.append(payload);
+  });
+  lane.expedite();
+  valve_.spend(knowledge_bytes);
+  is_exact ? valve_.note_exact(1) : lane.require_machine_row();
+  knowledge_.resolution().note_sent(1, is_exact ? knowledge_bytes : context_.columns / 8);
+  cast_.counts.difference_bytes += knowledge_bytes;
+}
+
+void ScriptedChannels::update() {
+  for (; !owed_.empty() && owed_.front().first <= context_.now; owed_.pop_front()) {
+    if (const MachineId machine = owed_.front().second; accounts_[machine].due <= context_.now)
+      answer(machine);
+  }
+  if (!cast_.is_loaded) send_at_ = context_.now;
+  const Options& options = cast_.options;
+  const double mean_gap = kSecond / (options.rate * static_cast<double>(options.workers_each));
+  const Time began = os::now();
+  for (std::size_t count = 0; send_at_ < context_.now;) {
+    send_at_ += static_cast<Time>(cast_.random.exponential(mean_gap));
+    const WorkerId sender = cast_.draw_running_worker();
+    if (!knowledge_.is_busy(sender)) continue;
+    if (count++ % kMostSharingARow == 0 || os::now() - began < kTimeForRows) {
+      knowledge_.draw_arriving_row(row_);
+      ++row_version_;
+    }
+    send(sender, options.real_worker(cast_.random.below(options.workers_each)));
+  }
+}
+
+// Empty unless the run has a whole row: scripted workers do not remember what each sender knew.
+const Row& ScriptedChannels::read_knowledge(const RunHeader& run, Lane& lane, Reader& in) {
+  const Row* row = &context_.bases.empty_row();
+  if (run.knowledge == Knowledge::machine_row) row = &context_.machine_row.row;
+  if (run.knowledge == Knowledge::row)
+    row = lane.reader.read_row(in, Context::max_blocks(), context_.scratch_row);
+  if (run.knowledge == Knowledge::cells) lane.reader.read_cells(in, Context::max_blocks(), cells_);
+  return row != nullptr ? *row : context_.bases.empty_row();
+}
+
+void ScriptedChannels::accept(const RunHeader& run, const Row& row, Reader& in) {
+  const auto [sender, receiver] = run.name;
+  Mark& accepted = pair_of(receiver, sender).accepted;
+  std::size_t left = in.rest().size();
+  MessageHead head;
+  for (Mark mark = run.first; !in.empty(); ++mark.number) {
+    head = MessageHead::take(in, head, run.expiring, in.rest().size());
+    const Bytes payload = in.take(head.length);
+    if (mark <= accepted) continue;
+    cast_.counts.count(Use::payloads, payload.size());
+    left -= payload.size();
+    const MessageId id{sender, receiver, mark.incarnation, mark.number};
+    const Stamp known = row.blocks() != 0 ? row.get(letters_.quoted(id)) : Stamp{~Incarnation{0}};
+    if (std::exchange(accepted, mark).number + 1 != mark.number ||
+        !letters_.is_right(payload, id, known))
+      cast_.counts.messages.wrong += 1;
+    if (run.knowledge != Knowledge::machine_row) cast_.counts.exact_received += 1;
+    if (!cast_.errs(Fault::lose_out)) cast_.counts.messages.received += 1;
+  }
+  cast_.counts.count(Use::channels, left);
+  const Stamp stamp{run.first.incarnation, head.event};
+  claims_.note_reading(sender, receiver, stamp, head.send_count);
+  if (Stamp& newest = newest_[cast_.options.place_of(sender)]; stamp > newest)
+    knowledge_.spread(sender, newest = stamp);
+}
+
+// It calls for another try unless `needed` was accepted.
+ChannelStatus ScriptedChannels::status_of(ChannelName name, Binding binding, Mark needed) {
+  const ScriptedWorker& receiver = cast_.workers[name.receiver];
+  const Mark accepted = pair_of(name.receiver, name.sender).accepted;
+  const Reception reception = !receiver.runs() || receiver.life.binding != binding
+                                  ? Reception::ended
+                              : accepted < needed ? Reception::retry
+                                                  : Reception::open;
+  return {name, binding, reception, accepted, accepted, accepted};
+}
+
+void ScriptedChannels::on_run(MachineId machine, Lane& lane, Reader& in) {
+  const std::size_t size = kRecordHeaderBytes + in.rest().size();
+  const RunHeader run = RunHeader::take(in);
+  const std::size_t after_header = in.rest().size();
+  const Row& row = read_knowledge(run, lane, in);
+  cast_.counts.count(Use::channels, size - after_header);
+  cast_.counts.count(Use::differences, after_header - in.rest().size());
+  const Mark needed = run.leads ? Mark{} : Mark{run.first.incarnation, run.first.number - 1};
+  const bool is_taken = status_of(run.name, run.binding, needed).reception == Reception::open;
+  is_taken ? accept(run, row, in) : cast_.counts.count(Use::channels, in.rest().size());
+  Account& account = owe(machine);
+  if (run.tallied) account.tally.exceptions |= std::uint64_t{!is_taken} << account.tally.count++;
+  if (!run.tallied || !is_taken)
+    account.statuses.push_back(status_of(run.name, run.binding, needed));
+}
+
+void ScriptedChannels::on_asks(MachineId machine, Reader& in) {
+  while (!in.empty()) {
+    const ChannelAsk ask = ChannelAsk::take(in);
+    owe(machine).statuses.push_back(status_of(ask.name, ask.binding, ask.in_flight));
+  }
+}
+
+ScriptedChannels::Account& ScriptedChannels::owe(MachineId machine) {
+  Account& account = accounts_[machine];
+  if (account.due == kEndOfTime)
+    owed_.emplace_back(account.due = context_.now + kAnswerDelay, machine);
+  return account;
+}
+
+void ScriptedChannels::answer(MachineId machine) {
+  Account& account = accounts_[machine];
+  if (std::exchange(account.due, kEndOfTime) == kEndOfTime) return;
+  Buffer& out = sessions_.lane_from(machine).out;
+  if (account.tally.count != 0)
+    put_record(out, Record::tally, [&] { std::exchange(account.tally, {}).put(out); });
+  if (account.statuses.empty()) return;
+  put_record(out, Record::statuses, [&] {
+    for (const ChannelStatus& status : account.statuses) status.put(out);
+  });
+  account.statuses.clear();
+}
+
+}  // namespace hearsay::lone

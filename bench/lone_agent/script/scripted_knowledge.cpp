@@ -1,0 +1,115 @@
+#include "bench/lone_agent/script/scripted_knowledge.hpp"
+
+namespace hearsay::lone {
+namespace {
+
+// Real fleets of three dimensions have a median wait of 11 to 12 ms.
+constexpr unsigned kWaitMsForADimension = 4;
+constexpr std::size_t kRowsInABase = 4;
+
+// Four cells at a time, since it is most of the script's work. No run is long enough for an event
+// to outgrow its low half.
+void add_one(Lows& lows, std::uint64_t cells) {
+  for (std::size_t first = 0; first < kBlockCells; first += 4, cells >>= 4) {
+    std::uint64_t four = 0;
+    std::memcpy(&four, &lows.cells[first], sizeof four);
+    four += (cells & 15) * 0x0000'2000'4000'8001 & 0x0001'0001'0001'0001;
+    std::memcpy(&lows.cells[first], &four, sizeof four);
+  }
+}
+
+}  // namespace
+
+ScriptedKnowledge::ScriptedKnowledge(Cast& cast, Neighbours& neighbours)
+    : cast_(cast),
+      neighbours_(neighbours),
+      epidemic_(
+          cast.workers.size(), cast.options.rate,
+          cast.options.wait_ms.value_or(kWaitMsForADimension * cast.context.topology.dimensions()) *
+              kMillisecond,
+          cast.random),
+      busy_(blocks_for(cast.workers.size())),
+      sampled_(kRowsInABase, common_) {
+  resolution_.follow_fleet();
+  common_.resize(busy_.size());
+  for (std::size_t id = 0; id < cast.workers.size(); ++id) {
+    if (!cast.workers[id].runs()) continue;
+    common_.set(id, cast.workers[id].stamp());
+    busy_[id / kBlockCells] |= bit_of(id);
+  }
+}
+
+void ScriptedKnowledge::spread(WorkerId worker, Stamp stamp) {
+  rumours_.push_back({cast_.context.now, {worker, stamp}});
+}
+
+void ScriptedKnowledge::note_end(WorkerId worker) {
+  busy_[worker / kBlockCells] &= ~bit_of(worker);
+}
+
+// Waves go first, here and in `draw_row`, since a start replaces the cell of the life before.
+void ScriptedKnowledge::settle() {
+  const Time known_to_all = cast_.context.now - epidemic_.length();
+  for (; !waves_.empty() && waves_.front().began <= known_to_all; waves_.pop_front()) {
+    for (std::size_t block = 0; block < busy_.size(); ++block)
+      add_one(common_.lows(block), waves_.front().workers[block]);
+    ++common_version_;
+  }
+  for (; !rumours_.empty() && rumours_.front().began <= known_to_all; rumours_.pop_front()) {
+    const auto [id, stamp] = rumours_.front().cell;
+    common_.raise(id, stamp);
+    ++common_version_;
+    if (cast_.workers[id].runs() && cast_.workers[id].stamp() == stamp)
+      busy_[id / kBlockCells] |= bit_of(id);
+  }
+}
+
+bool ScriptedKnowledge::update() {
+  settle();
+  const Context& context = cast_.context;
+  if (context.now < next_interval_) return false;
+  next_interval_ = context.next_aligned(resolution_.interval());
+  if (!cast_.is_loaded) return false;
+  waves_.push_back({context.now, busy_});
+  for_each_column(busy_, [&](std::size_t id) { ++cast_.workers[id].event; });
+  return true;
+}
+
+void ScriptedKnowledge::draw_row(Row& row, Time as_of) {
+  row = common_;
+  const std::size_t first = cast_.random.next() >> 32;
+  for (const Wave& wave : waves_) {
+    for (std::size_t block = 0; block < busy_.size(); ++block) {
+      if (const std::uint64_t known = epidemic_.known(first + block, as_of - wave.began))
+        add_one(row.lows(block), known & wave.workers[block]);
+    }
+  }
+  for (const auto& [began, cell] : rumours_) {
+    if ((epidemic_.known(first + cell.column / kBlockCells, as_of - began) & bit_of(cell.column)) !=
+        0)
+      row.raise(cell.column, cell.stamp);
+  }
+}
+
+// As `BaseTurns` does, for whichever machine has the turn.
+void ScriptedKnowledge::tick() {
+  Context& context = cast_.context;
+  resolution_.tick();
+  std::vector<const Row*> rows;
+  for (Row& row : std::span(sampled_).first(cast_.is_loaded ? kRowsInABase : 0)) {
+    draw_row(row, context.now);
+    rows.push_back(&row);
+  }
+  const bool is_wanted = cutter_.wants_cut(rows, context.now, kTick, resolution_.interval()) &&
+                         context.now >= next_base_;
+  const BaseRef& highest = context.bases.highest();
+  const Coarseness present = highest ? highest->coarseness : Coarseness{};
+  const Coarseness proposed = resolution_.propose(present);
+  if (!is_wanted && proposed == present) return;
+  const auto base =
+      is_wanted ? cutter_.cut(context.random()) : context.bases.successor(context.random());
+  base->coarseness = proposed;
+  next_base_ = neighbours_.hand_round(base);
+}
+
+}  // namespace hearsay::lone

@@ -1,0 +1,67 @@
+// Sorts the real agent's bytes by what they are for.
+#pragma once
+
+#include "bench/lone_agent/board.hpp"
+#include "protocol/gossip/repairs.hpp"
+
+namespace hearsay::lone {
+
+inline Use use_of(Topic topic) {
+  if (topic == Topic::life || topic == Topic::health) return Use::life;
+  return topic == Topic::row ? Use::rows : Use::claims;
+}
+
+inline Use use_of(Record type, Reader body) {
+  switch (type) {
+    using enum Record;
+    case run:
+    case statuses:
+    case tally:
+    case asks:
+    case fate_asks:
+    case fates:
+    case trace:
+      return Use::channels;
+    case machine_row:
+      return Use::differences;
+    case bulletin:
+    case subscription:
+      return Use::life;
+    case nominations:
+      return Use::claims;
+    case row_report:
+      return Use::rows;
+    case repair_asks:
+    case repair:
+      return use_of(take_ask(body).topic);
+    case base:
+      return Use::bases;
+    case link_state:
+      return Use::routing;
+    case floors:
+    case reserve:
+      return Use::epochs;
+    case record_tidings:
+    case record_word:
+      return Use::record;
+    default:
+      return Use::other;
+  }
+}
+
+// For any but a segment or a run, which are counted by those who take them apart.
+inline void count_record(ScriptCounts& counts, Record type, Bytes body) {
+  std::size_t left = kRecordHeaderBytes + body.size();
+  if (type == Record::bulletin) {
+    Reader in(body);
+    take_time(in);
+    BulletinHead::take(in);
+    for_each_section(in, [&](std::uint64_t topic, Bytes section) {
+      counts.count(use_of(static_cast<Topic>(topic)), section.size());
+      left -= section.size();
+    });
+  }
+  counts.count(use_of(type, Reader(body)), left);
+}
+
+}  // namespace hearsay::lone
