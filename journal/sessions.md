@@ -1,7 +1,7 @@
 # Sessions that cannot collapse
 
 Version 0.1.2 sent a lane's bytes in order over one path, went back to the first missing byte after any gap, and
-had no congestion control. Figures from the simulator come from `overloads` (`tests/sim/overloads.cpp`), one run each. The real
+had no congestion control. Figures from the simulator come from `overloads` (`bench/simulated/overloads.cpp`), one run each. The real
 ones are from one busy host, with 26 agents in two halves that a token bucket of 20 Mbit/s and a 50 ms queue joins.
 
 [One verdict for a link](one-verdict-for-a-link.md) has since replaced the marks, the lanes' windows and what is called patience here.

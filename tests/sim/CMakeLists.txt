@@ -46,31 +46,4 @@ target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 set_target_properties(sim_test PROPERTIES UNITY_BUILD OFF)
 gtest_discover_tests(sim_test)
 
-add_executable(snapshot_time snapshot_time.cpp)
-target_link_libraries(snapshot_time PRIVATE hearsay_sim_world)
-add_executable(channel_costs channel_costs.cpp)
-target_link_libraries(channel_costs PRIVATE hearsay_sim_world)
-
-add_executable(record_costs record_costs.cpp)
-target_link_libraries(record_costs PRIVATE hearsay_sim_world)
-
-add_executable(row_ages row_ages.cpp)
-target_link_libraries(row_ages PRIVATE hearsay_sim_world)
-
-add_executable(answer_lags answer_lags.cpp)
-target_link_libraries(answer_lags PRIVATE hearsay_sim_world)
-
-add_executable(return_costs return_costs.cpp)
-target_link_libraries(return_costs PRIVATE hearsay_sim_world)
-
-add_executable(whole_job whole_job.cpp)
-target_link_libraries(whole_job PRIVATE hearsay_sim_world)
-
-add_executable(routing_waits routing_waits.cpp)
-target_link_libraries(routing_waits PRIVATE hearsay_sim_world)
-add_executable(fleet_waits fleet_waits.cpp)
-target_link_libraries(fleet_waits PRIVATE hearsay_sim_world)
-add_executable(overloads overloads.cpp)
-target_link_libraries(overloads PRIVATE hearsay_sim_world)
-
 add_subdirectory(planted)
