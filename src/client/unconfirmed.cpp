@@ -48,13 +48,26 @@ void Unconfirmed::add(WorkerId sender, Mark previous, Mark mark) {
   newest_ = Received{sender, previous, mark};
 }
 
+// Messages in between were dropped or are settled. If each such hole began a span, a few thousand
+// messages in hand would fill the table.
+bool Unconfirmed::extend(Spans::value_type& entry, const Received& message) {
+  const auto [sender, first] = entry.first;
+  Span& span = entry.second;
+  const Mark mark = message.mark;
+  if (sender != message.sender || first.incarnation != mark.incarnation || span.is_sum)
+    return false;
+  std::uint64_t hole = span.last.number + 1 - first.number;
+  const std::uint64_t offset = mark.number - first.number;
+  if (hole != offset && offset >= kWindow) return false;
+  for (; hole < offset; ++hole) span.confirmed[hole / 64] |= std::uint64_t{1} << hole % 64;
+  span.last = mark;
+  return true;
+}
+
 void Unconfirmed::add_to_spans(const Received& message) {
   const auto& [sender, previous, mark] = message;
-  const auto span = span_with(sender, {mark.incarnation, mark.number - 1});
-  if (span != spans_.end() && !span->second.is_sum) {
-    span->second.last = mark;
-    return;
-  }
+  const auto next = spans_.upper_bound({sender, mark});
+  if (next != spans_.begin() && extend(*std::prev(next), message)) return;
   spans_.emplace(Key{sender, mark}, Span{.previous = previous, .last = mark});
   merge_if_full();
 }

@@ -36,8 +36,8 @@ class Unconfirmed {
   // Removes the oldest messages of one sender, up to one that is not here, or else a whole sum.
   std::optional<Run> take_oldest_run();
   [[nodiscard]] bool empty() const { return !newest_ && spans_.empty(); }
-  // A received message such that it and all before it are confirmed: the last such, if that is
-  // known. Empty if all are.
+  // A mark up to which all that was received is confirmed. It is at or past the last such message,
+  // if that is known. Empty if all are.
   [[nodiscard]] std::optional<Mark> before_oldest(WorkerId sender) const;
   [[nodiscard]] std::size_t spans() const { return spans_.size(); }
 
@@ -48,8 +48,8 @@ class Unconfirmed {
     Mark mark;
   };
   using Key = std::pair<WorkerId, Mark>;  // A span's sender and first message.
-  // Consecutive messages, with a bit for each of the first `kWindow`. All later ones are
-  // unconfirmed. Or else a sum, which covers any messages.
+  // Consecutive messages, with a bit for each of the first `kWindow`, which is set too if it was
+  // never received. All later ones are unconfirmed. Or else a sum, which covers any messages.
   struct Span {
     Mark previous;
     Mark last;
@@ -64,6 +64,7 @@ class Unconfirmed {
   static bool is_confirmed(const Span& span, std::uint64_t offset);
   static std::uint64_t sum_of(const Spans::value_type& entry);
   Spans::iterator span_with(WorkerId sender, Mark mark);
+  static bool extend(Spans::value_type& entry, const Received& message);
   void add_to_spans(const Received& message);
   void merge_if_full();
 

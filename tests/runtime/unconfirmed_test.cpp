@@ -12,20 +12,26 @@ struct Channel {
   void receive(Unconfirmed& table, Mark mark) {
     table.add(sender, last, mark);
     before[mark] = std::exchange(last, mark);
+    received.insert(mark);
   }
   void confirm(Unconfirmed& table, Mark mark) {
     table.remove(sender, mark);
     before.erase(mark);
   }
   [[nodiscard]] Mark truth() const { return before.empty() ? last : before.begin()->second; }
+  // The last received message that its sender may take as settled.
   [[nodiscard]] Mark told(const Unconfirmed& table) const {
-    return table.before_oldest(sender).value_or(last);
+    return *std::prev(received.upper_bound(table.before_oldest(sender).value_or(last)));
   }
 
   WorkerId sender = 0;
   Mark last;
   std::map<Mark, Mark> before;  // Each unconfirmed message, and the one received before it.
+  std::set<Mark> received{Mark{}};
 };
+
+// Messages this far apart share no span.
+constexpr std::uint64_t kApart = Unconfirmed::kWindow;
 
 TEST(Unconfirmed, IsExactWithinItsBoundInAnyOrderAndWithRepeats) {
   std::mt19937 random(1);
@@ -97,7 +103,7 @@ TEST(Unconfirmed, PastItsBoundLagsButNeverOverstatesAndEndsExact) {
   Channel channel;
   std::vector<Mark> left;
   for (std::uint64_t count = 1; count <= 20 * Unconfirmed::kMostSpans; ++count) {
-    left.push_back({1 + count / 30'000, 2 * count});
+    left.push_back({1 + count / 30'000, kApart * count});
     channel.receive(table, left.back());
     ASSERT_LE(table.spans(), Unconfirmed::kMostSpans + 1);
   }
@@ -116,9 +122,9 @@ TEST(Unconfirmed, PastItsBoundARepeatConfirmsNoOtherMessage) {
   Unconfirmed table;
   Channel channel;
   for (std::uint64_t count = 1; count <= 2 * Unconfirmed::kMostSpans; ++count)
-    channel.receive(table, {1, 2 * count});
+    channel.receive(table, {1, kApart * count});
   for (int repeat = 0; repeat < 100; ++repeat) {
-    channel.confirm(table, {1, 4});
+    channel.confirm(table, {1, 2 * kApart});
     ASSERT_EQ(channel.told(table), Mark{});
   }
 }
