@@ -457,6 +457,12 @@ TEST_F(Checker, ARejectionExcusesOnlyItsOwnMessage) {
   expect_violations({});
   erase_all<Rejecting>(c);
   expect_violations({Rule::unknown_needs_an_end, Rule::calm_means_delivered});
+  c.emplace_back(Rejecting{kB, {21, 3}});
+  std::erase_if(c, [](const auto& entry) {
+    const auto* received = std::get_if<Received>(&entry);
+    return received != nullptr && received->position == Position{21, 2};
+  });
+  expect_violations({Rule::rejection_spares_others});
 }
 
 TEST_F(Checker, CloseFailsWithUnsettledJustIfAMessageIs) {

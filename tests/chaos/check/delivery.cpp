@@ -197,6 +197,10 @@ class ChannelCheck {
            history_.sound(run.last_sent_at, sender_, receiver_);
   }
 
+  [[nodiscard]] Word unread_before_last(const Range& range) const {
+    return read_.first_missing({range.incarnation, range.last - 1, range.last - 1});
+  }
+
   void check_outcome(const Life& life, const ToldRun& run, const Range& range) {
     const auto fate = static_cast<Fate>(run.told.fate);
     const auto expect_none = [&](Word number, Rule rule, std::string_view yet) {
@@ -220,12 +224,13 @@ class ChannelCheck {
           receiver_ran_throughout(life, run)) {
         expect_none(first_confirmed_by(*rejecter, range), Rule::rejection_spares_others,
                     "was confirmed");
+        if (must_have_been_read(life, run))
+          expect_none(unread_before_last(range), Rule::rejection_spares_others, "was never read");
       }
     } else if (!may_be_purged(history_, life, receiver_, run)) {
       check_patience(life, run);
       if (fate == Fate::unknown && must_have_been_read(life, run)) {
-        expect_none(read_.first_missing({range.incarnation, range.last - 1, range.last - 1}),
-                    Rule::unknown_only_if_read, "was never read");
+        expect_none(unread_before_last(range), Rule::unknown_only_if_read, "was never read");
       }
       if (!may_be_from_close(life, run.told) && run.told_by != 0 &&
           history_.sound(run.last_sent_at, sender_, receiver_) &&

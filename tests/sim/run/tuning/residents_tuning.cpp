@@ -11,6 +11,7 @@ void vary(ResidentTuning& tuning, Random& random) {
   tuning.sweep_step = random.spread(1, 128 << 10);
   tuning.always_take_back_contacts = true;
   tuning.contacts_look_gap = random.spread(kMillisecond, kSecond);
+  if (random.one_in(2)) tuning.most_ranges = random.spread(1, 64);
 }
 
 }  // namespace hearsay::sim
