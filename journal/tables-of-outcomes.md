@@ -16,7 +16,7 @@ crash and no race gives `delivered`.
 | A full table | What gives way |
 |---|---|
 | At the sender | Nothing. The fates wait at the receiver, and the channel refuses sends |
-| At the receiver, for a sender that has learnt of a gap within a second | The reader waits |
+| At the receiver, for a sender that has learnt of a gap within 2 s | The reader waits |
 | For any other sender that has an equal share or more | Its oldest gaps become one `unknown` |
 
 ## Options
@@ -29,20 +29,25 @@ crash and no race gives `delivered`.
 | An equal part of the budget for each table | One queue is in trouble at a time. With half of what the others leave, it has 8 times as much among 8 workers |
 | Let the sender read its table, and delete the rings of 8 runs | Those rings are what lets a channel fail while another has filled the table, or the run folder is full |
 
-The last has a price that stays: `outcomes` gives at most 8 runs of a channel for each call, unless sends move them on. A sender that
-is tens of thousands of runs behind counts as learning only while it reads 256 a second.
+So the rings stay, and `outcomes` carries on from them into the table. It copies the pages with `pread`, since the agent may free them
+at any time, and takes only places that read the same twice.
 
 ## Costs
 
 - A range takes 124 bytes with its index, where a gap took about 2 on disk. In the simulator's small fleet, a sender that reads no
   outcome now has 37,000 gaps kept exact, and 12,800 if its receiver's run folder is full. It had about two million.
-- A reader waits one second before it gives up on such a sender, and its other senders wait with it.
+- A reader waits 2 s before it gives up on such a sender, and its other senders wait with it.
 - Tests that demanded exact fates for 50,000 to 150,000 unread gaps now demand them for what the tables hold, and beyond that no false
   outcome and no lost message. A sender that reads them is tested with 600 times what its table holds, and with no table.
 
 ## Wrong guesses
 
 - The first rule took from whichever sender had the most gaps. With thousands of dead senders that have one each, that is the one
-  healthy sender, as soon as it has two. Hence the equal share, and the second of grace.
+  healthy sender, as soon as it has two. Hence the equal share, and the time of grace.
+- At first only the rings reached the worker, 8 runs of a channel for each call, which was put down as a matter of speed. An independent
+  tester (a model) showed otherwise: a sender that looked ten times a second got 2,984 of 20,000 as `unknown`, and one that looked 50 times held its
+  reader to 400 messages a second.
+- Half of what the others leave is nothing after eight tables whose senders have crashed. The same tester got 277 of 300 `unknown` between
+  two healthy workers. A table that nobody takes from now gives pages to one under half its size.
 - A gap that ended past the reading used to be left out of an answer whole. A merged one can hold rejections before the reading,
   so it is now cut there.

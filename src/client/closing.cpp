@@ -7,8 +7,6 @@ namespace {
 // How long `close` waits for messages to be settled. A thread that has one may itself be waiting
 // for `close` to return.
 constexpr Time kHandlerGrace = kSecond;
-// An agent that runs refills a ring of outcomes well within this time.
-constexpr std::chrono::milliseconds kRefillGrace{250};
 
 Result<> unsettled_at_close(const Result<>& flushed) {
   std::string detail =
@@ -111,20 +109,12 @@ void SeatedWorker::begin_close() {
   if (stage_ == Stage::open) stop_reading();
 }
 
-// The agent hands over the outcomes that it has a ring at a time, and those that are left would be
-// `unknown`. So they are waited for even past the deadline, as long as they keep coming.
+// A deadline that has passed must not hide the outcomes that the agent already has.
 Result<> SeatedWorker::last_flush(Call& call, Deadline deadline) {
   Ledger& ledger = endpoint_.ledger();
   Result<> result = flush(call, ledger.flush_target(), deadline);
   if (result || result.error().code != Errc::timed_out) return result;
-  for (std::size_t seen = SIZE_MAX;
-       header().fates_logged.load() != 0 && ledger.untaken() != seen;) {
-    seen = ledger.untaken();
-    std::ignore = wait_for(call, kOutcomes, Clock::now() + kRefillGrace, [&] {
-      return header().fates_logged.load() == 0 ||
-             (ledger.has_outcomes() && ledger.untaken() != seen);
-    });
-  }
+  ledger.report_listed();
   return flush(call, ledger.flush_target(), deadline);
 }
 

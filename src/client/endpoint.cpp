@@ -40,8 +40,8 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
       live_permit_(&permit),
       permit_(permit.load()),
       confirm_(confirm),
-      buffer_(mailbox, view.column_count(), std::move(spare)),
-      ledger_(mailbox, buffer_, permit_, view.column_count()),
+      buffer_(mailbox, view.column_count(), spare),
+      ledger_(mailbox, buffer_, permit_, view.column_count(), std::move(spare.read)),
       stamp_{permit_.incarnation, 0},
       head_(permit_.inbox_start),
       tail_(permit_.inbox_start) {

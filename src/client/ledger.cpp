@@ -38,8 +38,9 @@ std::string describe(const MessageId& first, const MessageId& last) {
 }  // namespace
 
 Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
-               std::size_t columns)
+               std::size_t columns, ReadUnmapped read)
     : mailbox_(mailbox),
+      read_(std::move(read)),
       self_(permit.worker),
       incarnation_(permit.incarnation),
       first_recorded_(permit.first_binding),
@@ -125,9 +126,7 @@ void Ledger::update(WorkerId peer, bool report) {
       if (report) this->report(outcome);
       if (outcome.fate == Fate::delivered) return;
       if (!report && channel.unread_failures < kMaxUnreadFailures) ++channel.unread_failures;
-      const bool fresh = last.incarnation == incarnation_ && last.number > channel.settled;
-      if (!fresh || outcome.last.incarnation != incarnation_) return;
-      if (failures_seen_++ == failures_flushed_) failure_ = outcome;
+      count_failure(outcome);
     });
   }
   if (state.settled.incarnation == incarnation_) channel.settled = state.settled.number;
@@ -137,6 +136,31 @@ void Ledger::update(WorkerId peer, bool report) {
   } else if (!channel.listed) {
     channel.listed = true;
     unreported_.push_back(peer);
+  }
+}
+
+// Call before the channel's `settled` passes it, so that each counts once.
+void Ledger::count_failure(const Outcome& failure) {
+  const MessageId& last = failure.last;
+  if (last.incarnation != incarnation_ || last.number <= channels_[last.receiver].settled) return;
+  if (failures_seen_++ == failures_flushed_) failure_ = failure;
+}
+
+// Carries on from the rings into the agent's table. The agent drops what is `reported`.
+void Ledger::report_waiting() {
+  if (!read_) return;
+  for (const FateRange& range : read_waiting_outcomes(mailbox_, read_)) {
+    if (range.peer >= channels_.size()) continue;
+    const auto reported = mailbox_.reported(range.peer);
+    if (range.after > reported.live() || range.through <= reported.live()) continue;
+    reserve_for_report();
+    split(range.peer, reported.live(), range.through, range.fate, [&](const Outcome& outcome) {
+      report(outcome);
+      if (outcome.fate != Fate::delivered) count_failure(outcome);
+    });
+    if (range.through.incarnation == incarnation_)
+      channels_[range.peer].settled = range.through.number;
+    reported.store(range.through);
   }
 }
 
@@ -228,6 +252,7 @@ void Ledger::report_listed() {
     update(unreported_.back(), true);
     channels_[unreported_.back()].listed = false;
   }
+  report_waiting();
   mailbox_.header->refused.clear();
 }
 

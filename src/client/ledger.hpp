@@ -6,6 +6,7 @@
 
 #include "client/failures.hpp"
 #include "client/send_buffer.hpp"
+#include "client/waiting_outcomes.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
@@ -20,7 +21,7 @@ class Ledger {
 
   // Takes over the failures that earlier incarnations did not dismiss.
   Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
-         std::size_t columns);
+         std::size_t columns, ReadUnmapped read = nullptr);
 
   // The next message's number, or 0 if the channel has too many unread failures.
   std::uint64_t next_number(WorkerId peer);
@@ -36,6 +37,8 @@ class Ledger {
   // The worker is closing. From now on all outcomes are taken in unasked, since those that still
   // wait for room in a ring would be `unknown` after `close`.
   void begin_close();
+  // Takes in all that the agent knows, for the next call of `outcomes`.
+  void report_listed();
   // How many wait for a call of `outcomes`, having left their rings.
   [[nodiscard]] std::size_t untaken() const { return delivered_.size() + failures_.untaken(); }
   // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
@@ -76,7 +79,8 @@ class Ledger {
   void reserve_for_report();
   [[nodiscard]] bool can_report();
   void report(const Outcome& outcome);
-  void report_listed();
+  void report_waiting();
+  void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;
   void keep_target();
   template <class Emit>
@@ -85,6 +89,7 @@ class Ledger {
   void split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const;
 
   Mailbox mailbox_;
+  ReadUnmapped read_;
   WorkerId self_;
   Incarnation incarnation_;
   Incarnation first_recorded_;

@@ -18,6 +18,8 @@ struct SpareMemory {
   std::function<void(std::span<std::byte>)> release;
   // Takes a part out of this process's resident memory, and keeps its contents.
   std::function<void(std::span<std::byte>)> unmap = nullptr;
+  // For the ledger: copies from a part of the mailbox that the worker does not map.
+  std::function<void(const std::byte* from, std::span<std::byte> into)> read = nullptr;
 };
 
 enum class Spare : std::uint8_t { take, leave };

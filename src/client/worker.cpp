@@ -25,7 +25,8 @@ SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
       endpoint_(view_.view(), seat_.mailbox, *seat_.permit, options.confirm, view_.now(),
                 {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
                  [this](auto part) { seat_.memory.release(part); },
-                 [this](auto part) { seat_.memory.unmap_pages(part); }}) {
+                 [this](auto part) { seat_.memory.unmap_pages(part); },
+                 [this](auto from, auto into) { seat_.memory.read(from, into); }}) {
   endpoint_.use_clock(os::now, os::KernelTick::kLongest);
 }
 

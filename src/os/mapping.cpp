@@ -110,6 +110,12 @@ bool Mapping::populate(std::span<std::byte> part, std::int64_t file_size) const 
   return false;
 }
 
+void Mapping::read(const std::byte* from, std::span<std::byte> into) const {
+  const Uncancelled uncancelled;
+  if (pread(file_.get(), into.data(), into.size(), from - data_) != std::ssize(into))
+    std::memset(into.data(), 0, into.size());
+}
+
 void Mapping::release(std::span<std::byte> part) const {
   // tmpfs never fails here. On a file system that cannot punch holes, the part stays allocated.
   const Uncancelled uncancelled;

@@ -35,6 +35,8 @@ class Mapping {
   // Releasing a part punches a hole in the file, which frees it in every process that maps it.
   [[nodiscard]] Result<> allocate(std::span<std::byte> part) const;
   void release(std::span<std::byte> part) const;
+  // Copies from where that address would be, mapped or not. Holes and errors give zeros.
+  void read(const std::byte* from, std::span<std::byte> into) const;
   // A mark is a read lock on that byte of the file, which the kernel drops when its process dies.
   void mark(std::uint64_t number) const;
   void unmark(std::uint64_t number) const;

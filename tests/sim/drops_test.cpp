@@ -304,7 +304,7 @@ TEST_F(FarBehind, MoreGapsThanTheTablesHoldOnAFullDiskCostNoMessageAndGiveNoFals
   rig.run_for(kSecond);
   rig.computers[0].disk.full = 1;
   const std::size_t before_wait = read_all().size();
-  rig.run_for(1200 * kMillisecond);
+  rig.run_for(2200 * kMillisecond);
   EXPECT_EQ(before_wait + read_all().size(), kMany + 100);
   ASSERT_TRUE(settles(kSender, 2 * kMany, 120 * kSecond));
   for (std::size_t index = 0; index < 2 * kMany; ++index)

@@ -275,7 +275,7 @@ TEST_F(KeptFates, ThatNobodyWantsDoNotCloseTheirChannel) {
       }
       return false;
     };
-    rig->run_until(flood, 2 * kSecond);
+    rig->run_until(flood, 4 * kSecond);
     ASSERT_GT(metrics(0).outcomes_merged, 0U);
     isolate(0);
     ASSERT_EQ(fates(kSender, sent, 30 * kSecond).size(), sent);

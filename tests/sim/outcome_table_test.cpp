@@ -71,13 +71,13 @@ TEST_F(TableOfOutcomes, KeepsTheFirstFateOfEachMessageThroughTrimsAndRestarts) {
       const Mark last = std::next(table->of(peer).begin(), skipped)->through;
       table->remove_through(peer, last);
       std::fill_n(truth[peer].begin(), last.number, std::nullopt);
-      table->trim();
+      OutcomeTable::share_out(std::array{&*table});
     }
     if (random.one_in(100)) take_over();
     ASSERT_TRUE(step % 10 != 0 || contents() == truth) << step;
   }
   for (const WorkerId peer : {0, 1}) table->remove_through(peer, kLastMark);
-  table->trim();
+  OutcomeTable::share_out(std::array{&*table});
   EXPECT_EQ(context->outcome_pages, 0U);
 }
 
@@ -97,6 +97,23 @@ TEST_F(TableOfOutcomes, TakesHalfOfWhatTheOthersLeave) {
   EXPECT_EQ(fill(*table), OutcomePages::places_in(4) - 1);
   EXPECT_EQ(fill(other), OutcomePages::places_in(2) - 1);
   EXPECT_TRUE(other.add({{1, 1}, {1, 2}}));
+}
+
+TEST_F(TableOfOutcomes, ThatNobodyTakesFromGivesPagesBackToOneThatLacksRoom) {
+  context->plan.outcome_pages = 64;
+  const std::size_t before = fill(*table);
+  // Third tables have taken the rest.
+  context->plan.outcome_pages = 32;
+  OutcomeTable other(*context, rig.workers[0]->mailbox(), pages(Traffic::received));
+  const auto tick = [&] {
+    context->now += kTick;
+    OutcomeTable::share_out(std::array{&*table, &other});
+  };
+  for (int count = 0; count < 200; ++count) tick();
+  EXPECT_EQ(table->size(), before);
+  EXPECT_EQ(fill(other), 0U);
+  for (int count = 0; count < 40; ++count, tick()) fill(other);
+  EXPECT_GE(other.size(), OutcomePages::places_in(7));
 }
 
 }  // namespace

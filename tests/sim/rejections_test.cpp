@@ -132,6 +132,17 @@ TEST_F(Rejecting, FarMoreThanTheTableHoldsIsExactForASenderThatReadsItsOutcomes)
   }
 }
 
+TEST_F(Rejecting, ASenderThatLooksOnceASecondGetsThousandsAtALookAndAllAreExact) {
+  constexpr std::size_t kCount = 100'000;
+  start_with(Confirm::individual, 50);
+  for (std::size_t index = 0; index < kCount; ++index) send(kSender, kReader);
+  for (int look = 0; look < 8; ++look) {
+    rig->run_until([&] { return reject_odd_ones_of(kSender), false; }, kSecond, 100 * kMicrosecond);
+    fates(kSender);
+  }
+  EXPECT_TRUE(fates(kSender) == odd_ones_unknown(kCount)) << fates(kSender).size();
+}
+
 TEST_F(Rejecting, ForASenderThatReadsNoOutcomeCostsAnotherNoneAndOneShortWait) {
   constexpr std::size_t kMany = 100'000;
   start_with(Confirm::individual, 50);

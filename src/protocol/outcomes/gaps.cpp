@@ -82,10 +82,9 @@ bool Gaps::is_learning(WorkerId sender, const RoundTrip& round_trip) const {
 }
 
 void Gaps::merge_oldest(WorkerId sender) {
+  if (table_.count(sender) > 1) return table_.merge_oldest(sender);
   ++context_.metrics.outcomes_merged;
-  const auto oldest = table_.of(sender).begin();
-  if (table_.count(sender) == 1) return forget_through(sender, oldest->through);
-  table_.blur(sender, oldest->after, std::next(oldest)->through);
+  forget_through(sender, table_.of(sender).front().through);
 }
 
 // Frees up to `wanted` places, or gives up the gap that waits. Nobody loses a gap while it has less
@@ -129,7 +128,6 @@ bool Gaps::advance(const RoundTrip& round_trip) {
 }
 
 void Gaps::trim() {
-  table_.trim();
   if (table_.size() == 0 && !has_logged()) progress_at_ = std::vector<std::uint32_t>();
 }
 

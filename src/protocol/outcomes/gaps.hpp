@@ -24,6 +24,7 @@ class Gaps {
   bool advance(const RoundTrip& round_trip);
   // The contact is about to be taken back.
   void forget(WorkerId sender) { table_.remove_through(sender, kLastMark); }
+  [[nodiscard]] OutcomeTable& table() { return table_; }
   // Call each tick.
   void trim();
 

@@ -95,8 +95,6 @@ Time Outbox::record_waiting() {
     for (const WorkerId receiver : table_.peers()) {
       if (record_waiting(receiver)) recorded_at_ = now;
     }
-    // At once, since a worker that is closing waits for as long as the table has pages.
-    table_.trim();
     record_again_at_ = now + (is_moving() ? kLookWhileMoving : kTick / 2);
   }
   return is_moving() ? record_again_at_ : kEndOfTime;

@@ -35,7 +35,7 @@ void OutcomeTable::take_over(const Mailbox& mailbox) {
 std::size_t OutcomeTable::capacity() const {
   const std::size_t of_others = context_.outcome_pages - pages_;
   const std::size_t left = std::max(context_.plan.outcome_pages, of_others) - of_others;
-  return std::min(OutcomePages::places_in(std::clamp((left + 1) / 2, pages_, OutcomePages::kMost)),
+  return std::min(OutcomePages::places_in(std::min((left + 1) / 2, OutcomePages::kMost)),
                   context_.tuning.residents.most_ranges);
 }
 
@@ -51,12 +51,41 @@ bool OutcomeTable::grow_to(std::size_t pages) {
 }
 
 bool OutcomeTable::has_room() {
-  return size() + 1 < capacity() && (free_.size() > 1 || grow_to(pages_ + 1));
+  const std::size_t most = capacity();
+  if (size() + 1 < most) return free_.size() > 1 || grow_to(pages_ + 1);
+  if (most < context_.tuning.residents.most_ranges) refused_at_ = context_.now;
+  return false;
 }
 
-void OutcomeTable::trim() {
+void OutcomeTable::share_out(std::span<OutcomeTable* const> tables) {
+  std::size_t neediest = OutcomePages::kMost;
+  for (const OutcomeTable* table : tables) {
+    if (table->refused_at_ > table->context_.now - kSecond)
+      neediest = std::min(neediest, table->pages_);
+  }
+  for (OutcomeTable* table : tables) {
+    const bool is_wanted = table->pages_ > 2 * neediest + 1;
+    if (is_wanted) table->shed();
+    table->trim(is_wanted);
+  }
+}
+
+// Up to a page at a time, from the peers that have an equal share or more.
+void OutcomeTable::shed() {
+  if (size() == 0 || context_.now - taken_from_at_ < context_.tuning.residents.time_to_learn)
+    return;
+  const std::vector<WorkerId> all = peers();
+  const std::size_t goal = size() - std::min(size(), OutcomePages::places_in(1));
+  const std::size_t share = std::max<std::size_t>(goal / all.size(), 1);
+  for (const WorkerId peer : all) {
+    while (size() > goal && count(peer) > share) merge_oldest(peer);
+  }
+}
+
+void OutcomeTable::trim(bool is_wanted) {
+  if (size() == 0) taken_from_at_ = context_.now;
   const std::size_t needed = size() == 0 ? 0 : size() / OutcomePages::places_in(1) + 1;
-  if (2 * needed >= pages_) return;
+  if ((is_wanted ? 1 : 2) * needed >= pages_) return;
   const auto is_beyond = [&](std::size_t place) {
     return place >= OutcomePages::places_in(needed);
   };
@@ -139,7 +168,15 @@ void OutcomeTable::blur(WorkerId peer, Mark after, Mark through) {
   HEARSAY_ASSERT(!free_.empty());
 }
 
+void OutcomeTable::merge_oldest(WorkerId peer) {
+  ++context_.metrics.outcomes_merged;
+  const auto oldest = first_after(peer, {});
+  blur(peer, oldest->after, std::next(oldest)->through);
+}
+
 void OutcomeTable::remove_through(WorkerId peer, Mark last) {
+  // Those of a peer with few do not speak for the rest.
+  if (count(peer) >= OutcomePages::places_in(1)) taken_from_at_ = context_.now;
   erase(first_after(peer, {}), first_after(peer, last));
 }
 

@@ -54,10 +54,16 @@ class OutcomeTable {
   void blur(WorkerId peer, Mark after, Mark through);
   // Removes the peer's ranges that end by there.
   void remove_through(WorkerId peer, Mark last);
-  // Gives back the pages that are not needed. Call each tick.
-  void trim();
+  // Blurs the first two of the peer's ranges.
+  void merge_oldest(WorkerId peer);
+
+  // Call each tick, with all of the machine's. They give back the pages that they do not need.
+  // While one lacks room, so do larger ones from which nothing is being taken, by merging.
+  static void share_out(std::span<OutcomeTable* const> tables);
 
  private:
+  void trim(bool is_wanted);
+  void shed();
   void take_over(const Mailbox& mailbox);
   bool grow_to(std::size_t pages);
   [[nodiscard]] bool has_room();
@@ -69,6 +75,8 @@ class OutcomeTable {
   Context& context_;
   OutcomePages shared_;
   std::size_t pages_ = 0;
+  Time refused_at_ = kLongAgo;         // When the budget last had no room for it.
+  Time taken_from_at_ = context_.now;  // Or when it was last empty.
   Index index_;                        // The agent's own copy, since the worker can change those.
   std::vector<std::uint16_t> counts_;  // By peer, while there are pages.
   std::vector<std::uint16_t> free_;    // One is always left for `cover`.

@@ -236,6 +236,7 @@ class Outbox {
   // Moves fates from the table to the rings that the worker has read. Call each turn, and by the
   // time that it returns.
   Time record_waiting();
+  [[nodiscard]] OutcomeTable& table() { return table_; }
   // The channels that owe their receivers a row.
   std::span<Debt> debts();
   // The receiver has taken one that left after all messages up to `through` were sent.

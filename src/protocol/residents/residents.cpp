@@ -262,10 +262,13 @@ void Residents::sweep() {
     forget(*resident);
     return true;
   });
+  tables_.clear();
   for (const auto& resident : all_) {
     resident->gaps.trim();
     resident->take_back_contacts();
+    tables_.insert(tables_.end(), {&resident->gaps.table(), &resident->outbox.table()});
   }
+  OutcomeTable::share_out(tables_);
   if (context_.now >= allocate_ahead_at_) {
     allocate_ahead_at_ =
         allocate_groups(context_.plan.allocated_columns) ? kEndOfTime : context_.now + kSecond;

@@ -49,6 +49,7 @@ class Residents {
   Context& context_;
   std::vector<std::unique_ptr<Resident>> all_;  // In order of id.
   std::vector<Resident*> by_id_;
+  std::vector<OutcomeTable*> tables_;  // Only within `sweep`.
   SendLimits send_limits_{context_.host};
   std::vector<WorkerId> waiting_;  // The fleet file puts them here, but they have no mailbox yet.
   Commitments planned_for_;

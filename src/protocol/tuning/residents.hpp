@@ -30,7 +30,7 @@ struct ResidentTuning {
   // Of a table of outcomes, if the memory plan allows so many.
   std::size_t most_ranges = 35'000;
   // A reader whose table is full waits this long for a sender that learns of none of its gaps.
-  Time time_to_learn = kSecond;
+  Time time_to_learn = 2 * kSecond;
   // A disk that has not answered for this long is reported as hung.
   Time hung_disk_after = 2 * kSecond;
 };

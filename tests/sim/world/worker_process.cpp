@@ -31,7 +31,10 @@ bool WorkerProcess::try_open() {
                                   mailbox_->allocate(part);
                                   return true;
                                 },
-                                [this](auto part) { mailbox_->release(part); }});
+                                [this](auto part) { mailbox_->release(part); }, nullptr,
+                                [](const std::byte* from, std::span<std::byte> into) {
+                                  std::memcpy(into.data(), from, into.size());
+                                }});
   return true;
 }
 

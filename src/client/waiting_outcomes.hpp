@@ -1,0 +1,37 @@
+// Reads the outcomes that wait in the agent's table, since their channels' rings are full.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "ipc/mailbox.hpp"
+
+namespace hearsay {
+
+// The agent gives the table's pages back at any time, so a worker must not map them.
+using ReadUnmapped = std::function<void(const std::byte* from, std::span<std::byte> into)>;
+
+// In order. Those that the agent is changing are left out: a place must read the same twice.
+inline std::vector<FateRange> read_waiting_outcomes(const Mailbox& mailbox,
+                                                    const ReadUnmapped& read) {
+  constexpr std::size_t kAtOnce = OutcomePages::places_in(1);
+  const OutcomePages pages = mailbox.outcomes(Traffic::sent);
+  const std::size_t count = std::min<std::size_t>(pages.used.load(), OutcomePages::kMost);
+  std::vector<FateRange> ranges;
+  ranges.reserve(count * kAtOnce);
+  for (std::size_t page = 0; page < count; ++page) {
+    std::array<std::array<StoredRange, kAtOnce>, 2> copies;
+    for (auto& copy : copies)
+      read(reinterpret_cast<const std::byte*>(&pages.place(page * kAtOnce)),
+           std::as_writable_bytes(std::span(copy)));
+    for (std::size_t index = 0; index < kAtOnce; ++index) {
+      const std::optional<FateRange> range = copies[0][index].load();
+      if (range && range == copies[1][index].load()) ranges.push_back(*range);
+    }
+  }
+  std::ranges::sort(ranges, {},
+                    [](const FateRange& range) { return std::pair(range.peer, range.after); });
+  return ranges;
+}
+
+}  // namespace hearsay
