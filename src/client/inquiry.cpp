@@ -69,7 +69,7 @@ void Inquiry::read(const Generation& generation, const Preview& preview, Evidenc
   evidence.lost_reader = {};
   evidence.ceiling = generation.best_event;
   evidence.lost_floor = generation.lost_floor;
-  evidence.lost_at = generation.lost_at;
+  evidence.lost_at = generation.lost_at();
   evidence.has_unnoticed_loss = false;
   evidence.has_doubted = generation.has_doubted || has_doubts_;
   if (generation.incarnation == 0) return;

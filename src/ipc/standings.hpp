@@ -39,10 +39,15 @@ struct Generation {
   // holders lost since then may stay empty. Those who would have filled them are no better than
   // this.
   std::uint64_t lost_floor = 0;
-  Time lost_at = kLongAgo;  // When it last found any holder or reader to be lost.
+  // When it last found any holder or reader to be lost. It shares a word with the two below.
+  std::int64_t lost_at_ms : 48 = kLongAgo / kMillisecond;
   // A bit for each of those that is still in its place: the holders', and then the readers'.
   std::uint8_t lost_places = 0;
   bool has_doubted = false;
+
+  [[nodiscard]] Time lost_at() const { return Time{lost_at_ms} * kMillisecond; }
+  // Rounded up, so that no doubt ends early.
+  void note_loss(Time now) { lost_at_ms = now / kMillisecond + 1; }
 };
 
 // While a subject is busy, a machine looks this often for what its workers knew the last time and

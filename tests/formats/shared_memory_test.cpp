@@ -107,7 +107,7 @@ std::string describe_view() {
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
   STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers), AT(lost_reader),
-            AT(lost_floor), AT(lost_at), AT(lost_places), AT(has_doubted));
+            AT(lost_floor), AT(lost_places), AT(has_doubted));
   return text;
 }
 

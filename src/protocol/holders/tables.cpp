@@ -360,7 +360,8 @@ void Tables::note_lost_reader(Generation& generation, const Holding& lost) const
 void Tables::note_losses(WorkerId subject, Generation& generation) {
   const std::uint8_t places = lost_places(generation);
   if ((places & ~std::exchange(generation.lost_places, places)) == 0) return;
-  generation.lost_at = last_loss_at_ = context_.now;
+  last_loss_at_ = context_.now;
+  generation.note_loss(context_.now);
   for (const Holding& held : generation.readers) {
     if (is_lost(held)) note_lost_reader(generation, held);
   }
@@ -398,7 +399,7 @@ void Tables::make_place(WorkerId subject, Standings& all, std::size_t place) {
   if (place != 0) return;
   all[1] = all[0];
   // The places of those that were lost long ago have been filled.
-  if (all[1].lost_places == 0 && context_.now - all[1].lost_at > kRefilledAfter)
+  if (all[1].lost_places == 0 && context_.now - all[1].lost_at() > kRefilledAfter)
     all[1].lost_floor = 0;
 }
 
@@ -458,8 +459,8 @@ void Tables::enter(const HolderClaim& claim) {
     if (placing.is_new) {
       const bool displaces = placing.generation == kLastPlace && generation.incarnation != 0;
       make_place(claim.subject, all, placing.generation);
-      generation = {.incarnation = claim.subject_incarnation,
-                    .lost_at = displaces ? context_.now : kLongAgo};
+      generation = {.incarnation = claim.subject_incarnation};
+      if (displaces) generation.note_loss(context_.now);
     }
     if (is_shaken) note_losses(claim.subject, generation);
     generation.holders = placing.holders->holdings();
@@ -471,7 +472,7 @@ void Tables::enter(const HolderClaim& claim) {
     generation.lost_floor = std::max(generation.lost_floor, floor);
     if (!tells_of_loss) return;
     if (is_new_event || fresh.send_count > generation.readers.back().send_count)
-      generation.lost_at = context_.now;
+      generation.note_loss(context_.now);
     note_lost_reader(generation, fresh);
   });
   progress_[claim.subject].was_shaken |= is_shaken;
