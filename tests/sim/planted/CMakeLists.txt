@@ -1,6 +1,7 @@
 # hearsay-sim-planted is the simulator with rewritten copies of some sources, which the linker
 # takes in place of the libraries' own.
-set(scripts ${CMAKE_CURRENT_SOURCE_DIR}/bugs.sed ${CMAKE_CURRENT_SOURCE_DIR}/scarce.sed)
+set(scripts ${CMAKE_CURRENT_SOURCE_DIR}/bugs.sed ${CMAKE_CURRENT_SOURCE_DIR}/scarce.sed
+  ${CMAKE_CURRENT_SOURCE_DIR}/record.sed)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
 list(TRANSFORM scripts PREPEND --file= OUTPUT_VARIABLE script_options)
 foreach(script IN LISTS scripts)
@@ -28,7 +29,7 @@ add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
 add_executable(planted_test)
 target_link_libraries(planted_test PRIVATE
-  hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests)
+  hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 
 add_test(NAME Planted.SubstitutionsMatch COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-substitutions)
 set_tests_properties(Planted.SubstitutionsMatch PROPERTIES FIXTURES_SETUP substitutions)
@@ -130,6 +131,9 @@ hearsay_expect_caught(replies_overlap "garbled state")
 hearsay_expect_caught(repeat_teaches taught --machines 3 --faults kill_agent)
 hearsay_expect_caught(entries_of_sender "named news")
 hearsay_expect_caught(entries_from_nothing "named news")
+hearsay_expect_caught(vote_before_sync "unsynced entry")
+hearsay_expect_caught(impure_change "garbled record")
+hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
 # The textbook comparison and the fuzz targets must be able to fail too.
 function(hearsay_expect_test_fails name bug filter complaint)
@@ -145,3 +149,16 @@ hearsay_expect_test_fails(unstaged_entries scarce,never_staged NamedNews.EachRis
 add_test(NAME NamedNews.Scarce COMMAND planted_test --gtest_filter=NamedNews.EachRise*)
 set_tests_properties(NamedNews.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarce)
 hearsay_expect_test_fails(fuzzed_spill no_spill_checksum *SeededInputs/4 "is wrong or out of order")
+
+foreach(bug disks_are_trusted all_but_one life_outlasts_disk)
+  hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.* "forked record|stale record")
+endforeach()
+foreach(bug reply_hides_value any_reply_will_do)
+  hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.* "stale record")
+endforeach()
+foreach(bug promise_broken earlier_value_ignored two_of_three)
+  hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.* "unsynced entry|forked record")
+endforeach()
+hearsay_expect_test_fails(two_seats_at_once two_seats_at_once WitnessSeats.* "changes several")
+hearsay_expect_test_fails(repeats_are_decided repeats_are_decided *ByALateRepeat "made after all")
+hearsay_expect_test_fails(value_left_waiting value_left_waiting *DeadLeader* confirms_latest)
