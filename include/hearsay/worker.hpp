@@ -160,7 +160,8 @@ class Worker : public Queries {
   /// with `empty` once the agent has seen the stop and the queue is drained.
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline) = 0;
   /// "This message's work is done." Nothing else gives its sender `delivered`. With
-  /// `Confirm::manual` it covers that sender's earlier messages too, except rejected ones.
+  /// `Confirm::manual` it covers that sender's earlier messages too, except rejected ones. It does
+  /// so even if this one was rejected.
   ///
   /// Any thread may settle any message. The first settlement counts, and a later one does nothing.
   /// The sender hears of it once its earlier messages are settled too. Fails with

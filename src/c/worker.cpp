@@ -1,6 +1,7 @@
 #include "c/answer.hpp"
 #include "c/boundary.hpp"
 #include "c/convert.hpp"
+#include "client/admission.hpp"
 
 using namespace hearsay;
 using namespace hearsay::c;
@@ -40,14 +41,14 @@ hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
     const std::span names(news_about, news_about == nullptr ? 0 : count);
     if (std::ranges::count(names, nullptr) != 0)
       return fail(Errc::invalid_argument, "a name in news_about is null");
-    return hand_over(Worker::open({.fleet = fleet,
-                                   .name = name,
-                                   .confirm = static_cast<Confirm>(confirm),
-                                   .timeout = timeout(timeout_ns),
-                                   .news_about = {names.begin(), names.end()},
-                                   .news_about_all = news_about == nullptr,
-                                   .take_over = (flags & HEARSAY_TAKE_OVER) != 0}),
-                     worker);
+    const WorkerOptions options{.fleet = fleet,
+                                .name = name,
+                                .confirm = static_cast<Confirm>(confirm),
+                                .timeout = timeout(timeout_ns),
+                                .news_about = {names.begin(), names.end()},
+                                .news_about_all = news_about == nullptr,
+                                .take_over = (flags & HEARSAY_TAKE_OVER) != 0};
+    return hand_over(open_in_role(options, Role::receives_too), worker);
   });
 }
 

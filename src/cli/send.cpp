@@ -176,7 +176,8 @@ class Sender {
       fmt::print("{}: {}\n",
                  first == last ? fmt::format("Message {}", first.number)
                                : fmt::format("Messages {} to {}", first.number, last.number),
-                 fate == Fate::unknown ? "unknown; may have been delivered" : "not delivered");
+                 fate == Fate::unknown ? "unknown; may have been delivered, or rejected"
+                                       : "not delivered");
     }
     if (count(Fate::delivered) != sent_)
       fmt::print("For the cause, run: hearsay why {}\n", options_.to);

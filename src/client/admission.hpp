@@ -28,7 +28,7 @@ struct Admission {
 // Fails as `Worker::open` does.
 Result<Admission> admit(const WorkerOptions& options, Role role);
 
-// `Worker::open`, for the commands.
+// `Worker::open`, for the commands and the C API. Such a worker never prints.
 Result<std::unique_ptr<Worker>> open_in_role(const WorkerOptions& options, Role role);
 
 }  // namespace hearsay

@@ -138,6 +138,7 @@ Result<> SeatedWorker::close(Deadline deadline) {
   }
   Result<> result = obstacle ? fail(*obstacle) : last_flush(call, deadline);
   if (!obstacle && endpoint_.has_unsettled()) result = unsettled_at_close(result);
+  if (!result) advise(result.error());
 
   final_stats_ = endpoint_.stats();
   endpoint_.finish_close();

@@ -58,6 +58,10 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Stats stats() override;
   Stepwise& stepwise() override { return *this; }
 
+  // Prints the first `unsettled`, unless the program has settled a message by then. A C++ program
+  // that knows nothing of settling may drop that error unread, as `value()` does.
+  void advise_on_standard_error() { owes_advice_ = true; }
+
  private:
   friend Answering;
 
@@ -87,6 +91,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> last_flush(Call& call, Deadline deadline);
   void enter_stage(Stage stage);
   void stop_reading();
+  void advise(const Error& error);
   Result<> await_room_to_reject(Call& call);
   void count_send(Call& call, const Result<MessageId>& result);
   void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
@@ -113,6 +118,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
   bool close_called_ = false;
+  bool owes_advice_ = false;
   bool counts_lack_of_room_ = true;
   Time rejections_wait_until_ = 0;  // Not 0 from when their log is found full until it has room.
   std::uint64_t received_in_a_row_ = 0;  // Since a receive last had to wait.

@@ -1,5 +1,8 @@
 // A worker's opening, and its calls other than those on outcomes and closing.
+#include <unistd.h>
+
 #include "client/seated_worker.hpp"
+#include "os/cancellation.hpp"
 
 namespace hearsay {
 namespace {
@@ -184,6 +187,15 @@ Result<> SeatedWorker::wait_for_message(Deadline deadline) {
   });
 }
 
+void SeatedWorker::advise(const Error& error) {
+  if (error.code != Errc::unsettled || !std::exchange(owes_advice_, false)) return;
+  constexpr std::string_view kAdvice =
+      "hearsay: a message was left unsettled: add `confirm` after each message's work, or `reject` "
+      "if that fails\n";
+  const os::Uncancelled uncancelled;
+  std::ignore = ::write(STDERR_FILENO, kAdvice.data(), kAdvice.size());
+}
+
 Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   Call call(*this, Call::RoughTime{});
@@ -192,7 +204,10 @@ Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
     Result<Message> result = endpoint_.try_receive(call.view_time());
     if (!result && deadline != nullptr && result.error().code == Errc::empty)
       await_message(call, result, *deadline);
-    if (!result) return result;
+    if (!result) {
+      advise(result.error());
+      return result;
+    }
     call.made_progress = true;
     if (deadline == nullptr) return result;
     ++received_in_a_row_;
@@ -214,6 +229,7 @@ Result<> SeatedWorker::settle(Act act) {
   if (const auto obstacle = call.obstacle(std::min(stage_, Stage::finishing)))
     return fail(*obstacle);
   call.made_progress = true;
+  owes_advice_ = false;
   return act(call);
 }
 
@@ -311,7 +327,10 @@ Stats SeatedWorker::stats() {
 }
 
 Result<std::unique_ptr<Worker>> Worker::open(const WorkerOptions& options) {
-  return open_in_role(options, Role::receives_too);
+  auto worker = open_in_role(options, Role::receives_too);
+  if (worker && options.confirm == Confirm::one_at_a_time)
+    static_cast<SeatedWorker&>(**worker).advise_on_standard_error();
+  return worker;
 }
 
 Result<std::unique_ptr<Worker>> open_in_role(const WorkerOptions& options, Role role) {

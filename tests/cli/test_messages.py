@@ -76,6 +76,12 @@ def test_a_message_for_a_stopped_worker_times_out_as_unknown(shell):
     assert shell.json("send --from w0 --to w1 --timeout 300ms a", 5)["unknown"] == 1
 
 
+def test_an_unknown_outcome_names_the_cause_that_why_cannot_show(shell):
+    shell.boot("")
+    shell.listener("w1").send_signal(signal.SIGSTOP)
+    assert "or rejected" in shell.run("send --from w0 --to w1 --timeout 300ms a", 5)
+
+
 def test_a_backlog_is_confirmed_up_to_the_count_and_no_further(shell):
     shell.boot("--machines 2")
     receiver = shell.start("receive --as w1 --count 150")

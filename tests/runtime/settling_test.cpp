@@ -58,6 +58,30 @@ TEST_P(Settling, ByDefaultASecondReceiveSaysWhatToAddAndLosesNothing) {
   EXPECT_EQ(fates(), "dd");
 }
 
+TEST_P(Settling, AProgramThatSettlesNothingIsToldOnceOnStandardError) {
+  const auto printed_by = [&](const std::function<void()>& calls) {
+    testing::internal::CaptureStderr();
+    calls();
+    return testing::internal::GetCapturedStderr();
+  };
+  const auto ask = [&] { EXPECT_EQ(code_of(receiver->receive(kNever)), Errc::unsettled); };
+  const auto close = [&] { EXPECT_EQ(code_of(receiver->close(Clock::now())), Errc::unsettled); };
+  const auto advice = HasSubstr("add `confirm`");
+  begin(Confirm::one_at_a_time, 1);
+  take_all();
+  EXPECT_THAT(printed_by(close), advice);
+
+  begin(Confirm::one_at_a_time, 1);
+  take_all();
+  EXPECT_THAT(printed_by(ask), advice);
+  EXPECT_THAT(printed_by([&] { ask(), close(); }), Not(advice));
+
+  begin(Confirm::one_at_a_time, 2);
+  EXPECT_EQ(receive(*receiver), "0");
+  take(*receiver);
+  EXPECT_THAT(printed_by([&] { ask(), close(); }), Not(advice));
+}
+
 TEST_P(Settling, OfTwoThreadsThatWaitTheSecondIsRefused) {
   begin(Confirm::one_at_a_time, 0);
   const auto wait = [&] { return code_of(receiver->receive(patiently())); };
@@ -96,6 +120,23 @@ TEST_P(Settling, TheFirstSettlementCountsAlsoOutOfTurnAndOnAnotherThread) {
   must(receiver->reject());
   for (const MessageId& id : ids) must(receiver->confirm(id));
   EXPECT_EQ(fates(), "uduudu");
+}
+
+TEST_P(Settling, ASecondSettlementDoesNothingAmongThousandsThatExpired) {
+  constexpr int kInHand = 5000;
+  begin(Confirm::individual, 0);
+  std::string expected;
+  for (int pair = 0; pair < kInHand; ++pair) {
+    ids.push_back(must(sender->send(1, {}, patiently(), {.expires = Clock::now()})));
+    ids.push_back(send(*sender, 1, ""));
+    expected += pair == 0 ? "nu" : "nd";
+  }
+  std::vector<MessageId> in_hand(kInHand);
+  for (MessageId& id : in_hand) id = take(*receiver).id;
+  must(receiver->reject(in_hand[0]));
+  for (const MessageId& id : in_hand) must(receiver->confirm(id));
+  ASSERT_FALSE(receiver->stepwise().has_unsettled());
+  EXPECT_EQ(fates(), expected);
 }
 
 TEST_P(Settling, ABatchLeavesOutWhatWasRejectedAndARejectionCoversNothingElse) {
