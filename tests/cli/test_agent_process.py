@@ -178,7 +178,7 @@ def test_a_run_folder_that_was_copied_from_another_boot_is_not_taken_over(shell)
           kill $!; wait; cp -a run/. kept
         }}
         mkdir kept; touch id; mount --bind id /proc/sys/kernel/random/boot_id; boot; boot"""
-    assert in_namespace(shell, script, "--mount --pid --fork --kill-child").finish() == 0
+    assert in_namespace(shell, script, "--mount-proc --pid --fork --kill-child").finish() == 0
     assert (shell.folder / "log").read_text().count("the witnesses have recorded this start") == 2
 
 
@@ -189,7 +189,7 @@ def test_a_run_folder_with_huge_pages_needs_no_more_room(shell):
         mount -t tmpfs -o size=256M,huge=always none run || exit 77
         hearsay agent & hearsay receive --as w27 --count 1 &
         hearsay send --from w0 --to w27 hello"""
-    code = in_namespace(shell, script, "--mount --pid --fork --kill-child").finish()
+    code = in_namespace(shell, script, "--mount-proc --pid --fork --kill-child").finish()
     if code == 77:
         pytest.skip("this kernel has no huge pages")
     assert code == 0
