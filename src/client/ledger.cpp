@@ -105,7 +105,8 @@ void Ledger::update(WorkerId peer, bool report) {
   const Contact contact = mailbox_.contact(peer);
   const SendState state = contact.send.load();
   const Mark reported = mailbox_.reported(peer).live();
-  channel.is_far_behind = state.is_far_behind != 0;
+  // Past the ring, it has taken what waited, though the agent may not have seen that yet.
+  channel.is_far_behind = state.is_far_behind != 0 && reported <= state.settled;
   if (state.settled <= reported) return;
 
   // Runs are counted back from the newest. Before the first failure there is one, not recorded.

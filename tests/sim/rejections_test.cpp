@@ -143,6 +143,15 @@ TEST_F(Rejecting, ASenderThatLooksOnceASecondGetsThousandsAtALookAndAllAreExact)
   EXPECT_TRUE(fates(kSender) == odd_ones_unknown(kCount)) << fates(kSender).size();
 }
 
+TEST_F(Rejecting, ASenderThatWasFarBehindMaySendAsSoonAsItHasLooked) {
+  start_with(Confirm::individual);
+  for (int count = 0; count < 4000; ++count) send(kSender, kReader);
+  rig->run_until([&] { return reject_odd_ones_of(kSender), false; }, kSecond);
+  EXPECT_FALSE(try_send(kSender, kReader));
+  EXPECT_EQ(fates(kSender).size(), 4000U);
+  EXPECT_TRUE(try_send(kSender, kReader));
+}
+
 TEST_F(Rejecting, ForASenderThatReadsNoOutcomeCostsAnotherNoneAndOneShortWait) {
   constexpr std::size_t kMany = 100'000;
   start_with(Confirm::individual, 50);
