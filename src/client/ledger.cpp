@@ -14,7 +14,7 @@ constexpr unsigned kMaxUnreadFailures = 3;
 // Each run may be split at every jump, and around them.
 constexpr std::size_t kMostOutcomesAtOnce =
     kOutcomeRuns * (std::tuple_size_v<decltype(NumberJumps::newest)> + 3);
-// While closing: more than the agent can have kept.
+// More than the agent's table holds.
 constexpr std::size_t kMostUntaken = 36'000;
 constexpr std::size_t kMostTargetBytes = 1 << 20;
 
@@ -147,13 +147,20 @@ void Ledger::count_failure(const Outcome& failure) {
   if (failures_seen_++ == failures_flushed_) failure_ = failure;
 }
 
-// Carries on from the rings into the agent's table. The agent drops what is `reported`.
-void Ledger::report_waiting() {
-  if (!read_) return;
-  for (const FateRange& range : read_waiting_outcomes(mailbox_, read_)) {
-    if (range.peer >= channels_.size()) continue;
+// Carries on from the rings into the agent's table. The agent drops what is `reported`. Returns
+// whether there may be more.
+bool Ledger::report_waiting() {
+  const std::vector<FateRange> ranges =
+      read_waiting_outcomes(mailbox_, read_, [this](const FateRange& range) {
+        return range.peer < channels_.size() &&
+               range.through > mailbox_.reported(range.peer).live();
+      });
+  bool any = false;
+  for (const FateRange& range : ranges) {
     const auto reported = mailbox_.reported(range.peer);
     if (range.after > reported.live() || range.through <= reported.live()) continue;
+    if (untaken() >= kMostUntaken) return false;
+    any = true;
     reserve_for_report();
     split(range.peer, reported.live(), range.through, range.fate, [&](const Outcome& outcome) {
       report(outcome);
@@ -163,6 +170,7 @@ void Ledger::report_waiting() {
       channels_[range.peer].settled = range.through.number;
     reported.store(range.through);
   }
+  return any && ranges.size() == kMostWaitingAtOnce;
 }
 
 void Ledger::collect(bool report) {
@@ -253,7 +261,8 @@ void Ledger::report_listed() {
     update(unreported_.back(), true);
     channels_[unreported_.back()].listed = false;
   }
-  report_waiting();
+  while (read_ && report_waiting()) {
+  }
   mailbox_.header->refused.clear();
 }
 

@@ -79,7 +79,7 @@ class Ledger {
   void reserve_for_report();
   [[nodiscard]] bool can_report();
   void report(const Outcome& outcome);
-  void report_waiting();
+  bool report_waiting();
   void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;
   void keep_target();
