@@ -9,6 +9,9 @@
 namespace hearsay {
 namespace {
 
+// A drain waits no longer for an agent that shows no life.
+constexpr Time kAgentGone = 2 * kSecond;
+
 // The last incarnation may have died in the middle of writing a register.
 const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
   mailbox.header->worker_redo.finish(
@@ -420,6 +423,11 @@ void Endpoint::stop_receiving() {
 }
 
 bool Endpoint::drained() const {
+  if (mailbox_.header->stopping.load(std::memory_order_relaxed) != incarnation()) return false;
+  // Without an agent nothing arrives, or comes back from the disk. That then fails back.
+  if (const Pulse pulse = view_.header->pulse.load();
+      pulse.state == AgentState::stopped || life_ - pulse.beat >= kAgentGone)
+    return head_ >= mailbox_.header->inbox.load().tail;
   // The agent queues nothing after it has seen the stop, so this order makes the count final.
   if (mailbox_.header->stop_seen.load() != incarnation()) return false;
   return mailbox_.header->inbox.load().letters <= permit_.letters_start + letters_passed_;

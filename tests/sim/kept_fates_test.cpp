@@ -342,6 +342,23 @@ TEST_F(KeptFates, AreToldBeforeTheReceiversAgentStops) {
     EXPECT_EQ(fates(sender, 30, 7 * kSecond), std::vector(30, Fate::delivered)) << sender;
 }
 
+TEST_F(KeptFates, OfADrainThatEndsWhileItsAgentIsStoppedOrDeadAreExact) {
+  for (const bool dies : {false, true}) {
+    start(roomy());
+    queue_pairs(2);
+    dies ? computer(0).kill_agent() : computer(0).ask_agent_to_stop();
+    rig->run_for(500 * kMillisecond);
+    rig->endpoint(kReader).stop_receiving();
+    rig->run_for(dies ? 2 * kSecond : kMillisecond);
+    EXPECT_FALSE(rig->endpoint(kReader).drained());
+    EXPECT_EQ(read(kReader, 2, kSecond), 2U);
+    EXPECT_TRUE(rig->endpoint(kReader).drained());
+    close(kReader);
+    ASSERT_TRUE(computer(0).start_agent());
+    expect_exact(2);
+  }
+}
+
 TEST_F(KeptFates, CostNoMessageOnAFullDisk) {
   constexpr std::size_t kPairs = 200'000;
   start(roomy());
