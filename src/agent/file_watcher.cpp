@@ -12,10 +12,12 @@ constexpr std::chrono::milliseconds kLookEvery(200);
 }  // namespace
 
 FileWatcher::FileWatcher(WatchedFile fleet_file, WatchedFile key_file, os::LockFile run_lock,
-                         std::shared_ptr<LoopQueue> loop, FileEvents& events)
+                         std::filesystem::path recovery_order, std::shared_ptr<LoopQueue> loop,
+                         FileEvents& events)
     : fleet_file_(std::move(fleet_file)),
       key_file_(std::move(key_file)),
       run_lock_(std::move(run_lock)),
+      recovery_order_(std::move(recovery_order)),
       loop_(std::move(loop)),
       events_(events),
       resident_bytes_(os::resident_bytes()),
@@ -61,6 +63,7 @@ void FileWatcher::look() {
   if (run_lock_.is_unlinked()) {
     return loop_->post([this] { events_.on_run_folder_removed(); });
   }
+  if (unlink(recovery_order_.c_str()) == 0) loop_->post([this] { events_.on_recovery_order(); });
   if (auto fleet = fleet_file_.poll(load_fleet)) {
     loop_->post(
         [this, read = std::move(*fleet)]() mutable { events_.on_fleet_file(std::move(read)); });

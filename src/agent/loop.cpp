@@ -10,6 +10,7 @@
 #include "agent/tuning_overrides.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
+#include "protocol/record/record_service.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -161,11 +162,13 @@ Result<> Loop::listen_and_start(Parts& parts) {
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
-  on_fleet_file_read(parts.loaded.version.current_at);
+  file_read_at_ = parts.loaded.version.current_at;
 
-  file_watcher_ =
-      std::make_unique<FileWatcher>(WatchedFile(parts.loaded.file, parts.loaded.version),
-                                    parts.key_file, std::move(*run_lock), queue_, *this);
+  // One that no agent took was about the fleet as it was then.
+  unlink(folders_.run.recovery_order().c_str());
+  file_watcher_ = std::make_unique<FileWatcher>(
+      WatchedFile(parts.loaded.file, parts.loaded.version), parts.key_file, std::move(*run_lock),
+      folders_.run.recovery_order(), queue_, *this);
   // The first turn publishes a pulse, which every reader of the view waits for.
   host_.node().turn(os::now());
   auto serving = metrics_port_->serve_on(machine_.metrics);
@@ -196,6 +199,8 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
     host_.tend(now);
     const Wait wait = node.turn(now);
     if (node.failure()) break;
+    if (file_read_at_ != 0 && node.has_judged_file())
+      host_.files().view().header->file_judged_at.store(std::exchange(file_read_at_, 0));
     if (const auto taken = take_input(wait); !taken) failure_ = taken.error();
   }
   if (node.failure()) failure_ = node.failure();
@@ -277,33 +282,17 @@ void Loop::on_cpu_sample(CpuSample sample) {
 void Loop::refuse_file(std::string_view kind, const Error& error) {
   ++host_.node().metrics().fleet_reloads_refused;
   refused_files_.insert(kind);
-  host_.node().metrics().files_refused = refused_files_.size();
   log_.write(LogLevel::error, fmt::format("the changed {} is refused, and the old one stays: {}",
                                           kind, error.message()));
 }
 
-void Loop::accept_file(std::string_view kind) {
-  refused_files_.erase(kind);
-  host_.node().metrics().files_refused = refused_files_.size();
-}
+void Loop::accept_file(std::string_view kind) { refused_files_.erase(kind); }
 
 void Loop::on_fleet_file(Result<Fleet> fleet) {
   reload_at_ = kEndOfTime;
   if (!fleet) return refuse_file("fleet file", fleet.error());
-  const MachineEntry* entry = fleet->machine(machine_.id);
-  const MachineEntry machine = entry != nullptr ? *entry : machine_;
   const std::filesystem::path key_file = fleet->key_file;
-  // Two agents of one host that swap ports must not each wait for the other.
-  const bool loses_listener = gives_to_another(*fleet, machine_, &MachineEntry::address);
-  const bool loses_metrics = gives_to_another(*fleet, machine_, &MachineEntry::metrics);
-  const auto reloaded = host_.node().reload(*fleet, os::now());
-  const View view = host_.files().view();
-  std::array<std::uint64_t, blocks_for(kMaxWorkers)> left_out{};
-  for (const WorkerEntry& worker : fleet->workers) {
-    if (!reloaded && !worker.retired && !view.is_member(worker.id) && !view.is_retired(worker.id))
-      left_out[worker.id / kBlockCells] |= bit_of(worker.id);
-  }
-  std::copy(left_out.begin(), left_out.end(), view.header->left_out.begin());
+  const auto reloaded = host_.node().reload(std::move(*fleet), os::now());
   if (!reloaded) {
     // The file is good, but the run folder may be full for now.
     if (reloaded.error().code == Errc::io) reload_at_ = os::now() + kReloadRetry;
@@ -312,6 +301,29 @@ void Loop::on_fleet_file(Result<Fleet> fleet) {
 
   accept_file("fleet file");
   file_watcher_->follow_key_file(key_file);
+}
+
+void Loop::on_fleet_file_read(Time wall_time) {
+  file_read_at_ = wall_time;
+  follow_own_entry();
+  Node& node = host_.node();
+  const bool is_refused_later = node.is_refusing_fleet() && !refused_files_.contains("fleet file");
+  node.metrics().files_refused = refused_files_.size() + (is_refused_later ? 1 : 0);
+}
+
+void Loop::on_recovery_order() {
+  const Result<> begun = host_.node().record().recover();
+  log_.warn(begun ? "recovering the fleet record, as ordered"
+                  : "cannot recover the fleet record: " + begun.error().message());
+}
+
+void Loop::follow_own_entry() {
+  const Fleet& fleet = host_.node().fleet();
+  const MachineEntry& machine = *fleet.machine(machine_.id);
+  if (machine == machine_) return;
+  // Two agents of one host that swap ports must not each wait for the other.
+  const bool loses_listener = gives_to_another(fleet, machine_, &MachineEntry::address);
+  const bool loses_metrics = gives_to_another(fleet, machine_, &MachineEntry::metrics);
   const MachineEntry before = std::exchange(machine_, machine);
   if (machine.listen != before.listen) {
     if (loses_listener) host_.connections().stop_listening();

@@ -33,13 +33,13 @@ class Loop final : public FileEvents {
   Result<std::span<epoll_event>> await_events(const Wait& wait);
   Result<> take_input(const Wait& wait);
   bool has_stopped(Time now);
+  void follow_own_entry();
   void move_listener();
   void move_metrics(bool must_leave);
 
   void on_fleet_file(Result<Fleet> fleet) override;
-  void on_fleet_file_read(Time wall_time) override {
-    host_.files().view().header->file_judged_at.store(wall_time);
-  }
+  void on_fleet_file_read(Time wall_time) override;
+  void on_recovery_order() override;
   void on_key_file(const Result<std::vector<Key>>& keys) override;
   void on_run_folder_removed() override;
   void on_cpu_sample(CpuSample sample) override;
@@ -67,6 +67,7 @@ class Loop final : public FileEvents {
   bool has_blamed_disk_ = false;
   std::set<std::string_view> refused_files_;  // By kind.
   Time reload_at_ = kEndOfTime;
+  Time file_read_at_ = 0;  // By the wall clock, until clients have been told that it is judged.
   Time sampled_at_ = 0;
   Time cpu_time_ = 0;  // This thread's, by then.
   std::optional<Error> failure_;

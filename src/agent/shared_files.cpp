@@ -146,6 +146,13 @@ Result<> SharedFiles::publish_names(const Fleet& fleet) {
   return open_doors(fleet).and_then([&] { return sharing_.apply(folder_); });
 }
 
+std::optional<Fleet> SharedFiles::published_names() const {
+  const auto file = folder_.names(view().header->fleet_digest.load());
+  const std::string bytes = read_config(file, Readers::anyone).value_or("");
+  const std::optional<NameTable> table = NameTable::over(as_bytes(bytes));
+  return table ? std::optional(table->fleet()) : std::nullopt;
+}
+
 std::shared_ptr<void> SharedFiles::remove_mailbox(WorkerId worker) {
   unlink(folder_.mailbox(worker).c_str());
   return std::make_shared<Residents::node_type>(residents_.extract(worker));

@@ -33,7 +33,8 @@ class SharedFiles {
     if (now >= release_arena_at_) release_arena();
   }
   [[nodiscard]] Result<> publish_names(const Fleet& fleet);
-  // Once it is mapped, and its header is ready.
+  // These two need a view that is mapped, with its header ready.
+  [[nodiscard]] std::optional<Fleet> published_names() const;
   [[nodiscard]] View view() const { return View(view_->data()); }
   // These return what keeps the memory mapped, since a spill may still be using it.
   [[nodiscard]] std::shared_ptr<void> remove_mailbox(WorkerId worker);

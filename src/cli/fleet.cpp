@@ -4,6 +4,7 @@
 #include "cli/capacity.hpp"
 #include "cli/command.hpp"
 #include "cli/edit_lock.hpp"
+#include "cli/fleet_record.hpp"
 #include "cli/hosts.hpp"
 #include "cli/json.hpp"
 #include "cli/table.hpp"
@@ -27,33 +28,34 @@ struct Options {
   std::optional<std::string> previous;
   bool with_workers = false;
   bool optional = false;
+  bool force = false;
   bool json = false;
 };
 
-// A fleet that has grown keeps the witnesses that it began with. An edit cannot add them, since it
-// does not know whether the last file has reached every machine.
-void warn_about_witnesses(const Fleet& fleet, const Fleet& before) {
-  const auto witnesses =
-      static_cast<std::size_t>(std::ranges::count(fleet.machines, true, &MachineEntry::witness));
-  const std::size_t spare = (witnesses - 1) / 2;
-  const std::size_t wanted = std::min(kDefaultWitnesses, fleet.machines_in_service());
-  if (spare >= (wanted - 1) / 2) return;
-  std::vector<MachineEntry> chosen = fleet.machines;
-  // One that has just been given up as a witness may well be dead.
-  std::erase_if(chosen, [&](const MachineEntry& machine) {
-    const MachineEntry* earlier = before.machine(machine.id);
-    return !machine.witness && earlier != nullptr && earlier->witness;
-  });
-  choose_witnesses(chosen);
-  const auto next = std::ranges::find_if(chosen, [&](const MachineEntry& machine) {
-    return machine.witness && !fleet.machine(machine.id)->witness;
-  });
-  warn(fmt::format(
-      "with {} of its {} witnesses down, no agent can boot and every fetch is out of reach. It "
-      "needs {} more, one at a time: once every machine runs with this file, run `hearsay fleet "
-      "add witness {}`",
-      spare + 1, witnesses, (wanted - 1) / 2 * 2 + 1 - witnesses,
-      next != chosen.end() ? next->name : "NAME"));
+// Whether the agent has all that the file asks for by a name, a count or a retirement.
+template <class Entry>
+bool has_taken_up(const std::vector<Entry>& in_force, const std::vector<Entry>& listed) {
+  const auto progress = [](const Entry& entry) {
+    if constexpr (std::is_same_v<Entry, WorkerEntry>) {
+      return std::tie(entry.id, entry.name, entry.edits, entry.retired, entry.moves, entry.machine);
+    } else {
+      return std::tie(entry.id, entry.name, entry.edits, entry.retired, entry.written_off);
+    }
+  };
+  return std::ranges::includes(in_force, listed, {}, progress, progress);
+}
+
+void say_what_follows(const Fleet& edited, const std::string& file) {
+  const std::optional<Fleet> running = fleet_in_force(file);
+  if (running && has_taken_up(running->machines, edited.machines) &&
+      has_taken_up(running->workers, edited.workers)) {
+    fmt::print("The running fleet has taken it up.\n");
+  } else {
+    fmt::print(
+        "It is not yet in force. That takes {} on any one machine, and most of the "
+        "witnesses.\nThat machine's log says if it waits or is refused.\n",
+        file);
+  }
 }
 
 // `Change` edits the fleet and says what it did.
@@ -61,7 +63,9 @@ template <std::string (*Change)(Fleet&, const Options&)>
 Exit edit(const Options& options) {
   const EditLock lock(options.fleet);
   const std::string text = must(read_config(options.fleet, Readers::anyone));
-  const Fleet current = must(parse_fleet(text, options.fleet));
+  Fleet current = must(parse_fleet(text, options.fleet));
+  if (const std::optional<Fleet> running = fleet_in_force(options.fleet))
+    current = brought_up_to_date(std::move(current), *running);
   Fleet next = current;
   const std::string report = Change(next, options);
   const std::string rewritten = format_fleet(next, options.fleet);
@@ -83,8 +87,8 @@ Exit edit(const Options& options) {
     fmt::print("The file is written afresh, one entry a line. Its comments are in {}.\n", backup);
   }
   must(write_config_like(options.fleet, options.fleet, patched.value_or(rewritten)));
-  fmt::print("{}\nCopy {} to every machine; running agents reload it.\n", report, options.fleet);
-  if (checked->machines != current.machines) warn_about_witnesses(*checked, current);
+  fmt::print("{}\n", report);
+  say_what_follows(*checked, options.fleet);
   return Exit::ok;
 }
 
@@ -127,7 +131,9 @@ std::string retire_workers(Fleet& fleet, const Options& options) {
 template <bool Optional>
 std::string mark_workers(Fleet& fleet, const Options& options) {
   for (const std::string& name : options.names) {
-    editable(fleet.workers, active_worker(fleet, name)).optional = Optional;
+    WorkerEntry& worker = editable(fleet.workers, active_worker(fleet, name));
+    worker.optional = Optional;
+    ++worker.edits;
   }
   return fmt::format("Marked {} as {}.", fmt::join(options.names, ", "),
                      Optional ? "optional" : "required");
@@ -137,14 +143,16 @@ std::string move_workers(Fleet& fleet, const Options& options) {
   const MachineId home = active_machine(fleet, options.machine).id;
   for (const std::string& name : options.names) {
     WorkerEntry& worker = editable(fleet.workers, active_worker(fleet, name));
-    if (worker.machine == home) {
+    // A move that waits may be forced afterwards.
+    if (worker.machine == home && !(options.force && worker.moves != 0)) {
       throw Failure(Exit::usage, fmt::format("{} is already on {}", name, options.machine));
     }
-    worker.machine = home;
-    ++worker.moves;
+    if (std::exchange(worker.machine, home) != home) ++worker.moves;
+    worker.takes_over = options.force;
   }
-  return fmt::format("Moved {} to {}. A process still open on the old machine is evicted.",
-                     fmt::join(options.names, ", "), options.machine);
+  return fmt::format("Moved {} to {}. {}", fmt::join(options.names, ", "), options.machine,
+                     options.force ? "The old machine is taken to be off."
+                                   : "It can open there once its old machine has evicted it.");
 }
 
 MachineEntry given_machine(const Options& options) {
@@ -189,9 +197,8 @@ std::string move_machine(Fleet& fleet, const Options& options) {
     given.listen = carry_over(machine.listen, machine, given, "listen");
   if (given.metrics.empty() && !machine.metrics.empty())
     given.metrics = carry_over(machine.metrics, machine, given, "metrics");
-  machine.address = given.address;
-  machine.listen = given.listen;
-  machine.metrics = given.metrics;
+  machine.take_addresses_of(given);
+  ++machine.edits;
   if (!given.zone.empty()) machine.zone = given.zone;
   return fmt::format("Moved {} to {}, listening on {}{}. Restart its agent there.", machine.name,
                      machine.address, machine.listen,
@@ -200,11 +207,6 @@ std::string move_machine(Fleet& fleet, const Options& options) {
 
 std::string retire_machine(Fleet& fleet, const Options& options) {
   MachineEntry& machine = editable(fleet.machines, active_machine(fleet, options.machine));
-  if (machine.witness) {
-    throw Failure(Exit::usage, fmt::format("{0} is a witness; first run `hearsay fleet add witness "
-                                           "OTHER` and `hearsay fleet retire witness {0}`",
-                                           machine.name));
-  }
   const std::size_t workers = workers_on(fleet, machine);
   if (workers != 0 && !options.with_workers) {
     throw Failure(Exit::usage, fmt::format("{} still has {}; move them, or give --with-workers",
@@ -212,6 +214,7 @@ std::string retire_machine(Fleet& fleet, const Options& options) {
   }
   for (WorkerEntry& worker : fleet.workers) worker.retired |= worker.machine == machine.id;
   machine.retired = true;
+  machine.witness = false;
   return fmt::format(
       "Retired {0} and {1}. Its agent hands its copies of published state on: "
       "stop it when `hearsay status -m {0} --safe-to-stop` allows.",
@@ -226,7 +229,6 @@ std::string write_off(Fleet& fleet, const Options& options) {
   return fmt::format("Wrote off {}. Its disk now counts as lost.", machine->name);
 }
 
-// One witness a step: every majority of the old set then meets every majority of the new one.
 template <bool Witness>
 std::string set_witness(Fleet& fleet, const Options& options) {
   MachineEntry& machine = editable(fleet.machines, active_machine(fleet, options.machine));
@@ -235,13 +237,13 @@ std::string set_witness(Fleet& fleet, const Options& options) {
                   fmt::format("{} is {} a witness", machine.name, Witness ? "already" : "not"));
   }
   machine.witness = Witness;
+  ++machine.edits;
   const auto count = std::ranges::count_if(fleet.machines, &MachineEntry::witness);
   if (count == 0)
     throw Failure(Exit::usage, machine.name + " is the only witness; add another first");
   return fmt::format(
-      "{} is {} a witness. A starting agent needs {} of the {}.\n"
-      "Let every machine get this file before you change another witness.",
-      machine.name, Witness ? "now" : "no longer", count / 2 + 1, count);
+      "{} is {} marked as a witness. If under {} are marked, the fleet chooses the rest.",
+      machine.name, Witness ? "now" : "no longer", kDefaultWitnesses);
 }
 
 // What the change does to published state, which no file can show to be done.
@@ -252,7 +254,7 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
   }
   if (leaving.empty()) return;
   warn(
-      fmt::format("give this file to {} too, and stop each only when `hearsay status -m NAME "
+      fmt::format("stop each of {} only when `hearsay status -m NAME "
                   "--safe-to-stop` there says that its published state is handed on",
                   fmt::join(leaving, ", ")));
   const auto left = fleet.machines_in_service();
@@ -276,7 +278,6 @@ void check_groups(const Fleet& fleet) {
 Exit check(const Options& options) {
   const Fleet fleet = must(load_fleet(options.fleet));
   must(check_capacity(fleet));
-  warn_about_witnesses(fleet, fleet);
   if (options.previous) {
     if (options.previous->empty()) throw Failure(Exit::usage, "--after needs the name of a file");
     // Its relative paths meant what they would mean in this file's place.
@@ -384,9 +385,11 @@ void add_fleet(CLI::App& app) {
                           edit<write_off>));
 
   CLI::App& move = add_verb(fleet, "move", "Move workers, or change a machine's address");
-  with_home(for_workers(
-                add_command(move, "worker", "Move workers to another machine", edit<move_workers>)),
-            "--to");
+  const auto moved = for_workers(
+      add_command(move, "worker", "Move workers to another machine", edit<move_workers>));
+  with_home(moved, "--to");
+  moved.app.add_flag("--force", moved.options.force,
+                     "State that their old machine is off, so that they need not wait for it");
   with_address(add_command(move, "machine", "Give a machine a new address", edit<move_machine>));
 
   CLI::App& mark = add_verb(fleet, "mark", "Mark workers as optional or required");
@@ -394,12 +397,13 @@ void add_fleet(CLI::App& app) {
   for_workers(add_command(mark, "required", "They are silent whenever they do not run",
                           edit<mark_workers<false>>));
 
+  add_record_commands(fleet);
   fleet.footer(
       "Examples:\n"
       "  hearsay fleet add machine m3 10.0.0.4 --zone b\n"
       "  hearsay fleet add worker ingest-8 ingest-9 --on m3\n"
       "  hearsay fleet move worker ingest-1 --to m3\n"
-      "To replace a witness, add the new one, give every machine the file, then retire the old.");
+      "An edited file need reach only one machine.");
 }
 
 }  // namespace hearsay::cli

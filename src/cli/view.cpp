@@ -39,6 +39,15 @@ Names::Names(const std::filesystem::path& fleet, const std::string& machine)
 Names::Names(Finder finder, LocalAgent agent)
     : finder_(std::move(finder)), agent_(std::move(agent)) {}
 
+Fleet Names::read_fleet() const {
+  Fleet fleet = agent_.names->fleet();
+  const ViewHeader& header = *agent_.view.view().header;
+  fleet.settings.silence_threshold = Duration(header.silence_threshold.load());
+  fleet.settings.max_message_bytes = header.geometry.max_message_bytes;
+  fleet.settings.max_state_bytes = header.geometry.state.max_state_bytes;
+  return fleet;
+}
+
 WorkerId Names::id_of(std::string_view worker) const { return active_worker(fleet(), worker).id; }
 
 std::vector<WorkerId> Names::ids_of(const std::vector<std::string>& workers) const {
@@ -91,7 +100,7 @@ bool Names::reload() {
   auto newer = MappedNames::open(agent_.view.site(), digest);
   if (!newer) return false;
   agent_.names = std::move(*newer);
-  fleet_ = agent_.names->fleet();
+  fleet_ = read_fleet();
   return true;
 }
 

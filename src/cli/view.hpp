@@ -22,7 +22,7 @@ class Names {
 
   [[nodiscard]] const Finder& finder() const { return finder_; }
   [[nodiscard]] const LocalAgent& agent() const { return agent_; }
-  // Without paths.
+  // Without paths. Of the settings, it has only the threshold of silence and the two size limits.
   [[nodiscard]] const Fleet& fleet() const { return fleet_; }
   [[nodiscard]] WorkerId id_of(std::string_view worker) const;
   [[nodiscard]] std::vector<WorkerId> ids_of(const std::vector<std::string>& workers) const;
@@ -46,9 +46,11 @@ class Names {
   void learn(WorkerId id);
 
  private:
+  [[nodiscard]] Fleet read_fleet() const;
+
   Finder finder_;
   LocalAgent agent_;
-  Fleet fleet_ = agent_.names->fleet();
+  Fleet fleet_ = read_fleet();
   std::map<WorkerId, MachineId> homes_;
 };
 

@@ -36,6 +36,9 @@ Access access_by_owner(const std::filesystem::path& folder) {
   return {.agent_user = std::to_string(status.st_uid), .worker_group = std::to_string(getegid())};
 }
 
+// A client's address space may have room for only one view.
+void unmap(Result<LocalAgent>& agent) { agent = fail(Errc::no_agent); }
+
 bool hosts(const LocalAgent& agent, std::string_view worker) {
   const NameTable::Entry* entry = agent.names->worker(worker);
   return entry != nullptr && entry->machine == agent.view.view().header->machine;
@@ -150,7 +153,9 @@ Result<LocalAgent> Finder::agent(const std::string& machine) const {
     const std::string_view name = any->names->name_of(entry);
     if (!entry.retired() && std::ranges::binary_search(here, name)) serving.emplace_back(name);
   }
-  return serving.empty() || serving.front() == any->machine_name() ? any : first_of(serving);
+  if (serving.empty() || serving.front() == any->machine_name()) return any;
+  unmap(any);
+  return first_of(serving);
 }
 
 tl::unexpected<Error> Finder::lacks(const LocalAgent& agent, const std::string& worker) const {
@@ -171,17 +176,20 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
   // Any agent names the worker's machine, but one may be behind another, so only that machine's own
   // word counts.
   const std::vector<std::string> here = folders();
-  std::optional<LocalAgent> asked;
+  const std::string* asked = nullptr;
   std::optional<Error> obstacle;
   for (const std::string& folder : here) {
     Result<LocalAgent> agent = open(folder);
     if (!agent) continue;
-    asked = *agent;
-    const NameTable::Entry* entry = asked->names->worker(worker);
+    asked = &folder;
+    const NameTable::Entry* entry = agent->names->worker(worker);
     if (entry == nullptr) continue;
     if (entry->retired()) return no_such_worker(worker, true);
-    const std::string home = asked->names.machine_name(entry->machine);
-    if (!hosts(*agent, worker)) agent = open(home);
+    const std::string home = agent->names.machine_name(entry->machine);
+    if (!hosts(*agent, worker)) {
+      unmap(agent);
+      agent = open(home);
+    }
     if (!agent) {
       obstacle = agent.error();
     } else if (!hosts(*agent, worker)) {
@@ -200,9 +208,9 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
   if (const WorkerEntry* listed = hints() ? hints()->worker(worker) : nullptr) {
     if (auto home = open(hints()->machine(listed->machine)->name); !home) return home;
   }
-  const Result<LocalAgent> any = asked ? *asked : first_of(here);
+  Result<LocalAgent> any = asked != nullptr ? open(*asked) : first_of(here);
   if (!any) return any;
-  return asked ? lacks(*any, worker) : any->view.site().no_agent("is still starting");
+  return asked != nullptr ? lacks(*any, worker) : any->view.site().no_agent("is still starting");
 }
 
 }  // namespace hearsay

@@ -43,6 +43,18 @@ const WorkerEntry* Fleet::worker(std::string_view name) const {
   return find_by_name(workers, name);
 }
 
+Fleet Fleet::with_entries_of(Fleet other) const {
+  return {id,
+          key_file,
+          state_dir,
+          run_dir,
+          settings,
+          std::move(other.machines),
+          std::move(other.workers),
+          access,
+          written};
+}
+
 std::size_t Fleet::machines_in_service() const {
   return static_cast<std::size_t>(std::ranges::count(machines, false, &MachineEntry::retired));
 }

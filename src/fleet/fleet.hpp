@@ -50,6 +50,13 @@ struct MachineEntry {
   bool witness = false;  // If the file marks none, loading chooses them.
   bool retired = false;
   bool written_off = false;  // It is retired, and nobody is to wait for what its disk had.
+  std::uint32_t edits = 0;   // Of two copies of the file, the one with more has the later fields.
+
+  void take_addresses_of(const MachineEntry& other) {
+    address = other.address;
+    listen = other.listen;
+    metrics = other.metrics;
+  }
 
   friend bool operator==(const MachineEntry&, const MachineEntry&) = default;
 };
@@ -60,7 +67,9 @@ struct WorkerEntry {
   MachineId machine = 0;
   std::uint32_t moves = 0;  // Rises whenever `machine` changes.
   bool retired = false;
-  bool optional = false;  // It is not silent before it starts, or after it closes.
+  bool optional = false;    // It is not silent before it starts, or after it closes.
+  bool takes_over = false;  // Only in a file: its last move need not wait for its old machine.
+  std::uint32_t edits = 0;  // Of `optional`, as for a machine.
 
   friend bool operator==(const WorkerEntry&, const WorkerEntry&) = default;
 };
@@ -93,6 +102,9 @@ struct Fleet {
   [[nodiscard]] const WorkerEntry* worker(WorkerId worker_id) const;
   [[nodiscard]] const WorkerEntry* worker(std::string_view name) const;
 
+  // These paths and settings, with the machines and workers of `other`.
+  [[nodiscard]] Fleet with_entries_of(Fleet other) const;
+
   // How many are not retired.
   [[nodiscard]] std::size_t machines_in_service() const;
 
@@ -108,7 +120,16 @@ Result<Fleet> load_fleet(const std::filesystem::path& file);
 // The same for text that stands in for the contents of `file`.
 Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& file);
 
-// Whether `next` may replace `current` in a running agent. Fails with `bad_config`.
+// What comes of an entry in force once a file has proposed its own. Each field is the one with the
+// higher count, or the file's if the counts are equal. The exception is a worker's machine.
+MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed);
+WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed);
+
+// Whether a running agent can take the id, paths and settings of `next`. Fails with `bad_config`.
+Result<> check_same_setup(const Fleet& current, const Fleet& next);
+// Whether each id that both have keeps its name. Likewise.
+Result<> check_same_names(const Fleet& current, const Fleet& next);
+// Whether `next` also has all that `current` has come to. Fails with `bad_config`.
 Result<> check_successor(const Fleet& current, const Fleet& next);
 
 // The same wherever the two files are installed, and for a file that is meant to follow `current`

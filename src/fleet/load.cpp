@@ -87,6 +87,10 @@ class Section {
     }
     return static_cast<T>(value->get());
   }
+  // 0 if it is left out.
+  [[nodiscard]] std::uint32_t count(std::string_view key, std::size_t most) const {
+    return has(key) ? number<std::uint32_t>(key, most) : 0;
+  }
 
  private:
   [[noreturn]] void refuse(const toml::node& where, const std::string& cause) const {
@@ -204,13 +208,14 @@ Address read_address(const Section& entry, std::string_view key) {
 
 MachineEntry read_machine(const Section& entry) {
   static constexpr auto kKeys = std::to_array<std::string_view>(
-      {"id", "address", "listen", "metrics", "zone", "witness", "retired", "written_off"});
+      {"id", "address", "listen", "metrics", "zone", "witness", "retired", "written_off", "edits"});
   entry.allow_only(kKeys);
   MachineEntry machine{.id = entry.number<MachineId>("id", kMaxMachines - 1),
                        .name = std::string(entry.name()),
                        .witness = entry.flag("witness"),
                        .retired = entry.flag("retired"),
-                       .written_off = entry.flag("written_off")};
+                       .written_off = entry.flag("written_off"),
+                       .edits = entry.count("edits", INT32_MAX)};
   const Address address = read_address(entry, "address");
   if (address.is_wildcard()) {
     entry.refuse_key("address",
@@ -255,8 +260,8 @@ std::vector<MachineEntry> read_machines(const Section& top) {
 using MachinesByName = std::unordered_map<std::string_view, const MachineEntry*>;
 
 WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
-  static constexpr auto kKeys =
-      std::to_array<std::string_view>({"id", "machine", "moves", "optional", "retired"});
+  static constexpr auto kKeys = std::to_array<std::string_view>(
+      {"id", "machine", "moves", "take_over", "optional", "edits", "retired"});
   entry.allow_only(kKeys);
   const std::string_view home_name = entry.text("machine");
   const auto home = machines.find(home_name);
@@ -266,10 +271,14 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
       .id = entry.number<WorkerId>("id", kMaxWorkers - 1),
       .name = std::string(entry.name()),
       .machine = home->second->id,
-      .moves = entry.has("moves") ? entry.number<std::uint32_t>("moves", kMaxMoves) : 0,
+      .moves = entry.count("moves", kMaxMoves),
       .retired = entry.flag("retired"),
       .optional = entry.flag("optional"),
+      .edits = entry.count("edits", INT32_MAX),
   };
+  // It names its move, so that it cannot be left standing for the next.
+  worker.takes_over =
+      entry.has("take_over") && entry.count("take_over", worker.moves) == worker.moves;
   if (home->second->retired && !worker.retired) {
     entry.refuse_key("machine", quote(home_name) + " is retired; move or retire this worker");
   }

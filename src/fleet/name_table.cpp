@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "base/bytes.hpp"
-#include "fleet/settings.hpp"
 #include "fleet/text.hpp"
 
 namespace hearsay {
@@ -31,27 +30,6 @@ const Entry* find_by_id(std::span<const Entry> entries, std::uint16_t id) {
   return found != entries.end() && found->id == id ? &*found : nullptr;
 }
 
-std::string format_settings(const Settings& settings) {
-  std::string lines;
-  for (const SettingField& field : setting_fields()) {
-    if (const std::string value = field.get(settings); !value.empty())
-      lines += fmt::format("{}={}\n", field.name, value);
-  }
-  return lines;
-}
-
-// An agent may have settings that this client has not heard of.
-Settings parse_settings(std::string_view lines) {
-  Settings settings;
-  while (!lines.empty()) {
-    std::string_view line = take_until(lines, '\n');
-    const auto fields = setting_fields();
-    const auto field = std::ranges::find(fields, take_until(line, '='), &SettingField::name);
-    if (field != fields.end()) std::ignore = field->set(settings, line);
-  }
-  return settings;
-}
-
 }  // namespace
 
 std::string NameTable::format(const Fleet& fleet) {
@@ -62,8 +40,7 @@ std::string NameTable::format(const Fleet& fleet) {
                 static_cast<std::uint32_t>(more.size())};
   };
   const Header header{fleet.id, static_cast<std::uint32_t>(fleet.machines.size()),
-                      static_cast<std::uint32_t>(fleet.workers.size()),
-                      add_text(format_settings(fleet.settings))};
+                      static_cast<std::uint32_t>(fleet.workers.size())};
   std::vector<Entry> entries;
   entries.reserve(fleet.machines.size() + fleet.workers.size());
   for (const MachineEntry& one : fleet.machines) {
@@ -72,12 +49,13 @@ std::string NameTable::format(const Fleet& fleet) {
                        one.id, one.id, 0,
                        flags_of({{one.retired, Entry::kRetired},
                                  {one.witness, Entry::kWitness},
-                                 {one.written_off, Entry::kWrittenOff}})});
+                                 {one.written_off, Entry::kWrittenOff}}),
+                       one.edits});
   }
   for (const WorkerEntry& one : fleet.workers) {
     entries.push_back(
         {add_text(one.name), one.id, one.machine, static_cast<std::uint16_t>(one.moves),
-         flags_of({{one.retired, Entry::kRetired}, {one.optional, Entry::kOptional}})});
+         flags_of({{one.retired, Entry::kRetired}, {one.optional, Entry::kOptional}}), one.edits});
   }
   std::vector<std::uint16_t> by_name(fleet.workers.size());
   std::iota(by_name.begin(), by_name.end(), 0);
@@ -123,7 +101,7 @@ const Entry* NameTable::worker(std::string_view name) const {
 }
 
 Fleet NameTable::fleet() const {
-  Fleet fleet{.id = header_.fleet_id, .settings = parse_settings(read(header_.settings))};
+  Fleet fleet{.id = header_.fleet_id};
   for (const Entry& entry : machines_) {
     std::string_view lines = read(entry.text);
     const auto line = [&] { return std::string(take_until(lines, '\n')); };
@@ -135,7 +113,8 @@ Fleet NameTable::fleet() const {
                               .zone = line(),
                               .witness = entry.has(Entry::kWitness),
                               .retired = entry.retired(),
-                              .written_off = entry.has(Entry::kWrittenOff)});
+                              .written_off = entry.has(Entry::kWrittenOff),
+                              .edits = entry.edits});
   }
   for (const Entry& entry : workers_) {
     fleet.workers.push_back({.id = entry.id,
@@ -143,7 +122,8 @@ Fleet NameTable::fleet() const {
                              .machine = entry.machine,
                              .moves = entry.moves,
                              .retired = entry.retired(),
-                             .optional = entry.has(Entry::kOptional)});
+                             .optional = entry.has(Entry::kOptional),
+                             .edits = entry.edits});
   }
   return fleet;
 }

@@ -19,7 +19,6 @@ class NameTable {
     std::uint64_t fleet_id = 0;
     std::uint32_t machines = 0;
     std::uint32_t workers = 0;
-    Text settings;  // Lines of "name=value".
   };
   struct Entry {
     enum Flag : std::uint8_t { kRetired = 1, kOptional = 2, kWitness = 4, kWrittenOff = 8 };
@@ -29,11 +28,12 @@ class NameTable {
     MachineId machine = 0;
     std::uint16_t moves = 0;
     std::uint16_t flags = 0;
+    std::uint32_t edits = 0;
 
     [[nodiscard]] bool has(Flag flag) const { return (flags & flag) != 0; }
     [[nodiscard]] bool retired() const { return has(kRetired); }
   };
-  static_assert(sizeof(Header) == 24 && sizeof(Entry) == 16);
+  static_assert(sizeof(Header) == 16 && sizeof(Entry) == 20);
 
   static std::string format(const Fleet& fleet);
   // Nothing if they are cut short. They must be aligned to eight bytes.
@@ -48,7 +48,7 @@ class NameTable {
   [[nodiscard]] const Entry* worker(WorkerId id) const;
   [[nodiscard]] const Entry* worker(std::string_view name) const;
 
-  // A copy of all of it. The paths and `access` are empty.
+  // A copy of all of it. It has no paths, settings or `access`.
   [[nodiscard]] Fleet fleet() const;
 
  private:

@@ -38,6 +38,7 @@ std::string format_entry(const Fleet& /*fleet*/, const MachineEntry& machine) {
   if (machine.witness) line += ", witness = true";
   if (machine.retired) line += ", retired = true";
   if (machine.written_off) line += ", written_off = true";
+  if (machine.edits != 0) line += ", edits = " + std::to_string(machine.edits);
   return line + " }";
 }
 
@@ -46,7 +47,9 @@ std::string format_entry(const Fleet& fleet, const WorkerEntry& worker) {
   std::string line = toml_key(worker.name) + " = { id = " + std::to_string(worker.id) +
                      ", machine = " + toml_string(home != nullptr ? home->name : "");
   if (worker.moves != 0) line += ", moves = " + std::to_string(worker.moves);
+  if (worker.takes_over) line += ", take_over = " + std::to_string(worker.moves);
   if (worker.optional) line += ", optional = true";
+  if (worker.edits != 0) line += ", edits = " + std::to_string(worker.edits);
   if (worker.retired) line += ", retired = true";
   return line + " }";
 }

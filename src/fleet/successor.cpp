@@ -18,20 +18,25 @@ Result<> check_unchanged(std::string_view what, const std::string& before,
                 " and is now " + after);
 }
 
+std::string describe(std::string_view kind, const auto& entry) {
+  return fmt::format("{} {} (id {})", kind, quote(entry.name), entry.id);
+}
+
+template <class Entry>
+Result<> check_name_kept(std::string_view kind, const Entry& before, const Entry* after) {
+  if (after == nullptr || after->name == before.name) return {};
+  return refuse(describe(kind, before) + " is now named " + quote(after->name) +
+                "; an id keeps its name");
+}
+
 template <class Entry>
 Result<> check_entry(std::string_view kind, const Entry& before, const Entry* after) {
-  if (after != nullptr && after->name == before.name && (after->retired || !before.retired)) {
-    return {};
-  }
-  const std::string subject =
-      std::string(kind) + ' ' + quote(before.name) + " (id " + std::to_string(before.id) + ')';
-  if (after == nullptr) {
-    return refuse(subject + " is missing; keep the entry and mark it retired = true");
-  }
-  if (after->name != before.name) {
-    return refuse(subject + " is now named " + quote(after->name) + "; an id keeps its name");
-  }
-  return refuse(subject + " was retired and cannot come back; add one with a new name and id");
+  if (after == nullptr)
+    return refuse(describe(kind, before) +
+                  " is missing; keep the entry and mark it retired = true");
+  if (after->retired || !before.retired) return {};
+  return refuse(describe(kind, before) +
+                " was retired and cannot come back; add one with a new name and id");
 }
 
 Result<> check_moves(const WorkerEntry& before, const WorkerEntry& after) {
@@ -58,23 +63,45 @@ Result<> check_same_user(const Access& before, const Access& after) {
   return check_unchanged("agent_user", before.agent_user, after.agent_user);
 }
 
-// Every majority of the old witnesses then meets every majority of the new ones.
-Result<> check_one_witness_changes(const Fleet& current, const Fleet& next) {
-  std::vector<std::string_view> changed;
-  for (const MachineEntry& machine : next.machines) {
-    const MachineEntry* before = current.machine(machine.id);
-    if (machine.witness != (before != nullptr && before->witness)) changed.push_back(machine.name);
-  }
-  if (changed.size() <= 1) return {};
-  return refuse(fmt::format(
-      "this changes whether {} are witnesses: change one at a time, the new one first, and let "
-      "every machine get each file (a file that marks no witness has them chosen anew)",
-      fmt::join(changed, ", ")));
-}
-
 }  // namespace
 
-Result<> check_successor(const Fleet& current, const Fleet& next) {
+MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) {
+  MachineEntry later = listed.edits < in_force.edits || in_force.retired ? in_force : listed;
+  later.retired |= listed.retired;
+  later.written_off |= listed.written_off;
+  later.witness &= !later.retired;
+  return later;
+}
+
+WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
+  WorkerEntry later = in_force;
+  if (in_force.retired) return later;
+  if (listed.moves > in_force.moves) {
+    later.machine = listed.machine;
+    later.moves = listed.moves;
+  }
+  if (listed.edits >= in_force.edits) {
+    later.optional = listed.optional;
+    later.edits = listed.edits;
+  }
+  later.retired = listed.retired;
+  later.takes_over =
+      listed.takes_over && listed.moves == later.moves && listed.machine == later.machine;
+  return later;
+}
+
+Result<> check_same_names(const Fleet& current, const Fleet& next) {
+  for (const MachineEntry& machine : current.machines) {
+    if (auto kept = check_name_kept("machine", machine, next.machine(machine.id)); !kept)
+      return kept;
+  }
+  for (const WorkerEntry& worker : current.workers) {
+    if (auto kept = check_name_kept("worker", worker, next.worker(worker.id)); !kept) return kept;
+  }
+  return {};
+}
+
+Result<> check_same_setup(const Fleet& current, const Fleet& next) {
   for (const Result<>& same : {
            check_unchanged("the fleet's id", format_fleet_id(current.id), format_fleet_id(next.id)),
            check_unchanged("state_dir", current.state_dir, next.state_dir),
@@ -87,6 +114,12 @@ Result<> check_successor(const Fleet& current, const Fleet& next) {
     auto same = check_unchanged(field.name, field.get(current.settings), field.get(next.settings));
     if (!same) return same;
   }
+  return {};
+}
+
+Result<> check_successor(const Fleet& current, const Fleet& next) {
+  if (auto same = check_same_setup(current, next); !same) return same;
+  if (auto same = check_same_names(current, next); !same) return same;
   for (const MachineEntry& machine : current.machines) {
     if (auto kept = check_entry("machine", machine, next.machine(machine.id)); !kept) return kept;
   }
@@ -104,7 +137,6 @@ Result<> check_next_step(const Fleet& current, const Fleet& next) {
            check_same_spelling("state_dir", current.written.state_dir, next.written.state_dir),
            check_same_spelling("run_dir", current.written.run_dir, next.written.run_dir),
            check_same_user(current.access, next.access),
-           check_one_witness_changes(current, next),
        }) {
     if (!allowed) return allowed;
   }

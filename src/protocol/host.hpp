@@ -56,6 +56,8 @@ class Host {
   virtual void release(std::span<std::byte> part) = 0;
   // Replaces the names that running workers and observers see, and sets which users may be those.
   virtual Result<> publish_names(const Fleet& fleet) = 0;
+  // The machines and workers that the last agent had in force, if they can be read.
+  virtual std::optional<Fleet> published_names() { return std::nullopt; }
   // The desks, through which published state is fetched.
   virtual Result<std::byte*> map_state(std::size_t bytes) = 0;
   // Unmaps and unlinks the mailbox, and removes the worker's spill files.

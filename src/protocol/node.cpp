@@ -2,6 +2,8 @@
 
 #include "base/error.hpp"
 #include "protocol/links/greeting.hpp"
+#include "protocol/membership/handovers.hpp"
+#include "protocol/membership/steward.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
 
@@ -15,11 +17,15 @@ constexpr Time kLookAgain = kMillisecond;
 
 class RunningNode final : public Node, NetworkUser {
  public:
-  RunningNode(Host& host, NodeOptions& options, const SharedMemory& memory, Floors floors,
+  RunningNode(Host& host, NodeOptions& options, SharedMemory& memory, Floors floors,
               consensus::StoredRecord stored, Time now)
-      : context_(host, std::move(options.fleet), options.machine, memory.plan, memory.view,
+      : context_(host, std::move(memory.fleet), options.machine, memory.plan, memory.view,
                  options.seed, now, options.tuning),
         network_(context_, *this, std::move(floors), std::move(stored)),
+        handovers_(context_, network_.record,
+                   [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
+        steward_(context_, network_.record, std::move(options.fleet),
+                 [this](Fleet fleet) { return put_in_force(std::move(fleet)); }),
         exchange_(context_, network_),
         pid_(options.pid),
         expected_at_(now) {
@@ -29,7 +35,13 @@ class RunningNode final : public Node, NetworkUser {
 
   Result<> start();
   Wait turn(Time now) override;
-  Result<> reload(Fleet fleet, Time now) override;
+  Result<> reload(Fleet file, Time now) override {
+    advance(now);
+    return steward_.take_file(std::move(file));
+  }
+  [[nodiscard]] const Fleet& fleet() const override { return context_.fleet; }
+  [[nodiscard]] bool has_judged_file() const override { return steward_.has_judged_file(); }
+  [[nodiscard]] bool is_refusing_fleet() const override { return steward_.is_refusing(); }
 
   void on_connected(LinkId link, Time now) override {
     advance(now);
@@ -116,7 +128,9 @@ class RunningNode final : public Node, NetworkUser {
 
   void advance(Time system_time);
   void make_up_time(Time missed);
+  Result<> put_in_force(Fleet fleet);
   Result<> follow_fleet();
+  bool is_taken_over(const WorkerEntry& worker);
   void take_up(const SerialRange& range);
   void tick();
   void hand_over();
@@ -124,6 +138,9 @@ class RunningNode final : public Node, NetworkUser {
 
   Context context_;
   Network network_;
+  // In the order in which they must hear of an entry.
+  Handovers handovers_;
+  Steward steward_;
   Exchange exchange_;
   std::int32_t pid_;
   Time expected_at_;  // When the last wait was to end.
@@ -136,6 +153,7 @@ class RunningNode final : public Node, NetworkUser {
 Result<> RunningNode::follow_fleet() {
   const Fleet& fleet = context_.fleet;
   ViewHeader& view = *context_.view.header;
+  handovers_.follow_fleet();
   Result<> done = exchange_.grow(std::max(columns_of(fleet), context_.view.column_count()));
   if (done) done = exchange_.follow_fleet();
   if (!done) return done;
@@ -168,9 +186,13 @@ Result<> RunningNode::start() {
   return {};
 }
 
-Result<> RunningNode::reload(Fleet fleet, Time now) {
-  advance(now);
-  if (Result<> allowed = check_successor(context_.fleet, fleet); !allowed) return allowed;
+bool RunningNode::is_taken_over(const WorkerEntry& worker) {
+  const Resident* resident = exchange_.residents.find(worker.id);
+  return resident != nullptr && resident->mailbox.header->takes_over.load() == worker.moves &&
+         context_.host.is_open(worker.id);
+}
+
+Result<> RunningNode::put_in_force(Fleet fleet) {
   Result<MemoryPlan> plan = plan_memory(fleet, context_.self, &context_.plan.geometry);
   if (!plan) return fail(plan.error());
   plan->max_columns = std::max(plan->max_columns, context_.columns);
@@ -187,8 +209,6 @@ Result<> RunningNode::reload(Fleet fleet, Time now) {
   context_.topology = Topology(context_.fleet, context_.self, context_.tuning.network.shape);
   network_.links.on_reload();
   exchange_.gossip.hurry();
-  ++context_.metrics.fleet_reloads;
-  context_.host.log(LogLevel::info, "took up the changed fleet file");
   return {};
 }
 
@@ -288,6 +308,8 @@ Wait RunningNode::turn(Time now) {
   network_.links.review_clock();
   if (const auto range = network_.reservation.take_range()) take_up(*range);
   network_.update();
+  steward_.update();
+  handovers_.update();
   if (context_.failure) return {now + kTick, true};
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
     const bool ticks = context_.now >= next_tick_;
@@ -326,7 +348,7 @@ Result<std::unique_ptr<Node>> Node::start(Host& host, NodeOptions options, Time 
   }
   Result<consensus::StoredRecord> stored = load_fleet_record(host, options);
   if (!stored) return fail(stored.error());
-  const Result<SharedMemory> memory = open_shared_memory(host, options, floors);
+  Result<SharedMemory> memory = open_shared_memory(host, options, floors, stored->record);
   if (!memory) return fail(memory.error());
   auto node = std::make_unique<RunningNode>(host, options, *memory, std::move(floors),
                                             std::move(*stored), memory->view.time_at(now));

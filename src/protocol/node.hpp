@@ -61,8 +61,14 @@ class Node {
   // About five times a second, if the system says.
   virtual void on_cpu_sample(const CpuSample& sample, Time now) = 0;
 
-  // Puts a changed fleet file in force, or fails and keeps the old one.
-  virtual Result<> reload(Fleet fleet, Time now) = 0;
+  // Puts a changed file's settings in force and proposes its other changes to the fleet record, or
+  // fails and changes nothing.
+  virtual Result<> reload(Fleet file, Time now) = 0;
+  // The one in force.
+  [[nodiscard]] virtual const Fleet& fleet() const = 0;
+  // These two are as in `Steward`.
+  [[nodiscard]] virtual bool has_judged_file() const = 0;
+  [[nodiscard]] virtual bool is_refusing_fleet() const = 0;
   // Prepares for `stop`, by handing this machine's copies on and asking the fleet to route round
   // it. Call it before each turn until it returns true, which takes at most a quarter of a second.
   virtual bool withdraw(Time now) = 0;

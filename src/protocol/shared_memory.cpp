@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "protocol/epochs/numbers.hpp"
+#include "protocol/membership/steward.hpp"
 
 namespace hearsay {
 namespace {
@@ -24,7 +25,8 @@ Result<> check_arrivals(View view, const NodeOptions& options) {
   return {};
 }
 
-Result<SharedMemory> take_over(std::byte* memory, const NodeOptions& options) {
+Result<SharedMemory> take_over(Host& host, std::byte* memory, const NodeOptions& options,
+                               Fleet fleet) {
   const View view(memory);
   const Geometry& geometry = view.header->geometry;
   const auto changed = [](const std::string& setting, std::uint32_t was) {
@@ -37,16 +39,21 @@ Result<SharedMemory> take_over(std::byte* memory, const NodeOptions& options) {
     return changed("max_message_bytes", geometry.max_message_bytes);
   if (geometry.state.max_state_bytes != options.fleet.settings.max_state_bytes)
     return changed("max_state_bytes", geometry.state.max_state_bytes);
-  if (const Result<> counted = check_arrivals(view, options); !counted)
-    return fail(counted.error());
-  return plan_memory(options.fleet, options.machine, &geometry, {.columns = view.column_count()})
+  if (view.header->record.load().entry == 0) {
+    if (const Result<> counted = check_arrivals(view, options); !counted)
+      return fail(counted.error());
+  } else if (std::optional<Fleet> last = host.published_names()) {
+    // The disk may lack entries that were in force, or have some that there was no room for.
+    fleet = with_members(options.fleet, std::move(*last), options.machine);
+  }
+  return plan_memory(fleet, options.machine, &geometry, {.columns = view.column_count()})
       .map([&](const MemoryPlan& plan) {
-        return SharedMemory{view, plan};
+        return SharedMemory{view, plan, std::move(fleet)};
       });
 }
 
-Result<SharedMemory> make(Host& host, const NodeOptions& options) {
-  const Result<MemoryPlan> plan = plan_memory(options.fleet, options.machine, nullptr);
+Result<SharedMemory> make(Host& host, const NodeOptions& options, Fleet fleet) {
+  const Result<MemoryPlan> plan = plan_memory(fleet, options.machine, nullptr);
   if (!plan) return fail(plan.error());
   host.remove_all();
   const Result<std::byte*> memory = host.map_view(View::bytes(plan->geometry, 0));
@@ -59,7 +66,7 @@ Result<SharedMemory> make(Host& host, const NodeOptions& options) {
   header.geometry = plan->geometry;
   header.tenure.store({.identity = {.copy = options.seed | 1}});
   header.magic.store(kViewMagic);
-  return SharedMemory{View(*memory), *plan};
+  return SharedMemory{View(*memory), *plan, std::move(fleet)};
 }
 
 // Whether this disk has since served another run folder, whose numbers are higher.
@@ -72,7 +79,12 @@ bool is_left_over(const ViewHeader& header, Floor proposed) {
 }  // namespace
 
 Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
-                                        const Floors& floors) {
+                                        const Floors& floors, const FleetRecord& record) {
+  const Fleet& file = options.fleet;
+  Fleet fleet = record.entry != 0 ? with_members(file, members_of(record), options.machine) : file;
+  if (const std::string& name = fleet.machine(options.machine)->name;
+      name != file.machine(options.machine)->name)
+    return fail(Errc::bad_config, "the fleet record gives this machine's id to " + name);
   const Result<std::byte*> memory = host.map_view(sizeof(ViewHeader));
   if (!memory) return fail(memory.error());
   const auto& header = *reinterpret_cast<const ViewHeader*>(*memory);
@@ -88,9 +100,9 @@ Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
   if (ours && header.machine == options.machine && header.superseded.load() == 0 &&
       header.namespace_offset == options.namespace_offset &&
       !is_left_over(header, floors.proposed_here(options.machine))) {
-    return take_over(*memory, options);
+    return take_over(host, *memory, options, std::move(fleet));
   }
-  return make(host, options);
+  return make(host, options, std::move(fleet));
 }
 
 }  // namespace hearsay

@@ -54,14 +54,12 @@ def test_a_witness_is_replaced_and_its_machine_retired(shell, exchange):
 
     shell.run("fleet add machine m3 local")
     shell.start_agents("m3")
-    shell.run("fleet add witness m3")
     eventually(lambda: witnesses() == ["m0", "m1", "m2", "m3"])
     exchange()
-    shell.run("fleet retire witness m2")
+    shell.run("fleet retire machine m2")
     eventually(lambda: witnesses() == ["m0", "m1", "m3"])
     shell.until("status -m m2 --safe-to-stop")
     stop(shell, "m2")
-    shell.run("fleet retire machine m2")
     shell.wait_until_all_heard()
     shell.until("status -m m0 --safe-to-stop")
 

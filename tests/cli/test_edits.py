@@ -45,31 +45,6 @@ def test_a_folder_that_is_the_same_only_from_here_has_changed(shell, key):
     assert f"{key} cannot change" in shell.run("fleet check --after old.toml", 3)
 
 
-def test_witnesses_change_one_at_a_time(shell):
-    shell.run("init --machines 7")
-    shutil.copy(shell.folder / "fleet.toml", shell.folder / "old.toml")
-    shell.run("fleet add witness m5")
-    shell.run("fleet check --after old.toml")
-    shell.run("fleet retire witness m0")
-    assert "whether m0, m5 are witnesses" in shell.run("fleet check --after old.toml", 3)
-
-
-@pytest.mark.parametrize(("machines", "advised"), [(7, "m5"), (5, "NAME")])
-def test_a_witness_that_was_just_given_up_is_not_advised_again(shell, machines, advised):
-    shell.run(f"init --machines {machines}")
-    assert f"add witness {advised}`" in shell.run("fleet retire witness m3")
-
-
-def test_witnesses_that_nobody_marked_count_too(shell):
-    shell.run("init --machines 1")
-    file = shell.folder / "fleet.toml"
-    old = shell.folder / "old.toml"
-    old.write_text(file.read_text().replace(", witness = true", ""))
-    two = "".join(f'm{n} = {{ id = {n}, address = "192.0.2.{n}:1" }}\n' for n in (1, 2))
-    file.write_text(old.read_text().replace("[machines]\n", "[machines]\n" + two))
-    assert "whether m1, m2 are witnesses" in shell.run("fleet check --after old.toml", 3)
-
-
 def test_agents_cannot_change_their_user_while_they_run(shell):
     shell.run("init --agent-user root")
     file = shell.folder / "fleet.toml"

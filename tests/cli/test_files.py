@@ -20,25 +20,6 @@ def test_every_command_has_help_and_bad_usage_exits_with_2(shell):
     assert "stauts" in shell.run("stauts", 2)
 
 
-def test_check_warns_a_fleet_that_has_outgrown_its_witnesses(shell):
-    shell.run("init --machines 3")
-    shell.run("fleet add machine m3 127.0.0.1:7503")
-    assert "witnesses down" not in shell.run("fleet check")
-    shell.run("fleet add machine m4 127.0.0.1:7504")
-    assert "with 2 of its 3 witnesses down" in shell.run("fleet check")
-
-
-def test_growing_a_fleet_names_each_witness_that_it_needs(shell):
-    shell.run("init --machines 3")
-    for machine in range(3, 7):
-        said = shell.run(f"fleet add machine m{machine} 127.0.0.1:750{machine}")
-    for left, witness in [(2, "m3"), (1, "m4")]:
-        assert f"needs {left} more" in said
-        assert f"run `hearsay fleet add witness {witness}`" in said
-        said = shell.run(f"fleet add witness {witness}")
-    assert "witnesses down" not in said
-
-
 def test_init_writes_a_private_key_and_explicit_witnesses_once(shell):
     made = shell.json("init --machines 7 --workers 9 --delivery-timeout 1.5s --state-dir disk")
     fleet = shell.fleet()
@@ -125,9 +106,7 @@ def test_edits_keep_comments_and_are_valid_successors(shell):
         shutil.copy(file, shell.folder / "last.toml")
         shell.run("fleet " + line)
         shell.run("fleet check --after last.toml")
-        # All the edits so far pass together too, until a second witness has changed.
-        is_one_step = "witness" in shell.fleet()["machines"]["m0"]
-        shell.run("fleet check --after before.toml", 0 if is_one_step else 3)
+        shell.run("fleet check --after before.toml")
     machines = shell.fleet()["machines"]
     assert [name for name in machines if machines[name].get("written_off")] == ["m0"]
     assert 'w1 = { id = 1, machine = "extra", moves = 1 }  # the slow one' in file.read_text()
@@ -164,7 +143,6 @@ def test_refused_edits_change_nothing(shell):
         ("write-off m1", "no retired machine"),
         ("move worker w0 --to m0", "already on m0"),
         ("move worker w1 --to m1", "is retired"),
-        ("retire machine m0", "is a witness"),
         ("retire machine m1", "still has 1 worker"),
         ("retire witness m0", "the only witness"),
     ]:

@@ -176,16 +176,17 @@ def test_an_asker_whose_clock_is_not_the_agents_is_refused(shell):
 
 
 def test_a_worker_that_the_agent_lacks_is_not_denied_its_holders(shell):
-    shell.boot("--machines 1 --workers 1")
-    shell.until("freshest")
-    file = shell.folder / "fleet.toml"
-    crowd = (f'new{id} = {{ id = {id}, machine = "m0" }}\n' for id in range(1, 501))
-    file.write_text(file.read_text() + "".join(crowd))
-    assert "no room for 500 workers, such as #1" in shell.until("freshest", 4)
-    [line] = [line for line in shell.last.stdout.decode().splitlines() if line.startswith("#1 ")]
+    shell.run("init --machines 2 --workers 1 --max-message-bytes 1KiB --agent-memory 40MiB")
+    text = (shell.folder / "fleet.toml").read_text().replace('"40 MiB"', '"1 GiB"')
+    roomy = shell.folder / "roomy.toml"
+    roomy.write_text(text + 'far = { id = 30000, machine = "m1" }\n')
+    shell.start_agents("m0")
+    shell.agents["m1"] = shell.start("agent -f roomy.toml -m m1")
+    eventually(lambda: "no room for 1 worker, such as #30000" in shell.until("freshest", 4))
+    [line] = [line for line in shell.last.stdout.decode().splitlines() if line.startswith("#")]
     assert "not reliable" in line
     for query in ("silent", "health", "why w0"):
-        eventually(lambda: "such as #1" in shell.run(query, 4))
+        eventually(lambda: "such as #30000" in shell.run(query, 4))
 
 
 def test_why_says_when_its_holders_are_not_reliable(shell):

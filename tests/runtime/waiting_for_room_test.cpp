@@ -97,38 +97,47 @@ TEST_F(WaitingForRoom, SmallSendsMayUseWhatIsLeftOfAChannelThatStandsStill) {
   EXPECT_EQ(code_of(waiting.get()), Errc::closed);
 }
 
-TEST(NewWorkers, AreWaitedForUntilTheAgentHasTakenThemUp) {
+TEST(NewWorkers, CanBeSentToByAHandleThatOpensJustAfterTheEdit) {
   RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
-  // The agent reads only its own file, so it stays behind this one.
-  Fleet ahead = fleet.fleet();
-  const auto add = [](Fleet& next) { next.workers.push_back({.id = 2, .name = "w2"}); };
-  add(ahead);
-  must(save_fleet(ahead, fleet.folder() / "ahead.toml"));
-  const auto sender = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
-  const std::array peers{must(sender->find("w2")), WorkerId{3}};
-
-  EXPECT_EQ(code_of(sender->try_send(peers[0], {})), Errc::no_room);
-  const auto results = sender->send_to_all(peers, {}, Clock::now() + 20ms);
-  EXPECT_EQ(code_of(results[0]), Errc::timed_out);
-  EXPECT_EQ(code_of(results[1]), Errc::unknown_worker);
-  EXPECT_EQ(code_of(sender->fetch(peers[0], Clock::now() + 20ms)), Errc::timed_out);
-  EXPECT_EQ(code_of(sender->fetch(peers[1], patiently())), Errc::unknown_worker);
-
-  auto sent = std::async([&] { return sender->send(peers[0], as_bytes("hi"), patiently()); });
-  auto fetched = std::async([&] { return sender->fetch(peers[0], patiently()); });
-  fleet.edit(add);
-  must(sent.get());
-  EXPECT_EQ(code_of(fetched.get()), Errc::empty);
+  fleet.edit([](Fleet& next) { next.workers.push_back({.id = 2, .name = "w2"}); });
+  const auto sender = fleet.open(0);
+  must(sender->try_send(must(sender->find("w2")), as_bytes("hi")));
+  EXPECT_EQ(code_of(sender->fetch(2, patiently())), Errc::empty);
   EXPECT_EQ(receive(*fleet.open(2)), "hi");
 }
 
-TEST(NewWorkers, AreNotLeftOutOfAnAnswerAboutAllWorkersInSilence) {
-  RunningFleet fleet({.machines = 1, .workers = 1, .settings = kPatient});
+TEST(NewWorkers, AreUnknownWhileOnlyTheClientsFileHasThem) {
+  const RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
   Fleet ahead = fleet.fleet();
-  const auto add = [](Fleet& next) { next.workers.push_back({.id = 1, .name = "w1"}); };
-  add(ahead);
+  ahead.workers.push_back({.id = 2, .name = "w2"});
   must(save_fleet(ahead, fleet.folder() / "ahead.toml"));
-  const auto asker = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
+  const auto sender = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
+  EXPECT_EQ(code_of(sender->find("w2")), Errc::unknown_worker);
+  EXPECT_EQ(code_of(sender->send(2, {}, patiently())), Errc::unknown_worker);
+  EXPECT_EQ(code_of(sender->fetch(2, patiently())), Errc::unknown_worker);
+  EXPECT_EQ(sender->members().size(), 2);
+}
+
+// The parameter says whether the worker is retired, rather than given room.
+class WithoutRoom : public testing::TestWithParam<bool> {};
+
+TEST_P(WithoutRoom, ANewWorkerIsNotLeftOutOfAnAnswerAboutAllWorkersInSilence) {
+  constexpr WorkerId kFar = 30'000;
+  RunningFleet fleet({.machines = 2,
+                      .workers = 1,
+                      .settings = {.max_message_bytes = 1024, .agent_memory = 1 << 30}},
+                     RunningFleet::Start::none);
+  Fleet roomy = fleet.fleet();
+  const auto other_file = fleet.folder() / "roomy.toml";
+  must(save_fleet(roomy, other_file));
+  const auto other = must(Agent::start({other_file, "m1"}));
+  fleet.edit([](Fleet& next) { next.settings.agent_memory = 40 << 20; });
+  fleet.start(0);
+  const auto asker = fleet.open(0);
+  ASSERT_TRUE(fleet.counts(1, "record_entry", 1));
+  roomy.workers.push_back({.id = kFar, .name = "far", .machine = 1});
+  must(save_fleet(roomy, other_file));
+  ASSERT_TRUE(fleet.counts(0, "files_refused", 1));
   ASSERT_TRUE(eventually([&] { return asker->coverage().reliable; }));
   const auto unsure = [&] {
     std::vector<WorkerId> workers;
@@ -138,52 +147,31 @@ TEST(NewWorkers, AreNotLeftOutOfAnAnswerAboutAllWorkersInSilence) {
     }
     return workers;
   };
-  EXPECT_EQ(std::ranges::count(unsure(), 1), 1);
+  EXPECT_EQ(std::ranges::count(unsure(), kFar), 1);
   EXPECT_FALSE(asker->silent(1s).coverage.reliable);
   EXPECT_FALSE(asker->health().coverage.reliable);
   const std::vector<Freshest> all = asker->freshest_all();
   ASSERT_EQ(all.size(), 2);
   EXPECT_FALSE(all[1].coverage.reliable);
 
-  fleet.edit(add);
+  roomy.workers.back().retired = GetParam();
+  must(save_fleet(roomy, GetParam() ? other_file : fleet.file()));
   EXPECT_TRUE(eventually([&] { return asker->silent(1s).coverage.reliable && unsure().empty(); }));
 }
 
-TEST(NewWorkers, AreMissedUntilTheAgentHasThemAsMembersOrAsRetired) {
-  RunningFleet fleet({.machines = 1, .workers = 1, .settings = kPatient});
-  Fleet ahead = fleet.fleet();
-  ahead.workers.push_back({.id = 1, .name = "w1"});
-  ahead.workers.push_back({.id = 2, .name = "w2"});
-  must(save_fleet(ahead, fleet.folder() / "ahead.toml"));
-  const auto asker = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
+INSTANTIATE_TEST_SUITE_P(NewWorkers, WithoutRoom, testing::Bool());
 
-  fleet.edit([&](Fleet& next) { next.workers.push_back(ahead.workers[1]); });
-  ASSERT_TRUE(eventually([&] { return asker->status().metric("fleet_reloads") == 1; }));
-  ASSERT_TRUE(eventually([&] { return asker->coverage().reliable; }));
-  EXPECT_FALSE(asker->silent(1s).coverage.reliable);
-  EXPECT_FALSE(asker->health().coverage.reliable);
-  EXPECT_EQ(asker->members().size(), 3);
-  const State first = must(must(asker->snapshot(patiently()))->next()).value();
-  EXPECT_TRUE(first.worker == 2 && first.out_of_reach);
-
-  fleet.edit([](Fleet& next) { next.workers.push_back({.id = 2, .name = "w2", .retired = true}); });
-  EXPECT_TRUE(eventually([&] { return asker->silent(1s).coverage.reliable; }));
-  EXPECT_EQ(asker->members().size(), 2);
-  EXPECT_EQ(code_of(asker->try_send(2, {})), Errc::unknown_worker);
-}
-
-TEST(NewWorkers, AreNotWaitedForOnceTheAgentHasHadTimeToTakeThemUp) {
-  const RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
-  Fleet ahead = fleet.fleet();
-  ahead.workers.push_back({.id = 2, .name = "w2"});
-  must(save_fleet(ahead, fleet.folder() / "ahead.toml"));
-  const auto sender = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
-
-  auto fetched = std::async([&] { return sender->fetch(2, patiently()); });
-  const auto sent = sender->send(2, {}, patiently());
-  ASSERT_EQ(code_of(sent), Errc::unknown_worker);
-  EXPECT_NE(sent.error().detail.find("its log"), std::string::npos);
-  EXPECT_EQ(code_of(fetched.get()), Errc::unknown_worker);
+TEST(MovedWorkers, OpenWithoutTheirOldMachineOnlyIfTheyTakeOver) {
+  RunningFleet fleet({.machines = 3, .workers = 3});
+  for (const MachineId machine : {0, 1, 2})
+    ASSERT_TRUE(fleet.counts(machine, "record_life_admitted", 1));
+  fleet.stop(2);
+  fleet.edit(
+      [](Fleet& next) { next.workers[2] = {.id = 2, .name = "w2", .machine = 1, .moves = 1}; });
+  ASSERT_TRUE(fleet.counts(1, "fleet_reloads", 1));
+  EXPECT_THAT(message_of(fleet.try_open(2, 1s)), HasSubstr("waits for machine m2 to release"));
+  const auto moved = must(Worker::open({.fleet = fleet.file(), .name = "w2", .take_over = true}));
+  pass(*fleet.open(0), *moved);
 }
 
 }  // namespace

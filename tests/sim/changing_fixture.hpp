@@ -21,6 +21,14 @@ inline Fleet with_machines(Fleet fleet, std::size_t count) {
 inline Fleet with_move(Fleet fleet, WorkerId worker, std::size_t machine) {
   fleet.workers[worker].machine = static_cast<MachineId>(machine);
   ++fleet.workers[worker].moves;
+  fleet.workers[worker].takes_over = false;
+  return fleet;
+}
+
+// The operator states that its old machine is off, whether or not it is.
+inline Fleet with_forced_move(const Fleet& before, WorkerId worker, std::size_t machine) {
+  Fleet fleet = with_move(before, worker, machine);
+  fleet.workers[worker].takes_over = true;
   return fleet;
 }
 

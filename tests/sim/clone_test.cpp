@@ -10,6 +10,7 @@ namespace {
 class OutdatedClone : public testing::Test {
  protected:
   void SetUp() override {
+    outdated.lacks_room_for_names = true;
     for (Computer* computer : {&sender, &witness, &outdated}) ASSERT_TRUE(computer->start_agent());
     rig.timeline.run_for(2 * kSecond);
     const auto old_record = sender.disk.record();

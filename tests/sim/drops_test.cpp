@@ -13,8 +13,8 @@ constexpr WorkerId kOther = 3;
 
 class Dropping : public testing::Test {
  protected:
-  static Fleet roomy_fleet() {
-    Fleet fleet = make_fleet(2, 4);
+  static Fleet roomy_fleet(std::size_t machines = 2) {
+    Fleet fleet = make_fleet(machines, 4);
     fleet.settings.spill_quota = 1 << 30;
     return fleet;
   }
@@ -393,13 +393,19 @@ TEST_F(Dropping, ARetiredSendersUnreadOutcomesDoNotKeepItsMailbox) {
                             30 * kSecond));
 }
 
-TEST_F(Dropping, AMovedSendersOvertakenMessagesFailWithoutLeaving) {
+class DroppingAmongThree : public Dropping {
+ protected:
+  DroppingAmongThree() : Dropping(roomy_fleet(3)) {}
+};
+
+TEST_F(DroppingAmongThree, AMovedSendersOvertakenMessagesFailWithoutLeaving) {
   rig.computers[1].pause_agent(true);
   send(kSender, 2000);
   rig.workers[kSender].reset();
-  Fleet fleet = roomy_fleet();
+  Fleet fleet = roomy_fleet(3);
   fleet.workers[kSender].machine = 0;
   ++fleet.workers[kSender].moves;
+  fleet.workers[kSender].takes_over = true;
   rig.computers[0].install(fleet);
   WorkerProcess moved(rig.computers[0], kSender);
   ASSERT_TRUE(rig.run_until([&] { return moved.try_open(); }, kSecond));

@@ -140,12 +140,16 @@ TEST_F(Growth, AMoveThatWasNotCountedIsRefusedAfterARestartToo) {
   fleet.workers[1].machine = 0;
   host.kill_agent();
   host.install(fleet);
-  const Result<> started = host.start_agent();
-  ASSERT_FALSE(started);
-  EXPECT_EQ(started.error().detail, "worker w1 changed machine, so it needs moves = 1 or more");
+  std::string log;
+  host.on_log = [&](std::string_view line) { log += line; };
+  ASSERT_TRUE(host.start_agent());
+  const auto has_moved = [&] { return host.mailbox_files.contains(1); };
+  EXPECT_FALSE(rig.run_until(has_moved, 3 * kSecond));
+  EXPECT_NE(log.find("needs moves = 1 or more"), std::string::npos) << log;
+  host.on_log = [](std::string_view) {};
   ++fleet.workers[1].moves;
   host.install(fleet);
-  EXPECT_TRUE(host.start_agent());
+  EXPECT_TRUE(rig.run_until(has_moved, kSecond));
 }
 
 TEST(CompactMailboxes, CarryTheLargestMessageWithinTheBoundAndLetTheMachineGrow) {
@@ -198,7 +202,7 @@ TEST(Successors, ThatPassTheCheckFitTheMailboxesThatExist) {
   EXPECT_GT(refused, 500U);
 }
 
-TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndRepeatsNoNumber) {
+TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndAnOldFileRevivesNobody) {
   Fleet fleet = make_fleet(1, 2);
   fleet.settings.max_message_bytes = 64;
   fleet.settings.delivery_timeout = std::chrono::milliseconds(10);
@@ -206,7 +210,6 @@ TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndRepeatsNoNumber) {
   Rig rig(fleet);
   ASSERT_TRUE(rig.boot());
   Computer& host = rig.computers[0];
-  const Incarnation first = rig.endpoint(1).incarnation();
   rig.workers[1].reset();
   host.locks.erase(1);
 
@@ -227,8 +230,7 @@ TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndRepeatsNoNumber) {
   host.install(first_file);
   ASSERT_TRUE(host.start_agent());
   WorkerProcess returned(host, 1);
-  ASSERT_TRUE(rig.run_until([&] { return returned.try_open(); }, kSecond));
-  EXPECT_GT(returned.endpoint().incarnation(), first);
+  EXPECT_FALSE(rig.run_until([&] { return returned.try_open(); }, kSecond));
 }
 
 }  // namespace

@@ -208,7 +208,10 @@ class RunnersUpWithAnOldFile : public RunnersUp {
   static constexpr std::size_t kBehind = 3;
   static constexpr WorkerId kAdded = 4 * kMachines - 1;
 
-  RunnersUpWithAnOldFile() { rig.computers[kBehind].fleet.workers.pop_back(); }
+  RunnersUpWithAnOldFile() {
+    rig.computers[kBehind].fleet.workers.pop_back();
+    rig.computers[kBehind].lacks_room_for_names = true;
+  }
 };
 
 TEST_F(RunnersUpWithAnOldFile, AHolderThatItLacksDoesNotKeepOutAnotherHoweverLongThatLasts) {

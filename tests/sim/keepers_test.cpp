@@ -188,7 +188,8 @@ TEST_F(TiedKeepers, TheLaterMessageCountsThoughItsKeeperIsFarBehind) {
 TEST_F(TiedKeepers, TheLaterMessageCountsThoughTheFleetFileLacksItsKeeper) {
   Fleet grown = fleet();
   grown.workers.push_back(make_worker(8, 0));
-  for (const std::size_t machine : {0, 1}) rig.computers[machine].install(grown);
+  for (Computer& computer : rig.computers) computer.lacks_room_for_names = computer.index() > 1;
+  rig.computers[0].install(grown);
   rig.workers.emplace_back();
   restart(8);
   tie_with(8);

@@ -128,6 +128,7 @@ TEST_F(KeptIncarnations, OneThatOutlivedItsMoveBehindACutDoesNotComeBackWithoutI
   Fleet fleet = rig.computers[1].fleet;
   fleet.workers[kSubject].machine = 1;
   ++fleet.workers[kSubject].moves;
+  fleet.workers[kSubject].takes_over = true;
   for (std::size_t machine = 1; machine < kMachines; ++machine)
     rig.computers[machine].install(fleet);
   for (int successor = 0; successor < 2; ++successor) {

@@ -48,7 +48,7 @@ TEST_F(Moved, ItSavesNothingWhileAnOldHomeThatWasJustCutOffStillVouches) {
   publish_and_wait(0, "first");
   rig.run_for(2 * kSecond);
   isolate(0);
-  give(with_move(first_file(), 0, target), {1, 2, 3, 4});
+  give(with_forced_move(first_file(), 0, target), {1, 2, 3, 4});
   ASSERT_TRUE(opens_on(0, target));
   expect_not_denied(0, 0, publish_and_wait(0, "second"));
 }
@@ -64,31 +64,72 @@ TEST_F(Moved, ItSavesNothingWhileAnOldHomeThatOnlyHearsStillVouches) {
                        [&] { ++rig.network.path(other.station, rig.computers[0].station).cuts; });
   }
   rig.run_for(700 * kMillisecond);
-  give(with_move(first_file(), 0, 1), {1, 2, 3, 4});
+  give(with_forced_move(first_file(), 0, 1), {1, 2, 3, 4});
   ASSERT_TRUE(opens_on(0, 1));
   const Stamp saved = publish_and_wait(0, "second");
   expect_not_denied(0, 0, saved);
 }
 
-TEST_F(Moved, AMoveThatWasTakenBackIsLoggedAndEndsWithAsManyMoves) {
-  std::string log;
-  rig.computers[0].on_log = [&](std::string_view line) { log += line; };
+TEST_F(Moved, AMoveStandsThoughItsOnlyFileIsTakenBack) {
+  publish_and_wait(0, "first");
   give(with_move(first_file(), 0, 2), {4});
   rig.run_for(kSecond);
   rig.computers[4].kill_agent();
   give(first_file(), {4});
   ASSERT_TRUE(rig.computers[4].start_agent());
-  EXPECT_NE(log.find("worker w0 has moves = 1"), std::string::npos) << log;
-  install(with_move(with_move(first_file(), 0, 2), 0, 0));
+  ASSERT_TRUE(opens_on(0, 2));
+  expect_sure(4, 0, publish_and_wait(0, "moved"));
+}
+
+TEST_F(Moved, AMoveThatTheRecordNeverMadeLeavesNoTrace) {
+  publish_and_wait(0, "first");
+  rig.run_for(kSecond);
+  isolate(4);
+  give(with_forced_move(first_file(), 0, 4), {4});
+  EXPECT_FALSE(opens_on(0, 4));
+  give(first_file(), {4});
+  rig.run_for(30 * kSecond);
+  for (Computer& other : rig.computers) {
+    if (other.index() != 4) rig.mend(rig.computers[4], other);
+  }
+  rig.run_for(5 * kSecond);
   ASSERT_TRUE(opens_on(0, 0));
-  expect_sure(1, 0, publish_and_wait(0, "back"));
-  rig.computers[0].on_log = [](std::string_view) {};
+  expect_sure(4, 0, publish_and_wait(0, "second"));
+}
+
+TEST_F(Moved, OneOfTwoRivalMovesWins) {
+  rig.run_for(kSecond);
+  for (const std::size_t machine : {1, 2}) give(with_move(first_file(), 0, machine), {machine});
+  const bool opens_on_first = opens_on(0, 1);
+  EXPECT_NE(opens_on(0, 2), opens_on_first);
+}
+
+TEST_F(Moved, ItWaitsForAnOldHomeThatIsCutOffUnlessItsProcessTakesItOver) {
+  rig.run_for(kSecond);
+  isolate(0);
+  give(with_move(with_move(first_file(), 0, 1), 0, 2), {3});
+  EXPECT_FALSE(opens_on(0, 2, 30 * kSecond));
+  rig.computers[2].kill_agent();
+  rig.computers[2].disk.restore({});
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  EXPECT_FALSE(opens_on(0, 2));
+  const Computer& home = rig.computers[2];
+  Mailbox(home.mailbox_files.at(0)->base(), home.view()->header->geometry).header->takes_over = 2;
+  EXPECT_TRUE(opens_on(0, 2));
+}
+
+TEST_F(Moved, ItsNumberDoesNotFallThoughAllLosePowerAsItStarts) {
+  rig.run_for(3 * kSecond);
+  give(with_forced_move(first_file(), 0, 2), {3});
+  ASSERT_TRUE(opens_on(0, 2));
+  power_off({0, 1, 2, 3, 4});
+  for (const std::size_t machine : {0, 1, 4}) boot(machine);
+  EXPECT_FALSE(opens_on(0, 0, 15 * kSecond));
 }
 
 TEST_F(Moved, ItsOldHomeLearnsOfThatFromTheWitnessesWhenItBoots) {
   power_off({0});
-  // Only the new home has the file, so the others know of the move only by the worker's start.
-  give(with_move(first_file(), 0, 2), {2});
+  give(with_forced_move(first_file(), 0, 2), {2});
   ASSERT_TRUE(opens_on(0, 2));
   rig.run_for(kSecond);
   power_off({2});
@@ -102,14 +143,16 @@ TEST_F(Moved, ItsOldHomeLearnsOfThatFromTheWitnessesWhenItBoots) {
   ASSERT_TRUE(rig.computers[0].start_agent());
   EXPECT_FALSE(opens_on(0, 0));
 
-  give(with_move(with_move(first_file(), 0, 2), 0, 0), {0});
+  give(with_forced_move(with_move(first_file(), 0, 2), 0, 0), {0});
+  EXPECT_FALSE(opens_on(0, 0));
+  for (const std::size_t other : {1, 3, 4}) rig.mend(rig.computers[0], rig.computers[other]);
   EXPECT_TRUE(opens_on(0, 0));
 }
 
 TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatHasMovedToo) {
   rig.computers[0].kill_agent();
   ASSERT_TRUE(rig.send(0, 1, as_bytes("first")));
-  const Fleet file = with_move(first_file(), 0, 2);
+  const Fleet file = with_forced_move(first_file(), 0, 2);
   install(file);
   ASSERT_TRUE(opens_on(0, 2));
   ASSERT_TRUE(rig.endpoint(0).try_send(1, as_bytes("second"), rig.computers[2].now()));
@@ -121,7 +164,7 @@ TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatHasMovedToo) {
   EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{});
 }
 
-// The receiver's old home is cut off, and knows only of the sender's move.
+// The receiver's old home is cut off with a message from its neighbour, and both are moved.
 TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatStartsAgainAtItsOldHome) {
   const Fleet together = with_move(first_file(), 0, 1);
   install(together);
@@ -138,15 +181,18 @@ TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatStartsAgainAtItsOl
   install(apart);
   isolate(1);
   give(with_move(apart, 1, 3), {0, 2, 3, 4});
+  EXPECT_FALSE(opens_on(0, 2));
+  EXPECT_FALSE(opens_on(1, 3));
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  ASSERT_TRUE(opens_on(1, 1));
+  for (const std::size_t other : {0, 2, 3, 4}) rig.mend(rig.computers[1], rig.computers[other]);
+  const auto old = std::move(rig.workers[1]);
   ASSERT_TRUE(opens_on(0, 2));
   ASSERT_TRUE(opens_on(1, 3));
+  EXPECT_TRUE(old->endpoint().evicted());
   rig.run_for(2 * kSecond);
   send_from(2, "third");
   EXPECT_EQ(received_within(3 * kSecond), std::vector<std::string>{"third"});
-  rig.workers[1].reset();
-  ASSERT_TRUE(rig.computers[1].start_agent());
-  ASSERT_TRUE(opens_on(1, 1));
-  EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{});
 }
 
 TEST_F(Moved, MessagesWaitForItThoughTheirAgentMissedItsEnd) {
@@ -207,7 +253,7 @@ TEST_F(Moved, ItsSuccessorWaitsForAnOldHomeThatIsPausedWithinTheTimeout) {
   ASSERT_TRUE(rig.send(0, 1, as_bytes("first")));
   rig.run_for(kSecond);
   rig.computers[1].pause_agent(true);
-  install(with_move(file, 1, 2));
+  install(with_forced_move(file, 1, 2));
   const auto old = std::move(rig.workers[1]);
   ASSERT_TRUE(opens_on(1, 2));
   rig.run_for(2 * kSecond);
@@ -219,7 +265,7 @@ TEST_F(Moved, ItsSuccessorWaitsForAnOldHomeThatIsPausedWithinTheTimeout) {
 
 TEST_F(Moved, ItIsNotCalledOutOfReachOnceItsNewHomeIsHeard) {
   power_off({1});
-  install(with_move(first_file(), 1, 2));
+  install(with_forced_move(first_file(), 1, 2));
   rig.run_for(3 * kSecond);
   EXPECT_EQ(rig.workers[0]->queries().presence(1, rig.computers[0].now()).cause,
             Cause::never_started);
@@ -241,8 +287,13 @@ TEST_F(Moved, ItsOldHomeDoesNotDateItsLastRowAsFresh) {
     return ViewReader(*rig.computers[3].view(), nullptr).knows(0, 1, rig.computers[3].now()).age;
   };
   ASSERT_TRUE(rig.run_until([&] { return age() < std::chrono::seconds(1); }, 5 * kSecond));
-  isolate(2);
   install(with_move(first_file(), 0, 2));
+  const auto has_arrived = [&] {
+    const Latch<Permit>* permit = rig.computers[2].view()->permit(0);
+    return permit != nullptr && permit->load().hosted;
+  };
+  ASSERT_TRUE(rig.run_until(has_arrived, kSecond));
+  isolate(2);
   ASSERT_TRUE(opens_on(0, 2));
   const Time moved_at = rig.timeline.now();
   const auto is_too_short = [&] {

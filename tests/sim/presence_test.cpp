@@ -160,6 +160,7 @@ TEST_F(PresenceOfAWorker, AMoveFromADeadMachineIsNoIncidentOfTheNewOne) {
   rig.workers[1].reset();
   rig.computers[1].power_off();
   move_to(2);
+  fleet.workers[1].takes_over = true;
   install({0, 2});
   rig.run_for(2 * kSecond);
   EXPECT_EQ(presence().cause, Cause::never_started);
@@ -224,11 +225,13 @@ TEST_F(PresenceOfAWorker, AWatchFollowsTheMarkOfOneThatHasClosed) {
 
 TEST_F(PresenceOfAWorker, AWatchTellsOfOneThatRanBeforeTheFleetFileCame) {
   fleet = make_fleet(3, 5);
+  rig.computers[0].lacks_room_for_names = true;
   install({1, 2});
   start(4);
   rig.workers[4].reset();
   rig.run_for(kSecond);
   EXPECT_EQ(changes(4), Kinds{});
+  rig.computers[0].lacks_room_for_names = false;
   install({0});
   EXPECT_EQ(changes(4), (Kinds{Kind::started, Kind::went_silent}));
 }

@@ -11,6 +11,7 @@ WorkerId add_worker(Rig& rig, const Computer* untold = nullptr) {
   fleet.workers.emplace_back(fleet.workers[1]).id = added;
   fleet.workers.back().name = "added";
   for (Computer& computer : rig.computers) {
+    computer.lacks_room_for_names = &computer == untold;
     if (&computer != untold) computer.install(fleet);
   }
   rig.workers.resize(added + 1);
@@ -64,11 +65,12 @@ TEST_F(ReliableHolders, ARepairEndsThoughItsLogGrowsFasterThanItsPagesCome) {
   EXPECT_EQ(observe(4).machines_behind, 0);
 }
 
-// Every machine but the asker's has a file with one more worker.
+// Every machine but the asker's has room for one more worker.
 class NewHolder : public Asking {
  protected:
   void add(WorkerId id) {
     fleet.workers.push_back(make_worker(id, id % kMachines));
+    rig.computers[4].lacks_room_for_names = true;
     for (std::size_t machine = 0; machine < 4; ++machine) rig.computers[machine].install(fleet);
     rig.workers.resize(id + 1);
     start(id);
@@ -83,6 +85,7 @@ class NewHolder : public Asking {
     EXPECT_FALSE(observe(4).coverage.reliable);
     EXPECT_EQ(observe(4).lost_reader.incarnation, 0U);
     rig.computers[4].run_folder_room = SIZE_MAX;
+    rig.computers[4].lacks_room_for_names = false;
     rig.computers[4].install(fleet);
     ASSERT_TRUE(rig.run_until([&] { return observe(4).coverage.reliable; }, 3 * kSecond));
     EXPECT_EQ((observe(4).*ranking)[0].worker, id);
@@ -284,10 +287,12 @@ TEST_F(ReliableHolders, ThreeReadersMayBeLeftOutTwelveSecondsAfterAWorkerIsAdded
 // Machine 2 objects to the worker until it has the file, and machine 4 reads that much later.
 TEST_F(ReliableHolders, AnObjectionThatIsReadLateLastsNoLonger) {
   const Time added_at = rig.timeline.now();
-  rig.computers[4].pause_agent(true);
   const WorkerId added = add_worker(rig, &rig.computers[2]);
+  ASSERT_TRUE(rig.run_until([&] { return rig.computers[4].view()->is_member(added); }, kSecond));
+  rig.computers[4].pause_agent(true);
   start(added);
   rig.run_for(250 * kMillisecond);
+  rig.computers[2].lacks_room_for_names = false;
   rig.computers[2].install(rig.computers[0].fleet);
   rig.run_for(4 * kSecond);
   rig.computers[4].pause_agent(false);

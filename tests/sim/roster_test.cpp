@@ -54,6 +54,7 @@ TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {
   Computer& there = rig.computers[1];
   for (const WorkerId worker : {1, 3}) rig.workers[worker].reset();
   there.power_off();
+  rig.computers[0].lacks_room_for_names = true;
   fleet.workers[1].retired = true;
   there.install(fleet);
   there.power_on();

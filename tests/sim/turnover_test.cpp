@@ -248,11 +248,11 @@ TEST_F(Outgrown, TheCheckRefusesIdsThatOnlyTheNewFilesBoundsHold) {
   EXPECT_TRUE(check_memory_after(fleet, raised, 0));
   EXPECT_TRUE(check_memory_after(raised, grown, 0));
 
-  // If it is shipped all the same, messages still get their outcomes.
+  // If it is shipped all the same, the record brings the worker, and other tables make room.
   fleet = raised;
   add_worker(id);
   send(1, 0);
-  EXPECT_EQ(fates(1, 1, 7 * kSecond), std::vector{Fate::unknown});
+  EXPECT_EQ(read(0, 1, kSecond), 1U);
   expect_still_linked();
 }
 
@@ -261,7 +261,9 @@ TEST_F(Outgrown, AFileThatIsRefusedForLackOfRoomLeavesNothingBehind) {
   for (const WorkerId id : {3, 4}) fleet.workers.push_back(make_worker(id, 0));
   for (std::size_t room = 0; room < 16 << 20; room += 1 << 20) {
     computer(0).run_folder_room = room;
-    ASSERT_FALSE(computer(0).agent()->offer(fleet)) << room;
+    computer(0).install(fleet);
+    ASSERT_TRUE(rig->run_until([&] { return metrics(0).fleet_reloads_refused != 0; }, kSecond))
+        << room;
     ASSERT_EQ(computer(0).mailbox_files.size(), 1U) << room;
     computer(0).run_folder_room = 0;
     computer(0).kill_agent();

@@ -38,6 +38,7 @@ struct Context : MachineContext {
   std::size_t outcome_pages = 0;  // How many of the plan's are in use.
   View view;
   Wakefulness awake{now};
+  bool has_record = false;  // The machines and workers of `fleet` come from the fleet record.
 
   // Tables indexed by worker id have this many entries: a whole number of blocks.
   std::size_t columns = 0;

@@ -1,9 +1,13 @@
-// The most moves that any fleet file is known to give each worker.
+// The most moves that each worker is known to have made, and which of them are not yet complete.
 //
 // A worker's stay is its time on one machine, and `moves` numbers the stays. That is a fencing
 // token: whoever knows of a later stay lets an earlier one neither start nor save, whatever its own
-// file says. Word comes from peers' files, their notices and receipts, and the workers' own starts.
+// record says. Word comes from peers' records, their notices and receipts, and the workers' own
+// starts.
 #pragma once
+
+#include <map>
+#include <set>
 
 #include "fleet/fleet.hpp"
 #include "protocol/common/wire.hpp"
@@ -36,6 +40,18 @@ class Stays {
     ++version_;
   }
 
+  // The machine on which a worker that has come here may still be open.
+  [[nodiscard]] std::optional<MachineId> holder_of(WorkerId worker) const {
+    const auto found = holders_.find(worker);
+    return found != holders_.end() ? std::optional(found->second) : std::nullopt;
+  }
+  void set_holder(WorkerId worker, std::optional<MachineId> holder) {
+    if (holder == holder_of(worker)) return;
+    holders_.erase(worker);
+    if (holder) holders_[worker] = *holder;
+    ++version_;
+  }
+
   // Appends those that the file lacks.
   void put_beyond(const Fleet& fleet, Buffer& out) const {
     for (std::size_t index = 0; index < moves_.size(); ++index) {
@@ -52,7 +68,18 @@ class Stays {
     }
   }
 
+  // The fleet has a record that is not yet in force here, so no worker may start.
+  bool awaits_record = false;
+  // Their moves are from the record's last entry, which a power loss can take back out of force.
+  std::set<WorkerId> newly_moved;
+
+  [[nodiscard]] bool may_start(const WorkerEntry& worker, Incarnation last) const {
+    return !awaits_record &&
+           (last >> kMovesShift == worker.moves || !newly_moved.contains(worker.id));
+  }
+
  private:
+  std::map<WorkerId, MachineId> holders_;
   std::vector<std::uint16_t> moves_;  // By worker, up to the last that has moved.
   std::uint64_t version_ = 0;
 };

@@ -10,6 +10,9 @@ namespace {
 // As many as a `Time` holds.
 constexpr std::uint64_t kLongestMs = kEndOfTime / kMillisecond;
 
+// Added to a count of moves by an agent that has no record yet.
+constexpr std::uint64_t kOnlyInFile = kMaxMoves + 1;
+
 std::uint32_t hash_of(std::string_view name) {
   return static_cast<std::uint32_t>(XXH3_64bits(name.data(), name.size()));
 }
@@ -94,7 +97,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   return Hello{digest, sent_at, hidden_time, running_for, wall_clock};
 }
 
-void put_names(Buffer& out, const Fleet& fleet) {
+void put_names(Buffer& out, const Fleet& fleet, bool is_recorded) {
   put_record(out, Record::names, [&] {
     out.varint(fleet.machines.size());
     for (const MachineEntry& machine : fleet.machines) {
@@ -105,12 +108,12 @@ void put_names(Buffer& out, const Fleet& fleet) {
       out.varint(worker.id);
       out.fixed(hash_of(worker.name));
       out.varint(worker.machine);
-      out.varint(worker.moves);
+      out.varint(worker.moves + (is_recorded ? 0 : kOnlyInFile));
     }
   });
 }
 
-Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays) {
+Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays, bool is_recorded) {
   for (std::size_t count = in.below(kMaxMachines + 1); count > 0; --count) {
     const MachineEntry* mine = fleet.machine(take_machine(in));
     const auto hash = in.fixed<std::uint32_t>();
@@ -128,10 +131,10 @@ Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays) {
     if (hash != hash_of(mine->name)) {
       return refuse("its fleet file gives the id of worker " + mine->name + " to another");
     }
-    if (moves == mine->moves && machine != mine->machine) {
+    if (!is_recorded && moves == mine->moves + kOnlyInFile && machine != mine->machine) {
       return refuse("its fleet file puts worker " + mine->name + " on another machine");
     }
-    if (moves > mine->moves) moved.emplace_back(mine->id, moves);
+    if (moves > mine->moves && moves < kOnlyInFile) moved.emplace_back(mine->id, moves);
   }
   if (!in.ok()) return refuse("its list of names is malformed");
   for (const auto& [worker, moves] : moved) stays.note(worker, moves);

@@ -224,7 +224,7 @@ void Links::handle_hello(Link& link, Reader& in) {
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
   if (hello->digest == digest_) return open(link);
   link.stage = Link::Stage::comparing_names;
-  put_names(link.control, context_.fleet);
+  put_names(link.control, context_.fleet, context_.has_record);
   send_frame(link);
 }
 
@@ -285,7 +285,9 @@ void Links::handle(Link& link, Record type, Reader& in) {
   }
   if (type == Record::frame) return handle_frame(link, in);
   if (type == Record::names) {
-    if (const Result<> agreed = check_names(in, context_.fleet, context_.stays); !agreed) {
+    if (const Result<> agreed =
+            check_names(in, context_.fleet, context_.stays, context_.has_record);
+        !agreed) {
       return refuse(link, agreed.error());
     }
     if (link.stage == Link::Stage::comparing_names) open(link);
@@ -337,7 +339,7 @@ void Links::on_reload() {
     if (link->stage != Link::Stage::open) {
       close(*link);
     } else if (before != digest_) {
-      put_names(link->control, context_.fleet);
+      put_names(link->control, context_.fleet, context_.has_record);
       link->send_by(context_.now);
     }
   }

@@ -11,6 +11,7 @@ void fields(auto& io, Is<MachineEntry> auto& machine) {
   io.text(machine.listen);
   io.text(machine.metrics);
   io.text(machine.zone);
+  io.number(machine.edits, std::uint64_t{1} << 32);
   io.flags(machine.witness, machine.retired, machine.written_off);
 }
 
@@ -19,6 +20,7 @@ void fields(auto& io, Is<WorkerEntry> auto& worker) {
   io.text(worker.name);
   io.number(worker.machine, kMaxMachines);
   io.number(worker.moves, std::uint64_t{1} << 32);
+  io.number(worker.edits, std::uint64_t{1} << 32);
   io.flags(worker.retired, worker.optional);
 }
 

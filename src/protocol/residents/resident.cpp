@@ -78,7 +78,8 @@ void Resident::save_permit() {
 std::optional<std::uint64_t> Resident::draw_number() const {
   const WorkerEntry* entry = context_.fleet.worker(id);
   const SerialRange range = context_.view.header->tenure.live().range;
-  if (entry == nullptr) return std::nullopt;
+  if (entry == nullptr || !context_.stays.may_start(*entry, permit_.incarnation))
+    return std::nullopt;
   const std::uint64_t number =
       std::max(permit_.binding + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
   return serial_of(number) < range.end ? std::optional(number) : std::nullopt;
@@ -217,6 +218,18 @@ void Resident::host(std::uint16_t moves) {
   permit_.hosted = true;
   permit_.moves = moves;
   save_permit();
+}
+
+void Resident::hold(std::uint16_t moves, MachineId holder) {
+  if (permit_.is_held && permit_.moves == moves && permit_.held_by == holder) return;
+  permit_.is_held = true;
+  permit_.held_by = holder;
+  permit_.moves = moves;
+  save_permit();
+}
+
+void Resident::end_hold() {
+  if (std::exchange(permit_.is_held, false)) save_permit();
 }
 
 bool Resident::note_moves(std::uint16_t moves) {

@@ -44,6 +44,9 @@ class Resident {
   // The fleet no longer puts the worker here. What it sent is still delivered.
   void evict();
   void host(std::uint16_t moves);
+  // It has moved here, but may still be open on `holder`.
+  void hold(std::uint16_t moves, MachineId holder);
+  void end_hold();
   // Leaves the next agent word of a move that is not in the fleet file. Says whether that is new.
   bool note_moves(std::uint16_t moves);
   [[nodiscard]] bool wants_new_range() const;

@@ -103,10 +103,11 @@ Result<> Residents::follow_fleet() {
     context_.warn(std::to_string(waiting_.size()) +
                   " new workers wait for the memory that messages under way still hold");
   }
-  for (const WorkerEntry& entry : context_.fleet.workers)
-    context_.stays.note(entry.id, entry.moves);
   for (const auto& resident : all_) {
-    context_.stays.note(resident->id, resident->permit().moves);
+    // What the last agent had heard. A file's own count is no news, since the record may refuse it.
+    if (const Permit& permit = resident->permit();
+        belongs(resident->id) && !permit.hosted && !permit.is_held)
+      context_.stays.note(resident->id, permit.moves);
     follow_stay(*resident);
   }
   return {};
@@ -115,14 +116,19 @@ Result<> Residents::follow_fleet() {
 bool Residents::follow_stay(Resident& resident) {
   const Permit& permit = resident.permit();
   const WorkerEntry* entry = context_.fleet.worker(resident.id);
-  const bool may_run = belongs(resident.id) && !context_.stays.is_outdated(*entry);
+  const bool is_home = belongs(resident.id) && !context_.stays.is_outdated(*entry);
+  const auto holder = is_home ? context_.stays.holder_of(resident.id) : std::nullopt;
+  const bool may_run = is_home && !holder;
   // One that went away and came back while this machine was not told must start afresh.
   const bool is_over =
-      permit.phase == Phase::running && context_.stays.is_over(resident.id, permit.incarnation);
+      is_home && permit.phase == Phase::running && permit.incarnation >> kMovesShift < entry->moves;
   const bool is_evicted = permit.hosted && (is_over || !may_run);
   if (is_evicted) resident.evict();
+  if (!holder) resident.end_hold();
   if (may_run) {
     resident.host(entry->moves);
+  } else if (holder) {
+    resident.hold(entry->moves, *holder);
   } else if (belongs(resident.id) && resident.note_moves(context_.stays.moves_of(resident.id))) {
     context_.warn(
         "worker " + entry->name + " has moves = " + std::to_string(permit.moves) +

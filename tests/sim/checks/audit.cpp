@@ -55,7 +55,7 @@ Complaint Audit::for_each_observer(Visit visit) {
     }
     if (seen.empty()) continue;
     const Questioner observer{computer, {*computer.view(), nullptr}};
-    for (const WorkerEntry& subject : computer.fleet.workers) {
+    for (const WorkerEntry& subject : computer.in_force().workers) {
       if (health_.placement(subject.id).since() > started_at_ - kRecovery) continue;
       if (Complaint complaint = visit(observer, seen, subject.id)) return complaint;
     }

@@ -184,7 +184,7 @@ void Messages::check_order(const Channel& way, const SentMessage& message) const
     }
     // A machine can keep a moved sender's order only once it knows of the move.
     const Computer& where = *message.reader->computer;
-    const WorkerEntry* entry = where.fleet.worker(message.id.sender);
+    const WorkerEntry* entry = where.in_force().worker(message.id.sender);
     const bool knows_of_move = entry != nullptr && !where.has_unread_fleet &&
                                where.fleet_read_at < message.reader->permitted_at &&
                                entry->moves > message.id.incarnation >> kMovesShift;

@@ -51,6 +51,11 @@ Computer* Records::furthest() const {
   return best;
 }
 
+const FleetRecord* Records::latest() const {
+  const Computer* leading = furthest();
+  return leading != nullptr ? &leading->agent()->record().current() : nullptr;
+}
+
 Complaint Records::unsettled() const {
   const Computer* leading = furthest();
   if (leading == nullptr) return "no agent runs";

@@ -14,6 +14,8 @@ class Records {
   void after_step(const Computer& computer);
   void keep_asking();
 
+  // The latest that a running agent has, if any runs.
+  [[nodiscard]] const FleetRecord* latest() const;
   // For a healed fleet: describes an agent that is behind another, or whose life is not admitted.
   [[nodiscard]] Complaint unsettled() const;
   // Whether too many disks were lost, or too many witnesses are gone, for the record to go on.

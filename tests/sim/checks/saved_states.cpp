@@ -59,7 +59,7 @@ bool States::must_survive(const Version& version) const {
 void States::notice_fleet(const Computer& computer) {
   auto& history = copies_wanted_[computer.index()];
   if (computer.has_unread_fleet || history.contains(computer.fleet_read_at)) return;
-  history[computer.fleet_read_at] = std::min(kCopies, computer.fleet.machines_in_service());
+  history[computer.fleet_read_at] = std::min(kCopies, computer.in_force().machines_in_service());
 }
 
 // With every machine in reach, one bad disk among five or more must not stop saving.

@@ -102,7 +102,7 @@ void Silences::ask(const Questioner& asker) {
   check_usable(asker, life.coverage, state.coverage);
   check_modest(asker, life.coverage);
   tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;
-  for (const WorkerEntry& worker : asker.computer.fleet.workers) {
+  for (const WorkerEntry& worker : asker.computer.in_force().workers) {
     if (worker.retired) continue;
     const Presence* flag = find_flag(life, worker.id);
     check_flag(asker, worker.id, flag, life.coverage.reliable_in_view);
@@ -266,7 +266,7 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
             asker.computer.index(), flag.worker);
   }
   const auto is_heard_home = [&](const Computer& one) {
-    return one.machine() == asker.computer.fleet.worker(flag.worker)->machine &&
+    return one.machine() == asker.computer.in_force().worker(flag.worker)->machine &&
            health_.joined(one, asker.computer, timeline_.now());
   };
   // Word of an incarnation can overtake its own machine's report.

@@ -28,9 +28,9 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
 // while, or since every other witness had the file when it booted.
 bool Cluster::must_know_of_move(const Computer& computer, const Lifetime& higher) {
   const std::uint64_t moves = higher.incarnation >> kMovesShift;
-  if (computer.fleet.worker(higher.worker)->moves >= moves) return false;
+  if (computer.in_force().worker(higher.worker)->moves >= moves) return false;
   const auto has_had_it_since = [&](const Computer& other, Time instant) {
-    const WorkerEntry* entry = other.fleet.worker(higher.worker);
+    const WorkerEntry* entry = other.in_force().worker(higher.worker);
     return entry != nullptr && entry->moves >= moves && !other.has_unread_fleet &&
            other.fleet_read_at < instant;
   };
@@ -40,7 +40,7 @@ bool Cluster::must_know_of_move(const Computer& computer, const Lifetime& higher
   for (const Computer& other : site.computers) {
     if (has_had_it_since(other, now - kRecovery) && judge.health.joined(computer, other, now))
       return true;
-    const MachineEntry* entry = computer.fleet.machine(other.machine());
+    const MachineEntry* entry = computer.in_force().machine(other.machine());
     if (entry == nullptr || !entry->witness || other.machine() == computer.machine()) continue;
     ++witnesses;
     knowing += has_had_it_since(other, computer.booted_at) ? 1 : 0;
@@ -60,18 +60,28 @@ Computer& Cluster::add_computer(MachineId machine) {
   computer.on_exit = [this, &computer](const auto& failure) { on_exit(computer, failure); };
   computer.on_log = [this](std::string_view line) { on_log(line); };
   judge.watch(computer);
+  computer.on_step = [this, &computer, check = std::move(computer.on_step),
+                      seen_at = Time{-1}]() mutable {
+    check();
+    if (std::exchange(seen_at, computer.fleet_read_at) != computer.fleet_read_at)
+      add_programs(computer, computer.in_force());
+  };
   install(computer, fleet);
   return computer;
 }
 
 void Cluster::install(Computer& computer, const Fleet& file) {
   computer.install(file);
-  for (const WorkerEntry& worker : file.workers) {
+  add_programs(computer, file);
+}
+
+void Cluster::add_programs(Computer& computer, const Fleet& known) {
+  for (const WorkerEntry& worker : known.workers) {
     const auto is_it = [&](const Program& program) {
       return &program.computer() == &computer && program.worker() == worker.id;
     };
     if (worker.machine == computer.machine() && std::ranges::none_of(programs, is_it)) {
-      programs.emplace_back(computer, worker.id, judge, orders);
+      on_program(programs.emplace_back(computer, worker.id, judge, orders));
     }
   }
 }
@@ -92,7 +102,7 @@ void Cluster::on_exit(Computer& computer, const std::optional<Error>& failure) {
   if (failure) {
     site.timeline.trace("c{} stops: {}", computer.index(), failure->message());
     if (!excuses_.contains({computer.machine(), failure->code}) &&
-        !computer.fleet.machine(computer.machine())->retired) {
+        !fleet.machine(computer.machine())->retired) {
       violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
     }
     if (failure->code == Errc::superseded) {
@@ -149,17 +159,18 @@ bool Cluster::lacks_memory(const Program& program) {
   const Geometry& geometry = view.header->geometry;
   Commitments held{.columns = view.column_count()};
   for (const auto& [worker, file] : computer.mailbox_files) {
-    const WorkerEntry* entry = computer.fleet.worker(worker);
+    const WorkerEntry* entry = computer.in_force().worker(worker);
     const bool belongs =
         entry != nullptr && !entry->retired && entry->machine == computer.machine();
     held.departed += belongs ? 0 : 1;
     held.send_extents.push_back(Mailbox(file->base(), geometry).send_extent());
   }
-  const auto plan = plan_memory(computer.fleet, computer.machine(), &geometry, held);
+  const auto plan = plan_memory(computer.in_force(), computer.machine(), &geometry, held);
   return plan && !plan->has_room;
 }
 
 Complaint Cluster::laggard(Excuse excuse) const {
+  if (changes_under_way != 0) return "a change of the fleet is not complete";
   for (const Computer& computer : site.computers) {
     if (!scrapped(computer) && !computer.serving()) {
       return fmt::format("the agent on c{} is not running", computer.index());

@@ -42,9 +42,12 @@ class Cluster {
   std::deque<Program> programs;
   Fleet fleet;  // The newest file.
   // Each line that any agent logs.
+  std::size_t changes_under_way = 0;  // Files that the record has yet to take in full.
   std::function<void(std::string_view)> on_log = [](std::string_view) {};
+  std::function<void(Program&)> on_program = [](Program&) {};  // For each new one.
 
  private:
+  void add_programs(Computer& computer, const Fleet& known);
   bool must_know_of_move(const Computer& computer, const Lifetime& higher);
   static bool lacks_memory(const Program& program);
   void on_exit(Computer& computer, const std::optional<Error>& failure);

@@ -59,6 +59,8 @@ class Faults {
   // last has it.
   void publish(const std::function<void()>& then);
   void deliver(Computer& computer, const Fleet& file);
+  bool complete(const Fleet& file);
+  void await_record(std::shared_ptr<const Fleet> file, const std::function<void()>& then);
   void publish_change_to(WorkerId worker);
   [[nodiscard]] WorkerEntry* any_worker_entry();
   [[nodiscard]] std::vector<MachineEntry*> active_machines();

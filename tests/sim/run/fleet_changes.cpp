@@ -11,25 +11,75 @@ namespace {
 
 // An agent advises a write-off after surveys that have failed for up to 6.3 s since its start.
 constexpr Time kAdviceDue = 8 * kSecond;
+constexpr Time kLookEvery = 20 * kMillisecond;
 
 }  // namespace
 
 void Faults::deliver(Computer& computer, const Fleet& file) {
   timeline_.trace("c{} gets a new fleet file", computer.index());
-  const std::size_t known = cluster_.programs.size();
   cluster_.install(computer, file);
-  // A worker's first version would hide what its new home says before that.
-  for (Program& program : cluster_.programs | std::views::drop(known)) {
-    if (!healed_ && random_.one_in(2)) program.kill(any_duration());
+}
+
+// Whether the record has all of that file, every machine its workers, and no move waits. A worker
+// whose old machine is gone for good is taken over.
+bool Faults::complete(const Fleet& file) {
+  const FleetRecord* record = cluster_.judge.records.latest();
+  if (record == nullptr || record->entry == 0) return false;
+  const auto is_gone = [&](const Computer& computer) {
+    return cluster_.scrapped(computer) ||
+           (!computer.station.powered && cluster_.fleet.machine(computer.machine())->retired);
+  };
+  bool is_complete = std::ranges::all_of(cluster_.site.computers, [&](const Computer& computer) {
+    return is_gone(computer) ||
+           (computer.view() && computer.in_force().workers.size() >= file.workers.size());
+  });
+  for (const MachineEntry& machine : file.machines) {
+    const MachineEntry* recorded = record->machines.find(machine.id);
+    is_complete &= recorded != nullptr && later_of(*recorded, machine) == *recorded;
   }
+  for (const WorkerEntry& worker : file.workers) {
+    const RecordedWorker* recorded = record->workers.find(worker.id);
+    if (recorded == nullptr) return false;
+    if (recorded->retired) continue;
+    is_complete &=
+        !worker.retired && recorded->moves >= worker.moves && !record->is_held(*recorded);
+    const auto may_hold = [&](const Computer& computer) {
+      return computer.machine() == recorded->held_by && !is_gone(computer);
+    };
+    WorkerEntry& entry = *std::ranges::find(cluster_.fleet.workers, worker.id, &WorkerEntry::id);
+    if (record->is_held(*recorded) && std::ranges::none_of(cluster_.site.computers, may_hold) &&
+        entry.moves == recorded->moves && !std::exchange(entry.takes_over, true)) {
+      timeline_.trace("w{} is taken over", worker.id);
+      publish([] {});
+    }
+  }
+  return is_complete;
+}
+
+// Unlike a fault, this does not end at the heal.
+void Faults::await_record(std::shared_ptr<const Fleet> file, const std::function<void()>& then) {
+  if (!complete(*file)) return timeline_.after(kLookEvery, [=, this] { await_record(file, then); });
+  --cluster_.changes_under_way;
+  then();
+  health_.survey();
 }
 
 void Faults::publish(const std::function<void()>& then) {
   const auto file = std::make_shared<const Fleet>(cluster_.fleet);
   const Time spread = healed_ ? 0 : any_duration();
   const std::uint64_t version = ++files_published_;
+  // A worker's first version would hide what its new home says before that.
+  cluster_.on_program = [this](Program& program) {
+    if (healed_) return program.heal();
+    if (random_.one_in(2)) program.kill(any_duration());
+  };
+  ++cluster_.changes_under_way;
+  // One machine is enough, once there is a record. The first is never given up.
+  const FleetRecord* record = cluster_.judge.records.latest();
+  const bool reaches_few = random_.one_in(2) && record != nullptr && record->entry != 0;
   Time longest = spread;
   for (Computer& computer : cluster_.site.computers) {
+    if (reaches_few && computer.machine() != 0 && !random_.one_in(4)) continue;
     const Time wait = healed_ ? 0 : no_file_until_[computer.index()] - timeline_.now();
     const Time delay = std::max(wait, random_.between(0, spread));
     longest = std::max(longest, delay);
@@ -39,7 +89,7 @@ void Faults::publish(const std::function<void()>& then) {
       deliver(computer, *file);
     });
   }
-  undo_after(longest, then);
+  undo_after(longest, [this, file, then] { await_record(file, then); });
 }
 
 // Some machines are cut off or down, and get the files that answer that only after their return.
@@ -92,7 +142,7 @@ void Faults::bad_fleet_file() {
   Fleet file = computer.fleet;
   switch (random_.below(4)) {
     case 0:
-      file.workers.erase(file.workers.begin());
+      file.machines.front().name = "impostor";
       break;
     case 1:
       file.workers.front().name = "impostor";
@@ -309,6 +359,7 @@ void Faults::change_witness() {
   if (changing_machines_ || cloned_ || (machine.witness && witnesses <= 3)) return;
   changing_machines_ = true;
   machine.witness = !machine.witness;
+  ++machine.edits;
   timeline_.trace("m{} is {} a witness", machine.id, machine.witness ? "now" : "no longer");
   publish([this] { changing_machines_ = false; });
 }
@@ -322,6 +373,8 @@ void Faults::replace_witness() {
   changing_machines_ = true;
   timeline_.trace("m{} and m{} swap as witnesses", a.id, b.id);
   std::swap(a.witness, b.witness);
+  ++a.edits;
+  ++b.edits;
   publish([this] { changing_machines_ = false; });
 }
 

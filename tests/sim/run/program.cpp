@@ -22,8 +22,9 @@ Program::Program(Computer& computer, WorkerId worker, Judge& judge, const Orders
 }
 
 bool Program::belongs() const {
-  const WorkerEntry* entry = computer_.fleet.worker(worker_);
-  return computer_.station.powered && !entry->retired && entry->machine == computer_.machine();
+  const WorkerEntry* entry = computer_.in_force().worker(worker_);
+  return computer_.station.powered && entry != nullptr && !entry->retired &&
+         entry->machine == computer_.machine();
 }
 
 void Program::kill(Time downtime) {
@@ -143,7 +144,7 @@ bool Program::open() {
       habits_.send_gap = random_.spread(orders_.send_gap / 2, orders_.send_gap * 8);
     }
     if (random_.one_in(4)) habits_.expiry_rarity = random_.pick<std::uint64_t>({1, 2, 20});
-    if (random_.one_in(3)) habits_.favourite = random_.pick(computer_.fleet.workers).id;
+    if (random_.one_in(3)) habits_.favourite = random_.pick(computer_.in_force().workers).id;
     process_.emplace(computer_, worker_, habits_.confirm,
                      [this] { wake_within(random_.spread(5 * kMicrosecond, 500 * kMicrosecond)); });
     // Only a successor, since healing replaces it.
@@ -276,7 +277,7 @@ void Program::send_due() {
   if (timeline_.now() >= next_send_) {
     for (auto burst = random_.one_in(10) ? random_.spread(2, 20) : 1; burst > 0; --burst) {
       const bool loyal = habits_.favourite && !random_.one_in(4);
-      send_in_turn(loyal ? *habits_.favourite : random_.pick(computer_.fleet.workers).id,
+      send_in_turn(loyal ? *habits_.favourite : random_.pick(computer_.in_force().workers).id,
                    any_size(), true);
     }
     if (!orders_.takes_turns && random_.one_in(20))
@@ -316,7 +317,7 @@ bool Program::send(WorkerId peer, std::size_t bytes) {
 void Program::send_to_several(std::size_t bytes) {
   const Bytes payload = some_noise(random_, bytes);
   std::vector<WorkerId> peers(random_.between(2, 4));
-  for (WorkerId& peer : peers) peer = random_.pick(computer_.fleet.workers).id;
+  for (WorkerId& peer : peers) peer = random_.pick(computer_.in_force().workers).id;
   std::vector<Result<MessageId>> ids(peers.size(), tl::unexpected(Error{Errc::no_room}));
   // The first new event may skip the numbers of published versions.
   const std::uint64_t before =

@@ -48,6 +48,11 @@ void run(Cluster& cluster, Faults& faults) {
 
   // A superseded copy of a machine learns of it only now, and then starts afresh.
   const auto recover = [&] {
+    const auto is_whole = [&] { return !cluster.laggard(Cluster::Excuse::memory); };
+    if (!timeline.run_until(is_whole, kRecovery, kStride)) {
+      if (!judge.records.may_need_recovery()) violate("no progress", "{}", *laggard());
+      judge.records.recover();
+    }
     demand(timeline, "no progress", kRecovery,
            [&] { return cluster.laggard(Cluster::Excuse::memory); });
     // On a full machine, a new worker waits until the mailbox of one that has left is removed.
@@ -59,7 +64,7 @@ void run(Cluster& cluster, Faults& faults) {
   settle_record(timeline, judge.records);
   for (Program& program : cluster.programs) {
     if (!program.working()) continue;
-    const auto& peers = program.computer().fleet.workers;
+    const auto& peers = program.computer().in_force().workers;
     for (int count = 0; count < 3; ++count) program.send_one(timeline.random.pick(peers).id);
   }
   timeline.run_for(2 * kStride);

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "ipc/reserves.hpp"
 #include "protocol/common/machine_context.hpp"
+#include "protocol/links/greeting.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -98,6 +99,17 @@ bool AgentProcess::withdraw() {
 void AgentProcess::stop() {
   calls_left_ = 0;
   in_node([&] { node_->stop(computer_.system_time()); });
+}
+
+Result<> AgentProcess::publish_names(const Fleet& fleet) {
+  const Charge call = enter();
+  const std::uint64_t in_force = computer_.view()->header->fleet_digest.load();
+  if (computer_.lacks_room_for_names && in_force != 0 && digest_of(fleet) != in_force)
+    return fail(Errc::io, kNoRoom);
+  std::erase_if(computer_.name_files, [&](const auto& file) { return file.first != in_force; });
+  computer_.name_files[digest_of(fleet)] = fleet;
+  computer_.fleet_read_at = timeline_.now();
+  return {};
 }
 
 Result<> AgentProcess::offer(const Fleet& fleet) {

@@ -84,6 +84,12 @@ bool Computer::serving() const {
   return mapped && mapped->header->pulse.load().state == AgentState::running;
 }
 
+const Fleet& Computer::in_force() const {
+  const std::optional<View> mapped = view();
+  const auto found = name_files.find(mapped ? mapped->header->fleet_digest.load() : 0);
+  return found != name_files.end() ? found->second : fleet;
+}
+
 void Computer::power_on() {
   station.powered = true;
   booted_at = timeline.now();

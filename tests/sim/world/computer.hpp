@@ -33,6 +33,9 @@ class Computer {
   // Its agent runs, has its numbers, and is not paused.
   [[nodiscard]] bool serving() const;
 
+  // What its agent last had in force in this boot, or else its file.
+  [[nodiscard]] const Fleet& in_force() const;
+
   void power_on();
   // The worker processes must have been ended first.
   void power_off();
@@ -54,12 +57,13 @@ class Computer {
   Clocks clocks;
   Disk disk;
   Processor processor;
-  Fleet fleet;
+  Fleet fleet;  // Its file.
   unsigned cores = 1;
   double busy_cores = 0;  // With other work than the agent's.
   Tuning tuning;
   // What its agent may still allocate there. Nothing that is released comes back.
   std::size_t run_folder_room = SIZE_MAX;
+  bool lacks_room_for_names = false;       // So the fleet in force stays behind the record.
   std::optional<std::int64_t> spill_room;  // On its disk. What is discarded comes back.
   bool lacks_descriptors = false;          // So no spill can be opened.
 
@@ -67,7 +71,8 @@ class Computer {
   bool is_agent_dying = false;  // For `on_step`: it did not finish that step.
   std::shared_ptr<Mapping> view_file;
   std::shared_ptr<Mapping> state_file;
-  mutable std::set<WorkerId> asked_rows;  // In the FIFO through which clients ask for rows.
+  std::map<std::uint64_t, Fleet> name_files;  // By digest.
+  mutable std::set<WorkerId> asked_rows;      // In the FIFO through which clients ask for rows.
   std::map<WorkerId, std::shared_ptr<Mapping>> mailbox_files;
   // The workers whose lock is held, each with the way to wake its holder.
   std::map<WorkerId, std::function<void()>> locks;
@@ -75,7 +80,7 @@ class Computer {
   // True times.
   Time booted_at = 0;
   Time agent_started_at = 0;
-  Time fleet_read_at = 0;  // By its agent.
+  Time fleet_read_at = 0;  // When its agent last put one in force.
   // No agent has read the file since it was installed.
   bool has_unread_fleet = false;
 

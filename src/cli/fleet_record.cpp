@@ -1,0 +1,115 @@
+#include "cli/fleet_record.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/view.hpp"
+#include "fleet/save.hpp"
+#include "protocol/record/fleet_record.hpp"
+
+namespace hearsay::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+template <class Entry>
+void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
+  for (const Entry& entry : in_force) {
+    const auto place = std::ranges::lower_bound(listed, entry.id, {}, &Entry::id);
+    if (place == listed.end() || place->id != entry.id) {
+      listed.insert(place, entry);
+    } else if (place->name == entry.name) {
+      *place = later_of(entry, *place);
+    } else {
+      throw Failure(Error{Errc::bad_config,
+                          fmt::format("the file gives {} the id that {} has in the running fleet; "
+                                      "`hearsay fleet show` prints a file to start again from",
+                                      place->name, entry.name)});
+    }
+  }
+}
+
+Exit show(const ViewOptions& options) {
+  const Fleet file = must(load_fleet(options.fleet));
+  const Names names(options.fleet, options.machine);
+  const std::uint64_t entry = observe(names)->status().metric("record_entry");
+  if (entry == 0) warn("the fleet has no record yet, so this is what the agent's own file says");
+  fmt::print("{}", format_fleet(file.with_entries_of(names.fleet()), options.fleet));
+  return Exit::ok;
+}
+
+// Whether the status comes to satisfy `is_so` in that time.
+bool comes_to(Observer& agent, Duration limit, const std::function<bool(const Status&)>& is_so) {
+  for (const Deadline deadline = deadline_after(limit); !is_so(agent.status());) {
+    if (Clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(20ms);
+  }
+  return true;
+}
+
+bool is_record_sound(const Status& status) {
+  const auto witnesses = std::ranges::count(status.machines, true, &MachineStatus::witness);
+  return status.metric("record_can_change") != 0 && status.metric("record_rivals") == 0 &&
+         std::cmp_less(2 * status.metric("record_witnesses_in_doubt"), witnesses);
+}
+
+Exit recover(const ViewOptions& options) {
+  const Names names(options.fleet, options.machine);
+  const auto agent = observe(names);
+  // Witnesses that have only just died are heard for a moment, and an agent that has only just
+  // started hears none.
+  const auto is_unsound = [](const Status& status) { return !is_record_sound(status); };
+  if (!comes_to(*agent, 3s, is_unsound) || comes_to(*agent, 3s, is_record_sound))
+    throw Failure(Exit::no, "there is nothing to recover: most of the witnesses are heard");
+  const std::uint64_t before = agent->status().metric("record_entry");
+  if (before == 0) throw Failure(Exit::no, "this machine has no fleet record to recover from");
+
+  const std::filesystem::path order = names.agent().view.site().folder.recovery_order();
+  must(write_config(order, "", Readers::anyone, Outlasts::process));
+  const bool is_done = comes_to(*agent, 10s, [&](const Status& status) {
+    return status.metric("record_entry") / kLineageSpan > before / kLineageSpan;
+  });
+  unlink(order.c_str());
+  if (!is_done) throw Failure(Exit::timed_out, "the agent has not recovered; its log may say why");
+
+  std::vector<std::string> witnesses;
+  std::vector<std::string> unheard;
+  for (const MachineStatus& machine : agent->status().machines) {
+    if (machine.witness || !machine.heard)
+      (machine.witness ? witnesses : unheard).push_back(names.machine(machine.machine));
+  }
+  fmt::print("Recovered the fleet record from entry {}. The witnesses are now {}.\n", before,
+             fmt::join(witnesses, ", "));
+  if (!unheard.empty()) {
+    fmt::print("Saved state waits for {}: retire and write off each that is gone for good.\n",
+               fmt::join(unheard, ", "));
+  }
+  return Exit::ok;
+}
+
+}  // namespace
+
+std::optional<Fleet> fleet_in_force(const std::string& file) {
+  const auto agent = Finder::at(file).and_then([](const Finder& found) { return found.agent(""); });
+  return agent ? std::optional(agent->names->fleet()) : std::nullopt;
+}
+
+Fleet brought_up_to_date(Fleet file, const Fleet& in_force) {
+  take_news(file.machines, in_force.machines);
+  take_news(file.workers, in_force.workers);
+  return file;
+}
+
+void add_record_commands(CLI::App& fleet) {
+  const auto shown = add_command(fleet, "show", "Print the running fleet as a fleet file", show);
+  add_machine_option(shown.app, shown.options.machine);
+  const auto recovery =
+      add_command(fleet, "recover", "Go on without a majority of the witnesses", recover);
+  add_machine_option(recovery.app, recovery.options.machine);
+  recovery.app.footer(
+      "By running this, on one machine, you state that the witnesses which it does not hear are\n"
+      "switched off. If they run on behind a cut, each side can deny what the other saves.");
+}
+
+}  // namespace hearsay::cli

@@ -1,0 +1,83 @@
+#include "protocol/membership/handovers.hpp"
+
+namespace hearsay {
+
+Handovers::Handovers(Context& context, RecordService& record, IsTakenOver is_taken_over)
+    : context_(context), record_(record), is_taken_over_(std::move(is_taken_over)) {
+  follow({.is_all_new = true});
+  record.listen([this](const RecordNews& news) { follow(news); });
+}
+
+void Handovers::follow(const RecordNews& news) {
+  const FleetRecord& record = record_.current();
+  const bool was_lacking =
+      std::exchange(lacks_record_, record.entry == 0 || record_.has_regressed());
+  context_.stays.newly_moved.clear();
+  if (lacks_record_) return;
+  const auto note = [&](const RecordedWorker& worker) {
+    const bool is_held = !worker.retired && record.is_held(worker);
+    const bool arrives = is_held && worker.machine == context_.self;
+    context_.stays.note(worker.id, worker.moves);
+    context_.stays.set_holder(worker.id, arrives ? worker.held_by : std::nullopt);
+    if (worker.machine == context_.self && !is_held && worker.moves != 0 &&
+        worker.revision == record.entry && record.entry != 1)
+      context_.stays.newly_moved.insert(worker.id);
+    if (arrives || (is_held && worker.held_by == context_.self)) {
+      moving_.insert(worker.id);
+    } else {
+      moving_.erase(worker.id);
+    }
+  };
+  for (const WorkerId id : news.workers) note(*record.workers.find(id));
+  if (news.is_all_new || was_lacking || !news.machines.empty())
+    std::ranges::for_each(record.workers, note);
+}
+
+// With no record to go by, what the last agent held stays held, and so does a worker that was last
+// heard of elsewhere.
+void Handovers::follow_fleet() {
+  if (!lacks_record_) return;
+  for (const WorkerEntry& worker : context_.fleet.workers) {
+    if (worker.machine != context_.self || worker.id >= context_.view.column_count()) continue;
+    const Latch<Permit>* place = context_.view.permit(worker.id);
+    const Permit permit = place != nullptr ? place->load() : Permit();
+    const Life life = context_.view.life(worker.id);
+    if (permit.is_held) {
+      context_.stays.set_holder(worker.id, permit.held_by);
+    } else if (!permit.hosted && life.incarnation != 0 && life.machine != context_.self) {
+      context_.stays.set_holder(worker.id, life.machine);
+    }
+  }
+}
+
+std::optional<RecordChange> Handovers::next_step(const RecordedWorker& worker) const {
+  const Latch<Permit>* permit = context_.view.permit(worker.id);
+  if (worker.machine == context_.self) {
+    if (!is_taken_over_(worker)) return std::nullopt;
+    return EditWorker{worker.revision, worker.as_listed(), true};
+  }
+  if (!record_.is_named() || (permit != nullptr && permit->load().hosted)) return std::nullopt;
+  const EntryNumber admitted = record_.current().machines.find(context_.self)->admitted;
+  return ReleaseWorker{worker.id, worker.moves, {context_.self, admitted}};
+}
+
+void Handovers::update() {
+  context_.stays.awaits_record =
+      !context_.has_record && (!lacks_record_ || record_.is_catching_up());
+  // A witness syncs each entry before it votes on the next, and a machine that boots asks most of
+  // them. So one more entry keeps any later start from being under an earlier count.
+  if (!context_.stays.newly_moved.empty() && !std::exchange(awaits_entry_, true)) {
+    record_.propose(NoChange(), context_.now + kSecond,
+                    [this](const ChangeOutcome&) { awaits_entry_ = false; });
+  }
+  for (const WorkerId id : moving_) {
+    if (proposed_.contains(id)) continue;
+    std::optional<RecordChange> step = next_step(*record_.current().workers.find(id));
+    if (!step) continue;
+    proposed_.insert(id);
+    record_.propose(std::move(*step), context_.now + kSecond,
+                    [this, id](const ChangeOutcome&) { proposed_.erase(id); });
+  }
+}
+
+}  // namespace hearsay

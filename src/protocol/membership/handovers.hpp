@@ -1,0 +1,41 @@
+// Keeps a moved worker from being open on two machines.
+//
+// The record has the machine that a worker left. That one releases it once it has evicted it, and
+// only then may the new one let it open. No clock can stand in for that, since a queue is read with
+// no lease. Only a person or a supervisor can, by stating that the old machine is off.
+#pragma once
+
+#include <set>
+
+#include "protocol/common/context.hpp"
+#include "protocol/record/record_service.hpp"
+
+namespace hearsay {
+
+class Handovers {
+ public:
+  // Whether a process that waits to open the worker states that its old machine is off.
+  using IsTakenOver = std::function<bool(const WorkerEntry&)>;
+
+  // It must hear of each entry before the fleet in force changes.
+  Handovers(Context& context, RecordService& record, IsTakenOver is_taken_over);
+
+  // Call before the residents follow `context.fleet`.
+  void follow_fleet();
+  // Call in each turn, after the record's own work.
+  void update();
+
+ private:
+  void follow(const RecordNews& news);
+  [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
+
+  Context& context_;
+  RecordService& record_;
+  IsTakenOver is_taken_over_;
+  bool awaits_entry_ = false;
+  bool lacks_record_ = true;
+  std::set<WorkerId> moving_;  // The held workers that leave this machine, or come to it.
+  std::set<WorkerId> proposed_;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,209 @@
+#include "protocol/membership/steward.hpp"
+
+#include "base/error.hpp"
+#include "protocol/membership/file_changes.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr Time kProposeFor = 2 * kSecond;
+constexpr Time kRetryAfter = 2 * kSecond;
+
+template <class Entry>
+void insert_by_id(std::vector<Entry>& entries, const Entry& entry) {
+  entries.insert(std::ranges::lower_bound(entries, entry.id, {}, &Entry::id), entry);
+}
+
+// Tells clients of the workers that the record has beyond the fleet in force, and of those that
+// neither has any more.
+void mark_differences(const View& view, const Fleet& in_force, const FleetRecord& record) {
+  std::array<std::uint64_t, blocks_for(kMaxWorkers)> recorded{};
+  std::array<std::uint64_t, blocks_for(kMaxWorkers)> listed{};
+  for (const WorkerEntry& worker : record.workers)
+    recorded[worker.id / kBlockCells] |= worker.retired ? 0 : bit_of(worker.id);
+  for (const WorkerEntry& worker : in_force.workers)
+    listed[worker.id / kBlockCells] |= bit_of(worker.id);
+  for (std::size_t block = 0; block < listed.size(); ++block) {
+    view.header->left_out[block].store(recorded[block] & ~listed[block]);
+    view.header->members[block].fetch_and(listed[block]);
+  }
+}
+
+}  // namespace
+
+Fleet members_of(const FleetRecord& record) {
+  Fleet fleet{.machines = {record.machines.begin(), record.machines.end()},
+              .workers = {record.workers.begin(), record.workers.end()}};
+  for (MachineEntry& machine : fleet.machines)
+    machine.witness = record.witnesses.contains(machine.id) && !machine.retired;
+  return fleet;
+}
+
+Fleet with_members(const Fleet& file, Fleet members, MachineId self) {
+  Fleet fleet = file.with_entries_of(std::move(members));
+  // An address cannot wait for the record, which may need it to reach its witnesses.
+  for (MachineEntry& machine : fleet.machines) {
+    const MachineEntry* listed = file.machine(machine.id);
+    if (listed != nullptr && listed->name == machine.name && listed->edits >= machine.edits)
+      machine.take_addresses_of(*listed);
+  }
+  if (const MachineEntry* own = file.machine(self); own != nullptr && !fleet.machine(self)) {
+    MachineEntry newcomer = *own;
+    newcomer.witness = false;
+    insert_by_id(fleet.machines, newcomer);
+  }
+  return fleet;
+}
+
+Steward::Steward(Context& context, RecordService& record, Fleet file, PutInForce put_in_force)
+    : context_(context),
+      record_(record),
+      put_in_force_(std::move(put_in_force)),
+      file_(std::move(file)) {
+  context.has_record = !is_before_record();
+  record.listen([this](const RecordNews& news) {
+    is_behind_ |= news.is_all_new || news.has_new_witnesses || !news.machines.empty() ||
+                  !news.workers.empty();
+    if (is_behind_) follow_record();
+  });
+}
+
+bool Steward::is_before_record() const {
+  return record_.current().entry == 0 && !record_.has_regressed();
+}
+
+bool Steward::is_record_usable() const {
+  return record_.current().entry != 0 && !record_.has_regressed();
+}
+
+// Nothing is proposed that this machine, or one that gains workers, would have no room for.
+Result<std::vector<RecordChange>> Steward::check(const Fleet& file) const {
+  const FleetRecord& record = record_.current();
+  Result<FileChanges> asked = changes_for(file, record, context_.self);
+  if (!asked) return fail(asked.error());
+  if (asked->changes.empty()) return {};
+  const Fleet next = with_members(file, members_of(asked->result), context_.self);
+  const bool grows =
+      next.workers.size() + next.machines.size() > record.workers.size() + record.machines.size();
+  for (const RecordedMachine& machine : asked->result.machines) {
+    const RecordedMachine* before = record.machines.find(machine.id);
+    const bool is_self = machine.id == context_.self;
+    if (before != nullptr && machine.workers <= before->workers && !(is_self && grows)) continue;
+    const auto plan = plan_memory(next, machine.id, is_self ? &context_.plan.geometry : nullptr);
+    if (!plan) return fail(plan.error());
+  }
+  return std::move(asked->changes);
+}
+
+Result<> Steward::take_file(Fleet file) {
+  const Fleet& in_force = context_.fleet;
+  Result<> taken =
+      is_before_record() ? check_successor(in_force, file) : check_same_setup(in_force, file);
+  if (taken) taken = check_same_names(in_force, file);
+  if (taken && is_record_usable()) taken = check(file).map([](const auto&) {});
+  if (taken)
+    taken = put_in_force_(is_before_record() ? file : with_members(file, in_force, context_.self));
+  if (!taken) return taken;
+  file_ = std::move(file);
+  is_pending_ = true;
+  has_refused_ = false;
+  review_at_ = 0;
+  is_behind_ = true;  // The new settings may make room.
+  is_reload_ = !is_before_record();
+  if (!is_reload_) note_taken_up();
+  return {};
+}
+
+void Steward::note_taken_up() {
+  ++context_.metrics.fleet_reloads;
+  context_.host.log(LogLevel::info, "took up the changed fleet file");
+}
+
+Fleet Steward::wanted_fleet() const {
+  const FleetRecord& record = record_.current();
+  Fleet fleet = with_members(file_, members_of(record), context_.self);
+  // The first entry may come from an older file than the one that a worker has opened by.
+  for (const WorkerEntry& worker : file_.workers) {
+    if (worker.machine != context_.self || record.workers.find(worker.id) != nullptr ||
+        record.workers.find(worker.name) != nullptr) {
+      continue;
+    }
+    const Latch<Permit>* permit = context_.view.permit(worker.id);
+    if (permit != nullptr && permit->load().incarnation != 0) insert_by_id(fleet.workers, worker);
+  }
+  return fleet;
+}
+
+void Steward::follow_record() {
+  if (!is_record_usable()) return;
+  is_behind_ = false;
+  Fleet fleet = wanted_fleet();
+  if (Result<> same = check_same_names(context_.fleet, fleet); !same) {
+    // Rows and queues go by id, so nothing in this run folder can be kept.
+    context_.view.header->superseded.store(1);
+    context_.failure = Error{Errc::superseded, "in the fleet record, " + same.error().detail};
+    return;
+  }
+  const bool is_first = !std::exchange(context_.has_record, true);
+  const Result<> done =
+      is_first || fleet != context_.fleet ? put_in_force_(std::move(fleet)) : Result<>();
+  context_.has_record = done || !is_first;
+  mark_differences(context_.view, context_.fleet, record_.current());
+  const Time retry_at = done ? kEndOfTime : context_.now + kRetryAfter;
+  if (std::exchange(retry_at_, retry_at) != kEndOfTime || done) return;
+  ++context_.metrics.fleet_reloads_refused;
+  context_.host.log(
+      LogLevel::error,
+      "the changed fleet is refused here until there is room, and the old one stays: " +
+          done.error().message());
+}
+
+void Steward::review_file() {
+  review_at_ = kEndOfTime;
+  Result<std::vector<RecordChange>> changes = check(file_);
+  if (changes && (!changes->empty() || proposals_ != 0)) {
+    // Whatever comes of these, the next review finds it in the record.
+    for (RecordChange& change : *changes) {
+      ++proposals_;
+      record_.propose(std::move(change), context_.now + kProposeFor, [this](const auto& outcome) {
+        const bool is_made = outcome.kind == ChangeOutcome::Kind::made;
+        if (--proposals_ == 0) review_at_ = context_.now + (is_made ? 0 : kTick);
+        if (is_made || outcome.refusal.cause == ChangeRefusal::Cause::outdated) return;
+        explain_delay(outcome);
+      });
+    }
+    return;
+  }
+  is_pending_ = false;
+  has_refused_ = !changes;
+  file_.workers = std::vector<WorkerEntry>();
+  if (changes) return is_reload_ ? note_taken_up() : void();
+  is_behind_ = true;
+  ++context_.metrics.fleet_reloads_refused;
+  context_.host.log(LogLevel::error,
+                    "the fleet file's changes are refused: " + changes.error().message());
+}
+
+void Steward::explain_delay(const ChangeOutcome& outcome) {
+  const bool is_out_of_reach = outcome.refusal.cause == ChangeRefusal::Cause::out_of_reach;
+  if (!is_pending_ || (!is_out_of_reach && outcome.kind != ChangeOutcome::Kind::unknown) ||
+      context_.now < explain_at_) {
+    return;
+  }
+  explain_at_ = context_.now + 60 * kSecond;
+  context_.warn("the fleet file's changes wait, since " +
+                (is_out_of_reach
+                     ? outcome.refusal.reason
+                     : "too few witnesses can vote: start them, retire and write off those that "
+                       "are gone, or if most are, run hearsay fleet recover"));
+}
+
+void Steward::update() {
+  if (is_behind_ || context_.now >= retry_at_) follow_record();
+  if (is_pending_ && context_.now >= review_at_ && context_.ready() && is_record_usable() &&
+      !record_.is_catching_up()) {
+    review_file();
+  }
+}
+
+}  // namespace hearsay

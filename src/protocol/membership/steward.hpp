@@ -1,0 +1,58 @@
+// Stands between a machine's fleet file, the fleet record and the fleet that is in force.
+//
+// The machines and workers in force are the record's, and the file only proposes changes to those.
+// Paths and settings are the file's. Until the fleet has a record, all of the file is in force.
+#pragma once
+
+#include "protocol/common/context.hpp"
+#include "protocol/record/record_service.hpp"
+
+namespace hearsay {
+
+// The file's paths, settings and addresses, with the machines and workers of `members`. The machine
+// `self` is always in it.
+Fleet with_members(const Fleet& file, Fleet members, MachineId self);
+Fleet members_of(const FleetRecord& record);
+
+class Steward {
+ public:
+  // Makes that the fleet in force, or fails and keeps the old one.
+  using PutInForce = std::function<Result<>(Fleet)>;
+
+  Steward(Context& context, RecordService& record, Fleet file, PutInForce put_in_force);
+
+  // Takes a changed file, or fails and changes nothing.
+  Result<> take_file(Fleet file);
+  // Call in each turn, after the record's own work.
+  void update();
+
+  // Whether all that the file asks for is in force, or is refused.
+  [[nodiscard]] bool has_judged_file() const { return !is_pending_ || is_before_record(); }
+  // Whether the file was refused after it had been taken, or the record's fleet does not fit here.
+  [[nodiscard]] bool is_refusing() const { return has_refused_ || retry_at_ != kEndOfTime; }
+
+ private:
+  [[nodiscard]] bool is_before_record() const;
+  [[nodiscard]] bool is_record_usable() const;
+  [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file) const;
+  [[nodiscard]] Fleet wanted_fleet() const;
+  void follow_record();
+  void review_file();
+  void note_taken_up();
+  void explain_delay(const ChangeOutcome& outcome);
+
+  Context& context_;
+  RecordService& record_;
+  PutInForce put_in_force_;
+  Fleet file_;              // Without workers once it is judged.
+  bool is_pending_ = true;  // It is not yet judged.
+  bool is_reload_ = false;
+  bool has_refused_ = false;
+  std::size_t proposals_ = 0;  // Those under way.
+  Time review_at_ = 0;
+  Time explain_at_ = 0;
+  Time retry_at_ = kEndOfTime;  // Of following the record.
+  bool is_behind_ = true;       // The record may have what is not in force.
+};
+
+}  // namespace hearsay
