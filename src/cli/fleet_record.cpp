@@ -18,7 +18,7 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
   for (const Entry& entry : in_force) {
     const auto place = std::ranges::lower_bound(listed, entry.id, {}, &Entry::id);
     if (place == listed.end() || place->id != entry.id) {
-      listed.insert(place, entry);
+      listed.insert(place, later_of(entry, entry));
     } else if (place->name == entry.name) {
       *place = later_of(entry, *place);
     } else {
@@ -35,7 +35,9 @@ Exit show(const ViewOptions& options) {
   const Names names(options.fleet, options.machine);
   const std::uint64_t entry = observe(names)->status().metric("record_entry");
   if (entry == 0) warn("the fleet has no record yet, so this is what the agent's own file says");
-  fmt::print("{}", format_fleet(file.with_entries_of(names.fleet()), options.fleet));
+  Fleet fleet = file.with_entries_of(names.fleet());
+  for (MachineEntry& machine : fleet.machines) machine.witness &= !machine.retired;
+  fmt::print("{}", format_fleet(fleet, options.fleet));
   return Exit::ok;
 }
 

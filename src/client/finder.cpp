@@ -178,6 +178,7 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
   const std::vector<std::string> here = folders();
   const std::string* asked = nullptr;
   std::optional<Error> obstacle;
+  std::uint16_t moves = 0;
   for (const std::string& folder : here) {
     Result<LocalAgent> agent = open(folder);
     if (!agent) continue;
@@ -185,6 +186,7 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
     const NameTable::Entry* entry = agent->names->worker(worker);
     if (entry == nullptr) continue;
     if (entry->retired()) return no_such_worker(worker, true);
+    moves = std::max(moves, entry->moves);
     const std::string home = agent->names.machine_name(entry->machine);
     if (!hosts(*agent, worker)) {
       unmap(agent);
@@ -204,8 +206,14 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
       return agent;
     }
   }
+  const WorkerEntry* listed = hints() ? hints()->worker(worker) : nullptr;
+  if (obstacle && listed != nullptr && listed->moves > moves) {
+    return fail(Errc::no_agent, fmt::format("the fleet has not yet taken up the move of worker {} "
+                                            "in {}: the agent's log may say why",
+                                            worker, file_.native()));
+  }
   if (obstacle) return fail(*obstacle);
-  if (const WorkerEntry* listed = hints() ? hints()->worker(worker) : nullptr) {
+  if (listed != nullptr) {
     if (auto home = open(hints()->machine(listed->machine)->name); !home) return home;
   }
   Result<LocalAgent> any = asked != nullptr ? open(*asked) : first_of(here);

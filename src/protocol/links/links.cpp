@@ -338,7 +338,7 @@ void Links::on_reload() {
     // dials new ones itself, so that it can hand its copies on.
     if (link->stage != Link::Stage::open) {
       close(*link);
-    } else if (before != digest_) {
+    } else if (before != digest_ && !context_.has_record) {
       put_names(link->control, context_.fleet, context_.has_record);
       link->send_by(context_.now);
     }

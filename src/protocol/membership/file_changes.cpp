@@ -42,7 +42,7 @@ Result<> add_change(const WorkerEntry& listed, const FleetRecord& record, Change
   }
   WorkerEntry wanted = later_of(recorded, listed);
   const bool takes_over = std::exchange(wanted.takes_over, false);
-  if (wanted != recorded || (takes_over && record.is_held(*found)))
+  if (wanted != recorded || (takes_over && (record.is_held(*found) || found->revision == 1)))
     changes.emplace_back(EditWorker{found->revision, wanted, takes_over});
   return {};
 }
@@ -54,6 +54,15 @@ Result<FileChanges> try_out(Changes changes, const FleetRecord& record) {
   FileChanges tried{std::move(changes), record};
   for (const std::optional<ChangeRefusal>& refusal : apply_entry(tried.result, entry).refusals) {
     if (refusal) return contradiction(refusal->reason);
+  }
+  // Not a rule for each change, since one file may hand an address from machine to machine.
+  for (const MachineEntry& added : tried.result.machines) {
+    if (added.retired || record.machines.find(added.id) != nullptr) continue;
+    for (const MachineEntry& other : tried.result.machines) {
+      if (!other.retired && other.id != added.id && other.address == added.address)
+        return contradiction(
+            fmt::format("machine {} has the address {} already", other.name, other.address));
+    }
   }
   return tried;
 }

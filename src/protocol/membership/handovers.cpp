@@ -8,6 +8,21 @@ Handovers::Handovers(Context& context, RecordService& record, IsTakenOver is_tak
   record.listen([this](const RecordNews& news) { follow(news); });
 }
 
+std::optional<MachineId> Handovers::holder_of(const RecordedWorker& worker) const {
+  const FleetRecord& record = record_.current();
+  if (worker.retired) return std::nullopt;
+  if (record.is_held(worker)) return worker.held_by;
+  // The first entry knows nothing of a move that came before it. The old machine asks to have its
+  // life admitted only once it has that entry, and so has evicted the worker.
+  const Latch<Permit>* place = worker.revision == 1 && worker.machine == context_.self
+                                   ? context_.view.permit(worker.id)
+                                   : nullptr;
+  const Permit permit = place != nullptr ? place->load() : Permit();
+  const RecordedMachine* old = permit.is_held ? record.machines.find(permit.held_by) : nullptr;
+  if (old == nullptr || old->admitted != 0 || old->written_off) return std::nullopt;
+  return old->id;
+}
+
 void Handovers::follow(const RecordNews& news) {
   const FleetRecord& record = record_.current();
   const bool was_lacking =
@@ -15,19 +30,23 @@ void Handovers::follow(const RecordNews& news) {
   context_.stays.newly_moved.clear();
   if (lacks_record_) return;
   const auto note = [&](const RecordedWorker& worker) {
-    const bool is_held = !worker.retired && record.is_held(worker);
+    const std::optional<MachineId> holder = holder_of(worker);
+    const bool is_held = holder.has_value();
     const bool arrives = is_held && worker.machine == context_.self;
     context_.stays.note(worker.id, worker.moves);
-    context_.stays.set_holder(worker.id, arrives ? worker.held_by : std::nullopt);
+    context_.stays.set_holder(worker.id, arrives ? holder : std::nullopt);
     if (worker.machine == context_.self && !is_held && worker.moves != 0 &&
         worker.revision == record.entry && record.entry != 1)
       context_.stays.newly_moved.insert(worker.id);
-    if (arrives || (is_held && worker.held_by == context_.self)) {
+    if (arrives || holder == context_.self) {
       moving_.insert(worker.id);
     } else {
       moving_.erase(worker.id);
     }
   };
+  for (const WorkerId id : std::exchange(moving_, {})) {
+    if (const RecordedWorker* worker = record.workers.find(id)) note(*worker);
+  }
   for (const WorkerId id : news.workers) note(*record.workers.find(id));
   if (news.is_all_new || was_lacking || !news.machines.empty())
     std::ranges::for_each(record.workers, note);

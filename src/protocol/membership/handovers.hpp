@@ -26,6 +26,7 @@ class Handovers {
   void update();
 
  private:
+  [[nodiscard]] std::optional<MachineId> holder_of(const RecordedWorker& worker) const;
   void follow(const RecordNews& news);
   [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
 

@@ -35,7 +35,7 @@ Fleet members_of(const FleetRecord& record) {
   Fleet fleet{.machines = {record.machines.begin(), record.machines.end()},
               .workers = {record.workers.begin(), record.workers.end()}};
   for (MachineEntry& machine : fleet.machines)
-    machine.witness = record.witnesses.contains(machine.id) && !machine.retired;
+    machine.witness = record.witnesses.contains(machine.id);
   return fleet;
 }
 
@@ -167,7 +167,11 @@ void Steward::review_file() {
       ++proposals_;
       record_.propose(std::move(change), context_.now + kProposeFor, [this](const auto& outcome) {
         const bool is_made = outcome.kind == ChangeOutcome::Kind::made;
-        if (--proposals_ == 0) review_at_ = context_.now + (is_made ? 0 : kTick);
+        const bool is_stuck = outcome.kind == ChangeOutcome::Kind::refused &&
+                              outcome.refusal.cause != ChangeRefusal::Cause::outdated &&
+                              outcome.refusal.cause != ChangeRefusal::Cause::taken;
+        if (--proposals_ == 0)
+          review_at_ = context_.now + (is_made ? 0 : is_stuck ? kRetryAfter : kTick);
         if (is_made || outcome.refusal.cause == ChangeRefusal::Cause::outdated) return;
         explain_delay(outcome);
       });
@@ -192,10 +196,9 @@ void Steward::explain_delay(const ChangeOutcome& outcome) {
   }
   explain_at_ = context_.now + 60 * kSecond;
   context_.warn("the fleet file's changes wait, since " +
-                (is_out_of_reach
-                     ? outcome.refusal.reason
-                     : "too few witnesses can vote: start them, retire and write off those that "
-                       "are gone, or if most are, run hearsay fleet recover"));
+                (is_out_of_reach ? outcome.refusal.reason : "too few witnesses can vote") +
+                ": start those that are away, retire and write off any that is gone, or if most "
+                "are, run hearsay fleet recover");
 }
 
 void Steward::update() {
