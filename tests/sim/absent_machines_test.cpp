@@ -327,12 +327,14 @@ TEST_P(Newcomer, AMovedWorkerSavesNothingThatItsOldHomeWouldNotKnowToMiss) {
   ++fleet.workers[0].moves;
   for (const std::size_t machine : {1UL, 2UL, last}) rig.computers[machine].install(fleet);
   rig.run_for(2 * kSecond);
-  const auto worker = publish_on(rig.computers[1], 0);
-  rig.run_for(5 * kSecond);
-  expect_not_missed(*worker, 0);
+  {
+    WorkerProcess early(rig.computers[1], 0);
+    EXPECT_FALSE(rig.run_until([&] { return early.try_open(); }, 5 * kSecond));
+  }
 
   mend_between({1, 2, last}, rest);
   install(fleet);
+  const auto worker = publish_on(rig.computers[1], 0);
   const StateWriter& state = worker->endpoint().state();
   EXPECT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
 }

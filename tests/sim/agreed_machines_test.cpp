@@ -8,7 +8,7 @@ namespace {
 
 using LookalikesOfFourWithThreeWitnesses = Lookalikes<4, 3>;
 
-// m0's clone saves beyond the cut, and the near side changes the file.
+// m0's clone tries to save beyond the cut, and the near side changes the file.
 template <std::size_t MachineCount, std::size_t WitnessCount>
 class ClonedBeyondACut : public Lookalikes<MachineCount, WitnessCount> {
  protected:
@@ -18,8 +18,7 @@ class ClonedBeyondACut : public Lookalikes<MachineCount, WitnessCount> {
       (machine < MachineCount / 2 ? near : far).insert(machine);
     this->part(near, far);
     const std::size_t clone = this->start_beyond(near, 0, file);
-    saved = this->save_on(clone);
-    ASSERT_TRUE(saved.known());
+    saved = std::max(this->first, this->save_on(clone));
     far.insert(clone);
   }
   void add_machine(bool is_witness) {
@@ -75,8 +74,7 @@ TEST_F(LookalikesOfFourWithThreeWitnesses, ClonesThatStartAsACutBeginsGiveNobody
   const std::size_t other = start_beyond({2, 3, clone}, 3, first_file());
   give(file, {2, 3, clone});
   give(first_file(), {0, 1, other});
-  const Stamp saved = save_on(0);
-  ASSERT_TRUE(saved.known());
+  const Stamp saved = std::max(first, save_on(0));
   for (int count = 0; count < 5; ++count, rig.run_for(kSecond))
     for (const std::size_t asker : {2UL, 3UL, clone}) expect_not_denied(asker, 0, saved);
 }
@@ -86,12 +84,11 @@ TEST_F(LookalikesOfSeven, FourWithTheOriginalsOfTwoClonesVouchForNothing) {
   const Machines far{0, 1, 3, 4};
   part({2, 5, 6}, far);
   start_beyond(far, 1, first_file());
-  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
-  ASSERT_TRUE(saved.known());
+  const Stamp saved = std::max(first, save_on(start_beyond(far, 0, first_file())));
   for (const std::size_t asker : far) expect_not_denied(asker, 0, saved);
 }
 
-TEST_F(LookalikesOfThree, ADeadMachineIsSwappedForANewOneWithoutAWriteOff) {
+TEST_F(LookalikesOfThree, ADeadMachineIsSwappedForANewOneOnceItIsWrittenOff) {
   const Stamp saved = save_on(0);
   power_off({2});
   rig.run_for(3 * kSecond);
@@ -100,7 +97,9 @@ TEST_F(LookalikesOfThree, ADeadMachineIsSwappedForANewOneWithoutAWriteOff) {
   rig.run_for(6 * kSecond);
   start_added(file);
   file.machines[3].witness = true;
-  for (const Fleet& next : {file, with_retirements(file, {2}, 0)}) {
+  Fleet last = with_retirements(file, {2}, 0);
+  last.machines[2].written_off = true;
+  for (const Fleet& next : {file, last}) {
     rig.run_for(6 * kSecond);
     expect_sure(1, 0, saved);
     install(next);
@@ -143,8 +142,7 @@ TEST_P(MissedGrowth, HidesNoClone) {
   Machines far{3, 4, start_beyond(near, 5, file), start_beyond(near, 6, file)};
   const std::size_t clone = start_beyond(near, 0, file);
   far.insert(clone);
-  const Stamp saved = save_on(clone);
-  ASSERT_TRUE(saved.known());
+  const Stamp saved = std::max(first, save_on(clone));
   rig.run_for(kSecond);
   power_off(far);
   for (const std::size_t machine : {5, 7}) near.insert(start_beyond(far, machine, file));

@@ -28,14 +28,12 @@ TEST_F(FilesOfSevenWithThreeWitnesses, ARetiredMajorityBehindACutVouchesForNothi
   Fleet file = with_move(first_file(), 0, 3);
   install(file);
   ASSERT_TRUE(opens_on(0, 3));
-  publish_and_wait(0, "first");
+  const Stamp saved = publish_and_wait(0, "first");
   rig.run_for(3 * kSecond);
   part({0, 1, 2}, {3, 4, 5, 6});
   give(with_retirements(file, {3, 4, 5, 6}, 0), {0, 1, 2});
-  ASSERT_TRUE(opens_on(0, 0));
-  const Stamp saved = publish_and_wait(0, "second");
-  rig.run_for(3 * kSecond);
-  expect_not_denied(4, 0, saved);
+  EXPECT_FALSE(opens_on(0, 0));
+  for (const std::size_t asker : {0, 4}) expect_not_denied(asker, 0, saved);
 }
 
 TEST_F(FilesOfThree, AMoveSavesNothingWhileItsOldHomeHasAMajorityOfTheOldFile) {
@@ -46,19 +44,17 @@ TEST_F(FilesOfThree, AMoveSavesNothingWhileItsOldHomeHasAMajorityOfTheOldFile) {
   rig.run_for(5 * kSecond);
   part({0, 1}, {2, 3, 4});
   give(with_move(file, 0, 3), {2, 3, 4});
-  ASSERT_TRUE(opens_on(0, 3));
-  const Stamp stamp = publish(0, "second");
-  if (is_copied_within(0, 5 * kSecond)) expect_not_denied(1, 0, stamp);
+  EXPECT_FALSE(opens_on(0, 3));
   for (const std::size_t one : {0, 1}) {
     for (const std::size_t other : {2, 3, 4}) rig.mend(rig.computers[one], rig.computers[other]);
   }
   install(with_move(file, 0, 3));
-  EXPECT_TRUE(is_copied_within(0, 10 * kSecond));
-  expect_sure(1, 0, stamp);
+  ASSERT_TRUE(opens_on(0, 3));
+  expect_sure(1, 0, publish_and_wait(0, "second"));
 }
 
 TEST_F(FilesOfFive, MachinesAddedBehindACutAreNotDeniedByTheOtherSide) {
-  publish_and_wait(0, "first");
+  const Stamp saved = publish_and_wait(0, "first");
   rig.run_for(3 * kSecond);
   const Fleet file = with_machines(first_file(), 8);
   part({0, 1}, {2, 3, 4});
@@ -66,7 +62,8 @@ TEST_F(FilesOfFive, MachinesAddedBehindACutAreNotDeniedByTheOtherSide) {
   start_added(file);
   part({5, 6, 7}, {2, 3, 4});
   rig.run_for(8 * kSecond);
-  const Stamp saved = publish_and_wait(0, "second");
+  publish(0, "second");
+  EXPECT_FALSE(is_copied_within(0, 5 * kSecond));
   expect_not_denied(3, 0, saved);
 }
 

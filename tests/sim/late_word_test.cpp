@@ -55,7 +55,7 @@ TEST_F(LateWordOfSix, RetiredMachinesAreNoKeepersHoweverFewAreLeft) {
 }
 
 TEST_F(LateWordOfThree, EmptyDisksDoNotAgreeToAChangeOfWitnesses) {
-  publish_and_wait(0, "first");
+  const Stamp saved = publish_and_wait(0, "first");
   Fleet file = with_machines(first_file(), 5);
   install(file);
   rig.run_for(8 * kSecond);
@@ -64,9 +64,8 @@ TEST_F(LateWordOfThree, EmptyDisksDoNotAgreeToAChangeOfWitnesses) {
   rig.run_for(10 * kSecond);
   part({0, 1, 2}, {3, 4, 5, 6});
   give(with_move(file, 0, 3), {3, 4, 5, 6});
-  ASSERT_TRUE(opens_on(0, 3));
-  const Stamp stamp = publish(0, "second");
-  if (is_copied_within(0, 10 * kSecond)) expect_not_denied(0, 0, stamp);
+  EXPECT_FALSE(opens_on(0, 3));
+  for (const std::size_t asker : {0, 3}) expect_not_denied(asker, 0, saved);
 }
 
 TEST_F(LateWordOfEight, AKeeperDoesNotPassForNeverStartedWhileItsFloorIsOnItsWay) {

@@ -10,7 +10,7 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
  protected:
   void SetUp() override {
     Saved::SetUp();
-    this->publish_and_wait(0, "first");
+    first = this->publish_and_wait(0, "first");
   }
   // Starts a computer with an empty disk, which cannot reach `far`. Returns its index.
   std::size_t start_beyond(const Machines& far, std::size_t machine, const Fleet& file) {
@@ -34,7 +34,7 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
     return file;
   }
   Stamp save_on(std::size_t computer) {
-    EXPECT_TRUE(this->opens_on(0, computer, 10 * kSecond));
+    if (!this->opens_on(0, computer, 10 * kSecond)) return {};
     const Stamp stamp = this->publish(0, "second");
     return this->is_copied_within(0, 15 * kSecond) ? stamp : Stamp{};
   }
@@ -42,7 +42,7 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
   Stamp expect_no_save_denied(std::size_t computer, std::size_t asker) {
     const Stamp saved = save_on(computer);
     this->rig.run_for(3 * kSecond);
-    this->expect_not_denied(asker, 0, saved);
+    this->expect_not_denied(asker, 0, std::max(first, saved));
     return saved;
   }
   void expect_sure_of_a_save(std::size_t computer, std::size_t asker) {
@@ -50,6 +50,8 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
     ASSERT_TRUE(saved.known());
     this->expect_sure(asker, 0, saved);
   }
+
+  Stamp first;
 };
 
 using LookalikesOfThree = Lookalikes<3, 3>;

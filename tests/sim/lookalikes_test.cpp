@@ -1,7 +1,5 @@
 // Cuts with a majority on each side. Machines cannot tell one from deaths, so these show when they
 // must wait, and that they do not wait otherwise.
-#include <gtest/gtest-spi.h>
-
 #include "sim/lookalikes_fixture.hpp"
 
 namespace hearsay::sim {
@@ -51,13 +49,10 @@ TEST_F(LookalikesOfSeven, ARetirementBehindACutGivesTheOriginalNoMajority) {
   give(with_retirements(first_file(), {5, 6}, 0), far);
   rig.run_for(kSecond);
   part({1, 2, 5, 6}, far);
-  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
-  ASSERT_TRUE(saved.known());
-  expect_not_denied(3, 0, saved);
+  EXPECT_FALSE(expect_no_save_denied(start_beyond(far, 0, first_file()), 3).known());
 }
 
-// The file has settled although one witness never got it.
-TEST_F(LookalikesOfFive, OnceItHasGrownAWitnessCanBootAndSaveWithTwoOthersDown) {
+TEST_F(LookalikesOfFive, OnceItHasGrownAWitnessThatBootsWithTwoOthersDownAwaitsThem) {
   power_off({4});
   const Fleet file = with_machines(first_file(), 7);
   give(file, {0, 1, 2, 3});
@@ -86,17 +81,14 @@ TEST_F(LookalikesOfFive, ThreeEmptyDisksDoNotShowThatTheOtherTwoNeverStarted) {
 }
 
 // To the five, two machines are down. To the two, five have died.
-TEST_F(LookalikesWithThreeWitnesses, TwoWitnessesCanGiveUpTheRestWhichThenDenyNothing) {
+TEST_F(LookalikesWithThreeWitnesses, TwoWitnessesCannotGiveUpTheRestByTheFileAlone) {
   const Machines far{2, 3, 4, 5, 6};
   part({0, 1}, far);
   Fleet file = with_retirements(first_file(), far, 0);
   for (const std::size_t machine : far) file.machines[machine].written_off = true;
   give(file, {0, 1});
   rig.run_for(3 * kSecond);
-  const Stamp saved = save_on(0);
-  ASSERT_TRUE(saved.known());
-  expect_sure(1, 0, saved);
-  expect_not_denied(4, 0, saved);
+  EXPECT_FALSE(expect_no_save_denied(0, 4).known());
 }
 
 // To m0, m1 and the new m2, it is a fleet of three in which two disks were replaced.
@@ -109,7 +101,7 @@ TEST_F(LookalikesOfThree, WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive) 
   const Machines far{2, 3, 4, 5, 6};
   part({1}, far);
   start_beyond(far, 2, first_file());
-  EXPECT_TRUE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
+  EXPECT_FALSE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
 }
 
 TEST_F(LookalikesOfFive, TwoClonedWitnessesSplitNoFleet) {
@@ -218,15 +210,16 @@ TEST_F(LookalikesOfNine, OriginalsThatRetireTheirClonesNeighboursVouchForNothing
   part({2, 5, 6, 7, 8}, far);
   give(with_retirements(first_file(), {5, 6, 7, 8}, 0), far);
   start_beyond(far, 3, first_file());
-  EXPECT_TRUE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
+  EXPECT_FALSE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
 }
 
-TEST_F(LookalikesOfFive, TwoSaveAgainOnceTheDeadAreWrittenOff) {
+TEST_F(LookalikesOfFive, TwoSaveAgainOnceTheDeadAreWrittenOffAndTheFleetIsRecovered) {
   const Machines dead{0, 3, 4};
   power_off(dead);
   Fleet file = retire_in_turn(dead, 1, {1, 2});
   for (const std::size_t machine : dead) file.machines[machine].written_off = true;
   give(file, {1, 2});
+  recover_on(1);
   expect_sure_of_a_save(1, 2);
 }
 
@@ -309,13 +302,12 @@ TEST_F(LookalikesOfThree, OnceGrownToSevenAnyTwoMayBeDown) {
 }
 
 // To the five on this side, three dead witnesses were replaced as the manual says.
-// Expected to fail: journal/bugs/living-witnesses-given-up.md
 TEST_F(LookalikesOfFive, AMajorityThatIsReplacedWhileItRunsSplitsNoFleet) {
   const Machines far{0, 3, 4};
   part({1, 2}, far);
   for (const std::size_t machine : {3, 4}) start_beyond(far, machine, first_file());
   const std::size_t clone = start_beyond(far, 0, first_file());
-  EXPECT_NONFATAL_FAILURE(expect_no_save_denied(clone, 4), "vouches");
+  expect_no_save_denied(clone, 4);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Machines that lose power and disks, for tests of promise 8.
 #pragma once
 
+#include "protocol/record/record_service.hpp"
 #include "sim/published_fixture.hpp"
 
 namespace hearsay::sim {
@@ -20,7 +21,16 @@ class Saved : public Published {
     cut_power(machine);
     rig.computers[machine].disk.copies.replace(std::move(image));
   }
+  // As `hearsay fleet recover` does.
+  void recover_on(std::size_t machine) {
+    rig.computers[machine].agent()->use_record(
+        [](RecordService& record) { EXPECT_TRUE(record.recover()); });
+  }
   bool is_safe_to_stop(std::size_t machine) {
+    const Computer& computer = rig.computers[machine];
+    const MachineEntry& entry = *computer.in_force().machine(computer.machine());
+    if (computer.fleet.machine(entry.id)->retired && (!entry.retired || entry.witness))
+      return false;
     return rig.computers[machine].serving() && metrics(machine).copies_lacking == 0 &&
            metrics(machine).copies_awaited == 0 && metrics(machine).pledges_awaited == 0;
   }

@@ -189,7 +189,7 @@ class SavedOnTwo : public Saved {
   SavedOnTwo() : Saved(make_fleet(2, 2)) {}
 };
 
-TEST_F(SavedOnTwo, AddedMachinesDoNotCatchUpBeforeTheFirstTwoKnowOfThem) {
+TEST_F(SavedOnTwo, AddedMachinesDenyNothingThatTheFirstTwoSaved) {
   const Stamp stamp = publish_and_wait(0, "precious");
   Fleet fleet = rig.computers[0].fleet;
   rig.workers.clear();
@@ -201,7 +201,7 @@ TEST_F(SavedOnTwo, AddedMachinesDoNotCatchUpBeforeTheFirstTwoKnowOfThem) {
   cut_power(0);
   cut_power(1);
   rig.run_for(2 * kSecond);
-  EXPECT_EQ(require_version(fetch(2, 0)).error().code, Errc::out_of_reach);
+  EXPECT_EQ(fetch(2, 0).stamp, stamp);
 
   install(fleet);
   boot(0);
@@ -338,6 +338,9 @@ class RetiredAway : public Saved {
 
 TEST_F(RetiredAway, TheyAreMissedUntilTheyAreWrittenOff) {
   retire_keepers();
+  // They were most of the witnesses too.
+  recover_on(heir);
+  rig.run_for(5 * kSecond);
   reboot_the_rest();
   EXPECT_EQ(require_version(fetch(heir, 0)).error().code, Errc::out_of_reach);
   for (MachineEntry& machine : fleet.machines) machine.written_off = machine.retired;

@@ -67,31 +67,31 @@ TEST_F(StaleWordOfThree, ADiskThatIsReplacedWithoutARebootRemembersNoClone) {
 }
 
 TEST_F(StaleWordOfThree, ADiskThatIsReplacedWithoutARebootShowsNoMachineNeverToHaveRun) {
+  const Stamp saved = publish_and_wait(0, "first");
   stop_agents({2});
   Fleet file = with_move(with_machines(first_file(), 5), 0, 3);
   install(file);
   start_added(file);
   rig.run_for(5 * kSecond);
-  ASSERT_TRUE(opens_on(0, 3));
-  const Stamp saved = publish_and_wait(0, "on m3, m4 and one more");
-  rig.run_for(5 * kSecond);
-  ASSERT_TRUE(std::ranges::includes(keeping(), Machines{3, 4}));
+  EXPECT_FALSE(opens_on(0, 3)) << "a fleet of three grows only with all three";
   stop_agents({0, 1, 3, 4});
   for (const std::size_t machine : {0, 1}) empty_disk(machine);
   start_agents({0, 1, 2});
   expect_never_denied(0, saved);
 }
 
-TEST_F(StaleWordOfThree, TwoCopiesSaveNothingUntilMostMachinesKnowThatTheFleetHasShrunk) {
+TEST_F(StaleWordOfThree, WhatTwoCopiesSaveIsNotDeniedByMachinesThatLackTheFile) {
   publish_and_wait(0, "first");
   stop_agents({2});
   const Fleet file = with_retirements(first_file(), {2}, 0);
   give(file, {0});
   rig.run_for(2 * kSecond);
-  publish(0, "second");
-  EXPECT_FALSE(is_copied_within(0, 10 * kSecond)) << "m1 and m2 would count on three";
-  give(file, {1});
-  EXPECT_TRUE(is_copied_within(0, 6 * kSecond));
+  const Stamp saved = publish_and_wait(0, "second");
+  stop_agents({0, 1});
+  rig.computers[1].disk.copies.replace({});
+  start_agents({1, 2});
+  expect_never_denied(1, saved);
+  expect_never_denied(2, saved);
 }
 
 // m3 and m4 hold the pledge that m1 made while m0 and m2 were down. Only m5 hears it end.

@@ -140,7 +140,8 @@ void OwnNotice::count() {
   const bool do_most_know = boot.do_most_know();
   const bool rules_out_others =
       are_the_rest_too_few() || (do_witnesses_know_boot() && allows_for_second_clone());
-  if (do_most_know && rules_out_others) dealings().is_boot_known.store(true);
+  if (do_most_know && rules_out_others && !context_.is_stand_in)
+    dealings().is_boot_known.store(true);
   const bool do_enough_know =
       (lack_moves == boot.never_started || 2 * lack_moves <= boot.members) &&
       do_witnesses_know_moves();
@@ -163,6 +164,7 @@ bool OwnNotice::may_still_vouch(MachineId machine) const {
 }
 
 void OwnNotice::tick() {
+  is_count_due_ |= std::exchange(was_stand_in_, context_.is_stand_in) && !context_.is_stand_in;
   if (dealings().is_boot_known && are_moves_known() && !is_count_due_) return;
   for (const MachineEntry& machine : context_.fleet.machines) {
     const Taken taken = entry_for(taken_, machine.id);

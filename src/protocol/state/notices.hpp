@@ -74,6 +74,7 @@ class OwnNotice final : Requester {
   std::uint64_t number_ = 0;
   std::vector<Taken> taken_;                       // By machine, within its present session.
   std::map<MachineId, WitnessSets> witness_sets_;  // Of the takers that had anything to tell.
+  bool was_stand_in_ = false;
   bool is_count_due_ = false;
   Time enough_since_ = kEndOfTime;  // When enough machines came to have the moves.
   Time warn_at_ = 0;                // 0 unless the boot is being waited for.
