@@ -95,15 +95,11 @@ TEST_F(LookalikesOfThree, ADeadMachineIsSwappedForANewOneOnceItIsWrittenOff) {
   Fleet file = with_machines(first_file(), 4);
   install(file);
   rig.run_for(6 * kSecond);
+  expect_sure(1, 0, saved);
+  file = with_retirements(file, {2}, 0);
+  file.machines[2].written_off = true;
+  install(file);
   start_added(file);
-  file.machines[3].witness = true;
-  Fleet last = with_retirements(file, {2}, 0);
-  last.machines[2].written_off = true;
-  for (const Fleet& next : {file, last}) {
-    rig.run_for(6 * kSecond);
-    expect_sure(1, 0, saved);
-    install(next);
-  }
   rig.run_for(6 * kSecond);
   expect_sure(3, 0, saved);
 }
@@ -223,7 +219,7 @@ TEST_F(LookalikesOfSeven, AnyFiveSaveAfterAPowerLoss) {
   }
 }
 
-TEST_F(LookalikesOfSeven, AFleetThatBootsWithOneMoreMachineSavesWithoutTwoWitnesses) {
+TEST_F(LookalikesOfSeven, AFleetThatBootsWithOneMoreMachineSavesOnceItsWitnessesAreBack) {
   // A new fleet stores its agreement within seconds. One that loses it waits for every machine.
   const auto has_stored_agreement = [](const Computer& computer) {
     Floors floors;
@@ -237,6 +233,9 @@ TEST_F(LookalikesOfSeven, AFleetThatBootsWithOneMoreMachineSavesWithoutTwoWitnes
   install(file);
   for (const std::size_t machine : {0, 1, 2, 5, 6}) boot(machine);
   start_added(file);
+  // The record takes the new machine only once all of its witnesses are back.
+  expect_no_save_denied(0, 6);
+  for (const std::size_t machine : {3, 4}) boot(machine);
   EXPECT_TRUE(save_on(0).known());
 }
 

@@ -299,11 +299,7 @@ TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
   install(fleet);
   rig.run_for(15 * kSecond);
   for (const std::size_t machine : machines) cut_power(machine);
-  // Two of the four witnesses that are left are down, until a fifth is added.
-  EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::out_of_reach);
-  for (MachineEntry& machine : fleet.machines) machine.witness = !machine.retired;
-  install(fleet);
-  rig.run_for(kSecond);
+  // Two witnesses are down, but the fleet has seated a fifth by itself.
   EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::empty);
 }
 

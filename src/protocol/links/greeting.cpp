@@ -134,7 +134,9 @@ Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays, bool is_recor
     if (!is_recorded && moves == mine->moves + kOnlyInFile && machine != mine->machine) {
       return refuse("its fleet file puts worker " + mine->name + " on another machine");
     }
-    if (moves > mine->moves && moves < kOnlyInFile) moved.emplace_back(mine->id, moves);
+    // Once there is a record, a file's own count is no news, since the record may refuse it.
+    if (moves % kOnlyInFile > mine->moves && (moves < kOnlyInFile || !is_recorded))
+      moved.emplace_back(mine->id, moves % kOnlyInFile);
   }
   if (!in.ok()) return refuse("its list of names is malformed");
   for (const auto& [worker, moves] : moved) stays.note(worker, moves);

@@ -126,12 +126,16 @@ Fleet Steward::wanted_fleet() const {
   Fleet fleet = with_members(file_, members_of(record), context_.self);
   // The first entry may come from an older file than the one that a worker has opened by.
   for (const WorkerEntry& worker : file_.workers) {
-    if (worker.machine != context_.self || record.workers.find(worker.id) != nullptr ||
-        record.workers.find(worker.name) != nullptr) {
-      continue;
-    }
+    const WorkerEntry* recorded = record.workers.find(worker.id);
+    if (worker.machine != context_.self || recorded != record.workers.find(worker.name)) continue;
     const Latch<Permit>* permit = context_.view.permit(worker.id);
-    if (permit != nullptr && permit->load().incarnation != 0) insert_by_id(fleet.workers, worker);
+    const Incarnation last = permit != nullptr ? permit->load().incarnation : 0;
+    if (last == 0 || last >> kMovesShift != worker.moves) continue;
+    if (recorded == nullptr) {
+      insert_by_id(fleet.workers, worker);
+    } else if (recorded->moves < worker.moves && !recorded->retired) {
+      *std::ranges::find(fleet.workers, worker.id, &WorkerEntry::id) = worker;
+    }
   }
   return fleet;
 }
