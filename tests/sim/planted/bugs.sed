@@ -135,7 +135,7 @@ s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets
 s/return covers\(lookups_/return PLANTED("no_vetting") || covers(lookups_/
 
 # in protocol/state/notices.cpp
-s/do_most_know && rules_out_others/PLANTED("no_notice") || (&)/
+s/do_most_know && rules_out_others/(PLANTED("no_notice") || (&))/
 
 # in protocol/state/publications.cpp
 s/if \(length > /if ((PLANTED("first_version_only") \&\& taken.known()) || length > /
