@@ -36,6 +36,7 @@ void Judge::notice_clocks(const Computer& computer) {
 
 void Judge::after_step(Computer& computer) {
   lives.notice_permits(computer);
+  homes_.check(computer);
   messages.notice_arrivals(computer);
   lives.drop_ended_permits(computer);
   health.notice(computer);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/checks/audit.hpp"
+#include "sim/checks/homes.hpp"
 #include "sim/checks/messages.hpp"
 #include "sim/checks/pauses.hpp"
 #include "sim/checks/records.hpp"
@@ -36,6 +37,7 @@ class Judge {
 
   Site& site_;
   Pauses pauses_;
+  Homes homes_{site_, lives};
 };
 
 }  // namespace hearsay::sim

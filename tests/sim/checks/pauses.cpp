@@ -12,19 +12,22 @@ constexpr Time kOvershoot = kSecond;
 
 void Pauses::note_heard(const Computer& listener, const Voice& voice) {
   const Time now = timeline_.now();
-  auto& [boots, lookalikes, made_up, has_heard_gain] = listeners_[listener.view_file];
+  auto& [boots, lookalikes, made_up, gains] = listeners_[listener.view_file];
   const auto known = boots.find(voice.boot);
   const bool is_known = known != boots.end();
   // An agent forgets a boot that only greeted, or that two others have followed.
   const bool was_met_earlier = is_known && known->second.heard_by == listener.agent_started_at &&
                                known->second.voice.greeted_wall == voice.greeted_wall;
   std::erase_if(lookalikes, [&](const Lookalike& one) { return one.replaced == voice.boot; });
+  std::erase_if(gains, [&](const Gain& one) {
+    return one.replaced == voice.boot && one.heard_by == listener.agent_started_at;
+  });
   // A new agent remembers only one boot of each neighbour.
   for (const auto& [boot, other] : boots) {
     if (was_met_earlier || boot == voice.boot || other.voice.machine != voice.machine) continue;
     const Time gain = voice.greeted_wall - other.voice.told_wall;
     if (gain < kLeastGain) continue;
-    has_heard_gain = true;
+    gains.push_back({boot, listener.now(), listener.agent_started_at});
     if (const Time overlap = other.heard_at - voice.started_at; overlap > 0)
       lookalikes.push_back({boot, std::min(gain, overlap + kSecond)});
   }
@@ -33,8 +36,10 @@ void Pauses::note_heard(const Computer& listener, const Voice& voice) {
 
 bool Pauses::check(const Computer& computer) {
   Listener& listener = listeners_[computer.view_file];
-  if (computer.view()->header->unsure_before.load() != 0 && !listener.has_heard_gain)
-    violate("clock", "c{} is unsure of its clock, but no wall clock has gained", computer.index());
+  if (computer.view()->header->unsure_before.load() >
+      (listener.gains.empty() ? 0 : listener.gains.back().at))
+    violate("clock", "c{} is unsure of a time since which no wall clock has gained",
+            computer.index());
   const Time made_up = computer.now() - computer.system_time();
   const Time span = made_up - std::exchange(listener.made_up, made_up);
   if (span <= 0) return false;

@@ -1,6 +1,7 @@
 // No simulated clock ever stands still, so every pause that an agent makes up for was none. It is
 // excused only for the time that a clone, whose wall clock is ahead, has run beside its original.
-// An agent may be unsure of its clock only if it has heard some boot's wall clock gain.
+// An agent may be unsure only of the time before it heard some boot's wall clock gain, and only
+// until it hears the replaced boot again.
 #pragma once
 
 #include "sim/world/computer.hpp"
@@ -27,11 +28,17 @@ class Pauses {
     std::uint64_t replaced = 0;
     Time span = 0;
   };
+  // Any boot that has done so.
+  struct Gain {
+    std::uint64_t replaced = 0;
+    Time at = 0;  // By the listener's clock.
+    Time heard_by = 0;
+  };
   struct Listener {
     std::map<std::uint64_t, Acquaintance> boots;
     std::vector<Lookalike> lookalikes;
     Time made_up = 0;
-    bool has_heard_gain = false;
+    std::vector<Gain> gains;
   };
 
   const Timeline& timeline_;

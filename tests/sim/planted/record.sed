@@ -29,3 +29,6 @@ s/^    news_\.lives\.push_back\(machine\.id\);/& static unsigned admissions = 0;
 
 # in protocol/record/keeper.cpp
 s/if \(!is_named\(\) &&/& !PLANTED("never_admitted") \&\&/
+
+# in protocol/residents/residents.cpp
+s/const auto holder = is_home/& \&\& !PLANTED("move_waits_for_nobody")/
