@@ -19,19 +19,21 @@ class SplitFleet final : public SavedAmong<MachineCount, WitnessCount> {
   // Says whether some version was saved after the cut.
   bool run() {
     Saved::SetUp();
-    this->publish_and_wait(0, "first");
+    const Stamp first = this->publish_and_wait(0, "first");
     cut_at_random();
     // How many of four changes are made on the side that does not save.
     const std::uint64_t elsewhere = random_.below(4);
     for (auto left = random_.between(1, 16); left != 0; --left) {
       change_something(sides_[random_.below(4) < elsewhere ? 1 : 0]);
       this->rig.run_for(random_.pick({Time{0}, kSecond, 6 * kSecond}));
+      // Long enough for the record to replace the witnesses beyond the cut.
+      if (random_.one_in(32)) this->rig.run_for(70 * kSecond);
     }
     const Stamp saved = save_on(sides_[0]);
     SCOPED_TRACE(fmt::format("{} machines, {} witnesses: {}", MachineCount, WitnessCount,
                              fmt::join(story_, ", ")));
     for (const Computer& asker : this->rig.computers) {
-      if (saved.known() && asker.serving()) this->expect_not_denied(asker.index(), 0, saved);
+      if (asker.serving()) this->expect_not_denied(asker.index(), 0, std::max(first, saved));
     }
     return saved.known();
   }
@@ -117,9 +119,11 @@ class SplitFleet final : public SavedAmong<MachineCount, WitnessCount> {
     tell(side, what, machine);
   }
 
-  void tell(const Side& side, std::string_view what, std::size_t machine) {
+  void tell(Side& side, std::string_view what, std::size_t machine) {
     story_.push_back(fmt::format("{}: {} m{} at {} s", side.name, what, machine,
                                  this->rig.timeline.now() / kSecond));
+    // Each side states that the other is off, or no move across the cut would take effect.
+    side.file.workers[0].takes_over = side.file.workers[0].moves != 0;
     for (const auto& [id, computer] : side.computers) this->give(side.file, {computer});
   }
 
