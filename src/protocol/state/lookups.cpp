@@ -198,7 +198,7 @@ void Lookups::on_answer(MachineId machine, Reader& in) {
   found.source = machine;
   if (found.last.incarnation == question.incarnation)
     lookup.last = std::max(lookup.last, found.last);
-  lookup.newest = std::max(lookup.newest, found.newer);
+  lookup.newest = std::max({lookup.newest, found.newer, found.stamp});
   lookup.is_complete |= answer.is_sure;
   for (const Incarnation incarnation : found.incarnations) lookup.incarnations.add(incarnation);
   const bool is_best = lookup.survey == 0
