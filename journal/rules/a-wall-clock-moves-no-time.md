@@ -19,3 +19,7 @@ A gain of under a second is otherwise ignored, since a hardware clock keeps whol
 
 - Where a neighbour's clock stays wrong, the ages of earlier events stay unknown, as they are after a boot. `silent(t)` is not reliable while the gain could put a worker past `t`. A first version counted running workers too, until their next sign of life, and failed 4 of 200 seeds as `unreliable`.
 - [A pause during an outage](../bugs/early-outage-hides-pause.md), which the guess got right, now has its messages marked and not dropped. Those that were still in a send buffer are not marked, since they carry no time of sending.
+
+## What the simulator found
+
+An agent remembers two boots of a neighbour. A third, heard again on an old link, had no wall clock, so its successor seemed to have gained 57 years. The old guess had hidden that, since any other neighbour's word ended the suspicion.

@@ -1,4 +1,5 @@
 // A pause that only a wall clock suggests is shown, since it can be neither counted nor ruled out.
+#include "protocol/liveness/hidden_pauses.hpp"
 #include "sim/pause_fixture.hpp"
 
 namespace hearsay::sim {
@@ -132,6 +133,22 @@ TEST_P(UnsureTime, ACloneCountsForNoLongerThanItRanBesideItsOriginal) {
   rig.run_for(5 * kSecond);
   EXPECT_LE(made_up(guest), 2 * kSecond);
   EXPECT_GE(made_up(guest) + unsure(guest), 3600 * kSecond);
+}
+
+// Two boots of a machine are remembered, so the first is new again at its next frame.
+TEST(ForgottenBoot, HasNoWallClockForItsSuccessorToGainOn) {
+  constexpr Time kWall = Time{1'800'000'000} * kSecond;
+  const auto view = std::make_unique<ViewHeader>();
+  HiddenPauses pauses(*view, kSecond);
+  const auto hear = [&](std::uint64_t copy, Time now, bool greets) {
+    if (greets) pauses.greet(1, {.copy = copy}, 0, now, kWall + now, now);
+    pauses.observe(1, {.copy = copy}, now, now);
+    pauses.bound(1, 0, 0, now);
+  };
+  for (const int copy : {1, 2, 3}) hear(copy, copy * kSecond, true);
+  hear(1, 4 * kSecond, false);
+  hear(4, 5 * kSecond, true);
+  EXPECT_EQ(view->unsure_before.load(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Machines, UnsureTime, testing::Values(0, 1));

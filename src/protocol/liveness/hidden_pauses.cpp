@@ -80,7 +80,8 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
   wall_clock = std::min(wall_clock, kEndOfTime / 2);
   note_wall_clock(peer, identity, system_clock, wall_clock, now);
   const ClockOffset& before = replaced.offset;
-  if (!is_new || !before.is_known) return;
+  // A boot that was forgotten, and then heard again on an old link, has told no wall clock.
+  if (!is_new || !before.is_known || before.wall_lead == 0) return;
   const Time last_word =
       is_unknown(replaced.spoke_at) ? before.at - kLongestWait : replaced.spoke_at;
   Gain gain{.copy = identity.copy,
