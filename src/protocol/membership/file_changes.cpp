@@ -7,7 +7,7 @@
 namespace hearsay {
 namespace {
 
-using Changes = std::vector<RecordChange>;
+using Proposed = std::vector<RecordChange>;
 
 tl::unexpected<Error> contradiction(std::string_view cause) {
   return fail(Errc::bad_config,
@@ -27,7 +27,7 @@ MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded,
   return wanted;
 }
 
-Result<> add_change(const WorkerEntry& listed, const FleetRecord& record, Changes& changes) {
+Result<> add_change(const WorkerEntry& listed, const FleetRecord& record, Proposed& changes) {
   const RecordedWorker* found = record.workers.find(listed.name);
   if (found == nullptr) {
     changes.emplace_back(AddWorker{listed});
@@ -47,7 +47,7 @@ Result<> add_change(const WorkerEntry& listed, const FleetRecord& record, Change
   return {};
 }
 
-Result<FileChanges> try_out(Changes changes, const FleetRecord& record) {
+Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
   if (changes.empty()) return {};
   RecordEntry entry{.number = record.entry + 1, .follows = record.mark};
   for (const RecordChange& change : changes) entry.proposals.push_back({.change = change});
@@ -70,8 +70,8 @@ Result<FileChanges> try_out(Changes changes, const FleetRecord& record) {
 }  // namespace
 
 Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self) {
-  Changes changes;
-  Changes retirements;  // A machine's workers must leave it first.
+  Proposed changes;
+  Proposed retirements;  // A machine's workers must leave it first.
   for (const MachineEntry& listed : file.machines) {
     const RecordedMachine* found = record.machines.find(listed.name);
     if (found == nullptr) {
