@@ -233,7 +233,9 @@ void Network::reset(LinkId link) {
   if (peer_station(link) == nullptr) return;
   for (const LinkId id : {link, peer_of(link)}) {
     Socket& end = socket(id);
-    if (!end.broken) end.arrived += timeline_.random.below(end.sent - end.arrived + 1);
+    // What waits behind a cut has not got through.
+    if (!end.broken && path_from(id).cuts == 0)
+      end.arrived += timeline_.random.below(end.sent - end.arrived + 1);
     end.broken = true;
     report_closed(id, timeline_.random.spread(10 * kMicrosecond, 20 * kMillisecond));
   }
