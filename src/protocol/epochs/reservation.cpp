@@ -32,7 +32,7 @@ Reservation::Reservation(MachineContext& context, Links& links, Floors floors,
 
 bool Reservation::is_witness(MachineId machine) const {
   const MachineEntry* entry = context_.fleet.machine(machine);
-  return entry != nullptr && entry->witness && !entry->retired;
+  return entry != nullptr && entry->witness;
 }
 
 void Reservation::begin() {
