@@ -1,11 +1,11 @@
 # Witnesses that are given up while they run on behind a cut let that side give an old version as sure
 
 - Rank: 1
-- State: impossible
+- State: fixed
 - Found by: the model that fixed saved state
 - Promises: S3, S4, F16, U11
-- Test: `LookalikesOfFive.AMajorityThatIsReplacedWhileItRunsSplitsNoFleet` in tests/sim/lookalikes_test.cpp, expected to fail
-- Cost: none
+- Test: `LookalikesOfFive.AMajorityThatIsReplacedWhileItRunsSplitsNoFleet`, and `test_only_a_recovery_gives_up_most_of_the_witnesses`
+- Cost: A replaced disk saves nothing while the record cannot change
 
 ## How it showed
 
@@ -16,6 +16,10 @@ On the simulator's rig, m0, m3 and m4 of five were cut off. The operator took th
 Each side has a majority of the witnesses by its own count.
 
 ## Fix
+
+Write-offs and replaced disks count only once the record has them, which it refuses for most of the witnesses. History B below now takes `hearsay fleet recover`. Among three machines, two can still be given up without it.
+
+## Why it was thought impossible
 
 A second model judged the first one's proof. It held only where a majority is given up, and had been used for two witnesses and for plain retirements as well. [Those are fixed](minority-of-witnesses-splits-fleet.md). For the rest no fix is possible. Take three histories.
 

@@ -1,11 +1,11 @@
 # A receiver that is moved while its machine is cut off, or has no agent, can read an old message after its successor has read a later one
 
 - Rank: 2
-- State: impossible
+- State: fixed
 - Found by: an independent tester (a model), core
 - Promises: B4, M1
-- Test: `tests/bugs/moved-receiver-reads-out-of-order.sh`, expected to fail
-- Cost: The manual now names the limit
+- Test: `test_a_moved_worker_opens_only_once_its_old_process_is_evicted` in tests/cli/test_one_file.py
+- Cost: A move off a dead machine takes `--force` or `take_over`
 
 ## How it showed
 
@@ -16,6 +16,10 @@ Message 1 waited in a worker's queue. Its machine was cut off, and the worker wa
 Only the old machine's agent can evict a worker, and a queue is read with no lease.
 
 ## Fix
+
+The successor waits for the old machine's release. The argument below stands: what parts B from C is now the operator's word.
+
+## Why it was thought impossible
 
 None keeps the other promises. Take three runs, each with message 1 in the queue:
 

@@ -1,11 +1,11 @@
 # A move that reached one machine and was taken back stops that worker's saves for good, in silence, through any rolling restart
 
 - Rank: 3
-- State: impossible
+- State: fixed
 - Found by: an independent tester (a model), fixes to saved state
 - Promises: S16
-- Test: tests/bugs/withdrawn-move-stops-saving.sh, expected to fail; `Moved.AMoveThatWasTakenBackIsLoggedAndEndsWithAsManyMoves` in tests/sim/moved_workers_test.cpp
-- Cost: A file that was taken back still evicts the worker that it moved
+- Test: `Moved.AMoveStandsThoughItsOnlyFileIsTakenBack` and `Moved.AMoveThatTheRecordNeverMadeLeavesNoTrace`
+- Cost: A move needs the witnesses
 
 ## How it showed
 
@@ -16,6 +16,10 @@ A file that moved a worker reached one machine, which was then restarted with th
 Agents pass on every move that they have heard of, and nothing lowers it.
 
 ## Fix
+
+Only the record moves a worker, so a move is made everywhere or nowhere. The argument below assumed that only files say whose a move is.
+
+## Why it was thought impossible
 
 None is possible. The first argument was that the new home might be cut off, which does not fit the script: there every machine answers. This one does.
 
