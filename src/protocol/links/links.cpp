@@ -43,7 +43,7 @@ Link* Links::find(LinkId id) const {
 
 Link* Links::dial(MachineId machine, bool errand) {
   const MachineEntry* entry = context_.fleet.machine(machine);
-  if (entry == nullptr || entry->retired) return nullptr;
+  if (entry == nullptr || (entry->retired && !entry->witness)) return nullptr;
   const LinkId id = context_.host.dial(*entry);
   Link& link = *(links_[id] = std::make_unique<Link>(id, context_));
   link.stage = Link::Stage::dialling;
