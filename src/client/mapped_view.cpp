@@ -74,6 +74,7 @@ Result<MappedView> MappedView::open(const Site& site) {
     if (!lock->held_by_another()) return absent();
   }
   if (const auto valid = check_contents(site, *mapping); !valid) return fail(valid.error());
+  mapping->limit_to(View::bytes(View(mapping->data()).header->geometry, kMaxWorkers));
   // Another user may not touch the agent's lock, and goes by its pulse.
   if (const View view(mapping->data());
       is_guest &&

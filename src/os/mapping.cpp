@@ -59,6 +59,10 @@ Mapping::Mapping(Mapping&& other) noexcept
       allocated_(other.allocated_),
       origin_(other.origin_) {}
 
+void Mapping::limit_to(std::size_t reserve) {
+  if (reserve < reserve_ && mremap(data_, reserve_, reserve, 0) != MAP_FAILED) reserve_ = reserve;
+}
+
 Mapping::~Mapping() {
   // In a child these addresses are free, and may hold something else by now.
   if (data_ != nullptr && !origin_.forked()) munmap(data_, reserve_);

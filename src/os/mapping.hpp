@@ -29,6 +29,8 @@ class Mapping {
   [[nodiscard]] bool is_unlinked() const { return os::is_unlinked(file_); }
   // Allocates what it adds to make `bytes`. It never shrinks the file.
   Result<> grow(std::size_t bytes);
+  // Gives back the addresses past so many bytes.
+  void limit_to(std::size_t reserve);
   [[nodiscard]] bool contains(const std::byte* address) const {
     return std::less_equal()(data_, address) && std::less()(address, data_ + reserve_);
   }
