@@ -66,9 +66,13 @@ TEST_F(RecordChanges, ClashesAreRefused) {
   EXPECT_EQ(reason(AddWorker{{.id = 2, .name = "x"}}), "worker x cannot have id 2, which w2 has");
   EXPECT_EQ(reason(AddWorker{make_worker(9, 9)}), "the fleet has no machine with id 9");
   EXPECT_NE(reason(AddWorker{{.id = 9, .name = "../x"}}), "");
-  EXPECT_EQ(reason(AddMachine{{.id = 9, .name = "x", .address = "m1.invalid:7000"}}),
-            "machine m1 has the address m1.invalid:7000 already");
   EXPECT_EQ(reason(FoundFleet{8}), "the fleet has a record already");
+}
+
+TEST_F(RecordChanges, TwoMachinesMaySwapAddresses) {
+  std::array machines{make_machine(0), make_machine(1)};
+  std::swap(machines[0].address, machines[1].address);
+  for (const MachineEntry& machine : machines) EXPECT_EQ(reason(EditMachine{1, machine}), "");
 }
 
 TEST_F(RecordChanges, AMachineTakesNoMoreWorkersThanItsViewHolds) {

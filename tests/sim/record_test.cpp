@@ -68,6 +68,22 @@ TEST(RecordInAgents, ABootHasTheRecordOfThoseThatItAsksBeforeItServes) {
   EXPECT_GE(far.agent()->record().current().entry, entry);
 }
 
+TEST(RecordInAgents, ThoseThatWaitForDeadWitnessesFollowARecovery) {
+  Agents fleet(make_fleet(7, 1));
+  ASSERT_TRUE(fleet.settle());
+  fleet.timeline.run_for(kSecond);
+  for (Computer& computer : fleet.computers) computer.power_off();
+  const std::array left{&fleet.computers[3], &fleet.computers[4], &fleet.computers[6]};
+  for (Computer* computer : left) fleet.reboot(*computer, computer->disk.record());
+  fleet.timeline.run_for(10 * kSecond);
+  left[0]->agent()->use_record([](RecordService& record) { EXPECT_TRUE(record.recover()); });
+  EXPECT_TRUE(fleet.run_until([&] {
+    return std::ranges::all_of(left, [](const Computer* computer) {
+      return computer->agent()->record().current().entry > kLineageSpan;
+    });
+  }));
+}
+
 TEST(RecordInAgents, TheLargestIsFoundedAndReplacedWithinItsShareOfTheMemoryPlan) {
   for (const std::size_t name_length : {6, 16, 63}) {
     const Fleet file = with_retired_workers(6, kMaxWorkers, name_length);

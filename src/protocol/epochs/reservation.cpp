@@ -51,19 +51,23 @@ void Reservation::start_gathering() {
 
 // The list follows the fleet file, so a witness can be replaced while an agent waits for it.
 void Reservation::contact_peers() {
+  // Only an errand can bring it a record with other witnesses, as after a recovery.
+  const bool is_stuck =
+      wanted_ && !context_.ready() && context_.now - context_.started_at > kSecond;
   for (const MachineEntry& machine : context_.fleet.machines) {
     const bool witness = is_witness(machine.id);
-    const bool asked = step_ == Step::gathering && context_.topology.is_neighbour(machine.id);
+    const bool asked =
+        (step_ == Step::gathering || is_stuck) && context_.topology.is_neighbour(machine.id);
     if (machine.id == context_.self || !(witness || asked)) continue;
     auto peer = std::ranges::find(peers_, machine.id, &Peer::machine);
     if (peer == peers_.end()) peer = peers_.insert(peer, {.machine = machine.id});
     const bool done = peer->gathered && (!wanted_ || !witness || peer->recorded);
-    if (done || context_.now < peer->retry_at) continue;
+    if ((done && !is_stuck) || context_.now < peer->retry_at) continue;
 
     Link* link = links_.find(peer->link);
     if (link == nullptr) {
       peer->link = links_.dial(machine.id, true)->id;
-    } else if (link->stage == Link::Stage::open && step_ == Step::asking) {
+    } else if (link->stage == Link::Stage::open && step_ == Step::asking && !done && witness) {
       put_record(link->control, Record::reserve, [&] { link->control.varint(proposal_); });
       links_.send_frame(*link);
       peer->retry_at = context_.now + kRetryInterval;

@@ -55,15 +55,9 @@ Verdict check_edit(const FleetRecord& record, const auto& roll, const auto& item
   return item.retired ? Verdict() : check_in_service(roll, item.id);
 }
 
-Verdict check_fields(const FleetRecord& record, const MachineEntry& machine) {
-  if (machine.retired) return {};
-  if (machine.written_off)
-    return refuse(invalid, "machine {} must be retired to be written off", machine.name);
-  for (const RecordedMachine& other : record.machines) {
-    if (!other.retired && other.address == machine.address && other.name != machine.name)
-      return refuse(taken, "machine {} has the address {} already", other.name, other.address);
-  }
-  return {};
+Verdict check_fields(const MachineEntry& machine) {
+  if (machine.retired || !machine.written_off) return {};
+  return refuse(invalid, "machine {} must be retired to be written off", machine.name);
 }
 
 Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
@@ -96,7 +90,7 @@ Verdict check(const FleetRecord& record, const FoundFleet& /*change*/) {
 Verdict check(const FleetRecord& record, const AddMachine& change) {
   const Verdict refusal =
       check_new(record.machines, change.machine, change.takes_any_id, kMaxMachines);
-  return refusal ? refusal : check_fields(record, change.machine);
+  return refusal ? refusal : check_fields(change.machine);
 }
 
 Verdict check(const FleetRecord& record, const AddWorker& change) {
@@ -114,7 +108,7 @@ Verdict check(const FleetRecord& record, const EditMachine& change) {
     return refuse(retired, "machine {} is written off", old.name);
   if (machine.retired && old.workers != 0)
     return refuse(invalid, "machine {} still has workers: move or retire them first", old.name);
-  return check_fields(record, machine);
+  return check_fields(machine);
 }
 
 Verdict check(const FleetRecord& record, const EditWorker& change) {
