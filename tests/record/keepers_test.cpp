@@ -257,6 +257,24 @@ TEST(RecordKeepers, WitnessesThatWereGivenUpFollowTheNewLineageWhenTheyReturn) {
   EXPECT_GT(fleet[0].record().entry, kLineageSpan);
 }
 
+TEST(RecordKeepers, WhatARecoveryMissedComesBackWithAMachineThatHadIt) {
+  Settled fleet(7);
+  fleet.isolate({5, 6});
+  EditWorker move{1, make_worker(2, 1)};
+  move.worker.moves = 1;
+  for (const RecordChange& change :
+       std::vector<RecordChange>{AddMachine{make_machine(7)}, AddWorker{make_worker(7, 7)}, move})
+    ASSERT_EQ(fleet.propose(0, change).kind, made);
+  ASSERT_TRUE(fleet[5].keeper->recover());
+  ASSERT_TRUE(fleet.seats({5, 6}));
+  fleet.heal();
+  const FleetRecord& record = fleet[5].record();
+  ASSERT_TRUE(fleet.run_until([&] { return record.workers.find("w2")->machine == 1; }));
+  EXPECT_TRUE(record.is_held(*record.workers.find("w2")));
+  EXPECT_EQ(record.workers.lowest_free_id(), 8);
+  EXPECT_TRUE(fleet.has_warned_of("recovered without 3"));
+}
+
 TEST(RecordKeepers, ADiskFromAnotherHistoryIsReportedAndNotFollowed) {
   Settled fleet(6);
   for (int count = 0; count < 20; ++count) ASSERT_TRUE(fleet.decides(5));

@@ -1,6 +1,7 @@
 #include "protocol/record/keeper.hpp"
 
 #include "base/error.hpp"
+#include "protocol/record/lost_changes.hpp"
 
 namespace hearsay::consensus {
 namespace {
@@ -147,6 +148,15 @@ void Keeper::advance(const RecordEntry& entry, Bytes bytes) {
 }
 
 void Keeper::replace(FleetRecord record) {
+  if (current().entry != 0 && record.lineage != current().lineage) {
+    std::vector<RecordChange> lost = lost_changes(current(), record);
+    if (!lost.empty()) {
+      world_.warn(
+          "the fleet record was recovered without " + std::to_string(lost.size()) +
+          " of the machines, workers and moves that this machine knew: it proposes them again");
+    }
+    for (RecordChange& change : lost) propose(std::move(change), kEndOfTime, {});
+  }
   history_.replace(std::move(record));
   file_.note_new_record();
   announce({.is_all_new = true});
