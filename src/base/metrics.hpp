@@ -89,6 +89,7 @@
   X(record_can_change, false, "1 if enough witnesses are in reach to decide an entry")             \
   X(record_life_admitted, false, "1 once the fleet record has this boot and disk of the machine")  \
   X(record_witnesses_in_doubt, false, "Witnesses that are out of reach, or not yet admitted")      \
+  X(record_seated, false, "1 while this machine votes on the fleet record, even if retired")       \
   X(record_rivals, false, "Neighbours whose fleet records have another history")                   \
   X(rows_without_message, true, "Rows taken in for messages that expired before they were queued") \
   X(next_boot_blocked, false, "1 if too few other machines could record a boot of this one")       \

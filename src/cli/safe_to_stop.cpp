@@ -127,6 +127,8 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
     count_machines(names, status, advice);
     explain_next_boot(status, advice);
   }
+  if (is_retired && status.metric("record_seated") != 0)
+    advice.obstacles.emplace_back("It is retired, but is still a witness of the fleet record.");
   // Even a retired machine may be one of the earlier witnesses that such a boot waits for.
   if (const std::uint64_t boots = status.metric("peer_boots_unrecorded"); boots != 0) {
     advice.obstacles.push_back(

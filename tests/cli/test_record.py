@@ -1,5 +1,6 @@
 """The fleet record on real agents and disks."""
 
+import re
 import shutil
 
 from conftest import eventually
@@ -74,3 +75,20 @@ def test_messages_and_restarts_go_on_while_the_record_cannot_change(shell):
     listener = shell.listener("w1")
     shell.run("send --as w0 --to w1", stdin=b"hello\n")
     listener.wait_for("hello")
+
+
+def test_retired_witnesses_are_safe_to_stop_only_once_they_are_unseated(shell):
+    shell.boot("--machines 8 --workers 1")
+    settled_entry(shell)
+    leaving = ["m2", "m3", "m4"]
+    file = shell.folder / "fleet.toml"
+    text, count = re.subn(
+        r"(?m)^(m[234] = .*)witness = true", r"\1retired = true", file.read_text()
+    )
+    assert count == len(leaving)
+    file.with_suffix(".new").write_text(text)
+    file.with_suffix(".new").rename(file)
+    for machine in leaving:
+        shell.until(f"status -m {machine} --safe-to-stop")
+        assert metrics(shell, machine)["record_seated"] == 0
+        kill(shell, machine)

@@ -37,6 +37,7 @@ void RecordCarrier::on_close(const Link& link) { keeper_->on_close(link.id); }
 void RecordCarrier::follow() {
   const FleetRecord& record = keeper_->current();
   context_.metrics.record_entry = record.entry;
+  context_.metrics.record_seated = record.witnesses.count(context_.self);
   // So that a boot reserves an era which the record can admit.
   const RecordedMachine* self = record.machines.find(context_.self);
   if (self != nullptr && self->life.epoch != 0)
