@@ -35,6 +35,7 @@ class Matrix {
   void pin(WorkerId worker, bool pinned) { entries_[worker].is_pinned = pinned; }
   // Whether a row has lately been stored lower than it was reported.
   [[nodiscard]] bool is_full() const { return context_.now < full_until_; }
+  [[nodiscard]] std::size_t capacity() const { return arena_.slots().size(); }
 
   [[nodiscard]] const RowOwner& owner(WorkerId worker) const { return entries_[worker].owner; }
   // The owner's incarnation is 0 if there is no row.

@@ -122,7 +122,10 @@ void RowPulls::pull_those_asked_about() {
     }
   }
   std::ranges::make_heap(due_, std::greater{});
-  for (std::size_t turns = repairs_.room(Topic::row); turns != 0 && !due_.empty();) {
+  // The rows of one tick come together, and must not push each other out before anyone has looked.
+  const std::size_t most = std::max<std::size_t>(matrix_.capacity() / 3, 1);
+  for (std::size_t turns = std::min(repairs_.room(Topic::row), most);
+       turns != 0 && !due_.empty();) {
     if (!pulling_.allows(context_.now)) return;
     std::ranges::pop_heap(due_, std::greater{});
     const WorkerId worker = due_.back().second;
