@@ -37,8 +37,12 @@ void ScriptedClaims::nominate(Cue cue) {
     WorkerId holder = id;
     while (holder == id) holder = cast_.draw_running_worker();
     const Stamp stamp = cast_.workers[id].stamp();
-    // Above that of any message which a real worker has read.
-    const std::uint64_t send_count = cast_.send_count(id) + 1;
+    // Above that of any message which a real worker has read, and of the claim before.
+    const std::uint64_t send_count =
+        std::max(cast_.send_count(id), standing_[id].subject_incarnation == stamp.incarnation
+                                           ? standing_[id].holding.send_count
+                                           : 0) +
+        1;
     announce(claim_of(id, holder, stamp, send_count), cue);
     if (cue == Cue::last) cast_.board.truths[id].store({stamp.incarnation, stamp.event, holder});
   }
