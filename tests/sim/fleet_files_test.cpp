@@ -31,9 +31,16 @@ TEST_F(FilesOfSevenWithThreeWitnesses, ARetiredMajorityBehindACutVouchesForNothi
   const Stamp saved = publish_and_wait(0, "first");
   rig.run_for(3 * kSecond);
   part({0, 1, 2}, {3, 4, 5, 6});
-  give(with_retirements(file, {3, 4, 5, 6}, 0), {0, 1, 2});
+  file = with_retirements(file, {3, 4, 5, 6}, 0);
+  give(file, {0, 1, 2});
   EXPECT_FALSE(opens_on(0, 0));
   for (const std::size_t asker : {0, 4}) expect_not_denied(asker, 0, saved);
+
+  file.workers[0].takes_over = true;
+  give(file, {0, 1, 2});
+  ASSERT_TRUE(opens_on(0, 0));
+  const Stamp stamp = publish(0, "second");
+  if (is_copied_within(0, 5 * kSecond)) expect_not_denied(4, 0, stamp);
 }
 
 TEST_F(FilesOfThree, AMoveSavesNothingWhileItsOldHomeHasAMajorityOfTheOldFile) {
@@ -45,10 +52,18 @@ TEST_F(FilesOfThree, AMoveSavesNothingWhileItsOldHomeHasAMajorityOfTheOldFile) {
   part({0, 1}, {2, 3, 4});
   give(with_move(file, 0, 3), {2, 3, 4});
   EXPECT_FALSE(opens_on(0, 3));
+  give(with_forced_move(file, 0, 3), {2, 3, 4});
+  ASSERT_TRUE(opens_on(0, 3));
+  const Stamp stamp = publish(0, "forced");
+  if (is_copied_within(0, 5 * kSecond)) expect_not_denied(1, 0, stamp);
   for (const std::size_t one : {0, 1}) {
     for (const std::size_t other : {2, 3, 4}) rig.mend(rig.computers[one], rig.computers[other]);
   }
   install(with_move(file, 0, 3));
+  const auto hears_all = [&] {
+    return rig.computers[1].view()->header->pulse.load().machines_heard == 5;
+  };
+  ASSERT_TRUE(rig.run_until(hears_all, 5 * kSecond));
   ASSERT_TRUE(opens_on(0, 3));
   expect_sure(1, 0, publish_and_wait(0, "second"));
 }

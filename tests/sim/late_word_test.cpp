@@ -66,6 +66,10 @@ TEST_F(LateWordOfThree, EmptyDisksDoNotAgreeToAChangeOfWitnesses) {
   give(with_move(file, 0, 3), {3, 4, 5, 6});
   EXPECT_FALSE(opens_on(0, 3));
   for (const std::size_t asker : {0, 3}) expect_not_denied(asker, 0, saved);
+  give(with_forced_move(file, 0, 3), {3, 4, 5, 6});
+  ASSERT_TRUE(opens_on(0, 3));
+  const Stamp stamp = publish(0, "second");
+  if (is_copied_within(0, 10 * kSecond)) expect_not_denied(0, 0, stamp);
 }
 
 TEST_F(LateWordOfEight, AKeeperDoesNotPassForNeverStartedWhileItsFloorIsOnItsWay) {

@@ -150,7 +150,7 @@ TEST_F(LookalikesOfSeven, ACloneGivesAnotherNoMajorityOfTheMachines) {
 TEST_F(LookalikesOfSeven, ACloneGivesAMoveNoMajority) {
   const Machines far{0, 3, 4, 6};
   part({1, 2, 5}, far);
-  const Fleet file = with_move(first_file(), 0, 1);
+  const Fleet file = with_forced_move(first_file(), 0, 1);
   give(file, {1, 2, 5});
   start_beyond(far, 3, file);
   expect_no_save_denied(1, 4);
@@ -174,7 +174,7 @@ TEST_F(LookalikesOfFive, TwoThatRetireTheRestBehindACutSaveNothingThatThoseDeny)
 TEST_F(LookalikesOfFive, WitnessesAddedInTurnBehindACutSplitNoFleet) {
   const Machines far{0, 3, 4};
   part({1, 2}, far);
-  Fleet file = with_machines(with_move(first_file(), 0, 1), 8);
+  Fleet file = with_machines(with_forced_move(first_file(), 0, 1), 8);
   Machines near{1, 2};
   for (const std::size_t added : {5, 6}) {
     file.machines[added].witness = true;
@@ -197,7 +197,7 @@ TEST_F(LookalikesOfThree, AMachineThatMissedSomeFilesCountsTheOthersWitnessesToo
   }
   boot(0);
   rig.run_for(10 * kSecond);
-  file = with_move(with_machines(file, 6), 0, 2);
+  file = with_forced_move(with_machines(file, 6), 0, 2);
   const Machines far{0, 1};
   part({2}, far);
   give(file, {2});
@@ -244,7 +244,7 @@ TEST_F(LookalikesWithOneWitness, AMachineThatMissedAChangeDoesNotWaitForTheEarli
     install(file);
     rig.run_for(10 * kSecond);
   }
-  file = with_move(file, 0, 2);
+  file = with_forced_move(file, 0, 2);
   install(file);
   rig.run_for(5 * kSecond);
   power_off({0});
