@@ -28,7 +28,8 @@ TEST_F(NextBoot, DoesNotCountOnAMachineWhoseOwnIsNotRecorded) {
 
 // Nothing is published, so the incarnation record is all that m3 writes.
 TEST_F(NextBoot, DoesNotCountOnADiskThatHangsOverAnothersBoot) {
-  rig.computers[3].disk.latency = 20 * kSecond;
+  // A write takes an eighth of this at least, which outlasts the seven seconds below.
+  rig.computers[3].disk.latency = 60 * kSecond;
   boot(4);
   rig.run_for(5 * kSecond);
   cut_power(4);
