@@ -164,6 +164,12 @@ void Lookups::on_survey(const Survey& survey) {
       lookup.newest = std::max(lookup.newest, one.stamp);
     }
     lookup.is_complete |= survey.is_conclusive;
+    // Only the worker's own machine can still make it sure, and it may have become able to.
+    if (const MachineId home = placement_.home_of(lookup.question.subject); !lookup.is_complete) {
+      std::ranges::stable_sort(lookup.candidates, std::greater{}, [&](const Survey::Sighting& one) {
+        return std::pair(one.stamp, one.machine == home);
+      });
+    }
     go_on(lookup);
   }
 }
