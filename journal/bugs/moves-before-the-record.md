@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model)
 - Promises: M1
-- Test: none
+- Test: tests/bugs/moves-before-the-record.sh, expected to fail
 - Cost: none
 
 ## How it showed

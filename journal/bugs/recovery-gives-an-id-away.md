@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model)
 - Promises: S4
-- Test: none
+- Test: tests/bugs/recovery-gives-an-id-away.sh, expected to fail
 - Cost: none
 
 ## How it showed

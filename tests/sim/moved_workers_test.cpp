@@ -97,6 +97,26 @@ TEST_F(Moved, AMoveThatTheRecordNeverMadeLeavesNoTrace) {
   expect_sure(4, 0, publish_and_wait(0, "second"));
 }
 
+TEST_F(Moved, ItRunsOnThroughARecoveryThatHasMissedItsMove) {
+  rig.run_for(kSecond);
+  isolate(4);
+  give(with_move(first_file(), 0, 2), {3});
+  ASSERT_TRUE(opens_on(0, 2));
+  rig.run_for(3 * kSecond);
+  rig.computers[4].agent()->use_record([](RecordService& one) { EXPECT_TRUE(one.recover()); });
+  rig.run_for(kSecond);
+  for (const std::size_t other : {0, 1, 2, 3}) rig.mend(rig.computers[4], rig.computers[other]);
+  rig.run_for(5 * kSecond);
+  give(with_move(first_file(), 0, 2), {1});
+  const auto has_moved_again = [&] {
+    const FleetRecord& record = rig.computers[2].agent()->record().current();
+    const RecordedWorker& worker = *record.workers.find(WorkerId{0});
+    return record.entry > kLineageSpan && worker.machine == 2 && !record.is_held(worker);
+  };
+  ASSERT_TRUE(rig.run_until(has_moved_again, 15 * kSecond));
+  EXPECT_FALSE(rig.endpoint(0).evicted());
+}
+
 TEST_F(Moved, OneOfTwoRivalMovesWins) {
   rig.run_for(kSecond);
   for (const std::size_t machine : {1, 2}) give(with_move(first_file(), 0, machine), {machine});

@@ -124,18 +124,25 @@ void Steward::note_taken_up() {
 Fleet Steward::wanted_fleet() const {
   const FleetRecord& record = record_.current();
   Fleet fleet = with_members(file_, members_of(record), context_.self);
-  // The first entry may come from an older file than the one that a worker has opened by.
-  for (const WorkerEntry& worker : file_.workers) {
-    const WorkerEntry* recorded = record.workers.find(worker.id);
-    if (worker.machine != context_.self || recorded != record.workers.find(worker.name)) continue;
+  // The first entry may come from an older file than the one that a worker has opened by, and a
+  // recovery from an older record.
+  const auto has_opened_here = [&](const WorkerEntry& worker) {
+    if (worker.machine != context_.self) return false;
     const Latch<Permit>* permit = context_.view.permit(worker.id);
     const Incarnation last = permit != nullptr ? permit->load().incarnation : 0;
-    if (last == 0 || last >> kMovesShift != worker.moves) continue;
-    if (recorded == nullptr) {
+    return last != 0 && last >> kMovesShift == worker.moves;
+  };
+  for (const WorkerEntry& worker : file_.workers) {
+    if (has_opened_here(worker) && record.workers.find(worker.id) == nullptr &&
+        record.workers.find(worker.name) == nullptr)
       insert_by_id(fleet.workers, worker);
-    } else if (recorded->moves < worker.moves && !recorded->retired) {
+  }
+  for (const WorkerEntry& worker : context_.fleet.workers) {
+    const WorkerEntry* recorded =
+        has_opened_here(worker) ? record.workers.find(worker.id) : nullptr;
+    if (recorded != nullptr && recorded->name == worker.name && recorded->moves < worker.moves &&
+        !recorded->retired)
       *std::ranges::find(fleet.workers, worker.id, &WorkerEntry::id) = worker;
-    }
   }
   return fleet;
 }

@@ -117,7 +117,12 @@ bool Residents::follow_stay(Resident& resident) {
   const Permit& permit = resident.permit();
   const WorkerEntry* entry = context_.fleet.worker(resident.id);
   const bool is_home = belongs(resident.id) && !context_.stays.is_outdated(*entry);
-  const auto holder = is_home ? context_.stays.holder_of(resident.id) : std::nullopt;
+  // A first entry or a recovery can lack a move that the worker runs by. The record then makes it
+  // again, and that must not end the worker.
+  const bool has_arrived = is_home && permit.hosted && permit.phase == Phase::running &&
+                           permit.incarnation >> kMovesShift == entry->moves;
+  const auto holder =
+      is_home && !has_arrived ? context_.stays.holder_of(resident.id) : std::nullopt;
   const bool may_run = is_home && !holder;
   // One that went away and came back while this machine was not told must start afresh.
   const bool is_over =

@@ -31,4 +31,4 @@ s/^    news_\.lives\.push_back\(machine\.id\);/& static unsigned admissions = 0;
 s/if \(!is_named\(\) &&/& !PLANTED("never_admitted") \&\&/
 
 # in protocol/residents/residents.cpp
-s/const auto holder = is_home/& \&\& !PLANTED("move_waits_for_nobody")/
+s/is_home && !has_arrived/& \&\& !PLANTED("move_waits_for_nobody")/
