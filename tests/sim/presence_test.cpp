@@ -272,6 +272,29 @@ TEST_F(PresenceOfAWorker, AWatchMissesNothingOfSuchAStartAfterItsOwnAgentRestart
   mend_and_expect_both_restarts();
 }
 
+// The two incarnations are from different ranges, so only the count shows that none lies between.
+TEST_F(PresenceOfAWorker, ANewAgentKeepsTheCountOfRestartsForSuchAStart) {
+  rig.computers[1].tuning.epochs.starts_before_renewal = 1;
+  reboot();
+  start(1);
+  restart();
+  const Incarnation before = rig.endpoint(1).incarnation();
+  rig.computers[0].kill_agent();
+  start_agent(0);
+  changes();
+  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+  restart();
+  const Incarnation after = rig.endpoint(1).incarnation();
+  ASSERT_GT(after, before + 1);
+  move_to(2);
+  fleet.workers[1].takes_over = true;
+  install({0, 2});
+  for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
+  rig.run_for(5 * kSecond);
+  ASSERT_EQ(presence().incarnation, after);
+  EXPECT_EQ(std::ranges::count(changes(), Kind::missed), 0);
+}
+
 TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAStay) {
   rig.computers[0].kill_agent();
   for (const MachineId machine : {2, 1}) {

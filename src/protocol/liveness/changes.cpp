@@ -15,7 +15,8 @@ std::vector<WorkerId> Changes::resume() {
     assume(change.worker, change.incarnation,
            change.kind == Kind::went_silent ? Standing::silent
            : change.kind == Kind::closed    ? Standing::excused
-                                            : Standing::alive);
+                                            : Standing::alive,
+           told_[change.worker].restarts);
     named.push_back(change.worker);
   }
   return named;

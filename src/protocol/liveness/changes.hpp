@@ -15,8 +15,8 @@ class Changes {
   void grow() { context_.grow_table(told_); }
 
   // For an agent that takes the view over: what watches must have been told of a worker.
-  void assume(WorkerId worker, Incarnation incarnation, Standing standing) {
-    told_[worker] = {incarnation, standing};
+  void assume(WorkerId worker, Incarnation incarnation, Standing standing, std::uint32_t restarts) {
+    told_[worker] = {incarnation, standing, restarts};
   }
   // Then the same by the ring, for the workers that it still names, which are returned.
   std::vector<WorkerId> resume();
@@ -26,7 +26,7 @@ class Changes {
   // An incarnation of the worker has come and gone unseen.
   void miss(WorkerId worker);
   [[nodiscard]] Standing told(WorkerId worker) const { return told_[worker].standing; }
-  // Of the last start that this agent has told, or 0.
+  // Of the last start that watches were told, or 0.
   [[nodiscard]] std::uint32_t told_restarts(WorkerId worker) const {
     return told_[worker].restarts;
   }

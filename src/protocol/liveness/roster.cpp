@@ -42,7 +42,7 @@ void Roster::grow() {
         life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
     if (context_.view.is_member(worker))
-      changes_.assume(worker, life.incarnation, standing(worker, life));
+      changes_.assume(worker, life.incarnation, standing(worker, life), life.restarts);
   }
   if (starting) resume_changes();
 }
