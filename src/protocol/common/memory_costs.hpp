@@ -126,7 +126,7 @@ inline std::size_t long_name_bytes(const Fleet& fleet) {
   std::size_t bytes = 0;
   for (const WorkerEntry& worker : fleet.workers) {
     if (worker.name.size() > std::string().capacity())
-      bytes += 4 * (worker.name.size() + kAllocatorBytes);
+      bytes += 5 * (worker.name.size() + kAllocatorBytes);
   }
   return bytes;
 }
