@@ -442,13 +442,14 @@ def test_a_snapshot_names_workers_as_its_agent_does(shell):
 
 
 def test_a_snapshot_does_not_pass_over_a_worker_that_only_other_machines_list(shell):
-    shell.run("init --machines 3 --workers 1")
-    shutil.copy(shell.folder / "fleet.toml", shell.folder / "older.toml")
-    shell.run("fleet add worker late --on m1")
+    shell.run("init --machines 3 --workers 1 --max-message-bytes 1KiB --agent-memory 1GiB")
+    file = shell.folder / "fleet.toml"
+    # That bound has no room for the worker's id, so the record cannot bring it to m0.
+    (shell.folder / "older.toml").write_text(file.read_text().replace('"1 GiB"', '"40 MiB"'))
+    file.write_text(file.read_text() + 'late = { id = 30000, machine = "m1" }\n')
     shell.agents["m0"] = shell.start("agent -m m0 -f older.toml")
     shell.start_agents("m1", "m2")
-    shell.until("publish --as late text")
-    eventually(lambda: "#1" in shell.run("snapshot -m m0 -f older.toml", None))
+    eventually(lambda: "#30000" in shell.run("snapshot -m m0 -f older.toml", None))
     back_up(shell, "-m m0 -f older.toml", 4)
     lose_every_disk(shell)
     assert restore(shell, "saved.jsonl", 4) == restore(shell, "saved", 4) == {"late": "failed"}

@@ -64,19 +64,22 @@ def test_a_machine_that_is_still_heard_after_its_stop_is_waited_for(shell: Shell
     assert restore.finish() == 0 and results_of(restore)["w4"] == "restored"
 
 
-def test_a_moved_worker_is_not_left_to_a_host_that_has_not_heard_of_the_move(shell: Shell) -> None:
+def test_a_moved_worker_is_not_left_to_a_host_that_cannot_open_it_yet(shell: Shell) -> None:
     shell.run("init --machines 3 --workers 6")
     shell.start_agents("m0", "m2")
     eventually(Path(shell.fleet()["run_dir"]).exists)
     start_agent_as_of_another_host(shell, "m1")
     shell.until("snapshot")
+    for line in "status -m m2", "status -m m1 -f there.toml":
+        eventually(lambda: shell.json(line, None)["metrics"]["record_life_admitted"])
+    shell.agents["m0"].kill()
     shell.run("fleet move worker w0 --to m1")
-    shell.agents["m0"].wait_for("took up")
-    restore = shell.start(f"restore {BACKUP} -m m0 --timeout 3s --json")
-    assert restore.finish() == 4 and results_of(restore)["w0"] == "failed"
+    shell.agents["m2"].wait_for("took up")
+    restore = shell.start(f"restore {BACKUP} -m m2 --timeout 3s --json")
+    assert restore.finish() != 0 and results_of(restore)["w0"] == "failed"
 
-    shell.run("fleet move worker w0 --to m1 -f there.toml")
-    restore = shell.start(f"restore {BACKUP} -m m0 --timeout 50s --json")
+    shell.start_agents("m0")
+    restore = shell.start(f"restore {BACKUP} -m m2 --timeout 50s --json")
     assert restore.finish() == 0 and results_of(restore)["w0"] == "elsewhere"
 
 

@@ -161,12 +161,15 @@ TEST(Reloading, EvictsRetiredAndMovedWorkers) {
 
 // The new mailbox is often mapped where the last one was.
 TEST(Reloading, AWorkerThatComesBackToANewMailboxCanPublish) {
-  RunningFleet fleet({.machines = 2, .workers = 2, .settings = {.delivery_timeout = 1ms}});
+  RunningFleet fleet({.machines = 3, .workers = 2, .settings = {.delivery_timeout = 1ms}});
+  for (const MachineId machine : {0, 2})
+    ASSERT_TRUE(fleet.counts(machine, "record_life_admitted", 1));
   const auto mailbox = os::RunFolder{fleet.run_folder(0)}.mailbox(0);
   const auto move_to = [&](MachineId machine) {
     fleet.edit([&](Fleet& next) {
       next.workers[0].machine = machine;
       ++next.workers[0].moves;
+      next.workers[0].takes_over = machine == 0;
     });
   };
   for (int round = 0; round < 2; ++round) {
