@@ -121,7 +121,7 @@ hearsay_expect_caught(receipt_before_sync "unsynced state" --machines 4 --faults
 hearsay_expect_caught(failed_sync_counts "unsynced state" --machines 3 --faults failing_sync)
 hearsay_expect_caught(no_vetting overstated)
 hearsay_expect_caught(no_notice "missed state" --machines 6 --faults clone_machine)
-hearsay_expect_caught(sure_at_once "missed state" --machines 4 --faults old_disk move_worker)
+hearsay_expect_caught(sure_at_once "missed state" --machines 7 --faults change_in_outage isolate partition)
 hearsay_expect_caught(write_off_settles_all "missed state" --machines 6 --faults retire_machine partition power_loss isolate)
 hearsay_expect_caught(unread_is_blank "missed state" --machines 3 --faults read_errors blackout)
 hearsay_expect_caught(never_passed_over "unsaved state" --machines 5 --faults full_disk)

@@ -157,7 +157,7 @@ s/end_scan\(end\.unread\)/end_scan(PLANTED("unread_is_blank") ? BlockList{} : en
 s/!context_\.stays\.is_outdated\(\*entry\)/(& || PLANTED("old_home_goes_on"))/
 
 # in protocol/state/state_answers.cpp
-s/\(recovery_\.has_all_of\(subject\)/(PLANTED("sure_at_once") || recovery_.has_all_of(subject)/
+s/result\.is_sure = (placement_\.is_home\(subject\))/result.is_sure = PLANTED("sure_at_once") ? \1 : \1/
 
 # in protocol/state/surveys.cpp
 s/(survey\.is_conclusive = )(.*);/\1(\2) || (PLANTED("write_off_settles_all") \&\& awaited.size() < missing.size());/
