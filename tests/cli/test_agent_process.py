@@ -234,6 +234,7 @@ def test_a_retired_machines_agent_is_not_taken_for_one_that_restarts(shell):
     shell.start_agents("m0", "m1")
     shell.wait_until_all_heard()
     shell.run("fleet retire machine m1")
+    shell.agents["m1"].wait_for("took up")
     shell.agents["m0"].terminate()
     shell.agents["m0"].finish()
     assert "m0 is not running" in shell.run("status", 4)

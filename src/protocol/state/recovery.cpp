@@ -376,7 +376,11 @@ void Recovery::on_survey(const Survey& survey) {
       !std::exchange(is_caught_up_, true))
     caught_up_at_ = context_.now;
   // By now a survey that only came at a bad moment would have been followed by a better one.
-  if (gap_ == kLongestGap) explain_wait(survey);
+  // The gap alone would not do, since each change of witnesses starts it again.
+  awaits_retired_since_ =
+      survey.awaited_retired.empty() ? kEndOfTime : std::min(awaits_retired_since_, context_.now);
+  if (gap_ == kLongestGap || context_.now - kLongestGap >= awaits_retired_since_)
+    explain_wait(survey);
   remember();
   await_copies(std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1));
   if (is_final && awaited == 0 && !may_be_replaced() && is_change_done()) return;

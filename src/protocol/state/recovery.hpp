@@ -127,6 +127,7 @@ class Recovery {
   Time ask_at_ = 0;
   Time answered_at_ = 0;
   Time gap_ = 0;
+  Time awaits_retired_since_ = kEndOfTime;
 };
 
 }  // namespace hearsay

@@ -27,7 +27,7 @@ set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge hearsay
 
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
-add_executable(planted_test)
+add_executable(planted_test ../owed_rows_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 
@@ -56,7 +56,6 @@ hearsay_expect_caught(scarce,any_row_will_do overstated)
 hearsay_expect_caught(scarce,any_landmark_will_do overstated)
 hearsay_expect_caught(agent_teaches taught)
 hearsay_expect_caught(owed_row_teaches_all taught)
-hearsay_expect_caught(owed_row_ignored untaught)
 hearsay_expect_caught(no_merge knowledge)
 hearsay_expect_caught(stale_coded_row knowledge)
 hearsay_expect_caught(skip_from_any_base knowledge)
@@ -143,6 +142,8 @@ function(hearsay_expect_test_fails name bug filter complaint)
     PASS_REGULAR_EXPRESSION ${complaint} LABELS no_sanitizer FIXTURES_REQUIRED substitutions)
 endfunction()
 
+# In random runs a later message nearly always teaches what the expired one did not.
+hearsay_expect_test_fails(owed_row_ignored owed_row_ignored ExpiredUnsent.TeachesOnce* learns_within)
 hearsay_expect_test_fails(textbook_rows no_merge Textbook.AFew* Falsifiable)
 hearsay_expect_test_fails(textbook_news news_of_sender Textbook.AFew* "news.count == ")
 hearsay_expect_test_fails(textbook_entries entries_from_nothing Textbook.AFew* "named == wanted")
