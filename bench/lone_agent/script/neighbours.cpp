@@ -42,7 +42,8 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
 
   void read() {
     std::array<epoll_event, 8> events{};
-    for (const epoll_event& event : must(poller_.wait(events, 0))) connections_.handle(event);
+    const std::span<epoll_event> ready = must(poller_.wait(events, 0));
+    for (const epoll_event& event : ready) connections_.handle(event);
     connections_.tend(context_.now);
     links.reap();
     if (Link* link = links.neighbour(kReal); link != nullptr && !std::exchange(link->briefed, true))

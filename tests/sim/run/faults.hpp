@@ -60,7 +60,7 @@ class Faults {
   void publish(const std::function<void()>& then);
   void deliver(Computer& computer, const Fleet& file);
   bool complete(const Fleet& file);
-  void await_record(std::shared_ptr<const Fleet> file, const std::function<void()>& then);
+  void await_record(const std::shared_ptr<const Fleet>& file, const std::function<void()>& then);
   void publish_change_to(WorkerId worker);
   [[nodiscard]] WorkerEntry* any_worker_entry();
   [[nodiscard]] std::vector<MachineEntry*> active_machines();

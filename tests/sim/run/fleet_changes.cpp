@@ -57,7 +57,8 @@ bool Faults::complete(const Fleet& file) {
 }
 
 // Unlike a fault, this does not end at the heal.
-void Faults::await_record(std::shared_ptr<const Fleet> file, const std::function<void()>& then) {
+void Faults::await_record(const std::shared_ptr<const Fleet>& file,
+                          const std::function<void()>& then) {
   if (!complete(*file)) return timeline_.after(kLookEvery, [=, this] { await_record(file, then); });
   --cluster_.changes_under_way;
   then();
