@@ -25,8 +25,12 @@ That is a fifth, for 100 to 160 MB and 5 to 9 s in each target, so they were lef
 |---|---|---|---|---|---|
 | The most from any sender, when the least was 20 | 24 to 26 | 23 to 31 | 28 to 34 | 37 to 39 | 44 to 49 |
 
-The guess was wrong: a sender loses only the time that it stood still. The whole run takes about a second, so the ratio was a bound on the host's longest stall. The test now goes on until the shares are within the limit, which lasting unfairness never reaches. `Overload.SendersOfTheLargestMessagesTakeTurns` holds the first half second to a ratio of 2, in simulated time.
+The guess was wrong: a sender loses only the time that it stood still. The whole run takes about a second, so the ratio was a bound on the host's longest stall. The test now goes on until the shares are within the limit, which lasting unfairness never reaches. `Overload.SendersOfTheLargestMessagesTakeTurns` holds the first half second to a ratio of 2, in simulated time. Two independent testers (models) found the new form looser, since unfairness that passes no longer fails it.
 
 **`Processes.RestartsWithNoGapNeedNoCleanUpAndSpareTheSuccessor`** saw no reliable answer for 2 s amid ten restarts of an agent. That did not come back in 32 runs. By reading, the rule allows one agent 2 s to catch up, but the recorder ran that time on across restarts which fell between its polls. It now begins again with each agent.
 
 At nice 10, on a host with a load of 50, the same test failed 14 of those 32 runs by another rule. Restarts took over a second, so the other machine truly called this one unheard. That bound stays: the test needs an agent that can start within a second.
+
+**`test_a_lost_machine_and_its_return`** took a cell of which nothing was known for a fresh one, and could stop a machine before its rows had come. It now waits for them.
+
+**Planted bugs that one seed in hundreds catches** are lost whenever the protocol changes. `owed_row_ignored` took 198 s, and then was not caught at all, nor by any of 13 mixes of faults. A staged test now catches it. So nothing shows at present that the simulator's `untaught` check can fail: it looks only at the end of a run, when later messages have nearly always taught the same.

@@ -55,6 +55,8 @@ def test_causes_and_last_readers(page, fleet):
 
 
 def test_a_lost_machine_and_its_return(page, fleet):
+    # A cell of which nothing is known looks cool too, and would never grow stale.
+    page.until(lambda: page.colour(0.72, 0.1)[1] > 50, "m2's rows arriving")
     page.until(lambda: page.hue(0.72, 0.1) == "cool", "m2 knowing of m0")
     fleet.agents[2].send_signal(signal.SIGSTOP)
     page.shows("#banner", "m0 hears 2 of 3 machines")

@@ -1,0 +1,16 @@
+# `hearsay receive` maps the view twice
+
+- Rank: 3
+- State: open
+- Found by: the model that mended the limit on addresses
+- Promises: the limit on addresses in docs/operations.md
+- Test: none
+- Cost: none
+
+## How it showed
+
+Under `ulimit -v` of 140 MiB, `hearsay receive` could not open its worker. It took 204 MiB of addresses, where 0.4.0 took just under 128.
+
+## Cause
+
+The command keeps one mapping for names, and its worker makes another. Each reserves 60 to 76 MiB.

@@ -1,0 +1,20 @@
+# Some simulated changes of the fleet do not settle
+
+- Rank: 2
+- State: open
+- Found by: the models that built the record and mended the answers
+- Promises: promise 8
+- Test: none
+- Cost: none
+
+## How it showed
+
+| Options of `hearsay-sim` | Failure |
+|---|---|
+| `--machines 4 --faults old_disk` | `unsaved state` in 28 of 80 seeds |
+| `--machines 7 --faults change_in_outage isolate partition` | `cause` at seed 3, and `copies` at 46 |
+| `--machines 7 --faults lose_most power_loss clone_machine partition kill_worker kill_agent add_worker` | `no progress` at seed 515000059, on b60b6945 |
+
+## Cause
+
+A replaced disk saves nothing until the record admits it. The one run of the first row that was traced awaited a recovery, which the simulated operator gives only after the heal. The other rows were not traced.
