@@ -34,3 +34,5 @@ At nice 10, on a host with a load of 50, the same test failed 14 of those 32 run
 **`test_a_lost_machine_and_its_return`** took a cell of which nothing was known for a fresh one, and could stop a machine before its rows had come. It now waits for them.
 
 **Planted bugs that one seed in hundreds catches** are lost whenever the protocol changes. `owed_row_ignored` took 198 s, and then was not caught at all, nor by any of 13 mixes of faults. A staged test now catches it. So nothing shows at present that the simulator's `untaught` check can fail: it looks only at the end of a run, when later messages have nearly always taught the same.
+
+**The scenario that restarts whole zones** wipes three of five witnesses within 3 s. In about one run of twenty, the record had admitted none of them again, and stopped as designed. It now recovers the record if an agent advises that. A second reader (a model) noted that false advice would then pass, so a second form waits for each admission and allows no recovery.

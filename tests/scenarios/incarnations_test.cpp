@@ -1,4 +1,5 @@
 // Restarts with wrong clocks, wrong disks and old news.
+#include "fleet/files.hpp"
 #include "fleet/save.hpp"
 #include "scenario.hpp"
 
@@ -138,7 +139,11 @@ TEST_F(Incarnations, ANewOneOutranksAMillionOldEvents) {
 }
 
 // Consul 13037
-TEST_F(Incarnations, AWholeZoneRestartsAndTheOthersCarryOnMeanwhile) {
+// The parameter says whether each zone waits until the record has admitted the last one again.
+class WholeZones : public Scenario, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(InTurn, WholeZones, testing::Bool());
+
+TEST_P(WholeZones, RestartAndTheOthersCarryOnMeanwhile) {
   constexpr MachineId kMachines = 6;
   constexpr MachineId kZones = 3;
   FleetPlan plan{.hosts = std::vector<MachineEntry>(kMachines), .workers = 2 * kMachines};
@@ -168,8 +173,32 @@ TEST_F(Incarnations, AWholeZoneRestartsAndTheOthersCarryOnMeanwhile) {
     exchange(insider, outsider, 100);
     exchange(outsider, insider, 100);
     exchange(outsider, open(worker_of(1)), 100);
+    for (MachineId machine = 0; GetParam() && machine < kMachines; ++machine) {
+      const auto observer = observe(machine);
+      ASSERT_TRUE(until([&] {
+        return std::ranges::none_of(observer->status().metrics, [](const Metric& metric) {
+          return metric.name ==
+                 (metric.value == 0 ? "record_can_change" : "record_witnesses_in_doubt");
+        });
+      }));
+    }
   }
-  heal_and_expect_calm();
+  if (GetParam()) return heal_and_expect_calm();
+  // Three of the five witnesses have lost their disks. If the last went before the record had
+  // admitted the first again, only the operator can have the record go on.
+  const auto advises_recovery = [&](const MachineEntry& machine) {
+    const fs::path log = fleet().record() / ("agent-" + machine.name + ".log");
+    return read_config(log, Readers::anyone).value().find("most witnesses have empty disks") !=
+           std::string::npos;
+  };
+  fleet().heal();
+  if (until([&] { return std::ranges::any_of(fleet().fleet().machines, advises_recovery); }, 5s)) {
+    const std::vector<std::string> command{sibling_program("hearsay"), "fleet", "recover", "-f",
+                                           fleet().file_of(1),         "-m",    "m1"};
+    EXPECT_EQ(Process(command, {}).wait(), 0);
+    wait(5s);
+  }
+  expect_calm();
 }
 
 TEST_F(Incarnations, AStateFolderCannotBeOpenedTwice) {
