@@ -1,6 +1,7 @@
 """What the program and the metrics say while machines are lost, or a file is refused."""
 
 import re
+import time
 
 from conftest import eventually
 from test_scrapes import scrape
@@ -68,6 +69,9 @@ def test_a_crash_is_not_put_on_the_machine_that_its_worker_has_moved_to(shell):
 def test_history_shows_when_its_own_agent_was_away(shell):
     shell.boot("--machines 3")
     shell.agents["m0"].kill()
+    shell.agents["m0"].finish()
+    # A shorter absence is no gap, though m1, which counts from the last bulletin, may see one.
+    time.sleep(1)
     eventually(lambda: "m0 machine_lost" in shell.run("history -m m1", None))
     shell.start_agents("m0")
     gap = r"(?s)m0 machine_lost[^\n]*this agent was away.*m0 machine_back[^\n]*the gap ends"
