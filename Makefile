@@ -82,7 +82,7 @@ format:
 lint:
 	@$(NEED) build test python format lint
 	$(CONFIGURE) -DHEARSAY_BUILD_TESTS=ON
-	status=0; for check in 'format --check' lint 'tidy $(BUILD)'; do \
+	status=0; for check in 'format --check' lint 'vet $(BUILD)' 'tidy $(BUILD)'; do \
 	  scripts/$$check || status=1; \
 	done; exit $$status
 

@@ -27,5 +27,7 @@ install(EXPORT HearsayTargets NAMESPACE Hearsay:: DESTINATION ${package_folder})
 install(FILES cmake/HearsayConfig.cmake ${PROJECT_BINARY_DIR}/HearsayConfigVersion.cmake
   DESTINATION ${package_folder})
 
+install(DIRECTORY go DESTINATION ${CMAKE_INSTALL_DATADIR}/hearsay
+  PATTERN *_test.go EXCLUDE PATTERN internal EXCLUDE)
 install(FILES ops/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/hearsay)
 install(FILES LICENSE CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/hearsay)

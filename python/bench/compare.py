@@ -7,6 +7,7 @@ The rate is taken at the receiver, from its first message to its last.
 import argparse
 import asyncio
 import contextlib
+import functools
 import os
 import socket
 import statistics
@@ -114,14 +115,15 @@ def with_pyzmq_asyncio(load: Load, receiving: bool) -> float:
             return asyncio.run(run(channel))
 
 
-def with_hearsay_c(load: Load, receiving: bool) -> float:
+def with_program(program: str, load: Load, receiving: bool) -> float:
     role = "receive" if receiving else "send"
     arguments = [role, str(load.fleet), str(load.messages), str(len(load.payload))]
-    return float(subprocess.check_output([load.programs / "c_stream", *arguments]))
+    return float(subprocess.check_output([load.programs / program, *arguments]))
 
 
 SIDES: dict[str, Side] = {
-    "Hearsay, C": with_hearsay_c,
+    "Hearsay, C": functools.partial(with_program, "c_stream"),
+    "Hearsay, Go": functools.partial(with_program, "go_stream"),
     "Hearsay, Python": with_hearsay,
     "pyzmq": with_pyzmq,
     "Hearsay, asyncio": with_hearsay_asyncio,
@@ -156,6 +158,12 @@ def measure(side: Side, load: Load) -> float:
         return receiver.result()
 
 
+def build_go_stream(build: Path) -> None:
+    top = Path(__file__).resolve().parents[2]
+    command = ["go", "build", "-o", str(build / "bin/go_stream"), "./internal/stream"]
+    subprocess.check_call([top / "scripts/with-go", build, *command], cwd=top / "go")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", type=Path, help="the build folder")
@@ -166,6 +174,7 @@ def main() -> None:
     if options.messages < 2 or options.payload < 0 or options.repeats < 1:
         parser.error("it takes at least 2 messages, 0 bytes and 1 repeat")
 
+    build_go_stream(options.build.resolve())
     programs = options.build / "bin"
     rates: dict[str, list[float]] = {name: [] for name in SIDES}
     with running_fleet(programs / "hearsay") as fleet:

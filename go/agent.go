@@ -1,0 +1,82 @@
+//go:build !hearsay_client
+
+package hearsay
+
+/*
+#cgo pkg-config: hearsay
+#include <hearsay/hearsay.h>
+
+void hearsayGoLog(uintptr_t logger, hearsay_log_level level, char* line);
+
+static void log_line(void* logger, hearsay_log_level level, const char* line) {
+  hearsayGoLog((uintptr_t)logger, level, (char*)line);
+}
+
+static hearsay_code start_agent(const char* fleet, const char* machine, uintptr_t logger,
+                                hearsay_agent** agent) {
+  return hearsay_agent_start(fleet, machine, logger ? log_line : NULL, (void*)logger, agent);
+}
+*/
+import "C"
+
+import (
+	"context"
+	"runtime/cgo"
+	"time"
+)
+
+// AgentOptions says which machine's agent to run.
+type AgentOptions struct {
+	Fleet   string
+	Machine string
+	// Log is called on the agent's thread, so it must not block. By default lines go to standard
+	// error.
+	Log func(level LogLevel, line string)
+}
+
+// An Agent moves one machine's messages, on threads of this process.
+type Agent struct {
+	handle handle
+	agent  *C.hearsay_agent
+	logger cgo.Handle
+}
+
+// StartAgent returns once the agent is listening. It may still be waiting for witnesses.
+func StartAgent(options AgentOptions) (*Agent, error) {
+	var text texts
+	defer text.free()
+	fleet, machine := text.add(options.Fleet), text.add(options.Machine)
+	if text.err != nil {
+		return nil, text.err
+	}
+	a := new(Agent)
+	if options.Log != nil {
+		a.logger = cgo.NewHandle(options.Log)
+	}
+	err := a.handle.call(func() C.hearsay_code { return C.start_agent(fleet, machine, C.uintptr_t(a.logger), &a.agent) })
+	if err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// Stop asks the agent to stop, and returns at once.
+func (a *Agent) Stop() { _ = a.handle.do(func() { C.hearsay_agent_stop(a.agent) }) }
+
+// Wait waits until the agent has stopped, and says why if it stopped by itself.
+func (a *Agent) Wait(ctx context.Context) error {
+	return inSlices(ctx, func(slice time.Duration) error {
+		return a.handle.try(ErrTimedOut, func() C.hearsay_code { return C.hearsay_agent_wait(a.agent, C.int64_t(slice)) })
+	})
+}
+
+// Close stops the agent, waits for its threads and frees it.
+func (a *Agent) Close() {
+	a.handle.destroy(func() {
+		C.hearsay_agent_destroy(a.agent)
+		if a.logger != 0 {
+			a.logger.Delete()
+		}
+	})
+}

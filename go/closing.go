@@ -1,0 +1,65 @@
+package hearsay
+
+// #include <hearsay/hearsay.h>
+import "C"
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+)
+
+// How long Close lets other goroutines settle their messages. One may itself be waiting for Close.
+const handlerGrace = time.Second
+
+// Close ends other goroutines' sends and receives, flushes until the context ends, and then ends
+// the incarnation whatever the result. It confirms nothing, and fails with ErrUnsettled if a
+// message is still unsettled after a second. [Worker.Outcomes] then has all that is unreported.
+func (w *Worker) Close(ctx context.Context) error {
+	if w.closing.Swap(true) {
+		return ErrClosed
+	}
+	w.awaitHandlers(ctx)
+	_ = w.handle.do(func() { C.hearsay_worker_begin_close(w.worker) })
+	flushed := w.Flush(ctx)
+	closed := w.handle.call(func() C.hearsay_code { return C.hearsay_worker_close(w.worker, 0) })
+	w.poller.close()
+	// Outcomes can be read for as long as the program holds the worker.
+	runtime.SetFinalizer(w, (*Worker).Abandon)
+
+	// The library judges a flush that was cut short, with whatever has come since.
+	if closed == nil && errors.Is(flushed, ErrUndelivered) ||
+		errors.Is(closed, ErrTimedOut) && errors.Is(flushed, context.Canceled) {
+		return flushed
+	}
+	return closed
+}
+
+func (w *Worker) awaitHandlers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handlerGrace)
+	defer cancel()
+	for {
+		var unsettled C.bool
+		_ = w.handle.do(func() { unsettled = C.hearsay_worker_has_unsettled(w.worker) })
+		if !unsettled || pause(ctx, time.Millisecond) != nil {
+			return
+		}
+	}
+}
+
+// Abandon frees the worker at once, and every call then fails with ErrClosed. Without a Close, it
+// ends the incarnation as a crash would. So a program can defer it, and Close on its way out.
+func (w *Worker) Abandon() {
+	w.closing.Store(true)
+	w.handle.destroy(func() { C.hearsay_worker_destroy(w.worker) })
+	w.poller.close()
+}
+
+// whileOpen is for the calls that stop working as soon as Close begins.
+func (w *Worker) whileOpen(routine Code, call func() C.hearsay_code) error {
+	if w.closing.Load() {
+		return ErrClosed
+	}
+	return w.handle.try(routine, call)
+}

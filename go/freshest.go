@@ -1,0 +1,103 @@
+package hearsay
+
+// #include <hearsay/hearsay.h>
+// #include <stdlib.h>
+import "C"
+
+import (
+	"time"
+	"unsafe"
+)
+
+// A Holder is a worker that knows of a subject, has read its message, or keeps its state.
+type Holder struct {
+	Worker      WorkerID
+	Incarnation Incarnation
+	Stamp       Stamp         // The subject's event that it knows.
+	Age         time.Duration // Since that event was first reported, or UnknownAge.
+	SendCount   uint64        // Of the subject's message that it read, or 0.
+	FeedAge     time.Duration // This machine has all that the worker's had claimed this long ago.
+	Behind      bool          // That is a second or more, so a keeper may have let go.
+}
+
+// Freshest ranks those who know of a subject. Each list has the winner first.
+type Freshest struct {
+	Subject  WorkerID
+	Holders  []Holder // By stamp.
+	Readers  []Holder // By the send count of the message read.
+	Keepers  []Holder // Those that [Worker.Hold] its state, by the stamp held.
+	Coverage Coverage
+	// It read a later message than any of Readers, but has since gone silent or restarted.
+	LostReader     *Holder
+	Earlier        Incarnation // The next incarnation before this answer's that can be asked about.
+	MachinesBehind int         // Their claims are late, and may be better.
+}
+
+// FreshestOptions narrows a question. The zero value asks about the newest incarnation.
+type FreshestOptions struct {
+	Exclude             []WorkerID
+	PreviousIncarnation bool
+	Incarnation         Incarnation // Unless 0, ask about exactly this one.
+}
+
+// Freshest says who holds the newest knowledge of the subject, and who read its last message.
+func (q *Queries) Freshest(subject WorkerID, options FreshestOptions) (Freshest, error) {
+	asked, free := options.c()
+	defer free()
+	var found C.hearsay_freshest
+	err := q.handle.call(func() C.hearsay_code {
+		return C.hearsay_query_freshest(q.queries, subject.c(), asked, &found)
+	})
+	return freshestOf(&found), err
+}
+
+// FreshestAll is [Queries.Freshest] for every worker, in order of id.
+func (q *Queries) FreshestAll(options FreshestOptions) ([]Freshest, error) {
+	asked, free := options.c()
+	defer free()
+	return answer(q.handle, func(all *C.hearsay_freshest_all) []Freshest {
+		return list(all.items, all.count, freshestOf)
+	}, func(out **C.hearsay_freshest_all) C.hearsay_code {
+		return C.hearsay_query_freshest_all(q.queries, asked, out)
+	})
+}
+
+// c copies the list, since memory that C is given must not point into Go's.
+func (o *FreshestOptions) c() (options *C.hearsay_freshest_options, free func()) {
+	exclude := C.CBytes(unsafe.Slice(lend[byte](o.Exclude), len(o.Exclude)*C.sizeof_hearsay_worker_id))
+	return &C.hearsay_freshest_options{
+		exclude:              (*C.hearsay_worker_id)(exclude),
+		exclude_count:        C.size_t(len(o.Exclude)),
+		previous_incarnation: C.bool(o.PreviousIncarnation),
+		incarnation:          C.uint64_t(o.Incarnation),
+	}, func() { C.free(exclude) }
+}
+
+func freshestOf(f *C.hearsay_freshest) Freshest {
+	found := Freshest{
+		Subject:        WorkerID(f.subject),
+		Holders:        list(&f.holders.items[0], f.holders.count, holderOf),
+		Readers:        list(&f.readers.items[0], f.readers.count, holderOf),
+		Keepers:        list(&f.keepers.items[0], f.keepers.count, holderOf),
+		Coverage:       coverageOf(f.coverage),
+		Earlier:        Incarnation(f.earlier),
+		MachinesBehind: int(f.machines_behind),
+	}
+	if f.lost_reader.incarnation != 0 {
+		lost := holderOf(&f.lost_reader)
+		found.LostReader = &lost
+	}
+	return found
+}
+
+func holderOf(h *C.hearsay_holder) Holder {
+	return Holder{
+		Worker:      WorkerID(h.worker),
+		Incarnation: Incarnation(h.incarnation),
+		Stamp:       stampOf(h.stamp),
+		Age:         time.Duration(h.age_ns),
+		SendCount:   uint64(h.send_count),
+		FeedAge:     time.Duration(h.feed_age_ns),
+		Behind:      bool(h.behind),
+	}
+}

@@ -1,0 +1,107 @@
+package hearsay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// A line lets one goroutine at a time wait for the library, so that a long line costs nothing.
+type line chan struct{}
+
+func newLine() line { return make(line, 1) }
+
+func (l line) lead(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ended(ctx)
+	}
+}
+
+func (l line) leave() { <-l }
+
+// peerLines has a line for each peer that somebody waits for, and for no other.
+type peerLines struct {
+	mutex sync.Mutex
+	lines map[WorkerID]*countedLine
+}
+
+type countedLine struct {
+	line
+	length int
+}
+
+// inTurn runs act at the head of that peer's line.
+func (p *peerLines) inTurn(ctx context.Context, peer WorkerID, act func() error) error {
+	l := p.count(peer, 1)
+	defer p.count(peer, -1)
+	if err := l.lead(ctx); err != nil {
+		return err
+	}
+	defer l.leave()
+	return act()
+}
+
+func (p *peerLines) count(peer WorkerID, change int) line {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	l := p.lines[peer]
+	if l == nil {
+		l = &countedLine{line: newLine()}
+		p.lines[peer] = l
+	}
+	if l.length += change; l.length == 0 {
+		delete(p.lines, peer)
+	}
+	return l.line
+}
+
+func pause(ctx context.Context, span time.Duration) error {
+	timer := time.NewTimer(span)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ended(ctx)
+	}
+}
+
+// inSlices is for the waits that ring no descriptor. It holds a thread, but heeds the context.
+func inSlices(ctx context.Context, attempt func(time.Duration) error) error {
+	const longest = 10 * time.Millisecond
+	for {
+		if err := ended(ctx); err != nil {
+			return err
+		}
+		err := attempt(longest)
+		// The library's own sentence says what was awaited.
+		if !errors.Is(err, ErrTimedOut) || ended(ctx) == ErrTimedOut {
+			return err
+		}
+	}
+}
+
+// openPatiently repeats an attempt that does not wait for the agent. At the context's deadline it
+// gives the last attempt's error, which says what was missing.
+func openPatiently(ctx context.Context, attempt func() error) error {
+	// A killed process keeps its worker's name until the kernel has taken its memory apart.
+	dying := time.Now().Add(time.Second)
+	for rest := time.Millisecond; ; {
+		err := attempt()
+		if !errors.Is(err, ErrNoAgent) && !(errors.Is(err, ErrNameInUse) && time.Now().Before(dying)) {
+			return err
+		}
+		if over := pause(ctx, rest); over == ErrTimedOut {
+			return err
+		} else if over != nil {
+			return over
+		}
+		if rest < 50*time.Millisecond {
+			rest *= 2
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package hearsay
+
+// #include <hearsay/hearsay.h>
+import "C"
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A ConfirmMode says how many messages may be unsettled, and which of them one Confirm covers.
+type ConfirmMode uint8
+
+const (
+	// OneAtATime fails a receive with ErrUnsettled until the last message is settled.
+	OneAtATime ConfirmMode = C.HEARSAY_CONFIRM_ONE_AT_A_TIME
+	// Manual is for batches: a Confirm covers that sender's earlier messages too.
+	Manual ConfirmMode = C.HEARSAY_CONFIRM_MANUAL
+	// Individual is for several goroutines that handle messages at once.
+	Individual ConfirmMode = C.HEARSAY_CONFIRM_INDIVIDUAL
+)
+
+// Options says which worker to open, and how.
+type Options struct {
+	Fleet        string // The fleet file, or the run folder.
+	Name         string
+	Confirm      ConfirmMode
+	NewsAbout    []string // The third parties that News.Entries lists.
+	NewsAboutAll bool
+	// TakeOver states that the worker's old machine is off. If it is not, the worker can be open
+	// on both.
+	TakeOver bool
+}
+
+// A Worker is a named member of the fleet that sends and receives messages. It counts as alive
+// while some goroutine calls it or waits in it, or while it is [Worker.BusyFor].
+type Worker struct {
+	Queries
+	worker          *C.hearsay_worker
+	id              WorkerID
+	incarnation     Incarnation
+	maxMessageBytes int
+
+	poller    *poller
+	senders   peerLines
+	receivers line
+	copying   sync.Mutex // Each receive ends the last payload's life, so that must be copied first.
+	arrival   *C.hearsay_message
+	closing   atomic.Bool
+
+	flushFailure atomic.Value // The words of the last ErrUndelivered that a flush gave.
+}
+
+// Open starts a new incarnation of a worker. It waits for this machine's agent until the context
+// ends, and at a deadline fails with ErrNoAgent. The context has no effect afterwards.
+func Open(ctx context.Context, options Options) (*Worker, error) {
+	worker, err := options.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w := &Worker{
+		Queries:         Queries{queries: C.hearsay_worker_queries(worker), handle: new(handle)},
+		worker:          worker,
+		id:              WorkerID(C.hearsay_worker_self(worker)),
+		incarnation:     Incarnation(C.hearsay_worker_incarnation(worker)),
+		maxMessageBytes: int(C.hearsay_worker_max_message_bytes(worker)),
+		senders:         peerLines{lines: map[WorkerID]*countedLine{}},
+		receivers:       newLine(),
+		arrival:         new(C.hearsay_message),
+	}
+	// It must not capture w, since a finalizer does not run on a cycle.
+	h := w.handle
+	w.poller, err = newPoller(C.hearsay_worker_fd(worker, 0), func(interest uint) {
+		_ = h.do(func() { C.hearsay_worker_fd(worker, C.unsigned(interest)) })
+	})
+	if err != nil {
+		C.hearsay_worker_destroy(worker)
+		return nil, err
+	}
+	w.countRefusals(0)
+	return w, nil
+}
+
+func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error) {
+	var text texts
+	defer text.free()
+	fleet, name := text.add(o.Fleet), text.add(o.Name)
+	var about []*C.char
+	if !o.NewsAboutAll {
+		for _, other := range o.NewsAbout {
+			about = append(about, text.add(other))
+		}
+		about = append(about, nil) // To C, a null list means all.
+	}
+	if text.err != nil {
+		return nil, text.err
+	}
+	var flags C.unsigned
+	if o.TakeOver {
+		flags |= C.HEARSAY_TAKE_OVER
+	}
+	err = openPatiently(ctx, func() error {
+		return check(noCode, func() C.hearsay_code {
+			return C.hearsay_worker_open_with_flags(fleet, name, C.hearsay_confirm(o.Confirm), 0,
+				lend[*C.char](about), C.size_t(len(o.NewsAbout)), flags, &worker)
+		})
+	})
+	return worker, err
+}
+
+// ID is this worker's own.
+func (w *Worker) ID() WorkerID { return w.id }
+
+// Incarnation is this start's number.
+func (w *Worker) Incarnation() Incarnation { return w.incarnation }
+
+// MaxMessageBytes is the fleet's limit on a payload.
+func (w *Worker) MaxMessageBytes() int { return w.maxMessageBytes }
+
+// Tick records a local event, which is always a new one.
+func (w *Worker) Tick() (Stamp, error) {
+	var stamp C.hearsay_stamp
+	err := w.handle.call(func() C.hearsay_code { return C.hearsay_worker_tick(w.worker, &stamp) })
+	return stampOf(stamp), err
+}
+
+// BusyFor says that the worker may make no call for this long, up to a day. 0 ends it early.
+func (w *Worker) BusyFor(span time.Duration) error {
+	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_busy_for(w.worker, C.int64_t(span)) })
+}
+
+// Stats has a worker's counts of messages, and its memory.
+type Stats struct {
+	Sent               uint64
+	Received           uint64
+	Refused            uint64
+	Unread             uint64 // In this worker's queue, on disk included.
+	SendBufferBytes    uint64
+	SendBufferCapacity uint64
+	SharedMemoryBytes  uint64
+}
+
+// Stats works after Close too.
+func (w *Worker) Stats() (Stats, error) {
+	var s C.hearsay_stats
+	err := w.handle.do(func() { s = C.hearsay_worker_stats(w.worker) })
+	return Stats{
+		Sent:               uint64(s.sent),
+		Received:           uint64(s.received),
+		Refused:            uint64(s.refused),
+		Unread:             uint64(s.unread),
+		SendBufferBytes:    uint64(s.send_buffer_bytes),
+		SendBufferCapacity: uint64(s.send_buffer_capacity),
+		SharedMemoryBytes:  uint64(s.shared_memory_bytes),
+	}, err
+}
