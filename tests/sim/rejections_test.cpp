@@ -143,6 +143,25 @@ TEST_F(Rejecting, ASenderThatLooksOnceASecondGetsThousandsAtALookAndAllAreExact)
   EXPECT_TRUE(fates(kSender) == odd_ones_unknown(kCount)) << fates(kSender).size();
 }
 
+TEST_F(Rejecting, ForASenderThatSeldomLooksCostsAnotherOneShortWait) {
+  constexpr std::size_t kMany = 300'000;
+  start_with(Confirm::individual, 50);
+  for (std::size_t index = 0; index < kMany; ++index) send(kSender, kReader);
+  rig->run_for(kSecond);
+  send(kOther, kReader);
+  bool has_come = false;
+  for (int look = 0; look < 3 && !has_come; ++look) {
+    has_come = rig->run_until([&] { return reject_odd_ones_of(kOther) != 0; }, 1500 * kMillisecond,
+                              100 * kMicrosecond);
+    fates(kSender);
+  }
+  EXPECT_TRUE(has_come);
+
+  const std::vector<Fate>& told = fates(kSender, kMany, 10 * kSecond);
+  ASSERT_EQ(told.size(), kMany);
+  for (std::size_t index = 0; index < kMany; index += 2) ASSERT_EQ(told[index], unknown) << index;
+}
+
 TEST_F(Rejecting, ASenderThatWasFarBehindMaySendAsSoonAsItHasLooked) {
   start_with(Confirm::individual);
   for (int count = 0; count < 4000; ++count) send(kSender, kReader);

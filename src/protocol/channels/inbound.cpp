@@ -450,7 +450,9 @@ void Inbound::poll(Resident& resident) {
     return roster_.is_reachable(machine) ? std::optional(2 * roster_.transit(machine))
                                          : std::nullopt;
   };
-  if (resident.gaps.has_logged() && resident.gaps.advance(round_trip)) resident.wake_for(kMessages);
+  const auto has_unread = [&](WorkerId sender) { return resident.inbox.unread_from(sender) != 0; };
+  if (resident.gaps.has_logged() && resident.gaps.advance(round_trip, has_unread))
+    resident.wake_for(kMessages);
   for (const WorkerId sender : senders_) owe_status(resident, sender);
   if (resident.grants.has_accounts() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
   if (resident.inbox.advance(resident.grants.keeps_up(context_.now))) resident.wake_for(kMessages);

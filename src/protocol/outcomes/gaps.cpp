@@ -76,7 +76,7 @@ bool Gaps::keep(const FateRange& gap) {
 // them.
 bool Gaps::is_learning(WorkerId sender, const RoundTrip& round_trip) const {
   const std::optional<Time> trip = round_trip(sender);
-  return trip && sender < progress_at_.size() &&
+  return trip && !have_bystanders_waited() && sender < progress_at_.size() &&
          (wrapped_ms(context_.now) - progress_at_[sender]) * kMillisecond <
              context_.tuning.residents.time_to_learn + 2 * *trip;
 }
@@ -106,7 +106,25 @@ bool Gaps::make_room(const FateRange& gap, std::size_t wanted, const RoundTrip& 
   return table_.size() != before;
 }
 
-bool Gaps::advance(const RoundTrip& round_trip) {
+// Call while the reader is stopped. A bystander has few gaps or none, so it waits for others' sake.
+// The stops add up, since a sender that learns just often enough could otherwise cause any number.
+void Gaps::time_bystanders(WorkerId culprit, const HasUnread& has_unread) {
+  constexpr Time kLookGap = 4 * kTick;
+  const Time elapsed = context_.now - looked_at_;
+  if (elapsed < kLookGap) return;
+  looked_at_ = context_.now;
+  const std::size_t few = table_.size() / std::max<std::size_t>(table_.peers().size(), 1) / 2;
+  const bool any_waits =
+      std::ranges::any_of(std::views::iota(std::size_t{0}, context_.columns), [&](std::size_t id) {
+        const auto sender = static_cast<WorkerId>(id);
+        return sender != culprit && mailbox_.slot(sender) != 0 && table_.count(sender) <= few &&
+               has_unread(sender);
+      });
+  const bool goes_on = any_waits && elapsed < context_.tuning.residents.time_to_learn;
+  bystanders_held_for_ = goes_on ? bystanders_held_for_ + std::min(elapsed, 2 * kLookGap) : 0;
+}
+
+bool Gaps::advance(const RoundTrip& round_trip, const HasUnread& has_unread) {
   const Time now = context_.now;
   const Time time_to_learn = context_.tuning.residents.time_to_learn;
   const std::uint64_t end = look_at_ring();
@@ -120,6 +138,8 @@ bool Gaps::advance(const RoundTrip& round_trip) {
     }
     if (end - taken_ <= may_stay) break;
     if (merge_at_ == kEndOfTime) merge_at_ = now + time_to_learn;
+    time_bystanders(gap->peer, has_unread);
+    if (have_bystanders_waited()) merge_at_ = now;
     if (now < std::max(merge_at_, context_.awake_since + time_to_learn)) break;
     if (!make_room(*gap, end - taken_ - may_stay, round_trip)) merge_at_ = now + kTick;
   }

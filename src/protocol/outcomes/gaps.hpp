@@ -2,7 +2,8 @@
 //
 // They come from the worker's ring, and the worker takes no letter while that is full. So a full
 // table slows the reader to the pace at which senders learn. One that has stopped learning must not
-// stop the reader, so its oldest gaps are merged into one `unknown`, which is always true.
+// stop the reader, so its oldest gaps are merged into one `unknown`, which is always true. So are
+// those of one that learns, once others' messages have waited as long for it in all.
 #pragma once
 
 #include "protocol/outcomes/outcome_table.hpp"
@@ -13,6 +14,7 @@ class Gaps {
  public:
   // How long word takes to a sender's machine and back. Nothing if that is out of reach.
   using RoundTrip = std::function<std::optional<Time>(WorkerId sender)>;
+  using HasUnread = std::function<bool(WorkerId sender)>;
 
   Gaps(Context& context, const Mailbox& mailbox);
 
@@ -21,7 +23,7 @@ class Gaps {
   std::vector<FateRange> after(WorkerId sender, Mark settled, std::size_t most);
   [[nodiscard]] bool has_logged() const { return log_.written.load() != taken_; }
   // Call each turn in which it `has_logged`. Returns whether it made room in the worker's ring.
-  bool advance(const RoundTrip& round_trip);
+  bool advance(const RoundTrip& round_trip, const HasUnread& has_unread);
   // The contact is about to be taken back.
   void forget(WorkerId sender) { table_.remove_through(sender, kLastMark); }
   [[nodiscard]] OutcomeTable& table() { return table_; }
@@ -39,6 +41,10 @@ class Gaps {
   [[nodiscard]] bool is_learning(WorkerId sender, const RoundTrip& round_trip) const;
   bool make_room(const FateRange& gap, std::size_t wanted, const RoundTrip& round_trip);
   void merge_oldest(WorkerId sender);
+  void time_bystanders(WorkerId culprit, const HasUnread& has_unread);
+  [[nodiscard]] bool have_bystanders_waited() const {
+    return bystanders_held_for_ >= context_.tuning.residents.time_to_learn;
+  }
 
   Context& context_;
   const Mailbox& mailbox_;
@@ -48,6 +54,9 @@ class Gaps {
   // By sender, in milliseconds modulo 2^32: when it last learnt of a gap, or got its only one.
   std::vector<std::uint32_t> progress_at_;
   Time merge_at_ = kEndOfTime;  // Set while the ring has gaps that the table has no room for.
+  // For how long the reader has been stopped with a bystander's message unread, as of that look.
+  Time bystanders_held_for_ = 0;
+  Time looked_at_ = kLongAgo;
 };
 
 }  // namespace hearsay
