@@ -74,10 +74,13 @@ groups:
           count by (job, machine) (
             max by (job, worker, machine) (hearsay_worker_up{cause="machine_unheard"})
             unless on (job, worker) hearsay_worker_up{cause!="machine_unheard"})
+          or (0 * max by (job, machine) (hearsay_machine_unheard)
+            unless on (job, machine) hearsay_worker_up)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.machine }} is not heard, with {{ $value }} of the workers"
+          summary: >-
+            {{ $labels.machine }} is not heard{{ if $value }}, with {{ $value }} of the workers{{ end }}
 
       - alert: HearsayWorkerCrashLooping
         expr: max by (job, worker, machine) (hearsay_worker_crash_loop) == 1

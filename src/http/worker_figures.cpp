@@ -5,8 +5,11 @@
 #include "http/excused_machines.hpp"
 
 namespace hearsay::http {
+namespace {
 
-std::vector<MachineId> exported_machines(const Status& status) {
+constexpr std::size_t kMostUnheardInDetail = 8;
+
+std::vector<MachineId> stood_in_for(const Status& status, std::size_t most_unheard) {
   const auto& machines = status.machines;
   const auto self = std::ranges::find(machines, status.machine, &MachineStatus::machine);
   if (status.state != AgentState::running || self == machines.end()) return {};
@@ -15,14 +18,25 @@ std::vector<MachineId> exported_machines(const Status& status) {
       self->witness || coverage.reliable ||
       (coverage.reliable_in_view && 10 * coverage.machines_heard >= coverage.machines);
   std::vector<MachineId> exported{status.machine};
+  std::size_t unheard = 0;
   for (std::size_t back = 1; back < machines.size(); ++back) {
     const MachineStatus& other =
         machines[(self - machines.begin() + machines.size() - back) % machines.size()];
     if (other.heard && other.serves_metrics) break;
-    if (other.heard || stands_in) exported.push_back(other.machine);
+    if (other.heard || (stands_in && ++unheard <= most_unheard)) exported.push_back(other.machine);
   }
   std::ranges::sort(exported);
   return exported;
+}
+
+}  // namespace
+
+std::vector<MachineId> exported_machines(const Status& status) {
+  return stood_in_for(status, status.machines.size());
+}
+
+std::vector<MachineId> machines_in_detail(const Status& status) {
+  return stood_in_for(status, kMostUnheardInDetail);
 }
 
 MachineFigures machine_figures(Queries& queries, const Status& status,
@@ -40,7 +54,7 @@ FigurePages worker_figures(Queries& queries, const Status& status, MemberPages m
   constexpr std::size_t kPage = 128;
   std::vector<WorkerId> loops;
   for (const CrashLoop& loop : queries.health().crash_loops) loops.push_back(loop.worker);
-  return [&queries, machines = exported_machines(status), loops = std::move(loops),
+  return [&queries, machines = machines_in_detail(status), loops = std::move(loops),
           members = std::move(members)](WorkerId first) {
     std::vector<WorkerFigures> figures;
     for (std::vector<Member> page; figures.empty() && !(page = members(first, kPage)).empty();) {

@@ -20,6 +20,10 @@ struct WorkerFigures {
 // and agents that hear a tenth of the fleet, stand in for an unheard machine.
 std::vector<MachineId> exported_machines(const Status& status);
 
+// Those of them whose workers it exports too. When most of a large fleet is lost, that would be
+// tens of thousands of series, so of the unheard machines it takes only the nearest few.
+std::vector<MachineId> machines_in_detail(const Status& status);
+
 struct MachineFigures {
   std::size_t excused = 0;           // In the whole fleet.
   std::vector<std::string> unheard;  // Of the others, those that this agent stands in for.

@@ -238,7 +238,7 @@ tests:
             exp_annotations: {summary: "a cannot write or read back its queues on disk"}
 
   # w1 crashes. w2's machine is cut off from the fleet, but not from Prometheus. w3's is gone.
-  # w4 is optional.
+  # w4 is optional. d is gone among so many that its workers have no series.
   - interval: 1m
     input_series:
       - {series: 'hearsay_worker_up{instance="a",worker="w1",machine="a",cause="none"}', values: 1x19 stale}
@@ -249,6 +249,9 @@ tests:
       - {series: 'hearsay_worker_up{instance="c",worker="w3",machine="c",cause="none"}', values: 1x19 stale}
       - {series: 'hearsay_worker_up{instance="a",worker="w3",machine="c",cause="machine_unheard"}', values: _x20 0x20}
       - {series: 'hearsay_worker_up{instance="b",worker="w3",machine="c",cause="machine_unheard"}', values: _x20 0x20}
+      - {series: 'hearsay_machine_unheard{instance="a",machine="b"}', values: _x20 1x20}
+      - {series: 'hearsay_machine_unheard{instance="a",machine="c"}', values: _x20 1x20}
+      - {series: 'hearsay_machine_unheard{instance="a",machine="d"}', values: _x20 1x20}
     alert_rule_test:
       - {eval_time: 18m, alertname: HearsayWorkerDown}
       - {eval_time: 18m, alertname: HearsayWorkersOutOfReach}
@@ -262,6 +265,8 @@ tests:
         exp_alerts:
           - exp_labels: {machine: c, severity: critical}
             exp_annotations: {summary: "c is not heard, with 1 of the workers"}
+          - exp_labels: {machine: d, severity: critical}
+            exp_annotations: {summary: "d is not heard"}
 
   - interval: 1m
     input_series:

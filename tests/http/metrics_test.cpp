@@ -152,6 +152,17 @@ TEST(Metrics, OfAMinorityHaveTheLostMachinesUnlessItIsUnderATenth) {
   EXPECT_THAT(exported_machines(status), testing::ElementsAre(1));
 }
 
+TEST(Metrics, NameEveryLostMachineButTheWorkersOfOnlyTheNearest) {
+  Status status{.machine = 999, .state = AgentState::running};
+  for (MachineId id = 0; id < 999; ++id) status.machines.push_back({id});
+  status.machines[5].heard = true;
+  status.machines.push_back({.machine = 999, .heard = true});
+  status.machines.back().witness = true;
+  EXPECT_EQ(exported_machines(status).size(), 1000U);
+  EXPECT_THAT(machines_in_detail(status),
+              testing::ElementsAre(5, 991, 992, 993, 994, 995, 996, 997, 998, 999));
+}
+
 TEST(Metrics, PassPromtool) {
   const std::string text = get(busy_agent(), "/metrics").body;
   EXPECT_TRUE(promtool_accepts(text));
