@@ -23,7 +23,31 @@ So the only failures that could be reproduced are the benchmark's own. That fits
 
 One real way for overload to fail messages is fixed: [a restart at the workers' priority](bugs/busy-restart-fails-messages.md).
 
+## `unknown` amid faults
+
+An independent driver saw 149 and 36 of 460 million messages end `unknown` between workers that it called healthy, while other machines were restarted, lost or cut off. All of the 149 had arrived. Its records were not kept.
+
+These are all the ways to `unknown` in the code.
+
+| Way | It needs | By overload alone? |
+|---|---|---|
+| The timeout | No route to the receiver's machine for `delivery_timeout`, or no room there for a grown fleet | No. Silence is excused while there is a route. And messages that had not left would be `not_delivered` beside them |
+| A status that says `forgotten`, or is past what left | A reboot, move or clone at either end | No |
+| A status that says `ended` | The receiver's end, with a message read and not confirmed | No |
+| A stranded channel | The receiver's move | No |
+| A full table of outcomes | Thousands of expired, purged or rejected messages | No |
+| The sender's `close` | Its deadline | Yes, as promise 4 says |
+
+So each needs a fault at one end. But that fault may come **after** the message has been read and confirmed, if the status has not left yet.
+
+`AmidFaults` in the simulator stages that: 36 machines whose agents have 15% of a core, a quarter of them stalled for half of the time, and an agent killed or a machine lost twice a second.
+In 25 runs with 3.9 million messages, 34 to 92 confirmed messages a run ended `unknown`. **For every one, the receiver's machine was lost afterwards.** A run's median time from the confirmation to that loss was 4 to 32 ms, and the longest 512, leaving out those whose agent had just been killed too.
+At 16,000 messages a second, that makes some hundreds for each machine that is lost with no warning.
+
+With `fleet_waits machines=125 zones=3 rate=300 weight=8 slowness=400 stalling=12 faulty=60 calm:1 cut:7 heal:4 off:7 on:4`, no message between the other machines failed in three runs.
+
+That is our explanation, since it gives failures that are all `unknown` and have all arrived. It is an inference: we cannot check how the driver drew its windows round faults. It also means that a status must not be put off for long to save bytes.
+
 ## Not explained
 
-- An independent driver saw 149 and 36 of 460 million messages end `unknown` between healthy workers, amid faults. The last two runs did not show that, but they had a 400th of the messages.
 - With 1,280 workers on two cores and agents that could not raise their priority, the fleet did not start in 120 s. Each worker that waits in `open` tries 40 times a second, which is the likely cause.
