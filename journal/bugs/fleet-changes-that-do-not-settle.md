@@ -12,9 +12,9 @@
 | Options of `hearsay-sim` | Failure |
 |---|---|
 | `--machines 4 --faults old_disk` | `unsaved state` in 28 of 80 seeds |
-| `--machines 7 --faults change_in_outage isolate partition` | `cause` at seed 3, and `copies` at 46 |
+| `--machines 7 --faults change_in_outage isolate partition` | `copies` at seed 46 |
 | `--machines 7 --faults lose_most power_loss clone_machine partition kill_worker kill_agent add_worker` | `no progress` at seed 515000059, on b60b6945 |
-| `--seed 880000000 --count 2000`, on 879dc418 | `unsaved state` at seeds ending in 0580, 1137 and 1750, `cause` at 0428, `reused` at 1524 and `unreliable` at 1542 |
+| `--seed 880000000 --count 2000`, on 879dc418 | `unsaved state` at seeds ending in 0580, 1137 and 1750, and `reused` at 1524 |
 
 ## Cause
 

@@ -68,6 +68,9 @@ Coverage coverage_of(const Pulse& pulse, Time now) {
 // the agent had seen both its end and the whole silence.
 std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause cause, Time as_of,
                                       Time threshold) {
+  // It may have been running on this machine's other copy.
+  if (life.machine == view.header->machine && view.header->superseded.load() != 0)
+    return Cause::machine_unheard;
   const bool is_judged =
       life.is_machine_heard(as_of - life.transit) && !view.is_undecided(life.machine);
   if (life.is_surely_unheard(threshold))

@@ -172,6 +172,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   for (const auto& resident : residents) {
     if (has_any_moved && residents.follow_stay(*resident)) inbound.tell_all(*resident);
     resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
+    if (has_any_moved && !resident->permit().hosted) report_life(*resident);
     if (resident->follow_life(look_for_deaths)) {
       inbound.tell_all(*resident);
       report_life(*resident);

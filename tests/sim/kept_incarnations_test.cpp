@@ -276,5 +276,49 @@ TEST_F(KeptIncarnations, AMachineThatBootsLearnsOfALostReader) {
   EXPECT_EQ(observe(4).lost_reader.worker, 3);
 }
 
+// Neither its new machine nor the subject's can tell of it.
+TEST_F(KeptIncarnations, ALostReaderThatHasMovedIsStillListedWhereItRead) {
+  pass_on(kSubject, {1, 2});
+  crash(2);
+  cut_power(0);
+  Fleet fleet = rig.computers[1].fleet;
+  fleet.workers[2].machine = 4;
+  ++fleet.workers[2].moves;
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  const auto open_on_new_home = [&] {
+    rig.workers[2] = nullptr;
+    auto process = std::make_unique<WorkerProcess>(rig.computers[4], 2);
+    ASSERT_TRUE(rig.run_until([&] { return process->try_open(); }, 5 * kSecond));
+    rig.workers[2] = std::move(process);
+    rig.run_for(3 * kSecond);
+  };
+  open_on_new_home();
+  crash(2);
+  cut_power(4);
+  restore_power(4);
+  open_on_new_home();
+  EXPECT_EQ(observe(4).lost_reader.worker, 2);
+}
+
+// A later repair would bring it as a new loss, and answers would turn unreliable for no reason.
+TEST_F(KeptIncarnations, ASubjectsMachineThatLearnsLateOfALostReaderPassesItOn) {
+  pass_on(kSubject, {1, 2});
+  crash(2);
+  rig.run_for(3 * kSecond);
+  change_links(2, &Rig::cut);
+  rig.run_for(3 * kSecond);
+  for (const std::size_t machine : {0, 4}) cut_power(machine);
+  for (const std::size_t machine : {0, 4}) restore_power(machine);
+  rig.run_for(4 * kSecond);
+  change_links(4, &Rig::cut);
+  change_links(2, &Rig::mend);
+  rig.run_for(4 * kSecond);
+  ASSERT_EQ(observe(0).lost_reader.worker, 2);
+  cut_power(2);
+  change_links(4, &Rig::mend);
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(observe(4).lost_reader.worker, 2);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

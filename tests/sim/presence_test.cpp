@@ -114,6 +114,17 @@ class PresenceOfAWorker : public testing::Test {
   std::uint64_t cursor = 0;
 };
 
+TEST_F(PresenceOfAWorker, OneThatIsHeldByAnUnheardMachineMayStillBeRunning) {
+  rig.computers[1].pause_agent(true);
+  move_to(0);
+  rig.computers[0].install(fleet);
+  rig.run_for(6 * kSecond);
+  EXPECT_EQ(presence().cause, Cause::machine_unheard);
+  rig.computers[1].pause_agent(false);
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(presence().cause, Cause::closed);
+}
+
 TEST_F(PresenceOfAWorker, AnEndIsListedAtOnceWhateverTheThreshold) {
   rig.workers[1].reset();
   close(2);

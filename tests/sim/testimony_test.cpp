@@ -466,6 +466,52 @@ TEST_F(Grounds, AnAgentDoesNotVouchForAWorkerSinceItMovedAway) {
   }
 }
 
+// Worker 0 sends from another computer while its first is cut off, and then that one finds out.
+class Ousted : public Grounds {
+ protected:
+  void SetUp() override {
+    boot();
+    for (const Computer& other : rig->computers) rig->cut(rig->computers[0], other);
+    rig->run_for(2 * kSecond);
+  }
+  void expect_no_verdict_after_a_run_on(Computer& home) {
+    WorkerProcess successor(home, 0);
+    ASSERT_TRUE(rig->run_until([&] { return successor.try_open(); }, 10 * kSecond));
+    ASSERT_TRUE(successor.endpoint().try_send(1, {}, home.now()));
+    successor.ring_if_needed();
+    rig->run_for(100 * kMillisecond);
+    // Its own word would soon put the first computer right.
+    home.pause_agent(true);
+    rig->run_for(300 * kMillisecond);
+    Computer& old = rig->computers[0];
+    for (std::size_t other = 0; other < kMachines; ++other) rig->mend(old, rig->computers[other]);
+    const auto is_ousted = [&] {
+      return old.agent() == nullptr || !old.view()->permit(0)->load().hosted;
+    };
+    ASSERT_TRUE(rig->timeline.run_until(is_ousted, 5 * kSecond, 10 * kMicrosecond));
+    rig->timeline.run_for(kMillisecond);
+    const Silent answer =
+        ViewReader(*old.view(), nullptr).silent(Duration(4 * kSecond), Silence::state, old.now());
+    for (const Presence& one : answer.workers)
+      EXPECT_TRUE(one.worker != 0 || one.cause == Cause::machine_unheard) << name(one.cause);
+  }
+};
+
+TEST_F(Ousted, AMachineThatLearnsOfATakeoverDoesNotCallTheWorkersStateUnheard) {
+  Fleet fleet = rig->computers[1].fleet;
+  fleet.workers[0].machine = 2;
+  ++fleet.workers[0].moves;
+  fleet.workers[0].takes_over = true;
+  rig->computers[1].install(fleet);
+  expect_no_verdict_after_a_run_on(rig->computers[2]);
+}
+
+TEST_F(Ousted, NorDoesOneThatLearnsOfItsClone) {
+  Computer& clone = rig->add_computer(0, rig->computers[0].fleet);
+  ASSERT_TRUE(clone.start_agent());
+  expect_no_verdict_after_a_run_on(clone);
+}
+
 TEST_F(Grounds, AnAgentDoesNotPassOnTheSignsOfLifeOfASuccessorElsewhere) {
   boot();
   const Computer& late = rig->computers[kAsker];

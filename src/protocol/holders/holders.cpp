@@ -23,6 +23,7 @@ void Holders::grow() {
   context_.grow_table(notices_);
   context_.grow_table(read_at_);
   context_.grow_table(lives_seen_);
+  context_.grow_table(lost_readers_listed_);
   for (WorkerSet* set :
        {&straggling_, &earlier_, &to_restate_, &to_recall_, &risen_, &maybe_last_, &shaken_})
     set->grow(context_.columns);
@@ -53,6 +54,7 @@ void Holders::place_offers() {
     if (held.worker == claim.subject) continue;
     if (!roster_.is_alive(held.worker, held.incarnation)) {
       has_unknown_holder_[claim.origin] = true;
+      restate_new_lost_readers(claim.subject);
     } else if (claim.cue == Cue::none && !tables_.has_place(claim)) {
       if (turned_away_.size() >= std::min(context_.columns, kMostTurnedAway))
         turned_away_.pop_front();
@@ -333,13 +335,7 @@ void Holders::inspect(WorkerId subject) {
   if (restarted || is_shaken) note_reading(subject);
   if (tables_.progress(subject).doubt_fades_at != 0) uninspected_.add(subject);
   if (tables_.take_need_of_recall(subject)) to_recall_.add(subject);
-  // Its old home no longer lists it, and this machine's feed has yet to.
-  const auto has_lost_newcomer = [&](const Generation& one) {
-    const Holding& lost = one.lost_reader;
-    return lost.incarnation != 0 && roster_.machine_of(lost.worker) == context_.self &&
-           lost.incarnation >> kMovesShift < roster_.life(lost.worker).incarnation >> kMovesShift;
-  };
-  if (seen == 0 && std::ranges::any_of(standings, has_lost_newcomer)) restate_later(subject);
+  restate_new_lost_readers(subject);
   if (!is_shaken) return;
   audits_[subject].due_at = 0;
   shaken_.add(subject);

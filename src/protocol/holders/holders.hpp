@@ -100,7 +100,7 @@ class Holders {
   // Appends this machine's claims that are in the subject's tables. Returns whether those name any
   // of its workers, living or not, or would if they had kept every incarnation.
   bool list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
-  // Appends the subject's lost readers, if they or it are of this machine.
+  // Appends the subject's lost readers, if they or it are or were of this machine.
   void list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const;
   // Appends one of no event for each of its `LastingLives` that is over, with its length as the
   // send count. The subject's own machine forgets those when it boots. Also appends one for each
@@ -202,6 +202,8 @@ class Holders {
   void review_doubts();
   void follow_roster();
   void restate_later(WorkerId subject);
+  [[nodiscard]] bool lists_lost_reader(WorkerId subject, const Holding& lost) const;
+  void restate_new_lost_readers(WorkerId subject);
   void restate_those_due();
   [[nodiscard]] HolderClaim make_remark(Remark remark, WorkerId about) const;
   void make_recalls();
@@ -238,7 +240,8 @@ class Holders {
   // to review for that incarnation's sake, however busy the current one is.
   WorkerSet straggling_;
   WorkerSet earlier_;
-  std::vector<std::uint32_t> lives_seen_;  // The low half of each subject's incarnation.
+  std::vector<std::uint32_t> lives_seen_;           // The low half of each subject's incarnation.
+  std::vector<std::uint64_t> lost_readers_listed_;  // By subject, a checksum of the last restated.
   std::vector<Hesitation> hesitations_;
   std::vector<Audit> audits_;
   std::deque<Forgotten> forgotten_;

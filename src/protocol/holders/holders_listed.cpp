@@ -46,11 +46,24 @@ bool Holders::has_reader_of_dropped(WorkerId subject) const {
 void Holders::list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const {
   for (const Generation& generation : tables_.of(subject)) {
     const Holding& lost = generation.lost_reader;
-    if (lost.incarnation != 0 && (roster_.machine_of(lost.worker) == context_.self ||
-                                  roster_.machine_of(subject) == context_.self)) {
-      claims.push_back({subject, generation.incarnation, lost});
-    }
+    if (lists_lost_reader(subject, lost)) claims.push_back({subject, generation.incarnation, lost});
   }
+}
+
+// A worker that has moved stays a resident, and its new machine may never have heard of the loss.
+bool Holders::lists_lost_reader(WorkerId subject, const Holding& lost) const {
+  return lost.incarnation != 0 &&
+         (residents_.find(lost.worker) != nullptr || residents_.find(subject) != nullptr);
+}
+
+// A machine that has all of this feed asks for no more of it, so a new entry must be announced.
+void Holders::restate_new_lost_readers(WorkerId subject) {
+  std::uint64_t sum = 0;
+  for (const Generation& generation : tables_.of(subject)) {
+    if (const Holding& lost = generation.lost_reader; lists_lost_reader(subject, lost))
+      sum += generation.incarnation + lost.send_count;
+  }
+  if (std::exchange(lost_readers_listed_[subject], sum) != sum && sum != 0) restate_later(subject);
 }
 
 void Holders::list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const {

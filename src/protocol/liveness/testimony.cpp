@@ -135,6 +135,9 @@ void Testimony::complete(Life& report, Stamp newest, bool is_hosted,
   heed_claims();
   watch(report);
   if (is_hosted || !has_left_) reported_at_ = context_.now;
+  // It may have been taken over while this machine was out of touch.
+  if (!is_hosted && !has_left_ && !context_.view.header->pulse.live().is_reliable(context_.now))
+    heard_before_ = context_.now;
   has_left_ = !is_hosted;
   report.machine_heard_at = reported_at_;
   report.quiet_for = quiet_for_;

@@ -265,14 +265,22 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
     violate("cause", "c{} says that w{} has not started, on no recent word of its machine",
             asker.computer.index(), flag.worker);
   }
-  const auto is_heard_home = [&](const Computer& one) {
-    return one.machine() == asker.computer.in_force().worker(flag.worker)->machine &&
-           health_.joined(one, asker.computer, timeline_.now());
+  const auto find_heard = [&](MachineId machine) -> const Computer* {
+    for (const Computer& one : health_.computers()) {
+      if (one.machine() == machine && health_.joined(one, asker.computer, timeline_.now()))
+        return &one;
+    }
+    return nullptr;
   };
+  const Computer* home = find_heard(asker.computer.in_force().worker(flag.worker)->machine);
+  // Until its new machine has word of its release, it may be running on the old one.
+  if (const Latch<Permit>* permit = home != nullptr ? home->view()->permit(flag.worker) : nullptr;
+      permit != nullptr && permit->load().is_held) {
+    home = find_heard(permit->load().held_by);
+  }
   // Word of an incarnation can overtake its own machine's report.
   const bool is_new = named != nullptr && timeline_.now() - named->opened_at < kSilence;
-  if (flag.cause == Cause::machine_unheard && !is_new &&
-      std::ranges::any_of(health_.computers(), is_heard_home) &&
+  if (flag.cause == Cause::machine_unheard && !is_new && home != nullptr &&
       health_.placement(flag.worker).since() <= timeline_.now() - kRecovery) {
     violate("cause", "c{} hears the machine of w{}/{:x}, but calls it unheard",
             asker.computer.index(), flag.worker, flag.incarnation);
