@@ -1,4 +1,4 @@
-# Under dense moves, cuts and old disks, a moved worker's number can fall, or its state stay out of reach
+# Under dense moves, cuts and old disks, a moved worker's state can stay out of reach
 
 - Rank: 2
 - State: open
@@ -18,4 +18,4 @@ Five of those runs failed, where version 0.4.0 failed none of 300. In two, an ol
 
 ## Cause
 
-Not traced. For the falling numbers, one guess is that an agent with a record no longer obeys the moves in a neighbour's file. The check may also demand more than is promised after so many lost disks.
+The falling numbers had [the cause of another bug](old-disks-undo-a-move.md), and are fixed with it. The fetches are not traced.

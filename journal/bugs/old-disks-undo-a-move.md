@@ -1,20 +1,22 @@
 # With old disks, a moved worker's old machine can start it again with a lower number
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
 - Promises: 3
-- Test: none. `hearsay-sim --machines 4 --faults old_disk move_worker` showed it in three seeds of the first 45
-- Cost: none
+- Test: `Moved.ItsOldHomeGoesByAWitnesssFileThoughEveryDiskIsOld` and the two before it, in tests/sim/moved_workers_test.cpp
+- Cost: While the record cannot change, a worker that a file in reach moves cannot start again, until that file is taken back
 
 ## How it showed
 
-The simulator's check `reused` failed.
+`hearsay-sim --machines 4 --faults old_disk move_worker` failed its check `reused` in three seeds of the first 45.
 
 ## Cause
 
-Not traced. The likely cause is that a machine goes by the record on its old disk, although its file has the move. In 0.4.0 it went by the file.
+In those runs every disk had been rolled back within a second, so the record had lost the move, and only the files still had it. An agent went by its record alone until its file's changes were decided. In 0.4.0 it went by the file.
+
+The same took no lost disk: a cut-off machine whose worker had been taken over restarted it, though it had been given the file. The check missed that, since it had come to look only at the fleet in force.
 
 ## Fix
 
-Not made. A machine could refuse to start a worker that its own file has moved away.
+A worker does not start while a file that its machine has met lists a later move that the record has not judged. See [the rule](../rules/moves-is-a-fence.md). The check again counts the machine's own file and the witnesses' files.

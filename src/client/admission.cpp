@@ -134,6 +134,12 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
   if (const Permit permit = seat.permit->load(); permit.is_held)
     return explain_hold(view.view(), applicant, permit.held_by);
   return check_agent(view.view(), applicant).and_then([&]() -> Result<> {
+    if (const Permit permit = seat.permit->load(); permit.is_disputed) {
+      return applicant.site.no_agent(fmt::format(
+          "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
+          "start or reconnect them, or take that file back",
+          applicant.title, applicant.names.machine_name(permit.disputed_by)));
+    }
     return applicant.site.no_agent("has not given an incarnation to " + applicant.title);
   });
 }

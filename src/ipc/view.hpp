@@ -116,10 +116,12 @@ struct Permit {
   std::uint32_t restarts = 0;
   WorkerId worker = 0;
   Phase phase = Phase::never_started;
-  bool hosted = false;      // The mailbox exists, and the fleet file puts the worker here.
-  std::uint16_t moves = 0;  // In any incarnation that it draws. If not `hosted`, the most known.
-  bool is_held = false;     // It has moved here, but may still be open on `held_by`.
+  bool hosted = false;       // The mailbox exists, and the fleet file puts the worker here.
+  std::uint16_t moves = 0;   // In any incarnation that it draws. If not `hosted`, the most known.
+  bool is_held = false;      // It has moved here, but may still be open on `held_by`.
+  bool is_disputed = false;  // The file of `disputed_by` has a later move, so it may not start.
   MachineId held_by = 0;
+  MachineId disputed_by = 0;
   CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;

@@ -100,6 +100,7 @@ void Network::release_arrivals() {
 
 void Network::on_record(Link& link, Record type, Reader& in) {
   switch (type) {
+    case Record::listed_moves:
     case Record::moves:
     case Record::versions_lead:
     case Record::floors:

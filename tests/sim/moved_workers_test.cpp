@@ -11,6 +11,16 @@ class Moved : public SavedAmong<5, 5, 5> {
     file.machines[1].written_off = true;
     return file;
   }
+  // w0 moves to m2 by the file of `lister` alone. Then every disk goes back to before that.
+  void move_and_roll_back(std::size_t lister) {
+    rig.run_for(3 * kSecond);
+    std::vector<Disk::Record> images;
+    for (const Computer& one : rig.computers) images.push_back(one.disk.backups().back());
+    give(with_move(first_file(), 0, 2), {lister});
+    ASSERT_TRUE(opens_on(0, 2));
+    power_off({0, 1, 2, 3, 4});
+    for (Computer& one : rig.computers) one.disk.restore(images[one.index()]);
+  }
   // Reads w1's queue for a while.
   std::vector<std::string> received_within(Time span) {
     std::vector<std::string> texts;
@@ -167,6 +177,59 @@ TEST_F(Moved, ItsOldHomeLearnsOfThatFromTheWitnessesWhenItBoots) {
   EXPECT_FALSE(opens_on(0, 0));
   for (const std::size_t other : {1, 3, 4}) rig.mend(rig.computers[0], rig.computers[other]);
   EXPECT_TRUE(opens_on(0, 0));
+}
+
+TEST_F(Moved, AnOldHomeThatIsCutOffDoesNotRestartItOnceItsOwnFileHasTheMove) {
+  rig.run_for(kSecond);
+  isolate(0);
+  give(with_forced_move(first_file(), 0, 2), {0, 2});
+  ASSERT_TRUE(opens_on(0, 2));
+  EXPECT_FALSE(opens_on(0, 0, 15 * kSecond));
+}
+
+TEST_F(Moved, ItsOldHomeGoesByItsOwnFileThoughEveryDiskIsOld) {
+  move_and_roll_back(0);
+  for (const std::size_t machine : {0, 1, 2, 3, 4}) boot(machine);
+  EXPECT_FALSE(opens_on(0, 0));
+  EXPECT_TRUE(opens_on(0, 2));
+}
+
+TEST_F(Moved, ItsOldHomeGoesByAWitnesssFileThoughEveryDiskIsOld) {
+  move_and_roll_back(3);
+  for (const std::size_t machine : {0, 1, 3}) boot(machine);
+  EXPECT_FALSE(opens_on(0, 0));
+  power_off({3});
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  EXPECT_FALSE(opens_on(0, 0, 15 * kSecond));
+  for (const std::size_t machine : {2, 3, 4}) boot(machine);
+  EXPECT_FALSE(opens_on(0, 0, 15 * kSecond));
+  EXPECT_TRUE(opens_on(0, 2));
+}
+
+TEST_F(Moved, AnUndecidedMoveEvictsNobodyAndEndsWhenItsFileIsTakenBack) {
+  rig.run_for(kSecond);
+  part({0, 1}, {2, 3, 4});
+  rig.run_for(2 * kSecond);
+  give(with_move(first_file(), 0, 2), {0, 1});
+  rig.run_for(2 * kSecond);
+  EXPECT_FALSE(rig.endpoint(0).evicted());
+  give(first_file(), {0});
+  EXPECT_FALSE(opens_on(0, 0));
+  give(first_file(), {1});
+  EXPECT_TRUE(opens_on(0, 0, 2 * kSecond));
+}
+
+TEST_F(Moved, AnUndecidedMoveLapsesIfItsOnlyFileIsLostWithItsMachine) {
+  rig.run_for(kSecond);
+  part({0, 1}, {2, 3, 4});
+  rig.run_for(2 * kSecond);
+  give(with_move(first_file(), 0, 2), {1});
+  rig.run_for(2 * kSecond);
+  power_off({1});
+  EXPECT_FALSE(opens_on(0, 0, 30 * kSecond));
+  for (const std::size_t other : {2, 3, 4}) rig.mend(rig.computers[0], rig.computers[other]);
+  EXPECT_TRUE(opens_on(0, 0, 12 * kSecond));
 }
 
 TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatHasMovedToo) {

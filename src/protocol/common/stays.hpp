@@ -10,6 +10,7 @@
 #include <set>
 
 #include "fleet/fleet.hpp"
+#include "protocol/common/listed_moves.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/epochs/numbers.hpp"
 
@@ -31,7 +32,7 @@ class Stays {
     return entry.moves < moves_of(entry.id);
   }
   // Rises with every change.
-  [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] std::uint64_t version() const { return version_ + listed.version(); }
 
   void note(WorkerId worker, std::uint64_t moves) {
     if (moves <= moves_of(worker) || moves >= kMovesLimit) return;
@@ -68,6 +69,7 @@ class Stays {
     }
   }
 
+  ListedMoves listed;
   // The fleet has a record that is not yet in force here, so no worker may start.
   bool awaits_record = false;
   // Their moves are from the record's last entry, which a power loss can take back out of force.

@@ -27,6 +27,7 @@ enum class Record : std::uint8_t {
   superseded = 12,
   row_report = 13,
   slice = 14,
+  listed_moves = 16,
   moves = 17,
   versions_lead = 18,
   base = 20,

@@ -104,6 +104,12 @@ void Reservation::put_owed(Link& link) {
   // First, so that a machine that boots has these before it may start any worker.
   if (const Buffer moves = moves_beyond_file(); !moves.empty())
     put_record(link.control, Record::moves, [&] { link.control.append(moves.bytes()); });
+  put_record(link.control, Record::listed_moves, [&] {
+    for (const auto [worker, moves] : context_.stays.listed.of(context_.self)) {
+      link.control.varint(worker);
+      link.control.varint(moves);
+    }
+  });
   if (context_.may_versions_lead) put_record(link.control, Record::versions_lead, [] {});
   // A first proposal spreads only by votes. One that is refused, as a clone's, must leave no trace:
   // the original would take it for a sign that the clone had run.
@@ -118,12 +124,26 @@ void Reservation::on_close(const Link& link) {
   }
 }
 
+void Reservation::on_listed_moves(MachineId machine, Reader& in) {
+  ListedMoves::Moves beyond;
+  while (!in.empty()) {
+    const WorkerId worker = take_worker(in);
+    const auto moves = in.below<std::uint16_t>(Stays::kMovesLimit);
+    if (!in.ok() || (!beyond.empty() && worker <= beyond.back().worker)) return in.fail();
+    const WorkerEntry* entry = context_.fleet.worker(worker);
+    if (moves > (entry != nullptr ? entry->moves : 0)) beyond.push_back({worker, moves});
+  }
+  context_.stays.listed.set(machine, std::move(beyond));
+}
+
 void Reservation::on_record(Link& link, Record type, Reader& in) {
   if (type == Record::floors) {
     if (floors_.merge(in)) floors_rose_ = true;
     if (Peer* peer = peer_on(link)) peer->gathered = true;
   } else if (type == Record::moves) {
     context_.stays.merge(in);
+  } else if (type == Record::listed_moves) {
+    on_listed_moves(link.peer, in);
   } else if (type == Record::versions_lead) {
     context_.may_versions_lead = true;
   } else if (type == Record::reserve && link.errand) {
@@ -335,8 +355,11 @@ void Reservation::tick() {
       (is_urgent || context_.now - stored_at_ > kBackgroundStoreInterval)) {
     store();
   }
-  if (std::exchange(stays_version_, context_.stays.version()) != context_.stays.version())
-    floors_rose_ |= !moves_beyond_file().empty();
+  if (std::exchange(stays_version_, context_.stays.version()) != context_.stays.version()) {
+    const auto listed = context_.stays.listed.of(context_.self);
+    floors_rose_ |= !moves_beyond_file().empty() || !std::ranges::equal(listed, told_listed_);
+    told_listed_ = {listed.begin(), listed.end()};
+  }
   floors_rose_ |= context_.may_versions_lead && !std::exchange(has_told_of_lead_, true);
   if (floors_rose_ && context_.now - floors_spread_at_ > kSecond) {
     for (Link* link : links_.neighbours()) link->floors_owed = true;

@@ -39,7 +39,7 @@ class Reservation {
   void on_close(const Link& link);
   void on_record(Link& link, Record type, Reader& in);
   // Appends the table of floors to the link's next frame, if that peer has yet to get it. With it
-  // go the moves that are known here and are not in the fleet file, and `may_versions_lead`.
+  // go the moves that are known or listed here and are not in force, and `may_versions_lead`.
   void put_owed(Link& link);
   void tick();
 
@@ -80,6 +80,7 @@ class Reservation {
   void vote(Link& link, std::uint64_t era);
   void answer(Link& link, std::uint64_t era, Verdict verdict);
   void on_verdict(Link& link, Reader& in);
+  void on_listed_moves(MachineId machine, Reader& in);
 
   MachineContext& context_;
   Links& links_;
@@ -104,6 +105,7 @@ class Reservation {
   std::uint64_t tried_version_ = 0;
   Time stored_at_ = 0;
   std::uint64_t stays_version_ = 0;
+  ListedMoves::Moves told_listed_;
   bool has_told_of_lead_ = false;
   bool floors_rose_ = false;
   Time floors_spread_at_ = 0;

@@ -80,7 +80,16 @@ std::optional<RecordChange> Handovers::next_step(const RecordedWorker& worker) c
   return ReleaseWorker{worker.id, worker.moves, {context_.self, admitted}};
 }
 
+void Handovers::review_listed_moves() {
+  ListedMoves& listed = context_.stays.listed;
+  if (context_.now < review_at_) return;
+  review_at_ = context_.now + kSecond;
+  listed.note_round(question_ != 0 && record_.is_confirmed(question_), context_.self);
+  question_ = listed.has_others(context_.self) ? record_.ask_if_latest(review_at_) : 0;
+}
+
 void Handovers::update() {
+  review_listed_moves();
   context_.stays.awaits_record =
       !context_.has_record && (!lacks_record_ || record_.is_catching_up());
   // A witness syncs each entry before it votes on the next, and a machine that boots asks most of

@@ -29,6 +29,7 @@ class Handovers {
   [[nodiscard]] std::optional<MachineId> holder_of(const RecordedWorker& worker) const;
   void follow(const RecordNews& news);
   [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
+  void review_listed_moves();
 
   Context& context_;
   RecordService& record_;
@@ -37,6 +38,8 @@ class Handovers {
   bool lacks_record_ = true;
   std::set<WorkerId> moving_;  // The held workers that leave this machine, or come to it.
   std::set<WorkerId> proposed_;
+  RecordService::Question question_ = 0;
+  Time review_at_ = 0;
 };
 
 }  // namespace hearsay

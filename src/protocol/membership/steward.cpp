@@ -63,6 +63,7 @@ Steward::Steward(Context& context, RecordService& record, std::uint64_t disk, Fl
       put_in_force_(std::move(put_in_force)),
       file_(std::move(file)) {
   context.has_record = !is_before_record();
+  list_moves();
   record.listen([this](const RecordNews& news) {
     is_behind_ |= news.is_all_new || news.has_new_witnesses || !news.machines.empty() ||
                   !news.workers.empty();
@@ -107,6 +108,7 @@ Result<> Steward::take_file(Fleet file) {
     taken = put_in_force_(is_before_record() ? file : with_members(file, in_force, context_.self));
   if (!taken) return taken;
   file_ = std::move(file);
+  list_moves();
   is_pending_ = true;
   has_refused_ = false;
   review_at_ = 0;
@@ -114,6 +116,16 @@ Result<> Steward::take_file(Fleet file) {
   is_reload_ = !is_before_record();
   if (!is_reload_) note_taken_up();
   return {};
+}
+
+void Steward::list_moves() {
+  ListedMoves::Moves moves;
+  for (const WorkerEntry& worker : file_.workers) {
+    const WorkerEntry* recorded = record_.current().workers.find(worker.id);
+    if (worker.moves > (recorded != nullptr ? recorded->moves : 0))
+      moves.push_back({worker.id, static_cast<std::uint16_t>(worker.moves)});
+  }
+  context_.stays.listed.set(context_.self, std::move(moves));
 }
 
 void Steward::note_taken_up() {
@@ -194,6 +206,7 @@ void Steward::review_file() {
   is_pending_ = false;
   has_refused_ = !changes;
   file_.workers = std::vector<WorkerEntry>();
+  list_moves();
   if (changes) return is_reload_ ? note_taken_up() : void();
   is_behind_ = true;
   ++context_.metrics.fleet_reloads_refused;

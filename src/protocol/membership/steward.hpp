@@ -40,6 +40,7 @@ class Steward {
   [[nodiscard]] Fleet wanted_fleet() const;
   void follow_record();
   void review_file();
+  void list_moves();
   void note_taken_up();
   void explain_delay(const ChangeOutcome& outcome);
 

@@ -78,7 +78,8 @@ void Resident::save_permit() {
 std::optional<std::uint64_t> Resident::draw_number() const {
   const WorkerEntry* entry = context_.fleet.worker(id);
   const SerialRange range = context_.view.header->tenure.live().range;
-  if (entry == nullptr || !context_.stays.may_start(*entry, permit_.incarnation))
+  if (entry == nullptr || permit_.is_disputed ||
+      !context_.stays.may_start(*entry, permit_.incarnation))
     return std::nullopt;
   const std::uint64_t number =
       std::max(permit_.binding + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
@@ -217,6 +218,14 @@ void Resident::host(std::uint16_t moves) {
   if (permit_.incarnation >> kMovesShift != moves) permit_.crashes = {};
   permit_.hosted = true;
   permit_.moves = moves;
+  save_permit();
+}
+
+void Resident::dispute(std::optional<MachineId> lister) {
+  if (permit_.is_disputed == lister.has_value() && permit_.disputed_by == lister.value_or(0))
+    return;
+  permit_.is_disputed = lister.has_value();
+  permit_.disputed_by = lister.value_or(0);
   save_permit();
 }
 

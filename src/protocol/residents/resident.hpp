@@ -47,6 +47,8 @@ class Resident {
   // It has moved here, but may still be open on `holder`.
   void hold(std::uint16_t moves, MachineId holder);
   void end_hold();
+  // It may not start while the file of `lister` has a later move.
+  void dispute(std::optional<MachineId> lister);
   // Leaves the next agent word of a move that is not in the fleet file. Says whether that is new.
   bool note_moves(std::uint16_t moves);
   [[nodiscard]] bool wants_new_range() const;

@@ -77,6 +77,11 @@ Result<> Residents::admit(WorkerId worker) {
       **all_.insert(place, std::make_unique<Resident>(context_, mailbox, *latch, fresh));
   resident.evicted_at = context_.now;
   entry_for(by_id_, worker) = &resident;
+  // What the last agent had heard.
+  if (const Permit& permit = resident.permit();
+      permit.is_disputed && permit.disputed_by != context_.self)
+    context_.stays.listed.add(permit.disputed_by,
+                              {worker, static_cast<std::uint16_t>(permit.moves + 1)});
   return {};
 }
 
@@ -130,6 +135,7 @@ bool Residents::follow_stay(Resident& resident) {
   const bool is_evicted = permit.hosted && (is_over || !may_run);
   if (is_evicted) resident.evict();
   if (!holder) resident.end_hold();
+  resident.dispute(is_home ? context_.stays.listed.lister_of(*entry, context_.self) : std::nullopt);
   if (may_run) {
     resident.host(entry->moves);
   } else if (holder) {

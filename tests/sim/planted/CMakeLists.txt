@@ -124,7 +124,9 @@ hearsay_expect_caught(sure_at_once "missed state" --machines 7 --faults change_i
 hearsay_expect_caught(write_off_settles_all "missed state" --machines 6 --faults retire_machine partition power_loss isolate)
 hearsay_expect_caught(unread_is_blank "missed state" --machines 3 --faults read_errors blackout)
 hearsay_expect_caught(never_passed_over "unsaved state" --machines 5 --faults full_disk)
-hearsay_expect_caught(old_home_goes_on reused --machines 2 --faults change_in_outage)
+hearsay_expect_caught(old_home_goes_on,files_hold_no_start reused
+  --machines 2 --faults change_in_outage)
+hearsay_expect_caught(files_hold_no_start reused --machines 4 --faults old_disk move_worker)
 hearsay_expect_caught(move_waits_for_nobody "two homes" --machines 5 --faults move_worker isolate)
 hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
 hearsay_expect_caught(replies_overlap "garbled state")

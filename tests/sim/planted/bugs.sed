@@ -155,6 +155,7 @@ s/end_scan\(end\.unread\)/end_scan(PLANTED("unread_is_blank") ? BlockList{} : en
 
 # in protocol/residents/residents.cpp
 s/!context_\.stays\.is_outdated\(\*entry\)/(& || PLANTED("old_home_goes_on"))/
+s/resident\.dispute\(is_home/& \&\& !PLANTED("files_hold_no_start")/
 
 # in protocol/state/state_answers.cpp
 s/result\.is_sure = (placement_\.is_home\(subject\))/result.is_sure = PLANTED("sure_at_once") ? \1 : \1/

@@ -24,26 +24,31 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
   }
 }
 
-// Whether its agent has met one whose file has that incarnation's move: by being joined to it for a
-// while, or since every other witness had the file when it booted.
+// Whether its own file has that incarnation's move, or it has been joined for a while to a machine
+// where that is in force, or every other witness had it in force or in its file when it booted.
 bool Cluster::must_know_of_move(const Computer& computer, const Lifetime& higher) {
   const std::uint64_t moves = higher.incarnation >> kMovesShift;
   if (computer.in_force().worker(higher.worker)->moves >= moves) return false;
-  const auto has_had_it_since = [&](const Computer& other, Time instant) {
-    const WorkerEntry* entry = other.in_force().worker(higher.worker);
+  const auto has_had_it_since = [&](const Computer& other, const Fleet& known, Time instant) {
+    const WorkerEntry* entry = known.worker(higher.worker);
     return entry != nullptr && entry->moves >= moves && !other.has_unread_fleet &&
            other.fleet_read_at < instant;
   };
   const Time now = site.timeline.now();
+  if (has_had_it_since(computer, computer.fleet, now)) return true;
   std::size_t witnesses = 0;
   std::size_t knowing = 0;
   for (const Computer& other : site.computers) {
-    if (has_had_it_since(other, now - kRecovery) && judge.health.joined(computer, other, now))
+    if (has_had_it_since(other, other.in_force(), now - kRecovery) &&
+        judge.health.joined(computer, other, now))
       return true;
     const MachineEntry* entry = computer.in_force().machine(other.machine());
     if (entry == nullptr || !entry->witness || other.machine() == computer.machine()) continue;
     ++witnesses;
-    knowing += has_had_it_since(other, computer.booted_at) ? 1 : 0;
+    knowing += has_had_it_since(other, other.in_force(), computer.booted_at) ||
+                       has_had_it_since(other, other.fleet, computer.booted_at)
+                   ? 1
+                   : 0;
   }
   return witnesses != 0 && knowing == witnesses;
 }
