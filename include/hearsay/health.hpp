@@ -3,6 +3,7 @@
 #pragma once
 
 #include <hearsay/answers.hpp>
+#include <hearsay/state.hpp>
 
 namespace hearsay {
 
@@ -75,6 +76,13 @@ struct Slowness {
   Duration wait{};  ///< The mean of those that were slow.
 };
 
+/// A running worker whose saves have been held up for seconds, or must avoid a slow machine.
+struct SavingTrouble {
+  WorkerId worker = 0;
+  StateObstacle obstacle = StateObstacle::none;
+  std::vector<MachineId> awaited;  ///< As in `State`.
+};
+
 /// Repeats are folded: an incident of the same kind and subject within `kFoldedWithin` of the last
 /// adds to its `times`.
 struct Incident {
@@ -111,7 +119,8 @@ struct Health {
   /// `kMostIncidents` of them, earlier ones have been forgotten.
   std::vector<Incident> history;
   Coverage coverage;
-  std::vector<Slowness> slow;  ///< In order of receiver.
+  std::vector<Slowness> slow;              ///< In order of receiver.
+  std::vector<SavingTrouble> saving = {};  ///< In order of id.
 };
 
 }  // namespace hearsay

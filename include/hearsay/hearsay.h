@@ -437,6 +437,24 @@ typedef struct hearsay_slowness {
   int64_t wait_ns;
 } hearsay_slowness;
 
+typedef enum hearsay_state_obstacle {
+  HEARSAY_STATE_OBSTACLE_NONE,
+  HEARSAY_STATE_OBSTACLE_NO_RECORD,
+  HEARSAY_STATE_OBSTACLE_TOO_FEW_WITNESSES,
+  HEARSAY_STATE_OBSTACLE_SET_OUT_OF_REACH,
+  HEARSAY_STATE_OBSTACLE_TOO_FEW_MACHINES,
+  HEARSAY_STATE_OBSTACLE_WORKER_NOT_RECORDED,
+  HEARSAY_STATE_OBSTACLE_SLOW_MACHINE
+} hearsay_state_obstacle;
+const char* hearsay_state_obstacle_name(hearsay_state_obstacle obstacle);
+
+typedef struct hearsay_saving_trouble {
+  hearsay_worker_id worker;
+  hearsay_state_obstacle obstacle;
+  const hearsay_machine_id* awaited;
+  size_t awaited_count;
+} hearsay_saving_trouble;
+
 typedef struct hearsay_health {
   const hearsay_backlog* backlogs;
   size_t backlog_count;
@@ -449,6 +467,8 @@ typedef struct hearsay_health {
   hearsay_coverage coverage;
   const hearsay_slowness* slow;
   size_t slow_count;
+  const hearsay_saving_trouble* saving;
+  size_t saving_count;
 } hearsay_health;
 
 /* ---- The agent's status (status.hpp) ---- */
@@ -592,6 +612,9 @@ typedef struct hearsay_state {
   size_t kept_on_count;
   const uint64_t* incarnations; /* Those of which a version is kept in reach, newest first. */
   size_t incarnation_count;
+  hearsay_state_obstacle obstacle; /* Why it is `out_of_reach`. */
+  const hearsay_machine_id* awaited;
+  size_t awaited_count;
 } hearsay_state;
 
 /* A stamp of zeros lets go. */

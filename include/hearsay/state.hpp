@@ -7,6 +7,22 @@
 
 namespace hearsay {
 
+/// Why a fetch is unsure, or a save waits.
+enum class StateObstacle : std::uint8_t {
+  none,
+  no_record,            ///< The fleet has yet to start all of its witnesses once.
+  too_few_witnesses,    ///< The worker's set has lost a member, and the record cannot be asked.
+  set_out_of_reach,     ///< Too few of the machines that keep the state can be read.
+  too_few_machines,     ///< Fewer than three can take a copy.
+  worker_not_recorded,  ///< This machine's copy of the record lacks the worker, or its move.
+  slow_machine,         ///< One that should keep a copy takes seconds over it.
+};
+inline constexpr std::size_t kStateObstacles =
+    static_cast<std::size_t>(StateObstacle::slow_machine) + 1;
+std::string_view name(StateObstacle obstacle);
+/// The reason and the cure, for a person.
+std::string_view explain(StateObstacle obstacle);
+
 /// One whole version of what a worker published.
 struct State {
   WorkerId worker = 0;
@@ -22,6 +38,8 @@ struct State {
   /// The worker's incarnations of which a version is kept in reach, newest first, whichever one was
   /// asked for. Each can be named in `FetchOptions`.
   std::vector<Incarnation> incarnations = {};
+  StateObstacle obstacle = StateObstacle::none;  ///< Why it is `out_of_reach`.
+  std::vector<MachineId> awaited = {};  ///< Up to three of the machines that could end that.
 };
 
 struct FetchOptions {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <hearsay/answers.hpp>
+#include <hearsay/state.hpp>
 
 namespace hearsay {
 
@@ -106,6 +107,9 @@ struct Status {
   std::vector<StuckTotal> stuck_totals;  ///< One for each obstacle, however many are stuck.
   std::vector<FedBacklog> fed_backlogs;  ///< At most 256.
   std::string version;                   ///< The agent's, such as "0.2.0".
+  /// What holds up the repair of some set that has this machine, or one of its workers' state.
+  StateObstacle state_obstacle = StateObstacle::none;
+  std::vector<MachineId> state_awaited = {};
 
   /// The named metric's value, or 0.
   [[nodiscard]] std::uint64_t metric(std::string_view name) const;

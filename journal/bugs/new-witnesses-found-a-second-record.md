@@ -1,15 +1,15 @@
 # New witnesses found a second record while the earlier machines are off
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: a staged history, replayed on named sets
 - Promises: S3
-- Test: none fails yet. `FilesOfThree.NewWitnessesDoNotTakeTheOldMachinesForOnesThatNeverRan` has the history
+- Test: `FilesOfThree.NewWitnessesDoNotTakeTheOldMachinesForOnesThatNeverRan`
 - Cost: none
 
 ## How it showed
 
-Three machines were switched off and retired, by a file that added five new witnesses. Those decided a first entry of their own. Fetches that trusted it said `empty` for a saved state. Those by survey still miss the three.
+Three machines were switched off and retired, by a file that added five new witnesses. Those decided a first entry of their own. Fetches that trusted it said `empty` for a saved state.
 
 ## Cause
 
@@ -17,4 +17,4 @@ The first entry needs only the file's witnesses, and none of them had heard of t
 
 ## Fix
 
-Not fixed. `founders_for` must also wait for retired machines that are not written off, and for those whose ids are below every witness's.
+`founders_for` also waits for retired machines that are not written off, and for those whose ids are below every witness's.

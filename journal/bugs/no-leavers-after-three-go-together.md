@@ -1,10 +1,10 @@
 # Once three machines have gone together, two more that stop in turn cannot catch up
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: the model that wrote [the rule for leavers](../rules/leavers-hold-nothing-alone.md)
 - Promises: S27
-- Test: `Leaving.TwoThatStopInTurnAfterThreeHaveGoneTogetherCatchUpInAnyOrder` in tests/sim/leavers_test.cpp, expected to fail
+- Test: `Leaving.TwoThatStopInTurnAfterThreeHaveGoneTogetherCatchUpInAnyOrder`
 - Cost: none
 
 ## How it showed
@@ -23,3 +23,5 @@ None was built. The pledges do hold a proof, since a machine needs only its own 
 |---|---|
 | Keep a second set: those away, of which no version has all its copies unless all three are among the first to go | It changes each of the four cases in the rule's argument, and a mistake there gives a false `empty`. There was no time to have it read and tested |
 | Say no to a stop while a machine is away that pledged and could not join | Every running machine pledges, so one crash after the loss of a zone would forbid all further stops |
+
+Pledges and leavers went with [named sets](../named-sets.md), and this with them.

@@ -1,10 +1,10 @@
 # With one machine down, a machine that reboots on a yes just as a new one first starts does not catch up
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), state
 - Promises: S9
-- Test: tests/bugs/reboot-beside-new-machine-never-catches-up.sh, expected to fail
+- Test: `Leaving.OneRebootsJustAsANewMachineFirstStarts`
 - Cost: none
 
 ## How it showed
@@ -22,3 +22,5 @@ None yet.
 **Tried: a first boot makes a leaver as soon as one machine is away.** That stays, [for a growth](growth-with-one-down-unsure.md), but the script still failed. By reading, the new machine then takes the second free place in the set, and m1 would need a pledge to join as the third.
 
 **Not tried: a machine on its first boot does not count as catching up.** Its own empty disk [does not prove a first boot](../rules/never-started-needs-proof.md), so the others would have to attest it. A mistake there gives a wrong version in place of a wait.
+
+Pledges and leavers went with [named sets](../named-sets.md), and this with them.

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27, U5
-- Test: `test_a_failing_disk_is_not_counted_on_to_record_the_next_boot`, and `NextBoot` in tests/sim/next_boot_test.cpp
+- Test: `test_a_failing_disk_is_not_counted_on_as_a_witness` in tests/cli/test_saved_state.py
 - Cost: A byte in the bulletins of a machine that has just booted or whose disk fails. A disk that refuses or hangs counts as a machine away, even if it is only too full for copies
 
 ## How it showed

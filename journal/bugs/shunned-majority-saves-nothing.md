@@ -1,10 +1,10 @@
 # Two of five machines return after two others have gone, and the three that are up can save nothing
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), operator
 - Promises: S16, S17
-- Test: tests/bugs/shunned-majority-saves-nothing.sh, expected to fail; `ShunnedMajority.*` in tests/sim/late_word_test.cpp
+- Test: `ShunnedMajority.SavesWithoutEither`
 - Cost: none
 
 ## How it showed
@@ -24,3 +24,5 @@ None yet. The agent now logs which machines it shuns, and the ways out: start m1
 So the stall is needed for as long as holders alone can honour a pledge. The two majorities share only m0, and a note on its disk goes with the disk. A pledge that expires would be of no use to a machine that is off for longer.
 
 **Not shown to be impossible.** A first proof let m0 boot beside m1 and m2, and was wrong: such a boot is not known to enough machines, so m0 took no copies and did not catch up. That suggests a fix. Within one boot, m0 could go by its own shared memory, and after a boot it could need the answers of more than half of the others. But [the leavers' proof](../rules/leavers-hold-nothing-alone.md) also rests on every end of a pledge being known to a holder, and would have to be made anew. That was not tried, since a mistake there turns a wait into a wrong version.
+
+Pledges and leavers went with [named sets](../named-sets.md), and this with them.

@@ -61,6 +61,18 @@ class Holdup(StrEnum):
     STARVED_MACHINE = auto()
 
 
+class StateObstacle(StrEnum):
+    """Why a fetch is unsure, or a save waits."""
+
+    NONE = auto()
+    NO_RECORD = auto()
+    TOO_FEW_WITNESSES = auto()
+    SET_OUT_OF_REACH = auto()
+    TOO_FEW_MACHINES = auto()
+    WORKER_NOT_RECORDED = auto()
+    SLOW_MACHINE = auto()
+
+
 class IncidentKind(StrEnum):
     CRASHED = auto()
     CLOSED = auto()
@@ -219,6 +231,10 @@ class State(NamedTuple):
     """The machines that `copies` counts."""
     incarnations: list[int] = []
     """The worker's incarnations of which a version is kept in reach, newest first."""
+    obstacle: StateObstacle = StateObstacle.NONE
+    """Why it is `out_of_reach`."""
+    awaited: list[int] = []
+    """Up to three of the machines that could end that."""
 
 
 class Presence(NamedTuple):
@@ -309,6 +325,14 @@ class Slowness(NamedTuple):
     wait: float
 
 
+class SavingTrouble(NamedTuple):
+    """A running worker whose saves have been held up for seconds, or must avoid a slow machine."""
+
+    worker: int
+    obstacle: StateObstacle
+    awaited: list[int]
+
+
 class Health(NamedTuple):
     backlogs: list[Backlog]
     crash_loops: list[CrashLoop]
@@ -316,6 +340,7 @@ class Health(NamedTuple):
     history: list[Incident]
     coverage: Coverage
     slow: list[Slowness]
+    saving: list[SavingTrouble] = []
 
 
 class LinkStatus(NamedTuple):

@@ -379,11 +379,17 @@ PyObject* to_python(const hearsay_change& change) {
 }
 
 PyObject* to_python(const hearsay_health& health) {
+  const auto saving_trouble = [](const hearsay_saving_trouble& one) {
+    return record<"SavingTrouble">(
+        one.worker, enumerator<"StateObstacle">(hearsay_state_obstacle_name(one.obstacle)),
+        list(one.awaited, one.awaited_count));
+  };
   return record<"Health">(list(health.backlogs, health.backlog_count),
                           list(health.crash_loops, health.crash_loop_count),
                           list(health.busy, health.busy_count),
                           list(health.history, health.incident_count), health.coverage,
-                          list(health.slow, health.slow_count));
+                          list(health.slow, health.slow_count),
+                          list(health.saving, health.saving_count, saving_trouble));
 }
 
 PyObject* to_python(const hearsay_state& state) {
@@ -394,7 +400,9 @@ PyObject* to_python(const hearsay_state& state) {
   };
   return record<"State">(state.worker, state.stamp, bytes, state.source, state.copies, state.newer,
                          state.out_of_reach, state.size, list(state.kept_on, state.kept_on_count),
-                         list(state.incarnations, state.incarnation_count));
+                         list(state.incarnations, state.incarnation_count),
+                         enumerator<"StateObstacle">(hearsay_state_obstacle_name(state.obstacle)),
+                         list(state.awaited, state.awaited_count));
 }
 
 PyObject* to_python(const hearsay_status& status) {

@@ -58,8 +58,8 @@
   X(messages_repeated, true, "Messages that arrived a second time, and were dropped")              \
   X(segments_rerouted, true,                                                                       \
     "Segments sent another way because their link was late or had closed")                         \
-  X(copies_lacking, false, "Versions kept here that lack some of their synced copies in reach")    \
-  X(copies_awaited, false, "Above 0 while other machines may have versions that belong here")      \
+  X(copies_lacking, false, "Sets of this machine or its workers that lack a sound member")         \
+  X(copies_awaited, false, "Above 0 while some set cannot count on this machine's disk")           \
   X(copies_damaged, true, "Synced versions that this machine could not read back")                 \
   X(copy_file_bytes, false, "The length of the file that keeps published state")                   \
   X(copy_syncs, true, "Groups of versions written and synced")                                     \
@@ -84,7 +84,7 @@
   X(slow_for_window, true, "Those over 250 ms, mostly for a window")                               \
   X(slow_for_route, true, "Those over 250 ms, mostly for a route")                                 \
   X(slow_for_starved_machine, true, "Those over 250 ms, mostly for a starved machine")             \
-  X(pledges_awaited, false, "Machines yet to learn that no state here depends on absent ones")     \
+  X(sets_changed, true, "Changes that this agent has made to the sets that keep state")            \
   X(record_entry, false, "The last entry of the fleet record that this agent has")                 \
   X(record_can_change, false, "1 if enough witnesses are in reach to decide an entry")             \
   X(record_life_admitted, false, "1 once the fleet record has this boot and disk of the machine")  \
@@ -92,9 +92,9 @@
   X(record_seated, false, "1 while this machine votes on the fleet record, even if retired")       \
   X(record_rivals, false, "Neighbours whose fleet records have another history")                   \
   X(rows_without_message, true, "Rows taken in for messages that expired before they were queued") \
-  X(next_boot_blocked, false, "1 if too few other machines could record a boot of this one")       \
+  X(witnesses_too_few, false, "1 if the other machines could not change the fleet record")         \
   X(peer_disks_failing, false, "Other machines that are heard, and whose disks refuse or hang")    \
-  X(peer_boots_unrecorded, false, "Other machines that are heard, and whose boots too few have")   \
+  X(slow_keepers, false, "Other machines that are left out of sets for being slow")                \
   X(files_refused, false, "Of the fleet file and the key file now in place, how many are refused")
 
 namespace hearsay {

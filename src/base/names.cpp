@@ -85,6 +85,28 @@ std::string_view name(Obstacle obstacle) {
                          "receiver_stopping", "outcomes_unread"});
 }
 
+std::string_view name(StateObstacle obstacle) {
+  return pick(obstacle, {"none", "no_record", "too_few_witnesses", "set_out_of_reach",
+                         "too_few_machines", "worker_not_recorded", "slow_machine"});
+}
+
+std::string_view explain(StateObstacle obstacle) {
+  return pick(
+      obstacle,
+      {"nothing is known to be in the way",
+       "a new fleet must start all of its witnesses once: start them, or retire those that "
+       "will not run, and give them up with `hearsay fleet write-off`",
+       "too few witnesses are in reach: start them, give up those that are gone for good with "
+       "`hearsay fleet write-off`, or if most have lost their disks, run `hearsay fleet recover`",
+       "the machines that keep this state cannot be read: start them or mend their disks, "
+       "or give up those that are gone for good with `hearsay fleet write-off`",
+       "too few machines can take a copy: start them or mend their disks, or retire those "
+       "that are gone for good",
+       "the fleet record does not have this worker on this machine: see the agent's log",
+       "a machine takes seconds over a copy, so any other is used first: check its link "
+       "and its disk"});
+}
+
 std::uint64_t Status::metric(std::string_view name) const {
   for (const Metric& entry : metrics) {
     if (entry.name == name) return entry.value;

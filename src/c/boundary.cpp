@@ -32,6 +32,7 @@ static_assert(same(Silence::state, HEARSAY_SILENCE_STATE));
 static_assert(same(Change::Kind::closed, HEARSAY_OPTIONAL_CLOSED));
 static_assert(same(Incident::Kind::machine_back, HEARSAY_INCIDENT_MACHINE_BACK));
 static_assert(same(AgentState::running, HEARSAY_AGENT_RUNNING));
+static_assert(same(StateObstacle::slow_machine, HEARSAY_STATE_OBSTACLE_SLOW_MACHINE));
 static_assert(same(Holdup::starved_machine, HEARSAY_HOLDUP_STARVED_MACHINE));
 static_assert(same(LinkState::suspect, HEARSAY_LINK_SUSPECT));
 static_assert(same(Obstacle::outcomes_unread, HEARSAY_OBSTACLE_OUTCOMES_UNREAD));
@@ -88,6 +89,9 @@ const char* hearsay_fate_name(hearsay_fate fate) { return name_of<Fate>(fate); }
 const char* hearsay_cause_name(hearsay_cause cause) { return name_of<Cause>(cause); }
 const char* hearsay_change_kind_name(hearsay_change_kind kind) {
   return name_of<Change::Kind>(kind);
+}
+const char* hearsay_state_obstacle_name(hearsay_state_obstacle obstacle) {
+  return name_of<StateObstacle>(obstacle);
 }
 const char* hearsay_holdup_name(hearsay_holdup holdup) { return name_of<Holdup>(holdup); }
 const char* hearsay_incident_kind_name(hearsay_incident_kind kind) {

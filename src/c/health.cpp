@@ -38,9 +38,14 @@ hearsay_code hearsay_query_health(hearsay_queries* queries, const hearsay_health
       return hearsay_slowness{one.receiver, one.sender,  static_cast<hearsay_holdup>(one.holdup),
                               one.machine,  one.percent, one.wait.count()};
     });
-    *answer = memory.release(hearsay_health{backlogs, health.backlogs.size(), loops,
-                                            health.crash_loops.size(), busy, health.busy.size(),
-                                            history, health.history.size(), to_c(health.coverage),
-                                            slow, health.slow.size()});
+    const auto* saving = memory.list(health.saving, [&](const SavingTrouble& one) {
+      return hearsay_saving_trouble{one.worker, static_cast<hearsay_state_obstacle>(one.obstacle),
+                                    memory.list(one.awaited, [](MachineId id) { return id; }),
+                                    one.awaited.size()};
+    });
+    *answer = memory.release(
+        hearsay_health{backlogs, health.backlogs.size(), loops, health.crash_loops.size(), busy,
+                       health.busy.size(), history, health.history.size(), to_c(health.coverage),
+                       slow, health.slow.size(), saving, health.saving.size()});
   });
 }

@@ -24,7 +24,10 @@ const hearsay_state* release(State state) {
       .kept_on = memory.list(state.kept_on, [](MachineId one) { return one; }),
       .kept_on_count = state.kept_on.size(),
       .incarnations = memory.list(state.incarnations, [](Incarnation one) { return one; }),
-      .incarnation_count = state.incarnations.size()});
+      .incarnation_count = state.incarnations.size(),
+      .obstacle = static_cast<hearsay_state_obstacle>(state.obstacle),
+      .awaited = memory.list(state.awaited, [](MachineId one) { return one; }),
+      .awaited_count = state.awaited.size()});
 }
 
 }  // namespace

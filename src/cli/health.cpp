@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cli/command.hpp"
+#include "cli/published.hpp"
 #include "cli/table.hpp"
 #include "http/excused_machines.hpp"
 #include "http/hearers.hpp"
@@ -115,11 +116,20 @@ void print_health(const Names& names, Health health, const Silent& silent,
               describe_holdup(names, one)});
   }
 
+  Table saving({"SAVES OF", "HELD UP BECAUSE"});
+  std::map<std::string, std::vector<WorkerId>> held_up;
+  for (const SavingTrouble& one : health.saving)
+    held_up[describe(names, one.obstacle, one.awaited)].push_back(one.worker);
+  for (const auto& [reason, workers] : held_up)
+    saving.add({workers.size() == 1 ? names.worker(workers[0]) : counted(workers.size(), "worker"),
+                reason});
+
   fmt::print("{} silent, {} and {}.{}\n", silent.workers.size(),
              counted(health.crash_loops.size(), "crash loop"),
              counted(health.backlogs.size(), "backlog"),
              health.slow.empty() ? "" : " Some messages are slow.");
-  for (const Table* table : {&flagged, &loops, &backlogs, &slow, &busy}) table->print_section();
+  for (const Table* table : {&flagged, &loops, &backlogs, &slow, &saving, &busy})
+    table->print_section();
 }
 
 Exit show_health(const ViewOptions& options) {
@@ -148,12 +158,18 @@ Exit show_health(const ViewOptions& options) {
     return Json{{"worker", known.worker(busy.worker)},
                 {"remaining_ms", milliseconds(busy.remaining)}};
   };
+  const auto saving_json = [](const Names& known, const SavingTrouble& one) {
+    return Json{{"worker", known.worker(one.worker)},
+                {"obstacle", name(one.obstacle)},
+                {"awaited", known.machines(one.awaited)}};
+  };
   if (options.json) {
     print_json({{"silent", list(silent.workers, presence_json)},
                 {"unheard_machines", list(lost, lost_json)},
                 {"crash_loops", list(health.crash_loops, crash_loop_json)},
                 {"backlogs", list(health.backlogs, backlog_json)},
                 {"slow", list(health.slow, slowness_json)},
+                {"saving", list(health.saving, saving_json)},
                 {"busy", list(health.busy, busy_json)},
                 {"coverage", coverage_json(health.coverage)}});
   } else {
@@ -161,7 +177,7 @@ Exit show_health(const ViewOptions& options) {
     print_health(names, health, silent, lost);
   }
   return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty() &&
-                     health.slow.empty(),
+                     health.slow.empty() && health.saving.empty(),
                  health.coverage, names, *observer);
 }
 
@@ -278,7 +294,8 @@ Json incident_json(const Names& names, const Incident& incident) {
 
 void add_health(CLI::App& app) {
   auto [health, health_options] = add_command(
-      app, "health", "List silent workers, crash loops, backlogs and slow messages", show_health);
+      app, "health", "List silent workers, crash loops, backlogs, and slow messages or saves",
+      show_health);
   add_view_options(health, health_options);
   health.footer(
       "Exits with 1 if any is listed, and with 4 if this machine's view is not reliable.");

@@ -67,6 +67,8 @@ Json state_json(const Names& names, const std::string& worker, const State& stat
           {"copies", state.copies},
           {"newer", stamp_json(state.newer)},
           {"out_of_reach", state.out_of_reach},
+          {"obstacle", name(state.obstacle)},
+          {"awaited", names.machines(state.awaited)},
           {"incarnations", array_of(state.incarnations, incarnation_json)},
           {"hex", fmt::format("{:02x}", fmt::join(state.bytes, ""))}};
 }

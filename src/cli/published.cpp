@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/table.hpp"
+#include "ipc/set_marks.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -42,6 +43,11 @@ std::optional<std::string> describe_published(const Names& names, const Publishe
   if (state.out_of_reach)
     return "The machines that would keep its published state are out of reach.";
   return std::nullopt;
+}
+
+std::string describe(const Names& names, StateObstacle obstacle,
+                     const std::vector<MachineId>& awaited) {
+  return Impasse::of(obstacle, awaited).describe([&](MachineId id) { return names.machine(id); });
 }
 
 http::Json published_json(const Names& names, const Published& published, WorkerId worker) {

@@ -16,4 +16,8 @@ std::optional<std::string> describe_published(const Names& names, const Publishe
                                               WorkerId worker);
 http::Json published_json(const Names& names, const Published& published, WorkerId worker);
 
+// The reason and the cure.
+std::string describe(const Names& names, StateObstacle obstacle,
+                     const std::vector<MachineId>& awaited);
+
 }  // namespace hearsay::cli

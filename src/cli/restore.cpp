@@ -13,7 +13,7 @@
 #include "cli/table.hpp"
 #include "cli/this_host.hpp"
 #include "protocol/epochs/numbers.hpp"
-#include "protocol/state/placement.hpp"
+#include "protocol/record/fleet_record.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -56,7 +56,7 @@ std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState&
   };
   const Order order = order_to(current.stamp);
   // What an earlier run published may be in memory alone.
-  const std::size_t needed = std::min(kCopies, fleet.machines_in_service());
+  const std::size_t needed = std::min(kSetSize, fleet.machines_in_service());
   if (order == Order::not_later && current.copies >= needed)
     return Restoration{"kept", current.stamp, "it has a version that may be newer"};
   if (current.out_of_reach || order_to(current.newer) != Order::later)

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli/published.hpp"
 #include "cli/table.hpp"
-#include "protocol/state/membership.hpp"
+#include "protocol/record/fleet_record.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -46,51 +47,48 @@ void count_machines(const Names& names, const Status& status, StopAdvice& advice
   }
   const std::size_t missed = unheard.size() + 1;
   const std::size_t left = status.machines.size() - missed;
-  if (are_enough_to_vouch(left, missed)) {
-    if (left < kCopies)
+  if (left >= missed && left >= kSetSize - 1) {
+    if (left < kSetSize)
       advice.notes.emplace_back("A save takes three machines, so saves wait until it is back.");
     return;
   }
   unheard.resize(std::min(unheard.size(), kMostNamed));
   advice.obstacles.push_back(fmt::format(
-      "Without it, {} of {} are heard: too few for a sure fetch, or to save after a boot. {}", left,
+      "Without it, {} of {} are heard: too few for a reliable answer. {}", left,
       counted(status.machines.size(), "machine"),
       unheard.empty() ? "A fleet needs three machines to spare one."
                       : fmt::format("Start one of {} first, or retire those that are off for good.",
                                     fmt::join(names.machines(unheard), ", "))));
 }
 
-void explain_next_boot(const Status& status, StopAdvice& advice) {
-  if (status.metric("next_boot_blocked") == 0) return;
-  const auto away = std::ranges::count_if(status.machines, [&](const MachineStatus& one) {
-    return !one.heard && one.machine != status.machine;
-  });
-  advice.obstacles.push_back(fmt::format(
-      "Too few machines or witnesses could record its next boot, and it saves nothing until they "
-      "have. Of the {} others, it does not hear {}, and hears {} with a failing disk.",
-      status.machines.size() - 1, away, status.metric("peer_disks_failing")));
+void count_voters(const Status& status, StopAdvice& advice) {
+  if (status.metric("witnesses_too_few") == 0) return;
+  advice.obstacles.emplace_back(
+      "Without it, too few witnesses could change the fleet record, which saves and sure fetches "
+      "need. Start those that are down, mend any whose disk fails, or wait for any that has just "
+      "booted.");
 }
 
-void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
+void count_copies(const Names& names, const Status& status, bool is_retired, StopAdvice& advice) {
+  const std::size_t before = advice.obstacles.size();
   if (const std::uint64_t kept = status.metric("copies_kept"); is_retired && kept != 0) {
     advice.obstacles.push_back(fmt::format(
         "It is retired, and has {} of published state to hand on.", counted(kept, "version")));
   } else if (const std::uint64_t lacking = status.metric("copies_lacking"); lacking != 0) {
+    advice.obstacles.push_back(
+        fmt::format("It keeps the state of {} whose other copies are not all made and in reach.",
+                    counted(lacking, "worker")));
+  }
+  if (status.metric("copies_awaited") != 0) {
+    advice.obstacles.emplace_back(is_retired ? "The fleet record still counts on it."
+                                             : "It is still catching up on published state.");
+  }
+  if (status.state_obstacle != StateObstacle::none) {
     advice.obstacles.push_back(fmt::format(
-        "It keeps {} of published state whose other copies are not all made and in reach.",
-        counted(lacking, "version")));
+        "Repairs wait, since {}.", describe(names, status.state_obstacle, status.state_awaited)));
+  } else if (advice.obstacles.size() != before) {
+    advice.notes.emplace_back("Repairs are under way: ask again in a few seconds.");
   }
-  if (!is_retired && status.metric("pledges_awaited") != 0) {
-    advice.obstacles.emplace_back(
-        "Two or more machines are away, and it has not yet shown the rest that none of its "
-        "published state depends on them, or one that is back is still catching up.");
-  }
-  if (status.metric("copies_awaited") == 0) return;
-  advice.obstacles.emplace_back(
-      is_retired ? "The others have yet to find that every version has its copies without it. That "
-                   "takes this fleet file on all of them, and at most two that are down."
-                 : "It is still catching up on published state. If that does not end, start the "
-                   "machines that are down, or retire them and write them off.");
 }
 
 void mention_backlog(const Status& status, StopAdvice& advice) {
@@ -125,19 +123,13 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   if (!is_retired) {
     count_witnesses(names, status, advice);
     count_machines(names, status, advice);
-    explain_next_boot(status, advice);
+    count_voters(status, advice);
   }
   if (is_retired && status.metric("record_seated") != 0)
     advice.obstacles.emplace_back("It is retired, but is still a witness of the fleet record.");
-  // Even a retired machine may be one of the earlier witnesses that such a boot waits for.
-  if (const std::uint64_t boots = status.metric("peer_boots_unrecorded"); boots != 0) {
-    advice.obstacles.push_back(
-        fmt::format("Too few have yet recorded the boot of {}, which may need this one.",
-                    counted(boots, "other machine")));
-  }
   if (!is_retired && names.fleet().machine(status.machine)->retired)
     advice.obstacles.emplace_back("Its agent has not yet taken up the file that retires it.");
-  if (status.state != AgentState::waiting) count_copies(status, is_retired, advice);
+  if (status.state != AgentState::waiting) count_copies(names, status, is_retired, advice);
   mention_backlog(status, advice);
   return advice;
 }

@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/json.hpp"
 #include "cli/manifest.hpp"
+#include "cli/published.hpp"
 #include "cli/table.hpp"
 #include "client/mapped_view.hpp"
 #include "fleet/files.hpp"
@@ -60,6 +61,7 @@ class Writer {
 
   void add(const std::string& worker, const State& state) {
     if (is_unsure(state)) manifest_.unsure.insert(worker);
+    if (state.obstacle != StateObstacle::none) obstacles_.emplace(state.obstacle, state.awaited);
     if (!state.stamp.known()) manifest_.stateless.insert(worker);
     if (options_.folder && state.stamp.known()) add_file(worker, as_text(state.bytes));
     if (!options_.json) return add_row(worker, state);
@@ -79,6 +81,7 @@ class Writer {
     if (!table.empty()) table.print();
     if (manifest_.unsure.empty()) return Exit::ok;
     warn("some state is out of reach");
+    for (const auto& [obstacle, awaited] : obstacles_) warn(describe(names_, obstacle, awaited));
     return Exit::no_view;
   }
 
@@ -111,6 +114,7 @@ class Writer {
   const Seal seal_;
   Manifest manifest_;
   std::map<WorkerId, std::vector<std::string>> rows_;
+  std::map<StateObstacle, std::vector<MachineId>> obstacles_;  // The first of each kind.
 };
 
 Exit take_snapshot(const Options& options) {

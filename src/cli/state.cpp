@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
+#include "cli/published.hpp"
 #include "cli/table.hpp"
 
 namespace hearsay::cli {
@@ -85,6 +86,7 @@ Exit fetch_state(const FetchQuery& options) {
   warn(fmt::format(
       "this is {}, but {} out of reach", describe(state->stamp),
       state->newer.known() ? describe(state->newer) + " exists" : "a later one may be"));
+  if (state->out_of_reach) warn(describe(names, state->obstacle, state->awaited));
   return Exit::no_view;
 }
 

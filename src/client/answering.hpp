@@ -98,7 +98,12 @@ class Answering : public Interface {
   Result<State> fetch(WorkerId q, Deadline deadline, const FetchOptions& options) final {
     return snapshot(deadline, {std::span(&q, 1), options.incarnation})
         .and_then([](const std::unique_ptr<StateStream>& stream) { return stream->next(); })
-        .and_then([](std::optional<State>&& state) { return require_version(std::move(*state)); });
+        .and_then([&](std::optional<State>&& state) {
+          const Impasse impasse = Impasse::of(state->obstacle, state->awaited);
+          Result<State> result = require_version(std::move(*state));
+          if (!result && impasse) result.error().detail += ", since " + describe(impasse);
+          return result;
+        });
   }
   Result<std::unique_ptr<StateStream>> snapshot(Deadline deadline,
                                                 const SnapshotOptions& options) final {
@@ -133,6 +138,11 @@ class Answering : public Interface {
   }
 
  protected:
+  // By the names as they are, so that it may be called under the lock.
+  [[nodiscard]] std::string describe(const Impasse& impasse) const {
+    return directory_->describe(impasse);
+  }
+
   Answering(MappedView view, std::unique_ptr<Directory> directory)
       : view_(std::move(view)),
         groups_(view_.view().groups),

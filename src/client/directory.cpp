@@ -58,4 +58,9 @@ std::string Directory::worker_name(WorkerId id) const {
   return std::string(entry != nullptr && !entry->retired() ? names_->name_of(*entry) : "");
 }
 
+std::string Directory::describe(const Impasse& impasse) const {
+  const std::lock_guard lock(mutex_);
+  return impasse.describe([&](MachineId id) { return names_.machine_name(id); });
+}
+
 }  // namespace hearsay

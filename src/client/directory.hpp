@@ -27,6 +27,8 @@ class Directory {
   // Empty if there is none, or it is retired.
   [[nodiscard]] std::string worker_name(WorkerId id) const;
   [[nodiscard]] std::string machine_name(MachineId id) const;
+  // The reason and the cure, with the machines' names.
+  [[nodiscard]] std::string describe(const Impasse& impasse) const;
 
  private:
   const Site site_;

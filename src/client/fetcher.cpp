@@ -234,10 +234,12 @@ std::optional<State> Fetcher::read(Held& held) {
                 .source = reply.source,
                 .copies = reply.copies,
                 .newer = reply.newer,
-                .out_of_reach = reply.out_of_reach != 0,
+                .out_of_reach = static_cast<bool>(reply.impasse),
                 .size = reply.length,
                 .kept_on = {kept_on.begin(), kept_on.end()},
-                .incarnations = {reply.incarnations.begin(), reply.incarnations.end()}};
+                .incarnations = {reply.incarnations.begin(), reply.incarnations.end()},
+                .obstacle = reply.impasse.obstacle,
+                .awaited = reply.impasse.machines()};
     // Under a later lease, the agent may have written over what was being copied. A desk that it
     // has closed reads as zeros.
     std::atomic_thread_fence(std::memory_order_acquire);
@@ -301,11 +303,9 @@ std::vector<WorkerId> Fetcher::unanswered() const {
 Result<State> require_version(State state) {
   if (state.stamp.known()) return state;
   if (!state.out_of_reach) return fail(Errc::empty, "no published state is known");
-  if (!state.newer.known())
-    return fail(Errc::out_of_reach, "the machines that would keep its state are out of reach");
-  return fail(Errc::out_of_reach,
-              fmt::format("version {}:{} exists, but the machines that keep it are out of reach",
-                          state.newer.incarnation, state.newer.event));
+  if (!state.newer.known()) return fail(Errc::out_of_reach, "a saved version may be out of reach");
+  return fail(Errc::out_of_reach, fmt::format("version {}:{} exists, but is out of reach",
+                                              state.newer.incarnation, state.newer.event));
 }
 
 }  // namespace hearsay

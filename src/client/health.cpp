@@ -76,6 +76,8 @@ Health ViewReader::health(Time now) const {
       answer.slow.push_back({worker, slow.sender, slow.holdup, slow.machine, slow.percent,
                              std::chrono::milliseconds(slow.wait_ms)});
     }
+    if (report.saving && now - report.reported_at < 10 * kHealthReportEvery)
+      answer.saving.push_back({worker, report.saving.obstacle, report.saving.machines()});
     if (report.busy_until > now) answer.busy.push_back({worker, Duration(report.busy_until - now)});
     if (report.backlog.senders != 0 && view_.vitals(q).unread.load() != 0)
       answer.backlogs.push_back(backlog_in(report, worker, now));

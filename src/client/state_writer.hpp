@@ -17,6 +17,7 @@ class StateWriter {
   void publish(Stamp stamp, bool is_event, Bytes state);
   // This incarnation's last version.
   [[nodiscard]] Stamp published() const { return published_; }
+  [[nodiscard]] Impasse impasse() const { return mailbox_.header->state.impasse.load(); }
   [[nodiscard]] bool is_copied(Stamp version) const {
     return mailbox_.header->state.copied.load() >= version;
   }

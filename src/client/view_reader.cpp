@@ -205,6 +205,10 @@ Status ViewReader::status(Time now) const {
   status.coverage = coverage(now);
   status.event_resolution = Duration(view_.header->event_resolution.load());
 
+  const Impasse impasse = view_.header->dealings.impasse.load();
+  status.state_obstacle = impasse.obstacle;
+  status.state_awaited = impasse.machines();
+
   const auto board = std::make_unique<StatusBoard>();
   view_.header->status.read([&](const StatusBoard& live) { *board = live; });
   const auto fill = [](auto& out, const auto& list) {

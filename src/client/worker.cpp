@@ -295,8 +295,10 @@ Result<> SeatedWorker::wait_for_copies(Stamp version, Deadline deadline) {
       return fail(Errc::invalid_argument, "this incarnation has not published that version");
     Result<> waited =
         wait_for(call, kWakeCopies, deadline, [&] { return endpoint_.state().is_copied(version); });
-    if (!waited && waited.error().code == Errc::timed_out)
-      waited.error().detail = "the deadline passed before the state had all of its copies";
+    if (waited || waited.error().code != Errc::timed_out) return waited;
+    waited.error().detail = "the deadline passed before the state had all of its copies";
+    if (const Impasse impasse = endpoint_.state().impasse())
+      waited.error().detail += ", since " + describe(impasse);
     return waited;
   });
 }

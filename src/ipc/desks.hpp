@@ -71,7 +71,6 @@ struct Reply {
   std::uint32_t length = 0;  // The bytes are in the request's room if they fit.
   MachineId source = 0;
   std::uint8_t copies = 0;
-  std::uint8_t out_of_reach = 0;
   std::array<MachineId, kMostMachines> kept_on{};
   std::uint8_t is_event = 0;  // Of `stamp`, as in `Publication`.
   IncarnationList incarnations = {};

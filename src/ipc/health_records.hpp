@@ -6,6 +6,7 @@
 #include "base/time.hpp"
 #include "fleet/fleet.hpp"
 #include "ipc/latch.hpp"
+#include "ipc/set_marks.hpp"
 
 namespace hearsay {
 
@@ -63,8 +64,9 @@ struct HealthRecord {
   CrashRecord crashes;
   SlownessRecord slowness;
   std::uint32_t unread = 0;  // With a backlog: the whole of which its counts are shares.
+  Impasse saving = {};
 
-  // Whether `busy_until`, `backlog` and `slowness` still hold. The report that ended them may have
+  // Whether all but `crashes` still holds. The report that ended them may have
   // been lost.
   [[nodiscard]] bool stands(Incarnation running, Time machine_heard_at) const {
     return running != 0 && running == incarnation &&

@@ -3,7 +3,7 @@
 
 #include <array>
 #include <atomic>
-#include <hearsay/types.hpp>
+#include <hearsay/state.hpp>
 
 namespace hearsay {
 
@@ -17,13 +17,30 @@ struct SetMark {
   std::uint64_t is_whole : 1 = 0;     // It has lost and dropped nothing since it last took them.
 };
 
-enum class StateObstacle : std::uint8_t;
-
 // Why a fetch is unsure or a save waits, and the first few machines that could end that.
 struct alignas(8) Impasse {
   StateObstacle obstacle{};
   std::uint8_t count = 0;
   std::array<MachineId, 3> awaited{};
+
+  static Impasse of(StateObstacle obstacle, const auto& machines) {
+    Impasse impasse{obstacle};
+    for (const MachineId machine : machines) {
+      if (impasse.count < impasse.awaited.size()) impasse.awaited[impasse.count++] = machine;
+    }
+    return impasse;
+  }
+  [[nodiscard]] std::vector<MachineId> machines() const {
+    return {awaited.begin(), awaited.begin() + std::min<std::size_t>(count, awaited.size())};
+  }
+  [[nodiscard]] std::string describe(const auto& name_of) const {
+    std::string names;
+    for (const MachineId machine : machines())
+      names += (names.empty() ? " (" : ", ") + name_of(machine);
+    return std::string(explain(obstacle)) + (names.empty() ? "" : names + ")");
+  }
+  bool operator==(const Impasse&) const = default;
+  explicit operator bool() const { return obstacle != StateObstacle::none; }
 };
 static_assert(std::atomic<SetMark>::is_always_lock_free &&
               std::atomic<Impasse>::is_always_lock_free);

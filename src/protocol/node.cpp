@@ -18,13 +18,13 @@ constexpr Time kLookAgain = kMillisecond;
 class RunningNode final : public Node, NetworkUser {
  public:
   RunningNode(Host& host, NodeOptions& options, SharedMemory& memory, Floors floors,
-              consensus::StoredRecord stored, std::uint64_t disk, Time now)
+              consensus::StoredRecord stored, Time now)
       : context_(host, std::move(memory.fleet), options.machine, memory.plan, memory.view,
                  options.seed, now, options.tuning),
         network_(context_, *this, std::move(floors), std::move(stored)),
         handovers_(context_, network_.record,
                    [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
-        steward_(context_, network_.record, disk, std::move(options.fleet),
+        steward_(context_, network_.record, std::move(options.fleet),
                  [this](Fleet fleet) { return put_in_force(std::move(fleet)); }),
         exchange_(context_, network_),
         pid_(options.pid),
@@ -116,7 +116,6 @@ class RunningNode final : public Node, NetworkUser {
          .machine_epoch = network_.link_states.identity(machine).epoch,
          .machine = machine});
     exchange_.sessions.on_restart(machine);
-    exchange_.state.on_restart(machine);
   }
   void on_way_lost(MachineId neighbour) override {
     exchange_.sessions.on_ways_lost([&](MachineId via, MachineId) { return via == neighbour; });
@@ -350,9 +349,8 @@ Result<std::unique_ptr<Node>> Node::start(Host& host, NodeOptions options, Time 
   if (!stored) return fail(stored.error());
   Result<SharedMemory> memory = open_shared_memory(host, options, floors, stored->record);
   if (!memory) return fail(memory.error());
-  const std::uint64_t disk = stored->disk;
   auto node = std::make_unique<RunningNode>(host, options, *memory, std::move(floors),
-                                            std::move(*stored), disk, memory->view.time_at(now));
+                                            std::move(*stored), memory->view.time_at(now));
   if (const Result<> started = node->start(); !started) return fail(started.error());
   return node;
 }

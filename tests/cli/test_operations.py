@@ -119,36 +119,28 @@ def test_status_follows_witnesses_as_they_come_and_go(shell):
 
     shell.agents["m2"].terminate()
     assert shell.agents["m2"].finish() == 0
-    assert "Witnesses not heard: m2" in shell.until("status --safe-to-stop", 1)
+    eventually(lambda: "Witnesses not heard: m2" in shell.run("status --safe-to-stop", 1))
     shell.until("status --route m2", 1)
 
 
-def test_a_machine_is_not_safe_to_stop_if_too_few_would_record_its_next_boot(shell):
-    shell.run("init --machines 7")
-    shell.start_agents(*(f"m{index}" for index in range(7)))
-    shell.wait_until_all_heard()
-    for name in ("m6", "m5"):
-        shell.until("status -m m0 --safe-to-stop")
-        shell.agents[name].terminate()
-        assert shell.agents[name].finish() == 0
-    assert "record its next boot" not in shell.run("status -m m0 --safe-to-stop", None)
-    shell.agents["m4"].terminate()
-    assert shell.agents["m4"].finish() == 0
-    eventually(
-        lambda: "6 others, it does not hear 3" in shell.run("status -m m0 --safe-to-stop", 1)
-    )
+def test_one_of_four_is_not_safe_to_stop_while_another_is_down(shell):
+    shell.boot("--machines 4")
+    shell.until("status -m m0 --safe-to-stop")
+    shell.agents["m3"].terminate()
+    assert shell.agents["m3"].finish() == 0
+    assert "could change the fleet record" in shell.run("status -m m0 --safe-to-stop", 1)
 
 
 def test_scaling_in_is_called_safe_only_while_fetches_stay_sure(shell):
     shell.boot("--machines 12")
     shell.run("publish --as w0 kept")
-    for name in ("m11", "m10", "m9", "m8", "m7"):
+    for name in ("m11", "m10", "m9", "m8", "m7", "m6"):
         shell.until(f"status -m {name} --safe-to-stop")
         shell.agents[name].terminate()
         assert shell.agents[name].finish() == 0
-    assert shell.until("fetch w0 -m m0") == "kept"
-    answer = shell.run("status -m m6 --safe-to-stop", 1)
-    assert "6 of 12 machines" in answer and "Start one of m7, m8" in answer
+    assert shell.run("fetch w0 -m m0") == "kept"
+    answer = shell.run("status -m m5 --safe-to-stop", 1)
+    assert "5 of 12 machines" in answer and "Start one of m6, m7" in answer
 
 
 def test_machines_that_have_never_started_need_not_record_the_next_boot(shell):

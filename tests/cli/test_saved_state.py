@@ -63,7 +63,7 @@ def test_a_machine_is_not_safe_to_stop_while_another_cannot_keep_its_copy(shell)
     eventually(lambda: file.is_file() and b"precious" in file.read_bytes())
 
 
-def test_a_failing_disk_is_not_counted_on_to_record_the_next_boot(shell):
+def test_a_failing_disk_is_not_counted_on_as_a_witness(shell):
     shell.boot("--machines 5 --workers 5")
     shell.run("publish --as w3 precious")
     for index in range(5):
@@ -71,7 +71,7 @@ def test_a_failing_disk_is_not_counted_on_to_record_the_next_boot(shell):
     file = break_disk(shell, "m3")
     shell.until("status -m m0 --safe-to-stop")
     cut_power(shell, "m4")
-    reason = "it does not hear 1, and hears 1 with a failing disk"
+    reason = "too few witnesses could change the fleet record"
     eventually(lambda: reason in shell.run("status -m m0 --safe-to-stop", None))
     shell.run("status -m m0 --safe-to-stop", 1)
     file.rmdir()
@@ -101,3 +101,22 @@ def test_a_retired_machine_is_safe_to_stop_once_it_has_handed_its_copies_on(shel
     shell.start_agents("m2")
     shell.until("status -m m1 --safe-to-stop")
     assert b"precious" in copies_of(shell, "m2").read_bytes()
+
+
+def test_an_unsure_fetch_a_waiting_save_and_a_no_each_name_the_machine_and_the_cure(shell):
+    shell.boot("--machines 3")
+    shell.run("publish --as w0 precious")
+    cut_power(shell, "m2")
+    for answer in (
+        shell.run("publish --as w0 later --timeout 3s", 5),
+        shell.run("status -m m0 --safe-to-stop", 1),
+    ):
+        assert "too few machines can take a copy: start them" in answer and "(m2)" in answer
+    shell.start("fleet.toml w0 --publish", "example_worker")
+    trouble = {"worker": "w0", "obstacle": "too_few_machines", "awaited": ["m2"]}
+    eventually(lambda: shell.json("health -m m1", None)["saving"] == [trouble])
+
+    cut_power(shell, "m1")
+    for worker in ("w0", "w1"):
+        answer = shell.run(f"fetch {worker} -m m0", 4)
+        assert "too few witnesses are in reach: start them" in answer and "(m1, m2)" in answer

@@ -61,28 +61,26 @@ TEST(DiskFormat, TheRecordTellsItsOwnProposalFromAnotherCopysHigherFloor) {
   EXPECT_EQ(loaded.proposed_here(7).era, 0U);
 }
 
-// Releases before 0.4 pass over an entry with era 0, so they can still read the record.
-TEST(DiskFormat, TheRecordKeepsTheSettledMachinesAsEntriesThatAreNoFloors) {
+// Version 0.4 kept the witnesses and the last machine that were agreed on as entries with era 0.
+TEST(DiskFormat, TheSettledMachinesOfAnOldRecordAreNeitherFloorsNorRuns) {
   Floors floors;
-  floors.settle(0x0807'0605'0403'0201, {0, 9});
   floors.raise(0, {.era = 50, .copy = 3});
   Buffer record;
   floors.save(record, sample_fleet().id);
-  constexpr auto kEntry =
-      std::to_array<std::uint8_t>({0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3, 4, 5, 6, 7, 8});
-  EXPECT_TRUE(std::ranges::equal(record.bytes().subspan(29, kEntry.size()),
-                                 std::as_bytes(std::span(kEntry))));
+  constexpr auto kEntries =
+      std::to_array<std::uint8_t>({0, 0, 5, 2, 0, 0, 0, 0, 0, 0, 9, 0, 1, 0, 0, 0, 0, 0, 0, 0});
+  record.append(std::as_bytes(std::span(kEntries)));
+  record.patch(8, std::uint64_t{XXH3_64bits(record.data() + 16, record.size() - 16)});
   Floors loaded;
   ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
-  EXPECT_EQ(loaded.settled(), floors.settled());
-  EXPECT_EQ(loaded.settled_witnesses(), floors.settled_witnesses());
+  EXPECT_EQ(loaded.last_run(0), 0U);
+  EXPECT_EQ(loaded.of(9).copy, 0U);
   EXPECT_EQ(loaded.of(0).era, 50U);
   EXPECT_EQ(loaded.proposed_here(0).era, 0U);
 }
 
 TEST(DiskFormat, TheRecordTellsTheLastRunFromALaterProposal) {
   Floors floors;
-  floors.settle(0x0807'0605'0403'0201, {2});
   floors.raise(2, {.era = 50, .copy = 3});
   ASSERT_TRUE(floors.note_run(2, (50 << 16) + 7));
   floors.raise(2, {.era = 60, .copy = 5});
@@ -99,7 +97,6 @@ TEST(DiskFormat, TheRecordTellsTheLastRunFromALaterProposal) {
   EXPECT_EQ(told.last_run(2), floors.last_run(2));
   EXPECT_EQ(told.last_run(3), 0U);
   EXPECT_EQ(told.of(2).era, 60U);
-  EXPECT_EQ(loaded.settled(), floors.settled());
   EXPECT_EQ(loaded.proposed_here(2).era, 0U);
 }
 

@@ -74,12 +74,9 @@ std::string describe_view() {
             AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts), AT(record));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then));
-  STRUCTURE(Dealings, AT(shunned), AT(met), AT(newcomers), AT(inventory), AT(leavers),
-            AT(is_boot_known), AT(known_moves));
-  STRUCTURE(LeaverBits, AT(left), AT(back), AT(booted), AT(pledged), AT(touched), AT(boots_of_left),
-            AT(boots_of_pledged));
-  STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(run_sum),
-            AT(is_caught_up), AT(has_forgotten));
+  STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead));
+  STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(is_complete));
+  STRUCTURE(Impasse, AT(obstacle), AT(count), AT(awaited));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(wall_lead), AT(machine),
             AT(is_known));
   STRUCTURE(Excerpt, AT(as_of), AT(machine_epoch), AT(subject), AT(machine), AT(entries));
@@ -124,7 +121,7 @@ std::string describe_state() {
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
   STRUCTURE(Reply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
-            AT(out_of_reach), AT(kept_on), AT(is_event), AT(incarnations), AT(impasse));
+            AT(kept_on), AT(is_event), AT(incarnations), AT(impasse));
   return text;
 }
 
@@ -132,7 +129,7 @@ std::string describe_health_and_drops() {
   std::string text;
   STRUCTURE(SlownessRecord, AT(wait_ms), AT(sender), AT(machine), AT(holdup), AT(percent));
   STRUCTURE(HealthRecord, AT(incarnation), AT(reported_at), AT(busy_until), AT(backlog),
-            AT(crashes), AT(slowness), AT(unread));
+            AT(crashes), AT(slowness), AT(unread), AT(saving));
   STRUCTURE(BacklogRecord, AT(oldest_at), AT(growth), AT(counts), AT(feeders), AT(senders));
   STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
   STRUCTURE(IncidentEntry, AT(index), AT(times), AT(first_at), AT(at), AT(turn), AT(subject),

@@ -143,7 +143,7 @@ TEST(RecordKeepers, AMajorityGoesOnAndAMinorityConfirmsNothing) {
   EXPECT_TRUE(fleet.decides(4));
   EXPECT_TRUE(fleet.confirms_latest(3));
   EXPECT_TRUE(fleet[2].keeper->hears_enough_witnesses());
-  EXPECT_FALSE(fleet[2].keeper->hears_enough_other_witnesses());
+  EXPECT_FALSE(fleet[2].keeper->hears_enough_other_witnesses({}));
   EXPECT_EQ(fleet.propose(0, NoChange()).kind, unknown);
   EXPECT_FALSE(fleet.confirms_latest(1));
   EXPECT_FALSE(fleet[1].keeper->hears_enough_witnesses());

@@ -113,11 +113,11 @@ TEST_F(Absent, TheyAreUsedAgainOnceTheyAreBack) {
   rig.run_for(5 * kSecond);
   mend_between({4, 5}, {0, 1, 2, 3});
   rig.run_for(3 * kSecond);
-  for (const std::size_t machine : {1, 2, 3}) cut_power(machine);
-  for (const WorkerId q : {0, 4}) publish_and_wait(q, "with the last three");
+  for (const std::size_t machine : {2, 3}) cut_power(machine);
+  for (const WorkerId q : {0, 4}) publish_and_wait(q, "with one of them at least");
 }
 
-// To the rest, this looks just like a power loss of m0. They must not be wrong to trust its pledge.
+// To the rest, this looks just like a power loss of m0.
 TEST_F(Absent, NothingIsSavedWithThemBehindTheBackOfTheRest) {
   publish_all();
   cut_between({4, 5}, {0, 1, 2, 3});
@@ -135,21 +135,22 @@ TEST_F(Absent, NothingIsSavedWithThemBehindTheBackOfTheRest) {
   EXPECT_TRUE(is_copied_within(4, 5 * kSecond));
 }
 
-TEST_F(Absent, APledgeEndsWhenTheyHaveBeenBack) {
+TEST_F(Absent, AMinorityMakesNoSetSoTheRestKnowThatItSavedNothing) {
   cut_between({4, 5}, {0, 1, 2, 3});
   rig.run_for(5 * kSecond);
   mend_between({4, 5}, {0, 1, 2, 3});
   rig.run_for(3 * kSecond);
   cut_between({0, 4, 5}, {1, 2, 3});
   rig.run_for(2 * kSecond);
-  publish_and_wait(4, "unseen");
+  publish(4, "unseen");
+  expect_save_held_up(4, StateObstacle::too_few_witnesses);
   for (const std::size_t machine : {4, 5}) cut_power(machine);
   replace_disk(0);
   mend_between({0}, {1, 2, 3});
   boot(0);
   await_serving(0);
   rig.run_for(10 * kSecond);
-  EXPECT_EQ(require_version(fetch(0, 4)).error().code, Errc::out_of_reach);
+  EXPECT_EQ(require_version(fetch(0, 4)).error().code, Errc::empty);
 }
 
 // m1, m3 and m4 are a majority of the witnesses.
@@ -185,7 +186,7 @@ TEST_F(ManyAbsent, AMachineStillAnswersForItsOwnWorkersAfterAReboot) {
   boot(0);
   ASSERT_TRUE(becomes_safe(0));
   expect_sure(1, 0);
-  EXPECT_EQ(require_version(fetch(0, 8)).error().code, Errc::out_of_reach);
+  EXPECT_EQ(require_version(fetch(0, 8)).error().code, Errc::empty);
 }
 
 // A clone of m0, or a worker that moves, behind a cut that has three of the five witnesses.
@@ -352,7 +353,12 @@ TEST_P(Newcomer, AnOldHomeThatLacksTheFileStopsVouchingOnceTheOthersHaveIt) {
   cut_between({1, 2, last}, rest);
   const auto worker = publish_on(rig.computers[1], 0);
   const StateWriter& state = worker->endpoint().state();
-  ASSERT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
+  const auto is_saved = [&] { return state.is_copied(state.published()); };
+  const bool has_most_witnesses = last < 5;
+  ASSERT_EQ(rig.run_until(is_saved, 10 * kSecond), has_most_witnesses);
+  expect_not_missed(*worker, 0);
+  mend_between({1, 2, last}, rest);
+  ASSERT_TRUE(rig.run_until(is_saved, 10 * kSecond));
   expect_not_missed(*worker, 0);
 }
 INSTANTIATE_TEST_SUITE_P(Among, Newcomer, testing::Values(5, 6, 7, 12));
@@ -362,18 +368,21 @@ class FourMachines : public Absent {
   FourMachines() : Absent(make_fleet(4, 4)) {}
 };
 
-TEST_F(FourMachines, OneCanRebootAndSaveWhileAnotherIsAway) {
+TEST_F(FourMachines, OneThatRebootsWhileAnotherIsAwayWasWarnedAndAwaitsIt) {
   publish_all();
   cut_power(3);
   rig.run_for(2 * kSecond);
   ASSERT_TRUE(becomes_safe(1));
+  EXPECT_EQ(metrics(1).witnesses_too_few, 1);
   replace_disk(1);
   rig.run_for(2 * kSecond);
   boot(1);
+  EXPECT_FALSE(becomes_safe(1));
+  boot(3);
   ASSERT_TRUE(becomes_safe(1));
   rig.run_for(5 * kSecond);
   for (WorkerId q = 0; q < 4; ++q) expect_sure(0, q);
-  publish_and_wait(0, "with the three that are left");
+  publish_and_wait(0, "again");
 }
 
 // m2 shuns m3, and only m1 is left to hold that pledge, whose boot m2 cannot yet take notice of.
@@ -394,11 +403,11 @@ TEST_F(FourMachines, ThoseLeftAfterARetirementSaveAgainThoughTheyHadPledged) {
   EXPECT_TRUE(is_copied_within(2, 15 * kSecond));
 }
 
-TEST(Notice, MachinesThatHaveNeverStartedAreNotWaitedFor) {
+TEST(NewFleet, WaitsForNoMachineButItsWitnesses) {
   Fleet fleet = make_fleet(12, 1);
   for (MachineEntry& machine : fleet.machines) machine.witness = machine.id < 5;
   Rig rig(fleet);
-  for (std::size_t machine = 0; machine < 4; ++machine)
+  for (std::size_t machine = 0; machine < 5; ++machine)
     ASSERT_TRUE(rig.computers[machine].start_agent());
   ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->try_open(); }, 10 * kSecond));
   const Stamp version = rig.endpoint(0).publish(as_bytes("early"), rig.computers[0].now()).value();

@@ -1,6 +1,5 @@
-// A side of a cut gains no majority by changing the fleet file, and a fleet that boots with nearly
-// all of its machines saves whatever the file has changed.
-#include "protocol/epochs/floors.hpp"
+// A side of a cut gains no majority by changing the fleet file, and a fleet that boots saves once
+// its witnesses are back, whatever the file has changed.
 #include "sim/lookalikes_fixture.hpp"
 
 namespace hearsay::sim {
@@ -163,7 +162,8 @@ TEST_F(LookalikesOfFour, NoneIsSafeToStopUntilAWriteOffCanDoWithoutIt) {
   file.machines[3].written_off = true;
   install(file);
   rig.run_for(100 * kMillisecond);
-  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(2); }, 10 * kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(2) && metrics(2).witnesses_too_few == 0; },
+                            10 * kSecond));
   power_off({2});
   rig.run_for(10 * kSecond);
   expect_sure(1, 0, saved);
@@ -179,7 +179,7 @@ TEST_F(LookalikesOfSeven, FourVouchAgainOnceOneOfTheOtherThreeIsWrittenOff) {
   expect_sure(1, 0, saved);
 }
 
-TEST_F(LookalikesOfThree, AMachineThatMissedTwoChangesHoldsUpNoBoot) {
+TEST_F(LookalikesOfThree, AMachineThatMissedTwoChangesAwaitsOnlyThePresentWitnesses) {
   Fleet file = with_move(first_file(), 0, 2);
   for (std::size_t count = 4; count <= 9; ++count) {
     file = with_machines(file, count);
@@ -199,10 +199,10 @@ TEST_F(LookalikesOfThree, AMachineThatMissedTwoChangesHoldsUpNoBoot) {
   boot(8);
   rig.run_for(10 * kSecond);
   reboot({2});
-  EXPECT_TRUE(save_on(2).known());
+  expect_save_to_await({0, 1}, 2);
 }
 
-TEST_F(LookalikesOfSeven, AnyFiveSaveAfterAPowerLoss) {
+TEST_F(LookalikesOfSeven, AfterAPowerLossAnyFiveDenyNothingAndSaveOnceTheRestAreBack) {
   for (std::size_t one = 2; one < 7; ++one) {
     for (std::size_t other = 1; other < one; ++other) {
       SCOPED_TRACE(testing::Message() << "without m" << other << " and m" << one);
@@ -210,51 +210,43 @@ TEST_F(LookalikesOfSeven, AnyFiveSaveAfterAPowerLoss) {
       for (const std::size_t machine : {one, other}) five.erase(machine);
       power_off({one, other});
       reboot(five);
-      const Stamp saved = save_on(0);
-      ASSERT_TRUE(saved.known());
-      expect_sure(*five.rbegin(), 0, saved);
-      for (const std::size_t machine : {one, other}) boot(machine);
+      if (other < 5) {
+        expect_save_to_await({one, other});
+      } else {
+        expect_no_save_denied(0, 4);
+        for (const std::size_t machine : {one, other}) boot(machine);
+        expect_sure_of_a_save(0, 4);
+      }
       rig.run_for(10 * kSecond);
     }
   }
 }
 
-TEST_F(LookalikesOfSeven, AFleetThatBootsWithOneMoreMachineSavesOnceItsWitnessesAreBack) {
-  // A new fleet stores its agreement within seconds. One that loses it waits for every machine.
-  const auto has_stored_agreement = [](const Computer& computer) {
-    Floors floors;
-    return floors.load(computer.disk.backups().back().incarnations.bytes(), computer.fleet) &&
-           floors.agreed_limit() == 7;
-  };
-  ASSERT_TRUE(rig.run_until(
-      [&] { return std::ranges::all_of(rig.computers, has_stored_agreement); }, 5 * kSecond));
+TEST_F(LookalikesOfSeven, AFleetThatBootsWithOneMoreMachineAwaitsTwoWitnesses) {
   power_off({0, 1, 2, 3, 4, 5, 6});
   const Fleet file = with_machines(first_file(), 8);
   install(file);
   for (const std::size_t machine : {0, 1, 2, 5, 6}) boot(machine);
   start_added(file);
-  // The record takes the new machine only once all of its witnesses are back.
-  expect_no_save_denied(0, 6);
-  for (const std::size_t machine : {3, 4}) boot(machine);
-  EXPECT_TRUE(save_on(0).known());
+  expect_save_to_await({3, 4});
 }
 
-TEST_F(LookalikesOfNine, AFleetThatBootsWithAWriteOffSavesWithoutAWitness) {
+TEST_F(LookalikesOfNine, AFleetThatBootsWithAWriteOffAwaitsAWitness) {
   power_off({0, 1, 2, 3, 4, 5, 6, 7, 8});
   Fleet file = with_retirements(first_file(), {8}, 0);
   file.machines[8].written_off = true;
   install(file);
   for (const std::size_t machine : {0, 1, 2, 3, 5, 6, 7}) boot(machine);
-  EXPECT_TRUE(save_on(0).known());
+  expect_save_to_await({4});
 }
 
-TEST_F(LookalikesOfNine, AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss) {
+TEST_F(LookalikesOfNine, AMachineThatMissedAChangeAwaitsOnlyAWitnessAfterAPowerLoss) {
   power_off({8});
   install(with_witnesses(first_file(), {0, 1, 2, 3, 4, 5}));
   rig.run_for(12 * kSecond);
   power_off({0, 1, 2, 3, 4, 5, 6, 7});
   for (const std::size_t machine : {8, 0, 1, 2, 3, 5, 6, 7}) boot(machine);
-  EXPECT_TRUE(save_on(0).known());
+  expect_save_to_await({4});
 }
 
 }  // namespace

@@ -94,6 +94,7 @@ TEST_F(LateWordOfEight, AKeeperDoesNotPassForNeverStartedWhileItsFloorIsOnItsWay
   // Stand-ins may have taken it while the new machines were starting.
   ASSERT_TRUE(rig.run_until([&] { return keeping() == Machines{8, 9, 10}; }, 5 * kSecond));
   rig.run_for(5 * kSecond);
+  ASSERT_EQ(keeping(), (Machines{8, 9, 10}));
   power_off({8, 9, 10});
   const Machines rest{0, 1, 2, 6, 7};
   for (const std::size_t machine : rest) rig.computers[machine].kill_agent();
@@ -147,10 +148,9 @@ TEST_F(LateWordOfFive, ASlowSurveyDoesNotGoByAMachineThatCaughtUpMeanwhile) {
 
 class ShunnedMajority : public LateWordAmong<5, 5, 5> {
  protected:
-  // m1 and m2 hold m0's pledge against m3 and m4, and are cut off when those come back.
+  // m1 and m2 are cut off just before m3 and m4 come back.
   void SetUp() override {
     LateWordAmong::SetUp();
-    rig.computers[0].on_log = [log = log_](std::string_view line) { *log += line; };
     first_ = publish_and_wait(3, "first");
     part({3, 4}, {0, 1, 2});
     rig.run_for(4 * kSecond);
@@ -162,7 +162,6 @@ class ShunnedMajority : public LateWordAmong<5, 5, 5> {
     is_saved_ = is_copied_within(3, 10 * kSecond);
   }
 
-  std::shared_ptr<std::string> log_ = std::make_shared<std::string>();
   Stamp first_;
   Stamp second_;
   bool is_saved_ = false;
@@ -179,8 +178,8 @@ TEST_F(ShunnedMajority, SavesNothingThatTheHoldersWouldDeny) {
   expect_not_denied(1, 3, is_saved_ ? second_ : first_);
 }
 
-TEST_F(ShunnedMajority, SaysWhyAndSavesOnceAHolderIsBack) {
-  EXPECT_NE(log_->find("shares no published state with m3, m4"), std::string::npos);
+TEST_F(ShunnedMajority, SavesWithoutEither) {
+  EXPECT_TRUE(is_saved_);
   power_off({2});
   rejoin({1}, {0, 3, 4});
   EXPECT_TRUE(is_copied_within(3, 10 * kSecond));

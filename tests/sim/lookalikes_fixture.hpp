@@ -45,6 +45,16 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
     this->expect_not_denied(asker, 0, std::max(first, saved));
     return saved;
   }
+  // Most of the witnesses that run have booted, so the record waits for the rest.
+  void expect_save_to_await(const Machines& absent, std::size_t computer = 0) {
+    ASSERT_TRUE(this->opens_on(0, computer, 10 * kSecond));
+    const Stamp stamp = this->publish(0, "second");
+    this->expect_save_held_up(0, StateObstacle::too_few_witnesses);
+    this->expect_not_denied(computer, 0, first);
+    for (const std::size_t machine : absent) this->boot(machine);
+    ASSERT_TRUE(this->is_copied_within(0, 10 * kSecond));
+    this->expect_sure(computer, 0, stamp);
+  }
   void expect_sure_of_a_save(std::size_t computer, std::size_t asker) {
     const Stamp saved = save_on(computer);
     ASSERT_TRUE(saved.known());

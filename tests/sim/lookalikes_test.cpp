@@ -60,8 +60,9 @@ TEST_F(LookalikesOfFive, OnceItHasGrownAWitnessThatBootsWithTwoOthersDownAwaitsT
   rig.run_for(10 * kSecond);
   power_off({3});
   rig.run_for(3 * kSecond);
+  EXPECT_EQ(metrics(0).witnesses_too_few, 1);
   reboot({0});
-  expect_sure_of_a_save(0, 5);
+  expect_save_to_await({3, 4});
 }
 
 TEST_F(LookalikesOfSeven, AnswersAreSureWithTwoWitnessesDownWhileAFileGoesOut) {
@@ -270,10 +271,14 @@ TEST_F(LookalikesOfThree, ABootDoesNotWaitForWitnessesThatOnlyAMachineWhichHasGo
   EXPECT_TRUE(save_on(0).known());
 }
 
-TEST_F(LookalikesOfSeven, SixThatBootTogetherSaveWithoutTheSeventh) {
+TEST_F(LookalikesOfSeven, SixThatBootTogetherSaveOnceTheSeventhIsWrittenOff) {
   power_off({4});
   reboot({0, 1, 2, 3, 5, 6});
-  EXPECT_TRUE(save_on(0).known());
+  EXPECT_FALSE(save_on(0).known());
+  Fleet file = with_retirements(first_file(), {4}, 0);
+  file.machines[4].written_off = true;
+  install(file);
+  expect_sure_of_a_save(0, 6);
 }
 
 // It grows as `fleet add machine` advises.

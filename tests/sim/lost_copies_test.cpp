@@ -45,16 +45,19 @@ TEST_F(ReadErrors, ThatPassLoseNothingThoughTheyStrikeEveryCopy) {
   expect_all(1);
 }
 
-TEST_F(ReadErrors, InTheScanLoseNothingThoughMoreIsSavedMeanwhile) {
+TEST_F(ReadErrors, InTheScanLoseNothingThoughMoreIsWrittenMeanwhile) {
   publish_all();
   power_off({0, 1, 2});
   set_unreadable(1);
   boot_all();
   expect_none_empty();
   ASSERT_TRUE(opens_on(0, 0));
-  publish_and_wait(0, "other");
-  publish_and_wait(0, text_of(0, kLargest));
+  for (const std::string& text : {std::string("other"), text_of(0, kLargest)}) {
+    publish(0, text);
+    expect_save_held_up(0, StateObstacle::set_out_of_reach);
+  }
   set_unreadable(0);
+  EXPECT_TRUE(is_copied_within(0, 5 * kSecond));
   await_all_safe();
   expect_all(1);
   EXPECT_FALSE(fetch(1, 1).out_of_reach);
@@ -87,6 +90,22 @@ TEST_F(ReadErrors, OfOneBadSectorAreMadeUpForByOtherMachines) {
   computer.kill_agent();
   ASSERT_TRUE(computer.start_agent());
   expect_all(2);
+}
+
+using LostFiles = SavedAmong<3>;
+
+TEST_F(LostFiles, AMemberKeepsInMemoryWhatItsFailingDiskHasLost) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  Disk& disk = rig.computers[0].disk;
+  disk.copies.replace({});
+  disk.failing = 1;
+  rig.run_for(3 * kSecond);
+  for (const std::size_t machine : {1, 2}) replace_disk(machine);
+  disk.failing = 0;
+  for (const std::size_t machine : {1, 2}) boot(machine);
+  rig.run_for(8 * kSecond);
+  expect_sure(1, 0, saved);
+  publish_and_wait(0, "next");
 }
 
 using LostCopies = SavedAmong<7>;
@@ -148,8 +167,8 @@ TEST_F(LostCopies, StandInsAreOwedAVersionWhoseLastCopyCannotBeRead) {
   // The home's next agent has the version neither in a mailbox nor in its cache.
   power_off({0});
   boot(0);
-  ASSERT_TRUE(rig.run_until([&] { return metrics(0).copies_lacking != 0; }, 5 * kSecond,
-                            kMicrosecond * 10));
+  ASSERT_TRUE(
+      rig.run_until([&] { return metrics(0).copies_kept != 0; }, 5 * kSecond, kMicrosecond * 10));
   rig.computers[0].disk.copies.unreadable = 1;
   power_off(stand_ins);
   for (const std::size_t machine : stand_ins) rig.computers[machine].disk.copies.replace({});

@@ -53,6 +53,8 @@ TEST_F(Published, LostCopiesAreMadeAgainUntilTheFirstThreeMachinesAreAllGone) {
   for (const std::size_t machine : first) {
     cut_power(machine);
     EXPECT_TRUE(rig.run_until([&] { return keeping().size() == 3; }, 2 * kSecond));
+    // Time for the record to replace a witness.
+    rig.run_for(70 * kSecond);
   }
   rig.run_for(500 * kMillisecond);
   const State state = fetch(a_machine_outside(first), 0);

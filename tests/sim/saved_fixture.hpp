@@ -21,18 +21,26 @@ class Saved : public Published {
     cut_power(machine);
     rig.computers[machine].disk.copies.replace(std::move(image));
   }
+  bool is_safe_to_stop(std::size_t machine) {
+    const Computer& computer = rig.computers[machine];
+    if (!computer.serving()) return false;
+    const auto is_retired_by = [&](const Fleet& fleet) {
+      return fleet.machine(computer.machine())->retired;
+    };
+    if (is_retired_by(computer.fleet) &&
+        (!is_retired_by(computer.in_force()) || metrics(machine).copies_kept != 0))
+      return false;
+    return metrics(machine).copies_lacking == 0 && metrics(machine).copies_awaited == 0;
+  }
+  // The worker's last version stays unsaved, and it is told why.
+  void expect_save_held_up(WorkerId worker, StateObstacle obstacle) {
+    EXPECT_FALSE(is_copied_within(worker, 5 * kSecond));
+    EXPECT_EQ(name(rig.endpoint(worker).state().impasse().obstacle), name(obstacle));
+  }
   // As `hearsay fleet recover` does.
   void recover_on(std::size_t machine) {
     rig.computers[machine].agent()->use_record(
         [](RecordService& record) { EXPECT_TRUE(record.recover()); });
-  }
-  bool is_safe_to_stop(std::size_t machine) {
-    const Computer& computer = rig.computers[machine];
-    const MachineEntry& entry = *computer.in_force().machine(computer.machine());
-    if (computer.fleet.machine(entry.id)->retired && (!entry.retired || entry.witness))
-      return false;
-    return rig.computers[machine].serving() && metrics(machine).copies_lacking == 0 &&
-           metrics(machine).copies_awaited == 0 && metrics(machine).pledges_awaited == 0;
   }
   void install(const Fleet& fleet) {
     for (Computer& computer : rig.computers) computer.install(fleet);

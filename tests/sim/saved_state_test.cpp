@@ -82,8 +82,7 @@ TEST_F(Saved, AWorkerWithNoStateIsEmptyThoughTwoMachinesAreDown) {
   cut_power(2);
   EXPECT_EQ(require_version(fetch(0, 1)).error().code, Errc::empty);
   cut_power(3);
-  EXPECT_EQ(require_version(fetch(0, 0)).error().code, Errc::empty);
-  EXPECT_EQ(require_version(fetch(0, 1)).error().code, Errc::out_of_reach);
+  for (const WorkerId q : {0, 1}) EXPECT_EQ(fetch(0, q).obstacle, StateObstacle::too_few_witnesses);
 }
 
 TEST_F(Saved, CopiesFollowAWorkerThatMoves) {
@@ -153,11 +152,13 @@ TEST_F(Saved, AnAgentCatchesUpWhileWorkersKeepPublishing) {
 }
 
 TEST_F(Saved, AMachineThatCannotCatchUpIsNotSafeToStop) {
-  for (const std::size_t machine : {1, 4, 5}) cut_power(machine);
+  publish_and_wait(1, "precious");
+  std::set<std::size_t> members = keeping();
+  for (const std::size_t machine : members) cut_power(machine);
   rig.run_for(5 * kSecond);
-  boot(1);
+  boot(members.extract(1).value());
   EXPECT_FALSE(rig.run_until([&] { return is_safe_to_stop(1); }, 5 * kSecond));
-  for (const std::size_t machine : {4, 5}) boot(machine);
+  for (const std::size_t machine : members) boot(machine);
   EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(1); }, 10 * kSecond));
 }
 
@@ -213,7 +214,7 @@ TEST_F(SavedOnTwo, AddedMachinesDenyNothingThatTheFirstTwoSaved) {
   EXPECT_EQ(fetch(2, 0).stamp, stamp);
 }
 
-TEST_F(Saved, AMachineThatIsAddedDuringASurveyIsNotTakenToHaveAnswered) {
+TEST_F(Saved, AKeeperThatTheAskersFileLacksIsMissed) {
   constexpr std::size_t kAsker = 3;
   Fleet fleet = rig.computers[0].fleet;
   fleet.machines.push_back(make_machine(kMachines));
@@ -229,11 +230,7 @@ TEST_F(Saved, AMachineThatIsAddedDuringASurveyIsNotTakenToHaveAnswered) {
   for (const std::size_t machine : keepers) rig.computers[machine].kill_agent();
   rig.run_for(2 * kSecond);
   rig.computers[2].pause_agent(true);
-  FetchProcess process(rig.computers[kAsker], std::array{WorkerId{5}}, 0);
-  ASSERT_FALSE(rig.run_until([&] { return process.poll().has_value(); }, 100 * kMillisecond));
-  rig.computers[kAsker].install(fleet);
-  rig.computers[2].pause_agent(false);
-  EXPECT_TRUE(drain(process).at(0).out_of_reach);
+  EXPECT_EQ(fetch(kAsker, 5).obstacle, StateObstacle::set_out_of_reach);
 }
 
 // Their workers move to the heir, and every other machine is a witness.
@@ -294,13 +291,15 @@ TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
     if (machine != gone) boot(machine);
   }
   rig.run_for(15 * kSecond);
-  EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::out_of_reach);
+  EXPECT_EQ(fetch(asker, 0).awaited, std::vector{static_cast<MachineId>(gone)});
   fleet.machines[gone].written_off = true;
   install(fleet);
   rig.run_for(15 * kSecond);
   for (const std::size_t machine : machines) cut_power(machine);
   // Two witnesses are down, but the fleet has seated a fifth by itself.
   EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::empty);
+  const State state = fetch(asker, 0);
+  EXPECT_TRUE(as_text(state.bytes) == "precious" && !state.out_of_reach);
 }
 
 // Three machines have the only copies of worker 0's state, and are retired while they are down.
@@ -466,7 +465,7 @@ TEST_F(Saved, AVersionThatCannotBeReadIsNamedAsNewer) {
   rig.computers[0].kill_agent();
   ASSERT_TRUE(rig.computers[0].start_agent());
   // The scan ends, and the first read of the version itself never does.
-  ASSERT_TRUE(rig.run_until([&] { return metrics(0).copies_lacking != 0; }, kSecond, kMicrosecond));
+  ASSERT_TRUE(rig.run_until([&] { return metrics(0).copies_kept != 0; }, kSecond, kMicrosecond));
   rig.computers[0].disk.hung_until = kEndOfTime;
   const State state = fetch(0, 0);
   EXPECT_TRUE(state.out_of_reach);

@@ -20,10 +20,10 @@ TEST(WaitingAgents, OneOfThreeAmongFiveSaysWhyItCannotSave) {
   Rig rig(make_fleet(5, 1));
   for (std::size_t machine = 0; machine < 3; ++machine)
     ASSERT_TRUE(rig.computers[machine].start_agent());
-  EXPECT_TRUE(logs_within(rig, "saves no published state", 15 * kSecond));
-  ASSERT_TRUE(rig.computers[3].start_agent());
+  EXPECT_TRUE(logs_within(rig, "must start all of its witnesses", 15 * kSecond));
+  for (const std::size_t machine : {3, 4}) ASSERT_TRUE(rig.computers[machine].start_agent());
   rig.run_for(10 * kSecond);
-  EXPECT_FALSE(logs_within(rig, "saves no published state", 70 * kSecond));
+  EXPECT_FALSE(logs_within(rig, "must start all of its witnesses", 70 * kSecond));
 }
 
 TEST(WaitingAgents, OneThatIsCutOffSaysThatItsNumbersWillRunOut) {

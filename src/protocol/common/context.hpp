@@ -38,9 +38,6 @@ struct Context : MachineContext {
   std::size_t outcome_pages = 0;  // How many of the plan's are in use.
   View view;
   Wakefulness awake{now};
-  // The record has, or may have, another disk for this machine, which may still run behind a cut.
-  // So this one neither saves nor keeps copies.
-  bool is_stand_in = false;
   bool has_record = false;  // The machines and workers of `fleet` come from the fleet record.
 
   // Tables indexed by worker id have this many entries: a whole number of blocks.

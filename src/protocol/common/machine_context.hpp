@@ -46,9 +46,9 @@ struct MachineContext {
   // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
   bool may_versions_lead = false;
   bool is_record_failing = false;  // The incarnation record's last write failed, or hangs.
-  // By each machine's own last word, this one's included. Neither kind counts to record a boot.
+  // By each machine's own last word, this one's included.
   std::bitset<kMaxMachines> failing_disks;  // They refuse or hang.
-  std::bitset<kMaxMachines> unknown_boots;
+  std::bitset<kMaxMachines> lost_copies;    // Of a set that names them, and has yet to change.
   std::mt19937_64 random;
   Time now;
   Time started_at;

@@ -22,12 +22,4 @@ inline MachineList take_machines(Reader& in) {
   return machines;
 }
 
-inline MachineList retired_machines(const Fleet& fleet) {
-  MachineList machines;
-  for (const MachineEntry& machine : fleet.machines) {
-    if (machine.retired) machines.insert(machines.end(), machine.id);
-  }
-  return machines;
-}
-
 }  // namespace hearsay

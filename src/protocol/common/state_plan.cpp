@@ -8,7 +8,7 @@ namespace {
 // The agent's heap: for each keeper's claim about a subject, another machine, and a lookup.
 constexpr std::size_t kOwnClaimBytes = 48;
 constexpr std::size_t kPeerBytes = 384;
-constexpr std::size_t kLookupBytes = 768;
+constexpr std::size_t kLookupBytes = 1664;
 // Clients take turns at the desks, so these bound only how many fetch at the same instant.
 constexpr std::size_t kMostFetchDesks = 10;
 constexpr std::size_t kMostSnapshotDesks = 96;
@@ -62,7 +62,7 @@ std::size_t StatePlan::agent_bytes(std::size_t columns) const {
   const std::size_t claims = columns * residents_ * kOwnClaimBytes;
   if (!geometry_.has_buffers) return claims;
   // Besides the store: a group that is being written, and a version each being taken and read.
-  return claims + columns * kSubjectNoteBytes + kMostVettings * kLookupBytes +
+  return claims + columns * kSubjectNoteBytes + (kMostVettings + kMostSetChanges) * kLookupBytes +
          (geometry_.desks - 1U) * geometry_.desk_bytes() +
          std::min((geometry_.desks - 1U) * kDeskPlaces, kMostLookups) * kLookupBytes +
          machines_ * kPeerBytes + store_bytes() * 5 / 4 + 4 * geometry_.area_bytes();

@@ -15,6 +15,8 @@ constexpr std::size_t version_index_bytes(const StateGeometry& geometry) {
 
 // Lookups at one time for the stamps that keepers hold.
 inline constexpr std::size_t kMostVettings = 32;
+// Changes of set that one agent makes at a time.
+inline constexpr std::size_t kMostSetChanges = 16;
 // The keepers that an agent sets aside for each subject whose table is full.
 inline constexpr std::size_t kMostSpareKeepers = 2;
 

@@ -54,14 +54,6 @@ enum class Record : std::uint8_t {
   state_question = 50,
   state_answer = 51,
   offer = 52,
-  survey_question = 53,
-  survey_answer = 54,
-  pledge = 55,
-  pledge_taken = 56,
-  notice = 57,
-  notice_taken = 58,
-  settled_question = 59,
-  settled = 60,
 };
 
 // The machines that a bulletin or a row report is for: all, or those where someone is asking.

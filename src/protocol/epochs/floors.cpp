@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::uint64_t kFloorsMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
 constexpr std::uint32_t kFloorsFormat = 2;
-constexpr std::uint64_t kLastAgreedMachine = 1;
 
 void put_floor(Buffer& out, std::size_t machine, Floor floor) {
   if (floor.era == 0 && floor.copy == 0) return;
@@ -41,10 +40,7 @@ bool Floors::raise(MachineId machine, Floor floor) {
   if (floor.era <= old.era && !contested) return false;
   entry_for(floors_, machine) = {floor.era, contested ? 0 : floor.copy};
   ++version_;
-  if (contested || floor.copy != old.copy) {
-    ++entry_for(boots_, machine);
-    version_of_boots_ = version_;
-  }
+  if (contested || floor.copy != old.copy) version_of_boots_ = version_;
   return true;
 }
 
@@ -59,34 +55,6 @@ void Floors::propose(MachineId self, Floor floor) {
   raise(self, floor);
   proposer_ = self;
   proposal_ = floor;
-}
-
-void Floors::account_for(const MachineList& retired) {
-  if (std::ranges::includes(accounted_for_, retired)) return;
-  accounted_for_.insert(retired.begin(), retired.end());
-  version_of_account_ = ++version_;
-}
-
-void Floors::settle(std::uint64_t digest, const MachineList& witnesses) {
-  if (settled_ == digest && settled_witnesses_ == witnesses) return;
-  settled_ = digest;
-  settled_witnesses_ = witnesses;
-  ++version_;
-}
-
-void Floors::agree_on(std::size_t machine_limit) {
-  if (machine_limit <= agreed_limit_) return;
-  agreed_limit_ = machine_limit;
-  ++version_;
-}
-
-MachineList Floors::strangers_to(const Fleet& fleet) const {
-  MachineList strangers;
-  for (std::size_t index = 0; index < floors_.size(); ++index) {
-    const auto machine = static_cast<MachineId>(index);
-    if (floors_[index].era != 0 && fleet.machine(machine) == nullptr) strangers.insert(machine);
-  }
-  return strangers;
 }
 
 void Floors::put(Buffer& out, std::optional<MachineId> left_out) const {
@@ -110,18 +78,14 @@ bool Floors::merge(Reader& in) {
   return rose;
 }
 
-// | magic | checksum of the rest | format | fleet id | retired | settled | floors, runs | proposal
-// |
+// | magic | checksum of the rest | format | fleet id | retired | floors, runs | proposal |
 void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(kFloorsMagic);
   out.fixed(std::uint64_t{0});
   out.fixed(kFloorsFormat);
   out.fixed(fleet_id);
   put_machines(out, accounted_for_);
-  // An entry with era 0 is no floor, and releases before 0.4 pass over it. It has the
-  // digest, which is odd, or `kLastAgreedMachine`, or else twice an epoch.
-  for (const MachineId witness : settled_witnesses_) put_floor(out, witness, {0, settled_});
-  if (agreed_limit_ != 0) put_floor(out, agreed_limit_ - 1, {0, kLastAgreedMachine});
+  // An entry with era 0 is no floor, and releases before 0.4 pass over it. It has twice an epoch.
   for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
     put_floor(out, machine, floors_[machine]);
     put_floor(out, machine, {0, 2 * last_run(static_cast<MachineId>(machine))});
@@ -154,13 +118,9 @@ Result<> Floors::load(Bytes record, const Fleet& fleet) {
   while (!in.empty()) {
     const auto [machine, floor] = take_floor(in);
     if (!in.ok()) break;
-    if (floor.era == 0 && floor.copy % 2 == 0) {
-      note_run(machine, floor.copy / 2);
-    } else if (floor.era == 0 && floor.copy == kLastAgreedMachine) {
-      agree_on(machine + std::size_t{1});
-    } else if (floor.era == 0) {
-      settled_ = floor.copy;
-      settled_witnesses_.insert(machine);
+    if (floor.era == 0) {
+      // Only 0.4 wrote odd ones, about what the fleet record now has.
+      if (floor.copy % 2 == 0) note_run(machine, floor.copy / 2);
     } else if (of(machine).era != 0) {
       // The proposal is the one entry for a machine that has had one already.
       propose(machine, floor);

@@ -41,39 +41,20 @@ class Floors {
   [[nodiscard]] std::uint64_t last_run(MachineId machine) const {
     return machine < runs_.size() ? runs_[machine] : 0;
   }
-  // The machines that have a floor and are not in that file.
-  [[nodiscard]] MachineList strangers_to(const Fleet& fleet) const;
   // The last era that an agent on this disk proposed for that machine. Its floor may be another
   // copy's, even one that was refused.
   [[nodiscard]] Floor proposed_here(MachineId machine) const {
     return machine == proposer_ ? proposal_ : Floor{};
   }
-  // How often that machine's floor has passed to another copy, since this table was made.
-  [[nodiscard]] std::uint64_t boots(MachineId machine) const {
-    return machine < boots_.size() ? boots_[machine] : 0;
-  }
-  // The machines that were retired when some agent found every version of published state to have
-  // its copies on the others.
+  // The retired machines that a release before 0.5 had found to keep no copy that matters.
   [[nodiscard]] const MachineList& accounted_for() const { return accounted_for_; }
-  [[nodiscard]] bool is_account_saved() const { return saved_version_ >= version_of_account_; }
-  void account_for(const MachineList& retired);
-  // The last `Membership::digest` that the fleet was known to agree on, or 0, and the witnesses
-  // that it stood for. They are not passed on.
-  [[nodiscard]] std::uint64_t settled() const { return settled_; }
-  [[nodiscard]] const MachineList& settled_witnesses() const { return settled_witnesses_; }
-  void settle(std::uint64_t digest, const MachineList& witnesses);
-  // The machines with lower ids are in a file that the fleet is known to have agreed on. It is 0
-  // on an empty disk, and is passed on.
-  [[nodiscard]] std::size_t agreed_limit() const { return agreed_limit_; }
-  void agree_on(std::size_t machine_limit);
+  void account_for(const MachineList& retired) {
+    accounted_for_.insert(retired.begin(), retired.end());
+  }
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
-  // The first version that has every boot.
-  [[nodiscard]] std::uint64_t version_of_boots() const { return version_of_boots_; }
-  // The first that has all that other machines may be waiting to see on this disk.
-  [[nodiscard]] std::uint64_t urgent_version() const {
-    return std::max(version_of_boots_, version_of_account_);
-  }
+  // The first version that has every boot, which is stored at once.
+  [[nodiscard]] std::uint64_t urgent_version() const { return version_of_boots_; }
   // The last that is synced.
   [[nodiscard]] std::uint64_t saved_version() const { return saved_version_; }
   void note_saved(std::uint64_t version) { saved_version_ = version; }
@@ -81,16 +62,11 @@ class Floors {
  private:
   std::vector<Floor> floors_;
   std::vector<std::uint64_t> runs_;
-  std::vector<std::uint32_t> boots_;
   MachineList accounted_for_;
-  std::uint64_t settled_ = 0;
-  MachineList settled_witnesses_;
-  std::size_t agreed_limit_ = 0;
   MachineId proposer_ = 0;
   Floor proposal_;
   std::uint64_t version_ = 1;
   std::uint64_t version_of_boots_ = 1;
-  std::uint64_t version_of_account_ = 0;
   std::uint64_t saved_version_ = 0;
 };
 

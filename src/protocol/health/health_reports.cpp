@@ -9,6 +9,7 @@ constexpr unsigned kIsBusy = 1;
 constexpr unsigned kHasBacklog = 2;
 constexpr unsigned kHasCrashes = 4;
 constexpr unsigned kIsSlow = 8;
+constexpr unsigned kSavesBadly = 16;
 
 constexpr std::uint64_t kCountEnd = std::uint64_t{1} << 32;
 
@@ -43,6 +44,13 @@ HealthRecord take_report(Reader& in, Time written_at) {
                        .holdup = static_cast<Holdup>(in.below(kHoldups)),
                        .percent = in.below<std::uint8_t>(101)};
   }
+  if ((parts & kSavesBadly) != 0) {
+    Impasse& saving = report.saving;
+    saving.obstacle = static_cast<StateObstacle>(in.below(kStateObstacles));
+    saving.count = in.below<std::uint8_t>(saving.awaited.size() + 1);
+    for (std::size_t place = 0; place < saving.count; ++place)
+      saving.awaited[place] = take_machine(in);
+  }
   return report;
 }
 
@@ -50,12 +58,14 @@ HealthRecord take_report(Reader& in, Time written_at) {
 
 void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord& report) const {
   const Time now = context_.now;
-  const auto& [incarnation, reported_at, busy_until, backlog, crashes, slowness, unread] = report;
+  const auto& [incarnation, reported_at, busy_until, backlog, crashes, slowness, unread, saving] =
+      report;
   out.varint(worker);
   out.fixed(incarnation);
   put_age(out, now - reported_at);
   out.byte((busy_until != 0 ? kIsBusy : 0) | (backlog.senders != 0 ? kHasBacklog : 0) |
-           (crashes.total != 0 ? kHasCrashes : 0) | (slowness.percent != 0 ? kIsSlow : 0));
+           (crashes.total != 0 ? kHasCrashes : 0) | (slowness.percent != 0 ? kIsSlow : 0) |
+           (saving ? kSavesBadly : 0));
   if (busy_until != 0) put_age(out, busy_until - now);
   if (backlog.senders != 0) {
     out.varint(unread);
@@ -80,6 +90,11 @@ void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord&
     out.varint(slowness.machine);
     out.varint(static_cast<unsigned>(slowness.holdup));
     out.varint(slowness.percent);
+  }
+  if (saving) {
+    out.varint(static_cast<unsigned>(saving.obstacle));
+    out.varint(saving.count);
+    for (const MachineId machine : saving.machines()) out.varint(machine);
   }
 }
 
@@ -159,9 +174,11 @@ void HealthReports::put_news(bool is_regular, Buffer& out) {
                               .backlog = backlog_of(*resident, local),
                               .crashes = permit.crashes,
                               .slowness = resident->slowness,
-                              .unread = unread};
+                              .unread = unread,
+                              .saving = resident->seen.trouble};
     const bool has_news = has_crashed || report.busy_until != 0 || report.backlog.senders != 0 ||
-                          report.slowness.percent != 0 || permit.crashes.is_loop(now);
+                          report.slowness.percent != 0 || report.saving ||
+                          permit.crashes.is_loop(now);
     // One more report after the last with news ends it at once.
     if (!std::exchange(local.had_news, has_news) && !has_news) continue;
     put_report(out, resident->id, report);

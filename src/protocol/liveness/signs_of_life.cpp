@@ -12,7 +12,7 @@ constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 // Flags, which end the section if any is set.
 constexpr unsigned kUndecided = 1;  // The agent cannot yet say whose state is unheard.
 constexpr unsigned kDiskFails = 2;
-constexpr unsigned kBootUnknown = 4;
+constexpr unsigned kHasLostCopies = 4;
 
 }  // namespace
 
@@ -46,7 +46,7 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
   }
   const unsigned flags = (has_caught_up_ ? 0 : kUndecided) |
                          (context_.failing_disks[context_.self] ? kDiskFails : 0) |
-                         (context_.unknown_boots[context_.self] ? kBootUnknown : 0);
+                         (context_.lost_copies[context_.self] ? kHasLostCopies : 0);
   put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(), flags);
 }
 
@@ -118,7 +118,7 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   if (!in.ok()) return;
   const bool is_undecided = (flags & kUndecided) != 0;
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
-  context_.unknown_boots[machine] = (flags & kBootUnknown) != 0;
+  context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
   const std::uint64_t epoch = edition.epoch;
   clocks_.note(machine, epoch, clock, written_at);
   roster_.note_heard(machine, written_at, transit);

@@ -55,11 +55,9 @@ Fleet with_members(const Fleet& file, Fleet members, MachineId self) {
   return fleet;
 }
 
-Steward::Steward(Context& context, RecordService& record, std::uint64_t disk, Fleet file,
-                 PutInForce put_in_force)
+Steward::Steward(Context& context, RecordService& record, Fleet file, PutInForce put_in_force)
     : context_(context),
       record_(record),
-      disk_(disk),
       put_in_force_(std::move(put_in_force)),
       file_(std::move(file)) {
   context.has_record = !is_before_record();
@@ -228,10 +226,6 @@ void Steward::explain_delay(const ChangeOutcome& outcome) {
 }
 
 void Steward::update() {
-  const RecordedMachine* self = record_.current().machines.find(context_.self);
-  if (self != nullptr && record_.is_named()) disk_ = self->disk;
-  context_.is_stand_in =
-      self != nullptr ? self->admitted != 0 && self->disk != disk_ : record_.is_catching_up();
   if (is_behind_ || context_.now >= retry_at_) follow_record();
   if (is_pending_ && context_.now >= review_at_ && context_.ready() && is_record_usable() &&
       !record_.is_catching_up()) {

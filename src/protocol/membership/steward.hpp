@@ -19,9 +19,7 @@ class Steward {
   // Makes that the fleet in force, or fails and keeps the old one.
   using PutInForce = std::function<Result<>(Fleet)>;
 
-  // `disk` is what the stored record named, or 0.
-  Steward(Context& context, RecordService& record, std::uint64_t disk, Fleet file,
-          PutInForce put_in_force);
+  Steward(Context& context, RecordService& record, Fleet file, PutInForce put_in_force);
 
   // Takes a changed file, or fails and changes nothing.
   Result<> take_file(Fleet file);
@@ -46,7 +44,6 @@ class Steward {
 
   Context& context_;
   RecordService& record_;
-  std::uint64_t disk_;
   PutInForce put_in_force_;
   Fleet file_;              // Without workers once it is judged.
   bool is_pending_ = true;  // It is not yet judged.

@@ -46,9 +46,10 @@ bool Keeper::hears_enough_witnesses() const {
   return are_enough(current(), expected_voices(current(), world_));
 }
 
-bool Keeper::hears_enough_other_witnesses() const {
+bool Keeper::hears_enough_other_witnesses(const MachineList& unfit) const {
   Voices voices = expected_voices(current(), world_);
   voices.erase(world_.self());
+  for (const MachineId machine : unfit) voices.erase(machine);
   return are_enough(current(), voices);
 }
 

@@ -43,8 +43,14 @@ MachineList founders_for(const Surroundings& world) {
   for (const MachineEntry& machine : world.file().machines) {
     if (machine.witness && !machine.retired) founders.insert(machine.id);
   }
+  const MachineId first_witness = founders.empty() ? 0 : *founders.begin();
   for (const MachineEntry& machine : world.file().machines) {
     if (founders.size() < kSetSize && !machine.retired) founders.insert(machine.id);
+  }
+  // These may have run, and have a record, from before any of the witnesses was in the file.
+  for (const MachineEntry& machine : world.file().machines) {
+    if ((machine.retired || machine.id < first_witness) && world.may_keep_strays(machine))
+      founders.insert(machine.id);
   }
   return founders;
 }

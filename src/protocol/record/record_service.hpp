@@ -54,8 +54,8 @@ class RecordService {
 
   // Whether routes lead to enough witnesses to decide an entry. It is a forecast, and no proof.
   [[nodiscard]] virtual bool hears_enough_witnesses() const = 0;
-  // The same, if this machine stopped.
-  [[nodiscard]] virtual bool hears_enough_other_witnesses() const = 0;
+  // The same, if this machine stopped, and those could not vote.
+  [[nodiscard]] virtual bool hears_enough_other_witnesses(const MachineList& unfit) const = 0;
   // Those that have no route, or are heard in a life that is not yet admitted.
   [[nodiscard]] virtual MachineList witnesses_in_doubt() const = 0;
 

@@ -17,6 +17,8 @@ struct SeenState {
   std::optional<std::uint64_t> changes;  // Empty until this agent has looked at every hold.
   std::array<Stamp, 2> taken;            // From each buffer.
   Stamp untaken;                         // The newest version that found no room in the store.
+  Impasse trouble;  // For health reports: what has held up its saves for seconds.
+  Time troubled_since = kEndOfTime;
 };
 
 class Resident {

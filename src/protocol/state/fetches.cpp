@@ -34,6 +34,10 @@ bool Fetches::stands(std::size_t slot) const {
          desk.lease.load().number == request.lease;
 }
 
+std::span<std::byte> Fetches::room(std::size_t slot) const {
+  return desks_.room(slot / kDeskPlaces, slot % kDeskPlaces, taken_[slot].request);
+}
+
 void Fetches::cancel(Taken& taken) {
   if (taken.lookup == 0) return;
   lookups_.cancel(std::exchange(taken.lookup, 0));
@@ -55,8 +59,16 @@ void Fetches::take_requests(std::size_t index) {
     taken.lookup = ++lookups_begun_ * taken_.size() + slot;
     ++under_way_;
     lookups_.begin(*this, taken.lookup, static_cast<WorkerId>(request.subject), taken.incarnation,
-                   desks_.room(index, place, request).size());
+                   room(slot).size());
   }
+}
+
+// The client reads them only once the reply is there.
+void Fetches::on_bytes(std::uint64_t number, Bytes bytes) {
+  const std::size_t slot = number % taken_.size();
+  if (taken_[slot].lookup != number || !stands(slot)) return;
+  HEARSAY_ASSERT(bytes.size() <= room(slot).size());
+  copy_bytes(bytes, room(slot).data());
 }
 
 void Fetches::on_found(std::uint64_t number, const Found& found) {
@@ -67,24 +79,17 @@ void Fetches::on_found(std::uint64_t number, const Found& found) {
   --under_way_;
   if (!stands(slot)) return;
 
-  const std::size_t index = slot / kDeskPlaces;
-  const std::size_t place = slot % kDeskPlaces;
-  const std::span<std::byte> room = desks_.room(index, place, taken.request);
-  if (found.length <= room.size()) {
-    HEARSAY_ASSERT(found.bytes.size() == found.length);
-    copy_bytes(found.bytes, room.data());
-    context_.metrics.states_fetched += found.stamp.known() ? 1 : 0;
-  }
-  DeskPlace& posted = desks_.desk(index).places[place];
+  if (found.stamp.known() && found.length <= room(slot).size()) ++context_.metrics.states_fetched;
+  DeskPlace& posted = desks_.desk(slot / kDeskPlaces).places[slot % kDeskPlaces];
   posted.reply = {.asked_for = taken.incarnation,
                   .stamp = found.stamp,
                   .newer = found.newer,
                   .length = found.length,
                   .source = found.source,
                   .copies = static_cast<std::uint8_t>(found.copies.count),
-                  .out_of_reach = found.out_of_reach,
                   .is_event = found.is_event,
-                  .incarnations = found.incarnations};
+                  .incarnations = found.incarnations,
+                  .impasse = found.impasse};
   static_assert(sizeof found.copies.items <= sizeof posted.reply.kept_on);
   std::ranges::copy(found.copies.span(), posted.reply.kept_on.begin());
   posted.answered.store(taken.request, std::memory_order_release);

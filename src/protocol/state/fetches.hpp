@@ -18,6 +18,7 @@ class Fetches final : public LookupUser {
   // has no room for.
   void tick();
 
+  void on_bytes(std::uint64_t number, Bytes bytes) override;
   void on_found(std::uint64_t number, const Found& found) override;
 
  private:
@@ -31,6 +32,7 @@ class Fetches final : public LookupUser {
   void close_desks();
   void take_requests(std::size_t index);
   [[nodiscard]] bool stands(std::size_t slot) const;
+  [[nodiscard]] std::span<std::byte> room(std::size_t slot) const;
   void cancel(Taken& taken);
 
   Context& context_;

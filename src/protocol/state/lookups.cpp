@@ -1,115 +1,154 @@
 #include "protocol/state/lookups.hpp"
 
-#include "protocol/state/state_wire.hpp"
-
 namespace hearsay {
-namespace {
-
-// Machines that may have a clone mostly rule that out once they are asked, so a lookup waits a
-// little.
-constexpr Time kSurveyGap = 100 * kMillisecond;
-constexpr unsigned kMostSurveys = 4;
-
-}  // namespace
-
-void StateQuestion::put(Buffer& out) const {
-  out.varint(number);
-  out.varint(subject);
-  out.varint(incarnation);
-  out.varint(most_bytes);
-  out.byte(is_repeat ? 1 : 0);
-}
-
-StateQuestion StateQuestion::take(Reader& in) {
-  return {in.varint(), take_worker(in), in.varint(), in.varint(), in.byte() != 0};
-}
-
-void StateAnswer::put(Buffer& out) const {
-  out.varint(number);
-  out.byte(is_sure ? 1 : 0);
-  put_stamp(out, found.stamp);
-  put_stamp(out, found.newer);
-  put_stamp(out, found.last);
-  out.varint(found.length);
-  out.byte(found.is_event ? 1 : 0);
-  out.varint(found.copies.count);
-  for (const MachineId machine : found.copies.span()) out.varint(machine);
-  out.byte(lists_all ? 1 : 0);
-  for (const Incarnation incarnation : found.incarnations.newest_first) out.varint(incarnation);
-  out.append(found.bytes);
-}
-
-StateAnswer StateAnswer::take(Reader& in, const StateGeometry& geometry) {
-  StateAnswer answer{in.varint(), in.byte() != 0, {take_stamp(in), take_stamp(in), take_stamp(in)}};
-  Found& found = answer.found;
-  found.length = in.below<std::uint32_t>(std::uint64_t{geometry.max_state_bytes} + 1);
-  found.is_event = in.byte() != 0;
-  for (std::size_t left = in.below(kCopies + 1); left != 0; --left)
-    found.copies.push(take_machine(in));
-  answer.lists_all = in.byte() != 0;
-  for (std::size_t left = kKeptIncarnations; left != 0; --left) found.incarnations.add(in.varint());
-  found.bytes = in.take(in.rest().size());
-  return answer;
-}
-
-void Lookups::ask(Lookup& lookup, MachineId machine) {
-  lookup.asked = machine;
-  lookup.question.is_repeat = false;
-  lookup.asked_at = context_.now;
-  requests_.open(kind_, {machine, {lookup.question.number, 0}},
-                 context_.now + context_.tuning.state.resend_after);
-}
-
-// Returns whether it was asking.
-bool Lookups::stop_asking(Lookup& lookup) {
-  const std::optional<MachineId> machine = std::exchange(lookup.asked, std::nullopt);
-  if (machine) requests_.close(kind_, *machine, {lookup.question.number, 0});
-  return machine.has_value();
-}
-
-Requester::Written Lookups::write(const Request& request, Session& session) {
-  Lane& lane = session.small();
-  if (!session.has_room(lane)) return Written::no_room;
-  StateQuestion& question = lookups_.at(request.key.first).question;
-  put_record(lane.out, Record::state_question, [&] { question.put(lane.out); });
-  question.is_repeat = true;
-  lane.expedite();
-  return Written::awaits_answer;
-}
-
-void Lookups::on_timeout(const Request& request) {
-  requests_.open(kind_, request, context_.now + context_.tuning.state.resend_after);
-}
-
-void Lookups::on_reset(MachineId machine) {
-  for (auto& [number, lookup] : lookups_) {
-    if (lookup.asked == machine) lookup.question.is_repeat = false;
-  }
-}
-
-void Lookups::cancel(std::uint64_t number) {
-  if (auto lookup = lookups_.extract(number)) stop_asking(lookup.mapped());
-}
 
 void Lookups::begin(LookupUser& user, std::uint64_t number, WorkerId subject,
                     Incarnation incarnation, std::size_t most_bytes) {
-  Lookup& lookup = lookups_[number];
-  lookup.user = &user;
-  lookup.question = {number, subject, incarnation, most_bytes};
-  const MachineId home = placement_.home_of(subject);
-  placement_.may_answer(home, context_.now) ? ask(lookup, home) : go_on(lookup);
+  begin_round(lookups_[number] = {&user, number, subject, incarnation, most_bytes});
 }
 
-// The machine that was asked, if any, has not settled it.
-void Lookups::go_on(Lookup& lookup) {
-  const bool had_asked = stop_asking(lookup);
-  if (lookup.survey == 0) {
-    lookup.survey = surveys_.request(lookup.question.subject);
+void Lookups::cancel(std::uint64_t number) {
+  if (const auto lookup = lookups_.extract(number)) questions_.end(lookup.mapped().round.question);
+}
+
+// The one that most likely has the best version, and is nearest.
+std::optional<MachineId> Lookups::first_giver(MachineId home, const CopySet& set) const {
+  if (placement_.may_answer(home, context_.now)) return home;
+  if (record_.current().includes(set, context_.self)) return context_.self;
+  for (const MachineId member : set.members()) {
+    if (placement_.is_present(member) && placement_.has_route(member)) return member;
+  }
+  return std::nullopt;
+}
+
+void Lookups::begin_round(Lookup& lookup) {
+  const CopySet set = placement_.set_of(lookup.subject);
+  if (!questions_.has_room_for(set)) return;
+  // The worker may resume from this answer, so its earlier machine must save nothing after it.
+  const bool seals = set.has_writer && !placement_.has_rightful_writer(lookup.subject);
+  const StateQuestion question{
+      .subject = lookup.subject,
+      .term = set.term,
+      .purpose = seals ? StateQuestion::Purpose::seal : StateQuestion::Purpose::read,
+      .incarnation = lookup.incarnation};
+  Round& round = lookup.round;
+  round.question = questions_.begin(question, [this, &lookup](MachineId one, const auto* answer) {
+    on_answer(lookup, one, answer);
+  });
+  round.began_at = context_.now;
+  round.home = placement_.home_of(lookup.subject);
+  round.reading = SetReading(record_.current(), set);
+  round.giver = first_giver(round.home, set);
+  if (round.giver) questions_.ask(round.question, *round.giver, lookup.most_bytes);
+  questions_.ask_members(round.question, round.reading);
+  watched_.insert(lookup.number);
+}
+
+void Lookups::start_again(Lookup& lookup, Time delay) {
+  questions_.end(lookup.round.question);
+  lookup.round = {.began_at = context_.now + delay};
+  if (delay == 0) begin_round(lookup);
+}
+
+void Lookups::take_answer(Lookup& lookup, MachineId machine, const StateAnswer& answer) {
+  Round& round = lookup.round;
+  Found& found = lookup.found;
+  round.reading.note(record_.current(), machine, answer.stock);
+  found.newer =
+      std::max({found.newer, answer.newer, round.reading.known().of(lookup.incarnation).stamp});
+  if (answer.last.incarnation == lookup.incarnation) found.last = std::max(found.last, answer.last);
+  for (const Stock::Version& version : answer.stock.versions.span()) {
+    if (!version.has_synced || version.stamp.incarnation != answer.stamp.incarnation) continue;
+    const Synced synced{machine, {version.stamp.incarnation, version.synced_event}};
+    const auto all = std::span(round.synced.items).first(round.synced.count);
+    auto place = std::ranges::find(all, machine, &Synced::machine);
+    if (place == all.end() && all.size() == round.synced.items.size())
+      place = std::ranges::min_element(all, {}, &Synced::stamp);
+    if (place == all.end()) {
+      round.synced.push(synced);
+    } else if (place->stamp < synced.stamp) {
+      *place = synced;
+    }
+  }
+  const bool fits = answer.length <= lookup.most_bytes;
+  const bool is_better =
+      answer.stamp > found.stamp || (answer.stamp == found.stamp && machine == round.home);
+  if (!answer.stamp.known() || !is_better || (fits && answer.bytes.size() != answer.length)) return;
+  found.stamp = answer.stamp;
+  found.source = machine;
+  found.length = answer.length;
+  found.is_event = answer.is_event;
+  if (fits) lookup.user->on_bytes(lookup.number, answer.bytes);
+}
+
+void Lookups::on_answer(Lookup& lookup, MachineId machine, const StateAnswer* answer) {
+  Round& round = lookup.round;
+  answer != nullptr ? take_answer(lookup, machine, *answer)
+                    : round.reading.note_silence(record_.current(), machine);
+  if (round.giver == machine) round.giver.reset();
+  advance(lookup);
+}
+
+std::optional<Impasse> Lookups::judge(Lookup& lookup) {
+  Round& round = lookup.round;
+  const SetReading& reading = round.reading;
+  const Time waited = context_.now - round.began_at;
+  if (reading.are_all_open()) return Impasse{};
+  if (!reading.is_enough()) {
+    if (waited < tuning_.answer_timeout &&
+        questions_.awaits_any(round.question, [](MachineId) { return true; }))
+      return std::nullopt;
+    return Impasse::of(StateObstacle::set_out_of_reach, reading.unheard());
+  }
+  // The rest may spare the witnesses a question, and they count as copies.
+  const bool awaits_more = questions_.awaits_any(
+      round.question, [&](MachineId one) { return placement_.has_route(one); });
+  if (awaits_more && waited < tuning_.straggler_timeout / 2) return std::nullopt;
+  const bool has_record = record_.current().entry != 0;
+  if (round.confirm_by == 0) round.confirm_by = context_.now + tuning_.answer_timeout;
+  // Only now: members that a later set has replaced may have dropped their copies.
+  if (round.confirmation == 0 && has_record)
+    round.confirmation = record_.ask_if_latest(round.confirm_by);
+  if (round.confirmation != 0 && record_.is_confirmed(round.confirmation)) {
+    if (awaits_more && waited < tuning_.straggler_timeout) return std::nullopt;
+    return Impasse{};
+  }
+  if (context_.now < round.confirm_by &&
+      (record_.hears_enough_witnesses() || placement_.may_find_routes(round.began_at))) {
+    watched_.insert(lookup.number);
+    return std::nullopt;
+  }
+  return Impasse::of(has_record ? StateObstacle::too_few_witnesses : StateObstacle::no_record,
+                     record_.witnesses_in_doubt());
+}
+
+void Lookups::advance(Lookup& lookup) {
+  Round& round = lookup.round;
+  if (round.question == 0) {
+    if (context_.now >= round.began_at) begin_round(lookup);
     return;
   }
-  if (had_asked) lookup.candidates.erase(lookup.candidates.begin());
-  if (!lookup.candidates.empty()) return ask(lookup, lookup.candidates.front().machine);
-  finish(lookup, {});
+  // Bytes that are on their way are waited for, or over a slow link none might ever arrive.
+  const bool is_outdated = !round.reading.are_all_open() &&
+                           placement_.set_of(lookup.subject).term != round.reading.set().term;
+  const std::optional<Impasse> verdict = is_outdated ? std::nullopt : judge(lookup);
+  if (round.giver) return;
+  if (is_outdated) return start_again(lookup);
+  if (const Sighting best = round.reading.available().of(lookup.incarnation);
+      best.stamp > lookup.found.stamp && lookup.setbacks <= kSetSize) {
+    if (round.expected <= lookup.found.stamp &&
+        questions_.ask(round.question, best.machine, lookup.most_bytes)) {
+      round.giver = best.machine;
+      round.expected = best.stamp;
+      return;
+    }
+    ++lookup.setbacks;
+    return start_again(lookup);
+  }
+  if (!verdict) return;
+  if (verdict->obstacle == StateObstacle::set_out_of_reach && round.reading.awaits_scan())
+    return start_again(lookup, tuning_.set_review_gap);
+  finish(lookup, *verdict);
 }
 
 void Lookups::note_seen(WorkerId subject, Stamp stamp) {
@@ -123,94 +162,42 @@ void Lookups::note_seen(WorkerId subject, Stamp stamp) {
   if (stamp.incarnation != seen.incarnation || stamp > seen) seen = stamp;
 }
 
-void Lookups::finish(Lookup& lookup, Found found) {
-  found.last = lookup.last;
-  found.incarnations = lookup.incarnations;
-  note_seen(lookup.question.subject, std::max({found.stamp, found.last, lookup.newest}));
-  if (lookup.newest > found.stamp) found.newer = lookup.newest;
-  found.out_of_reach = !lookup.is_complete || (!found.stamp.known() && found.newer.known());
-  // What machines have just said of themselves is better than the source's receipts.
-  Placement::Machines sighted{};
-  for (const Survey::Sighting& one : lookup.candidates) {
-    if (one.stamp == found.stamp && one.is_synced) sighted.push(one.machine);
-  }
-  if (sighted.count != 0) found.copies = sighted;
-  const std::uint64_t number = lookup.question.number;
+void Lookups::finish(Lookup& lookup, Impasse impasse) {
+  const Round& round = lookup.round;
+  Found found = lookup.found;
+  note_seen(lookup.subject, std::max({found.stamp, found.last, found.newer}));
+  if (found.newer <= found.stamp) found.newer = {};
+  found.impasse = impasse;
+  if (!impasse && !found.stamp.known() && found.newer.known())
+    found.impasse = Impasse::of(StateObstacle::set_out_of_reach, round.reading.set().members());
+  const auto add_copy = [&](MachineId machine) {
+    const auto has_it = [&](const Synced& one) {
+      return one.machine == machine && one.stamp.incarnation == found.stamp.incarnation &&
+             one.stamp >= found.stamp;
+    };
+    if (std::ranges::any_of(round.synced.span(), has_it) &&
+        std::ranges::count(found.copies.span(), machine) == 0)
+      found.copies.push(machine);
+  };
+  // In the set's order, and not in that of the answers.
+  std::ranges::for_each(round.reading.set().members(), add_copy);
+  std::ranges::for_each(round.synced.span(), add_copy, &Synced::machine);
+  for (const Sighting& one : round.reading.known().span())
+    found.incarnations.add(one.stamp.incarnation);
+  const std::uint64_t number = lookup.number;
   LookupUser& user = *lookup.user;
   cancel(number);
   user.on_found(number, found);
 }
 
-void Lookups::on_survey(const Survey& survey) {
-  std::vector<std::uint64_t> numbers;
-  for (const auto& [number, lookup] : lookups_) {
-    if (lookup.survey != 0 && lookup.survey <= survey.number && !lookup.asked &&
-        !lookup.survey_again_at)
-      numbers.push_back(number);
-  }
-  for (const std::uint64_t number : numbers) {
-    if (!lookups_.contains(number)) continue;
-    Lookup& lookup = lookups_.at(number);
-    if (survey.awaits_scans ||
-        (survey.is_nearly_conclusive && ++lookup.surveys_had < kMostSurveys)) {
-      lookup.survey_again_at = context_.now + kSurveyGap;
-      continue;
-    }
-    const Incarnation wanted = lookup.question.incarnation;
-    for (const Survey::Sighting& one : survey.sightings.at(lookup.question.subject)) {
-      lookup.incarnations.add(one.stamp.incarnation);
-      if (wanted != 0 && one.stamp.incarnation != wanted) continue;
-      lookup.candidates.push_back(one);
-      lookup.newest = std::max(lookup.newest, one.stamp);
-    }
-    lookup.is_complete |= survey.is_conclusive;
-    // Only the worker's own machine can still make it sure, and it may have become able to.
-    if (const MachineId home = placement_.home_of(lookup.question.subject); !lookup.is_complete) {
-      std::ranges::stable_sort(lookup.candidates, std::greater{}, [&](const Survey::Sighting& one) {
-        return std::pair(one.stamp, one.machine == home);
-      });
-    }
-    go_on(lookup);
+void Lookups::serve() {
+  for (const std::uint64_t number : std::exchange(watched_, {})) {
+    if (const auto found = lookups_.find(number); found != lookups_.end()) advance(found->second);
   }
 }
 
 void Lookups::tick() {
-  std::vector<std::uint64_t> given_up;
-  for (auto& [number, lookup] : lookups_) {
-    if (lookup.asked && !placement_.may_answer(*lookup.asked, lookup.asked_at))
-      given_up.push_back(number);
-    if (context_.now >= lookup.survey_again_at.value_or(kEndOfTime)) {
-      lookup.survey_again_at.reset();
-      lookup.survey = surveys_.request(lookup.question.subject);
-    }
-  }
-  for (const std::uint64_t number : given_up) {
-    if (lookups_.contains(number)) go_on(lookups_.at(number));
-  }
-}
-
-void Lookups::on_answer(MachineId machine, Reader& in) {
-  StateAnswer answer = StateAnswer::take(in, context_.plan.geometry.state);
-  const auto entry = lookups_.find(answer.number);
-  if (!in.ok() || entry == lookups_.end() || entry->second.asked != machine) return;
-  Lookup& lookup = entry->second;
-  Found& found = answer.found;
-  const StateQuestion& question = lookup.question;
-  if (found.bytes.size() != (found.length <= question.most_bytes ? found.length : 0) ||
-      (question.incarnation != 0 && found.stamp.known() &&
-       found.stamp.incarnation != question.incarnation)) {
-    return in.fail();
-  }
-  found.source = machine;
-  if (found.last.incarnation == question.incarnation)
-    lookup.last = std::max(lookup.last, found.last);
-  lookup.newest = std::max({lookup.newest, found.newer, found.stamp});
-  lookup.is_complete |= answer.is_sure;
-  for (const Incarnation incarnation : found.incarnations) lookup.incarnations.add(incarnation);
-  const bool is_best = lookup.survey == 0
-                           ? answer.is_sure && answer.lists_all && !found.newer.known()
-                           : found.stamp >= lookup.candidates.front().stamp;
-  is_best ? finish(lookup, found) : go_on(lookup);
+  for (const auto& [number, lookup] : lookups_) watched_.insert(number);
 }
 
 }  // namespace hearsay

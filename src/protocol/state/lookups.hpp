@@ -1,10 +1,11 @@
 // Finds a worker's newest published version.
 //
-// The worker's own machine is asked first, and that is usually all. If it is out of reach, or is
-// not sure that it has everything, a survey finds the copies, and the best is asked for.
+// It asks the members of the worker's set, and the worker's own machine for anything unsaved. If
+// every member is named and unsealed, that one round trip is sure. Otherwise enough must answer to
+// read the set, and the witnesses must then confirm that no later set has replaced it.
 #pragma once
 
-#include "protocol/state/surveys.hpp"
+#include "protocol/state/questions.hpp"
 
 namespace hearsay {
 
@@ -15,94 +16,88 @@ struct Found {
   MachineId source = 0;
   std::uint32_t length = 0;
   bool is_event = false;         // Of `stamp`.
-  Bytes bytes;                   // Empty if `length` is over what was asked for.
   Placement::Machines copies{};  // The machines in reach that have it synced.
-  bool out_of_reach = false;     // A saved version later than `stamp` may exist out of reach.
+  Impasse impasse = {};          // Why a saved version later than `stamp` may exist out of reach.
   IncarnationList incarnations = {};
-};
-
-// One agent's question to another, or to itself.
-struct StateQuestion {
-  std::uint64_t number = 0;
-  WorkerId subject = 0;
-  Incarnation incarnation = 0;  // 0 for the newest.
-  std::uint64_t most_bytes = 0;
-  bool is_repeat = false;  // It has been asked in this session, and may have been dropped.
-
-  void put(Buffer& out) const;
-  static StateQuestion take(Reader& in);
-};
-
-struct StateAnswer {
-  std::uint64_t number = 0;
-  bool is_sure = false;  // No saved version is later than `found.stamp` or `found.newer`.
-  Found found;
-  bool lists_all = false;  // No saved version is of an incarnation that `found` leaves out.
-
-  void put(Buffer& out) const;
-  static StateAnswer take(Reader& in, const StateGeometry& geometry);
 };
 
 class LookupUser {
  public:
   virtual ~LookupUser() = default;
-  // `found.bytes` are valid during the call.
+  // The best version so far, if it is no longer than was asked for. Valid during the call.
+  virtual void on_bytes(std::uint64_t /*number*/, Bytes /*bytes*/) {}
   virtual void on_found(std::uint64_t number, const Found& found) = 0;
 };
 
-class Lookups final : Requester {
+class Lookups {
  public:
-  Lookups(Context& context, Requests& requests, const Placement& placement, Surveys& surveys)
+  Lookups(Context& context, RecordService& record, const Placement& placement,
+          StateQuestions& questions)
       : context_(context),
-        requests_(requests),
-        kind_(requests.enrol(*this)),
+        tuning_(context.tuning.state),
+        record_(record),
         placement_(placement),
-        surveys_(surveys) {}
+        questions_(questions) {}
 
   // Ends in one later call of `on_found`, unless it is cancelled. Numbers must not be used twice.
   void begin(LookupUser& user, std::uint64_t number, WorkerId subject, Incarnation incarnation,
              std::size_t most_bytes);
   void cancel(std::uint64_t number);
+  // Call each turn, and `tick` each tick.
+  void serve();
   void tick();
-  void on_survey(const Survey& survey);
-  void on_answer(MachineId machine, Reader& in);
-  void on_reset(MachineId machine);
   // The most that lookups have shown of the incarnation that the subject's last one found.
   [[nodiscard]] Stamp last_seen(WorkerId subject) const {
     return subject < last_seen_.size() ? last_seen_[subject] : Stamp{};
   }
 
  private:
+  struct Synced {
+    MachineId machine = 0;
+    Stamp stamp;
+  };
+  // One reading of one set.
+  struct Round {
+    std::uint64_t question = 0;  // 0 until it has begun, which it may do from `began_at` on.
+    Time began_at = 0;
+    MachineId home = 0;
+    std::optional<MachineId> giver = {};  // It has been asked for the bytes,
+    Stamp expected = {};                  // and had said that it has this.
+    SetReading reading = {};
+    FixedList<Synced, kSetSize + 1> synced{};
+    RecordService::Question confirmation = 0;
+    Time confirm_by = 0;
+  };
   struct Lookup {
     LookupUser* user = nullptr;
-    StateQuestion question;
-    std::uint64_t survey = 0;  // The one that it waits for or has had; 0 before that.
-    std::optional<Time> survey_again_at;
-    unsigned surveys_had = 0;
-    std::optional<MachineId> asked;
-    Time asked_at = 0;
-    std::vector<Survey::Sighting> candidates;  // Best first. The first is being asked.
-    bool is_complete = false;  // No saved version is later than `newest` or the candidates.
-    Stamp newest;              // That anyone has spoken of.
-    Stamp last;                // As in `Found`.
-    IncarnationList incarnations;
+    std::uint64_t number = 0;
+    WorkerId subject = 0;
+    Incarnation incarnation = 0;
+    std::size_t most_bytes = 0;
+    unsigned setbacks = 0;  // Machines that did not give what they had said they have.
+    Found found = {};
+    Round round = {};
   };
 
-  Written write(const Request& request, Session& session) override;
-  void on_timeout(const Request& request) override;
-  void ask(Lookup& lookup, MachineId machine);
-  bool stop_asking(Lookup& lookup);
-  void go_on(Lookup& lookup);
+  void begin_round(Lookup& lookup);
+  void start_again(Lookup& lookup, Time delay = 0);
+  [[nodiscard]] std::optional<MachineId> first_giver(MachineId home, const CopySet& set) const;
+  void on_answer(Lookup& lookup, MachineId machine, const StateAnswer* answer);
+  void take_answer(Lookup& lookup, MachineId machine, const StateAnswer& answer);
+  void advance(Lookup& lookup);
+  // Nothing while it is too soon to say.
+  std::optional<Impasse> judge(Lookup& lookup);
   void note_seen(WorkerId subject, Stamp stamp);
-  void finish(Lookup& lookup, Found found);
+  void finish(Lookup& lookup, Impasse impasse);
 
   Context& context_;
-  Requests& requests_;
-  Requests::Kind kind_;
+  const StateTuning& tuning_;
+  RecordService& record_;
   const Placement& placement_;
-  Surveys& surveys_;
+  StateQuestions& questions_;
   std::map<std::uint64_t, Lookup> lookups_;
-  std::vector<Stamp> last_seen_;  // By subject.
+  std::set<std::uint64_t> watched_;  // Those to look at in the next turn.
+  std::vector<Stamp> last_seen_;     // By subject.
 };
 
 }  // namespace hearsay

@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <map>
-
 namespace hearsay {
 namespace {
 
@@ -12,72 +10,55 @@ std::uint64_t ring_order(MachineId machine) { return XXH3_64bits(&machine, sizeo
 
 }  // namespace
 
-void Placement::follow_fleet() {
+void Placement::follow_machines() {
   ring_.clear();
   std::map<std::string_view, std::size_t> zones;
-  for (const MachineEntry& machine : context_.fleet.machines) {
+  for (const RecordedMachine& machine : record().machines) {
     if (machine.retired) continue;
     const std::size_t zone = zones.emplace(machine.zone, zones.size()).first->second;
     ring_.push_back({ring_order(machine.id), machine.id, zone});
   }
   zones_ = zones.size();
   std::ranges::sort(ring_, {}, &Place::order);
-  note_retired(std::exchange(retired_elsewhere_, {}));
 }
 
-// One that this file lacks may be in the next, and is not told of again.
-void Placement::note_retired(const MachineList& machines) {
-  bool is_news = false;
-  for (const MachineId machine : machines) {
-    const MachineEntry* entry = context_.fleet.machine(machine);
-    if (entry == nullptr || !entry->retired) is_news |= retired_elsewhere_.insert(machine).second;
-  }
-  const auto is_left = [&](const Place& place) { return !is_passed_over(place.machine); };
-  if (is_news && std::cmp_less(std::ranges::count_if(ring_, is_left), wanted())) {
-    context_.warn(
-        "this machine saves no published state until it gets the later fleet file that others "
-        "have, which retires too many of the machines in its own");
-  }
+CopySet Placement::set_of(WorkerId subject) const {
+  const RecordedWorker* worker = record().workers.find(subject);
+  return worker != nullptr ? worker->set : CopySet{};
 }
 
-// Even if too few are left to save anything. It can be accounted for while this machine is away,
-// and no other keeper need know of that.
-bool Placement::is_passed_over(MachineId machine) const {
-  return floors_.accounted_for().contains(machine) || retired_elsewhere_.contains(machine);
+bool Placement::is_named(const CopySet& set, MachineId machine) const {
+  const RecordedMachine* entry = record().machines.find(machine);
+  return entry != nullptr && entry->admitted != 0 && entry->admitted < set.term &&
+         (machine != context_.self || record_.is_named());
 }
 
-bool Placement::is_home(WorkerId subject) const {
-  const WorkerEntry* entry = context_.fleet.worker(subject);
-  return entry != nullptr && home_of(subject) == context_.self &&
-         !context_.stays.is_outdated(*entry);
+bool Placement::has_rightful_writer(WorkerId subject) const {
+  const RecordedWorker* worker = record().workers.find(subject);
+  return worker != nullptr && worker->set.has_writer && worker->set.moves == worker->moves &&
+         is_named(worker->set, worker->set.writer);
 }
 
 MachineId Placement::home_of(WorkerId subject) const {
-  const WorkerEntry* entry = context_.fleet.worker(subject);
+  const WorkerEntry* entry = record().workers.find(subject);
+  const WorkerEntry* listed = context_.fleet.worker(subject);
+  if (entry == nullptr || (listed != nullptr && listed->moves > entry->moves)) entry = listed;
   if (subject >= context_.columns) return entry != nullptr ? entry->machine : context_.self;
-  const bool is_file_current =
+  const bool is_current =
       entry != nullptr && roster_.life(subject).incarnation >> kMovesShift <= entry->moves;
-  return is_file_current ? entry->machine : roster_.life(subject).machine;
+  return is_current ? entry->machine : roster_.life(subject).machine;
 }
 
-bool Placement::may_answer(MachineId machine, Time since) const {
-  return is_present(machine) &&
-         (has_route(machine) || context_.now - context_.awake_since < kHeardWithin ||
-          context_.now - since < context_.tuning.state.route_timeout);
-}
-
-Placement::Machines Placement::of(WorkerId subject,
-                                  const std::function<bool(MachineId)>& usable) const {
+Placement::Machines Placement::around(MachineId home, const Test& usable) const {
   const auto start = static_cast<std::size_t>(
-      std::ranges::lower_bound(ring_, ring_order(home_of(subject)), {}, &Place::order) -
-      ring_.begin());
+      std::ranges::lower_bound(ring_, ring_order(home), {}, &Place::order) - ring_.begin());
   Machines machines{};
-  FixedList<std::size_t, kCopies> zones{};
+  FixedList<std::size_t, kSetSize> zones{};
   const auto has = [](const auto& list, auto item) {
     return std::ranges::count(list.span(), item) != 0;
   };
   for (const bool new_zones_only : {true, false}) {
-    const std::size_t enough = std::min(wanted(), new_zones_only ? zones_ : kCopies);
+    const std::size_t enough = std::min(wanted(), new_zones_only ? zones_ : kSetSize);
     for (std::size_t step = 0; step < ring_.size() && machines.count < enough; ++step) {
       const Place& place = ring_[(start + step) % ring_.size()];
       if (new_zones_only ? has(zones, place.zone) : has(machines, place.machine)) continue;
@@ -87,6 +68,48 @@ Placement::Machines Placement::of(WorkerId subject,
     }
   }
   return machines;
+}
+
+bool Placement::can_keep(MachineId machine) const {
+  const RecordedMachine* entry = record().machines.find(machine);
+  return entry != nullptr && !entry->retired && entry->admitted != 0 && is_present(machine) &&
+         !context_.failing_disks[machine];
+}
+
+// A refusal comes at once, so asking again costs little. Slowness shows only by holding up a save.
+void Placement::pass_over(MachineId machine, WorkerId subject, Fault fault) {
+  const StateTuning& tuning = context_.tuning.state;
+  const auto [least, most] = fault == Fault::is_slow ? tuning.slow_rest : tuning.refusal_rest;
+  PassedOver& last = passed_over_[machine];
+  if (context_.now >= last.until || last.fault != fault) {
+    const bool is_relapse = last.fault == fault && context_.now - last.until < most;
+    const Time span = is_relapse ? std::min(4 * last.span, most) : least;
+    last = {fault, span, context_.now + span, {}};
+    if (fault == Fault::is_slow)
+      context_.warn(context_.machine_name(machine) + " is slow to keep published state");
+  }
+  last.subjects.insert(subject);
+}
+
+std::optional<Placement::Fault> Placement::fault_of(MachineId machine, WorkerId subject) const {
+  const auto found = passed_over_.find(machine);
+  if (found == passed_over_.end() || context_.now >= found->second.until) return std::nullopt;
+  // One that has no room for another set can still serve those that it is in.
+  const CopySet set = set_of(subject);
+  if (std::ranges::count(set.members(), machine) != 0 && !found->second.subjects.contains(subject))
+    return std::nullopt;
+  return found->second.fault;
+}
+
+std::vector<MachineId> Placement::slow_machines() const {
+  const StateTuning& tuning = context_.tuning.state;
+  std::vector<MachineId> slow;
+  for (const auto& [machine, passed] : passed_over_) {
+    if (passed.fault == Fault::is_slow && passed.span > tuning.slow_rest.first &&
+        context_.now < passed.until + 2 * tuning.change_hold_down && is_present(machine))
+      slow.push_back(machine);
+  }
+  return slow;
 }
 
 }  // namespace hearsay

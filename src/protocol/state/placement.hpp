@@ -1,4 +1,4 @@
-// Which machines should keep a worker's published state.
+// Which machines keep a worker's published state, and which should.
 //
 // The machines stand in a ring, in an order that every agent derives from their ids. A worker's own
 // machine comes first, and then the next ones round the ring that add a zone, or else any. So the
@@ -6,59 +6,74 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 
 #include "protocol/liveness/roster.hpp"
+#include "protocol/record/record_service.hpp"
 #include "protocol/routing/routes.hpp"
-#include "protocol/state/membership.hpp"
 
 namespace hearsay {
 
 class Placement {
  public:
-  using Machines = FixedList<MachineId, kCopies>;
+  using Machines = FixedList<MachineId, kSetSize>;
+  using Test = std::function<bool(MachineId)>;
+  enum class Fault : std::uint8_t { refuses, is_slow };
 
   Placement(const Context& context, const Roster& roster, const Routes& routes,
-            const Floors& floors, const Membership& membership)
-      : context_(context),
-        roster_(roster),
-        routes_(routes),
-        floors_(floors),
-        membership_(membership) {}
-  void follow_fleet();
-  // Another machine's file retires these.
-  void note_retired(const MachineList& machines);
-  // Whether a later file has retired it, so that fetches may not wait for what it keeps.
-  [[nodiscard]] bool is_passed_over(MachineId machine) const;
-  // Those that are accounted for.
-  [[nodiscard]] std::size_t retirements() const { return floors_.accounted_for().size(); }
+            const RecordService& record)
+      : context_(context), roster_(roster), routes_(routes), record_(record) {}
+  // Call when the record's machines have changed.
+  void follow_machines();
+
+  // ---- By this agent's copy of the record.
+
+  [[nodiscard]] const FleetRecord& record() const { return record_.current(); }
+  [[nodiscard]] CopySet set_of(WorkerId subject) const;
+  // Whether the machine's recorded life is the one that the set counts on.
+  [[nodiscard]] bool is_named(const CopySet& set, MachineId machine) const;
+  // Whether the set's writer is still the worker's machine, in the same stay and life.
+  [[nodiscard]] bool has_rightful_writer(WorkerId subject) const;
+  [[nodiscard]] bool is_writer(WorkerId subject) const {
+    return has_rightful_writer(subject) && set_of(subject).writer == context_.self;
+  }
+  [[nodiscard]] std::size_t wanted() const { return std::min(kSetSize, ring_.size()); }
+  // Unless the fleet file, or news of the worker, tells of a later move.
+  [[nodiscard]] MachineId home_of(WorkerId subject) const;
+
+  // ---- Choosing.
 
   // Fewer than `wanted` if too few machines are `usable`.
-  [[nodiscard]] Machines of(WorkerId subject, const std::function<bool(MachineId)>& usable) const;
-  [[nodiscard]] std::size_t wanted() const { return std::min(kCopies, ring_.size()); }
-  // Whether so many copies save a version. Machines with an earlier file would not miss two.
-  [[nodiscard]] bool is_wanted_enough() const {
-    return wanted() == kCopies ||
-           (membership_.is_shrinking_known() &&
-            !membership_.has_rivals([&](MachineId one) { return has_route(one); }));
-  }
-  // By the fleet file, unless the worker has been heard of under a later one.
-  [[nodiscard]] MachineId home_of(WorkerId subject) const;
-  // Whether that is this machine, and no later file is known to have moved the worker.
-  [[nodiscard]] bool is_home(WorkerId subject) const;
+  [[nodiscard]] Machines around(MachineId home, const Test& usable) const;
+  // Whether it is in service and heard, with a life in the record and a disk that works.
+  [[nodiscard]] bool can_keep(MachineId machine) const;
+  // For a while, which grows each time, it is to leave that worker's set and to join no other.
+  void pass_over(MachineId machine, WorkerId subject, Fault fault);
+  [[nodiscard]] std::optional<Fault> fault_of(MachineId machine, WorkerId subject) const;
+  // Those that are heard, have been slow twice running, and have not yet had another try.
+  [[nodiscard]] std::vector<MachineId> slow_machines() const;
+
+  // ---- Reaching.
 
   // Whether the machine is heard, or this agent has not listened for long enough to say.
-  [[nodiscard]] bool is_present(MachineId machine) const { return absent_for(machine) < 0; }
-  [[nodiscard]] Time absent_for(MachineId machine) const {
-    return context_.now - std::max(roster_.heard_at(machine), context_.awake_since) -
-           roster_.unheard_timeout();
+  [[nodiscard]] bool is_present(MachineId machine) const {
+    return roster_.is_reachable(machine) ||
+           context_.now - context_.awake_since < roster_.unheard_timeout();
   }
-  [[nodiscard]] bool is_reachable(MachineId machine) const { return roster_.is_reachable(machine); }
   // A route goes as soon as an agent stops, well before the machine counts as unheard.
   [[nodiscard]] bool has_route(MachineId machine) const {
     return machine == context_.self || routes_.hops(machine) != 0;
   }
+  // Whether a route that is missing now, and was wanted at `since`, may be about to come.
+  [[nodiscard]] bool may_find_routes(Time since) const {
+    return context_.now - context_.awake_since < kHeardWithin ||
+           context_.now - since < context_.tuning.state.route_timeout;
+  }
   // Whether an answer may still come to a question that was first meant for it at `since`.
-  [[nodiscard]] bool may_answer(MachineId machine, Time since) const;
+  [[nodiscard]] bool may_answer(MachineId machine, Time since) const {
+    return is_present(machine) && (has_route(machine) || may_find_routes(since));
+  }
 
  private:
   struct Place {
@@ -66,15 +81,20 @@ class Placement {
     MachineId machine = 0;
     std::size_t zone = 0;
   };
+  struct PassedOver {
+    Fault fault = Fault::refuses;
+    Time span = 0;
+    Time until = kLongAgo;
+    std::set<WorkerId> subjects;
+  };
 
   const Context& context_;
   const Roster& roster_;
   const Routes& routes_;
-  const Floors& floors_;
-  const Membership& membership_;
+  const RecordService& record_;
   std::vector<Place> ring_;
-  MachineList retired_elsewhere_;  // And not by this file.
   std::size_t zones_ = 0;
+  std::map<MachineId, PassedOver> passed_over_;
 };
 
 }  // namespace hearsay

@@ -54,12 +54,10 @@ void Publications::take(Resident& resident, std::size_t index) {
     taken = stamp;
     return;
   }
-  // After a loss it may be taken a second time, long after it was saved.
-  store_.put(resident.id, stamp, is_event, scratch_, Store::Source::mailbox,
-             store_.losses() == 0 ? context_.now : kLongAgo);
+  store_.put(resident.id, stamp, is_event, scratch_, Store::Source::mailbox);
   if (stamp > std::ranges::max(seen.taken)) ++context_.metrics.states_published;
   taken = stamp;
-  replication_.on_published({resident.id, stamp.incarnation});
+  saving_.on_published({resident.id, stamp.incarnation});
 }
 
 // Both may be new, and of two incarnations. Of one incarnation's, the older matters only if the
@@ -132,15 +130,6 @@ Stamp Publications::last_of(WorkerId subject, Incarnation incarnation) const {
       last = std::max(last, stamp);
   }
   return last.incarnation == incarnation ? last : Stamp{};
-}
-
-bool Publications::is_latest(WorkerId subject, Stamp stamp) const {
-  const Resident* resident = residents_.find(subject);
-  // A worker that has been away and come back finds its old mailbox, with the old incarnation.
-  return resident != nullptr && resident->permit().hosted && stamp.known() &&
-         stamp.incarnation >> kMovesShift == resident->permit().moves &&
-         stamp.incarnation == resident->permit().incarnation &&
-         stamp == std::ranges::max(resident->seen.taken);
 }
 
 }  // namespace hearsay

@@ -2,19 +2,15 @@
 #pragma once
 
 #include "protocol/state/keeper_feed.hpp"
-#include "protocol/state/replication.hpp"
+#include "protocol/state/saving.hpp"
 
 namespace hearsay {
 
 class Publications {
  public:
-  Publications(Context& context, const Residents& residents, Store& store, Replication& replication,
+  Publications(Context& context, const Residents& residents, Store& store, Saving& saving,
                KeeperFeed& claims)
-      : context_(context),
-        residents_(residents),
-        store_(store),
-        replication_(replication),
-        claims_(claims) {}
+      : context_(context), residents_(residents), store_(store), saving_(saving), claims_(claims) {}
 
   // Call each turn, before a worker's successor can be granted: it reuses the buffers.
   void poll();
@@ -32,8 +28,6 @@ class Publications {
     return resident != nullptr ? resident->seen.untaken : Stamp{};
   }
   [[nodiscard]] bool is_any_untaken() const;
-  // Whether the subject's last incarnation ran here, and published no version after this one.
-  [[nodiscard]] bool is_latest(WorkerId subject, Stamp stamp) const;
   // The last event or version of that incarnation, if the mailbox is still its own.
   [[nodiscard]] Stamp last_of(WorkerId subject, Incarnation incarnation) const;
 
@@ -44,7 +38,7 @@ class Publications {
   Context& context_;
   const Residents& residents_;
   Store& store_;
-  Replication& replication_;
+  Saving& saving_;
   KeeperFeed& claims_;
   std::uint64_t losses_ = 0;
   std::vector<std::byte> scratch_;

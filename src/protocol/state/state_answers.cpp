@@ -3,9 +3,13 @@
 namespace hearsay {
 
 void StateAnswers::on_question(MachineId machine, Reader& in) {
-  const StateQuestion question = StateQuestion::take(in);
+  const StateQuestion question = StateQuestion::take(in, context_.plan.geometry.state);
   // The session delivers the first answer, however long that takes.
   if (!in.ok() || (question.is_repeat && !turned_away_.contains(machine))) return;
+  // With no column for the subject, this machine has never been fit to give a receipt for it.
+  if (question.purpose == StateQuestion::Purpose::seal && question.subject < context_.columns)
+    store_.marks().seal(question.subject, question.term);
+  if (question.hands_over()) context_.grow_to_hold(question.subject);
   if (owed_.add(machine, {question, std::nullopt, context_.now})) {
     sessions_.wake(machine, context_.now);
   } else {
@@ -13,9 +17,31 @@ void StateAnswers::on_question(MachineId machine, Reader& in) {
   }
 }
 
+Stock::Standing StateAnswers::standing(const StateQuestion& question) const {
+  using enum Stock::Standing;
+  if (!store_.is_open()) return store_.is_scanning() ? scanning : blind;
+  if (store_.marks().of(question.subject).is_whole == 0)
+    return store_.is_blind() ? blind : doubtful;
+  return store_.marks().is_open(question.subject, question.term) ? open : sealed;
+}
+
+Stock StateAnswers::stock(const StateQuestion& question) const {
+  Stock all{record_.life(), standing(question)};
+  for (const auto& [key, version] : store_.versions_of(question.subject) | std::views::reverse) {
+    all.versions.push(
+        {.stamp = version.stamp,
+         .synced_event = version.synced().event,
+         .length = version.length,
+         .has_synced = version.synced().known(),
+         .is_available = version.cached || (version.is_synced() && !store_.is_hung())});
+  }
+  return all;
+}
+
 // Nothing while the disk is at work on it.
-std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
-  const auto& [number, subject, incarnation, most_bytes, is_repeat] = owed.question;
+std::optional<StateAnswer> StateAnswers::read(Owed& owed) {
+  const WorkerId subject = owed.question.subject;
+  const Incarnation incarnation = owed.question.incarnation;
   const Store::Version* version = store_.find(subject, incarnation);
   const Stamp stamp = version != nullptr ? version->stamp : Stamp{};
   Stamp untaken = publications_.untaken(subject);
@@ -26,30 +52,35 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   const bool may_wait = context_.now - owed.asked_at < context_.tuning.state.resend_after;
   if (((is_behind && may_wait) || !store_.is_open()) && !store_.is_failing()) return std::nullopt;
 
-  StateAnswer result{number, false, {.newer = is_behind ? untaken : Stamp{}}};
-  result.found.last = publications_.last_of(subject, incarnation);
-  result.is_sure = placement_.is_home(subject) && !recovery_.may_be_replaced() &&
-                   (recovery_.has_all_of(subject) || publications_.is_latest(subject, stamp));
-  result.found.incarnations = store_.incarnations_of(subject);
-  result.lists_all = recovery_.has_all_of(subject);
+  StateAnswer result{.newer = is_behind ? untaken : Stamp{},
+                     .last = publications_.last_of(subject, incarnation)};
   if (version == nullptr) return result;
-  const Store::Key key{subject, stamp.incarnation};
-  if (context_.now - owed.asked_at < context_.tuning.state.recount_timeout &&
-      replication_.is_recounting(key)) {
-    return std::nullopt;
-  }
-  const bool needs_bytes = version->length <= most_bytes || version->is_missing();
-  const std::optional<Bytes> bytes = needs_bytes ? store_.read(key) : Bytes();
+  const bool needs_bytes = version->length <= owed.question.most_bytes || version->is_missing();
+  const std::optional<Bytes> bytes =
+      needs_bytes ? store_.read({subject, stamp.incarnation}) : Bytes();
   if (!bytes) {
     if (!store_.is_hung() && !version->is_missing()) return std::nullopt;
-    result.found.newer = std::max(result.found.newer, stamp);
+    result.newer = std::max(result.newer, stamp);
     return result;
   }
-  result.found.stamp = stamp;
-  result.found.length = version->length;
-  result.found.is_event = version->is_event;
-  result.found.bytes = *bytes;
-  result.found.copies = replication_.holders(key, stamp);
+  result.stamp = stamp;
+  result.length = version->length;
+  result.is_event = version->is_event;
+  result.bytes = *bytes;
+  return result;
+}
+
+std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
+  std::optional<StateAnswer> result;
+  if (!owed.question.hands_over()) {
+    result = read(owed);
+  } else if (const auto compliance =
+                 intake_.pursue(owed.question, owed.asked_at, owed.confirmation)) {
+    result = StateAnswer{.compliance = *compliance};
+  }
+  if (!result) return std::nullopt;
+  result->number = owed.question.number;
+  result->stock = stock(owed.question);
   return result;
 }
 

@@ -1,27 +1,24 @@
-// Answers the questions of lookups, on this machine and others, from the store.
+// Answers the questions about state, of this machine and others, from the store.
 #pragma once
 
-#include "protocol/state/lookups.hpp"
+#include "protocol/state/intake.hpp"
 #include "protocol/state/owed_answers.hpp"
 #include "protocol/state/publications.hpp"
-#include "protocol/state/recovery.hpp"
 
 namespace hearsay {
 
 class StateAnswers {
  public:
-  StateAnswers(Context& context, Sessions& sessions, Store& store, const Placement& placement,
-               const Replication& replication, const Publications& publications,
-               const Recovery& recovery)
+  StateAnswers(Context& context, Sessions& sessions, const RecordService& record, Store& store,
+               const Publications& publications, Intake& intake)
       : context_(context),
         sessions_(sessions),
+        record_(record),
         store_(store),
-        placement_(placement),
-        replication_(replication),
         publications_(publications),
-        recovery_(recovery) {}
+        intake_(intake) {}
 
-  // Call when the store has changed, and each tick.
+  // Call when the store or the record has changed, and each tick.
   void wake_askers() { owed_.wake_askers(sessions_, context_.now); }
 
   // As in `SessionUser`.
@@ -38,17 +35,20 @@ class StateAnswers {
     // What the worker had published, and the store not taken, when the question was first seen.
     std::optional<Stamp> awaited;
     Time asked_at = 0;
+    RecordService::Question confirmation = 0;  // For `Intake`.
   };
 
+  [[nodiscard]] Stock::Standing standing(const StateQuestion& question) const;
+  [[nodiscard]] Stock stock(const StateQuestion& question) const;
+  std::optional<StateAnswer> read(Owed& owed);
   std::optional<StateAnswer> answer(Owed& owed);
 
   Context& context_;
   Sessions& sessions_;
+  const RecordService& record_;
   Store& store_;
-  const Placement& placement_;
-  const Replication& replication_;
   const Publications& publications_;
-  const Recovery& recovery_;
+  Intake& intake_;
   OwedAnswers<Owed> owed_;
   MachineList turned_away_;  // Those of which a question was dropped in the present session.
 };

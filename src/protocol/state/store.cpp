@@ -12,10 +12,9 @@ const Store::Version* Store::find(WorkerId subject, Incarnation incarnation) con
   return nullptr;
 }
 
-IncarnationList Store::incarnations_of(WorkerId subject) const {
-  IncarnationList kept;
-  for (const auto& [key, version] : versions_of(subject)) kept.add(key.second);
-  return kept;
+std::vector<Store::Key> Store::keys_of(WorkerId subject) const {
+  const auto keys = versions_of(subject) | std::views::keys;
+  return {keys.begin(), keys.end()};
 }
 
 bool Store::is_obsolete(Key key) const {
@@ -47,9 +46,7 @@ void Store::change(Key key, const std::function<void(Version&)>& edit) {
   const bool was_evictable = version.cached && !was_pending;
   cached_bytes_ -= version.cached ? version.length : 0;
   pending_bytes_[static_cast<std::size_t>(version.source)] -= was_pending ? version.length : 0;
-  missing_ -= version.is_missing() ? 1 : 0;
   edit(version);
-  missing_ += version.is_missing() ? 1 : 0;
   const bool is_pending = version.is_pending();
   cached_bytes_ += version.cached ? version.length : 0;
   pending_bytes_[static_cast<std::size_t>(version.source)] += is_pending ? version.length : 0;
@@ -96,8 +93,8 @@ Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes,
                                                                         : Verdict::busy;
 }
 
-Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source,
-                          Time first_stored_at) {
+Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes,
+                          Source source) {
   const Key key{subject, stamp.incarnation};
   if (!wants(subject, stamp)) return Verdict::kept;
   if (const Verdict verdict = ask_room(subject, stamp, bytes.size(), source);
@@ -107,7 +104,6 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes by
   rooms_[static_cast<std::size_t>(source)].leave(key);
   trim_cache(bytes.size());
   change(key, [&](Version& version) {
-    if (!version.stamp.known()) version.first_stored_at = first_stored_at;
     version.stamp = stamp;
     version.length = static_cast<std::uint32_t>(bytes.size());
     version.is_event = is_event;

@@ -14,6 +14,7 @@
 
 #include "protocol/common/context.hpp"
 #include "protocol/state/copy_job.hpp"
+#include "protocol/state/marks.hpp"
 #include "protocol/state/store_room.hpp"
 
 namespace hearsay {
@@ -31,8 +32,6 @@ class Store {
     bool is_event = false;
     bool is_unreadable = false;  // The last read of `blocks` failed.
     Source source = Source::peer;
-    // When the incarnation's first version was stored on any machine, as far as is known.
-    Time first_stored_at = kLongAgo;
     Time stored_at = kLongAgo;
     CopyLabel written;  // It, or an earlier one, or none: what was synced to `blocks`.
     BlockList blocks;
@@ -56,8 +55,7 @@ class Store {
       : context_(context), tuning_(context.tuning.state), closed_at_(context.now) {}
 
   // Replaces the incarnation's earlier version.
-  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source,
-              Time first_stored_at);
+  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source);
   // What `put` would say of so many bytes. Unless that is `full`, it keeps a place in the line.
   Verdict ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source);
   // Whether the index has no room for another machine's worker.
@@ -71,6 +69,8 @@ class Store {
   std::optional<Bytes> read(Key key);
   // Frees the blocks that the scan could not read. Call once nothing in them can matter.
   void give_up_unread();
+  // The agent is about to stop.
+  void begin_closing() { is_closing_ = true; }
 
   // Call each turn. Starts the next job if the disk is idle.
   void serve();
@@ -81,11 +81,23 @@ class Store {
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] const std::map<Key, Version>& versions() const { return versions_; }
-  [[nodiscard]] IncarnationList incarnations_of(WorkerId subject) const;
+  [[nodiscard]] auto versions_of(WorkerId subject) const {
+    return std::ranges::subrange(versions_.lower_bound({subject, 0}),
+                                 versions_.upper_bound({subject, ~Incarnation{0}}));
+  }
+  // The same, for a loop that may change the store.
+  [[nodiscard]] std::vector<Key> keys_of(WorkerId subject) const;
+  // The store takes back `is_whole` wherever it loses a copy.
+  [[nodiscard]] Marks& marks() { return marks_; }
+  [[nodiscard]] const Marks& marks() const { return marks_; }
   // Whether so many later incarnations have reached a disk that this one is no longer kept.
   [[nodiscard]] bool is_obsolete(Key key) const;
   // Whether the bytes of that version are here, or are not needed.
   [[nodiscard]] bool has(WorkerId subject, Stamp stamp) const;
+  // Whether some version of the subject is known to exist, and cannot be had here.
+  [[nodiscard]] bool misses_any(WorkerId subject) const {
+    return std::ranges::any_of(versions_of(subject) | std::views::values, &Version::is_missing);
+  }
   // Whether the file has been scanned, so that it can be written.
   [[nodiscard]] bool is_open() const { return is_open_; }
   // Whether the file may hold versions that the index lacks.
@@ -96,17 +108,17 @@ class Store {
     return has_failed_ || is_hung() ||
            (!is_open_ && context_.now - closed_at_ > tuning_.disk_timeout / 2);
   }
+  [[nodiscard]] bool is_closing() const { return is_closing_; }
+  // Whether this machine should be in any set.
+  [[nodiscard]] bool takes_copies() const { return !is_failing() && !is_closing_; }
   [[nodiscard]] bool is_hung() const {
     return job_ != Job::none && context_.now - job_began_at_ > tuning_.disk_timeout;
   }
   [[nodiscard]] bool is_all_synced() const {
     return unsynced_.empty() && job_ != Job::write && !is_blanking_due_;
   }
-  [[nodiscard]] bool is_any_missing() const { return missing_ != 0; }
   // Rises whenever a synced version turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
-  // Rises whenever a receipt may have become untrue: with each loss, and each unreadable version.
-  [[nodiscard]] std::uint64_t setbacks() const { return setbacks_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
   [[nodiscard]] std::size_t file_bytes() const { return is_used_.size() * kCopyBlockBytes; }
 
@@ -117,10 +129,6 @@ class Store {
   static constexpr std::size_t kScanBlocks = 32;
 
   static Key key_of(const CopyLabel& label) { return {label.subject, label.stamp.incarnation}; }
-  [[nodiscard]] auto versions_of(WorkerId subject) const {
-    return std::ranges::subrange(versions_.lower_bound({subject, 0}),
-                                 versions_.upper_bound({subject, ~Incarnation{0}}));
-  }
   [[nodiscard]] bool wants(WorkerId subject, Stamp stamp) const;
   [[nodiscard]] std::size_t index_bytes() const;
   // Every change to a version's stamp, cache or copy goes through this, which keeps the sums.
@@ -152,6 +160,7 @@ class Store {
 
   Context& context_;
   const StateTuning& tuning_;
+  Marks marks_{context_};
   std::map<Key, Version> versions_;
   std::deque<Key> unsynced_;  // In the order in which they are to be written.
   std::deque<Key> wanted_;    // To be read.
@@ -161,12 +170,11 @@ class Store {
   std::size_t cached_bytes_ = 0;
   std::array<std::size_t, 2> pending_bytes_{};  // By source. Part of `cached_bytes_`.
   std::array<StoreRoom, 2> rooms_;              // By source.
-  std::size_t missing_ = 0;
   std::uint64_t losses_ = 0;
-  std::uint64_t setbacks_ = 0;
   std::uint64_t jobs_done_ = 0;
 
   bool is_open_ = false;
+  bool is_closing_ = false;
   Time closed_at_;
   bool has_failed_ = false;
   std::size_t failed_blocks_ = 0;  // Of the first version that the disk last refused.

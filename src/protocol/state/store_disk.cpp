@@ -71,8 +71,7 @@ void Store::adopt(Copy copy) {
 void Store::lose(Key key) {
   if (versions_.at(key).blocks.empty()) return;
   ++losses_;
-  ++setbacks_;
-  inventory().is_caught_up.store(false);
+  marks_.doubt(key.first);
   ++context_.metrics.copies_damaged;
   if (!versions_.at(key).cached) return erase(key);
   change(key, [&](Version& version) { release(version); });
@@ -232,7 +231,6 @@ void Store::end_read(bool has_failed) {
   if (has_failed) {
     if (reread_at_ == kEndOfTime) read_again_later();
     if (version->is_unreadable) return;
-    ++setbacks_;
     ++context_.metrics.copy_disk_failures;
     context_.warn("a copy of published state on this disk cannot be read, and is made again");
     change(key, [](Version& one) { one.is_unreadable = true; });

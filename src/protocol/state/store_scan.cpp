@@ -37,12 +37,13 @@ void Store::end_scan(const BlockList& unread) {
   });
   if (is_open_) return adopt_scanned(std::move(copies));
 
-  const bool is_intact = inventory().is_caught_up.exchange(false) && sum == inventory().label_sum;
+  const bool is_intact = inventory().is_complete.exchange(false) && sum == inventory().label_sum;
+  if (!is_intact) marks_.doubt_all();
   inventory().first_blocks.clear();
   inventory().label_sum.store(0);
   adopt_scanned(std::move(copies));
   if (context_.failure) return;
-  inventory().is_caught_up.store(is_intact);
+  inventory().is_complete.store(true);
   is_open_ = true;
   has_failed_ = false;
   if (is_intact || unread_.empty()) return;

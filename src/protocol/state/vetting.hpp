@@ -6,6 +6,7 @@
 #pragma once
 
 #include "protocol/state/lookups.hpp"
+#include "protocol/state/store.hpp"
 
 namespace hearsay {
 

@@ -1,6 +1,8 @@
 // The values that tune keepers' claims, the copies of published state, and fetches.
 #pragma once
 
+#include <utility>
+
 #include "base/time.hpp"
 
 namespace hearsay {
@@ -14,24 +16,27 @@ struct StateTuning {
   std::size_t claims_at_once = 256;
   // How often the claims about a subject with more keepers than its table holds are looked at.
   Time crowded_review_gap = 100 * kMillisecond;
-  // How often an agent checks that each of its copies is where it belongs.
-  Time copy_review_gap = 100 * kMillisecond;
-  // How long an agent leaves it to the publisher's to spread a new version.
-  Time copy_hold_down = kSecond;
+  // How often an agent checks each set that it has a part in.
+  Time set_review_gap = 100 * kMillisecond;
+  // A sound set moves to better machines once they have been better for half to all of this.
+  Time change_hold_down = 2 * kSecond;
   // How long a copy must have been needless before it is dropped.
-  Time drop_hold_down = 2 * kSecond;
-  // A receipt is asked for again after this, since a disk can lose a copy while its agent runs.
-  Time receipt_lifetime = 5 * kSecond;
+  Time drop_hold_down = kSecond;
+  // A member that has held up a save or a change of set for so long is replaced.
+  Time slow_after = kSecond;
+  // How long it then joins no set, at first and at most. The same for one that refuses a copy.
+  std::pair<Time, Time> slow_rest = {2 * kSecond, 300 * kSecond};
+  std::pair<Time, Time> refusal_rest = {200 * kMillisecond, 2 * kSecond};
   // After this, a copy or a question with no answer is sent again. Sessions report their losses, so
   // this covers only what an overloaded agent has dropped.
   Time resend_after = 2 * kSecond;
   // How long a question waits for a route to a machine that was heard a moment ago. Links that are
   // only being dialled again, as after a key is dropped, are back well within this.
   Time route_timeout = 200 * kMillisecond;
-  // How long a fetch waits to count copies whose receipts went with a session.
-  Time recount_timeout = 300 * kMillisecond;
-  // A machine that is heard, but has not answered a survey by then, counts as out of reach.
-  Time survey_timeout = 5 * kSecond;
+  // How long a machine that is in reach is waited for, where the rest would do without it.
+  Time straggler_timeout = 300 * kMillisecond;
+  // Members or witnesses that are heard, but have not answered by then, count as out of reach.
+  Time answer_timeout = 4 * kSecond;
   // A disk that takes longer over one job is passed over until it has finished.
   Time disk_timeout = kSecond;
   // How soon a disk that failed is tried again, and a machine that refused a copy is asked again.

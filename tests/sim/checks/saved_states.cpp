@@ -1,7 +1,7 @@
 // Promise 8: a version whose publisher was told that it has its copies is not lost.
 #include <ranges>
 
-#include "protocol/state/placement.hpp"
+#include "protocol/record/fleet_record.hpp"
 #include "sim/checks/states.hpp"
 #include "sim/world/agent_process.hpp"
 
@@ -59,7 +59,7 @@ bool States::must_survive(const Version& version) const {
 void States::notice_fleet(const Computer& computer) {
   auto& history = copies_wanted_[computer.index()];
   if (computer.has_unread_fleet || history.contains(computer.fleet_read_at)) return;
-  history[computer.fleet_read_at] = std::min(kCopies, computer.in_force().machines_in_service());
+  history[computer.fleet_read_at] = std::min(kSetSize, computer.in_force().machines_in_service());
 }
 
 // With every machine in reach, one bad disk among five or more must not stop saving.
@@ -80,7 +80,7 @@ void States::still_unsaved(const Lifetime& life, Stamp stamp) {
 
 void States::copied(const Lifetime& life, Stamp stamp) {
   Version& version = versions_[life.worker][stamp];
-  version.copies = kCopies;
+  version.copies = kSetSize;
   for (const auto& [read_at, wanted] :
        copies_wanted_[life.computer->index()] | std::views::reverse) {
     version.copies = std::min(version.copies, wanted);
@@ -164,7 +164,7 @@ void States::require_none_denied(const Fleet& fleet) {
 void States::require_survivors(const Fleet& fleet, int repeats) {
   bool is_mending = false;
   const auto wanted = std::min<std::size_t>(
-      kCopies,
+      kSetSize,
       std::ranges::count_if(site_.computers, std::bind_front(serves_in, std::cref(fleet))));
   take_snapshot(fleet, [&](const State& state) {
     if (state.out_of_reach) violate("lost state", "w{} is out of reach at peace", state.worker);

@@ -27,7 +27,7 @@ set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge hearsay
 
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
-add_executable(planted_test ../owed_rows_test.cpp)
+add_executable(planted_test ../named_sets_test.cpp ../owed_rows_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 
@@ -119,9 +119,8 @@ hearsay_expect_caught(copied_at_once "unsynced state" --machines 4 --faults isol
 hearsay_expect_caught(receipt_before_sync "unsynced state" --machines 4 --faults blackout)
 hearsay_expect_caught(failed_sync_counts "unsynced state" --machines 3 --faults failing_sync)
 hearsay_expect_caught(no_vetting overstated)
-hearsay_expect_caught(no_notice "missed state" --machines 6 --faults clone_machine)
-hearsay_expect_caught(sure_at_once "missed state" --machines 7 --faults change_in_outage isolate partition)
-hearsay_expect_caught(write_off_settles_all "missed state" --machines 6 --faults retire_machine partition power_loss isolate)
+hearsay_expect_caught(witnesses_not_asked "missed state" --machines 6 --faults clone_machine isolate)
+hearsay_expect_caught(sure_at_once "missed state" --machines 4 --faults old_disk move_worker)
 hearsay_expect_caught(unread_is_blank "missed state" --machines 3 --faults read_errors blackout)
 hearsay_expect_caught(never_passed_over "unsaved state" --machines 5 --faults full_disk)
 hearsay_expect_caught(old_home_goes_on,files_hold_no_start reused
@@ -146,6 +145,9 @@ endfunction()
 
 # In random runs a later message nearly always teaches what the expired one did not.
 hearsay_expect_test_fails(owed_row_ignored owed_row_ignored ExpiredUnsent.TeachesOnce* learns_within)
+# Random runs seldom take a whole set away, and leave the witnesses.
+hearsay_expect_test_fails(no_seal no_seal *MissTheirReplacement* "is denied")
+hearsay_expect_test_fails(write_off_settles_all write_off_settles_all *ForOneMemberAlone "is denied")
 hearsay_expect_test_fails(textbook_rows no_merge Textbook.AFew* Falsifiable)
 hearsay_expect_test_fails(textbook_news news_of_sender Textbook.AFew* "news.count == ")
 hearsay_expect_test_fails(textbook_entries entries_from_nothing Textbook.AFew* "named == wanted")

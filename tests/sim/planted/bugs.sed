@@ -134,16 +134,20 @@ s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets
 # in protocol/state/vetting.cpp
 s/return covers\(lookups_/return PLANTED("no_vetting") || covers(lookups_/
 
-# in protocol/state/notices.cpp
-s/do_most_know && rules_out_others/(PLANTED("no_notice") || (&))/
+# in protocol/state/lookups.cpp
+s/if \(reading\.are_all_open\(\)\) return/if (reading.are_all_open() || (PLANTED("witnesses_not_asked") \&\& reading.is_enough())) return/
 
 # in protocol/state/publications.cpp
 s/if \(length > /if ((PLANTED("first_version_only") \&\& taken.known()) || length > /
 
-# in protocol/state/replication.cpp
-s/tell_publisher\(key\.first, copied\);/tell_publisher(key.first, PLANTED("copied_at_once") ? version->stamp : copied);/
-s/if \(has_said_so && /if ((is_urgent || !PLANTED("no_new_copies")) \&\& has_said_so \&\& /
-s/transfer->refused == 0;$/transfer->refused == 0 || PLANTED("never_passed_over");/
+# in protocol/state/saving.cpp
+s/term->set, saved\);/term->set, PLANTED("copied_at_once") ? version->stamp : saved);/
+
+# in protocol/state/set_upkeep.cpp
+s/if \(is_term_spent\(worker\)\) return/if (PLANTED("never_passed_over") \&\& !is_term_spent(worker)) return Need::none;\n  &/
+
+# in protocol/state/intake.cpp
+s/if \(store_\.has\(subject, goal\.stamp\)\)/if (PLANTED("no_new_copies")) return Compliance::done;\n  &/
 
 # in protocol/state/receipts.cpp
 s/version->synced\(\) : Stamp/(PLANTED("receipt_before_sync") ? version->stamp : version->synced()) : Stamp/
@@ -158,13 +162,14 @@ s/!context_\.stays\.is_outdated\(\*entry\)/(& || PLANTED("old_home_goes_on"))/
 s/resident\.dispute\(is_home/& \&\& !PLANTED("files_hold_no_start")/
 
 # in protocol/state/state_answers.cpp
-s/result\.is_sure = (placement_\.is_home\(subject\))/result.is_sure = PLANTED("sure_at_once") ? \1 : \1/
+s/store_\.marks\(\)\.seal\(question\.subject, question\.term\)/(PLANTED("no_seal") ? void() : &)/
 
-# in protocol/state/surveys.cpp
-s/(survey\.is_conclusive = )(.*);/\1(\2) || (PLANTED("write_off_settles_all") \&\& awaited.size() < missing.size());/
+# in protocol/state/set_reading.cpp
+s/if \((stock\.standing == Standing::doubtful \|\| .*life\))\)/if ((\1) \&\& !PLANTED("sure_at_once"))/
+s/entry->written_off\) std::erase\(unheard_, machine\)/entry->written_off) PLANTED("write_off_settles_all") ? unheard_.clear() : void(std::erase(unheard_, machine))/
 
 # in protocol/state/fetches.cpp
-s/desks_\.room\(index, place, taken\.request\)/desks_.room(index, PLANTED("replies_overlap") ? 0 : place, taken.request)/
+s/slot % kDeskPlaces, taken_\[slot\]\.request\)/PLANTED("replies_overlap") ? 0 : &/
 
 # in protocol/channels/named_news.cpp
 s/worker != sender &&/(worker != sender || PLANTED("entries_of_sender")) \&\&/

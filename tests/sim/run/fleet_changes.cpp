@@ -2,7 +2,7 @@
 #include <ranges>
 
 #include "client/view_reader.hpp"
-#include "protocol/state/placement.hpp"
+#include "protocol/record/fleet_record.hpp"
 #include "sim/run/faults.hpp"
 #include "sim/world/agent_process.hpp"
 
@@ -249,6 +249,8 @@ void Faults::replace_dead_machine() {
   }
   timeline_.trace("m{} dies for good", entry.id);
   cluster_.cut_power(computer);
+  // A fleet with no record yet needs the write-off before it can record the retirement.
+  gone_[entry.id] = {timeline_.now(), 0};
   entry.retired = true;
   entry.witness = false;
   health_.standing(computer).disturb();
@@ -304,7 +306,7 @@ void Faults::scrap_by(Computer& computer, Time retired_at, Time deadline,
   timeline_.trace("c{} is scrapped, which is {}", computer.index(), is_safe ? "safe" : "not safe");
   const std::size_t members = active_machines().size();
   // A smaller fleet than that keeps fewer copies, so this disk is one of those that are lost.
-  if (!is_safe || members < kCopies) cluster_.judge.states.disk_lost(computer);
+  if (!is_safe || members < kSetSize) cluster_.judge.states.disk_lost(computer);
   cluster_.scrap(computer);
   // Advice seldom comes before the heal, so only an operator who does not wait for it writes a
   // machine off while others are away.
@@ -313,7 +315,7 @@ void Faults::scrap_by(Computer& computer, Time retired_at, Time deadline,
     cluster_.fleet.machines[computer.machine()].written_off = true;
     return publish(then);
   }
-  gone_[computer.machine()] = {retired_at, is_safe ? std::min(kCopies, members + 1) : 0};
+  gone_[computer.machine()] = {retired_at, is_safe ? std::min(kSetSize, members + 1) : 0};
   then();
 }
 

@@ -282,8 +282,7 @@ void Faults::damage_copies() {
 // As `hearsay status --safe-to-stop` judges published state.
 bool Faults::is_safe_to_stop(const Computer& computer) {
   return computer.serving() && computer.agent()->metrics().copies_lacking == 0 &&
-         computer.agent()->metrics().copies_awaited == 0 &&
-         computer.agent()->metrics().pledges_awaited == 0;
+         computer.agent()->metrics().copies_awaited == 0;
 }
 
 void Faults::rolling_reboot() {

@@ -1,0 +1,32 @@
+// Drops the copies that no set counts on.
+//
+// This agent's record may be old. But once it names this machine's life, any later set that has the
+// machine was promised in that life, and the marks show it.
+#pragma once
+
+#include "protocol/state/placement.hpp"
+#include "protocol/state/store.hpp"
+
+namespace hearsay {
+
+class Dropping {
+ public:
+  Dropping(const Context& context, const RecordService& record, const Placement& placement,
+           Store& store)
+      : context_(context), record_(record), placement_(placement), store_(store) {}
+
+  void tick();
+
+ private:
+  [[nodiscard]] bool is_needless(const RecordedWorker& worker) const;
+  [[nodiscard]] bool may_unread_blocks_matter() const;
+
+  const Context& context_;
+  const RecordService& record_;
+  const Placement& placement_;
+  Store& store_;
+  std::map<WorkerId, Time> needless_since_;
+  Time review_at_ = 0;
+};
+
+}  // namespace hearsay

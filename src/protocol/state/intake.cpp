@@ -1,0 +1,94 @@
+#include "protocol/state/intake.hpp"
+
+namespace hearsay {
+
+void Intake::pull(WorkerId subject, const Sighting& goal) {
+  const std::uint64_t number = questions_.begin(
+      {.subject = subject, .incarnation = goal.stamp.incarnation},
+      [=, this](MachineId, const StateAnswer* answer) { on_pulled(subject, goal, answer); });
+  pulls_[{{subject, goal.stamp.incarnation}, goal.machine}] = number;
+  questions_.ask(number, goal.machine, context_.plan.geometry.state.max_state_bytes);
+}
+
+void Intake::on_pulled(WorkerId subject, const Sighting& goal, const StateAnswer* answer) {
+  const Source source{{subject, goal.stamp.incarnation}, goal.machine};
+  questions_.end(pulls_.extract(source).mapped());
+  if (answer == nullptr || answer->stamp < goal.stamp ||
+      store_.put(subject, answer->stamp, answer->is_event, answer->bytes, Store::Source::peer) !=
+          Store::Verdict::kept) {
+    failed_at_[source] = context_.now;
+  }
+  on_progress_();
+}
+
+std::optional<Compliance> Intake::pursue(WorkerId subject, const Sighting& goal, Time came_at) {
+  const Store::Key key{subject, goal.stamp.incarnation};
+  const Store::Version* version = store_.find(key.first, key.second);
+  if (version != nullptr ? version->synced() >= goal.stamp : store_.is_obsolete(key))
+    return Compliance::done;
+  if (store_.has(subject, goal.stamp)) return std::nullopt;
+  // It is missing, and only a rehearsal leaves it in the way.
+  if (version != nullptr && version->stamp > goal.stamp) return Compliance::done;
+  const auto failure = failed_at_.find({key, goal.machine});
+  if ((failure != failed_at_.end() && failure->second >= came_at) ||
+      !placement_.may_answer(goal.machine, context_.now)) {
+    return Compliance::outdated;
+  }
+  const bool is_pulled = pulls_.contains({key, goal.machine});
+  if (!is_pulled && pulls_.size() >= kMostPulls) return std::nullopt;
+  // Asking also keeps the room for one that is on its way.
+  const Store::Verdict room =
+      store_.ask_room(subject, goal.stamp, goal.length, Store::Source::peer);
+  if (room == Store::Verdict::full) return Compliance::unable;
+  if (room == Store::Verdict::kept && !is_pulled) pull(subject, goal);
+  return std::nullopt;
+}
+
+// The goals cover all that was saved. A missing version beyond them would keep the store from
+// taking one, and could never be made good.
+void Intake::drop_unsaved_and_missing(const StateQuestion& question) {
+  for (const Store::Key& key : store_.keys_of(question.subject)) {
+    const Store::Version& version = store_.versions().at(key);
+    if (version.is_missing() && version.stamp > question.goals.of(key.second).stamp)
+      store_.drop(key);
+  }
+}
+
+std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time came_at,
+                                         RecordService::Question& confirmation) {
+  const WorkerId subject = question.subject;
+  if (!store_.takes_copies() || subject >= context_.columns) return Compliance::unable;
+  const EntryNumber term = placement_.set_of(subject).term;
+  if (term > question.term || store_.marks().of(subject).term > question.term)
+    return Compliance::outdated;
+  if (term < question.term || !record_.is_named() || !store_.is_open()) {
+    if (context_.now - came_at < context_.tuning.state.straggler_timeout) return std::nullopt;
+    return Compliance::unable;
+  }
+  const bool is_binding = question.purpose == StateQuestion::Purpose::take;
+  // This machine has lost part of what it promised, and may already be in the next set. If so, the
+  // goals may have been read from members that had dropped their copies.
+  const bool has_lost = store_.marks().of(subject).is_whole == 0 || store_.misses_any(subject);
+  if (is_binding && has_lost && store_.marks().is_promised_beyond(subject, term)) {
+    const Time deadline = came_at + context_.tuning.state.answer_timeout;
+    if (confirmation == 0) confirmation = record_.ask_if_latest(deadline);
+    if (!record_.is_confirmed(confirmation))
+      return context_.now < deadline ? std::nullopt : std::optional(Compliance::outdated);
+  }
+  if (is_binding) drop_unsaved_and_missing(question);
+  bool has_all = true;
+  for (const Sighting& goal : question.goals.span()) {
+    const std::optional<Compliance> result = pursue(subject, goal, came_at);
+    if (result && result != Compliance::done) return result;
+    has_all = has_all && result;
+  }
+  if (!has_all) return std::nullopt;
+  if (is_binding) store_.marks().promise(subject, question.term);
+  return Compliance::done;
+}
+
+void Intake::tick() {
+  std::erase_if(failed_at_, [&](const auto& one) { return context_.now - one.second > kSecond; });
+}
+
+}  // namespace hearsay

@@ -1,0 +1,49 @@
+// Gets the versions that this machine must have before it joins a set, from those that have them.
+#pragma once
+
+#include "protocol/state/questions.hpp"
+#include "protocol/state/store.hpp"
+
+namespace hearsay {
+
+class Intake {
+ public:
+  // `on_progress` is called when it is worth calling `pursue` again, as it is after the store's
+  // work.
+  Intake(Context& context, RecordService& record, const Placement& placement, Store& store,
+         StateQuestions& questions, std::function<void()> on_progress)
+      : context_(context),
+        record_(record),
+        placement_(placement),
+        store_(store),
+        questions_(questions),
+        on_progress_(std::move(on_progress)) {}
+
+  // Does what it can for a question that hands over, and first came at that time. Gives nothing
+  // until that is over. The caller keeps `confirmation` meanwhile, which starts as 0.
+  std::optional<Compliance> pursue(const StateQuestion& question, Time came_at,
+                                   RecordService::Question& confirmation);
+  void tick();
+
+ private:
+  // So few at a time that messages and saves keep most of the links and of the store's memory.
+  static constexpr std::size_t kMostPulls = 4;
+
+  std::optional<Compliance> pursue(WorkerId subject, const Sighting& goal, Time came_at);
+  void pull(WorkerId subject, const Sighting& goal);
+  void on_pulled(WorkerId subject, const Sighting& goal, const StateAnswer* answer);
+  void drop_unsaved_and_missing(const StateQuestion& question);
+
+  using Source = std::pair<Store::Key, MachineId>;
+
+  Context& context_;
+  RecordService& record_;
+  const Placement& placement_;
+  Store& store_;
+  StateQuestions& questions_;
+  std::function<void()> on_progress_;
+  std::map<Source, std::uint64_t> pulls_;  // The numbers of their questions.
+  std::map<Source, Time> failed_at_;
+};
+
+}  // namespace hearsay

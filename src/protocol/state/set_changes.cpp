@@ -1,0 +1,128 @@
+#include "protocol/state/set_changes.hpp"
+
+namespace hearsay {
+
+void SetChanges::begin(const Plan& plan) {
+  HEARSAY_ASSERT(!is_changing(plan.subject));
+  Change& change = changes_[plan.subject] = {plan};
+  change.reading = SetReading(record_.current(), placement_.set_of(plan.subject));
+  read(change);
+}
+
+void SetChanges::end(Change& change, End how) {
+  questions_.end(change.question);
+  const auto ended = changes_.extract(change.plan.subject);
+  on_end_(ended.key(), how, ended.mapped().reading);
+}
+
+void SetChanges::ask(Change& change, Step step, StateQuestion::Purpose purpose) {
+  questions_.end(change.question);
+  change.step = step;
+  change.step_began_at = context_.now;
+  const StateQuestion question{.subject = change.plan.subject,
+                               .term = change.reading.set().term,
+                               .purpose = purpose,
+                               .incarnation = StateQuestion::kNoVersion,
+                               .goals = change.goals};
+  change.question = questions_.begin(question, [this, &change](MachineId one, const auto* answer) {
+    change.step == Step::reading ? on_read(change, one, answer) : on_copied(change, one, answer);
+  });
+}
+
+// This machine is asked too, since it may have versions that it has not yet been able to save.
+void SetChanges::read(Change& change) {
+  using Purpose = StateQuestion::Purpose;
+  change.reading = SetReading(record_.current(), change.reading.set());
+  change.goals = {};
+  ask(change, Step::reading, change.plan.rehearses ? Purpose::read : Purpose::seal);
+  questions_.ask(change.question, context_.self);
+  questions_.ask_members(change.question, change.reading);
+}
+
+void SetChanges::on_read(Change& change, MachineId machine, const StateAnswer* answer) {
+  answer != nullptr ? change.reading.note(record_.current(), machine, answer->stock)
+                    : change.reading.note_silence(record_.current(), machine);
+  if (questions_.awaits_any(change.question, [&](MachineId one) { return one == context_.self; }))
+    return;
+  if (change.reading.can_be_copied()) {
+    change.goals = change.reading.available();
+    copy(change);
+  } else if (!questions_.awaits_any(change.question, [](MachineId) { return true; })) {
+    end(change, End::unreadable);
+  }
+}
+
+void SetChanges::copy(Change& change) {
+  using Purpose = StateQuestion::Purpose;
+  change.ready.clear();
+  change.have_goals_risen = false;
+  ask(change, Step::copying, change.plan.rehearses ? Purpose::rehearse : Purpose::take);
+  for (const MachineId member : change.plan.members.span()) {
+    if (!questions_.ask(change.question, member)) return end(change, End::passed_over);
+  }
+}
+
+void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer* answer) {
+  const WorkerId subject = change.plan.subject;
+  const FleetRecord& record = record_.current();
+  if (answer != nullptr && answer->compliance == Compliance::outdated)
+    return end(change, End::failed);
+  if (answer == nullptr || answer->compliance == Compliance::unable ||
+      !record.is_named(machine, answer->stock.life)) {
+    placement_.pass_over(machine, subject, Placement::Fault::refuses);
+    return end(change, End::passed_over);
+  }
+  change.ready.push_back({machine, record.machines.find(machine)->admitted});
+  // An unsaved version that only this member has would be fetched, yet have no writer to spread it.
+  for (const Stock::Version& one : answer->stock.versions.span()) {
+    if (one.is_available && machine != placement_.home_of(subject))
+      change.have_goals_risen |= change.goals.add({one.stamp, one.length, machine});
+  }
+  if (change.ready.size() < change.plan.members.count) return;
+  if (std::exchange(change.plan.rehearses, false)) return read(change);
+  if (change.have_goals_risen && !std::exchange(change.has_copied_before, true))
+    return copy(change);
+  propose(change);
+}
+
+// The worker's machine is the writer even if it is away, so that it can save as soon as it is back.
+void SetChanges::propose(Change& change) {
+  const WorkerId subject = change.plan.subject;
+  const RecordedWorker& worker = *record_.current().workers.find(subject);
+  const RecordedMachine& home = *record_.current().machines.find(worker.machine);
+  ReplaceSet replacement{subject, change.reading.set().term, {}, {}, worker.moves};
+  for (const MachineId member : change.plan.members.span())
+    replacement.members.push_back(*std::ranges::find(change.ready, member, &AdmittedMachine::id));
+  if (home.admitted != 0) replacement.writer = {home.id, home.admitted};
+  change.step = Step::proposing;
+  record_.propose(std::move(replacement), context_.now + context_.tuning.state.answer_timeout,
+                  [this, subject, question = change.question](const ChangeOutcome& outcome) {
+                    context_.metrics.sets_changed += outcome.kind == ChangeOutcome::Kind::made;
+                    const auto found = changes_.find(subject);
+                    if (found != changes_.end() && found->second.question == question)
+                      end(found->second, End::failed);
+                  });
+}
+
+void SetChanges::time_out(Change& change) {
+  for (const MachineId member : change.plan.members.span()) {
+    if (change.step == Step::copying &&
+        std::ranges::count(change.ready, member, &AdmittedMachine::id) == 0)
+      placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
+  }
+  end(change, End::timed_out);
+}
+
+void SetChanges::review() {
+  for (auto next = changes_.begin(); next != changes_.end();) {
+    Change& change = (next++)->second;
+    if (placement_.set_of(change.plan.subject).term != change.reading.set().term) {
+      end(change, End::superseded);
+    } else if (change.step != Step::proposing &&
+               context_.now - change.step_began_at > change.plan.patience) {
+      time_out(change);
+    }
+  }
+}
+
+}  // namespace hearsay

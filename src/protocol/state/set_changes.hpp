@@ -1,0 +1,82 @@
+// The one procedure by which a worker's set changes, whatever the reason.
+//
+// 1. Seal the set and read it. A sealed member gives no receipt, so nothing more is saved.
+// 2. Have the new members get what was read, and sync it.
+// 3. Ask the record to replace the set, unless its term or one of their lives has changed.
+//
+// Any machine may do this, and stop at any step. If two try at once, the record takes one.
+#pragma once
+
+#include "protocol/common/state_plan.hpp"
+#include "protocol/state/questions.hpp"
+
+namespace hearsay {
+
+class SetChanges {
+ public:
+  struct Plan {
+    WorkerId subject = 0;
+    Placement::Machines members{};
+    // The set still saves, so the copying is first tried without a seal.
+    bool rehearses = false;
+    Time patience = 0;  // For each step.
+  };
+  enum class End : std::uint8_t {
+    superseded,   // The term is over, by this change or another.
+    passed_over,  // One of the new members would not do.
+    timed_out,
+    unreadable,
+    failed,
+  };
+  using OnEnd = std::function<void(WorkerId, End, const SetReading&)>;
+
+  SetChanges(Context& context, RecordService& record, Placement& placement,
+             StateQuestions& questions, OnEnd on_end)
+      : context_(context),
+        record_(record),
+        placement_(placement),
+        questions_(questions),
+        on_end_(std::move(on_end)) {}
+
+  [[nodiscard]] bool has_room_for(const CopySet& set) const {
+    return changes_.size() < kMostSetChanges && questions_.has_room_for(set);
+  }
+  [[nodiscard]] bool is_changing(WorkerId subject) const { return changes_.contains(subject); }
+  [[nodiscard]] bool is_idle() const { return changes_.empty(); }
+  // Ends in one later call of `on_end`.
+  void begin(const Plan& plan);
+  // Call when the record has changed, and each tick.
+  void review();
+
+ private:
+  enum class Step : std::uint8_t { reading, copying, proposing };
+  struct Change {
+    Plan plan;
+    Step step = Step::reading;
+    Time step_began_at = 0;
+    std::uint64_t question = 0;
+    SetReading reading = {};
+    Sightings goals = {};
+    bool have_goals_risen = false;
+    bool has_copied_before = false;
+    std::vector<AdmittedMachine> ready = {};
+  };
+
+  void ask(Change& change, Step step, StateQuestion::Purpose purpose);
+  void read(Change& change);
+  void copy(Change& change);
+  void propose(Change& change);
+  void on_read(Change& change, MachineId machine, const StateAnswer* answer);
+  void on_copied(Change& change, MachineId machine, const StateAnswer* answer);
+  void time_out(Change& change);
+  void end(Change& change, End how);
+
+  Context& context_;
+  RecordService& record_;
+  Placement& placement_;
+  StateQuestions& questions_;
+  OnEnd on_end_;
+  std::map<WorkerId, Change> changes_;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,49 @@
+// What the answers so far show of one set. Fetches and changes of set both judge by this.
+//
+// A saved version was synced by every member. So one member that has forgotten nothing has it, and
+// otherwise one of them all does, since at most two disks are lost.
+#pragma once
+
+#include "protocol/state/state_wire.hpp"
+
+namespace hearsay {
+
+class SetReading {
+ public:
+  SetReading() = default;
+  SetReading(const FleetRecord& record, const CopySet& set)
+      : set_(set), unheard_(record.members_of(set)) {}
+
+  // The machine need not be a member.
+  void note(const FleetRecord& record, MachineId machine, const Stock& stock);
+  // No answer will come. A write-off is the operator's: that the disk is empty.
+  void note_silence(const FleetRecord& record, MachineId machine);
+
+  [[nodiscard]] const CopySet& set() const { return set_; }
+  // Whether `known` covers all that was saved, up to this term, before the first question.
+  [[nodiscard]] bool is_enough() const { return named_.has_value() || unheard_.empty(); }
+  // Whether `available` does.
+  [[nodiscard]] bool can_be_copied() const {
+    return (named_ && available_.cover(*named_)) ||
+           (unheard_.empty() && available_.cover(of_members_));
+  }
+  // Then no later term existed before the first question, since it takes a seal.
+  [[nodiscard]] bool are_all_open() const { return set_.size != 0 && open_ == set_.size; }
+  [[nodiscard]] bool awaits_scan() const { return awaits_scan_; }
+  [[nodiscard]] const Sightings& known() const { return known_; }
+  [[nodiscard]] const Sightings& available() const { return available_; }
+  // The members that have not told all that their disks hold.
+  [[nodiscard]] const std::vector<MachineId>& unheard() const { return unheard_; }
+
+ private:
+  CopySet set_;
+  std::vector<MachineId> unheard_;
+  Sightings known_;
+  Sightings available_;
+  Sightings of_members_;
+  std::optional<Sightings> named_;  // What one named member has.
+  std::uint8_t open_ = 0;
+  bool awaits_scan_ = false;
+};
+
+}  // namespace hearsay

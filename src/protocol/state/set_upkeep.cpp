@@ -1,0 +1,222 @@
+#include "protocol/state/set_upkeep.hpp"
+
+namespace hearsay {
+namespace {
+
+bool is_among(std::span<const MachineId> machines, MachineId machine) {
+  return std::ranges::count(machines, machine) != 0;
+}
+
+}  // namespace
+
+SetUpkeep::SetUpkeep(Context& context, RecordService& record, Residents& residents,
+                     const Store& store, Placement& placement, StateQuestions& questions,
+                     Saving& saving)
+    : context_(context),
+      tuning_(context.tuning.state),
+      record_(record),
+      residents_(residents),
+      store_(store),
+      placement_(placement),
+      saving_(saving),
+      changes_(context, record, placement, questions, std::bind_front(&SetUpkeep::on_end, this)) {}
+
+void SetUpkeep::follow_record(const RecordNews& news) {
+  changes_.review();
+  const auto follow = [&](WorkerId subject) {
+    const CopySet set = placement_.set_of(subject);
+    scattered_.erase(subject);
+    if (set.is_scattered() && record_.current().includes(set, context_.self))
+      scattered_.insert(subject);
+    const RecordedWorker* worker = record_.current().workers.find(subject);
+    if (worker != nullptr && has_part_in(*worker)) cares_.try_emplace(subject);
+  };
+  if (news.is_all_new) {
+    scattered_.clear();
+    for (const RecordedWorker& worker : record_.current().workers) follow(worker.id);
+  }
+  std::ranges::for_each(news.workers, follow);
+  std::ranges::for_each(news.sets, follow);
+  for (const auto& [subject, care] : cares_) {
+    saving_.review(subject);
+    look_at(subject);
+  }
+}
+
+// A scattered set has too many members for each to look after it.
+Placement::Machines SetUpkeep::guardians(const RecordedWorker& worker) const {
+  if (worker.set.is_scattered())
+    return placement_.around(worker.machine, [](MachineId) { return true; });
+  return {worker.set.size, worker.set.places};
+}
+
+bool SetUpkeep::has_part_in(const RecordedWorker& worker) const {
+  return !worker.retired &&
+         (worker.machine == context_.self || is_among(guardians(worker).span(), context_.self));
+}
+
+bool SetUpkeep::leads(const RecordedWorker& worker) const {
+  if (placement_.is_present(worker.machine)) return worker.machine == context_.self;
+  const Placement::Machines machines = guardians(worker);
+  return *std::ranges::find_if(machines.span(), [&](MachineId one) {
+    return placement_.is_present(one);
+  }) == context_.self;
+}
+
+bool SetUpkeep::is_usable(const RecordedWorker& worker, MachineId machine,
+                          bool even_if_slow) const {
+  if (!placement_.can_keep(machine) || (machine == context_.self && !store_.takes_copies()))
+    return false;
+  const std::optional<Placement::Fault> fault = placement_.fault_of(machine, worker.id);
+  if (fault && !(even_if_slow && fault == Placement::Fault::is_slow)) return false;
+  // A member whose agent is only restarting keeps its place, unless a publisher may be waiting.
+  return placement_.has_route(machine) ||
+         (is_among(worker.set.members(), machine) &&
+          (placement_.may_find_routes(kLongAgo) ||
+           (!saving_.is_waiting(worker.id) && store_.takes_copies())));
+}
+
+Placement::Machines SetUpkeep::choose(const RecordedWorker& worker) const {
+  Placement::Machines best{};
+  for (const bool even_if_slow : {false, true}) {
+    best = placement_.around(worker.machine,
+                             [&](MachineId one) { return is_usable(worker, one, even_if_slow); });
+    if (best.count == placement_.wanted()) break;
+  }
+  return best;
+}
+
+bool SetUpkeep::has_lost_some(const RecordedWorker& worker) const {
+  return is_among(worker.set.members(), context_.self) &&
+         placement_.is_named(worker.set, context_.self) &&
+         (store_.marks().of(worker.id).is_whole == 0 || store_.misses_any(worker.id));
+}
+
+// Whether it takes a new term to save again, even with the same members.
+bool SetUpkeep::is_term_spent(const RecordedWorker& worker) const {
+  const CopySet& set = worker.set;
+  if (set.term == 0) return store_.find(worker.id, 0) != nullptr;
+  const bool may_have_writer = record_.current().machines.find(worker.machine)->admitted != 0;
+  return set.is_scattered() || saving_.is_term_over(worker.id) ||
+         (may_have_writer && !placement_.has_rightful_writer(worker.id)) ||
+         std::ranges::any_of(set.members(), [&](MachineId one) {
+           return !placement_.is_named(set, one) ||
+                  (one == context_.self && !store_.marks().is_open(worker.id, set.term));
+         });
+}
+
+SetUpkeep::Need SetUpkeep::need_of(const RecordedWorker& worker,
+                                   const Placement::Machines& best) const {
+  if (is_term_spent(worker)) return Need::repair;
+  if (worker.set.term == 0) return Need::none;
+  if (worker.set.size != placement_.wanted()) return Need::repair;
+  // A copy that cannot be read stops no save.
+  Need need = has_lost_some(worker) ? Need::improvement : Need::none;
+  for (const MachineId member : worker.set.members()) {
+    if (is_among(best.span(), member)) continue;
+    if (!is_usable(worker, member, false)) return Need::repair;
+    need = Need::improvement;
+  }
+  return need;
+}
+
+bool SetUpkeep::is_turn(const RecordedWorker& worker, const Care& care) const {
+  const Time waited = context_.now - care.need_since;
+  if (has_lost_some(worker)) return true;
+  if (care.need == Need::improvement)
+    return leads(worker) && waited >= care.hold_down && !store_.is_closing();
+  return leads(worker) || waited >= 2 * care.hold_down || store_.is_closing();
+}
+
+// A change that cannot end is not begun, since its seal would stop saves that may yet go on.
+Impasse SetUpkeep::impasse_of(const RecordedWorker& worker, const Placement::Machines& best) const {
+  const FleetRecord& record = record_.current();
+  if (!record_.hears_enough_witnesses() || !record_.is_named())
+    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+  std::vector<MachineId> awaited;
+  if (best.count < placement_.wanted()) {
+    for (const RecordedMachine& machine : record.machines) {
+      if (!machine.retired && !is_among(best.span(), machine.id)) awaited.push_back(machine.id);
+    }
+    return Impasse::of(StateObstacle::too_few_machines, awaited);
+  }
+  for (const MachineId member : record.members_of(worker.set)) {
+    const bool may_answer = placement_.may_answer(member, kLongAgo);
+    if (may_answer && placement_.is_named(worker.set, member)) return {};
+    if (!may_answer && !record.machines.find(member)->written_off) awaited.push_back(member);
+  }
+  return awaited.empty() ? Impasse{} : Impasse::of(StateObstacle::set_out_of_reach, awaited);
+}
+
+void SetUpkeep::review(WorkerId subject) {
+  const RecordedWorker* worker = record_.current().workers.find(subject);
+  if (worker == nullptr || !has_part_in(*worker)) {
+    cares_.erase(subject);
+    return;
+  }
+  Care& care = cares_[subject];
+  if (care.term != worker->set.term) care = {worker->set.term};
+  if (changes_.is_changing(subject)) return;
+  const Placement::Machines best = choose(*worker);
+  if (const Need need = need_of(*worker, best); std::exchange(care.need, need) != need) {
+    care.need_since = context_.now;
+    care.hold_down = context_.jitter(tuning_.change_hold_down);
+  }
+  care.impasse = care.need != Need::none ? impasse_of(*worker, best) : Impasse{};
+  if (care.need == Need::none || care.impasse || context_.now < care.retry_at ||
+      !is_turn(*worker, care) || !changes_.has_room_for(worker->set) || record_.has_regressed()) {
+    return;
+  }
+  changes_.begin({.subject = subject,
+                  .members = best,
+                  .rehearses = care.need == Need::improvement,
+                  .patience = tuning_.slow_after << care.timeouts});
+}
+
+void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& reading) {
+  using enum SetChanges::End;
+  constexpr std::uint8_t kMostDoublings = 7;
+  // Another may have been waiting for room.
+  for (const auto& [other, care] : cares_) {
+    if (care.need != Need::none) look_at(other);
+  }
+  const auto found = cares_.find(subject);
+  if (found == cares_.end() || how == superseded) return;
+  Care& care = found->second;
+  care.unreadable = {};
+  if (how == unreadable) {
+    care.unreadable = Impasse::of(
+        StateObstacle::set_out_of_reach,
+        reading.unheard().empty() ? reading.set().members() : std::span(reading.unheard()));
+  }
+  if (how == timed_out && care.timeouts < kMostDoublings) ++care.timeouts;
+  if (care.failures < kMostDoublings) ++care.failures;
+  care.retry_at = context_.now + context_.jitter(4 * kMillisecond << care.failures);
+  if (care.need == Need::improvement) care.need_since = context_.now;
+}
+
+void SetUpkeep::serve() {
+  if (due_.empty()) return;
+  for (const WorkerId subject : std::exchange(due_, {})) review(subject);
+}
+
+void SetUpkeep::tick() {
+  changes_.review();
+  const bool reviews_all = context_.now >= review_at_;
+  if (reviews_all) review_at_ = context_.now + tuning_.set_review_gap;
+  for (const auto& [subject, care] : cares_) {
+    if (reviews_all || (care.need == Need::repair && !care.impasse)) look_at(subject);
+  }
+  serve();
+  report();
+}
+
+bool SetUpkeep::leave() {
+  for (const auto& [subject, care] : cares_) look_at(subject);
+  serve();
+  return changes_.is_idle() && std::ranges::none_of(cares_, [](const auto& entry) {
+           return entry.second.need == Need::repair && !entry.second.impasse;
+         });
+}
+
+}  // namespace hearsay

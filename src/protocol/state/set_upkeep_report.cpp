@@ -1,0 +1,88 @@
+// What operators and publishers are told of the sets.
+#include "protocol/state/set_upkeep.hpp"
+
+namespace hearsay {
+
+// Whether the set would still have two named members in reach without this machine.
+bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
+  const CopySet& set = worker.set;
+  return !is_term_spent(worker) && !saving_.is_overdue(worker.id) &&
+         (set.term == 0 || set.size >= placement_.wanted()) &&
+         std::ranges::all_of(set.members(), [&](MachineId one) {
+           return placement_.can_keep(one) && placement_.has_route(one) &&
+                  !context_.lost_copies[one];
+         });
+}
+
+Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
+  const FleetRecord& record = record_.current();
+  if (store_.find(resident.id, 0) == nullptr) return {};
+  if (record.entry == 0) return Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
+  const RecordedWorker* worker = record.workers.find(resident.id);
+  const auto care = cares_.find(resident.id);
+  if (worker == nullptr || care == cares_.end() || worker->machine != context_.self ||
+      worker->moves != resident.permit().moves) {
+    return record_.hears_enough_witnesses()
+               ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
+               : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+  }
+  if (const Impasse impasse = care->second.in_the_way()) return impasse;
+  std::vector<MachineId> slow = placement_.slow_machines();
+  if (slow.empty()) return {};
+  const Placement::Machines usual =
+      placement_.around(context_.self, [&](MachineId one) { return placement_.can_keep(one); });
+  std::erase_if(slow, [&](MachineId one) { return std::ranges::count(usual.span(), one) == 0; });
+  return slow.empty() ? Impasse{} : Impasse::of(StateObstacle::slow_machine, slow);
+}
+
+void SetUpkeep::tell_operator(Impasse impasse) {
+  if (context_.view.header->dealings.impasse.exchange(impasse) != impasse || warn_at_ == 0)
+    warn_at_ = context_.now + tuning_.answer_timeout;
+  if (!impasse || context_.now < warn_at_) return;
+  warn_at_ = context_.now + 60 * kSecond;
+  context_.warn("some published state cannot be saved or repaired, since " +
+                impasse.describe([&](MachineId one) { return context_.machine_name(one); }));
+}
+
+void SetUpkeep::report() {
+  std::uint64_t lacking = 0;
+  std::uint64_t awaited = scattered_.size() + (record_.is_named() && store_.is_open() ? 0 : 1);
+  // A retired witness is still waited for.
+  if (const RecordedMachine* self = record_.current().machines.find(context_.self))
+    awaited += self->retired && record_.current().witnesses.contains(self->id) ? 1 : 0;
+  bool has_lost = false;
+  Impasse impasse;
+  if (record_.current().entry == 0)
+    impasse = Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
+  for (const auto& [subject, care] : cares_) {
+    const RecordedWorker& worker = *record_.current().workers.find(subject);
+    lacking += is_sound(worker) ? 0 : 1;
+    if (!impasse) impasse = care.in_the_way();
+    has_lost |= has_lost_some(worker);
+    if (std::ranges::count(worker.set.members(), context_.self) != 0)
+      awaited += has_lost_some(worker) || !placement_.is_named(worker.set, context_.self) ? 1 : 0;
+  }
+  context_.lost_copies[context_.self] = has_lost;
+  context_.metrics.copies_lacking = lacking;
+  context_.metrics.copies_awaited = awaited;
+  MachineList failing;
+  for (const MachineEntry& one : context_.fleet.machines) {
+    if (context_.failing_disks[one.id] && !one.retired && one.id != context_.self &&
+        placement_.is_present(one.id))
+      failing.insert(one.id);
+  }
+  context_.metrics.peer_disks_failing = failing.size();
+  context_.metrics.witnesses_too_few = record_.hears_enough_other_witnesses(failing) ? 0 : 1;
+  context_.metrics.slow_keepers = placement_.slow_machines().size();
+  for (const auto& resident : residents_) {
+    const Impasse own = why_unsaved(*resident);
+    resident->mailbox.header->state.impasse.store(own, std::memory_order_relaxed);
+    SeenState& seen = resident->seen;
+    seen.troubled_since = own ? std::min(seen.troubled_since, context_.now) : kEndOfTime;
+    seen.trouble = seen.troubled_since < context_.now - 2 * kSecond ? own : Impasse{};
+    if (!impasse && own.obstacle != StateObstacle::slow_machine) impasse = own;
+  }
+  tell_operator(impasse);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,253 @@
+// Trouble touches only the sets that it is in, and says why.
+#include <numeric>
+
+#include "protocol/record/record_service.hpp"
+#include "sim/changing_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// Three zones of six machines, with two workers each. Machine m is in zone m % 3.
+class NamedSets : public Saved {
+ protected:
+  static constexpr std::size_t kFleet = 18;
+  static constexpr WorkerId kWorkers = 2 * kFleet;
+
+  NamedSets() : Saved(three_zones()) {}
+  static Fleet three_zones() {
+    Fleet fleet = with_witnesses(make_fleet(kFleet, kWorkers), {0, 1, 2, 3, 4});
+    for (MachineEntry& machine : fleet.machines) machine.zone = std::to_string(machine.id % 3);
+    fleet.settings.max_state_bytes = kLargest;
+    return fleet;
+  }
+  void SetUp() override {
+    Saved::SetUp();
+    for (WorkerId q = 0; q < kWorkers; ++q) saved.push_back(publish_and_wait(q, "first"));
+    rig.run_for(kSecond);
+  }
+  CopySet set_of(WorkerId q, std::size_t knower = 2) {
+    return rig.computers[knower].agent()->record().current().workers.find(q)->set;
+  }
+  Machines members_of(WorkerId q) {
+    const CopySet set = set_of(q);
+    return {set.members().begin(), set.members().end()};
+  }
+  // One whose set has no witness.
+  WorkerId a_plain_worker() {
+    WorkerId q = 5;
+    while (*members_of(q).begin() < 5) ++q;
+    return q;
+  }
+  static std::size_t zones_of(const Machines& machines) {
+    std::set<std::size_t> zones;
+    for (const std::size_t machine : machines) zones.insert(machine % 3);
+    return zones.size();
+  }
+  std::vector<State> snapshot(std::size_t asker) {
+    std::vector<WorkerId> all(kWorkers);
+    std::iota(all.begin(), all.end(), 0);
+    FetchProcess process(rig.computers[asker], all);
+    return drain(process);
+  }
+  void expect_sure(const State& state) {
+    EXPECT_FALSE(state.out_of_reach) << "w" << state.worker << ": " << name(state.obstacle);
+    EXPECT_EQ(state.stamp, saved[state.worker]) << "w" << state.worker;
+  }
+  void throttle(std::size_t machine, std::int64_t bytes_per_second) {
+    for (const Computer& other : rig.computers)
+      rig.network.path(other.station, rig.computers[machine].station).throttle = bytes_per_second;
+  }
+  Impasse impasse_of(WorkerId q) {
+    const std::vector<SavingTrouble> all =
+        ViewReader(*rig.computer_of(q).view(), nullptr).health(rig.computer_of(q).now()).saving;
+    const auto own = std::ranges::find(all, q, &SavingTrouble::worker);
+    return own != all.end() ? Impasse::of(own->obstacle, own->awaited) : Impasse{};
+  }
+
+  std::vector<Stamp> saved;
+};
+
+TEST_F(NamedSets, EveryFetchIsSureWhenAZoneIsLostAndSetsSpreadAgainWhenItReturns) {
+  for (WorkerId q = 0; q < kWorkers; ++q) ASSERT_EQ(zones_of(members_of(q)), 3);
+  for (std::size_t machine = 0; machine < kFleet; machine += 3) cut_power(machine);
+  for (const State& state : snapshot(5)) expect_sure(state);
+  rig.run_for(kSecond);
+  for (const State& state : snapshot(5)) EXPECT_EQ(state.copies, 3) << "w" << state.worker;
+  saved[1] = publish_and_wait(1, "second");
+
+  for (std::size_t machine = 0; machine < kFleet; machine += 3) boot(machine);
+  rig.run_for(6 * kSecond);
+  for (WorkerId q = 0; q < kWorkers; ++q) EXPECT_EQ(zones_of(members_of(q)), 3) << "w" << q;
+  for (const State& state : snapshot(0)) expect_sure(state);
+}
+
+TEST_F(NamedSets, ThreeThatDieTogetherCostOnlyTheirOwnWorkersAndAreNamed) {
+  const Machines dead = members_of(a_plain_worker());
+  for (const std::size_t machine : dead) cut_power(machine);
+  for (const State& state : snapshot(0)) {
+    if (members_of(state.worker) != dead) {
+      expect_sure(state);
+      continue;
+    }
+    EXPECT_EQ(state.obstacle, StateObstacle::set_out_of_reach);
+    EXPECT_EQ(Machines(state.awaited.begin(), state.awaited.end()), dead);
+  }
+}
+
+TEST_F(NamedSets, AWriteOffAnswersForOneMemberAlone) {
+  const WorkerId q = a_plain_worker();
+  const CopySet set = set_of(q);
+  for (const std::size_t machine : set.members()) cut_power(machine);
+  Fleet fleet = with_retirements(three_zones(), {set.places[2]}, 0);
+  fleet.machines[set.places[2]].written_off = true;
+  install(fleet);
+  rig.run_for(5 * kSecond);
+  const State state = fetch(0, q);
+  EXPECT_TRUE(state.out_of_reach) << "a saved version is denied";
+  EXPECT_EQ(state.awaited, (std::vector{set.places[0], set.places[1]}));
+}
+
+// No old member is in the new set, or hears of it. So only their seals tell them to doubt.
+TEST_F(NamedSets, MembersThatMissTheirReplacementVouchNoMore) {
+  const WorkerId q = a_plain_worker();
+  const Machines old = members_of(q);
+  const auto is_old = [&](std::size_t machine) { return old.contains(machine); };
+  WorkerId home = 0;
+  while (std::ranges::any_of(members_of(home), is_old)) ++home;
+  rig.workers[q].reset();
+  rig.computers[home].install(with_move(three_zones(), q, home));
+  const auto has_taken = [&](std::size_t machine) {
+    return rig.computers[machine].view()->set_mark(q).load().is_promised != 0;
+  };
+  ASSERT_TRUE(rig.run_until([&] { return std::ranges::all_of(members_of(home), has_taken); },
+                            5 * kSecond, 10 * kMicrosecond));
+  for (const std::size_t member : old) {
+    for (const Computer& other : rig.computers) {
+      if (!is_old(other.index())) rig.cut(rig.computers[member], other);
+    }
+  }
+  rig.computers[home].install(with_forced_move(three_zones(), q, home));
+  rig.workers[q] = std::make_unique<WorkerProcess>(rig.computers[home], q);
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[q]->try_open(); }, 5 * kSecond));
+  publish_and_wait(q, "on the new set");
+  ASSERT_TRUE(std::ranges::all_of(set_of(q, q).members(), is_old));
+  EXPECT_TRUE(fetch(q, q).out_of_reach) << "a saved version is denied";
+}
+
+TEST_F(NamedSets, OneThatStaysAwayAfterAPowerLossOfAllCostsOnlyItsOwnSets) {
+  constexpr MachineId kAway = 17;
+  for (std::size_t machine = 0; machine < kFleet; ++machine) cut_power(machine);
+  for (std::size_t machine = 0; machine < kAway; ++machine) boot(machine);
+  rig.run_for(8 * kSecond);
+  for (const State& state : snapshot(0)) {
+    EXPECT_EQ(state.stamp, saved[state.worker]);
+    EXPECT_EQ(state.awaited, std::vector<MachineId>(members_of(state.worker).count(kAway), kAway));
+  }
+}
+
+TEST_F(NamedSets, AWholeSetSavesAndIsSureWithNoWitnessAndABrokenOneSaysWhyNot) {
+  const WorkerId q = a_plain_worker();
+  const MachineId member = set_of(q).places[1];
+  for (std::size_t machine = 0; machine < 5; ++machine) cut_power(machine);
+  rig.run_for(3 * kSecond);
+  saved[q] = publish_and_wait(q, "second");
+  expect_sure(fetch(q, q));
+
+  cut_power(member);
+  publish(q, "third");
+  EXPECT_FALSE(is_copied_within(q, 6 * kSecond));
+  EXPECT_EQ(impasse_of(q).obstacle, StateObstacle::too_few_witnesses);
+  EXPECT_EQ(fetch(q, q).obstacle, StateObstacle::too_few_witnesses);
+}
+
+TEST_F(NamedSets, AFetchWaitsForNoMachineOutsideItsSet) {
+  const WorkerId q = a_plain_worker();
+  cut_power(q);
+  rig.run_for(4 * kSecond);
+  const Machines members = members_of(q);
+  for (std::size_t machine = 0; machine < kFleet; ++machine) {
+    if (machine != q && !members.contains(machine)) {
+      rig.computers[machine].kill_agent();
+      rig.computers[machine].disk.copies.replace(CopyFile::Image(50'000));
+      rig.computers[machine].disk.latency = 20 * kMillisecond;
+      ASSERT_TRUE(rig.computers[machine].start_agent());
+      rig.run_for(300 * kMillisecond);
+    }
+  }
+  const Time began_at = rig.timeline.now();
+  expect_sure(fetch(*members.begin(), q));
+  EXPECT_LT(rig.timeline.now() - began_at, 20 * kMillisecond);
+}
+
+TEST_F(NamedSets, ASlowMemberIsReplacedAndNamedAndUsedAgainOnceItIsQuick) {
+  const WorkerId q = a_plain_worker();
+  const MachineId slow = set_of(q).places[1];
+  throttle(slow, 20'000);
+  bool is_named = false;
+  for (int count = 0; count < 40; ++count, rig.run_for(kSecond)) {
+    publish(q, text_of(count, kLargest));
+    ASSERT_TRUE(is_copied_within(q, 3 * kSecond)) << count;
+    is_named |= impasse_of(q) == Impasse::of(StateObstacle::slow_machine, std::array{slow});
+  }
+  EXPECT_TRUE(is_named);
+  throttle(slow, 0);
+  EXPECT_TRUE(rig.run_until([&] { return members_of(q).contains(slow); }, 140 * kSecond, kSecond));
+}
+
+TEST_F(NamedSets, AMemberThatRestartsItsAgentKeepsItsPlace) {
+  const WorkerId q = a_plain_worker();
+  const CopySet before = set_of(q);
+  Computer& member = rig.computers[before.places[1]];
+  member.kill_agent();
+  ASSERT_TRUE(member.start_agent());
+  rig.run_for(5 * kSecond);
+  publish_and_wait(q, "second");
+  EXPECT_EQ(set_of(q), before);
+}
+
+// The three originals hear only each other, and two of them have clones.
+TEST_F(NamedSets, ASetThatClonesHaveReplacedSavesAndVouchesNoMore) {
+  const WorkerId q = a_plain_worker();
+  const CopySet old = set_of(q);
+  const std::array<std::size_t, 2> originals{old.places[0], old.places[1]};
+  for (const std::size_t original : originals)
+    rig.add_computer(static_cast<MachineId>(original), three_zones());
+  const auto cut_off = [&](std::size_t machine) {
+    for (const Computer& other : rig.computers) {
+      if (other.index() != machine && std::ranges::count(originals, other.index()) == 0)
+        rig.cut(rig.computers[machine], other);
+    }
+  };
+  std::ranges::for_each(originals, cut_off);
+  for (const std::size_t clone : {kFleet, kFleet + 1})
+    ASSERT_TRUE(rig.computers[clone].start_agent());
+  auto other = std::make_unique<WorkerProcess>(rig.computers[kFleet], q);
+  ASSERT_TRUE(rig.run_until([&] { return other->try_open(); }, 15 * kSecond));
+  rig.workers[q].swap(other);
+  publish_and_wait(q, "on the clone");
+  rig.workers[q].swap(other);
+
+  cut_off(old.places[2]);
+  rig.run_for(3 * kSecond);
+  publish(q, "on the original");
+  EXPECT_FALSE(is_copied_within(q, 5 * kSecond));
+  EXPECT_TRUE(fetch(originals[1], q).out_of_reach);
+}
+
+// Whoever is left must finish what a change began, at whichever step it ended.
+TEST_F(NamedSets, AChangeWhoseAgentDiesHalfwayStopsNoSave) {
+  const WorkerId q = a_plain_worker();
+  for (Time delay = 0; delay < 12 * kMillisecond; delay += 500 * kMicrosecond) {
+    Computer& member = rig.computers[set_of(q).places[1]];
+    member.ask_agent_to_stop();
+    rig.run_for(delay);
+    member.kill_agent();
+    ASSERT_TRUE(member.start_agent());
+    expect_sure(fetch(0, q));
+    saved[q] = publish_and_wait(q, "next");
+    rig.run_for(3 * kSecond);
+  }
+}
+
+}  // namespace
+}  // namespace hearsay::sim
