@@ -98,6 +98,22 @@ TEST_F(Overload, SendersOfTheLargestMessagesTakeTurns) {
   EXPECT_LE(load->total(&Metrics::messages_resent), 8);
 }
 
+// Shares are judged at the first moment when every sender has had a few, and not once they are
+// fair.
+TEST_F(Overload, SendersOfTheLargestMessagesHaveFairSharesFromTheStart) {
+  start(7, 7, {});
+  const Load::Flow flow{{1, 7}, {0, 1}, Settings().max_message_bytes};
+  std::array<std::uint64_t, 6> received{};
+  for (int step = 0; step < 10'000 && std::ranges::min(received) < 20; ++step) {
+    const Load::Result result = load->run({flow}, kMillisecond);
+    ASSERT_EQ(result.failed, 0);
+    for (std::size_t index = 0; index < received.size(); ++index)
+      received[index] += result.received_from[index + 1];
+  }
+  EXPECT_GE(std::ranges::min(received), 20);
+  EXPECT_LE(std::ranges::max(received), 2 * std::ranges::min(received));
+}
+
 TEST_F(Overload, ManySendersToAReaderThatKeepsUpNeitherResendNorSpill) {
   start(4, 32, {});
   const Load::Flow flow{{1, 32}, {0, 1}, 1000};

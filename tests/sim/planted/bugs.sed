@@ -81,7 +81,7 @@ s/^  gains_\.push_back\(gain\);/if (PLANTED("wall_clock_counts")) gain.overlap =
 s/^  tell_wall_lead\(\);/if (!PLANTED("stale_wall_clock")) &/
 
 # in protocol/channels/owed_rows.cpp
-s/merge\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored")) &\nfor (const auto\& one : residents_) if (PLANTED("owed_row_teaches_all")) merge(*one, run, row);/
+s/merge\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored") \&\& !PLANTED("owed_row_unmerged")) &\nfor (const auto\& one : residents_) if (PLANTED("owed_row_teaches_all")) merge(*one, run, row);/
 
 # in client/view_reader.cpp
 s/if \(entry\.is_excused\(\)/& || (PLANTED("minority_omits_unheard") \&\& !pulse.hears_most \&\& cause == Cause::machine_unheard)/

@@ -245,6 +245,8 @@ void Faults::ignore_outcomes() {
   program.ignore_outcomes(random_.spread(kSecond, 20 * kSecond));
 }
 
+void Faults::last_words() { any_program().say_last_words(); }
+
 void Faults::flood() {
   Program& sender = any_program();
   const WorkerId peer = any_program().worker();

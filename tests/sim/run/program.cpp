@@ -298,9 +298,20 @@ void Program::send_in_turn(WorkerId peer, std::size_t bytes, bool is_request) {
   }
 }
 
+void Program::say_last_words() {
+  if (last_words_for_ || !working()) return;
+  last_words_for_.emplace();
+  for (const WorkerEntry& peer : computer_.in_force().workers) {
+    last_words_for_->insert(peer.id);
+    send_one(peer.id);
+  }
+}
+
 bool Program::send(WorkerId peer, std::size_t bytes) {
+  if (last_words_for_ && last_words_for_->erase(peer) == 0) return true;
   const Bytes payload = some_noise(random_, bytes);
-  const bool expires = habits_.expiry_rarity != 0 && random_.one_in(habits_.expiry_rarity);
+  const bool expires =
+      last_words_for_ || (habits_.expiry_rarity != 0 && random_.one_in(habits_.expiry_rarity));
   const Time lifetime = expires ? random_.spread(100 * kMicrosecond, 5 * kSecond) : 0;
   const Result<MessageId> id = endpoint().try_send(
       peer, payload, computer_.now(), expires ? computer_.now() + lifetime : kEndOfTime);
@@ -315,6 +326,7 @@ bool Program::send(WorkerId peer, std::size_t bytes) {
 }
 
 void Program::send_to_several(std::size_t bytes) {
+  if (last_words_for_) return;
   const Bytes payload = some_noise(random_, bytes);
   std::vector<WorkerId> peers(random_.between(2, 4));
   for (WorkerId& peer : peers) peer = random_.pick(computer_.in_force().workers).id;

@@ -39,6 +39,9 @@ class Program {
   [[nodiscard]] std::uint64_t unread();
   void stop_reading(Time duration) { reads_from_ = timeline_.now() + duration; }
   void ignore_outcomes(Time duration) { outcomes_from_ = timeline_.now() + duration; }
+  // It sends each worker one more message, which soon expires. So no later one brings its
+  // knowledge.
+  void say_last_words();
   void flood(WorkerId peer, std::size_t count);
   void tick_fast(std::size_t count) { ticks_due_ += count; }
   void send_one(WorkerId peer) { replies_.push_back(peer); }
@@ -110,6 +113,7 @@ class Program {
   Time busy_until_ = 0;
   Time reads_from_ = 0;
   Time outcomes_from_ = 0;
+  std::optional<std::set<WorkerId>> last_words_for_;
   Time next_send_ = 0;
   Time close_by_ = 0;
   Time downtime_ = 0;

@@ -23,6 +23,7 @@ namespace hearsay::sim {
   X(stop_reading, 3)         \
   X(purge, 3)                \
   X(ignore_outcomes, 1)      \
+  X(last_words, 0)           \
   X(flood, 2)                \
   X(tick_fast, 1)            \
   X(kill_agent, 3)           \
