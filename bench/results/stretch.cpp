@@ -224,6 +224,11 @@ class Stretch {
     const std::uint64_t accepted = figures.counter("messages_accepted");
     const std::uint64_t hops = figures.counter("message_hops");
     out["knowledge_bytes_per_hop"] = ratio(figures.counter("knowledge_bytes"), hops);
+    if (const std::uint64_t exits = figures.counter("zone_exit_messages"); exits != 0) {
+      const std::uint64_t payloads = figures.counter("zone_exit_payload_bytes");
+      out["zone_exit_overhead_bytes"] =
+          ratio(std::max(figures.counter("zone_exit_bytes"), payloads) - payloads, exits);
+    }
     out["exact_share"] = ratio(figures.counter("messages_exact"), accepted);
     out["hops_per_message"] = ratio(hops, accepted);
     out["frames_per_machine_s"] = ratio(figures.counter("frames_sent"), machine_seconds);

@@ -79,6 +79,11 @@ class Job {
         rise(&Metrics::bytes_sent) / hops, 100 * rise(&Metrics::messages_exact) / messages,
         rig_.computers[0].view()->header->event_resolution.load() / kMillisecond, cpu_us / messages,
         result.refused, result.failed, rise(&Metrics::messages_resent));
+    if (const double exits = rise(&Metrics::zone_exit_messages); exits != 0) {
+      fmt::print(
+          "  bytes beyond the payload for each message that leaves its zone {:.0f}\n",
+          (rise(&Metrics::zone_exit_bytes) - rise(&Metrics::zone_exit_payload_bytes)) / exits);
+    }
     if (!savings_.empty()) {
       std::ranges::sort(savings_);
       fmt::print("  saving a version: p50 {:.1f} p99 {:.1f} ms; {:.1f} versions a sync\n",

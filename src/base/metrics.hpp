@@ -28,6 +28,9 @@
   X(frames_sent, true, "Frames written to links")                                                  \
   X(frames_received, true, "Frames read from links")                                               \
   X(bytes_sent, true, "Bytes written to links, before encryption")                                 \
+  X(zone_exit_bytes, true, "The part of bytes_sent that went to another zone")                     \
+  X(zone_exit_messages, true, "Those of messages_sent whose receiver is in another zone")          \
+  X(zone_exit_payload_bytes, true, "The payloads of those messages")                               \
   X(segments_relayed, true, "Segments passed on for other machines")                               \
   X(segments_dropped, true, "Segments dropped for want of a route or of room")                     \
   X(segments_resent, true, "Segments that a session took for lost, and sent again")                \

@@ -143,12 +143,16 @@ TEST_F(Results, DivideCpuAndBytesOverAllHosts) {
     host.hosts[0].windows[0] = {.seconds = 1, .agents = 0.002, .workers = 0.003};
   }
   hosts_[0].hosts[0].windows[0].figures.counters = {{"knowledge_bytes", 900}, {"frames_sent", 50}};
-  hosts_[1].hosts[0].windows[0].figures.counters = {{"message_hops", 3}};
+  hosts_[1].hosts[0].windows[0].figures.counters = {{"message_hops", 3},
+                                                    {"zone_exit_bytes", 700},
+                                                    {"zone_exit_messages", 2},
+                                                    {"zone_exit_payload_bytes", 400}};
   const Summary summary = merged();
   EXPECT_EQ(summary["cpu_us_per_message"], 10);
   EXPECT_EQ(summary["agent_cpu_us_per_message"], 4);
   EXPECT_EQ(summary["knowledge_bytes_per_hop"], 300);
   EXPECT_EQ(summary["frames_per_machine_s"], 25);
+  EXPECT_EQ(summary["zone_exit_overhead_bytes"], 150);
 }
 
 TEST_F(Results, CallBooksThatDisagreeAViolation) {

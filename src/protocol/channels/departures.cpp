@@ -142,6 +142,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
   const Envelope* last = &kBeforeFirst;
   std::uint64_t count = 0;
   std::size_t knowledge_bytes = 0;
+  std::size_t payload_bytes = 0;
   put_record(lane.out, Record::run, [&] {
     run.put(lane.out);
     const std::size_t header_end = lane.out.size();
@@ -160,6 +161,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
       outbox.copy_payload(*message, lane.out);
       last = &message->envelope;
       ++count;
+      payload_bytes += envelope.length;
       channel.flight_bytes += message->letter();
       if (!run.resent || was_refused) outbox.date_departure(channel.cursor);
       channel.cursor = message->next;
@@ -179,6 +181,10 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
   channel.state.left = std::max(channel.state.left, last->mark);
   outbox.commit(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;
+  if (!run.resent && context_.topology.is_in_another_zone(session.peer)) {
+    context_.metrics.zone_exit_messages += count;
+    context_.metrics.zone_exit_payload_bytes += payload_bytes;
+  }
   if (receiver != sender.id) nominations_.note_sent(sender, session.peer, *last);
   return true;
 }

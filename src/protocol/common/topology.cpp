@@ -78,8 +78,10 @@ void group_by_zone(const Fleet& fleet, Layout& layout) {
 
 Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning) {
   std::vector<MachineId> live;
+  const MachineEntry* own_entry = fleet.machine(self);
   for (const MachineEntry& machine : fleet.machines) {
     if (!machine.retired) live.push_back(machine.id);
+    elsewhere_[machine.id] = own_entry != nullptr && machine.zone != own_entry->zone;
   }
   if (live.empty()) return;
   for (const std::size_t most : {tuning.largest_mesh, tuning.largest_square, tuning.largest_cube}) {

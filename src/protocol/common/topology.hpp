@@ -3,6 +3,8 @@
 // its lines.
 #pragma once
 
+#include <bitset>
+
 #include "fleet/fleet.hpp"
 #include "protocol/tuning/network.hpp"
 
@@ -22,8 +24,10 @@ class Topology {
   [[nodiscard]] std::size_t nominal_links() const { return nominal_links_; }
   // The dimension that a link to this machine runs along, or `kMaxDimensions` if none.
   [[nodiscard]] unsigned dimension_of(MachineId machine) const;
+  [[nodiscard]] bool is_in_another_zone(MachineId machine) const { return elsewhere_[machine]; }
 
  private:
+  std::bitset<kMaxMachines> elsewhere_;
   unsigned dimensions_ = 1;
   std::size_t nominal_links_ = 0;
   std::vector<MachineId> neighbours_;  // In order of id.

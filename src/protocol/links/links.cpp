@@ -77,14 +77,10 @@ void Links::reap() {
   if (!std::exchange(changed_, false)) return;
   std::vector<Link*> current;
   std::ranges::copy_if(by_machine_, std::back_inserter(current), [](Link* link) { return link; });
-  const auto zone_of = [&](MachineId machine) {
-    const MachineEntry* entry = context_.fleet.machine(machine);
-    return entry != nullptr ? std::string_view(entry->zone) : std::string_view();
-  };
   along_ = {};
   for (Link* link : current) {
     link->dimension = context_.topology.dimension_of(link->peer);
-    link->leaves_zone = zone_of(link->peer) != zone_of(context_.self);
+    link->leaves_zone = context_.topology.is_in_another_zone(link->peer);
   }
   std::ranges::stable_sort(current, {}, &Link::dimension);
   for (std::size_t place = 0; place < current.size(); ++place) {
@@ -113,6 +109,7 @@ void Links::write(Link& link, Bytes bytes) {
   if (bytes.empty()) return;
   context_.host.write(link.id, bytes);
   context_.metrics.bytes_sent += bytes.size();
+  if (link.leaves_zone) context_.metrics.zone_exit_bytes += bytes.size();
 }
 
 void Links::write(Link& link, Buffer& queue, std::size_t count) {
