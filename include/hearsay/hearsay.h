@@ -177,6 +177,8 @@ hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
 /* A worker that has moved opens only once its old machine has evicted it. This flag states that the
  * old machine is off. If it is not, the worker can be open on both, and read out of order. */
 enum { HEARSAY_TAKE_OVER = 1 };
+/* Fails back what an earlier incarnation left unread, which this one would otherwise take over. */
+enum { HEARSAY_FRESH_QUEUE = 2 };
 /* `hearsay_worker_open_with_news`, with a sum of such flags. */
 hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
                                             hearsay_confirm confirm, int64_t timeout_ns,
@@ -231,7 +233,11 @@ hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outco
 hearsay_code hearsay_worker_dismiss(hearsay_worker* worker, hearsay_outcome outcome);
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker);
 void hearsay_worker_dismiss_lost_outcomes(hearsay_worker* worker);
+/* `Drain::last_on_machine`, and `Drain::for_successor`. */
 void hearsay_worker_stop_receiving(hearsay_worker* worker);
+void hearsay_worker_stop_for_successor(hearsay_worker* worker);
+hearsay_code hearsay_worker_set_queue_grace(hearsay_worker* worker, int64_t grace_ns);
+hearsay_code hearsay_worker_left_unsettled(hearsay_worker* worker, const hearsay_outcomes** ranges);
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns);
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest);
 hearsay_stats hearsay_worker_stats(hearsay_worker* worker);

@@ -60,6 +60,7 @@ struct Outcome {
   MessageId first;
   MessageId last;
   Fate fate = Fate::unknown;
+  friend bool operator==(const Outcome&, const Outcome&) = default;
 };
 
 /// How many messages may be unsettled, and which of them one `confirm` covers.
@@ -77,6 +78,12 @@ enum Interest : std::uint8_t {
   kFlush = 8,     ///< A `Stepwise::flush_first` that timed out can now finish.
 };
 
+/// Where messages wait while a worker drains.
+enum class Drain : std::uint8_t {
+  last_on_machine,  ///< At their senders, for `delivery_timeout`. Use it before a move or a reboot.
+  for_successor,    ///< In the queue, for the next incarnation on this machine.
+};
+
 struct WorkerOptions {
   std::filesystem::path fleet;  ///< The fleet file, its `run_dir`, or a machine's folder in that.
   std::string name;
@@ -88,6 +95,8 @@ struct WorkerOptions {
   /// A worker that has moved opens only once its old machine has evicted it. This states that the
   /// old machine is off. If it is not, the worker can be open on both, and read out of order.
   bool take_over = false;
+  /// Fails back what an earlier incarnation left unread, which this one would otherwise take over.
+  bool fresh_queue = false;
 };
 
 struct SendOptions {
@@ -222,9 +231,19 @@ class Worker : public Queries {
   /// `dismiss`, for that word. It stays true for this incarnation.
   virtual void dismiss_lost_outcomes() = 0;
 
-  /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold
-  /// them for the next incarnation, and fail them as `not_delivered` after `delivery_timeout`.
-  virtual void stop_receiving() = 0;
+  /// From now on `receive` gives only the messages that are already queued. After a drain that is
+  /// `last_on_machine`, the queue is not kept.
+  virtual void stop_receiving(Drain drain) = 0;
+  void stop_receiving() { stop_receiving(Drain::last_on_machine); }
+  /// Once this incarnation has begun to close or has crashed, its queue waits so long for a
+  /// successor on this machine, and goes on taking messages. The default is the fleet's
+  /// `queue_grace`. Fails with `invalid_argument` beyond 0 to `kLongestQueueGrace`.
+  [[nodiscard]] virtual Result<> set_queue_grace(Duration grace) = 0;
+  static constexpr Duration kLongestQueueGrace = std::chrono::hours(24);
+  /// What the last incarnation that received anything on this machine left unsettled, as one
+  /// `unknown` range for each sender. None is delivered again. A range ends with the last message
+  /// that was received, and may also cover some that were dropped, or settled out of turn.
+  [[nodiscard]] virtual std::vector<Outcome> left_unsettled() const = 0;
   /// Waits until every message sent before the call has an outcome. Fails with `timed_out`,
   /// with `outcomes_unread` if too many failures are unread for the rest to come, or
   /// with `undelivered` if a message of this incarnation has failed, unless a flush had already
@@ -232,8 +251,8 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<> flush(Deadline deadline) = 0;
   /// Wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes`
   /// then has every range not yet reported, with `unknown` for messages still under way. It may
-  /// pass the deadline to collect outcomes that its agent has. Unread messages fail back to their
-  /// senders.
+  /// pass the deadline to collect outcomes that its agent has. Unread messages wait for a
+  /// successor.
   ///
   /// It confirms nothing. It first gives other threads up to a second, within the deadline, to
   /// settle their messages. Any that are left are `unknown`, and it then fails with `unsettled`,

@@ -91,9 +91,10 @@ class AsyncWorker(BaseWorker):
         timeout: float | None = 10,
         news_about: NewsAbout = (),
         take_over: bool = False,
+        fresh_queue: bool = False,
     ) -> None:
         super().__init__(confirm)
-        self._options = opener(fleet, name, confirm, news_about, take_over), timeout
+        self._options = opener(fleet, name, confirm, news_about, take_over, fresh_queue), timeout
         self._opening = asyncio.Lock()
         self._has_opened = False
         self._fetching = asyncio.Semaphore(MOST_FETCHES)

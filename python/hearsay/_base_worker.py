@@ -52,15 +52,20 @@ def packed(news_about: NewsAbout) -> bytes:
 
 
 def opener(
-    fleet: Path, name: str, confirm: Confirm, news_about: NewsAbout, take_over: bool
+    fleet: Path,
+    name: str,
+    confirm: Confirm,
+    news_about: NewsAbout,
+    take_over: bool,
+    fresh_queue: bool,
 ) -> Callable[[], object]:
     """One attempt to open the worker, which does not wait for an agent to start."""
-    # Text such as "false" must not pass for the statement that a machine is off.
-    if not isinstance(take_over, bool):
-        raise TypeError("take_over takes True or False")
+    # Text such as "false" must not pass for the statement that a machine is off, or drop a backlog.
+    if not isinstance(take_over, bool) or not isinstance(fresh_queue, bool):
+        raise TypeError("each of fresh_queue and take_over takes True or False")
     mode = list(Confirm).index(Confirm(confirm))
     options = os.fsencode(fleet), os.fsencode(name), mode, packed(news_about), news_about is True
-    return lambda: _native.open_worker(*options, take_over)
+    return lambda: _native.open_worker(*options, take_over, fresh_queue)
 
 
 class Closure:
@@ -221,10 +226,23 @@ class BaseWorker(Queries):
         """
         _native.dismiss(self._handle, outcome)
 
-    def stop_receiving(self) -> None:
-        """Takes no more messages into the queue, so that the rest can be drained."""
+    def stop_receiving(self, *, for_successor: bool = False) -> None:
+        """From now on, receives give only the messages that are already queued.
+
+        Later ones wait at their senders, or with `for_successor` in the queue.
+        """
         if not self._is_ending:
-            _native.stop_receiving(self._handle)
+            (_native.stop_for_successor if for_successor else _native.stop_receiving)(self._handle)
+
+    def set_queue_grace(self, seconds: float) -> None:
+        """How long the queue waits for a successor on this machine, once this incarnation ends."""
+        if not seconds >= 0:
+            raise InvalidArgument("a queue's grace can be 0 to 24 hours")
+        _native.set_queue_grace(self._live, seconds)
+
+    def left_unsettled(self) -> list[Outcome]:
+        """The ranges that the last incarnation to receive anything here left unsettled."""
+        return _native.left_unsettled(self._handle)
 
     def stats(self) -> Stats:
         """Counts of messages, queue depths and memory."""

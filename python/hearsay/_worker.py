@@ -59,9 +59,14 @@ class Worker(BaseWorker, BlockingQueries):
         timeout: float | None = 10,
         news_about: NewsAbout = (),
         take_over: bool = False,
+        fresh_queue: bool = False,
     ) -> None:
         super().__init__(confirm)
-        self._adopt(open_patiently(opener(fleet, name, confirm, news_about, take_over), timeout))
+        self._adopt(
+            open_patiently(
+                opener(fleet, name, confirm, news_about, take_over, fresh_queue), timeout
+            )
+        )
         self._interest: int = Interest.MESSAGES
         self._waiters = Interests()
 

@@ -70,7 +70,7 @@ PyObject* finished(hearsay_code code) {
 }
 
 PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm,
-                      const Payload& news_about, bool all, bool take_over) {
+                      const Payload& news_about, bool all, bool take_over, bool fresh_queue) {
   // `confirm` is a place in the order of `hearsay.Confirm`.
   static_assert(HEARSAY_CONFIRM_ONE_AT_A_TIME == 0 && HEARSAY_CONFIRM_MANUAL == 1 &&
                 HEARSAY_CONFIRM_INDIVIDUAL == 2);
@@ -82,9 +82,10 @@ PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm
   names.push_back(nullptr);
   hearsay_worker* worker = nullptr;
   const auto code = without_gil([&] {
-    return hearsay_worker_open_with_flags(fleet, name, static_cast<hearsay_confirm>(confirm), 0,
-                                          all ? nullptr : names.data(), names.size() - 1,
-                                          take_over ? HEARSAY_TAKE_OVER : 0, &worker);
+    return hearsay_worker_open_with_flags(
+        fleet, name, static_cast<hearsay_confirm>(confirm), 0, all ? nullptr : names.data(),
+        names.size() - 1,
+        (take_over ? HEARSAY_TAKE_OVER : 0) | (fresh_queue ? HEARSAY_FRESH_QUEUE : 0), &worker);
   });
   return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
 }
@@ -135,6 +136,10 @@ PyObject* wait_for_message(hearsay_worker* worker, Time timeout) {
 
 PyObject* busy_for(hearsay_worker* worker, Time span) {
   return result(hearsay_worker_busy_for(worker, span.ns));
+}
+
+PyObject* set_queue_grace(hearsay_worker* worker, Time grace) {
+  return result(hearsay_worker_set_queue_grace(worker, grace.ns));
 }
 
 PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout) {
@@ -278,6 +283,9 @@ PyMethodDef functions[] = {
     exported<kPlain<hearsay_worker_earlier_outcomes_lost>>("outcomes_lost"),
     exported<kPlain<hearsay_worker_dismiss_lost_outcomes>>("dismiss_lost_outcomes"),
     exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
+    exported<kPlain<hearsay_worker_stop_for_successor>>("stop_for_successor"),
+    exported<set_queue_grace>("set_queue_grace"),
+    exported<kAsk<hearsay_worker_left_unsettled>>("left_unsettled"),
     exported<busy_for>("busy_for"),
     exported<flush_first>("flush_first"),
     exported<kPlain<hearsay_worker_begin_close>>("begin_close"),

@@ -36,7 +36,7 @@ hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
     if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
     if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_INDIVIDUAL)
       return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
-    if ((flags & ~unsigned{HEARSAY_TAKE_OVER}) != 0)
+    if ((flags & ~(unsigned{HEARSAY_TAKE_OVER} | HEARSAY_FRESH_QUEUE)) != 0)
       return fail(Errc::invalid_argument, "flags has a bit that this version does not know");
     const std::span names(news_about, news_about == nullptr ? 0 : count);
     if (std::ranges::count(names, nullptr) != 0)
@@ -47,7 +47,8 @@ hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
                                 .timeout = timeout(timeout_ns),
                                 .news_about = {names.begin(), names.end()},
                                 .news_about_all = news_about == nullptr,
-                                .take_over = (flags & HEARSAY_TAKE_OVER) != 0};
+                                .take_over = (flags & HEARSAY_TAKE_OVER) != 0,
+                                .fresh_queue = (flags & HEARSAY_FRESH_QUEUE) != 0};
     return hand_over(open_in_role(options, Role::receives_too), worker);
   });
 }
@@ -196,6 +197,23 @@ void hearsay_worker_dismiss_lost_outcomes(hearsay_worker* worker) {
 }
 
 void hearsay_worker_stop_receiving(hearsay_worker* worker) { object(worker)->stop_receiving(); }
+
+void hearsay_worker_stop_for_successor(hearsay_worker* worker) {
+  object(worker)->stop_receiving(Drain::for_successor);
+}
+
+hearsay_code hearsay_worker_set_queue_grace(hearsay_worker* worker, int64_t grace_ns) {
+  return guard([&] { return object(worker)->set_queue_grace(Duration(grace_ns)); });
+}
+
+hearsay_code hearsay_worker_left_unsettled(hearsay_worker* worker,
+                                           const hearsay_outcomes** ranges) {
+  return guard([&] {
+    Answer memory;
+    std::vector<Outcome>& left = memory.keep(object(worker)->left_unsettled());
+    *ranges = memory.release(hearsay_outcomes{Answer::convert_in_place(left, kToC), left.size()});
+  });
+}
 
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns) {
   return guard([&] { return object(worker)->flush(deadline(timeout_ns)); });

@@ -18,6 +18,8 @@ struct Options {
   StreamLimits limits;
   std::vector<std::string> news_about;
   bool news = false;
+  bool fresh_queue = false;
+  std::optional<Duration> queue_grace;
   bool raw = false;
   bool json = false;
 };
@@ -107,9 +109,16 @@ Exit run(const Options& options) {
                                    .name = options.name,
                                    .confirm = Confirm::manual,
                                    .news_about = options.news_about,
-                                   .news_about_all = options.news},
+                                   .news_about_all = options.news,
+                                   .fresh_queue = options.fresh_queue},
                                   Role::receives_too, options.limits.timeout);
+  if (options.queue_grace) must(worker->set_queue_grace(*options.queue_grace));
   own_outcomes(*worker);
+  for (const Outcome& left : worker->left_unsettled()) {
+    names.learn(left.last.sender);
+    warn(fmt::format("an earlier reader left unsettled what {} sent up to message {}",
+                     names.worker(left.last.sender), left.last.number));
+  }
   Unwritten unwritten(*worker);
   const Exit code = stream(options.limits, [&](Deadline deadline) {
     auto message = unless_timed_out(worker->receive(Deadline{}));
@@ -138,13 +147,17 @@ void add_receive(CLI::App& app) {
       ->required();
   command.add_flag("--news", options.news, "Name the third parties that each sender knew more of");
   add_list_option(command, "--news-about", options.news_about, "The same, for these alone");
+  command.add_flag("--fresh-queue", options.fresh_queue,
+                   "Fail back what an earlier reader left unread");
+  add_duration_option(command, "--queue-grace", options.queue_grace,
+                      "How long unread messages wait for the next reader");
   add_limit_options(command, options.limits);
   add_json_flag(command, options.json);
   command.add_flag("--raw", options.raw, "Write the payloads alone, byte for byte")
       ->excludes("--json");
   command.footer(
-      "A message is confirmed once it is written. Those unread at exit fail back to their "
-      "senders.\n\nExample:\n  hearsay receive --as w1 --count 1");
+      "A message is confirmed once it is written. Those unread at exit wait for the next "
+      "reader.\n\nExample:\n  hearsay receive --as w1 --count 1");
 }
 
 }  // namespace hearsay::cli

@@ -18,6 +18,7 @@ struct Applicant {
   NewsSubjects news_subjects;
   Role role;
   bool takes_over;
+  bool fresh_queue;
 };
 
 // `home` knows every name in the options.
@@ -29,8 +30,8 @@ Applicant identify(const LocalAgent& home, const WorkerOptions& options, Role ro
     const WorkerId subject = home.names->worker(name)->id;
     subjects[subject / kBlockCells] |= bit_of(subject);
   }
-  return {entry.id, "worker " + options.name, home.view.site(), home.names, subjects,
-          role,     options.take_over};
+  return {entry.id, "worker " + options.name, home.view.site(),   home.names, subjects,
+          role,     options.take_over,        options.fresh_queue};
 }
 
 tl::unexpected<Error> explain_hold(View view, const Applicant& applicant, MachineId holder) {
@@ -113,8 +114,8 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
   MailboxHeader& header = *seat.mailbox.header;
   // It counts only for this move, and while this process has the lock.
   header.takes_over.store(applicant.takes_over ? seat.permit->load().moves : 0);
-  const std::uint64_t request =
-      Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects, applicant.role);
+  const std::uint64_t request = Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects,
+                                                  applicant.role, applicant.fresh_queue);
   seat.agent_bell.ring();
   // However short the timeout, an agent that is running gets the time to answer. A signal ends
   // that extra time, so that a caller who polls in order to handle signals can do so.

@@ -57,11 +57,17 @@ void SeatedWorker::dismiss_lost_outcomes() {
   endpoint_.ledger().failures().dismiss_lost();
 }
 
-void SeatedWorker::stop_receiving() {
+void SeatedWorker::stop_receiving(Drain drain) {
   std::ignore = while_open([&](Call&) -> Result<> {
-    endpoint_.stop_receiving();
+    endpoint_.stop_receiving(drain);
+    // Wakes the threads that wait for a message.
+    enter_stage(stage_);
     return {};
   });
+}
+
+Result<> SeatedWorker::set_queue_grace(Duration grace) {
+  return while_open([&](Call&) { return endpoint_.set_queue_grace(grace); });
 }
 
 Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadline) {

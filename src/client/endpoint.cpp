@@ -9,9 +9,6 @@
 namespace hearsay {
 namespace {
 
-// A drain waits no longer for an agent that shows no life.
-constexpr Time kAgentGone = 2 * kSecond;
-
 // The last incarnation may have died in the middle of writing a register.
 const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
   mailbox.header->worker_redo.finish(
@@ -26,9 +23,11 @@ Result<> not_received() {
 }  // namespace
 
 std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now, const NewsSubjects& news_subjects,
-                                Role role) {
+                                Role role, bool fresh_queue) {
+  mailbox.header->fresh_queue.store(fresh_queue ? 1 : 0);
   mailbox.header->only_sends.store(role == Role::only_sends ? 1 : 0);
-  mailbox.header->news_subjects = news_subjects;
+  if (std::exchange(mailbox.header->news_subjects, news_subjects) != news_subjects)
+    mailbox.header->subjects_changed_at = now + kMillisecond;
   mailbox.header->wants_names.store(news_subjects != NewsSubjects{} ? 1 : 0);
   mailbox.header->life.store(now);
   mailbox.header->busy_until.store(0);
@@ -53,6 +52,9 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
   mailbox_.header->inbox_head.store(head_);
   mailbox_.header->inbox_taken.store(head_);
   mailbox_.header->inbox_read.store(head_);
+  mailbox_.header->queue_grace.store(0);
+  if (permit_.queue.phase != QueuePhase::read) letters_to_pass_ = 0;
+  list_left_unsettled();
   tick(now);
 }
 
@@ -231,7 +233,8 @@ bool Endpoint::has_message() {
   if (head_ >= tail_) {
     tail_ = mailbox_.header->inbox.read([](const InboxState& state) { return state.tail; });
   }
-  return head_ < tail_ && !is_gap_log_full(mailbox_);
+  return head_ < tail_ && (letters_to_pass_ == UINT64_MAX || !is_next_for_successor()) &&
+         !is_gap_log_full(mailbox_);
 }
 
 void Endpoint::note_heard(WorkerId sender) {
@@ -296,6 +299,15 @@ void Endpoint::note_reading(const Letterhead& letter) {
     const Column& sender = view_.column(letter.sender);
     contact.read_earlier.store(before, sender.standings.copy(), sender.lasting.copy());
   }
+  // With nothing unsettled, `confirmed` moves up to this letter, so that a successor can tell which
+  // were in hand. All that it passes must have been logged as gaps.
+  const Mark confirmed = contact.confirmed.live();
+  if (const Mark previous{letter.mark.incarnation, letter.mark.number - 1};
+      previous > confirmed && (before.reader != incarnation() || confirmed == before.mark)) {
+    if (before.reader >= permit_.binding)
+      log_rejection(mailbox_, letter.sender, confirmed, before.mark);
+    contact.confirmed.store(previous);
+  }
   unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},
                    letter.mark);
   contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal});
@@ -347,6 +359,12 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
     last_payload_ =
         take_news_entries(last_payload_, letter.mark.incarnation, news_entries_, news.entries_cut);
     news.entries = news_entries_;
+  }
+  if (permit_.binding != incarnation() &&
+      letter.arrived_at <= mailbox_.header->subjects_changed_at) {
+    news.entries = {};
+    news.entries_cut =
+        news.verdict != News::Verdict::nothing_newer && mailbox_.header->wants_names.load() != 0;
   }
   news.entries_cut |= take_entries_dropped(mailbox_);
   const bool may_have_expired =
@@ -417,31 +435,15 @@ void Endpoint::release_settled(WorkerId sender) {
   ring_reasons_ |= kRingForRest;
 }
 
-void Endpoint::stop_receiving() {
-  mailbox_.header->stopping.store(incarnation());
-  ring_reasons_ |= kRingForSends;
-}
-
-bool Endpoint::drained() const {
-  if (mailbox_.header->stopping.load(std::memory_order_relaxed) != incarnation()) return false;
-  // Without an agent nothing arrives, or comes back from the disk. That then fails back.
-  if (const Pulse pulse = view_.header->pulse.load();
-      pulse.state == AgentState::stopped || life_ - pulse.beat >= kAgentGone)
-    return head_ >= mailbox_.header->inbox.load().tail;
-  // The agent queues nothing after it has seen the stop, so this order makes the count final.
-  if (mailbox_.header->stop_seen.load() != incarnation()) return false;
-  return mailbox_.header->inbox.load().letters <= permit_.letters_start + letters_passed_;
-}
-
 std::optional<Bytes> Endpoint::payload_in_hand() const {
   return last_received_ ? std::optional(last_payload_) : std::nullopt;
 }
 
 void Endpoint::begin_close() {
   ledger_.begin_close();
-  stop_receiving();
-  // Nothing more will be read. Saying so now fails the unread back to their senders, so that two
-  // workers that close at once do not wait for each other.
+  ring_reasons_ |= kRingForSends;
+  // Nothing more will be read. Saying so now starts the queue's grace, so that two workers that
+  // close at once do not wait for each other for ever.
   mailbox_.header->done_reading.store(incarnation());
 }
 

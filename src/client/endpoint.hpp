@@ -21,7 +21,8 @@ class Endpoint final : public Asker {
   // `request` and ring the agent's bell. Wait (kWakeControl) until the permit names that request.
   // Then construct the endpoint.
   static std::uint64_t request(const Mailbox& mailbox, Time now,
-                               const NewsSubjects& news_subjects = {}, Role role = {});
+                               const NewsSubjects& news_subjects = {}, Role role = {},
+                               bool fresh_queue = false);
   Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Confirm confirm, Time now,
            SpareMemory spare = {});
 
@@ -89,7 +90,9 @@ class Endpoint final : public Asker {
   Result<Stamp> publish(Bytes state, Time now);
   [[nodiscard]] const StateWriter& state() const { return state_; }
   Result<> busy_for(Duration span, Time now);
-  void stop_receiving();
+  void stop_receiving(Drain drain = Drain::last_on_machine);
+  Result<> set_queue_grace(Duration grace);
+  [[nodiscard]] const std::vector<Outcome>& left_unsettled() const { return left_unsettled_; }
   // Stopped, and no message is or will be waiting.
   [[nodiscard]] bool drained() const;
   // Counts refusals that were passed on to the program.
@@ -128,6 +131,8 @@ class Endpoint final : public Asker {
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
                            std::uint16_t copy, Spare spare);
   void pass_letter();
+  void list_left_unsettled();
+  bool is_next_for_successor();
   // Above every event and version so far.
   [[nodiscard]] std::uint64_t next_free_number() const;
   Stamp begin_event(std::uint64_t number, Time now);
@@ -171,8 +176,11 @@ class Endpoint final : public Asker {
   std::uint64_t prefetched_ = 0;
   std::uint64_t freed_when_rung_ = head_;
   std::uint64_t tail_;
-  std::uint64_t letters_passed_ = 0;  // Handed over or skipped.
-  std::optional<WorkerId> heard_;     // Marked by `take_ring`, whose fence it shares.
+  std::uint64_t letters_passed_ = 0;            // Handed over or skipped.
+  std::optional<WorkerId> heard_;               // Marked by `take_ring`, whose fence it shares.
+  std::uint64_t letters_to_pass_ = UINT64_MAX;  // The rest are for a successor.
+  Time stopped_at_ = kEndOfTime;  // So are those that arrived later, since drops shorten the queue.
+  std::vector<Outcome> left_unsettled_;
   std::optional<MessageId> last_received_;
   WorkerId last_sender_ = 0;
   Bytes last_payload_;

@@ -49,7 +49,11 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   std::vector<Outcome> outcomes() override;
   Result<> dismiss(const Outcome& outcome) override;
   void dismiss_lost_outcomes() override;
-  void stop_receiving() override;
+  void stop_receiving(Drain drain) override;
+  Result<> set_queue_grace(Duration grace) override;
+  [[nodiscard]] std::vector<Outcome> left_unsettled() const override {
+    return endpoint_.left_unsettled();
+  }
   Result<> flush(Deadline deadline) override;
   Result<> flush_first(std::uint64_t count, Deadline deadline) override;
   void begin_close() override;

@@ -23,9 +23,9 @@ inline std::size_t free_gap_places(const Mailbox& mailbox) {
   return mailbox.gaps.size() - std::min<std::uint64_t>(used, mailbox.gaps.size());
 }
 
-// No letter may be taken while it is, since each needs a place for the gap before it and one for
-// its rejection. The agent makes room.
-inline bool is_gap_log_full(const Mailbox& mailbox) { return free_gap_places(mailbox) < 2; }
+// No letter may be taken while it is, since each may need three places: for the gap before it, for
+// what an earlier reader left unsettled, and for its own rejection. The agent makes room.
+inline bool is_gap_log_full(const Mailbox& mailbox) { return free_gap_places(mailbox) < 3; }
 
 // Whether entries of `news` went with dropped letters since the last call.
 inline bool take_entries_dropped(const Mailbox& mailbox) {

@@ -20,6 +20,7 @@ struct Settings {
   // Unset: chosen from the fleet's size.
   std::optional<Duration> event_resolution;
   Duration delivery_timeout = std::chrono::seconds(5);
+  std::optional<Duration> queue_grace;  // Unset: `delivery_timeout`.
   Duration silence_threshold = std::chrono::seconds(1);
   std::uint64_t max_message_bytes = 1 << 20;
   std::uint64_t max_state_bytes = 64 << 10;

@@ -64,6 +64,12 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.delivery_timeout, parse_duration(text), 1ms, 24h);
      },
      get<&Settings::delivery_timeout>},
+    {"queue_grace",
+     "How long unread messages wait for their receiver's successor; unset, delivery_timeout", true,
+     [](Settings& settings, std::string_view text) {
+       return assign(settings.queue_grace, parse_duration(text), 0s, 24h);
+     },
+     get<&Settings::queue_grace>},
     {"silence_threshold", "How long a worker may show no life before it counts as silent", true,
      [](Settings& settings, std::string_view text) {
        return assign(settings.silence_threshold, parse_duration(text), 100ms, 24h);

@@ -12,8 +12,8 @@
 
 namespace hearsay {
 
-// Names one queue of one incarnation of a receiver. Drawn from the same numbers as incarnations.
-// A message is bound to one when it leaves, and any other refuses it.
+// Names one queue of a receiver, which may outlive its reader. Drawn from the same numbers as
+// incarnations. A message is bound to one when it leaves, and any other refuses it.
 using Binding = std::uint64_t;
 
 inline constexpr std::uint16_t kOutcomeRuns = 8;
@@ -180,7 +180,8 @@ struct RowBlock {
 struct IdGroup {
   Latch<RowBlock> row;  // Agent. Lows rise in place; a change of highs switches copies.
   std::array<std::atomic<ContactSlot>, kBlockCells> slots;  // Agent.
-  std::array<Register<Stamp>, kBlockCells> learnt;          // Worker: from its queries.
+  std::array<Register<Stamp>, kBlockCells>
+      learnt;  // Worker: from its queries. See also `row_frozen`.
   std::array<Register<Mark>, kBlockCells>
       reported;  // Worker: outcomes up to here were read or logged.
   std::array<Register<Hold>, kBlockCells> holds;  // Worker.

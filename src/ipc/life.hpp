@@ -29,6 +29,7 @@ enum class Phase : std::uint8_t { never_started, running, closed, crashed, lost 
 
 struct Life {
   Incarnation incarnation = 0;
+  // Of its queue, so lower if that was taken over. If `lost`, it may name a later incarnation.
   Binding binding = 0;
   Time alive_at = 0;
   Time machine_heard_at = 0;  // When the report was written.
@@ -43,7 +44,12 @@ struct Life {
   std::uint32_t restarts = 0;
   MachineId machine = 0;
   Phase phase = Phase::never_started;
+  bool awaits_successor = false;  // Its queue takes messages meanwhile.
 
+  // Orders the reports on one worker.
+  [[nodiscard]] std::pair<Incarnation, bool> progress() const {
+    return {std::max(incarnation, binding), phase == Phase::closed || phase == Phase::crashed};
+  }
   [[nodiscard]] bool shows_life(Time as_of, Time threshold) const {
     return phase == Phase::running && as_of - alive_at < threshold;
   }

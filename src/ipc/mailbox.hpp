@@ -131,8 +131,8 @@ inline constexpr std::uint32_t kRingForRest = 2;
 // The worker has freed a quarter of its inbox, or all of it.
 inline constexpr std::uint32_t kRingForRoom = 4;
 
-// An incarnation that only sends has stopped receiving from its start, so the messages that wait
-// for its worker go on waiting.
+// An incarnation that only sends reads nothing, so the messages that wait for its worker go on
+// waiting.
 enum class Role : std::uint8_t { receives_too, only_sends };
 
 struct MailboxHeader {
@@ -155,6 +155,8 @@ struct MailboxHeader {
   std::atomic<std::uint8_t> wants_names;      // Whether any bit of `news_subjects` is set.
   std::atomic<std::uint8_t> awaits_outcomes;  // The agent clears it when it tells other machines.
   std::atomic<std::uint8_t> only_sends;       // Stored before `request`: see `Role`.
+  std::atomic<std::uint8_t> fresh_queue;      // Likewise.
+  std::atomic<Time> queue_grace;              // One more than its own, or 0 for the fleet's.
   // The `Permit::moves` of a held worker, if its process states that the old machine is off.
   std::atomic<std::uint32_t> takes_over;
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
@@ -169,6 +171,8 @@ struct MailboxHeader {
   std::atomic<Time> spilled_since;  // No letter behind the inbox arrived before this.
   alignas(64) std::atomic<std::uint64_t> releases;  // Rises after tickets are cleared.
   std::atomic<Incarnation> stop_seen;
+  // The last incarnation after whose end the row went on rising. All that it knew is in `learnt`.
+  std::atomic<Incarnation> row_frozen;
   std::atomic<std::uint32_t> send_limit;     // The worker takes no send block from here on.
   std::atomic<std::uint32_t> send_reserved;  // From here on, it must allocate them itself.
   // The send blocks that the plan allowed when this mailbox was made. Its ring of submissions has
@@ -203,6 +207,7 @@ struct MailboxHeader {
 
   StateHeader state;
   NewsSubjects news_subjects;  // Worker, before it raises `request`.
+  Time subjects_changed_at;    // Worker: letters that arrived by then may name other subjects.
   FailureLog failures;         // Worker.
   Drops drops;
   Latch<NumberJumps> jumps;  // Agent, before the permit that makes one.
@@ -263,13 +268,18 @@ class Mailbox {
         rarities(contacts, kContactSlots, sizeof(SendRecord) + sizeof(ArrivalRecord),
                  !geometry.is_compact()),
         groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots * kContactBytes)),
-        tables(base + bytes(geometry, kMaxWorkers), 2 * OutcomePages::kBytes) {}
+        tables(base + tables_offset(geometry), 2 * OutcomePages::kBytes) {}
 
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
     return memory(geometry, columns, kContactSlots);
   }
-  // What is allocated of it, with so many contacts.
+  // On a page, so that the tables can give all of theirs back.
+  static constexpr std::size_t tables_offset(const Geometry& geometry) {
+    constexpr std::size_t kPage = OutcomePages::kPageBytes;
+    return (bytes(geometry, kMaxWorkers) + kPage - 1) / kPage * kPage;
+  }
+  // What is allocated of the file, with so many contacts.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t columns,
                                       std::size_t contact_count) {
     return contacts_offset(geometry) + contact_count * kContactBytes +

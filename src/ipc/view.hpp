@@ -81,7 +81,10 @@ struct LifeRecord {
   std::uint32_t restarts = 0;
   MachineId machine = 0;
   Phase phase = Phase::never_started;
+  bool awaits_successor = false;
   Time last_end_at = kLongAgo;  // When this machine last heard that an incarnation had ended.
+
+  [[nodiscard]] bool takes_messages() const { return phase == Phase::running || awaits_successor; }
 };
 
 struct Column {
@@ -105,12 +108,25 @@ struct ColumnGroup {
   std::array<std::atomic<SetMark>, kBlockCells> set_marks;
 };
 
+// A queue is `kept` from the end of one reader until the next, or until its grace has run out.
+enum class QueuePhase : std::uint8_t { ended, read, kept };
+
+struct QueueRecord {
+  Time left_at = 0;  // These two are set when it is kept.
+  Time grace = 0;
+  Time idle_since = 0;  // When the last reader left that was not idle.
+  QueuePhase phase = QueuePhase::ended;
+  bool had_letters = false;       // When its last reader started.
+  std::uint8_t idle_readers = 0;  // In a row: they found letters, and took none.
+};
+
 // The agent's record of a worker of this machine.
 struct Permit {
   std::uint64_t request = 0;  // The `MailboxHeader::request` that this answers.
   Incarnation incarnation = 0;
-  Binding binding = 0;        // Also the highest number that the worker has drawn.
+  Binding binding = 0;        // Of its queue: the number of that queue's first reader.
   Binding first_binding = 0;  // The mailbox remembers nothing from before this.
+  QueueRecord queue = {};
   std::uint64_t inbox_start = 0;
   std::uint64_t letters_start = 0;
   std::uint32_t restarts = 0;
@@ -437,7 +453,8 @@ class View {
             .unread = vitals(worker).unread.load(),
             .restarts = record.restarts,
             .machine = record.machine,
-            .phase = record.phase};
+            .phase = record.phase,
+            .awaits_successor = record.awaits_successor};
   }
 
   // Null unless the worker has a mailbox on this machine.

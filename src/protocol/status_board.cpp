@@ -28,6 +28,12 @@ void list_machines(StatusBoard& board, const Context& context, const Network& ne
   }
 }
 
+// Those of the sender's earlier incarnations cannot be counted.
+std::uint64_t queued_and_unsettled(const SendState& state) {
+  const bool one_incarnation = state.accepted.incarnation == state.settled.incarnation;
+  return state.accepted.number - (one_incarnation ? state.settled.number : 0);
+}
+
 void list_stuck(StatusBoard& board, const StuckChannel& channel) {
   board.stuck.push(channel);
   StuckTotal& total = board.stuck_totals.items[static_cast<std::size_t>(channel.obstacle)];
@@ -40,13 +46,16 @@ void list_stuck(StatusBoard& board, const StuckChannel& channel) {
 
 // Lists each once, whether the agent has trouble with it, the worker itself refuses sends on it,
 // or both.
-void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& context) {
+void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& context,
+                         const Roster& roster) {
   const RefusedChannels& refused = sender.mailbox.header->refused;
   const Time refused_since = sender.permit().phase == Phase::running ? refused.since() : 0;
   const auto list = [&](WorkerId receiver, Obstacle obstacle, Time since) {
+    const Channel& channel = sender.outbox.channel(receiver);
+    const bool is_kept = obstacle == Obstacle::receiver_not_running;
     list_stuck(board, {sender.id, receiver, obstacle,
                        Duration(context.now - std::clamp<Time>(since, 0, context.now)),
-                       sender.outbox.channel(receiver).count});
+                       channel.count + (is_kept ? queued_and_unsettled(channel.state) : 0)});
   };
   for (std::size_t index = 0; refused_since != 0 && index < context.columns; ++index) {
     const auto receiver = static_cast<WorkerId>(index);
@@ -55,8 +64,15 @@ void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& co
   }
   for (const WorkerId receiver : sender.outbox.listed()) {
     const Channel& channel = sender.outbox.channel(receiver);
-    if (channel.stuck_since == 0) continue;
     const bool is_refused = refused_since != 0 && refused.has(receiver);
+    if (channel.stuck_since == 0) {
+      // Its messages wait in a kept queue.
+      const LifeRecord& life = roster.life(receiver);
+      if (!is_refused && channel.open() && life.phase != Phase::running && life.awaits_successor)
+        list(receiver, Obstacle::receiver_not_running,
+             std::max(life.last_end_at, context.started_at));
+      continue;
+    }
     list(receiver, is_refused || channel.record_full ? Obstacle::outcomes_unread : channel.obstacle,
          channel.stuck_since);
   }
@@ -67,9 +83,7 @@ void list_fed_backlogs(StatusBoard& board, Resident& sender, const View& view) {
     const SendState& state = sender.outbox.channel(receiver).state;
     if (state.accepted <= state.settled || view.health(receiver).peek().backlog.senders == 0)
       continue;
-    const bool one_incarnation = state.accepted.incarnation == state.settled.incarnation;
-    board.fed_backlogs.push({sender.id, receiver,
-                             state.accepted.number - (one_incarnation ? state.settled.number : 0)});
+    board.fed_backlogs.push({sender.id, receiver, queued_and_unsettled(state)});
   }
 }
 
@@ -85,11 +99,11 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
     list_machines(board, context, network, exchange.roster);
     for (const auto& resident : exchange.residents) {
       if (!resident->permit().hosted) continue;
-      const bool running = resident->permit().phase == Phase::running;
+      const bool has_queue = resident->has_queue();
       board.queues.push(
           {.worker = resident->id,
-           .unread = running ? resident->inbox.unread() : 0,
-           .oldest_unread = Duration(running ? resident->inbox.oldest_age() : 0),
+           .unread = has_queue ? resident->inbox.unread() : 0,
+           .oldest_unread = Duration(has_queue ? resident->inbox.oldest_age() : 0),
            .spilled_bytes = resident->inbox.spilled_bytes(),
            .send_buffer_bytes = resident->outbox.bytes(),
            .refusals = resident->mailbox.header->refusals.load(std::memory_order_relaxed),
@@ -102,7 +116,7 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
     board.fed_backlogs.count = board.version.count = 0;
     for (const char letter : std::string_view(version())) board.version.push(letter);
     for (const auto& resident : exchange.residents) {
-      list_stuck_channels(board, *resident, context);
+      list_stuck_channels(board, *resident, context, exchange.roster);
       list_fed_backlogs(board, *resident, context.view);
     }
   });

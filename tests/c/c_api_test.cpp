@@ -70,6 +70,39 @@ class CApi : public testing::Test {
   hearsay_message message{};
 };
 
+TEST_F(CApi, AQueuePassesToASuccessorUnlessThatWantsAFreshOne) {
+  EXPECT_EQ(hearsay_worker_set_queue_grace(w1, -1), HEARSAY_INVALID_ARGUMENT);
+  ASSERT_OK(hearsay_worker_set_queue_grace(w1, kPatience));
+  pass_from_w0_to_w1();
+  hearsay_worker_stop_for_successor(w1);
+  for (const char* text : {"2", "3"})
+    ASSERT_OK(hearsay_worker_send(w0, 1, text, 1, kPatience, nullptr));
+  ASSERT_TRUE(eventually([&] { return hearsay_worker_stats(w1).unread == 2; }));
+  EXPECT_EQ(hearsay_worker_receive(w1, kPatience, &message), HEARSAY_EMPTY);
+  hearsay_worker_destroy(std::exchange(w1, nullptr));
+
+  ASSERT_OK(open("w1", HEARSAY_CONFIRM_ONE_AT_A_TIME, &w1));
+  ASSERT_OK(hearsay_worker_set_queue_grace(w1, kPatience));
+  const hearsay_outcomes* ranges = nullptr;
+  ASSERT_OK(hearsay_worker_left_unsettled(w1, &ranges));
+  ASSERT_EQ(ranges->count, 1);
+  EXPECT_EQ(ranges->items[0].last.number, sent.number);
+  hearsay_free(ranges);
+  ASSERT_OK(hearsay_worker_receive(w1, kPatience, &message));
+  ASSERT_OK(hearsay_worker_confirm(w1, message.id));
+  hearsay_worker_destroy(std::exchange(w1, nullptr));
+
+  ASSERT_OK(hearsay_worker_open_with_flags(file.c_str(), "w1", HEARSAY_CONFIRM_MANUAL, kPatience,
+                                           nullptr, 0, HEARSAY_FRESH_QUEUE, &w1));
+  EXPECT_EQ(hearsay_worker_flush(w0, kPatience), HEARSAY_UNDELIVERED);
+  ASSERT_OK(hearsay_worker_outcomes(w0, &ranges));
+  ASSERT_EQ(ranges->count, 3);
+  EXPECT_EQ(ranges->items[0].fate, HEARSAY_UNKNOWN);
+  EXPECT_EQ(ranges->items[1].fate, HEARSAY_DELIVERED);
+  EXPECT_EQ(ranges->items[2].fate, HEARSAY_NOT_DELIVERED);
+  hearsay_free(ranges);
+}
+
 TEST_F(CApi, StateIsHeldPublishedAndFetched) {
   hearsay_queries* queries = hearsay_worker_queries(w1);
   const hearsay_state* state = nullptr;

@@ -119,6 +119,7 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::rejection_spares_others) continue;
     if (static_cast<Rule>(rule) == Rule::expiry_keeps_taking_sends) continue;
     if (static_cast<Rule>(rule) == Rule::failure_waits_its_time) continue;
+    if (static_cast<Rule>(rule) == Rule::backlog_is_kept) continue;
     if (static_cast<Rule>(rule) == Rule::failure_is_told_again) continue;
     // These need only workers to have been hurt for longer, as in `Freshness`.
     if (static_cast<Rule>(rule) == Rule::rows_keep_up) continue;
@@ -653,6 +654,19 @@ TEST_F(Checker, AMessageFailsBeforeItsTimeThoughItsReceiverRunsOn) {
   expect_violations({});
   circumstances.delivery_timeout = 200 * kMillisecond;
   expect_violations({Rule::failure_waits_its_time});
+}
+
+// B is away from 3 s to 5 s.
+TEST_F(Checker, AMessageFailsBackThoughASuccessorCameInTime) {
+  c.insert(c.begin() + 48, {Sent{at(4500), kB, 1}, Told{kB, {30, 1}, {30, 1}, kNotDelivered},
+                            Flushed{static_cast<Word>(Errc::undelivered)}});
+  circumstances.sound = 5 * kSecond;
+  circumstances.delivery_timeout = 1500 * kMillisecond;
+  expect_violations({});
+  circumstances.delivery_timeout = 5 * kSecond;
+  expect_violations({Rule::backlog_is_kept});
+  b1.emplace_back(GivingUpQueue{at(2900)});
+  expect_violations({});
 }
 
 TEST_F(Checker, PresenceNamesAnOlderIncarnationThanAStampDoes) {

@@ -35,6 +35,24 @@ def test_json_has_string_incarnations_and_hex_for_binary_payloads(shell):
     assert (binary["number"], binary["payload_hex"]) == (2, "ff00")
 
 
+def test_what_one_reader_leaves_unread_waits_for_the_next_unless_that_wants_a_fresh_queue(shell):
+    shell.boot("--machines 2")
+    grace = f"--queue-grace {PATIENCE}s"
+    first = shell.listener("w1", f"--count 1 {grace}")
+    sender = shell.start("send --as w0 --to w1 --json", stdin=subprocess.PIPE)
+    with sender.stdin:
+        sender.stdin.write(b"a\nb\nc\n")
+    assert first.finish() == 0
+    eventually(lambda: "with 2 messages: w1 is not running" in shell.run("why w0 -m m0", None))
+    assert shell.run(f"receive --as w1 --count 1 {grace}").strip() == "w0: b"
+    shell.listener("w1", "--fresh-queue")
+    assert sender.finish() != 0
+    assert json.loads(sender.text())["outcomes"] == [
+        {"first": 1, "last": 2, "fate": "delivered"},
+        {"first": 3, "last": 3, "fate": "not_delivered"},
+    ]
+
+
 def test_the_largest_message_arrives_byte_for_byte_and_a_larger_is_refused(shell):
     shell.boot("--machines 2")
     payload = os.urandom(1 << 20)

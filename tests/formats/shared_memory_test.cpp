@@ -34,8 +34,9 @@ std::string describe_mailbox() {
             AT(submitted), AT(stamp), AT(wants_names), AT(awaits_outcomes), AT(news_subjects),
             AT(inbox_head), AT(letters_taken), AT(inbox_taken), AT(inbox_read), AT(inbox),
             AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
-            AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
-            AT(heard), AT(learnt), AT(state), AT(settled), AT(failures));
+            AT(row_frozen), AT(subjects_changed_at), AT(only_sends), AT(fresh_queue),
+            AT(queue_grace), AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until),
+            AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled), AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count),
             AT(sent_at), AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
@@ -88,8 +89,11 @@ std::string describe_view() {
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
             AT(state), AT(hears_most), AT(hears_any));
-  STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
-            AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
+  STRUCTURE(QueueRecord, AT(left_at), AT(grace), AT(idle_since), AT(phase), AT(had_letters),
+            AT(idle_readers));
+  STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(queue),
+            AT(inbox_start), AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted),
+            AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),
             AT(keepers), AT(set_marks));
@@ -99,8 +103,8 @@ std::string describe_view() {
   STRUCTURE(Lead, AT(best), AT(learnt_at), AT(winners));
   STRUCTURE(Column, AT(standings), AT(life), AT(lasting));
   STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
-  STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
-            AT(phase), AT(last_end_at));
+  STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(awaits_successor), AT(machine_epoch),
+            AT(restarts), AT(machine), AT(phase), AT(last_end_at));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
   STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers), AT(lost_reader),

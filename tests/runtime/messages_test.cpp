@@ -137,6 +137,7 @@ TEST_P(Messages, ReceivedButUnconfirmedAreUnknownWhenTheReceiverDies) {
   take(*c);
   EXPECT_EQ(code_of(c->confirm(ids[2])), Errc::invalid_argument);
   must(c->confirm(ids[0]));
+  must(c->set_queue_grace(100ms));
   c.reset();
   EXPECT_EQ(code_of(b->flush(patiently())), Errc::undelivered);
   EXPECT_EQ(outcomes_of(*b),

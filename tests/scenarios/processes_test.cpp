@@ -25,7 +25,7 @@ class Processes : public Scenario {
 // iceoryx 2193
 TEST_F(Processes, KillsAtRandomInstantsHurtNobodyElseAndLeakNothing) {
   constexpr WorkerId kVictim = 7;
-  // A mailbox takes one more page at its first rejection, which would count as a leak.
+  // A mailbox takes a page while word of a rejection is under way, which would count as a leak.
   start({.plan = {.machines = 1, .workers = 8},
          .load = {.rate = sized(5000.0, 1000),
                   .large_one_in = 50,

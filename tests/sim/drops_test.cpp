@@ -341,7 +341,7 @@ TEST_F(LargeInbox, AReaderWaitsForItsAgentRatherThanForgetGaps) {
   rig.computers[0].pause_agent(true);
   rig.run_for(kSecond);
   const std::size_t read = read_all().size();
-  EXPECT_EQ(read, GapLog::kCapacity - 1);
+  EXPECT_EQ(read, GapLog::kCapacity - 2);
   rig.computers[0].pause_agent(false);
   EXPECT_EQ(read + read_all().size(), kPairs);
   ASSERT_TRUE(settles(kSender, 2 * kPairs, 20 * kSecond));

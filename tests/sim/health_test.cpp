@@ -341,9 +341,13 @@ TEST_F(HealthOfAFleet, ABacklogHasItsAgeTrendAndFeeders) {
   EXPECT_TRUE(rig.run_until([&] { return health().backlogs.empty(); }, kSecond));
 }
 
-TEST_F(HealthOfAFleet, ASuccessorsBacklogHasNoneOfTheOldMessages) {
+TEST_F(HealthOfAFleet, ASuccessorsBacklogHasTheOldMessagesOnlyIfTheirQueueWasKept) {
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(rig.send(1, 0, {}));
+  rig.run_for(2 * kSecond);
+  crash_and_restart(0);
   rig.run_for(kSecond);
+  EXPECT_EQ(health().backlogs.at(0).feeders.at(0).unread, 100U);
+  ASSERT_TRUE(rig.endpoint(0).set_queue_grace({}));
   crash_and_restart(0);
   rig.run_for(kSecond);
   EXPECT_TRUE(health().backlogs.empty());

@@ -278,6 +278,38 @@ TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatStartsAgainAtItsOl
   EXPECT_EQ(received_within(3 * kSecond), std::vector<std::string>{"third"});
 }
 
+// The receiver's old home is cut off, knows only of the sender's move, and has kept the queue.
+TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneIntoTheKeptQueueOfAReceiverThatWasTakenOver) {
+  const Fleet together = with_move(first_file(), 0, 1);
+  install(together);
+  ASSERT_TRUE(opens_on(0, 1));
+  const auto send_from = [&](std::size_t machine, std::string_view text) {
+    ASSERT_TRUE(rig.endpoint(0).try_send(1, as_bytes(text), rig.computers[machine].now()));
+    rig.workers[0]->ring_if_needed();
+  };
+  send_from(1, "first");
+  EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"first"});
+  ASSERT_TRUE(rig.endpoint(1).set_queue_grace(std::chrono::minutes(1)));
+  rig.workers[1].reset();
+  const Fleet apart = with_move(together, 0, 2);
+  install(apart);
+  ASSERT_TRUE(rig.run_until([&] { return rig.endpoint(0).evicted(); }, 5 * kSecond));
+  rig.run_for(kSecond);
+  rig.computers[1].kill_agent();
+  send_from(1, "second");  // Its process was paused in that call.
+  isolate(1);
+  give(with_forced_move(apart, 1, 3), {0, 2, 3, 4});
+  ASSERT_TRUE(opens_on(0, 2));
+  ASSERT_TRUE(opens_on(1, 3));
+  rig.run_for(2 * kSecond);
+  send_from(2, "third");
+  EXPECT_EQ(received_within(3 * kSecond), std::vector<std::string>{"third"});
+  rig.workers[1].reset();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  ASSERT_TRUE(opens_on(1, 1));
+  EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{});
+}
+
 TEST_F(Moved, MessagesWaitForItThoughTheirAgentMissedItsEnd) {
   rig.computers[0].kill_agent();
   rig.workers[1].reset();

@@ -393,6 +393,7 @@ TEST_F(Grounds, AMessageIsHeardThoughItsAgentDiesBeforeItsNextReport) {
 TEST_F(Grounds, AnEventIsNewsThoughALaterVersionHasBeenSaved) {
   boot([](Settings& settings) { settings.event_resolution = Duration(100 * kMillisecond); });
   rig->endpoint(3).stop_receiving();
+  ASSERT_TRUE(rig->endpoint(2).set_queue_grace({}));
   rig->workers[2].reset();
   rig->run_for(200 * kMillisecond);
   for (const WorkerId receiver : {2, 3}) ASSERT_TRUE(rig->send(0, receiver, as_bytes("x")));
@@ -407,6 +408,7 @@ TEST_F(Grounds, AnEventIsNewsThoughALaterVersionHasBeenSaved) {
 TEST_F(Grounds, AnEventIsNewsThoughTheOneBeforeItLeftInTheSameMillisecond) {
   boot([](Settings& settings) { settings.event_resolution = Duration(0); });
   rig->endpoint(3).stop_receiving();
+  ASSERT_TRUE(rig->endpoint(2).set_queue_grace({}));
   rig->workers[2].reset();
   rig->run_for(200 * kMillisecond);
   ASSERT_TRUE(rig->send(0, 2, as_bytes("x")));

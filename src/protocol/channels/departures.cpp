@@ -101,7 +101,8 @@ void Departures::send_row(Session& session, Resident& sender, WorkerId receiver,
   if (run.knowledge == Knowledge::machine_row) lane.require_machine_row();
 }
 
-bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver, bool& tallied) {
+bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver, Phase its_phase,
+                          bool& tallied) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   const Waiting* message = &outbox.message(channel.cursor);
@@ -185,7 +186,8 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
     context_.metrics.zone_exit_messages += count;
     context_.metrics.zone_exit_payload_bytes += payload_bytes;
   }
-  if (receiver != sender.id) nominations_.note_sent(sender, session.peer, *last);
+  if (receiver != sender.id && its_phase == Phase::running)
+    nominations_.note_sent(sender, session.peer, *last);
   return true;
 }
 

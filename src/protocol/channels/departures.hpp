@@ -29,7 +29,8 @@ class Departures {
   static RoomRequest request_of(const Outbox& outbox, const Channel& channel);
   // Sends some messages from the channel's cursor, unless their lane has no room. Clears `tallied`
   // if the run cannot be.
-  bool send_run(Session& session, Resident& sender, WorkerId receiver, bool& tallied);
+  bool send_run(Session& session, Resident& sender, WorkerId receiver, Phase its_phase,
+                bool& tallied);
   // Sends the sender's row with no message. The small lane must have room.
   void send_row(Session& session, Resident& sender, WorkerId receiver, Binding binding);
 

@@ -19,11 +19,13 @@ bool answer_once(Session& session, const ChannelStatus& status) {
   return true;
 }
 
-// Whether this incarnation has accepted nothing of the channel. An older mark may not show all that
-// its worker has read, since that may have run elsewhere meanwhile, unknown to this machine.
+// Whether the present reader has had nothing of the channel, and will have nothing. An older mark
+// may not show all that its worker has read, since that may have run elsewhere meanwhile, unknown
+// to this machine.
 bool lacks_mark(const Resident* receiver, const RunHeader& run) {
   return receiver != nullptr && receiver->reception(run.binding) == Reception::open &&
-         receiver->mailbox.contact(run.name.sender).accepted.load().binding < run.binding;
+         receiver->inbox.unread_from(run.name.sender) == 0 &&
+         receiver->is_past(receiver->mailbox.contact(run.name.sender).read.load());
 }
 
 }  // namespace
@@ -50,6 +52,15 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
       status.reception = Reception::stopping;
     return status;
   }
+  // What an earlier reader of the queue left unsettled is a gap. Its successor logs that before it
+  // records a reading of its own, so this load comes before that of the drops.
+  Mark unsettled;
+  if (status.reception != Reception::ended &&
+      (!receiver->is_reading() || binding != receiver->permit().incarnation)) {
+    if (const Reading reading = contact.read.load();
+        receiver->is_past(reading) && reading.reader >= binding)
+      unsettled = std::min(reading.mark, accepted.mark);
+  }
   status.confirmed = std::min(contact.confirmed.load(), accepted.mark);
   // After `confirmed`, so that it covers every gap below that.
   if (receiver->mailbox.header->drops.any.load() != 0)
@@ -58,6 +69,7 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
       std::max(status.dropped, receiver->sweeper.expired_through(name.sender, accepted.mark));
   if (status.reception == Reception::ended)
     status.read = std::min(contact.read.load().mark, accepted.mark);
+  status.dropped = std::max(status.dropped, unsettled > status.confirmed ? unsettled : Mark{});
   return status;
 }
 
@@ -289,6 +301,7 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   const auto is_party = [&](std::size_t column) {
     return column == run.name.sender || column == receiver.id;
   };
+  if (receiver.permit().phase != Phase::running) receiver.row.freeze(receiver.permit().incarnation);
   std::size_t count = 0;
   if (row != nullptr) {
     const Raised& raised = receiver.row.merge(*row);
@@ -444,7 +457,7 @@ void Inbound::poll(Resident& resident) {
     if (resident.awaits_status[sender]) owe_status(resident, sender);
   }
   senders_.clear();
-  resident.is_reading() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
+  resident.has_queue() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
   const auto round_trip = [this](WorkerId sender) {
     const MachineId machine = roster_.life(sender).machine;
     return roster_.is_reachable(machine) ? std::optional(2 * roster_.transit(machine))

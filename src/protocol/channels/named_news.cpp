@@ -20,7 +20,7 @@ std::uint64_t perhaps_ahead(const Row& theirs, const Row& ours, std::size_t bloc
 void NamedNews::compare(const Resident& receiver, WorkerId sender, const Row* row,
                         std::span<const Cell> cells) {
   const NewsSubjects& wanted = receiver.mailbox.header->news_subjects;
-  const Row& ours = receiver.row.row();
+  const Row& ours = receiver.row.latest();
   const auto consider = [&](std::size_t column, Stamp after) {
     const auto worker = static_cast<WorkerId>(column);
     const Stamp before = ours.get(worker);
@@ -47,7 +47,7 @@ void NamedNews::add_unnamed(const Resident& receiver, WorkerId sender) {
   std::vector<News::Entry> unnamed;
   is_cut_ = !receiver.inbox.read_staged(letter, body);
   if (!is_cut_) take_news_entries(body, letter.mark.incarnation, unnamed, is_cut_);
-  const Row& ours = receiver.row.row();
+  const Row& ours = receiver.row.latest();
   for (const News::Entry& entry : unnamed) {
     if (entry.worker >= ours.blocks() * kBlockCells || entry.worker == sender) continue;
     // The merge may not have got this far.

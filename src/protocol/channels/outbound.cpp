@@ -17,7 +17,7 @@ MachineId Outbound::machine_of(const Channel& channel, WorkerId receiver) const 
 std::optional<Obstacle> Outbound::obstacle(const Channel& channel, WorkerId receiver) const {
   if (!roster_.is_reachable(machine_of(channel, receiver))) return Obstacle::receiver_unreachable;
   const LifeRecord& life = roster_.life(receiver);
-  if (life.phase != Phase::running) return Obstacle::receiver_not_running;
+  if (!life.takes_messages()) return Obstacle::receiver_not_running;
   if (life.binding > channel.state.binding) {
     return channel.bound() ? std::optional(Obstacle::receiver_not_running) : std::nullopt;
   }
@@ -106,7 +106,8 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
     hold(*sender, name.receiver);
     return false;
   }
-  if (const LifeRecord& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
+  const LifeRecord& life = roster_.life(name.receiver);
+  if (life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
     channel.note_start();
     channel.start_afresh();
@@ -121,7 +122,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
   bool tallied =
       !channel.bound() && session.peer != context_.self && work.tallied.size() < kMostTallied;
   const std::uint64_t first = sender->outbox.message(channel.cursor).envelope.mark.number;
-  if (!departures_.send_run(session, *sender, name.receiver, tallied)) return true;
+  if (!departures_.send_run(session, *sender, name.receiver, life.phase, tallied)) return true;
   if (tallied) {
     channel.tallied = work.serial = work.serial % 0xffff + 1;
     work.tallied.push_back(

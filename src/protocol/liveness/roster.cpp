@@ -136,13 +136,10 @@ void Roster::publish(WorkerId worker, const Life& life) {
   LifeRecord& record = lives_[worker];
   const bool has_ended = record.phase == Phase::running &&
                          (life.incarnation != record.incarnation || life.phase != Phase::running);
-  record = {life.incarnation,
-            life.binding,
-            life.machine_epoch,
-            life.restarts,
-            life.machine,
-            life.phase,
-            has_ended ? context_.now : record.last_end_at};
+  record = {life.incarnation,      life.binding,
+            life.machine_epoch,    life.restarts,
+            life.machine,          life.phase,
+            life.awaits_successor, has_ended ? context_.now : record.last_end_at};
   context_.view.column(worker).life.store(lives_[worker]);
   briefs_[worker].machine = life.machine;
   note_epoch(record);
@@ -179,7 +176,7 @@ void Roster::judge(WorkerId worker, Time as_of) {
 
 bool Roster::update(WorkerId worker, Life report) {
   const Life known = context_.view.life(worker);
-  const bool is_current = report.binding >= known.binding;
+  const bool is_current = report.progress() >= known.progress();
   report.heard_after = std::max(report.heard_after, known.heard_after);
   if (!is_current) {
     // Its machine has rebooted, and does not remember it. Or it has moved there, and the last one
@@ -205,17 +202,19 @@ bool Roster::update(WorkerId worker, Life report) {
     report.heard_after = latest.heard_after;
     report.heard_before = latest.heard_before;
     report.unread = report.restarts = 0;
+    report.awaits_successor = false;
     if (report.phase == Phase::running) report.phase = Phase::lost;
     // Only a claim may have told of its last incarnation, for which no agent will ever speak.
     const Incarnation held = context_.view.lead(worker).peek().best.incarnation;
-    if (entry != nullptr && entry->machine == latest.machine && held > known.binding &&
+    if (entry != nullptr && entry->machine == latest.machine && held > known.progress().first &&
         held < (std::uint64_t{entry->moves} << kMovesShift | latest.machine_epoch)) {
       report.binding = held;
       report.phase = Phase::lost;
     }
     publish(worker, report);
   } else if (report.incarnation == known.incarnation) {
-    if (report.binding != known.binding) ++version_;
+    if (report.phase != known.phase || report.awaits_successor != known.awaits_successor)
+      ++version_;
     report.alive_at =
         report.incarnation == 0 ? known.alive_at : std::max(report.alive_at, known.alive_at);
     publish(worker, report);

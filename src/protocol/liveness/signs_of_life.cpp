@@ -67,7 +67,9 @@ bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
     if (worker < context_.columns) lasting = context_.view.column(worker).lasting.peek();
     if (life.phase != Phase::never_started) {
       life.incarnation = roll.step(life.machine_epoch);
-      life.binding = life.incarnation + roll.varint();
+      const std::uint64_t queue = roll.varint();
+      life.binding = life.incarnation - (queue >> 1);
+      life.awaits_successor = (queue & 1) != 0;
       life.restarts = roll.below<std::uint32_t>(kCountLimit);
       take_lasting(roll, life.incarnation, lasting);
     }

@@ -21,10 +21,12 @@ std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settl
                contact.accepted.load().mark);
   const Mark confirmed = contact.confirmed.load();
   const Reading reading = contact.read.load();
-  const Mark read = has_ended ? reading.mark : receiver.inbox.handed_over(sender);
+  const Mark read =
+      has_ended || !receiver.is_reading() ? reading.mark : receiver.inbox.handed_over(sender);
   std::vector<FateRange> gaps = receiver.gaps.after(sender, settled, kMostRuns / 2);
   const bool is_all = gaps.size() < kMostRuns / 2;
-  const Mark unlogged = contact.drops.unlogged.load();
+  // What was left unsettled may span messages that were dropped, and those keep their fate.
+  Mark unknown_through = contact.drops.unlogged.load();
   std::erase_if(gaps, [&](const FateRange& gap) { return gap.after >= read; });
   for (FateRange& gap : gaps) gap.through = std::min(gap.through, read);
   if (is_all && dropped > read) gaps.push_back({read, dropped, sender, Fate::not_delivered});
@@ -35,21 +37,27 @@ std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settl
   };
   // Returns whether all of them have a fate.
   const auto add_handed_over = [&](Mark last) {
-    add(std::min(unlogged, last), Fate::unknown);
+    add(std::min(unknown_through, last), Fate::unknown);
     add(std::min(confirmed, last), Fate::delivered);
-    if (has_ended) add(last, Fate::unknown);
+    if (has_ended || receiver.is_past(reading)) add(std::min(reading.mark, last), Fate::unknown);
     return settled >= last;
   };
   add(contact.drops.forgotten.live(), Fate::unknown);
-  // Only a sender that has lost its records asks about what an earlier reader took.
-  if (!has_ended && reading.reader != receiver.permit().incarnation)
-    add(reading.mark, Fate::unknown);
+  // Only a sender that has lost its records asks about what was read of an earlier queue.
+  if (!has_ended && reading.reader < receiver.permit().binding) add(reading.mark, Fate::unknown);
   for (const FateRange& gap : gaps) {
-    if (runs.size() + 4 > kMostRuns || !add_handed_over(gap.after)) return runs;
-    add(gap.through, gap.fate);
+    if (runs.size() + 8 > kMostRuns || !add_handed_over(gap.after)) return runs;
+    if (gap.fate == Fate::unknown) {
+      unknown_through = std::max(unknown_through, gap.through);
+    } else {
+      add(gap.through, gap.fate);
+    }
   }
+  if (!is_all) return runs;
+  add(std::min(unknown_through, read), Fate::unknown);
   // The agent may have voided letters that the worker had just taken.
-  if (is_all) add_handed_over(std::min(dropped, read));
+  add_handed_over(std::min(dropped, read));
+  if (receiver.is_past(reading)) add_handed_over(reading.mark);
   return runs;
 }
 

@@ -25,7 +25,7 @@ struct FateRun {
 };
 
 // The fates of the messages after `settled`, as far as they are final and a gap is among them.
-// The list ends before a message that was handed over and not confirmed, unless the queue has
+// The list ends before a message that was handed over and not confirmed, unless its reader has
 // ended: then that one is `unknown`.
 std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled, bool has_ended);
 

@@ -43,10 +43,10 @@ void Gaps::note_progress(WorkerId sender) {
 
 std::vector<FateRange> Gaps::after(WorkerId sender, Mark settled, std::size_t most) {
   std::vector<FateRange> found;
-  Mark learnt;
+  bool has_learnt = false;
   const auto sort_out = [&](const FateRange& gap) {
     if (gap.through > settled) return found.push_back(gap);
-    learnt = std::max(learnt, gap.through);
+    has_learnt = true;
   };
   for (const FateRange& gap : table_.of(sender)) {
     if (found.size() == most) break;
@@ -56,10 +56,9 @@ std::vector<FateRange> Gaps::after(WorkerId sender, Mark settled, std::size_t mo
   for (std::uint64_t index = taken_; index != end; ++index) {
     if (const auto gap = logged(index); gap && gap->peer == sender) sort_out(*gap);
   }
-  if (learnt != Mark{}) {
-    forget_through(sender, learnt);
-    note_progress(sender);
-  }
+  if (has_learnt) note_progress(sender);
+  // The worker logs a gap only when it reads on, and its sender may never ask again by then.
+  forget_through(sender, std::min(settled, mailbox_.contact(sender).accepted.live().mark));
   std::ranges::stable_sort(found, {}, &FateRange::after);
   found.resize(std::min(found.size(), most));
   return found;

@@ -194,6 +194,7 @@ void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
   state_.last = {state_.binding, last, before.letters + count,
                  before.binding == state_.binding ? before.letters_before : before.letters};
   state_.last_sender = sender;
+  last_arrival_ = context_.now;
   state_.staged = Staged::none;
   mailbox_.header->inbox.store(state_);
   mailbox_.contact(sender).accepted.store(state_.last);

@@ -10,6 +10,12 @@ namespace hearsay {
 
 class Inbox {
  public:
+  // Where a reader begins.
+  struct Start {
+    std::uint64_t position = 0;
+    std::uint64_t letters_before = 0;
+  };
+
   // Carries on from the state that the mailbox holds.
   Inbox(Context& context, const Mailbox& mailbox, const Permit& permit);
 
@@ -55,6 +61,10 @@ class Inbox {
   // Where the first letter starts that it has neither handed over nor skipped. It may have taken
   // it.
   [[nodiscard]] std::uint64_t undecided();
+  // For the successor of a reader that is gone.
+  [[nodiscard]] Start first_unread();
+  // No letter was queued later.
+  [[nodiscard]] Time last_arrival() const { return last_arrival_; }
   // The last message from the sender that the worker has taken, or is taking this moment.
   [[nodiscard]] Mark handed_over(WorkerId sender) const;
   // Reads and checks the head of a spilled letter. False if it is damaged, or has yet to be read
@@ -105,6 +115,7 @@ class Inbox {
   WorkerId worker_;
   InboxState state_;
   std::uint64_t head_;
+  Time last_arrival_ = context_.now;
   Time give_up_at_ = 0;
   std::uint64_t void_until_ = 0;  // The ring's letters before this are void or taken.
   bool can_advance_ = false;

@@ -26,6 +26,26 @@ std::uint64_t Inbox::undecided() {
   return std::clamp(recorded, head(), state_.tail);
 }
 
+// The reader may have died between recording a letter and moving its counts past it.
+Inbox::Start Inbox::first_unread() {
+  Start start{undecided(), state_.letters - std::min(state_.letters, state_.spilled_letters)};
+  Letterhead letter;
+  if (start.position < state_.tail) {
+    const std::uint64_t next = look_in_ring(start.position, letter);
+    if (letter.sender < context_.columns) {
+      const Contact contact = mailbox_.contact(letter.sender);
+      if (letter.mark <= std::max(contact.read.load().mark, contact.drops.skipped.load().mark))
+        start.position = std::min(next, state_.tail);
+    }
+  }
+  for (std::uint64_t at = start.position; at < state_.tail && start.letters_before != 0;
+       at = look_in_ring(at, letter)) {
+    --start.letters_before;
+  }
+  head_ = start.position;
+  return start;
+}
+
 // The worker can change the ring, so this stays inside it whatever it holds.
 std::uint64_t Inbox::look_in_ring(std::uint64_t position, Letterhead& letter) const {
   const std::size_t capacity = mailbox_.geometry.inbox_bytes;

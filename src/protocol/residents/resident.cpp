@@ -18,12 +18,12 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch
   grow();
   outbox.set_abandoned(!permit_.hosted);
   if (fresh) return;
+  if (permit_.phase != Phase::running) row.stay_frozen(permit_.incarnation);
   for (std::size_t column = 0; column < context.columns; ++column) absorb_learnt(column);
-  // The last agent may have told senders that these hold for good.
+  // The last agent may have told senders that this holds for good.
   stopping_ = mailbox.header->stopping.load() == permit_.incarnation;
-  done_reading_ = mailbox.header->done_reading.load() == permit_.incarnation;
   if (stopping_) mailbox.header->stop_seen.store(permit_.incarnation);
-  if (done_reading_ || permit_.phase != Phase::running) inbox.restart(permit_);
+  if (!has_queue()) inbox.restart(permit_);
 }
 
 void Resident::grow() {
@@ -44,7 +44,7 @@ bool Resident::add_contact(WorkerId sender) {
 bool Resident::release_contact(WorkerId worker) {
   const Contact contact = mailbox.contact(worker);
   const Accepted accepted = contact.accepted.load();
-  const bool is_passed = accepted.binding < permit_.incarnation || inbox.letters_left() == 0 ||
+  const bool is_passed = accepted.binding < permit_.binding || inbox.letters_left() == 0 ||
                          contact.read.load().mark >= accepted.mark;
   if (!is_passed || correspondent(worker).owed || grants.room_of(worker) ||
       (context_.may_forget && !context_.may_forget(id, worker)) ||
@@ -82,13 +82,13 @@ std::optional<std::uint64_t> Resident::draw_number() const {
       !context_.stays.may_start(*entry, permit_.incarnation))
     return std::nullopt;
   const std::uint64_t number =
-      std::max(permit_.binding + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
+      std::max(permit_.incarnation + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
   return serial_of(number) < range.end ? std::optional(number) : std::nullopt;
 }
 
 bool Resident::wants_new_range() const {
   const SerialRange range = context_.view.header->tenure.live().range;
-  return std::max(range.first, serial_of(permit_.binding)) >= range.renew_at;
+  return std::max(range.first, serial_of(permit_.incarnation)) >= range.renew_at;
 }
 
 bool Resident::knows_of_clone(std::uint64_t floor) const {
@@ -98,13 +98,13 @@ bool Resident::knows_of_clone(std::uint64_t floor) const {
          era_of(heard) <= floor;
 }
 
-void Resident::move_binding(Binding number) {
-  if (permit_.binding != 0 && number != permit_.binding + 1) {
+void Resident::take_number(Incarnation number) {
+  if (permit_.incarnation != 0 && number != permit_.incarnation + 1) {
     NumberJumps jumps = mailbox.header->jumps.live();
-    jumps.add({permit_.binding, number});
+    jumps.add({permit_.incarnation, number});
     mailbox.header->jumps.store(jumps);
   }
-  permit_.binding = number;
+  permit_.incarnation = number;
 }
 
 void Resident::end(Phase phase) {
@@ -114,8 +114,8 @@ void Resident::end(Phase phase) {
                         std::max({seen_at_, alive_at_, context_.view.vitals(id).alive_at.load()}));
   }
   permit_.phase = phase;
-  save_permit();
-  inbox.restart(permit_);
+  leave_queue();
+  save_queue();
 }
 
 bool Resident::start(std::uint64_t request) {
@@ -124,6 +124,8 @@ bool Resident::start(std::uint64_t request) {
   // A worker that has been on another machine meanwhile has left records there.
   const bool remembers =
       permit_.first_binding != 0 && permit_.first_binding >> kMovesShift == *number >> kMovesShift;
+  if (has_queue() && (!remembers || mailbox.header->fresh_queue.load() != 0)) end_queue();
+  row.thaw();
   if (permit_.incarnation != 0) ++permit_.restarts;
   // Other machines may have seen it elsewhere meanwhile, and cannot tell what an old count had.
   if (permit_.incarnation >> kMovesShift != *number >> kMovesShift) permit_.restarts = 0;
@@ -134,20 +136,10 @@ bool Resident::start(std::uint64_t request) {
   for (std::size_t column = 0; permit_.incarnation != 0 && column < context_.columns; ++column)
     absorb_learnt(column);
   permit_.request = request;
-  permit_.incarnation = *number;
-  move_binding(*number);
+  take_number(*number);
   permit_.phase = Phase::running;
-  permit_.inbox_start = inbox.state().tail;
-  permit_.letters_start = inbox.state().letters;
-  done_reading_ = false;
-  stopping_ = mailbox.header->only_sends.load() != 0;
-  if (stopping_) {
-    mailbox.header->stopping.store(*number);
-    mailbox.header->stop_seen.store(*number);
-  }
-  // The permit comes first: a new agent voids a queue that does not match it.
-  save_permit();
-  inbox.restart(permit_);
+  take_queue(mailbox.header->only_sends.load() != 0 ? Role::only_sends : Role::receives_too);
+  save_queue();
   return true;
 }
 
@@ -157,7 +149,7 @@ bool Resident::life_changed() const {
   const Incarnation current = permit_.incarnation;
   return permit_.phase == Phase::running &&
          (header.closed.load() == current || (!stopping_ && header.stopping.load() == current) ||
-          (!done_reading_ && header.done_reading.load() == current));
+          (is_reading() && header.done_reading.load() == current));
 }
 
 bool Resident::follow_life(bool look_for_death) {
@@ -166,8 +158,8 @@ bool Resident::follow_life(bool look_for_death) {
   const Time shown = std::clamp<Time>(header.life.load(), 0, context_.now);
   request_seen_ = header.request.load();
   const bool requested = request_seen_ != permit_.request;
-  const Reception before = reception(permit_.binding);
-  const Binding binding = permit_.binding;
+  const std::pair before(permit_.queue.phase, stopping_);
+  const Incarnation incarnation = permit_.incarnation;
   const Phase phase = permit_.phase;
 
   if (phase == Phase::running) {
@@ -190,16 +182,18 @@ bool Resident::follow_life(bool look_for_death) {
       header.stop_seen.store(permit_.incarnation);
       wake_for(kWakeAll);
     }
-    if (!done_reading_ && header.done_reading.load() == permit_.incarnation) {
-      done_reading_ = true;
-      inbox.restart(permit_);
+    if (is_reading() && header.done_reading.load() == permit_.incarnation) {
+      leave_queue();
+      save_queue();
     }
   } else if (requested && permit_.hosted && start(request_seen_)) {
     alive_at_ = shown;
     // A request can outlast its process by any time, and that process has not stalled.
     if (context_.now - shown > kLeastStall && !context_.host.is_open(id)) end(Phase::crashed);
   }
-  return binding != permit_.binding || phase != permit_.phase || before != reception(binding);
+  if (look_for_death) fail_overdue_letters();
+  return incarnation != permit_.incarnation || phase != permit_.phase ||
+         before != std::pair(permit_.queue.phase, stopping_);
 }
 
 // The process may still be running, and reading, so nothing more is said about its queue.
@@ -251,9 +245,7 @@ Reception Resident::reception(Binding binding) const {
   if (permit_.first_binding == 0 || binding < permit_.first_binding || binding > permit_.binding) {
     return Reception::forgotten;
   }
-  if (binding < permit_.binding || permit_.phase != Phase::running || done_reading_) {
-    return Reception::ended;
-  }
+  if (binding < permit_.binding || !has_queue()) return Reception::ended;
   return stopping_ ? Reception::stopping : Reception::open;
 }
 
@@ -262,13 +254,13 @@ Life Resident::life() const {
           .binding = permit_.binding,
           .alive_at = alive_at_,
           .machine_heard_at = context_.now,
-          .unread =
-              permit_.phase != Phase::running
-                  ? 0
-                  : static_cast<std::uint32_t>(std::min<std::uint64_t>(inbox.unread(), 0xffffffff)),
+          .unread = !has_queue() ? 0
+                                 : static_cast<std::uint32_t>(
+                                       std::min<std::uint64_t>(inbox.unread(), 0xffffffff)),
           .restarts = permit_.restarts,
           .machine = context_.self,
-          .phase = permit_.phase};
+          .phase = permit_.phase,
+          .awaits_successor = awaits_successor()};
 }
 
 Time Resident::busy_until() const {

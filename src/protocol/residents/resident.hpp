@@ -60,8 +60,11 @@ class Resident {
 
   [[nodiscard]] const Permit& permit() const { return permit_; }
   [[nodiscard]] Reception reception(Binding binding) const;
-  [[nodiscard]] bool is_reading() const {
-    return permit_.phase == Phase::running && !done_reading_;
+  [[nodiscard]] bool has_queue() const { return permit_.queue.phase != QueuePhase::ended; }
+  [[nodiscard]] bool is_reading() const { return permit_.queue.phase == QueuePhase::read; }
+  // Whether that reading's reader will settle nothing more.
+  [[nodiscard]] bool is_past(const Reading& reading) const {
+    return !is_reading() || reading.reader != permit_.incarnation;
   }
   [[nodiscard]] Life life() const;
   // Until when the worker has said that it is busy, or 0 if it is not.
@@ -116,10 +119,20 @@ class Resident {
   bool release_contact(WorkerId worker);
   bool absorb_learnt(std::size_t column);
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
-  void move_binding(Binding number);
+  void take_number(Incarnation number);
   void end(Phase phase);
   bool start(std::uint64_t request);
   void save_permit();
+  void leave_queue();
+  void save_queue();
+  void end_queue();
+  void take_queue(Role role);
+  // What has waited since then has had its grace.
+  [[nodiscard]] Time grace_over_for() const;
+  [[nodiscard]] bool awaits_successor() const {
+    return permit_.queue.phase == QueuePhase::kept && permit_.queue.left_at > grace_over_for();
+  }
+  void fail_overdue_letters();
 
   Context& context_;
   Latch<Permit>& latch_;
@@ -127,7 +140,6 @@ class Resident {
   std::vector<Correspondent> correspondents_{1};  // By slot.
   Stamp absorbed_;
   bool stopping_ = false;
-  bool done_reading_ = false;
   std::uint64_t request_seen_;
   Time alive_at_ = 0;
   Time seen_at_ = 0;  // When its process was last known to exist.

@@ -260,7 +260,7 @@ Result<> Residents::grow(std::size_t columns) {
 // The worker may return under an older fleet file, and must then draw no number again.
 void Residents::forget(const Resident& resident) {
   Tenure tenure = context_.view.header->tenure.live();
-  tenure.range.first = std::max(tenure.range.first, serial_of(resident.permit().binding) + 1);
+  tenure.range.first = std::max(tenure.range.first, serial_of(resident.permit().incarnation) + 1);
   context_.view.header->tenure.store(tenure);
   by_id_[resident.id] = nullptr;
   send_limits_.forget(resident.id);

@@ -20,9 +20,38 @@ WorkerRow::WorkerRow(Context& context, const Mailbox& mailbox, bool fresh)
 
 void WorkerRow::grow() {
   row_.grow(blocks_for(context_.columns));
+  if (frozen_) frozen_->grow(row_.blocks());
   for (std::size_t block = published_.size(); block < row_.blocks(); ++block) {
     published_.push_back({context_.highs.zero(), &mailbox_.groups[block].row.live().lows});
   }
+}
+
+// No process has the worker's side of the mailbox, so the agent may write there.
+void WorkerRow::freeze(Incarnation ended) {
+  if (frozen_) return;
+  frozen_ = row_;
+  Redo& redo = mailbox_.header->worker_redo;
+  const std::size_t slots = std::ranges::max(*mailbox_.own_slots) + std::size_t{1};
+  for (const std::span<std::byte> part : mailbox_.contact_memory(0, slots)) redo.finish(part);
+  redo.finish(std::as_writable_bytes(std::span(mailbox_.groups, row_.blocks())));
+  for (std::size_t column = 0; column < context_.columns; ++column) {
+    if (const Stamp stamp = row_.get(column); stamp.known()) mailbox_.learnt(column).store(stamp);
+  }
+  mailbox_.header->row_frozen.store(ended);
+}
+
+void WorkerRow::stay_frozen(Incarnation ended) {
+  if (ended == 0 || mailbox_.header->row_frozen.load() != ended) return;
+  frozen_.emplace(context_.highs).grow(row_.blocks());
+  for (std::size_t column = 0; column < context_.columns; ++column) {
+    if (const Stamp stamp = mailbox_.learnt(column).load(); stamp.known())
+      frozen_->raise(static_cast<WorkerId>(column), stamp);
+  }
+}
+
+void WorkerRow::thaw() {
+  if (frozen_) version_ += kLogLength + 1;
+  frozen_.reset();
 }
 
 // Call while the mailbox still has the block as it was.
@@ -41,7 +70,7 @@ void WorkerRow::publish(std::size_t block) {
   if (published.highs == row_.highs(block)) {
     *published.lows = row_.lows(block);
   } else {
-    if (context_.on_superseded) note_superseded(block);
+    if (context_.on_superseded && !frozen_) note_superseded(block);
     Latch<RowBlock>& shared = mailbox_.groups[block].row;
     shared.store({row_.lows(block), *row_.highs(block)});
     published = {row_.highs(block), &shared.live().lows};
@@ -51,15 +80,15 @@ void WorkerRow::publish(std::size_t block) {
 bool WorkerRow::raise(WorkerId column, Stamp stamp) {
   if (!stamp.known() || !row_.raise(column, stamp)) return false;
   publish(column / kBlockCells);
-  log_[version_++ % kLogLength] = column;
+  if (!frozen_) log_[version_++ % kLogLength] = column;
   return true;
 }
 
 const Raised& WorkerRow::merge(const Row& other) {
   row_.merge(other, raised_);
   if (raised_.count == 0) return raised_;
-  const bool logged = raised_.count <= kLogLength;
-  if (!logged) version_ += raised_.count;
+  const bool logged = raised_.count <= kLogLength && !frozen_;
+  if (!logged && !frozen_) version_ += raised_.count;
   for (std::size_t block = 0; block < raised_.masks.size(); ++block) {
     if (raised_.masks[block] == 0) continue;
     publish(block);

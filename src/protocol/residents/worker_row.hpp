@@ -20,7 +20,16 @@ class WorkerRow {
   RowName merged;
   bool was_sent = false;  // Some change of it has left since the last tick.
 
-  [[nodiscard]] const Row& row() const { return row_; }
+  // What arrives after an incarnation has ended is for its successor, and nobody may be told that
+  // the ended one knew it. So from `freeze` until `thaw`, it shows only in `latest`.
+  void freeze(Incarnation ended);
+  // For a new agent, in case the last had frozen it.
+  void stay_frozen(Incarnation ended);
+  void thaw();
+  [[nodiscard]] bool is_frozen() const { return frozen_.has_value(); }
+
+  [[nodiscard]] const Row& row() const { return frozen_ ? *frozen_ : row_; }
+  [[nodiscard]] const Row& latest() const { return row_; }
   // Counts the cells raised. A channel keeps the count at its last send, which is all it takes to
   // tell what changed since. Never 0.
   [[nodiscard]] std::uint64_t version() const { return version_; }
@@ -31,7 +40,8 @@ class WorkerRow {
   bool changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const;
   [[nodiscard]] CodedRow& coded() { return coded_; }
   void write(DifferenceWriter& writer, bool may_use_base, Buffer& out) {
-    may_use_base ? writer.write_row(row_, version_, coded_, out) : writer.write_next_row(row_, out);
+    may_use_base ? writer.write_row(row(), version_, coded_, out)
+                 : writer.write_next_row(row(), out);
   }
 
  private:
@@ -49,6 +59,7 @@ class WorkerRow {
   Context& context_;
   Mailbox mailbox_;
   Row row_;
+  std::optional<Row> frozen_;
   Raised raised_;
   std::vector<Published> published_;
   std::uint64_t version_ = kLogLength + 1;

@@ -238,6 +238,13 @@ class ChannelCheck {
         expect_none(fate == Fate::unknown ? range.last : 0, Rule::unknown_needs_an_end,
                     "was for a receiver that ran on");
       }
+      if (run.told_by != 0 && history_.circumstances().delivery_timeout != 0 &&
+          !history_.lost(receiver_) && history_.sound(run.last_sent_at, sender_, receiver_)) {
+        const bool is_lost =
+            fate == Fate::not_delivered && !may_have_lost_queue(history_, life, receiver_, run);
+        expect_none(is_lost ? range.last : 0, Rule::backlog_is_kept,
+                    "had a successor within the grace");
+      }
       const bool in_calm = history_.calm(run.last_sent_at, sender_, receiver_);
       expect_none(fate != Fate::delivered && in_calm ? range.last : 0, Rule::calm_means_delivered,
                   "was sent while nothing was wrong");

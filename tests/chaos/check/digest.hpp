@@ -54,6 +54,7 @@ class Digester {
   void on(const Flushed& entry);
   void on(const Alive& entry);
   void on(const LoadEnded& entry);
+  void on(const GivingUpQueue& entry) { summary_.gave_up_queue_at = entry.time; }
   void on(const Closed& entry);
   void on(const Resident& entry);
   void on(const Broke& entry);

@@ -33,6 +33,37 @@ bool may_be_purged(const History& history, const Life& sender, Word receiver, co
   });
 }
 
+bool may_have_lost_queue(const History& history, const Life& sender, Word receiver,
+                         const ToldRun& run) {
+  // The grace starts with the `close`, and a sender hears late of a start.
+  constexpr Micros kMargin = kSecond;
+  const auto lives = history.lives_of(receiver);
+  Micros left_at = 0;
+  bool was_given_up = false;
+  std::size_t idle = history.attempts_of(receiver).size();
+  for (const Life* life : lives) {
+    const LifeSummary& summary = life->summary;
+    const auto convert = [&](Micros time) {
+      return history.clocks().convert(time, sender.summary.machine, summary.machine);
+    };
+    if (left_at > convert(run.told_by).to) return false;
+    const Micros opened_at = life->active.empty() ? summary.opening_at : life->active.front().from;
+    const bool has_ended =
+        was_given_up || idle >= 5 ||
+        opened_at - left_at >= history.circumstances().delivery_timeout - kMargin;
+    if (has_ended && opened_at + kMargin >= convert(run.last_sent_at).from) return true;
+    was_given_up = summary.gave_up_queue_at != 0;
+    left_at = was_given_up           ? summary.gave_up_queue_at
+              : life->active.empty() ? opened_at
+                                     : life->active.back().to;
+    idle = summary.received == 0 ? idle + 1 : history.attempts_of(receiver).size();
+  }
+  return lives.empty() ||
+         left_at <= history.clocks()
+                        .convert(run.told_by, sender.summary.machine, lives.back()->summary.machine)
+                        .to;
+}
+
 const Life* rejecter_of_last(const History& history, Word sender, const Told& told) {
   if (static_cast<Fate>(told.fate) != Fate::unknown) return nullptr;
   for (const Life* life : history.lives_of(told.peer)) {

@@ -35,6 +35,7 @@
   X(unknown_needs_an_end)        \
   X(rejection_spares_others)     \
   X(failure_waits_its_time)      \
+  X(backlog_is_kept)             \
   X(never_lost_in_silence)       \
   X(failure_is_told_again)       \
   X(flush_tells_the_truth)       \

@@ -90,6 +90,10 @@ void check_state(const History& history, Findings& findings);
 
 // Whether a purge of the receiver's queue may explain the failure of the run's last message.
 bool may_be_purged(const History& history, const Life& sender, Word receiver, const ToldRun& run);
+// Whether the receiver's queue may have ended while that message waited: it was given up, or had no
+// reader for the grace, or five in a row that read nothing.
+bool may_have_lost_queue(const History& history, const Life& sender, Word receiver,
+                         const ToldRun& run);
 // The life that rejected the last message of a range that is `unknown`. Else null.
 const Life* rejecter_of_last(const History& history, Word sender, const Told& told);
 

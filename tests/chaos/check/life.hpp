@@ -26,6 +26,7 @@ struct LifeSummary {
   Word dismisses_loss;
   Micros opening_at;  // 0 for a supervisor's journal.
   Micros load_ended_at;
+  Micros gave_up_queue_at;
   Micros closed_at;
   Calling unfinished;  // The call in which the journal ends.
   Word last_event;

@@ -253,7 +253,9 @@ class Load {
   // The two orderly ways to stop early: with the queue drained, and with it unread.
   Result<> leave() {
     if (one_in(2)) {
-      worker_.worker().stop_receiving();
+      const Drain drain = one_in(2) ? Drain::for_successor : Drain::last_on_machine;
+      if (drain == Drain::last_on_machine) worker_.note(GivingUpQueue{wall_now()});
+      worker_.worker().stop_receiving(drain);
       while (worker_.receive(Clock::now() + 100ms)) worker_.note(Alive{wall_now()});
     }
     return close(random_() % 500 * 1ms, confirm_ == Confirm::one_at_a_time && one_in(3));

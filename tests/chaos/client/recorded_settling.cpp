@@ -18,6 +18,7 @@ Result<> RecordedWorker::confirm_all() {
   for (const auto& [source, id] : unconfirmed_) note(Confirming{id.sender, position_of(id)});
   std::vector<MessageId> ids = std::exchange(each_unconfirmed_, {});
   held_back_ = 0;
+  rejected_.clear();
   if (confirm_ == Confirm::manual) {
     ids.clear();
     for (const auto& [source, id] : unconfirmed_) ids.push_back(id);
@@ -38,6 +39,8 @@ Result<> RecordedWorker::confirm_all_but_one() {
   if (each_unconfirmed_.size() == held_back_) return confirm_all();
   const MessageId held =
       each_unconfirmed_[held_back_ + random_() % (each_unconfirmed_.size() - held_back_)];
+  // One that is rejected holds nothing back.
+  if (std::ranges::count(rejected_, held) != 0) return confirm_all();
   std::erase(each_unconfirmed_, held);
   decltype(unconfirmed_) later;
   later.swap(unconfirmed_);
@@ -55,11 +58,15 @@ Result<> RecordedWorker::confirm_all_but_one() {
 
 Result<> RecordedWorker::reject(const MessageId& id) {
   note(Rejecting{id.sender, position_of(id)});
+  rejected_.push_back(id);
   return worker_->reject(id);
 }
 
 Result<> RecordedWorker::reject_all() {
   for (const MessageId& id : each_unconfirmed_) note(Rejecting{id.sender, position_of(id)});
+  rejected_ = each_unconfirmed_;
+  // That frees those which were confirmed behind a held one.
+  for (const auto& [source, id] : unconfirmed_) note(Confirming{id.sender, position_of(id)});
   return worker_->reject();
 }
 

@@ -128,7 +128,8 @@ class RecordedWorker {
   // The last message received from each incarnation of a sender, until it is confirmed.
   std::map<std::pair<WorkerId, Incarnation>, MessageId> unconfirmed_;
   std::vector<MessageId> each_unconfirmed_;
-  std::size_t held_back_ = 0;  // The first so many of those.
+  std::vector<MessageId> rejected_;  // Of those.
+  std::size_t held_back_ = 0;        // The first so many of those.
   std::vector<Outcome> failures_in_hand_;
   bool has_asked_for_outcomes_ = false;
   bool has_loss_in_hand_ = false;

@@ -194,6 +194,10 @@ struct Alive {
 struct LoadEnded {
   Micros time;
 };
+// It drains as the last on its machine, so its queue is not kept.
+struct GivingUpQueue {
+  Micros time;
+};
 // `close` returned, and the outcomes that it left are written.
 struct Closed {
   Micros time;
@@ -307,11 +311,12 @@ struct Purged {
 };
 
 // New kinds go last, so that the journals of an earlier release can still be read.
-using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
-                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
-                           LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
-                           Refused, HoldCalled, HoldMade, KeeperNamed, BestKept, Publishing,
-                           Published, Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged,
-                           Resuming, DiskLost, Polled, Rejecting, Dismissing, DismissingLoss>;
+using Entry =
+    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
+                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
+                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
+                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
+                 BusyUntil, Purging, Purged, Resuming, DiskLost, Polled, Rejecting, Dismissing,
+                 DismissingLoss, GivingUpQueue>;
 
 }  // namespace hearsay::chaos

@@ -72,7 +72,7 @@ void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
     // The reader's machine may not have heard of a sender that was just added.
     if (!reader.has_column(ends.first)) continue;
     const Accepted queued = reader.mailbox().contact(ends.first).accepted.load();
-    if (queued.binding >= reader.incarnation) way.purged_through[&reader] = queued.mark;
+    if (queued.binding >= reader.queue) way.purged_through[&reader] = queued.mark;
   }
 }
 

@@ -61,12 +61,13 @@ void Lives::notice_save(Lifetime& life) {
     note_news(life.worker, *life.computer);
 }
 
-// Its agent still sends what an incarnation has left behind.
+// Its agent still sends what an incarnation has left behind, and its kept queue still accepts.
 void Lives::notice_backlog(Lifetime& life) {
   const Mailbox mailbox = life.mailbox();
   const std::size_t columns = life.computer->view()->column_count();
   for (const WorkerId q : ids_) {
     if (q >= columns) break;
+    note_acceptance(life, q);
     if (q != life.worker) note_flights(life, q, mailbox.contact(q).send.load());
   }
 }
@@ -76,6 +77,7 @@ void Lives::begin(Computer& computer, const Permit& permit) {
       .worker = permit.worker,
       .incarnation = permit.incarnation,
       .request = permit.request,
+      .queue = permit.binding,
       .computer = &computer,
       .mailbox_file = computer.mailbox_files.at(permit.worker),
       .geometry = computer.view()->header->geometry,
@@ -212,6 +214,7 @@ void Lives::ended(Lifetime& life, bool closed) {
   life.closed = closed;
   life.ended_at = timeline_.now();
   life.stopped_receiving_at = std::min(life.stopped_receiving_at, life.ended_at);
+  life.stopped_reading_at = std::min(life.stopped_reading_at, life.ended_at);
   life.lively_since = kEndOfTime;
 }
 

@@ -31,6 +31,7 @@ struct Lifetime {
   WorkerId worker = 0;
   Incarnation incarnation = 0;
   std::uint64_t request = 0;
+  Binding queue = 0;
   Computer* computer = nullptr;
   std::shared_ptr<Mapping> mailbox_file;
   Geometry geometry;
@@ -50,6 +51,10 @@ struct Lifetime {
   Time lively_since = kEndOfTime;  // With no long pause, and not ended.
   Time stopped_receiving_at = kEndOfTime;
   Time ended_at = kEndOfTime;
+  // Its queue must wait so long after it has stopped reading, by what its program asked for.
+  Time queue_grace = 0;
+  Time stopped_reading_at = kEndOfTime;
+  bool wanted_fresh_queue = false;
   bool closed = false;
   bool told_of_lost_outcomes = false;  // And it lived on.
 

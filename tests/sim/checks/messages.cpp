@@ -85,7 +85,7 @@ void Messages::notice_arrivals(const Computer& computer) {
     }
     // A queue that is ended forgets the letters of the same step.
     const bool is_open = life->stopped_receiving_at == kEndOfTime && life->endpoint != nullptr &&
-                         !life->endpoint->evicted() && state.binding == life->incarnation;
+                         !life->endpoint->evicted() && state.binding == life->queue;
     const bool may_learn = state.letters > before || !is_open;
     const PlainRow known = may_learn ? PlainRow{} : life->row;
     lives_.refresh(*life);

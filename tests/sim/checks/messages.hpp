@@ -110,6 +110,9 @@ class Messages {
   void check_news(const SentMessage& sent, const News& news);
   void settle(const Lifetime& told, SentMessage& message, Fate fate);
   [[nodiscard]] const Lifetime* due_reader(const SentMessage& message);
+  [[nodiscard]] bool has_calm_way(const SentMessage& message, const Lifetime& reader);
+  [[nodiscard]] const Lifetime& first_reader(const Lifetime& reader) const;
+  [[nodiscard]] const Lifetime* due_heir(const SentMessage& message);
   [[nodiscard]] std::map<MachineId, Time> backlog_times(Time since);
   [[nodiscard]] Complaint first_owed(const Fleet& fleet, const std::set<MachineId>& excused);
   [[nodiscard]] bool is_owed(const SentMessage& message, const Fleet& fleet) const;

@@ -1,4 +1,6 @@
 // What senders are told.
+#include <ranges>
+
 #include "sim/checks/messages.hpp"
 #include "sim/planted/planted.hpp"
 
@@ -17,22 +19,53 @@ std::size_t bytes_per_round_trip(const Lifetime& sender, const Lifetime& reader)
 
 }  // namespace
 
-// The receiver that must get the message, since nothing has happened that could excuse a failure.
-// Other workers' troubles, broken links, and cuts that leave a way round are no excuse.
-const Lifetime* Messages::due_reader(const SentMessage& message) {
+// Whether the reader was there for the message, and nothing has happened to either's machine that
+// could excuse a failure. Other workers' troubles, broken links, and cuts that leave a way round
+// are no excuse.
+bool Messages::has_calm_way(const SentMessage& message, const Lifetime& reader) {
   const Lifetime& sender = *message.sender;
   const Time calm_since = message.sent_at - kRecovery;
-  const auto& candidates = lives_.of(message.id.receiver);
-  if (candidates.empty()) return nullptr;
-  const Lifetime& reader = *lives_.current(message.id.receiver);
   // A successor's first messages can still be bound to the queue of the incarnation before it.
-  const Time ready_at = candidates.size() == 1 ? message.sent_at : message.sent_at - kSecond;
-  const bool due = reader.opened_at <= ready_at && reader.stopped_receiving_at == kEndOfTime &&
-                   health_.joined(*sender.computer, *reader.computer, message.sent_at) &&
-                   health_.placement(sender.worker).since() <= calm_since &&
-                   health_.placement(reader.worker).since() <= calm_since &&
-                   health_.spills(*reader.computer).since() <= reader.permitted_at;
-  return due ? &reader : nullptr;
+  const Time ready_at =
+      message.sent_at - (lives_.of(reader.worker).front() == &reader ? 0 : kSecond);
+  return reader.opened_at <= ready_at &&
+         health_.joined(*sender.computer, *reader.computer, message.sent_at) &&
+         health_.placement(sender.worker).since() <= calm_since &&
+         health_.placement(reader.worker).since() <= calm_since &&
+         health_.spills(*reader.computer).since() <= first_reader(reader).permitted_at;
+}
+
+const Lifetime& Messages::first_reader(const Lifetime& reader) const {
+  const Lifetime* first = lives_.find(reader.worker, reader.queue);
+  return first != nullptr ? *first : reader;
+}
+
+// The receiver that must get the message.
+const Lifetime* Messages::due_reader(const SentMessage& message) {
+  const Lifetime* reader = lives_.current(message.id.receiver);
+  const bool due = reader != nullptr && reader->stopped_receiving_at == kEndOfTime &&
+                   has_calm_way(message, *reader);
+  return due ? reader : nullptr;
+}
+
+// The incarnation that must have the message in its queue, or have left it there for a successor:
+// each since the one that it was sent to has come within the grace of the one before.
+const Lifetime* Messages::due_heir(const SentMessage& message) {
+  constexpr int kMostTakeovers = 4;
+  Time next_start = timeline_.now();
+  const Lifetime* heir = nullptr;
+  for (const Lifetime* life :
+       lives_.of(message.id.receiver) | std::views::reverse | std::views::take(kMostTakeovers)) {
+    if (heir == nullptr) heir = life;
+    const bool has_waited =
+        life->stopped_reading_at != kEndOfTime &&
+        next_start - life->stopped_reading_at >= life->queue_grace - life->queue_grace / 100;
+    if (has_waited || life->mailbox_file != heir->mailbox_file || life->queue_grace == 0) break;
+    if (has_calm_way(message, *life)) return heir;
+    if (life->wanted_fresh_queue) break;
+    next_start = life->permitted_at;
+  }
+  return nullptr;
 }
 
 void Messages::settle(const Lifetime& told, SentMessage& message, Fate fate) {
@@ -61,6 +94,10 @@ void Messages::settle(const Lifetime& told, SentMessage& message, Fate fate) {
   if (const Lifetime* reader = due_reader(message)) {
     violate("needless failure", "{}, sent at {:.3f}, ended as {} though {} was there for it",
             label(message.id), seconds(message.sent_at), name(fate), reader->label());
+  }
+  if (const Lifetime* heir = message.reader == nullptr ? due_heir(message) : nullptr) {
+    violate("lost backlog", "{}, sent at {:.3f}, ended as {} though its queue was kept for {}",
+            label(message.id), seconds(message.sent_at), name(fate), heir->label());
   }
 }
 

@@ -44,14 +44,16 @@ void States::check_entries(const Lifetime& reader, const Message& message,
   const bool wants_all = wanted.front() == ~std::uint64_t{0};
   const Mailbox mailbox = reader.mailbox();
   if (news.entries_cut) told_of_cuts_.insert(&reader);
+  // It was queued for a predecessor that may have wanted other names.
+  if (news.entries_cut && news.entries.empty() && reader.queue != reader.incarnation) return;
   if ((news.entries_cut && mailbox.header->drops.any.load() == 0) ||
       (news.verdict != News::Verdict::cannot_tell &&
        (wants_all ? news.entries.size() != news.count : news.entries.size() > news.count))) {
     violate("named news", "{} has {} entries for news of {}", reader.label(), news.entries.size(),
             news.count);
   }
-  const bool has_seen_all = !told_of_cuts_.contains(&reader) &&
-                            mailbox.header->inbox.load().binding == reader.incarnation;
+  const bool has_seen_all =
+      !told_of_cuts_.contains(&reader) && mailbox.header->inbox.load().binding == reader.queue;
   for (const auto& [q, before, after] : news.entries) {
     lives_.require_reached(q, before, "news");
     lives_.require_reached(q, after, "news");

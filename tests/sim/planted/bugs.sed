@@ -54,6 +54,15 @@ s/!purge && letter\.expires_at\(\) > context_\.now/& \&\& !PLANTED("void_everyth
 # in protocol/residents/resident.cpp
 s/std::min\(header\.busy_until\.load\(\), context_\.now\)/(PLANTED("busy_ignored") ? 0 : &)/
 
+# in protocol/residents/resident_queue.cpp
+s/const bool is_kept = /&!PLANTED("queue_not_kept") \&\& /
+
+# in protocol/residents/worker_row.cpp
+s/if \(frozen_\) return;/if (frozen_ || PLANTED("ended_reader_learns")) return;/
+
+# in client/endpoint.cpp
+s/if \(before\.reader >= permit_\.binding/& \&\& !PLANTED("heir_confirms_all")/
+
 # in client/skipping.cpp
 s/>= letter\.expires_at\(\)/& + (PLANTED("expires_late") \&\& letter.lifetime != 0 ? kSecond : 0)/
 s/const auto purge = /&PLANTED("purge_waits_for_agent") ? std::nullopt : /

@@ -46,7 +46,7 @@ void Program::close(Time patience, Time downtime) {
   state_ = State::closing;
   close_by_ = timeline_.now() + patience;
   downtime_ = downtime;
-  life_->stopped_receiving_at = timeline_.now();
+  life_->stopped_receiving_at = life_->stopped_reading_at = timeline_.now();
   if (habits_.confirm == Confirm::one_at_a_time) confirm_some();
   dismiss_failures();
   dismiss_loss();
@@ -62,7 +62,9 @@ void Program::drain(Time downtime) {
   state_ = State::draining;
   downtime_ = downtime;
   life_->stopped_receiving_at = timeline_.now();
-  endpoint().stop_receiving();
+  const Drain kind = random_.pick({Drain::last_on_machine, Drain::for_successor});
+  if (kind == Drain::last_on_machine) life_->queue_grace = 0;
+  endpoint().stop_receiving(kind);
   process_->ring_if_needed();
 }
 
@@ -149,11 +151,19 @@ bool Program::open() {
                      [this] { wake_within(random_.spread(5 * kMicrosecond, 500 * kMicrosecond)); });
     // Only a successor, since healing replaces it.
     borrows_name_ = !healed_ && !judge_.lives.of(worker_).empty() && random_.one_in(8);
+    process_->fresh_queue = random_.one_in(6);
     process_->news_subjects.fill(
         random_.pick<std::uint64_t>({0, random_.next(), ~std::uint64_t{0}}));
   }
   if (!process_->try_open()) return false;
   life_ = &judge_.lives.opened(endpoint());
+  life_->wanted_fresh_queue = process_->fresh_queue;
+  life_->queue_grace = computer_.fleet.settings.delivery_timeout.count();
+  if (random_.one_in(3)) {
+    life_->queue_grace = random_.one_in(2) ? 0 : random_.spread(kMillisecond, life_->queue_grace);
+    if (!endpoint().set_queue_grace(Duration(life_->queue_grace)))
+      violate("lost backlog", "a grace was refused");
+  }
   state_habits_.emplace(random_, judge_, *life_, endpoint());
   state_ = State::working;
   unconfirmed_.clear();

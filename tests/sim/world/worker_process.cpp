@@ -19,7 +19,7 @@ bool WorkerProcess::try_open() {
   if (view_ != computer_.view_file || mailbox_ != file->second) {
     view_ = computer_.view_file;
     mailbox_ = file->second;
-    request_ = Endpoint::request(mailbox(), computer_.now(), news_subjects, role);
+    request_ = Endpoint::request(mailbox(), computer_.now(), news_subjects, role, fresh_queue);
     computer_.wake_agent();
   }
   if (permit->load().request != request_) {

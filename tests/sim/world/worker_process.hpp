@@ -31,6 +31,7 @@ class WorkerProcess {
   unsigned sleep(unsigned interest);
 
   NewsSubjects news_subjects{};  // Set it before opening.
+  bool fresh_queue = false;
   Role role = Role::receives_too;
 
  private:

@@ -1,0 +1,85 @@
+// The part of `Resident` that keeps a queue from one reader to the next.
+//
+// A kept queue keeps its binding, so to its senders nothing changes. It never says `stopping`,
+// since a sender takes that as final. Once the grace is over, the roster tells them to send no
+// more, and each letter that is left fails when it has waited for as long.
+#include "protocol/residents/resident.hpp"
+
+namespace hearsay {
+namespace {
+
+// A worker that fails as it starts must not keep its senders waiting for ever. So after this many
+// idle readers, the queue is not kept again once it has had its grace since the first.
+constexpr std::uint8_t kMostIdleReaders = 5;
+
+}  // namespace
+
+// The caller saves the permit.
+void Resident::leave_queue() {
+  QueueRecord& queue = permit_.queue;
+  if (!permit_.hosted) queue.phase = QueuePhase::ended;
+  if (queue.phase != QueuePhase::read) return;
+  const MailboxHeader& header = *mailbox.header;
+  const bool was_idle = queue.had_letters && inbox.undecided() == permit_.inbox_start;
+  queue.idle_readers = was_idle ? std::min<int>(queue.idle_readers + 1, kMostIdleReaders) : 0;
+  if (!was_idle) queue.idle_since = context_.now;
+  const Settings& settings = context_.fleet.settings;
+  const Time own = header.queue_grace.load();
+  // One that ends before it has read or set anything must not shorten its predecessor's wait.
+  const Time usual = settings.queue_grace.value_or(settings.delivery_timeout).count();
+  queue.grace = own > 0 ? std::min(own - 1, Worker::kLongestQueueGrace.count())
+                        : std::max(usual, was_idle ? queue.grace : 0);
+  queue.left_at = context_.now;
+  const bool is_hopeless =
+      queue.idle_readers == kMostIdleReaders && queue.idle_since <= grace_over_for();
+  const bool is_kept = queue.grace > 0 && !is_hopeless && !stopping_ &&
+                       header.stopping.load() != permit_.incarnation;
+  queue.phase = is_kept ? QueuePhase::kept : QueuePhase::ended;
+}
+
+// The permit comes first: a new agent voids a queue that does not match it.
+void Resident::save_queue() {
+  save_permit();
+  if (!has_queue() || inbox.state().binding != permit_.binding) inbox.restart(permit_);
+}
+
+void Resident::end_queue() {
+  permit_.queue.phase = QueuePhase::ended;
+  save_queue();
+}
+
+// For the incarnation that the permit now names. One that only sends leaves a kept queue as it is.
+void Resident::take_queue(Role role) {
+  QueueRecord& queue = permit_.queue;
+  stopping_ = role == Role::only_sends && !has_queue();
+  if (stopping_) {
+    mailbox.header->stopping.store(permit_.incarnation);
+    mailbox.header->stop_seen.store(permit_.incarnation);
+  }
+  const Inbox::Start start =
+      has_queue() ? inbox.first_unread() : Inbox::Start{inbox.state().tail, inbox.state().letters};
+  permit_.inbox_start = start.position;
+  permit_.letters_start = start.letters_before;
+  if (!has_queue()) {
+    permit_.binding = permit_.incarnation;
+    queue = {.phase = QueuePhase::read};
+  }
+  if (role != Role::only_sends) queue.phase = QueuePhase::read;
+  queue.had_letters = start.letters_before != inbox.state().letters;
+}
+
+// No successor can start while the agent is away, so that time does not count.
+Time Resident::grace_over_for() const {
+  return context_.awake.ago(permit_.queue.grace, context_.now);
+}
+
+void Resident::fail_overdue_letters() {
+  if (permit_.queue.phase != QueuePhase::kept || awaits_successor()) return;
+  const Time cutoff = grace_over_for();
+  if (inbox.unread() == 0 || inbox.last_arrival() <= cutoff) return end_queue();
+  Drops& drops = mailbox.header->drops;
+  if (drops.purges.load() == Purges::Orders{})
+    drops.purge(Purges::order(Purges::kAnySender, cutoff));
+}
+
+}  // namespace hearsay
