@@ -13,12 +13,14 @@ from conftest import PATIENCE, Shell, eventually
 WORKERS = 8000
 
 
-def start_lone_witness(shell: Shell) -> str:
+def start_lone_witness(shell: Shell, others: int = 8) -> str:
     """Returns its metrics address. The other machines are never heard."""
     shell.run("init --machines 1 --workers 1 --metrics --agent-memory 1GiB")
-    machines = "".join(f'n{i} = {{ id = {i}, address = "127.1.0.{i}:1" }}\n' for i in range(1, 251))
+    machines = "".join(
+        f'n{i} = {{ id = {i}, address = "127.1.0.{i}:1" }}\n' for i in range(1, others + 1)
+    )
     workers = "".join(
-        f'w{i} = {{ id = {i}, machine = "n{i % 250 + 1}" }}\n' for i in range(1, WORKERS)
+        f'w{i} = {{ id = {i}, machine = "n{i % others + 1}" }}\n' for i in range(1, WORKERS)
     )
     file = shell.folder / "fleet.toml"
     text = re.sub(r"(?m)^m0 .*\n", lambda line: line[0] + machines, file.read_text())
@@ -49,6 +51,12 @@ def test_a_long_scrape_is_whole_in_every_coding(shell: Shell) -> None:
             ids = re.findall(rb'\nhearsay_worker_%s{worker_id="(\d+)"' % family, text)
             assert list(map(int, ids)) == list(range(WORKERS))
             assert text.count(b"# TYPE hearsay_worker_%s " % family) == 1
+
+
+def test_a_scrape_stays_short_while_hundreds_of_machines_are_away(shell: Shell) -> None:
+    text = scrape(start_lone_witness(shell, others=250))
+    assert text.count(b"\nhearsay_machine_unheard{") == 250
+    assert len(text) < 200 << 10
 
 
 @pytest.mark.skipif(bool(os.environ.get("SANITIZERS")), reason="a sanitizer's own memory")
