@@ -1,10 +1,10 @@
 # Before the record's first entry, a moved worker can be open on two machines
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
 - Promises: M1
-- Test: tests/bugs/moves-before-the-record.sh, expected to fail
+- Test: `Founding.AMovedWorkerWaitsOnAMachineThatHasJustBooted`
 - Cost: none
 
 ## How it showed
@@ -17,4 +17,4 @@ Until every witness has started, agents go by their files. A new home holds a wo
 
 ## Fix
 
-Not made. Holding every worker that has ever moved would keep a fleet that is upgraded with one witness down from starting those.
+A worker opens only where [most witnesses' first files](../drafts-of-the-first-entry.md) put it, and the first entry says which machine must release it.

@@ -1,10 +1,10 @@
 # A recovery from an earlier record can give one worker's id, and so its saved state, to another
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
 - Promises: S4
-- Test: tests/bugs/recovery-gives-an-id-away.sh, expected to fail
+- Test: `LostName.KeepsItsStateFromTheNextOwnerOfItsId`
 - Cost: none
 
 ## How it showed
@@ -17,4 +17,4 @@ Copies go by id alone, and names are compared before records are.
 
 ## Fix
 
-Not made. It needs each id's first incarnation in the record, as the reuse of ids does.
+[A copy names its owner](../copies-name-their-owner.md), and the record crosses a link whose names differ.

@@ -64,7 +64,7 @@ void FileWatcher::look() {
     return loop_->post([this] { events_.on_run_folder_removed(); });
   }
   if (unlink(recovery_order_.c_str()) == 0) loop_->post([this] { events_.on_recovery_order(); });
-  if (auto fleet = fleet_file_.poll(load_fleet)) {
+  if (auto fleet = fleet_file_.poll(LoadedFleet::load)) {
     loop_->post(
         [this, read = std::move(*fleet)]() mutable { events_.on_fleet_file(std::move(read)); });
   }

@@ -13,7 +13,7 @@ namespace hearsay::agent {
 class FileEvents {
  public:
   virtual ~FileEvents() = default;
-  virtual void on_fleet_file(Result<Fleet> fleet) = 0;
+  virtual void on_fleet_file(Result<LoadedFleet> loaded) = 0;
   // Every edit up to that wall time has been reported.
   virtual void on_fleet_file_read(Time wall_time) = 0;
   virtual void on_key_file(const Result<std::vector<Key>>& keys) = 0;

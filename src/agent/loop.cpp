@@ -163,6 +163,7 @@ Result<> Loop::listen_and_start(Parts& parts) {
   options->stored_record = as_bytes(*record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
   file_read_at_ = parts.loaded.version.current_at;
+  host_.keep_copy(parts.loaded.file, std::move(parts.loaded.text));
 
   // One that no agent took was about the fleet as it was then.
   unlink(folders_.run.recovery_order().c_str());
@@ -288,11 +289,12 @@ void Loop::refuse_file(std::string_view kind, const Error& error) {
 
 void Loop::accept_file(std::string_view kind) { refused_files_.erase(kind); }
 
-void Loop::on_fleet_file(Result<Fleet> fleet) {
+void Loop::on_fleet_file(Result<LoadedFleet> loaded) {
   reload_at_ = kEndOfTime;
-  if (!fleet) return refuse_file("fleet file", fleet.error());
-  const std::filesystem::path key_file = fleet->key_file;
-  const auto reloaded = host_.node().reload(std::move(*fleet), os::now());
+  if (!loaded) return refuse_file("fleet file", loaded.error());
+  host_.keep_copy(loaded->file, std::move(loaded->text));
+  const std::filesystem::path key_file = loaded->fleet.key_file;
+  const auto reloaded = host_.node().reload(std::move(loaded->fleet), os::now());
   if (!reloaded) {
     // The file is good, but the run folder may be full for now.
     if (reloaded.error().code == Errc::io) reload_at_ = os::now() + kReloadRetry;

@@ -37,7 +37,7 @@ class Loop final : public FileEvents {
   void move_listener();
   void move_metrics(bool must_leave);
 
-  void on_fleet_file(Result<Fleet> fleet) override;
+  void on_fleet_file(Result<LoadedFleet> loaded) override;
   void on_fleet_file_read(Time wall_time) override;
   void on_recovery_order() override;
   void on_key_file(const Result<std::vector<Key>>& keys) override;

@@ -84,7 +84,8 @@ Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEnt
   if (!bell) return fail(bell.error());
   // The temporary files of stores that were cut short.
   os::remove_entries(state, [](const std::filesystem::path& file) {
-    return (file.stem() == kRecordName || file.stem() == RecordDisk::kName) &&
+    return (file.stem() == kRecordName || file.stem() == RecordDisk::kName ||
+            file.stem() == kept_copy_name(file.stem().stem())) &&
            file.extension().native().size() == sizeof "XXXXXX";
   });
   return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};

@@ -1,5 +1,6 @@
 #include "agent/system_host.hpp"
 
+#include "fleet/files.hpp"
 #include "os/clock.hpp"
 
 namespace hearsay::agent {
@@ -24,6 +25,13 @@ Result<> SystemHost::start_node(NodeOptions options) {
   if (!node) return fail(node.error());
   node_ = std::move(*node);
   return {};
+}
+
+void SystemHost::keep_copy(const std::filesystem::path& file, std::string text) {
+  // A disk that fails is reported by the work that depends on it.
+  spill_thread_.post([copy = folders_.state / kept_copy_name(file), text = std::move(text)] {
+    std::ignore = write_config(copy, text, Readers::owner, Outlasts::process);
+  });
 }
 
 bool SystemHost::wind_down() {

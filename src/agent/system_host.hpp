@@ -22,6 +22,8 @@ class SystemHost final : public Host, public LinkEvents {
   [[nodiscard]] Node& node() const { return *node_; }
   [[nodiscard]] Connections& connections() { return connections_; }
   [[nodiscard]] const SharedFiles& files() const { return files_; }
+  // Of the fleet file, in case that is emptied, as a shell does before `fleet show > fleet.toml`.
+  void keep_copy(const std::filesystem::path& file, std::string text);
   // Begins no more work on the disk. Returns whether none is under way.
   [[nodiscard]] bool wind_down();
 

@@ -30,14 +30,56 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
   }
 }
 
-Exit show(const ViewOptions& options) {
-  const Fleet file = must(load_fleet(options.fleet));
-  const Names names(options.fleet, options.machine);
+// The newest copy that an agent of this host keeps of the file, if its state folder is in a usual
+// place. Nothing else says where that is, once the file is empty.
+std::optional<std::filesystem::path> kept_copy_of(const std::filesystem::path& file) {
+  const std::filesystem::path folder = folder_of(file);
+  std::map<std::int64_t, std::filesystem::path> by_age;
+  for (const std::filesystem::path& state_dir :
+       {folder / (file.stem().native() + ".state"), folder / "fleet.state",
+        std::filesystem::path("/var/lib/hearsay")}) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(state_dir, error), end; entry != end;
+         entry.increment(error)) {
+      const std::filesystem::path copy = entry->path() / kept_copy_name(file);
+      if (const auto version = os::FileVersion::of(copy); version.size > 0)
+        by_age[version.changed_at] = copy;
+    }
+    if (!by_age.empty()) return by_age.rbegin()->second;
+  }
+  return std::nullopt;
+}
+
+std::string with_running_fleet(const std::string& text, const ViewOptions& options) {
+  const Fleet file = must(parse_fleet(text, options.fleet));
+  const Finder finder = Finder::by({file.id, file.run_dir, file.access}, options.fleet);
+  const Names names(finder, must(finder.agent(options.machine)));
   const std::uint64_t entry = observe(names)->status().metric("record_entry");
   if (entry == 0) warn("the fleet has no record yet, so this is what the agent's own file says");
   Fleet fleet = file.with_entries_of(names.fleet());
   for (MachineEntry& machine : fleet.machines) machine.witness &= !machine.retired;
-  fmt::print("{}", format_fleet(fleet, options.fleet));
+  return patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet));
+}
+
+Exit show(const ViewOptions& options) {
+  std::string text = must(read_config(options.fleet, Readers::anyone));
+  // A shell empties the file before it runs `fleet show > fleet.toml`.
+  const bool is_emptied = text.empty();
+  if (is_emptied) {
+    const auto copy = kept_copy_of(options.fleet);
+    if (!copy) must(load_fleet(options.fleet));
+    text = must(read_config(copy.value_or(options.fleet), Readers::anyone));
+  }
+  try {
+    text = with_running_fleet(text, options);
+  } catch (const Failure&) {
+    if (is_emptied) {
+      fmt::print("{}", text);
+      warn("this is the file as an agent last read it");
+    }
+    throw;
+  }
+  fmt::print("{}", text);
   return Exit::ok;
 }
 

@@ -35,6 +35,12 @@ Applicant identify(const LocalAgent& home, const WorkerOptions& options, Role ro
 }
 
 tl::unexpected<Error> explain_hold(View view, const Applicant& applicant, MachineId holder) {
+  if (holder == view.header->machine) {
+    return applicant.site.no_agent(fmt::format(
+        "waits for the fleet record before it opens {}: no worker moves or is added until all of "
+        "the witnesses have started once",
+        applicant.title));
+  }
   const Status status = ViewReader(view, nullptr).status(view.time_at(os::now()));
   const bool can_change = status.metric("record_can_change") != 0;
   return applicant.site.no_agent(fmt::format(
@@ -43,8 +49,6 @@ tl::unexpected<Error> explain_hold(View view, const Applicant& applicant, Machin
       can_change
           ? "start or reconnect that machine's agent; or, once the machine is off, open with "
             "take_over or run `hearsay fleet move worker` again with --force"
-      : status.metric("record_entry") == 0
-          ? "no worker moves until all of the witnesses have started once"
           : "no worker moves until most of the witnesses are heard, or `hearsay fleet recover` has "
             "given them up"));
 }

@@ -53,13 +53,16 @@ Result<Finder> Finder::at(const std::filesystem::path& fleet) {
     finder.run_dir_ = resolve_path(std::filesystem::absolute(fleet, ignored), "");
     return finder;
   }
-  const Result<Signpost> signpost = read_signpost(fleet);
-  if (!signpost) return fail(signpost.error());
-  finder.file_ = folder_of(fleet) / fleet.filename();
-  finder.run_dir_ = signpost->run_dir;
-  finder.fleet_id_ = signpost->fleet_id;
-  finder.access_ = signpost->access;
-  finder.edited_at_ = os::FileVersion::of(fleet).changed_at;
+  return read_signpost(fleet).map([&](const Signpost& signpost) { return by(signpost, fleet); });
+}
+
+Finder Finder::by(const Signpost& signpost, const std::filesystem::path& file) {
+  Finder finder;
+  finder.file_ = folder_of(file) / file.filename();
+  finder.run_dir_ = signpost.run_dir;
+  finder.fleet_id_ = signpost.fleet_id;
+  finder.access_ = signpost.access;
+  finder.edited_at_ = os::FileVersion::of(file).changed_at;
   if (const Time age = os::wall_clock() - finder.edited_at_; std::abs(age) < kEditJudgedWithin)
     finder.await_edit_until_ = os::now() + kEditJudgedWithin - std::max<Time>(age, 0);
   return finder;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "client/mapped_names.hpp"
+#include "fleet/signpost.hpp"
 
 namespace hearsay {
 
@@ -14,6 +15,8 @@ class Finder {
   // `fleet` is the fleet file, its `run_dir`, or one machine's folder in that. A folder that may
   // not be there yet ends in a slash. Fails with `bad_config`.
   static Result<Finder> at(const std::filesystem::path& fleet);
+  // For a file that need not be read.
+  static Finder by(const Signpost& signpost, const std::filesystem::path& file);
 
   [[nodiscard]] Site site(std::string_view machine) const;
   // If `machine` is empty, the one with the lowest id. May fail with `invalid_argument`.

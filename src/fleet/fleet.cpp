@@ -102,6 +102,10 @@ std::filesystem::path default_run_dir(std::uint64_t fleet_id) {
   return "/dev/shm/hearsay-" + format_fleet_id(fleet_id);
 }
 
+std::string kept_copy_name(const std::filesystem::path& file) {
+  return file.filename().native() + ".last";
+}
+
 std::filesystem::path folder_of(const std::filesystem::path& file) {
   std::error_code ignored;  // Without a working folder, opening the file fails and says so.
   return std::filesystem::absolute(file, ignored).lexically_normal().parent_path();

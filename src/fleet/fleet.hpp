@@ -117,6 +117,7 @@ struct Fleet {
 
 // Fails with `bad_config`, naming the file, line and cause.
 Result<Fleet> load_fleet(const std::filesystem::path& file);
+Result<Fleet> load_fleet_and_text(const std::filesystem::path& file, std::string& text);
 
 // The same for text that stands in for the contents of `file`.
 Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& file);
@@ -147,6 +148,8 @@ Result<> check_name(std::string_view name);
 // Sixteen hexadecimal digits.
 std::string format_fleet_id(std::uint64_t id);
 std::filesystem::path default_run_dir(std::uint64_t fleet_id);
+// What an agent calls its copy of the fleet file, in its state folder.
+std::string kept_copy_name(const std::filesystem::path& file);
 // The absolute folder that the file's relative paths start from. Links are not followed.
 std::filesystem::path folder_of(const std::filesystem::path& file);
 // `path` as seen from `folder`, in the one spelling that lets two of them be compared.

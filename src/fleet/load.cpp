@@ -369,12 +369,24 @@ Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& fi
 }
 
 Result<Fleet> load_fleet(const std::filesystem::path& file) {
-  const auto text = read_config(file, Readers::anyone);
-  if (!text) return fail(text.error());
-  auto fleet = parse_fleet(*text, file);
+  std::string text;
+  return load_fleet_and_text(file, text);
+}
+
+Result<Fleet> load_fleet_and_text(const std::filesystem::path& file, std::string& text) {
+  auto read = read_config(file, Readers::anyone);
+  if (!read) return fail(read.error());
+  text = std::move(*read);
+  if (text.empty()) {
+    return fail(mistake_at(
+        file, 1,
+        "the file is empty; each agent that has read it has a copy in its state folder, named " +
+            kept_copy_name(file)));
+  }
+  auto fleet = parse_fleet(text, file);
   // The parse tree of a large fleet is megabytes of small blocks, which glibc would keep resident.
   constexpr std::size_t kLargeFileBytes = 32 << 10;
-  if (text->size() > kLargeFileBytes) malloc_trim(0);
+  if (text.size() > kLargeFileBytes) malloc_trim(0);
   return fleet;
 }
 

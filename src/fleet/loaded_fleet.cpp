@@ -10,8 +10,10 @@ namespace hearsay {
 Result<LoadedFleet> LoadedFleet::load(const std::filesystem::path& file) {
   // Taken first, so that a change during the read shows up as a change later.
   const auto version = os::FileVersion::of(file);
-  return load_fleet(file).map([&](Fleet&& fleet) {
-    return LoadedFleet{folder_of(file) / file.filename(), version, std::move(fleet)};
+  std::string text;
+  return load_fleet_and_text(file, text).map([&](Fleet&& fleet) {
+    return LoadedFleet{folder_of(file) / file.filename(), version, std::move(fleet),
+                       std::move(text)};
   });
 }
 

@@ -10,6 +10,7 @@ struct LoadedFleet {
   std::filesystem::path file;  // Absolute.
   os::FileVersion version;
   Fleet fleet;
+  std::string text;
 
   static Result<LoadedFleet> load(const std::filesystem::path& file);
   // Fails with `invalid_argument` if the machine is missing or retired.

@@ -161,6 +161,10 @@ void Exchange::tell_of_awaiting() {
   }
 }
 
+void Exchange::follow_stays() {
+  for (const auto& resident : residents) residents.follow_stay(*resident);
+}
+
 std::uint64_t Exchange::poll(bool look_for_deaths) {
   follow_gap();
   std::uint64_t submitted = 0;

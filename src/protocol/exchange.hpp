@@ -27,6 +27,8 @@ class Exchange final : SessionUser {
   // The same for ids that only other machines' files have. After a failure, ticks try again.
   bool grow_for_peer(std::size_t columns);
   Result<> follow_fleet();
+  // In place of `poll`, until the machine has an era: settles which workers will be let run.
+  void follow_stays();
 
   // Takes in what the workers have done, and returns how many messages they submitted.
   std::uint64_t poll(bool look_for_deaths);

@@ -64,6 +64,7 @@ class Network final : LinkListener {
 
  private:
   void on_open(Link& link) override;
+  void on_estranged(Link& link) override { record_carrier.on_open(link); }
   void on_close(Link& link) override;
   void on_record(Link& link, Record type, Reader& in) override;
   void on_frame(Link& link) override;

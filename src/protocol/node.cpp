@@ -309,6 +309,7 @@ Wait RunningNode::turn(Time now) {
   network_.update();
   steward_.update();
   handovers_.update();
+  if (!context_.ready()) exchange_.follow_stays();
   if (context_.failure) return {now + kTick, true};
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
     const bool ticks = context_.now >= next_tick_;

@@ -167,3 +167,25 @@ def test_only_a_recovery_gives_up_most_of_the_witnesses(shell, are_replaced):
     await_home(shell, "late", "m1")
     assert shell.until("fetch -m m1 w0") == "before"
     shell.until("publish --as late after")
+
+
+def test_the_running_fleet_can_be_written_over_the_file_that_is_read(shell):
+    file = shell.folder / "m1.toml"
+    file.write_text("# Ask before you edit.\n" + file.read_text())
+    shell.agents["m1"].wait_for("took up the changed fleet file")
+    shell.run("fleet add worker extra --on m0 -f m4.toml")
+    await_home(shell, "extra", "m0")
+    eventually(lambda: "extra" in shown(shell, "m1")["workers"])
+    copy = shell.folder / "fleet.state" / "m1" / "m1.toml.last"
+    eventually(lambda: copy.read_text() == file.read_text())
+
+    file.write_text("")  # As a shell does, before it runs `fleet show > m1.toml`.
+    assert "m1.toml.last" in shell.run("status -f m1.toml", 3)
+    text = shell.run("fleet show -m m1 -f m1.toml")
+    assert text.startswith("# Ask before you edit.\n")
+    assert tomllib.loads(text) == shown(shell, "m1")
+
+    before = copy.read_text()
+    kill(shell, "m1")
+    shutil.rmtree(f"{shell.fleet()['run_dir']}/m1")
+    assert before in shell.run("fleet show -m m1 -f m1.toml", 4)

@@ -106,7 +106,8 @@ std::string two_blocks_of_text() { return std::string(kCopyPieceBytes, 'a') + "t
 
 Buffer blocks_of(const std::string& state, Stamp stamp = kStamp) {
   Buffer blocks;
-  put_copy(blocks, sample_fleet().id, CopyLabel::of(300, stamp, true, as_bytes(state)),
+  put_copy(blocks, sample_fleet().id,
+           CopyLabel::of(300, stamp, true, as_bytes(state), owner_of({.name = "ingest"})),
            as_bytes(state));
   return blocks;
 }
@@ -117,14 +118,17 @@ std::vector<CopyScan::Copy> scan(Bytes file, std::uint64_t fleet_id = sample_fle
   return scan.finish();
 }
 
+std::string dump_of_copy(const Buffer& file) {
+  return dump("worker 300 published 4032 times \"a\" and \"the end\": the start of block 0",
+              file.bytes().first(80)) +
+         dump("the start of block 1", file.bytes().subspan(kCopyBlockBytes, 80));
+}
+
 TEST(DiskFormat, TheBlocksOfACopyAreUnchanged) {
   const std::string text = two_blocks_of_text();
   const Buffer file = blocks_of(text);
   ASSERT_EQ(file.size(), 2 * kCopyBlockBytes);
-  expect_golden("copies.txt",
-                dump("worker 300 published 4032 times \"a\" and \"the end\": the start of block 0",
-                     file.bytes().first(80)) +
-                    dump("the start of block 1", file.bytes().subspan(kCopyBlockBytes, 80)));
+  expect_golden("copies.txt", dump_of_copy(file));
 
   const std::vector<CopyScan::Copy> copies = scan(file.bytes());
   ASSERT_EQ(copies.size(), 1);
@@ -133,6 +137,28 @@ TEST(DiskFormat, TheBlocksOfACopyAreUnchanged) {
   ASSERT_TRUE(take_copy(file.bytes(), sample_fleet().id, copies[0].label, state));
   EXPECT_EQ(as_text(state), text);
   EXPECT_TRUE(scan(file.bytes(), sample_fleet().id + 1).empty());
+}
+
+TEST(DiskFormat, CopiesOfTheFirstFormatOpenAndNameNoOwner) {
+  const std::string text = two_blocks_of_text();
+  Buffer file = blocks_of(text);
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    const std::size_t start = index * kCopyBlockBytes;
+    file.patch(start + 16, std::uint32_t{1});
+    file.patch(start + 22, std::uint16_t{1});
+    file.patch(start + 52, index);
+    file.patch(start + 56, std::uint64_t{XXH3_64bits(text.data(), text.size())});
+    file.patch(start + 8,
+               std::uint64_t{XXH3_64bits(file.data() + start + 16, kCopyBlockBytes - 16)});
+  }
+  expect_golden("copies-1.txt", dump_of_copy(file));
+
+  const std::vector<CopyScan::Copy> copies = scan(file.bytes());
+  ASSERT_EQ(copies.size(), 1);
+  EXPECT_EQ(copies[0].label, CopyLabel::of(300, kStamp, true, as_bytes(text)));
+  std::vector<std::byte> state;
+  ASSERT_TRUE(take_copy(file.bytes(), sample_fleet().id, copies[0].label, state));
+  EXPECT_EQ(as_text(state), text);
 }
 
 TEST(DiskFormat, AnyChangedByteOfAVersionLeavesTheOneBefore) {
@@ -148,7 +174,7 @@ TEST(DiskFormat, AnyChangedByteOfAVersionLeavesTheOneBefore) {
 
 TEST(DiskFormat, CopiesOfALaterFormatAreRefused) {
   Buffer file = blocks_of("state");
-  file.patch(16, std::uint32_t{2});
+  file.patch(16, std::uint32_t{3});
   file.patch(8, std::uint64_t{XXH3_64bits(file.data() + 16, file.size() - 16)});
   EXPECT_EQ(CopyScan(sample_fleet().id).feed(file.bytes()).error().code, Errc::incompatible);
 }

@@ -78,6 +78,23 @@ TEST(RecordKeepers, FoundNothingWithoutEveryWitness) {
   EXPECT_TRUE(fleet.settle());
 }
 
+TEST(RecordKeepers, AFoundingThatIsTakenOverWaitsForItsOwnWitnesses) {
+  Chamber fleet(with_witnesses(5, 3));
+  const auto has_accepted = [&] {
+    const auto stored = consensus::load_record_file(
+        fleet[0].disk.backups().back().fleet_record.bytes(), fleet.file.id);
+    return stored && stored->pledge.accepted != consensus::Ballot();
+  };
+  fleet[1].disk_latency = 100 * kMillisecond;
+  ASSERT_TRUE(fleet.run_until(has_accepted));
+  fleet[1].lose_power();
+  fleet.file.machines[1].witness = false;
+  fleet.file.machines[3].witness = true;
+  EXPECT_FALSE(fleet.run_until([&] { return fleet.chronicle.latest() != 0; }));
+  fleet[1].start();
+  EXPECT_TRUE(fleet.settle());
+}
+
 TEST(RecordKeepers, TwoEmptyDisksFoundNoSecondFleet) {
   Settled fleet(with_witnesses(5, 1));
   const std::uint64_t lineage = fleet[4].record().lineage;

@@ -54,7 +54,8 @@ inline std::vector<Tidings> sample_tidings(const FleetRecord& record) {
   apply_entry(after, next);
   const Blob snapshot = encode(after);
   return {Position{after.entry, after.lineage, after.mark}, Pull{1, record.entry, 20},
-          Part{after.entry, snapshot.size(), 0, snapshot}, Entries{{{encode(next)}}}};
+          Part{after.entry, snapshot.size(), 0, snapshot}, Entries{{{encode(next)}}},
+          Drafted{{{0xd1}, {0xd2}}}};
 }
 
 }  // namespace hearsay::consensus

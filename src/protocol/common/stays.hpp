@@ -41,7 +41,14 @@ class Stays {
     ++version_;
   }
 
-  // The machine on which a worker that has come here may still be open.
+  // Its id has gone to another.
+  void forget(WorkerId worker) {
+    if (worker < moves_.size()) moves_[worker] = 0;
+    ++version_;
+  }
+
+  // The machine on which a worker that has come here may still be open. This machine
+  // stands for one that is not known, for lack of a record.
   [[nodiscard]] std::optional<MachineId> holder_of(WorkerId worker) const {
     const auto found = holders_.find(worker);
     return found != holders_.end() ? std::optional(found->second) : std::nullopt;

@@ -10,9 +10,6 @@ namespace {
 // As many as a `Time` holds.
 constexpr std::uint64_t kLongestMs = kEndOfTime / kMillisecond;
 
-// Added to a count of moves by an agent that has no record yet.
-constexpr std::uint64_t kOnlyInFile = kMaxMoves + 1;
-
 std::uint32_t hash_of(std::string_view name) {
   return static_cast<std::uint32_t>(XXH3_64bits(name.data(), name.size()));
 }
@@ -25,7 +22,10 @@ std::uint64_t digest_of(const Fleet& fleet) {
   Buffer names;
   put_names(names, fleet);
   for (const MachineEntry& machine : fleet.machines) names.byte(machine.retired ? 1 : 0);
-  for (const WorkerEntry& worker : fleet.workers) names.byte(worker.retired ? 1 : 0);
+  for (const WorkerEntry& worker : fleet.workers) {
+    names.varint(worker.machine);
+    names.byte(worker.retired ? 1 : 0);
+  }
   return XXH3_64bits(names.data(), names.size());
 }
 
@@ -107,13 +107,13 @@ void put_names(Buffer& out, const Fleet& fleet, bool is_recorded) {
     for (const WorkerEntry& worker : fleet.workers) {
       out.varint(worker.id);
       out.fixed(hash_of(worker.name));
-      out.varint(worker.machine);
-      out.varint(worker.moves + (is_recorded ? 0 : kOnlyInFile));
+      // A file's own count is no news, since the record may refuse it.
+      out.varint(is_recorded ? worker.moves : 0);
     }
   });
 }
 
-Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays, bool is_recorded) {
+Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays) {
   for (std::size_t count = in.below(kMaxMachines + 1); count > 0; --count) {
     const MachineEntry* mine = fleet.machine(take_machine(in));
     const auto hash = in.fixed<std::uint32_t>();
@@ -125,18 +125,12 @@ Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays, bool is_recor
   while (!in.empty()) {
     const WorkerEntry* mine = fleet.worker(take_worker(in));
     const auto hash = in.fixed<std::uint32_t>();
-    const MachineId machine = take_machine(in);
     const std::uint64_t moves = in.varint();
     if (!in.ok() || mine == nullptr) continue;
     if (hash != hash_of(mine->name)) {
       return refuse("its fleet file gives the id of worker " + mine->name + " to another");
     }
-    if (!is_recorded && moves == mine->moves + kOnlyInFile && machine != mine->machine) {
-      return refuse("its fleet file puts worker " + mine->name + " on another machine");
-    }
-    // Once there is a record, a file's own count is no news, since the record may refuse it.
-    if (moves % kOnlyInFile > mine->moves && (moves < kOnlyInFile || !is_recorded))
-      moved.emplace_back(mine->id, moves % kOnlyInFile);
+    if (moves > mine->moves) moved.emplace_back(mine->id, moves);
   }
   if (!in.ok()) return refuse("its list of names is malformed");
   for (const auto& [worker, moves] : moved) stays.note(worker, moves);

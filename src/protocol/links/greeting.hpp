@@ -27,6 +27,6 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link);
 // Sent when the digests differ, or a fleet file changes: enough to find a contradiction.
 void put_names(Buffer& out, const Fleet& fleet, bool is_recorded = true);
 // Takes the moves that a record has made, unless the names contradict this fleet.
-Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays, bool is_recorded = true);
+Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays);
 
 }  // namespace hearsay

@@ -60,7 +60,14 @@ class LinkClock {
 };
 
 struct Link {
-  enum class Stage : std::uint8_t { dialling, greeting, comparing_names, open, closed };
+  enum class Stage : std::uint8_t {
+    dialling,
+    greeting,
+    comparing_names,
+    estranged,  // The ends give an id to different names. Only the record crosses, to settle that.
+    open,
+    closed,
+  };
 
   Link(LinkId link_id, Context& context)
       : id(link_id),

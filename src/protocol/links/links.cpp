@@ -184,12 +184,11 @@ void Links::on_bytes(LinkId id, Bytes bytes) {
   }
 }
 
-void Links::refuse(Link& link, const Error& error) {
+void Links::note_refusal(const Link& link, const Error& error) {
   ++context_.metrics.peers_refused;
   const bool named = link.dialled || link.identity.copy != 0;
   context_.warn("refused " + (named ? context_.machine_name(link.peer) : "a peer") + ": " +
                 error.detail);
-  close(link);
 }
 
 void Links::make_up_time(Time missed) {
@@ -214,7 +213,10 @@ void Links::handle_hello(Link& link, Reader& in) {
   }
   // Answer even to refuse, so that the other end can say why too.
   if (!link.dialled) greet(link);
-  if (!hello) return refuse(link, hello.error());
+  if (!hello) {
+    note_refusal(link, hello.error());
+    return close(link);
+  }
   if (link.dialled) context_.host.confirm_dial(link.id);
   if (!link.errand && (!context_.ready() || link.identity.epoch == 0)) return close(link);
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
@@ -276,20 +278,23 @@ void Links::handle_slice(Link& link, Reader& in) {
   if (!feed(link, link.slices, in.rest(), handle)) in.fail();
 }
 
+void Links::handle_names(Link& link, Reader& in) {
+  const Result<> agreed = check_names(in, context_.fleet, context_.stays);
+  if (!agreed) note_refusal(link, agreed.error());
+  if (link.stage != Link::Stage::comparing_names) return agreed ? void() : close(link);
+  if (agreed) return open(link);
+  link.stage = Link::Stage::estranged;
+  listener_.on_estranged(link);
+}
+
 void Links::handle(Link& link, Record type, Reader& in) {
   if (link.stage <= Link::Stage::greeting) {
     return type == Record::hello ? handle_hello(link, in) : in.fail();
   }
   if (type == Record::frame) return handle_frame(link, in);
-  if (type == Record::names) {
-    if (const Result<> agreed =
-            check_names(in, context_.fleet, context_.stays, context_.has_record);
-        !agreed) {
-      return refuse(link, agreed.error());
-    }
-    if (link.stage == Link::Stage::comparing_names) open(link);
-    return;
-  }
+  if (link.stage == Link::Stage::estranged)
+    return type == Record::record_tidings ? listener_.on_record(link, type, in) : void();
+  if (type == Record::names) return handle_names(link, in);
   if (link.stage != Link::Stage::open) return in.fail();
   if (type == Record::wall_clock) return handle_wall_clock(link, in);
   if (type == Record::slice && !link.errand) return handle_slice(link, in);

@@ -15,6 +15,7 @@ class LinkListener {
  public:
   virtual ~LinkListener() = default;
   virtual void on_open(Link& link) = 0;
+  virtual void on_estranged(Link& /*link*/) {}
   // For every link, whether it had opened or not.
   virtual void on_close(Link& link) = 0;
   // A listener that finds the record malformed fails the reader, which closes the link.
@@ -71,7 +72,8 @@ class Links {
   void handle_hello(Link& link, Reader& in);
   void handle_frame(Link& link, Reader& in);
   void handle_slice(Link& link, Reader& in);
-  void refuse(Link& link, const Error& error);
+  void note_refusal(const Link& link, const Error& error);
+  void handle_names(Link& link, Reader& in);
   void open(Link& link);
   [[nodiscard]] bool has_place_for(MachineId machine) const;
   bool displaces(const Link& fresh, const Link& old) const;

@@ -42,7 +42,7 @@ Result<> add_change(const WorkerEntry& listed, const FleetRecord& record, Propos
   }
   WorkerEntry wanted = later_of(recorded, listed);
   const bool takes_over = std::exchange(wanted.takes_over, false);
-  if (wanted != recorded || (takes_over && (record.is_held(*found) || found->revision == 1)))
+  if (wanted != recorded || (takes_over && record.is_held(*found)))
     changes.emplace_back(EditWorker{found->revision, wanted, takes_over});
   return {};
 }

@@ -9,18 +9,7 @@ Handovers::Handovers(Context& context, RecordService& record, IsTakenOver is_tak
 }
 
 std::optional<MachineId> Handovers::holder_of(const RecordedWorker& worker) const {
-  const FleetRecord& record = record_.current();
-  if (worker.retired) return std::nullopt;
-  if (record.is_held(worker)) return worker.held_by;
-  // The first entry knows nothing of a move that came before it. The old machine asks to have its
-  // life admitted only once it has that entry, and so has evicted the worker.
-  const Latch<Permit>* place = worker.revision == 1 && worker.machine == context_.self
-                                   ? context_.view.permit(worker.id)
-                                   : nullptr;
-  const Permit permit = place != nullptr ? place->load() : Permit();
-  const RecordedMachine* old = permit.is_held ? record.machines.find(permit.held_by) : nullptr;
-  if (old == nullptr || old->admitted != 0 || old->written_off) return std::nullopt;
-  return old->id;
+  return !worker.retired && record_.current().is_held(worker) ? worker.held_by : std::nullopt;
 }
 
 void Handovers::follow(const RecordNews& news) {
@@ -28,11 +17,14 @@ void Handovers::follow(const RecordNews& news) {
   const bool was_lacking =
       std::exchange(lacks_record_, record.entry == 0 || record_.has_regressed());
   context_.stays.newly_moved.clear();
-  if (lacks_record_) return;
+  if (lacks_record_) return follow_fleet();
   const auto note = [&](const RecordedWorker& worker) {
     const std::optional<MachineId> holder = holder_of(worker);
     const bool is_held = holder.has_value();
     const bool arrives = is_held && worker.machine == context_.self;
+    if (const WorkerEntry* old = context_.fleet.worker(worker.id);
+        old != nullptr && old->name != worker.name)
+      context_.stays.forget(worker.id);
     context_.stays.note(worker.id, worker.moves);
     context_.stays.set_holder(worker.id, arrives ? holder : std::nullopt);
     if (worker.machine == context_.self && !is_held && worker.moves != 0 &&
@@ -52,20 +44,17 @@ void Handovers::follow(const RecordNews& news) {
     std::ranges::for_each(record.workers, note);
 }
 
-// With no record to go by, what the last agent held stays held, and so does a worker that was last
-// heard of elsewhere.
+// With no record to go by, a worker waits for one, unless it was let run already or is drafted
+// here.
 void Handovers::follow_fleet() {
   if (!lacks_record_) return;
   for (const WorkerEntry& worker : context_.fleet.workers) {
-    if (worker.machine != context_.self || worker.id >= context_.view.column_count()) continue;
+    if (worker.machine != context_.self || worker.retired) continue;
     const Latch<Permit>* place = context_.view.permit(worker.id);
     const Permit permit = place != nullptr ? place->load() : Permit();
-    const Life life = context_.view.life(worker.id);
-    if (permit.is_held) {
-      context_.stays.set_holder(worker.id, permit.held_by);
-    } else if (!permit.hosted && life.incarnation != 0 && life.machine != context_.self) {
-      context_.stays.set_holder(worker.id, life.machine);
-    }
+    const bool may_run =
+        (permit.hosted && permit.moves == worker.moves) || record_.is_drafted(worker);
+    context_.stays.set_holder(worker.id, may_run ? std::nullopt : std::optional(context_.self));
   }
 }
 

@@ -29,6 +29,18 @@ void mark_differences(const View& view, const Fleet& in_force, const FleetRecord
   }
 }
 
+// Whether the run folder may have anything under an id that `next` gives to another name.
+bool has_used_old_names(const Context& context, const Fleet& next) {
+  const auto has_lived_under_another_name = [&](const WorkerEntry& worker) {
+    const WorkerEntry* heir = next.worker(worker.id);
+    return heir != nullptr && heir->name != worker.name &&
+           context.view.life(worker.id).incarnation != 0;
+  };
+  return context.ready() ||
+         next.machine(context.self)->name != context.fleet.machine(context.self)->name ||
+         std::ranges::any_of(context.fleet.workers, has_lived_under_another_name);
+}
+
 }  // namespace
 
 Fleet members_of(const FleetRecord& record) {
@@ -161,10 +173,12 @@ void Steward::follow_record() {
   if (!is_record_usable()) return;
   is_behind_ = false;
   Fleet fleet = wanted_fleet();
-  if (Result<> same = check_same_names(context_.fleet, fleet); !same) {
+  if (Result<> same = check_same_names(context_.fleet, fleet);
+      !same && has_used_old_names(context_, fleet)) {
     // Rows and queues go by id, so nothing in this run folder can be kept.
     context_.view.header->superseded.store(1);
-    context_.failure = Error{Errc::superseded, "in the fleet record, " + same.error().detail};
+    context_.failure = Error{Errc::superseded, "in the fleet record, " + same.error().detail +
+                                                   ": start the agent and its workers again"};
     return;
   }
   const bool is_first = !std::exchange(context_.has_record, true);

@@ -22,6 +22,9 @@ class Editor {
   }
 
  private:
+  // Whether a name that is new to the record may yet have run, and saved or kept state.
+  [[nodiscard]] bool may_have_a_past() const { return record_.awaits_lost_changes(); }
+
   void make(const NoChange& /*change*/) {}
 
   void make(const FoundFleet& change) {
@@ -33,6 +36,10 @@ class Editor {
     record_.workers.reserve(change.workers.size());
     for (const MachineEntry& machine : change.machines) add(AddMachine{machine});
     for (const WorkerEntry& worker : change.workers) add(AddWorker{worker});
+    for (const auto& [id, holder] : change.held) {
+      if (record_.workers.find(id) != nullptr && record_.machines.find(holder) != nullptr)
+        record_.workers.edit(id).held_by = holder;
+    }
     for (const RecordedMachine& machine : record_.machines) {
       if ((machine.witness || change.witnesses.contains(machine.id)) && !machine.retired)
         record_.witnesses.insert(machine.id);
@@ -47,6 +54,7 @@ class Editor {
     RecordedMachine machine{change.machine, entry_};
     if (change.takes_any_id) machine.id = static_cast<MachineId>(record_.machines.lowest_free_id());
     if (!machine.retired) ++record_.machines_in_service;
+    machine.may_keep_strays = !machine.retired && may_have_a_past();
     news_.machines.push_back(record_.machines.add(std::move(machine)).id);
   }
 
@@ -54,6 +62,10 @@ class Editor {
     RecordedWorker worker{change.worker, entry_};
     if (change.takes_any_id) worker.id = static_cast<WorkerId>(record_.workers.lowest_free_id());
     if (!worker.retired) ++record_.machines.edit(worker.machine).workers;
+    if (!worker.retired && may_have_a_past()) {
+      worker.set = {.term = entry_};
+      news_.sets.push_back(worker.id);
+    }
     news_.workers.push_back(record_.workers.add(std::move(worker)).id);
   }
 

@@ -9,6 +9,11 @@
 
 namespace hearsay {
 
+struct HeldWorker {
+  WorkerId id = 0;
+  MachineId by = 0;
+};
+
 // Expects an empty record.
 struct FoundFleet {
   std::uint64_t lineage = 0;
@@ -16,7 +21,8 @@ struct FoundFleet {
   std::vector<WorkerEntry> workers;
   // Those that may have copies from before the record. If there are any, every set is scattered.
   MachineList stray_keepers = {};
-  MachineList witnesses = {};  // Besides those that are marked.
+  MachineList witnesses = {};         // Besides those that are marked.
+  std::vector<HeldWorker> held = {};  // They may have opened elsewhere before this entry.
 };
 
 // These two expect the name to be new, and the id too, unless the lowest free one will do.

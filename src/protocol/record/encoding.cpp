@@ -1,5 +1,7 @@
 #include "protocol/record/encoding.hpp"
 
+#include "ipc/view.hpp"
+
 namespace hearsay::consensus {
 
 // ---- The record.
@@ -70,12 +72,18 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
 
 void fields(auto& /*io*/, Is<NoChange> auto& /*change*/) {}
 
+void fields(auto& io, Is<HeldWorker> auto& held) {
+  io.number(held.id, kMaxWorkers);
+  io.number(held.by, kMaxMachines);
+}
+
 void fields(auto& io, Is<FoundFleet> auto& change) {
   io.random(change.lineage);
   io.list(change.machines, kMaxMachines);
   io.list(change.workers, kMaxWorkers);
   io.machines(change.stray_keepers);
   io.machines(change.witnesses);
+  io.list(change.held, kMaxWorkers);
 }
 
 void fields(auto& io, Is<AddMachine> auto& change) {
@@ -217,6 +225,10 @@ void fields(auto& io, Is<Part> auto& part) {
   io.number(part.offset, kMostSnapshotBytes);
   io.blob(part.bytes);
 }
+
+void fields(auto& io, Is<Drafted::Stay> auto& stay) { io.random(stay.hash); }
+
+void fields(auto& io, Is<Drafted> auto& drafted) { io.list(drafted.stays, kMaxResidents); }
 
 void fields(auto& io, Is<Tidings> auto& tidings) { io.choice(tidings); }
 

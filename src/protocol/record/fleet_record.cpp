@@ -31,6 +31,12 @@ bool FleetRecord::is_held(const RecordedWorker& worker) const {
   return worker.held_by && !machines.find(*worker.held_by)->written_off;
 }
 
+bool FleetRecord::awaits_lost_changes() const {
+  return entry > kLineageSpan && std::ranges::any_of(machines, [](const RecordedMachine& machine) {
+           return machine.may_keep_strays && machine.admitted == 0 && !machine.written_off;
+         });
+}
+
 void put_machine_life(Buffer& out, const MachineLife& life) {
   out.varint(life.epoch);
   out.fixed(life.copy);

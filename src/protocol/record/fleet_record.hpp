@@ -86,6 +86,8 @@ struct FleetRecord {
   [[nodiscard]] std::vector<MachineId> members_of(const CopySet& set) const;
   // Whether the worker must wait for `held_by` before it opens.
   [[nodiscard]] bool is_held(const RecordedWorker& worker) const;
+  // Whether it was recovered, and a machine that may have had a later one is yet to follow it.
+  [[nodiscard]] bool awaits_lost_changes() const;
 
   friend bool operator==(const FleetRecord&, const FleetRecord&) = default;
 };

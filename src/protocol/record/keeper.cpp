@@ -122,8 +122,19 @@ void Keeper::on_word(MachineId from, Word word) {
              word);
 }
 
+void Keeper::on_open(LinkId link, MachineId machine) {
+  spreading_.on_open(link, machine);
+  drafts_.on_open(link, machine);
+}
+
+void Keeper::on_close(LinkId link) {
+  spreading_.on_close(link);
+  drafts_.on_close(link);
+}
+
 bool Keeper::on_tidings(LinkId link, Tidings tidings) {
   wake();
+  if (const auto* drafted = std::get_if<Drafted>(&tidings)) drafts_.on_drafted(link, *drafted);
   return spreading_.on_tidings(link, std::move(tidings));
 }
 
@@ -196,6 +207,7 @@ void Keeper::update() {
   updated_at_ = world_.now();
   take_arrival();
   if (std::exchange(must_recover_, false)) begin_new_lineage();
+  if (drafts_.update()) announce({});
   docket_.prune();
   if (const std::optional<Blob> decided = proposer_.update(leads())) {
     if (const std::optional<RecordEntry> entry = decode_entry(*decided)) advance(*entry, *decided);

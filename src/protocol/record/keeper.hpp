@@ -21,8 +21,8 @@ class Keeper final : public RecordService {
   void wake() { is_due_ = true; }
 
   void on_word(MachineId from, Word word);
-  void on_open(LinkId link, MachineId machine) { spreading_.on_open(link, machine); }
-  void on_close(LinkId link) { spreading_.on_close(link); }
+  void on_open(LinkId link, MachineId machine);
+  void on_close(LinkId link);
   // False if it is malformed.
   bool on_tidings(LinkId link, Tidings tidings);
 
@@ -33,6 +33,9 @@ class Keeper final : public RecordService {
   [[nodiscard]] const FleetRecord& current() const override { return history_.record(); }
   [[nodiscard]] bool has_regressed() const override;
   [[nodiscard]] bool is_catching_up() const override;
+  [[nodiscard]] bool is_drafted(const WorkerEntry& worker) const override {
+    return drafts_.is_agreed(worker);
+  }
   void listen(Listener listener) override { listeners_.push_back(std::move(listener)); }
   void propose(RecordChange change, Time deadline, Done done) override;
   Question ask_if_latest(Time deadline) override;
@@ -60,6 +63,7 @@ class Keeper final : public RecordService {
   History history_;
   Pledge pledge_;
   RecordFile file_;
+  Drafts drafts_{world_, history_.record(), pledge_, file_};
   Acceptor acceptor_{world_, history_.record(), pledge_, file_};
   Docket docket_{world_, history_};
   Proposer proposer_{world_, history_.record(), docket_};

@@ -4,20 +4,22 @@ namespace hearsay::consensus {
 
 std::vector<RecordChange> lost_changes(const FleetRecord& old, const FleetRecord& recovered) {
   std::vector<RecordChange> changes;
+  std::vector<RecordChange> displaced;  // These come last, or they could take the others' ids.
   for (const MachineEntry& machine : old.machines) {
     if (recovered.machines.find(machine.name) == nullptr) changes.emplace_back(AddMachine{machine});
   }
   for (const WorkerEntry& worker : old.workers) {
     const RecordedWorker* kept = recovered.workers.find(worker.name);
     if (kept == nullptr) {
-      AddWorker addition{worker};
+      AddWorker addition{worker, recovered.workers.find(worker.id) != nullptr};
       const RecordedMachine* home = recovered.machines.find(worker.machine);
       addition.worker.retired |= home != nullptr && home->retired;
-      changes.emplace_back(std::move(addition));
+      (addition.takes_any_id ? displaced : changes).emplace_back(std::move(addition));
     } else if (!kept->retired && !worker.retired && worker.moves > kept->moves) {
       changes.emplace_back(EditWorker{kept->revision, worker});
     }
   }
+  std::ranges::move(displaced, std::back_inserter(changes));
   return changes;
 }
 

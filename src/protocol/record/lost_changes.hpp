@@ -5,9 +5,8 @@
 
 namespace hearsay::consensus {
 
-// The machines, workers and moves that only `old` has, as changes of `recovered`. Without them an
-// id would be given out again while disks have copies under it, and a moved worker could open
-// nowhere.
+// The machines, workers and moves that only `old` has, as changes of `recovered`. Without them a
+// worker would lose its saved state, and a moved one could open nowhere.
 std::vector<RecordChange> lost_changes(const FleetRecord& old, const FleetRecord& recovered);
 
 }  // namespace hearsay::consensus

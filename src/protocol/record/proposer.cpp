@@ -28,6 +28,10 @@ void Proposer::on_vote(MachineId witness, Vote vote) {
   if (!round_ || vote.ballot != round_->bid.ballot || !round_->witnesses.contains(witness) ||
       vote.has_accepted == round_->bid.value.empty())
     return;
+  if (vote.accepted == Ballot() && !vote.value.empty() && !round_->voices.contains(witness)) {
+    const MachineEntry* drafter = world_.file().machine(witness);
+    round_->drafts[std::exchange(vote.value, {})] += drafter != nullptr && drafter->witness ? 1 : 0;
+  }
   if (Voice& voice = round_->voices[witness]; !record_.is_named(witness, voice.life))
     voice = vote.voice;
   round_->has_strays |= vote.has_strays;
@@ -52,6 +56,7 @@ bool Proposer::has_quorum() const {
 FoundFleet Proposer::founding() {
   FoundFleet change{world_.random(), world_.file().machines, world_.file().workers};
   change.witnesses = round_->witnesses;
+  merge_drafts(change, std::exchange(round_->drafts, {}));
   for (const MachineEntry& machine : change.machines) {
     if (round_->has_strays && world_.may_keep_strays(machine))
       change.stray_keepers.insert(machine.id);
@@ -74,6 +79,15 @@ void Proposer::choose_value() {
   round_->adds_machine = std::ranges::any_of(entry->proposals, [](const Proposal& proposal) {
     return std::holds_alternative<AddMachine>(proposal.change);
   });
+  // Another file's founding may name other witnesses, and each of those must have it too.
+  for (const Proposal& proposal : entry->proposals) {
+    const auto* founding = std::get_if<FoundFleet>(&proposal.change);
+    if (founding == nullptr || record_.entry != 0) continue;
+    for (const MachineId witness : founding->witnesses) {
+      const MachineEntry* listed = world_.file().machine(witness);
+      if (listed == nullptr || !listed->written_off) round_->witnesses.insert(witness);
+    }
+  }
   round_->bid.value = encode(*entry);
   round_->value = Blob();
   round_->voices.clear();
@@ -99,7 +113,7 @@ void Proposer::ask_again_if_stuck() {
 std::optional<Blob> Proposer::update(bool leads) {
   const bool is_founding = record_.entry == 0;
   if (round_ && (!leads || round_->bid.entry != record_.entry + 1 ||
-                 (is_founding && round_->witnesses != founders_for(world_))))
+                 (is_founding && round_->founders != founders_for(world_))))
     round_.reset();
   if (!round_) {
     if (leads && (is_founding || !docket_.is_empty()) && world_.now() >= begin_at_) begin();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/record/docket.hpp"
+#include "protocol/record/drafts.hpp"
 #include "protocol/record/quorum.hpp"
 
 namespace hearsay::consensus {
@@ -20,9 +21,11 @@ class Proposer {
   struct Round {
     Bid bid;
     MachineList witnesses;
-    Voices voices = {};    // In the present phase.
-    Ballot accepted = {};  // The highest that a vote has told of, and its value.
+    MachineList founders = witnesses;  // By this machine's file, when the round began.
+    Voices voices = {};                // In the present phase.
+    Ballot accepted = {};              // The highest that a vote has told of, and its value.
     Blob value = {};
+    DraftCounts drafts = {};
     bool has_strays = false;
     bool adds_machine = false;
     Time sent_at = 0;

@@ -78,7 +78,7 @@ void RecordCarrier::tell(LinkId id, const consensus::Tidings& tidings) {
   if (link == nullptr || link->control.size() > kMostQueuedTidings) return;
   put_record(link->control, Record::record_tidings, [&] { link->control.append(encode(tidings)); });
   link->send_by(context_.now);
-  if (link->errand) links_.send_frame(*link);
+  if (link->errand || link->stage == Link::Stage::estranged) links_.send_frame(*link);
 }
 
 void RecordCarrier::on_tidings(const Link& link, Reader& in) {

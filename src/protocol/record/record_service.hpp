@@ -35,7 +35,10 @@ class RecordService {
   // Whether it lacks an entry that a neighbour had when they met. With no record, also for a while
   // after one had any. It ends however busy the record is.
   [[nodiscard]] virtual bool is_catching_up() const = 0;
-  // Calls it after each change of `current`, and before the `Done` of any proposal in that.
+  // Until there is a record: whether most witnesses began with that worker on this machine.
+  [[nodiscard]] virtual bool is_drafted(const WorkerEntry& worker) const = 0;
+  // Calls it after each change of `current`, and before the `Done` of any proposal in that. Also,
+  // with no news, when `is_drafted` may have changed.
   virtual void listen(Listener listener) = 0;
 
   // Keeps asking the witnesses until the change is in an entry, or the deadline has passed. Unless

@@ -55,6 +55,7 @@ class Spreading {
   bool on(LinkId link, const Pull& pull);
   bool on(LinkId link, Entries& piece);
   bool on(LinkId link, const Part& part);
+  static bool on(LinkId /*link*/, const Drafted& /*drafted*/) { return true; }
   [[nodiscard]] bool is_source(const Neighbour& neighbour) const;
   [[nodiscard]] bool is_rival(const Neighbour& neighbour) const;
   void note_rival(Neighbour& neighbour);

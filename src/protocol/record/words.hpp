@@ -100,6 +100,16 @@ struct Part {
   Blob bytes;
 };
 
-using Tidings = std::variant<Position, Pull, Entries, Part>;
+// The workers that the sender's draft of the first entry puts on the receiver.
+struct Drafted {
+  struct Stay {
+    std::uint64_t hash = 0;  // Of a worker's id, name and moves.
+
+    friend bool operator==(const Stay&, const Stay&) = default;
+  };
+  std::vector<Stay> stays;
+};
+
+using Tidings = std::variant<Position, Pull, Entries, Part, Drafted>;
 
 }  // namespace hearsay::consensus

@@ -3,16 +3,18 @@
 #include <xxhash.h>
 
 #include "base/error.hpp"
-#include "fleet/fleet.hpp"
 
 namespace hearsay {
 namespace {
 
 constexpr std::string_view kMagic = "HRSYCOPY";
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 constexpr std::size_t kCheckedFrom = 16;
 
 std::uint64_t checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+std::uint32_t short_checksum_of(Bytes bytes) {
+  return static_cast<std::uint32_t>(checksum_of(bytes));
+}
 
 struct Block {
   std::uint32_t format = 0;  // 0 if the block is blank or damaged.
@@ -28,28 +30,40 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
   if (const auto sum = in.fixed<std::uint64_t>(); sum != checksum_of(in.rest())) return {};
   Block block{.format = in.fixed<std::uint32_t>()};
   const auto subject = in.fixed<WorkerId>();
-  const bool is_event = in.fixed<std::uint16_t>() != 0;
+  const auto index_and_flag = in.fixed<std::uint16_t>();
   const bool is_ours = in.fixed<std::uint64_t>() == fleet_id;
   block.label = {.subject = subject,
                  .stamp = {in.fixed<std::uint64_t>(), in.fixed<std::uint64_t>()},
                  .length = in.fixed<std::uint32_t>(),
-                 .is_event = is_event};
-  block.index = in.fixed<std::uint32_t>();
-  block.label.checksum = in.fixed<std::uint64_t>();
+                 .is_event = index_and_flag % 2 != 0};
+  if (block.format == 1) {
+    block.index = in.fixed<std::uint32_t>();
+    block.label.checksum = static_cast<std::uint32_t>(in.fixed<std::uint64_t>());
+  } else {
+    block.index = index_and_flag / 2;
+    block.label.checksum = in.fixed<std::uint32_t>();
+    block.label.owner = in.fixed<Owner>();
+  }
   block.piece = in.rest();
-  block.is_usable = block.format == kFormat && is_ours && subject < kMaxWorkers &&
-                    block.label.stamp.known() && block.index < copy_blocks_for(block.label.length);
+  block.is_usable = block.format != 0 && block.format <= kFormat && is_ours &&
+                    subject < kMaxWorkers && block.label.stamp.known() &&
+                    block.index < copy_blocks_for(block.label.length);
   return block;
 }
 
 }  // namespace
 
-CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, bool is_event, Bytes state) {
-  return {subject, stamp, static_cast<std::uint32_t>(state.size()), is_event, checksum_of(state)};
+Owner owner_of(const WorkerEntry& worker) { return checksum_of(as_bytes(worker.name)) | 1; }
+
+CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, bool is_event, Bytes state, Owner owner) {
+  return {subject,  owner,
+          stamp,    static_cast<std::uint32_t>(state.size()),
+          is_event, short_checksum_of(state)};
 }
 
 std::uint64_t CopyLabel::hash() const {
-  const std::array<std::uint64_t, 4> all{subject, stamp.incarnation, stamp.event, checksum};
+  const std::array<std::uint64_t, 4> all{owner != kAnyOwner ? owner : subject, stamp.incarnation,
+                                         stamp.event, checksum};
   return XXH3_64bits(all.data(), sizeof all);
 }
 
@@ -61,13 +75,13 @@ void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes
     out.commit(kCheckedFrom);
     out.fixed(kFormat);
     out.fixed(label.subject);
-    out.fixed(static_cast<std::uint16_t>(label.is_event));
+    out.fixed(static_cast<std::uint16_t>(2 * index + (label.is_event ? 1 : 0)));
     out.fixed(fleet_id);
     out.fixed(label.stamp.incarnation);
     out.fixed(label.stamp.event);
     out.fixed(label.length);
-    out.fixed(index);
     out.fixed(label.checksum);
+    out.fixed(label.owner);
     const Bytes piece = state.first(std::min(state.size(), kCopyPieceBytes));
     state = state.subspan(piece.size());
     out.append(piece);
@@ -82,13 +96,13 @@ bool take_copy(Bytes blocks, std::uint64_t fleet_id, const CopyLabel& label,
   if (blocks.size() != count * kCopyBlockBytes) return false;
   state.resize(label.length);
   for (std::size_t index = 0; index < count; ++index) {
-    const Block block =
-        take_block(blocks.subspan(index * kCopyBlockBytes, kCopyBlockBytes), fleet_id);
+    Block block = take_block(blocks.subspan(index * kCopyBlockBytes, kCopyBlockBytes), fleet_id);
+    if (label.owner != kAnyOwner) block.label.subject = label.subject;
     if (!block.is_usable || block.label != label || block.index != index) return false;
     const std::size_t at = index * kCopyPieceBytes;
     copy_bytes(block.piece.first(std::min(kCopyPieceBytes, state.size() - at)), state.data() + at);
   }
-  return checksum_of(state) == label.checksum;
+  return short_checksum_of(state) == label.checksum;
 }
 
 Result<> CopyScan::take(Bytes bytes, std::uint32_t place) {
@@ -142,6 +156,7 @@ std::vector<CopyScan::Copy> CopyScan::finish(
     for (auto piece = first; visit && piece != next && piece->index == 0; ++piece)
       visit(piece->label, piece->block);
     if (!copies.empty() && copies.back().label.subject == copy.label.subject &&
+        copies.back().label.owner == copy.label.owner &&
         copies.back().label.stamp.incarnation == copy.label.stamp.incarnation) {
       copies.pop_back();
     }

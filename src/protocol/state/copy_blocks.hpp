@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "fleet/fleet.hpp"
 
 namespace hearsay {
 
@@ -23,15 +24,23 @@ constexpr std::size_t copy_blocks_for(std::size_t state_bytes) {
   return std::max<std::size_t>(1, (state_bytes + kCopyPieceBytes - 1) / kCopyPieceBytes);
 }
 
+// Tells a worker from any other that has had its id.
+using Owner = std::uint64_t;
+inline constexpr Owner kAnyOwner = 0;  // Copies from before version 0.5 go by their ids.
+
+Owner owner_of(const WorkerEntry& worker);
+
 // What every block of one version has in common.
 struct CopyLabel {
   WorkerId subject = 0;
+  Owner owner = kAnyOwner;
   Stamp stamp;
   std::uint32_t length = 0;
   bool is_event = false;       // Otherwise the stamp was ahead of the worker's events.
-  std::uint64_t checksum = 0;  // Of the whole version.
+  std::uint32_t checksum = 0;  // Of the whole version.
 
-  static CopyLabel of(WorkerId subject, Stamp stamp, bool is_event, Bytes state);
+  static CopyLabel of(WorkerId subject, Stamp stamp, bool is_event, Bytes state,
+                      Owner owner = kAnyOwner);
   [[nodiscard]] std::uint64_t hash() const;
   friend auto operator<=>(const CopyLabel&, const CopyLabel&) = default;
 };

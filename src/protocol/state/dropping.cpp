@@ -26,6 +26,7 @@ void Dropping::tick() {
   const std::map<WorkerId, Time> before = std::exchange(needless_since_, {});
   if (!record_.is_named() || record_.has_regressed()) return;
   if (store_.is_blind() && !may_unread_blocks_matter()) store_.give_up_unread();
+  if (!record_.current().awaits_lost_changes()) store_.drop_unclaimed();
   for (auto next = store_.versions().begin(); next != store_.versions().end();) {
     const Time stored_at = next->second.stored_at;
     const Store::Key key = (next++)->first;

@@ -61,7 +61,8 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   const EntryNumber term = placement_.set_of(subject).term;
   if (term > question.term || store_.marks().of(subject).term > question.term)
     return Compliance::outdated;
-  if (term < question.term || !record_.is_named() || !store_.is_open()) {
+  if (term < question.term || !record_.is_named() || !store_.is_open() ||
+      !store_.knows_owner(subject, term)) {
     if (context_.now - came_at < context_.tuning.state.straggler_timeout) return std::nullopt;
     return Compliance::unable;
   }

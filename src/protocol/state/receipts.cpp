@@ -15,7 +15,8 @@ void Receipts::on_record(MachineId machine, Record type, Reader& in) {
   // What a failing disk cannot take would only fill the memory.
   if (store_.is_failing() || store_.is_full_for({offer.subject, offer.stamp.incarnation})) {
     owed.verdict = Store::Verdict::full;
-  } else if (type == Record::copy && store_.marks().is_open(offer.subject, offer.term)) {
+  } else if (type == Record::copy && store_.knows_owner(offer.subject, offer.term) &&
+             store_.marks().is_open(offer.subject, offer.term)) {
     owed.verdict = store_.put(offer.subject, offer.stamp, is_event, bytes, Store::Source::peer);
   }
   context_.metrics.copies_refused += owed.verdict == Store::Verdict::full ? 1 : 0;
@@ -30,7 +31,8 @@ std::optional<Receipt> Receipts::answer(const Owed& owed) const {
   if (!store_.is_open() && !store_.is_failing()) return std::nullopt;
   // So that whichever member survives can tell others where to look.
   if (record_.current().entry < term) return std::nullopt;
-  if (!store_.is_open() || !store_.marks().vouch(subject, term)) {
+  if (!store_.is_open() || !store_.knows_owner(subject, term) ||
+      !store_.marks().vouch(subject, term)) {
     receipt.compliance = store_.is_open() ? Compliance::outdated : Compliance::unable;
     return receipt;
   }

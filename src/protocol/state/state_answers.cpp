@@ -72,15 +72,18 @@ std::optional<StateAnswer> StateAnswers::read(Owed& owed) {
 
 std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   std::optional<StateAnswer> result;
+  const bool knows_owner = store_.knows_owner(owed.question.subject, owed.question.term);
   if (!owed.question.hands_over()) {
-    result = read(owed);
+    result = knows_owner ? read(owed) : StateAnswer();
   } else if (const auto compliance =
                  intake_.pursue(owed.question, owed.asked_at, owed.confirmation)) {
     result = StateAnswer{.compliance = *compliance};
   }
   if (!result) return std::nullopt;
   result->number = owed.question.number;
-  result->stock = stock(owed.question);
+  // One of the two is about to catch up with the other's record, so the asker should try again.
+  result->stock =
+      knows_owner ? stock(owed.question) : Stock{record_.life(), Stock::Standing::scanning};
   return result;
 }
 

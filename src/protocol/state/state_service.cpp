@@ -6,7 +6,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
                            Residents& residents, const Roster& roster, Sessions& sessions,
                            Requests& requests, Repairs& repairs)
     : context_(context),
-      store_(context),
+      store_(context, record),
       placement_(context, roster, routes, record),
       questions_(context, requests, placement_),
       lookups_(context, record, placement_, questions_),
@@ -28,6 +28,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
 void StateService::follow_record(const RecordNews& news) {
   if (!is_open_) return;
   if (news.is_all_new || !news.machines.empty()) placement_.follow_machines();
+  store_.follow_owners(news);
   upkeep_.follow_record(news);
   receipts_.wake_askers();
   answers_.wake_askers();

@@ -82,6 +82,7 @@ bool Store::is_full_for(Key key) const {
 Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source) {
   const Key key{subject, stamp.incarnation};
   if (!wants(subject, stamp)) return Verdict::kept;
+  if (owner_of_id(subject) == kAnyOwner) return Verdict::full;
   const Version* old = find(subject, stamp.incarnation);
   const std::size_t memory = context_.plan.store_bytes;
   if (source == Source::peer && (is_full_for(key) || bytes > memory / 2)) return Verdict::full;
@@ -104,6 +105,7 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes by
   rooms_[static_cast<std::size_t>(source)].leave(key);
   trim_cache(bytes.size());
   change(key, [&](Version& version) {
+    version.owner = owner_of_id(subject);
     version.stamp = stamp;
     version.length = static_cast<std::uint32_t>(bytes.size());
     version.is_event = is_event;

@@ -13,6 +13,7 @@
 #include <ranges>
 
 #include "protocol/common/context.hpp"
+#include "protocol/record/record_service.hpp"
 #include "protocol/state/copy_job.hpp"
 #include "protocol/state/marks.hpp"
 #include "protocol/state/store_room.hpp"
@@ -27,6 +28,7 @@ class Store {
   enum class Source : std::uint8_t { mailbox, peer };
   // The last version of one incarnation.
   struct Version {
+    Owner owner = kAnyOwner;
     Stamp stamp;
     std::uint32_t length = 0;
     bool is_event = false;
@@ -51,8 +53,11 @@ class Store {
     full,
   };
 
-  explicit Store(Context& context)
-      : context_(context), tuning_(context.tuning.state), closed_at_(context.now) {}
+  Store(Context& context, const RecordService& record)
+      : context_(context),
+        record_(record),
+        tuning_(context.tuning.state),
+        closed_at_(context.now) {}
 
   // Replaces the incarnation's earlier version.
   Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source);
@@ -69,6 +74,10 @@ class Store {
   std::optional<Bytes> read(Key key);
   // Frees the blocks that the scan could not read. Call once nothing in them can matter.
   void give_up_unread();
+  // Call after each change of the record.
+  void follow_owners(const RecordNews& news);
+  // Drops the copies of workers that the record lacks. Call once none of those can come back.
+  void drop_unclaimed();
   // The agent is about to stop.
   void begin_closing() { is_closing_ = true; }
 
@@ -78,6 +87,8 @@ class Store {
   // The versions that have been synced, read, let go or lost since the last call.
   std::vector<Key> take_changed() { return std::exchange(changed_, {}); }
 
+  // Whether the id means the same worker here as to a machine whose set for it has that term.
+  [[nodiscard]] bool knows_owner(WorkerId subject, EntryNumber term) const;
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] const std::map<Key, Version>& versions() const { return versions_; }
@@ -136,6 +147,9 @@ class Store {
   void trim_cache(std::size_t room);
   void erase(Key key);
   void drop_obsolete(WorkerId subject);
+  // `kAnyOwner` if no worker is known to have it.
+  [[nodiscard]] Owner owner_of_id(WorkerId subject) const;
+  void follow_owner(WorkerId subject);
 
   void resize(std::size_t blocks);
   BlockList allocate(std::size_t count);
@@ -159,11 +173,13 @@ class Store {
   void read_again_later();
 
   Context& context_;
+  const RecordService& record_;
   const StateTuning& tuning_;
   Marks marks_{context_};
   std::map<Key, Version> versions_;
-  std::deque<Key> unsynced_;  // In the order in which they are to be written.
-  std::deque<Key> wanted_;    // To be read.
+  std::multimap<Owner, Copy> unclaimed_;  // Their owners have no id.
+  std::deque<Key> unsynced_;              // In the order in which they are to be written.
+  std::deque<Key> wanted_;                // To be read.
   std::deque<Key> evictable_;
   Key last_read_;  // Not evictable, or it could go before its reader comes back for it.
   std::vector<Key> changed_;

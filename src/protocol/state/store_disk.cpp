@@ -55,6 +55,7 @@ void Store::adopt(Copy copy) {
   change(key, [&](Version& version) {
     if (version.stamp < copy.label.stamp) {
       version.cached.reset();
+      version.owner = copy.label.owner;
       version.stamp = copy.label.stamp;
       version.length = copy.label.length;
       version.is_event = copy.label.is_event;
@@ -154,8 +155,8 @@ void Store::begin_write() {
        unsynced_.pop_front()) {
     const Version& version = versions_.at(unsynced_.front());
     Copy& copy = group_.emplace_back();
-    copy.label =
-        CopyLabel::of(unsynced_.front().first, version.stamp, version.is_event, *version.cached);
+    copy.label = CopyLabel::of(unsynced_.front().first, version.stamp, version.is_event,
+                               *version.cached, version.owner);
     job_bytes_.prepare(copy_blocks_for(version.length) * kCopyBlockBytes);
     put_copy(job_bytes_, context_.fleet.id, copy.label, *version.cached);
     copy.blocks = allocate(copy_blocks_for(version.length));
@@ -278,6 +279,7 @@ void Store::on_failure(const CopyJobEnd& end) {
   if (is_open_ && !end.is_file_gone) return;
   for (auto next = versions_.begin(); next != versions_.end();) lose((next++)->first);
   if (std::exchange(is_open_, false)) closed_at_ = context_.now;
+  unclaimed_.clear();
   scan_.reset();
   unread_.clear();
   frozen_.clear();

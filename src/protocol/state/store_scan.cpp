@@ -58,6 +58,12 @@ void Store::adopt_scanned(std::vector<Copy> copies) {
   WorkerId later = kMaxWorkers;
   for (Copy& copy : copies | std::views::reverse) {
     const CopyLabel label = copy.label;
+    if (label.owner != kAnyOwner && label.owner != owner_of_id(label.subject)) {
+      if (label.length > context_.plan.geometry.state.max_state_bytes) continue;
+      mark(copy.blocks, true);
+      unclaimed_.emplace(label.owner, std::move(copy));
+      continue;
+    }
     const Version* newest = find(label.subject, 0);
     const bool is_newest = std::exchange(later, label.subject) != label.subject &&
                            (newest == nullptr || newest->written.stamp < label.stamp);
@@ -77,6 +83,7 @@ void Store::adopt_scanned(std::vector<Copy> copies) {
                     std::to_string(label.stamp.incarnation) + ", which is over max_state_bytes");
     }
   }
+  if (!unclaimed_.empty()) follow_owners({.is_all_new = true});
   if (unread_.empty()) return scan_.reset();
   frozen_ = scan_->loose_blocks();
   frozen_.insert(frozen_.end(), unread_.begin(), unread_.end());

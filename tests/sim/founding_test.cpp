@@ -1,0 +1,98 @@
+// Edits of a fleet whose record has no first entry, since one witness has never started.
+#include "sim/changing_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// Of seven machines, one witness and m6 have not started. w5 is open on m5, behind a cut.
+class Founding : public testing::TestWithParam<std::size_t> {
+ protected:
+  void SetUp() override {
+    for (std::size_t machine = 0; machine < 6; ++machine) {
+      if (machine != late_witness) start(machine, first);
+    }
+    ASSERT_TRUE(opens(*rig.workers[5]));
+    for (const std::size_t other : others) rig.cut(rig.computers[5], rig.computers[other]);
+  }
+  void start(std::size_t machine, const Fleet& file) {
+    rig.computers[machine].install(file);
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  void reboot_witnesses(const Fleet& file) {
+    for (std::size_t machine = 0; machine < 5; ++machine) {
+      if (machine != late_witness) rig.computers[machine].power_off();
+    }
+    for (std::size_t machine = 0; machine < 5; ++machine) {
+      if (machine == late_witness) continue;
+      rig.computers[machine].power_on();
+      start(machine, file);
+    }
+  }
+  void mend() {
+    for (const std::size_t other : others) rig.mend(rig.computers[5], rig.computers[other]);
+  }
+  bool opens(WorkerProcess& process) {
+    return rig.run_until([&] { return process.try_open(); }, 10 * kSecond);
+  }
+  void expect_held_until_released(const Fleet& last_witness_file) {
+    start(6, moved);
+    WorkerProcess process(rig.computers[6], 5);
+    ASSERT_FALSE(opens(process));
+    EXPECT_TRUE(opens(*rig.workers[6]));
+    start(late_witness, last_witness_file);
+    ASSERT_FALSE(opens(process));
+    ASSERT_NE(rig.computers[6].agent()->record().current().entry, 0U);
+    mend();
+    EXPECT_TRUE(opens(process));
+  }
+
+  const std::size_t late_witness = GetParam();
+  const Machines others{0, 1, 2, 3, 4, 6};
+  const Fleet first = make_fleet(7, 7);
+  const Fleet moved = with_move(first, 5, 6);
+  Rig rig{first};
+};
+
+// The first witness leads the founding.
+INSTANTIATE_TEST_SUITE_P(LateWitness, Founding, testing::Values(0, 4));
+
+TEST_P(Founding, AMovedWorkerWaitsOnAMachineThatHasJustBooted) {
+  expect_held_until_released(moved);
+}
+
+TEST_P(Founding, AMovedWorkerWaitsThoughTheLastWitnessHasTheOldFile) {
+  expect_held_until_released(first);
+}
+
+TEST_P(Founding, AMovedWorkerWaitsThoughEveryWitnessHasBootedWithTheMove) {
+  reboot_witnesses(moved);
+  expect_held_until_released(moved);
+}
+
+TEST_P(Founding, ANameThatTwoFilesAddOpensOnOneMachine) {
+  const auto adding_on = [&](MachineId machine) {
+    Fleet file = first;
+    file.workers.push_back({.id = 7, .name = "added", .machine = machine});
+    return file;
+  };
+  rig.computers[5].install(adding_on(5));
+  start(6, adding_on(6));
+  WorkerProcess one(rig.computers[5], 7);
+  WorkerProcess other(rig.computers[6], 7);
+  ASSERT_FALSE(opens(one));
+  ASSERT_FALSE(opens(other));
+  start(late_witness, first);
+  EXPECT_TRUE(opens(other));
+  mend();
+  EXPECT_FALSE(opens(one));
+}
+
+TEST(FirstStart, AWorkerThatHadMovedBeforeOpensWithoutTheLastWitness) {
+  Rig rig(with_move(make_fleet(6, 6), 0, 5));
+  for (const std::size_t machine : {1, 2, 3, 5}) ASSERT_TRUE(rig.computers[machine].start_agent());
+  WorkerProcess process(rig.computers[5], 0);
+  EXPECT_TRUE(rig.run_until([&] { return process.try_open(); }, 10 * kSecond));
+}
+
+}  // namespace
+}  // namespace hearsay::sim
