@@ -43,7 +43,7 @@ bool BaseCutter::has_spread(const Moves& moves) {
 // Under sparse traffic no two rows are alike, and no base would be used.
 bool BaseCutter::suits(const Row& row) {
   Buffer bytes;
-  return write_near_row(row, *cut(0), bases_.spare(), bytes);
+  return write_near_row(row, *cut(0), bases_.most_bytes_on_base(row), bases_.spare(), bytes);
 }
 
 bool BaseCutter::wants_cut(std::span<const Row* const> rows, Time now, Time period, Time interval) {

@@ -46,6 +46,8 @@ class Bases {
  public:
   // Enough for a segment that is sent again after a second or two.
   static constexpr std::size_t kKept = 64;
+  // Streams keep rows only while one for each machine makes at most so many blocks.
+  static constexpr std::size_t kMostStreamBlocks = 32 << 10;
 
   explicit Bases(HighsPool& pool, std::size_t kept = kKept)
       : pool_(pool), most_kept_(kept), nothing_(pool), spare_(pool) {}
@@ -55,6 +57,15 @@ class Bases {
   // What writers code against, or null if each is to follow its own last row.
   [[nodiscard]] const Base* current() const { return in_use_ ? highest_.get() : nullptr; }
   void set_in_use(bool in_use) { in_use_ = in_use; }
+  // Whether a stream may have a reference of its own. Otherwise a row that has no base to go on is
+  // written whole.
+  [[nodiscard]] bool streams_keep_rows() const { return streams_keep_rows_; }
+  void let_streams_keep_rows(bool may) { streams_keep_rows_ = may; }
+  // The longest that a difference from a base may be. Every one pays for all that its row does not
+  // share with the base, where a stream's own reference pays once.
+  [[nodiscard]] std::size_t most_bytes_on_base(const Row& row) const {
+    return streams_keep_rows_ ? row.blocks() * kBlockCells * 3 / 8 + 32 : SIZE_MAX;
+  }
 
   // Null if it never came, or has been dropped.
   [[nodiscard]] const BaseRef* find(std::uint64_t id) const;
@@ -69,7 +80,8 @@ class Bases {
     return kept_.size() * Reference::bytes_for(blocks);
   }
   [[nodiscard]] HighsPool& pool() const { return pool_; }
-  [[nodiscard]] const Row& empty_row() const { return nothing_; }
+  [[nodiscard]] const Row& empty_row() const { return nothing_.row(); }
+  [[nodiscard]] const Reference& nothing() const { return nothing_; }
   // Working memory that stays in the cache.
   [[nodiscard]] Reference& spare() { return spare_; }
   [[nodiscard]] Buffer& spare_bytes() { return spare_bytes_; }
@@ -81,7 +93,8 @@ class Bases {
   BaseRef highest_;
   BaseRank dropped_;
   bool in_use_ = true;
-  Row nothing_;
+  bool streams_keep_rows_ = true;
+  Reference nothing_;
   Reference spare_;
   Buffer spare_bytes_;
 };

@@ -12,9 +12,10 @@ namespace hearsay {
 // order is refused before anything changes.
 // A stamp of incarnation 0 must have event 0: the reader refuses any other.
 
-// Appends the row as a difference from a base, unless it is too far from it. Every difference pays
-// for all that its row does not share with the base, where a stream's own reference pays once.
-bool write_near_row(const Row& row, const Base& base, Reference& spare, Buffer& out);
+// Appends the row as a difference from a base, unless it is too far from it.
+bool write_near_row(const Row& row, const Base& base, std::size_t most_bytes, Reference& spare,
+                    Buffer& out);
+void write_list(const Row& row, std::span<const WorkerId> columns, CellList list, Buffer& out);
 
 // One version of a row against one base, for all the streams that it is sent on.
 class CodedRow {
@@ -50,7 +51,7 @@ class DifferenceWriter {
   }
 
   // Each of these writes a whole row, whose cells may be above or below the reference's.
-  // This one makes it the stream's own reference, and any reader can read it.
+  // Any reader can read this one. It becomes the stream's own reference, if streams keep rows.
   void write_next_row(const Row& row, Buffer& out);
   // These do so only if the row is near no current base.
   void write_row(const Row& row, Buffer& out);
@@ -61,7 +62,9 @@ class DifferenceWriter {
                    Buffer& out);
 
  private:
-  void write_on_base(Bytes difference, Buffer& out);
+  void write_count(Buffer& out);
+  // `base` is null for the empty reference.
+  void write_on_base(const Base* base, Bytes difference, Buffer& out);
 
   Bases* bases_;
   std::uint64_t written_ = 0;
@@ -93,10 +96,12 @@ class DifferenceReader {
   struct Head {
     unsigned flags = 0;
     bool is_on_base = false;
-    Bytes on_base = {};  // Then the whole difference, from its flags on.
+    std::uint64_t base = 0;  // 0 for the empty reference.
+    Bytes on_base = {};      // Then the whole difference, from its flags on.
   };
 
   Head read_head(Reader& in);
+  [[nodiscard]] const Reference* reference_of(const Head& head) const;
 
   Bases* bases_;
   std::uint64_t read_ = 0;

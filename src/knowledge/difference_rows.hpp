@@ -9,6 +9,8 @@ namespace hearsay {
 inline constexpr unsigned kOnlyCells = 0xff;
 inline constexpr unsigned kOtherBase = 0xfe;
 inline constexpr unsigned kSameBase = 0xfd;
+inline constexpr unsigned kNoBase = 0xfc;
+inline constexpr unsigned kForget = 0xfb;
 
 // The reference becomes the row.
 void write_adopted_row(const Row& row, Reference& reference, Buffer& out);

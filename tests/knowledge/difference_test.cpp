@@ -1,3 +1,4 @@
+#include "knowledge/machine_row.hpp"
 #include "stream.hpp"
 
 namespace hearsay::test {
@@ -24,6 +25,7 @@ void maybe_change_base(Agent& agent, const PlainRow& plain) {
   if (action < 2) agent.force_base(plain);
   if (action == 2) agent.offer_next(plain);
   agent.bases.set_in_use(action != 3);
+  agent.bases.let_streams_keep_rows(pick_below(4) != 0);
 }
 
 // Three streams from each of two agents end at one, so that rows are coded for one stream
@@ -65,7 +67,8 @@ ByteString damaged(ByteString bytes, std::mt19937& random) {
 bool names_a_base(const ByteString& bytes) {
   Reader in(bytes);
   in.varint();
-  const unsigned form = in.byte();
+  unsigned form = in.byte();
+  if (form == kForget) form = in.byte();
   return form == kOtherBase || form == kSameBase;
 }
 
@@ -200,6 +203,39 @@ TEST(Difference, OneFromABaseThatIsNotHereIsPassedOverAndTheStreamGoesOn) {
   EXPECT_TRUE(in.ok() && in.empty() && stream.cells.empty());
   stream.hands_bases_on = true;
   EXPECT_EQ(stream.carry(plain), 4U);
+}
+
+TEST(Difference, BothEndsGiveUpTheirRowsOnceTheWriterMayKeepNone) {
+  Stream stream;
+  stream.carry(known_row(300));
+  EXPECT_NE(stream.reader.bytes(), 0U);
+  stream.from->bases.let_streams_keep_rows(false);
+  stream.carry(known_row(400));
+  EXPECT_TRUE(stream.read_cells(stream.write(known_row(400), {399})));
+  EXPECT_EQ(stream.writer.bytes() + stream.reader.bytes(), 0U);
+}
+
+TEST(MachineRows, ANeighbourHasAllOfOneAfterEachWrite) {
+  EXPECT_TRUE(rc::check([](const std::vector<Change>& changes) {
+    Agent agent;
+    MachineRow ours(agent.pool);
+    MachineRow theirs(agent.pool);
+    Row scratch(agent.pool);
+    PlainRow plain = known_row(300);
+    std::uint64_t sent = 0;
+    for (const Change& change : changes) {
+      maybe_change_base(agent, plain);
+      change.apply(plain);
+      ours.merge(to_row(plain, agent.pool));
+      if (pick_below(3) == 0) continue;
+      Buffer out;
+      ours.write_since(std::exchange(sent, ours.version), agent.bases.current(), agent.bases, out);
+      Reader in(out.bytes());
+      theirs.read_and_merge(in, Agent::kMaxBlocks, agent.bases.current(), agent.bases, scratch);
+      RC_ASSERT(in.ok() && in.empty());
+      RC_ASSERT(theirs.row.covers(ours.row) && ours.row.covers(theirs.row));
+    }
+  }));
 }
 
 TEST(Bases, EachIsNewOnlyOnceAndTheLowestAreDropped) {

@@ -97,6 +97,12 @@ TEST(Bases, ArriveAheadOfEverySegmentThatNamesThem) {
   EXPECT_EQ(fleet.load.total(&Metrics::messages_resent), 0U);
 }
 
+TEST(Bases, KeepEveryMessageExactWhereStreamsKeepNoRows) {
+  Busy fleet({.most_stream_blocks = 0});
+  EXPECT_EQ(fleet.run(2 * kSecond).failed, 0U);
+  EXPECT_EQ(fleet.exact_share(kSecond), 1);
+}
+
 TEST(Bases, ARunWhoseBaseIsGoneIsSentAgain) {
   Busy fleet({.kept = 1});
   const Load::Result busy = fleet.run(kSecond);

@@ -1,5 +1,7 @@
 #include "bench/lone_agent/script/scripted_knowledge.hpp"
 
+#include "protocol/bases/base_turns.hpp"
+
 namespace hearsay::lone {
 namespace {
 
@@ -31,6 +33,7 @@ ScriptedKnowledge::ScriptedKnowledge(Cast& cast, Neighbours& neighbours)
       busy_(blocks_for(cast.workers.size())),
       sampled_(kRowsInABase, common_) {
   resolution_.follow_fleet();
+  size_streams(cast.context);
   common_.resize(busy_.size());
   for (std::size_t id = 0; id < cast.workers.size(); ++id) {
     if (!cast.workers[id].runs()) continue;

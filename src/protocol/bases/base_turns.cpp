@@ -13,7 +13,13 @@ constexpr unsigned kTicksToArrive = 3;
 
 }  // namespace
 
+void size_streams(Context& context) {
+  const std::size_t blocks = context.fleet.machines.size() * blocks_for(context.columns);
+  context.bases.let_streams_keep_rows(blocks <= context.tuning.bases.most_stream_blocks);
+}
+
 void BaseTurns::follow_fleet() {
+  size_streams(context_);
   machines_ = place_ = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (machine.id == context_.self) place_ = machines_;

@@ -11,6 +11,9 @@
 
 namespace hearsay {
 
+// Lets streams keep rows while the fleet is small enough for one each.
+void size_streams(Context& context);
+
 class BaseTurns {
  public:
   BaseTurns(Context& context, const Residents& residents, BaseFlood& flood, Resolution& resolution)

@@ -3,29 +3,12 @@
 
 #include <functional>
 
-#include "knowledge/bases.hpp"
+#include "knowledge/machine_row.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "protocol/common/wakefulness.hpp"
 
 namespace hearsay {
-
-// The maximum of the rows that have passed through this agent without a difference of their own.
-class MachineRow {
- public:
-  explicit MachineRow(HighsPool& highs) : row(highs) {}
-
-  void merge(const Row& other) {
-    row.merge(other, raised_);
-    if (raised_.count != 0) ++version;
-  }
-
-  Row row;
-  std::uint64_t version = 1;
-
- private:
-  Raised raised_;
-};
 
 struct Context : MachineContext {
   Context(Host& the_host, Fleet the_fleet, MachineId machine, const MemoryPlan& the_plan,

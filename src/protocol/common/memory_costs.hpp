@@ -25,6 +25,8 @@ inline constexpr std::size_t kBytesPerLink = 512 * kKiB;
 // version 0.2 counts on that. A smaller one keeps it as a margin.
 inline constexpr std::size_t kFrugalLinkSaving = 256 * kKiB;
 inline constexpr std::size_t kMostMachinesWithOldLinks = 216;
+// Sessions whose rows hold more highs than this allows for are dropped.
+inline constexpr std::size_t kMostMachinesWithOwnHighs = 512;
 // Heap for each worker id: in a worker, in the agent, and in the agent for each of its workers.
 inline constexpr std::size_t kWorkerColumnBytes = 112;
 inline constexpr std::size_t kAgentColumnBytes = 512;
@@ -188,13 +190,18 @@ class Costs {
            residents_ * resident + blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) +
            least_references(columns) + 6 * least_buffer(columns);
   }
-  // One row each way for each machine and link. Dropping sessions frees none of the highs that
-  // residents, their reports, landmarks and links hold, so there is room for all of those.
+  // One row each way for each machine and link, of the most blocks at which streams keep any.
+  // Dropping sessions frees none of the highs that residents, their reports, landmarks and links
+  // hold, so there is room for all of those.
   [[nodiscard]] std::size_t least_references(std::size_t columns) const {
     const std::size_t blocks = blocks_for(columns);
-    return (2 * machines_ + 2 * links_ + 16 + Comforts().bases) * Reference::bytes_for(blocks) +
-           (8 * residents_ + 2 * links_ + 36 + Comforts().landmark_highs) * blocks * sizeof(Highs) +
-           4 * machines_ * sizeof(Highs);
+    const std::size_t kept =
+        std::min(blocks, (Bases::kMostStreamBlocks + machines_ - 1) / machines_);
+    return 2 * (machines_ + links_) * Reference::bytes_for(kept) +
+           (16 + Comforts().bases) * Reference::bytes_for(blocks) +
+           ((8 * residents_ + 36 + Comforts().landmark_highs) * blocks + 2 * links_ * kept +
+            4 * std::min(machines_, kMostMachinesWithOwnHighs)) *
+               sizeof(Highs);
   }
   // How much less than that an agent needs with these comforts.
   [[nodiscard]] static std::size_t references_saved(const Comforts& comforts, std::size_t columns) {

@@ -173,23 +173,35 @@ bool Relay::on_segment(Link& link, Reader& in) {
 }
 
 void Relay::put_machine_row(Link& link) {
-  const MachineRow& machine = context_.machine_row;
+  MachineRow& machine = context_.machine_row;
   if (!std::exchange(link.needs_machine_row, false) || link.machine_row_sent == machine.version) {
     return;
   }
-  link.machine_row_sent = machine.version;
+  const std::uint64_t sent = std::exchange(link.machine_row_sent, machine.version);
   const std::size_t size = put_record(link.control, Record::machine_row, [&] {
-    link.row_writer.write_next_row(machine.row, link.control);
+    const bool follows_last = context_.bases.streams_keep_rows();
+    link.control.byte(follows_last ? 1 : 0);
+    if (follows_last) return link.row_writer.write_next_row(machine.row, link.control);
+    link.row_writer = DifferenceWriter(context_.bases);
+    machine.write_since(sent, link.base_sent.get(), context_.bases, link.control);
   });
   context_.count_knowledge(&Metrics::machine_row_bytes, size);
 }
 
 void Relay::on_machine_row(Link& link, Reader& in) {
-  const Row* row = link.row_reader.read_row(in, context_.max_blocks(), context_.scratch_row);
-  if (row == nullptr) return in.fail();
+  MachineRow& machine = context_.machine_row;
+  if (in.below(2) == 0) {
+    link.row_reader = DifferenceReader(context_.bases);
+    machine.read_and_merge(in, context_.max_blocks(), link.base_read.get(), context_.bases,
+                           context_.scratch_row);
+  } else if (const Row* row =
+                 link.row_reader.read_row(in, context_.max_blocks(), context_.scratch_row)) {
+    machine.merge(*row);
+  } else {
+    in.fail();
+  }
   // Even if no worker here can hold it, the messages that are passed on rely on it.
-  context_.grow_to_hold(*row);
-  context_.machine_row.merge(*row);
+  if (in.ok()) context_.grow_to_hold(machine.row);
 }
 
 }  // namespace hearsay

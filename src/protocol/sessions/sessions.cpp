@@ -339,14 +339,15 @@ void Sessions::keep_references_in_bound() {
       context_.now < unfreed_until_ ? unfreed_ + 2 * peers_.size() * Reference::bytes_for(blocks)
                                     : 0,
       context_.plan.reference_bytes);
-  if (shared() + peers_.size() * 4 * Reference::bytes_for(blocks) <= limit) return;
+  const std::size_t most_blocks = std::min(peers_.size() * blocks, Bases::kMostStreamBlocks);
+  if (shared() + 4 * Reference::bytes_for(most_blocks) <= limit) return;
   if (peers_.empty()) return;
   std::size_t held = 0;
   for (const Peer& peer : peers_) held += bytes_of(peer);
   const std::size_t first = context_.random() % peers_.size();
   for (std::size_t step = 0; step < peers_.size() && held + shared() > limit; ++step) {
     const auto machine = static_cast<MachineId>((first + step) % peers_.size());
-    if (machine == context_.self) continue;
+    if (machine == context_.self || bytes_of(peers_[machine]) == 0) continue;
     held -= bytes_of(peers_[machine]);
     abandon(machine);
   }

@@ -12,6 +12,8 @@ struct BaseTuning {
   // The bases that an agent keeps, up to `Bases::kKept`. A run that names an older one is sent
   // again.
   std::size_t kept = 64;
+  // Up to `Bases::kMostStreamBlocks`.
+  std::size_t most_stream_blocks = 32 << 10;
   // After a base, the next waits until each link has carried it at this rate, but not this long.
   double bytes_per_second = 16'000;
   Time longest_pause = 400 * kMillisecond;

@@ -11,6 +11,8 @@ void vary(BaseTuning& tuning, Random& random) {
   tuning.budget_bytes_per_message = static_cast<double>(random.between(0, 12));
   tuning.budget_bytes_per_second = 1;
   tuning.hold_down = random.spread(50 * kMillisecond, kSecond);
+  // Streams keep no rows, as in a large fleet.
+  if (random.one_in(2)) tuning.most_stream_blocks = random.below(6);
 }
 
 }  // namespace hearsay::sim
