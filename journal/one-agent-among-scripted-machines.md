@@ -106,7 +106,7 @@ A first version also sent its whole list of names on every link after each move.
 
 ## Past the limits
 
-[trials/limits-for-measuring.patch](trials/limits-for-measuring.patch) allows 40,960 ids and 5,120 machines, only for this measurement.
+A patch allowed 40,960 ids and 5,120 machines, only for this measurement. [The limits have since risen](folding-contacts.md).
 
 The first guess was that two constants would do. Every message then arrived, but only 346,844 of 423,620 ended as delivered: the share of ids below 32,768. `DirtySet` has that size written out, and no assertion ties it to `kMaxWorkers`.
 A real rise to 65,000 also needs these:

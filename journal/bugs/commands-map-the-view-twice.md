@@ -1,10 +1,10 @@
 # `hearsay receive` maps the view twice
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the model that mended the limit on addresses
 - Promises: the limit on addresses in docs/operations.md
-- Test: none
+- Test: `AddressSpace` in tests/scenarios/memory_test.cpp
 - Cost: none
 
 ## How it showed
@@ -14,3 +14,7 @@ Under `ulimit -v` of 140 MiB, `hearsay receive` could not open its worker. It to
 ## Cause
 
 The command keeps one mapping for names, and its worker makes another. Each reserves 60 to 76 MiB.
+
+## Fix
+
+`receive` takes its names through the worker's own mapping. `send` had the same fault, and now drops its first mapping before it opens the worker.

@@ -114,8 +114,7 @@ Result<> SharedFiles::open_doors(const Fleet& fleet) {
   const std::size_t columns = std::max(doors_, columns_of(fleet));
   return ask_doors_->add(doors_, columns).map([&] {
     // A file system may limit the links to one file. Observers then depend on the rows alone.
-    std::ignore = ask_doors_->add(kAskedForExcerpts + doors_,
-                                  kAskedForExcerpts + std::min(columns, kMaxWorkers - 1));
+    std::ignore = ask_doors_->add(kAskedForExcerpts + doors_, kAskedForExcerpts + columns);
     doors_ = columns;
   });
 }
@@ -187,7 +186,7 @@ void SharedFiles::ring_bell(WorkerId worker) const {
   if (found != residents_.end()) found->second.bell.ring();
 }
 
-std::size_t SharedFiles::take_asked_rows(std::span<WorkerId> into) {
+std::size_t SharedFiles::take_asked_rows(std::span<AskId> into) {
   const std::size_t count = ask_board_ ? ask_board_->take(into, os::now()) : 0;
   return count + (ask_doors_ ? ask_doors_->take(into.subspan(count)) : 0);
 }

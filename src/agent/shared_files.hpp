@@ -44,7 +44,7 @@ class SharedFiles {
   void wake_futex(WorkerId worker) const;
   void ring_bell(WorkerId worker) const;
   void wake_desks() const;
-  [[nodiscard]] std::size_t take_asked_rows(std::span<WorkerId> into);
+  [[nodiscard]] std::size_t take_asked_rows(std::span<AskId> into);
   // Whether a worker is spinning for a reply.
   [[nodiscard]] bool any_spins(Time now) const;
 

@@ -39,7 +39,7 @@ class SystemHost final : public Host, public LinkEvents {
 
   Result<std::byte*> map_view(std::size_t bytes) override { return files_.map_view(bytes); }
   Result<std::byte*> map_state(std::size_t bytes) override { return files_.map_state(bytes); }
-  std::size_t take_asked_rows(std::span<WorkerId> into) override {
+  std::size_t take_asked_rows(std::span<AskId> into) override {
     return files_.take_asked_rows(into);
   }
   void wake_desks() override { files_.wake_desks(); }

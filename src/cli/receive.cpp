@@ -104,7 +104,6 @@ class Unwritten {
 };
 
 Exit run(const Options& options) {
-  Names names = names_for(options.fleet, options.name, options.limits.timeout);
   const auto worker = open_worker({.fleet = options.fleet,
                                    .name = options.name,
                                    .confirm = Confirm::manual,
@@ -113,6 +112,7 @@ Exit run(const Options& options) {
                                    .fresh_queue = options.fresh_queue},
                                   Role::receives_too, options.limits.timeout);
   if (options.queue_grace) must(worker->set_queue_grace(*options.queue_grace));
+  Names names(must(Finder::at(options.fleet)), must(agent_of(*worker)));
   own_outcomes(*worker);
   for (const Outcome& left : worker->left_unsettled()) {
     names.learn(left.last.sender);

@@ -198,7 +198,9 @@ Exit run(const Options& options) {
   }
   if (options.expires > SendOptions::kLongestLife)
     throw Failure(Exit::usage, "--expires can be 30 days at most");
-  Sender sender(options, names_for(options.fleet, options.from, options.timeout).id_of(options.to));
+  // Apart, so that this mapping of the view is gone before the worker makes its own.
+  const WorkerId peer = names_for(options.fleet, options.from, options.timeout).id_of(options.to);
+  Sender sender(options, peer);
   catch_stop_signals();
   try {
     sender.send_all();

@@ -30,5 +30,7 @@ Result<Admission> admit(const WorkerOptions& options, Role role);
 
 // `Worker::open`, for the commands and the C API. Such a worker never prints.
 Result<std::unique_ptr<Worker>> open_in_role(const WorkerOptions& options, Role role);
+// The agent of an open worker, through the worker's own mapping of the view.
+Result<LocalAgent> agent_of(Worker& worker);
 
 }  // namespace hearsay

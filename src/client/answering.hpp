@@ -179,7 +179,7 @@ class Answering : public Interface {
   }
 
   WantRows want_rows(Time now) {
-    return [this, now](std::span<const WorkerId> rows) {
+    return [this, now](std::span<const AskId> rows) {
       interest_.note_needed(rows, view_.view(), now);
     };
   }

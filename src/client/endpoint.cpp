@@ -31,7 +31,7 @@ std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now, const NewsSubj
   mailbox.header->wants_names.store(news_subjects != NewsSubjects{} ? 1 : 0);
   mailbox.header->life.store(now);
   mailbox.header->busy_until.store(0);
-  mailbox.header->refused.clear();
+  mailbox.clear_refused();
   return mailbox.header->request.fetch_add(1) + 1;
 }
 
@@ -85,7 +85,7 @@ Stamp Endpoint::knows(WorkerId q) const {
 void Endpoint::learn(WorkerId q, Stamp stamp) {
   if (q == id() || stamp <= knows(q)) return;
   mailbox_.learnt(q).store(stamp);
-  mailbox_.header->learnt.mark(q);
+  mailbox_.mark(mailbox_.header->learnt, &IdGroup::newly_learnt, q);
 }
 
 void Endpoint::note_fetched(WorkerId q, Stamp version, Stamp event) {
@@ -204,7 +204,7 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
     return fail(Errc::invalid_argument, "a message can expire at most 30 days from now");
   const std::uint64_t number = ledger_.next_number(peer);
   if (number == 0) {
-    mailbox_.header->refused.add(peer, now);
+    mailbox_.note_refused(peer, now);
     return fail(Errc::outcomes_unread);
   }
   if (!(copy > 1 ? buffer_.make_room_for_copy(peer, payload.size(), channels_)
@@ -296,7 +296,10 @@ void Endpoint::note_reading(const Letterhead& letter) {
   const Contact contact = mailbox_.contact(letter.sender);
   const Reading before = contact.read.live();
   if (before.reader != 0 && before.mark.incarnation != letter.mark.incarnation) {
-    const Column& sender = view_.column(letter.sender);
+    static const Column kUnmapped{};
+    const Column& sender = letter.sender < view_.column_count()
+                               ? view_.within(page_budget_).column(letter.sender)
+                               : kUnmapped;
     contact.read_earlier.store(before, sender.standings.copy(), sender.lasting.copy());
   }
   // With nothing unsettled, `confirmed` moves up to this letter, so that a successor can tell which
@@ -380,7 +383,7 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
 }
 
 bool Endpoint::may_have_received(const MessageId& message) const {
-  if (message.receiver != id() || message.sender >= view_.column_count()) return false;
+  if (message.receiver != id() || message.sender >= view_.header->columns.load()) return false;
   // Its contact may have been taken back.
   if (view_.is_retired(message.sender)) return true;
   const Reading read = mailbox_.contact(message.sender).read.live();

@@ -38,6 +38,8 @@ class Endpoint final : public Asker {
     clock_ = clock;
     lag_ = lag;
   }
+  // What it reads of other workers' columns then counts against the view's `groups_limit`.
+  void use_budget(PageBudget& budget) { page_budget_ = &budget; }
   // Whether a send or receive needs the exact time to tell whether it starts a new event.
   [[nodiscard]] bool is_near_new_event(Time now) const {
     return interval_ends_ != 0 && now + lag_ / 2 >= interval_ends_;
@@ -150,6 +152,7 @@ class Endpoint final : public Asker {
   [[nodiscard]] bool blocks_inbox() const;
 
   View view_;
+  PageBudget* page_budget_ = nullptr;
   Mailbox mailbox_;
   const Latch<Permit>* live_permit_;
   Permit permit_;

@@ -34,7 +34,7 @@ Inquiry::Search Inquiry::search_matrix(WorkerId subject, Field& field, Machines 
   Finds finds(view_.vitals(subject).machine.load(), field.incarnation());
   Search search;
   std::array<std::optional<Cover>, Ranking::kCapacity> covers;
-  std::vector<WorkerId> old;
+  std::vector<AskId> old;
   for (std::size_t p = 0; p < columns_; ++p) {
     const MachineId machine = view_.vitals(p).machine.load();
     const auto index =
@@ -64,8 +64,8 @@ Inquiry::Search Inquiry::search_matrix(WorkerId subject, Field& field, Machines 
   finds.add_to(field);
   if (!want_rows_) return search;
   if (!old.empty()) want_rows_(old);
-  if (std::ranges::any_of(covers, &std::optional<Cover>::has_value) && subject + 1U < kMaxWorkers)
-    want_rows_(std::array{static_cast<WorkerId>(kAskedForExcerpts + subject)});
+  if (std::ranges::any_of(covers, &std::optional<Cover>::has_value))
+    want_rows_(std::array{kAskedForExcerpts + subject});
   return search;
 }
 

@@ -263,7 +263,7 @@ void Ledger::report_listed() {
   }
   while (read_ && report_waiting()) {
   }
-  mailbox_.header->refused.clear();
+  mailbox_.clear_refused();
 }
 
 void Ledger::set_aside_retired(const View& view) {

@@ -25,13 +25,15 @@ std::string MappedNames::machine_name(MachineId id) const {
 }
 
 Result<LocalAgent> LocalAgent::open(const Site& site) {
-  const auto view = MappedView::open(site);
-  if (!view) return fail(view.error());
-  const auto& in_force = view->view().header->fleet_digest;
+  return MappedView::open(site).and_then(&LocalAgent::behind);
+}
+
+Result<LocalAgent> LocalAgent::behind(const MappedView& view) {
+  const auto& in_force = view.view().header->fleet_digest;
   for (;;) {
     const std::uint64_t digest = in_force.load();
-    const auto names = MappedNames::open(site, digest);
-    if (names) return LocalAgent{*view, *names};
+    const auto names = MappedNames::open(view.site(), digest);
+    if (names) return LocalAgent{view, *names};
     // Otherwise the agent has removed that table for a later one.
     if (digest == in_force.load()) return fail(names.error());
   }

@@ -30,6 +30,7 @@ struct LocalAgent {
 
   // Fails as `MappedView::open` does.
   static Result<LocalAgent> open(const Site& site);
+  static Result<LocalAgent> behind(const MappedView& view);
   [[nodiscard]] std::string machine_name() const {
     return names.machine_name(static_cast<MachineId>(view.view().header->machine));
   }

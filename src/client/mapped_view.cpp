@@ -1,6 +1,7 @@
 #include "client/mapped_view.hpp"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include "ipc/reserves.hpp"
 #include "os/clock.hpp"
@@ -12,6 +13,17 @@ namespace {
 
 constexpr Time kLookEvery = 50 * kMillisecond;
 constexpr std::uint64_t kFamilyMask = ~std::uint64_t{0} >> 8;
+
+// Under `ulimit -v`, room for the largest fleet must not crowd out the mailbox and the program.
+std::size_t reserve_for(const std::filesystem::path& file) {
+  constexpr std::size_t kLeastGrowth = 4 << 20;
+  rlimit limit{};
+  std::error_code unknown;
+  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return kViewReserve;
+  const std::size_t size = std::filesystem::file_size(file, unknown);
+  return std::min(kViewReserve,
+                  std::max<std::size_t>(limit.rlim_cur / 8 * 3, unknown ? 0 : size + kLeastGrowth));
+}
 
 Result<> check_contents(const Site& site, const os::Mapping& mapping) {
   const auto* header = reinterpret_cast<const ViewHeader*>(mapping.data());
@@ -66,7 +78,8 @@ Result<MappedView> MappedView::open(const Site& site) {
 
   if (const auto own = os::check_own_folder(site.folder.path, *owner); !own)
     return explain(own.error());
-  auto mapping = os::Mapping::open(site.folder.view(), os::Mapping::Access::read, kViewReserve);
+  const std::size_t reserve = reserve_for(site.folder.view());
+  auto mapping = os::Mapping::open(site.folder.view(), os::Mapping::Access::read, reserve);
   if (!mapping) return explain(mapping.error());
   if (!is_guest) {
     const auto lock = os::LockFile::open(site.folder.agent_lock());
@@ -81,7 +94,11 @@ Result<MappedView> MappedView::open(const Site& site) {
       std::abs(view.time_at(os::now()) - view.header->pulse.load().beat) > kHeardWithin) {
     return site.no_agent("is not responding");
   }
-  return MappedView(site, std::move(*mapping));
+  MappedView mapped(site, std::move(*mapping));
+  const std::size_t groups =
+      (reserve - View::bytes(mapped.view_.header->geometry, 0)) / sizeof(ColumnGroup);
+  mapped.view_.mapped_columns = std::min(groups * kBlockCells, kMaxWorkers);
+  return mapped;
 }
 
 MappedView::MappedView(Site site, os::Mapping mapping)

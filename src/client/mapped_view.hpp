@@ -34,18 +34,6 @@ class MappedView {
   [[nodiscard]] const std::shared_ptr<const os::Mapping>& mapping() const { return mapping_; }
   // The time as the view counts it: see `View::time_at`.
   [[nodiscard]] Time now() const;
-  // The same for a worker, which keeps within the agent's `groups_limit` by means of `budget`.
-  [[nodiscard]] View view_within(PageBudget& budget) const {
-    return view_within(budget, view_.header->groups_limit.load(std::memory_order_relaxed));
-  }
-  // A limit of 0 is none.
-  [[nodiscard]] View view_within(PageBudget& budget, std::size_t limit) const {
-    if (limit == 0) return view_;
-    budget.set_limit(limit);
-    View limited = view_;
-    limited.budget = &budget;
-    return limited;
-  }
   void unmap_pages() const { mapping_->unmap_pages(); }
 
   // Whether the file was unlinked, so that no agent will write it again. It asks the kernel only

@@ -33,7 +33,7 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
     return consult([&](const ViewReader&, Time) { return view_; });
   }
   static std::function<void()> life_sign() { return {}; }
-  ViewReader reader() { return {view_.view_within(page_budget_, groups_limit_), nullptr}; }
+  ViewReader reader() { return {view_.view().within(&page_budget_, groups_limit_), nullptr}; }
 
   std::size_t groups_limit_;
   PageBudget page_budget_{[this] { view_.unmap_pages(); }};

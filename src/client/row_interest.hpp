@@ -25,7 +25,7 @@ class RowInterest {
   // For rows that nobody has asked about by name, and that are of use only all together. They get a
   // third of the arena in a round at most, so that they leave room for the others. An ask for
   // excerpts comes alone, and takes none of it.
-  void note_needed(std::span<const WorkerId> rows, const View& view, Time now) {
+  void note_needed(std::span<const AskId> rows, const View& view, Time now) {
     if (rows.size() == 1 && rows[0] >= kAskedForExcerpts) return name(rows[0], now);
     if (now >= next_round_) begin_round(now);
     const std::size_t row_bytes = blocks_for(view.column_count()) * sizeof(MatrixBlock);
@@ -38,7 +38,7 @@ class RowInterest {
   void note_holders(Time now) { name(kAskedAboutHolders, now); }
 
  private:
-  void name(WorkerId id, Time now) {
+  void name(AskId id, Time now) {
     if (now >= next_round_) begin_round(now);
     if (named_[id]) return;
     named_[id] = true;
@@ -69,7 +69,7 @@ class RowInterest {
   os::Descriptor doors_;  // For a user who may not write to the board.
   Time next_round_ = 0;
   std::size_t needed_ = 0;
-  std::bitset<2 * kMaxWorkers> named_;
+  std::bitset<kAskIds> named_;
 };
 
 }  // namespace hearsay

@@ -68,6 +68,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
 
  private:
   friend Answering;
+  friend Result<LocalAgent> agent_of(Worker& worker);
 
   enum class Stage : std::uint8_t {
     open,
@@ -261,7 +262,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
 // The view for a question. Before that touches new columns, the send buffer makes room for them.
 inline View SeatedWorker::bounded_view() {
   arena_hold_.take(view_);
-  const View view = view_.view_within(page_budget_);
+  const View view = view_.view().within(&page_budget_);
   if (const std::size_t columns = view.column_count(); columns != columns_seen_) [[unlikely]] {
     columns_seen_ = columns;
     if (stage_ != Stage::closed && !endpoint_.evicted()) endpoint_.heed_agent(view_.now());

@@ -15,7 +15,7 @@ void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
   const std::uint64_t send_count = came_with_last_read ? read.send_count : 0;
   mailbox_.hold(q).store({incarnation_, stamp, is_proven ? send_count : Hold::kUnproven, now});
   StateHeader& header = mailbox_.header->state;
-  header.held.mark(q);
+  mailbox_.mark(header.held, &IdGroup::newly_held, q);
   header.changes.fetch_add(1);
 }
 

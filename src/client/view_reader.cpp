@@ -1,7 +1,6 @@
 #include "client/view_reader.hpp"
 
 #include <algorithm>
-#include <memory>
 
 namespace hearsay {
 namespace {
@@ -209,21 +208,26 @@ Status ViewReader::status(Time now) const {
   status.state_obstacle = impasse.obstacle;
   status.state_awaited = impasse.machines();
 
-  const auto board = std::make_unique<StatusBoard>();
-  view_.header->status.read([&](const StatusBoard& live) { *board = live; });
-  const auto fill = [](auto& out, const auto& list) {
-    out.assign(list.span().begin(), list.span().end());
+  Metrics metrics;
+  // Only what the lists have in use, so that the pages beyond stay untouched.
+  const auto take = [&](const StatusBoard& board) {
+    const auto fill = [](auto& out, const auto& list) {
+      const auto used = list.span();
+      out.assign(used.begin(), used.end());
+    };
+    fill(status.waiting_for, board.waiting_for);
+    fill(status.links, board.links);
+    fill(status.machines, board.machines);
+    fill(status.queues, board.queues);
+    fill(status.stuck, board.stuck);
+    fill(status.fed_backlogs, board.fed_backlogs);
+    fill(status.version, board.version);
+    fill(status.stuck_totals, board.stuck_totals);
+    metrics = board.metrics;
   };
-  fill(status.waiting_for, board->waiting_for);
-  fill(status.links, board->links);
-  fill(status.machines, board->machines);
-  fill(status.queues, board->queues);
-  fill(status.stuck, board->stuck);
-  fill(status.fed_backlogs, board->fed_backlogs);
-  fill(status.version, board->version);
-  fill(status.stuck_totals, board->stuck_totals);
+  view_.header->status.read(take);
 #define HEARSAY_COPY(name, is_counter, help) \
-  status.metrics.push_back({#name, help, is_counter, board->metrics.name});
+  status.metrics.push_back({#name, help, is_counter, metrics.name});
   HEARSAY_METRICS(HEARSAY_COPY)
 #undef HEARSAY_COPY
   return status;

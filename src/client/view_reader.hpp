@@ -36,7 +36,7 @@ inline void rely_only_if(Coverage& coverage, bool is_sure) {
 }
 
 // Told of the rows that one proof would need to be fresher.
-using WantRows = std::function<void(std::span<const WorkerId>)>;
+using WantRows = std::function<void(std::span<const AskId>)>;
 
 // As safe across threads as its asker is. The calls mean what they do in `Queries`.
 class ViewReader {

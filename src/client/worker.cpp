@@ -31,6 +31,7 @@ SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
                  [this](auto part) { seat_.memory.unmap_pages(part); },
                  [this](auto from, auto into) { seat_.memory.read(from, into); }}) {
   endpoint_.use_clock(os::now, os::KernelTick::kLongest);
+  endpoint_.use_budget(page_budget_);
 }
 
 // Returns when to stop, which may be at once.
@@ -339,6 +340,10 @@ Result<std::unique_ptr<Worker>> open_in_role(const WorkerOptions& options, Role 
   auto admission = admit(options, role);
   if (!admission) return fail(admission.error());
   return std::make_unique<SeatedWorker>(std::move(*admission), options);
+}
+
+Result<LocalAgent> agent_of(Worker& worker) {
+  return static_cast<SeatedWorker&>(worker).check_in().and_then(&LocalAgent::behind);
 }
 
 }  // namespace hearsay

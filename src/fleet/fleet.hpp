@@ -8,9 +8,10 @@
 
 namespace hearsay {
 
-// Ids index arrays, so they are kept small.
-inline constexpr std::size_t kMaxWorkers = 32768;
-inline constexpr std::size_t kMaxMachines = 4096;
+// Ids index arrays, so they are kept small. Workers' ids fill whole blocks of a row, and leave the
+// highest values of 16 bits to mean "none".
+inline constexpr std::size_t kMaxWorkers = 65024;
+inline constexpr std::size_t kMaxMachines = 8192;
 // The count of a worker's moves is the top ten bits of its incarnations.
 inline constexpr std::uint32_t kMaxMoves = 1023;
 inline constexpr std::size_t kDefaultWitnesses = 5;

@@ -112,11 +112,13 @@ class ContactParts {
 // The agent gives a worker id a place among the contacts at their first message. Place 0 stands for
 // none, and stays empty.
 using ContactSlot = std::uint16_t;
-inline constexpr std::size_t kContactSlots = kMaxWorkers + 1;
+inline constexpr std::size_t kContactSlots = 32768 + 1;
 // For so many workers that are not retired, and some that have just been.
 constexpr std::size_t contacts_for(std::size_t members) { return members + members / 16 + 64; }
 // The worker is retired, and its place was taken back. Nothing can be said of its channels.
 inline constexpr ContactSlot kContactForgotten = 0xffff;
+// Its place was taken back while both channels were at rest, and its `ContactMarks` remain.
+inline constexpr ContactSlot kContactFolded = 0xfffe;
 
 // A contact's registers, each with its writer's `Redo`.
 struct Contact {
@@ -170,6 +172,68 @@ struct Contact {
   Drops drops;
 };
 
+// All that a contact at rest must keep: every message that was sent has its outcome, and the worker
+// is done with every one that came. Of failures it keeps only how far they reach, so any that their
+// sender has yet to learn of become `unknown`.
+struct ContactMarks {
+  Mark settled;
+  Binding sent_to = 0;
+  Binding binding = 0;
+  Mark accepted;
+  Incarnation reader = 0;  // These three are of the last reading, if that is of the same sender.
+  std::uint64_t event = 0;
+  std::uint64_t send_count = 0;
+  std::uint32_t letters = 0;
+  std::uint32_t since_failure : 29 = 0;  // The messages up to `accepted` that were delivered.
+  std::uint32_t has_failed : 1 = 0;
+  std::uint32_t is_blurred : 1 = 0;     // The worker had failures to read.
+  std::uint32_t lacks_earlier : 1 = 0;  // `reader` had read from an earlier sender too.
+
+  // `reported` is how far the worker has read its outcomes.
+  static ContactMarks of(const Contact& contact, Mark reported) {
+    const SendState sent = contact.send.live();
+    const Accepted taken = contact.accepted.live();
+    const Reading read = contact.read.load();
+    ContactMarks marks{sent.settled, sent.binding, taken.binding, taken.mark, read.reader};
+    if (read.mark.incarnation == taken.mark.incarnation) {
+      marks.event = read.event;
+      marks.send_count = read.send_count;
+    }
+    marks.letters = static_cast<std::uint32_t>(taken.letters);
+    const Mark failed = contact.confirmed.load() < taken.mark ? taken.mark : contact.drops.last();
+    marks.has_failed = failed != Mark{};
+    const Mark from = std::clamp(failed, Mark{taken.mark.incarnation, 0}, taken.mark);
+    marks.since_failure = std::min<std::uint64_t>(taken.mark.number - from.number, (1U << 29) - 1);
+    const unsigned newest = (sent.runs - 1U) % kOutcomeRuns;
+    marks.is_blurred =
+        sent.runs != 0 && sent.settled > reported &&
+        (contact.runs.fates[newest] != Fate::delivered || contact.runs.after[newest] > reported);
+    marks.lacks_earlier =
+        read.reader != 0 && (read.mark.incarnation != taken.mark.incarnation ||
+                             contact.read_earlier.last.load().reader == read.reader);
+    return marks;
+  }
+
+  // The contact must be empty.
+  void unfold(const Contact& contact) const {
+    SendState sent{settled, settled, settled, sent_to};
+    sent.runs = is_blurred;
+    contact.send.store(sent);
+    if (is_blurred != 0) contact.runs.fates[0] = Fate::unknown;
+    contact.accepted.store({binding, accepted, letters, letters});
+    contact.confirmed.store(accepted);
+    contact.read.store({reader, accepted, event, send_count, letters});
+    // A reading of no message stands for those that are lost.
+    if (lacks_earlier != 0) contact.read_earlier.last.store({.reader = reader, .mark = {}});
+    if (has_failed == 0) return;
+    const Mark failed{accepted.incarnation, accepted.number - since_failure};
+    contact.drops.voided.store({failed, letters - since_failure});
+    contact.drops.forgotten.store(failed);
+  }
+};
+using MarksRegister = Register<ContactMarks>;
+static_assert(sizeof(MarksRegister) == 84);
+
 struct RowBlock {
   Lows lows;
   Highs highs;
@@ -185,6 +249,10 @@ struct IdGroup {
   std::array<Register<Mark>, kBlockCells>
       reported;  // Worker: outcomes up to here were read or logged.
   std::array<Register<Hold>, kBlockCells> holds;  // Worker.
+  // Worker: a bit for each id. See the header's `learnt`, `state.held` and `refused_since`.
+  std::atomic<std::uint64_t> newly_learnt;
+  std::atomic<std::uint64_t> newly_held;
+  std::atomic<std::uint64_t> refused;
 };
 
 }  // namespace hearsay

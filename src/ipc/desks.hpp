@@ -100,7 +100,7 @@ struct DesksHeader {
   std::atomic<std::uint32_t> closed;
   // Clients: for the desks of short leases, and for those of long ones.
   std::array<std::atomic<DeskWait>, 2> longest_waits;
-  DirtySet posted;  // Clients: desks with new requests.
+  DirtyAmong<4096> posted;  // Clients: desks with new requests.
 };
 
 // Fixed when a machine's shared memory is first made.

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <thread>
 
+#include "fleet/fleet.hpp"
 #include "ipc/register.hpp"
 #include "knowledge/row.hpp"
 
@@ -97,9 +98,10 @@ class Seqlock {
   T value_;
 };
 
-// The worker ids whose entries one side has changed. It never fills. A mark can be lost when
+// The ids whose entries one side has changed. It never fills. A mark can be lost when
 // either side dies, so whoever takes over looks at every entry.
-class DirtySet {
+template <std::size_t Ids>
+class DirtyAmong {
  public:
   void mark(std::size_t id) {
     words_[id / 64].fetch_or(std::uint64_t{1} << (id % 64));
@@ -129,14 +131,18 @@ class DirtySet {
       if (summary_[top].load(std::memory_order_relaxed) == 0) continue;
       for_each_bit(summary_[top].exchange(0), [&](std::size_t middle) {
         const std::size_t word = top * 64 + middle;
+        if (word >= words_.size()) return;
         for_each_bit(words_[word].exchange(0), [&](std::size_t bit) { visit(word * 64 + bit); });
       });
     }
   }
 
  private:
-  alignas(64) std::array<std::atomic<std::uint64_t>, 8> summary_;
-  std::array<std::atomic<std::uint64_t>, 512> words_;
+  alignas(64) std::array<std::atomic<std::uint64_t>, (Ids + 4095) / 4096> summary_;
+  std::array<std::atomic<std::uint64_t>, (Ids + 63) / 64> words_;
 };
+using DirtySet = DirtyAmong<kMaxWorkers>;
+// For a set that is seldom used, whose own bits are in the groups of 64 ids, and grow with those.
+using DirtyGroups = DirtyAmong<blocks_for(kMaxWorkers)>;
 
 }  // namespace hearsay

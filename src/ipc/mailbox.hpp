@@ -2,7 +2,7 @@
 // agent takes it over as it stands, so it holds everything that gives a message its outcome.
 //
 //   | header | failures | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
-//   | states | contacts | groups, one for each 64 worker ids ... | two tables of outcomes |
+//   | states | contacts | groups, one for each 64 worker ids ... | marks | two tables of outcomes |
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
@@ -23,7 +23,6 @@
 #include "ipc/latch.hpp"
 #include "ipc/news_entries.hpp"
 #include "ipc/number_jumps.hpp"
-#include "ipc/refused_channels.hpp"
 #include "ipc/state.hpp"
 #include "knowledge/row.hpp"
 
@@ -199,11 +198,14 @@ struct MailboxHeader {
   // Agent: rises after a failure is marked in `settled`, so that a send need not look there.
   alignas(64) std::atomic<std::uint64_t> failures_settled;
 
-  DirtySet heard;    // Worker: `read` or `confirmed` changed.
-  DirtySet learnt;   // Worker.
-  DirtySet settled;  // Agent: `send` changed.
+  DirtySet heard;      // Worker: `read` or `confirmed` changed.
+  DirtyGroups learnt;  // Worker.
+  DirtySet settled;    // Agent: `send` changed.
 
-  RefusedChannels refused;  // Worker.
+  // Worker: since when it refuses sends on any channel because it has not read their outcomes, or
+  // 0. Such a channel may have no message under way, so its agent could not tell that it is stuck.
+  std::atomic<Time> refused_since;
+  std::uint32_t refused_groups;  // No later group names one.
 
   StateHeader state;
   NewsSubjects news_subjects;  // Worker, before it raises `request`.
@@ -268,6 +270,7 @@ class Mailbox {
         rarities(contacts, kContactSlots, sizeof(SendRecord) + sizeof(ArrivalRecord),
                  !geometry.is_compact()),
         groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots * kContactBytes)),
+        marks(reinterpret_cast<MarksRegister*>(base + bytes(geometry, kMaxWorkers))),
         tables(base + tables_offset(geometry), 2 * OutcomePages::kBytes) {}
 
   // The file's size for a fleet of this many worker ids.
@@ -277,7 +280,8 @@ class Mailbox {
   // On a page, so that the tables can give all of theirs back.
   static constexpr std::size_t tables_offset(const Geometry& geometry) {
     constexpr std::size_t kPage = OutcomePages::kPageBytes;
-    return (bytes(geometry, kMaxWorkers) + kPage - 1) / kPage * kPage;
+    return (bytes(geometry, kMaxWorkers) + kMaxWorkers * sizeof(MarksRegister) + kPage - 1) /
+           kPage * kPage;
   }
   // What is allocated of the file, with so many contacts.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t columns,
@@ -286,14 +290,22 @@ class Mailbox {
            blocks_for(columns) * sizeof(IdGroup);
   }
 
+  // 0 if its contact has no place.
   [[nodiscard]] ContactSlot slot(std::size_t worker) const {
-    if (own_slots != nullptr) return (*own_slots)[worker];
-    const ContactSlot shown =
-        groups[worker / kBlockCells].slots[worker % kBlockCells].load(std::memory_order_acquire);
+    const ContactSlot shown = shown_slot(worker);
     return shown < kContactSlots ? shown : 0;
   }
-  // Empty if there is none.
-  [[nodiscard]] Contact contact(std::size_t worker) const { return contact_at(slot(worker)); }
+  // Empty if there is none. One that is folded comes as a copy, which is only for reading, and
+  // lasts until this thread asks for another such.
+  [[nodiscard]] Contact contact(std::size_t worker) const {
+    const ContactSlot shown = shown_slot(worker);
+    if (shown == kContactFolded) [[unlikely]]
+      return unfolded_copy(worker);
+    return contact_at(shown < kContactSlots ? shown : 0);
+  }
+  [[nodiscard]] MarksRegister::Ref marks_of(std::size_t worker) const {
+    return {marks[worker], header->agent_redo};
+  }
   [[nodiscard]] Contact contact_at(ContactSlot place) const {
     return {sendings[place], arrivals[place], rarities[place], header->agent_redo,
             header->worker_redo};
@@ -312,6 +324,34 @@ class Mailbox {
   }
   [[nodiscard]] Register<Hold>::Ref hold(std::size_t subject) const {
     return {groups[subject / kBlockCells].holds[subject % kBlockCells], header->worker_redo};
+  }
+  using IdBits = std::atomic<std::uint64_t> IdGroup::*;
+  void mark(DirtyGroups& dirty, IdBits bits, std::size_t id) const {
+    (groups[id / kBlockCells].*bits).fetch_or(bit_of(id));
+    dirty.mark(id / kBlockCells);
+  }
+  template <class Visit>
+  void drain(DirtyGroups& dirty, IdBits bits, std::size_t columns, Visit visit) const {
+    dirty.drain([&](std::size_t group) {
+      if (group >= blocks_for(columns)) return;
+      for_each_bit((groups[group].*bits).exchange(0),
+                   [&](std::size_t cell) { visit(group * kBlockCells + cell); });
+    });
+  }
+  void note_refused(std::size_t receiver, Time now) const {
+    header->refused_groups =
+        std::max<std::uint32_t>(header->refused_groups, receiver / kBlockCells + 1);
+    if (header->refused_since.load() == 0) header->refused_since.store(now);
+    groups[receiver / kBlockCells].refused.fetch_or(bit_of(receiver));
+  }
+  // Reading the outcomes frees every channel at once.
+  void clear_refused() const {
+    if (header->refused_since.load() == 0) return;
+    for (IdGroup& group : std::span(groups, header->refused_groups)) group.refused.store(0);
+    header->refused_since.store(0);
+  }
+  [[nodiscard]] bool is_refused(std::size_t receiver) const {
+    return (groups[receiver / kBlockCells].refused.load() & bit_of(receiver)) != 0;
   }
   [[nodiscard]] OutcomePages outcomes(Traffic traffic) const {
     if (traffic == Traffic::sent) return {tables.data(), header->fates_logged};
@@ -404,12 +444,32 @@ class Mailbox {
   ContactParts<ArrivalRecord> arrivals;
   ContactParts<RareRecord> rarities;
   IdGroup* groups;
-  // Agent. They lie past the groups of the largest fleet, and workers do not map them.
+  // Agent, by worker id. They lie past the groups of the largest fleet, and are allocated only once
+  // a contact is folded.
+  MarksRegister* marks;
+  // Agent. Workers do not map them.
   std::span<std::byte> tables;
   // The agent's own copy of the groups' slots, which it must not trust.
   const std::vector<ContactSlot>* own_slots = nullptr;
 
  private:
+  [[nodiscard]] ContactSlot shown_slot(std::size_t worker) const {
+    if (own_slots != nullptr) return (*own_slots)[worker];
+    return groups[worker / kBlockCells].slots[worker % kBlockCells].load(std::memory_order_acquire);
+  }
+  [[nodiscard, gnu::noinline]] Contact unfolded_copy(std::size_t worker) const {
+    struct Copy {
+      SendRecord sending;
+      ArrivalRecord arrivals;
+      RareRecord rare;
+      Redo redo;
+    };
+    thread_local std::optional<Copy> kept;
+    Copy& copy = kept.emplace();
+    const Contact contact(copy.sending, copy.arrivals, copy.rare, copy.redo, copy.redo);
+    marks_of(worker).load().unfold(contact);
+    return contact;
+  }
   static constexpr std::size_t contacts_offset(const Geometry& geometry) {
     const std::size_t bytes = sizeof(MailboxHeader) + geometry.log_bytes() +
                               std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +

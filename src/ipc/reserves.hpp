@@ -6,12 +6,12 @@
 
 namespace hearsay {
 
-inline constexpr std::size_t kMostMatrixBytes = std::size_t{18} << 20;
+inline constexpr std::size_t kMostMatrixBytes = std::size_t{19} << 20;
 inline constexpr std::size_t kViewReserve =
     View::bytes({.matrix_bytes = kMostMatrixBytes}, kMaxWorkers);
 
 constexpr std::size_t mailbox_reserve(const Geometry& geometry) {
-  return Mailbox::bytes(geometry, kMaxWorkers);
+  return Mailbox::bytes(geometry, kMaxWorkers) + kMaxWorkers * sizeof(MarksRegister);
 }
 
 constexpr std::size_t agents_mailbox_reserve(const Geometry& geometry) {

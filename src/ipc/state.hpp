@@ -52,7 +52,7 @@ struct StateHeader {
   // Worker.
   alignas(64) std::atomic<std::uint64_t> changes;  // Rises after each hold and publication.
   std::array<Publication, 2> publications;
-  DirtySet held;
+  DirtyGroups held;
   // Agent: this version, or a later one of its incarnation, is synced on every machine that should
   // have it.
   alignas(64) Latch<Stamp> copied;

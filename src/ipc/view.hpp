@@ -244,10 +244,12 @@ struct ClockOffset {
 // A prime, since the ids of neighbours in a grid differ by multiples of its sides.
 inline constexpr std::size_t kKeptOffsets = 31;
 
-// Clients name the workers whose rows they ask about, and this when they ask about holders.
-inline constexpr WorkerId kAskedAboutHolders = kMaxWorkers;
-// They name this plus a subject's id for its excerpts. The last id has none.
-inline constexpr WorkerId kAskedForExcerpts = kMaxWorkers + 1;
+// What a client tells its agent that it asks about. A worker's id stands for its row.
+using AskId = std::uint32_t;
+inline constexpr AskId kAskedAboutHolders = kMaxWorkers;
+// Plus a subject's id, for its excerpts.
+inline constexpr AskId kAskedForExcerpts = kMaxWorkers + 1;
+inline constexpr AskId kAskIds = kAskedForExcerpts + kMaxWorkers;
 
 // What the agents of this run folder have done with the fleet record. By it, the next one can tell
 // whether its disk still has all that they answered for.
@@ -261,6 +263,9 @@ struct RecordInventory {
 };
 
 struct ViewHeader {
+  static constexpr std::size_t kBytesForEachMachine =
+      sizeof(MachineStatus) + sizeof(FeedTimes) + sizeof(Time) + 1;
+
   std::atomic<std::uint64_t> magic;  // Stored last, when the rest is ready.
   std::uint64_t fleet_id;
   std::uint64_t boot_id;
@@ -354,6 +359,18 @@ class View {
     return std::min(bytes(geometry, column_count), groups_limit == 0 ? SIZE_MAX : limited);
   }
 
+  // The same for a reader that keeps within `limit` by means of `pages`. A limit of 0 is none.
+  [[nodiscard]] View within(PageBudget* pages, std::size_t limit) const {
+    View limited = *this;
+    limited.budget = limit != 0 ? pages : nullptr;
+    if (limited.budget != nullptr) pages->set_limit(limit);
+    return limited;
+  }
+  // For a worker, whose agent sets the limit.
+  [[nodiscard]] View within(PageBudget* pages) const {
+    return within(pages, header->groups_limit.load(std::memory_order_relaxed));
+  }
+
   // An instant of the system's clock, on the one that the view and the mailboxes keep.
   [[nodiscard]] Time time_at(Time instant) const {
     return instant == kEndOfTime ? instant
@@ -375,7 +392,7 @@ class View {
     return is_optional(worker) ? earliest(alive_at) : if_sure(alive_at);
   }
   [[nodiscard]] std::size_t column_count() const {
-    return header->columns.load(std::memory_order_acquire);
+    return std::min(header->columns.load(std::memory_order_acquire), mapped_columns);
   }
 
   [[nodiscard]] std::span<std::byte> spare_arena() const {
@@ -425,9 +442,12 @@ class View {
   [[nodiscard]] std::vector<WorkerId> left_out() const {
     std::vector<WorkerId> ids;
     for (std::size_t block = 0; block < header->left_out.size(); ++block) {
-      for_each_bit(header->left_out[block].load(std::memory_order_relaxed), [&](std::size_t bit) {
-        ids.push_back(static_cast<WorkerId>(block * kBlockCells + bit));
-      });
+      const std::uint64_t unmapped =
+          block * kBlockCells < mapped_columns ? 0 : header->members[block].load();
+      for_each_bit(header->left_out[block].load(std::memory_order_relaxed) | unmapped,
+                   [&](std::size_t bit) {
+                     ids.push_back(static_cast<WorkerId>(block * kBlockCells + bit));
+                   });
     }
     return ids;
   }
@@ -501,6 +521,8 @@ class View {
   std::byte* arena;
   ColumnGroup* groups;
   PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the view.
+  // Fewer for a client whose addresses are limited. Later workers count as left out.
+  std::uint32_t mapped_columns = kMaxWorkers;
 
  private:
   // A torn entry may point anywhere, and what is past the limit is not allocated.

@@ -25,14 +25,14 @@ Result<AskBoard> AskBoard::open(const std::filesystem::path& file) {
   });
 }
 
-void AskBoard::name(std::uint16_t id, Time now) const {
+void AskBoard::name(std::uint32_t id, Time now) const {
   const Uncancelled uncancelled;
   const Cell cell = cell_for(now);
   [[maybe_unused]] const ssize_t written =
       pwrite(file_.get(), &cell, sizeof cell, static_cast<off_t>(id * sizeof cell));
 }
 
-std::size_t AskBoard::take(std::span<std::uint16_t> into, Time now) {
+std::size_t AskBoard::take(std::span<std::uint32_t> into, Time now) {
   // Older cells were there before this reader started.
   constexpr Cell kRecentSeconds = 5;
   std::array<Cell, 4096> cells;
@@ -48,7 +48,7 @@ std::size_t AskBoard::take(std::span<std::uint16_t> into, Time now) {
       if (std::exchange(taken[index], read[index]) == read[index] || read[index] < kNamed) continue;
       // A writer's clock may have passed `now`.
       if (((cell_for(now + kSecond) - read[index]) & (kNamed - 1)) <= kRecentSeconds)
-        into[count++] = static_cast<std::uint16_t>(first + index);
+        into[count++] = static_cast<std::uint32_t>(first + index);
     }
     if (read.size() < cells.size()) break;
   }

@@ -1,4 +1,4 @@
-// Lets users who are not trusted name 16-bit ids to a process that must never wait for them.
+// Lets users who are not trusted name small ids to a process that must never wait for them.
 #pragma once
 
 #include <vector>
@@ -17,13 +17,13 @@ class AskBoard {
   static Result<AskBoard> make(const std::filesystem::path& file);
   static Result<AskBoard> open(const std::filesystem::path& file);
 
-  void name(std::uint16_t id, Time now) const;
+  void name(std::uint32_t id, Time now) const;
   // The ids that were named lately and not yet taken, as many as fit. Returns their number.
-  [[nodiscard]] std::size_t take(std::span<std::uint16_t> into, Time now);
+  [[nodiscard]] std::size_t take(std::span<std::uint32_t> into, Time now);
 
  private:
   using Cell = std::uint16_t;
-  static constexpr std::size_t kCells = 1 << 16;
+  static constexpr std::size_t kCells = 1 << 17;
   static constexpr Cell kNamed = 1 << 15;  // The rest of a cell counts seconds, and wraps.
 
   explicit AskBoard(Descriptor file) : file_(std::move(file)) {}

@@ -43,7 +43,7 @@ Result<> AskDoors::add(std::size_t first, std::size_t end) const {
   return {};
 }
 
-std::size_t AskDoors::take(std::span<std::uint16_t> into) const {
+std::size_t AskDoors::take(std::span<std::uint32_t> into) const {
   // Only one read, so that a flood cannot hold the caller in a loop.
   std::array<char, 1024 * kEventBytes> events;
   const ssize_t bytes =
@@ -54,7 +54,7 @@ std::size_t AskDoors::take(std::span<std::uint16_t> into) const {
     std::uint32_t length = 0;
     std::memcpy(&length, at + offsetof(inotify_event, len), sizeof length);
     at = name + length;
-    if (std::uint16_t id = 0; std::from_chars(name, at, id).ec == std::errc()) into[count++] = id;
+    if (std::uint32_t id = 0; std::from_chars(name, at, id).ec == std::errc()) into[count++] = id;
   }
   return count;
 }
@@ -63,9 +63,9 @@ Result<Descriptor> AskDoors::reach(const std::filesystem::path& folder) {
   return open_file(folder, O_PATH | O_DIRECTORY);
 }
 
-void AskDoors::name(const Descriptor& folder, std::uint16_t id) {
+void AskDoors::name(const Descriptor& folder, std::uint32_t id) {
   const Uncancelled uncancelled;
-  std::array<char, sizeof "65535"> door{};
+  std::array<char, sizeof "4294967295"> door{};
   std::to_chars(door.data(), &door.back(), id);
   const int opened = openat(folder.get(), door.data(), O_RDONLY | O_CLOEXEC);
   if (opened >= 0) close(opened);

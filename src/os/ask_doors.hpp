@@ -1,4 +1,4 @@
-// Lets users who may write nothing name 16-bit ids to a process that must never wait for them.
+// Lets users who may write nothing name small ids to a process that must never wait for them.
 #pragma once
 
 #include <span>
@@ -17,11 +17,11 @@ class AskDoors {
   // Makes those of the doors from `first` up to `end` that are missing.
   [[nodiscard]] Result<> add(std::size_t first, std::size_t end) const;
   // The ids that were named and not yet taken, as many as fit. Returns their number.
-  [[nodiscard]] std::size_t take(std::span<std::uint16_t> into) const;
+  [[nodiscard]] std::size_t take(std::span<std::uint32_t> into) const;
 
   // For those who ask. On failure `errno` is kept.
   static Result<Descriptor> reach(const std::filesystem::path& folder);
-  static void name(const Descriptor& folder, std::uint16_t id);
+  static void name(const Descriptor& folder, std::uint32_t id);
 
  private:
   AskDoors(std::filesystem::path folder, Descriptor events)

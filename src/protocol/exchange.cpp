@@ -131,8 +131,8 @@ void Exchange::follow_gap() {
 }
 
 void Exchange::take_interests() {
-  std::array<WorkerId, 1024> asked;
-  for (const WorkerId id : std::span(asked).first(context_.host.take_asked_rows(asked))) {
+  std::array<AskId, 1024> asked;
+  for (const AskId id : std::span(asked).first(context_.host.take_asked_rows(asked))) {
     if (id >= kAskedForExcerpts) {
       excerpts.note_interest(id - kAskedForExcerpts);
       continue;

@@ -71,9 +71,9 @@ class Host {
   virtual void ring_bell(WorkerId worker) = 0;
   // Wakes all who wait on the futex of the desks.
   virtual void wake_desks() = 0;
-  // The workers whose rows this machine's clients have read lately. Returns how many were written.
-  // They come from the clients, and may be any numbers.
-  virtual std::size_t take_asked_rows(std::span<WorkerId> /*into*/) { return 0; }
+  // What this machine's clients have asked about lately: see `AskId`. Returns how many were
+  // written. They come from the clients, and may be any numbers.
+  virtual std::size_t take_asked_rows(std::span<std::uint32_t> /*into*/) { return 0; }
 
   // ---- Disk.
 

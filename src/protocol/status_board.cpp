@@ -48,8 +48,8 @@ void list_stuck(StatusBoard& board, const StuckChannel& channel) {
 // or both.
 void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& context,
                          const Roster& roster) {
-  const RefusedChannels& refused = sender.mailbox.header->refused;
-  const Time refused_since = sender.permit().phase == Phase::running ? refused.since() : 0;
+  const Time refused_since =
+      sender.permit().phase == Phase::running ? sender.mailbox.header->refused_since.load() : 0;
   const auto list = [&](WorkerId receiver, Obstacle obstacle, Time since) {
     const Channel& channel = sender.outbox.channel(receiver);
     const bool is_kept = obstacle == Obstacle::receiver_not_running;
@@ -59,12 +59,12 @@ void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& co
   };
   for (std::size_t index = 0; refused_since != 0 && index < context.columns; ++index) {
     const auto receiver = static_cast<WorkerId>(index);
-    if (refused.has(receiver) && sender.outbox.channel(receiver).stuck_since == 0)
+    if (sender.mailbox.is_refused(receiver) && sender.outbox.channel(receiver).stuck_since == 0)
       list(receiver, Obstacle::outcomes_unread, refused_since);
   }
   for (const WorkerId receiver : sender.outbox.listed()) {
     const Channel& channel = sender.outbox.channel(receiver);
-    const bool is_refused = refused_since != 0 && refused.has(receiver);
+    const bool is_refused = refused_since != 0 && sender.mailbox.is_refused(receiver);
     if (channel.stuck_since == 0) {
       // Its messages wait in a kept queue.
       const LifeRecord& life = roster.life(receiver);

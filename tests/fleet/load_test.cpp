@@ -133,7 +133,7 @@ TEST(LoadFleet, NamesTheLineAndCauseOfEachMistake) {
            {"16 MiB", "1 MiB", ":5: settings: worker_memory: 1 MiB is out of range"},
            {"16 MiB", "4 MiB", "needs a worker_memory of at least 8 MiB"},
            {"id = 7", "id = 2", ":8: machine \"a\": id: already taken by \"b\" on line 7"},
-           {"id = 7", "id = 4096", ":7: machine \"b\": id: expected a whole number from 0 to 4095"},
+           {"id = 7", "id = 8192", ":7: machine \"b\": id: expected a whole number from 0 to 8191"},
            {"id = 7, ", "", ":7: machine \"b\": \"id\" is missing"},
            {"[2001:DB8:0::1]", "a.EXAMPLE", ":8: machine \"a\": address: already taken by \"b\""},
            {"A.example:7400", "A.example", ":8: machine \"a\": address: \"A.example\" is not"},

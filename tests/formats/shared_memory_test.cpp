@@ -58,7 +58,8 @@ std::string describe_mailbox() {
   STRUCTURE(RareRecord, AT(read_earlier), AT(voided), AT(skipped), AT(unlogged), AT(forgotten),
             AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
-  STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds));
+  STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds), AT(newly_learnt),
+            AT(newly_held), AT(refused));
   return text;
 }
 

@@ -85,7 +85,7 @@ void mailbox(Bytes input) {
     }
     if (action == 10) {
       box.header->heard.mark(script.byte() % 4);
-      box.header->learnt.mark(script.varint() % kMaxWorkers);
+      box.header->learnt.mark(script.varint() % blocks_for(kMaxWorkers));
     } else if (action == 11) {
       computer.kill_agent();
       if (!computer.start_agent()) sim::violate("agent failed", "the agent could not restart");

@@ -155,14 +155,14 @@ TEST(AskBoard, GivesEachRecentIdOnceAndSurvivesBeingCutShort) {
   auto reader = must(os::AskBoard::make(file));
   const auto writer = must(os::AskBoard::open(file));
   const auto take = [&](Time now) {
-    std::vector<std::uint16_t> ids(2);
+    std::vector<std::uint32_t> ids(2);
     ids.resize(reader.take(ids, now));
     return ids;
   };
   writer.name(9, kSecond);
-  for (const std::uint16_t id : {0, 5000, 65535}) writer.name(id, 60 * kSecond);
+  for (const std::uint32_t id : {0, 5000, 131071}) writer.name(id, 60 * kSecond);
   EXPECT_THAT(take(60 * kSecond), testing::ElementsAre(0, 5000));
-  EXPECT_THAT(take(60 * kSecond), testing::ElementsAre(65535));
+  EXPECT_THAT(take(60 * kSecond), testing::ElementsAre(131071));
   EXPECT_THAT(take(60 * kSecond), testing::IsEmpty());
   std::filesystem::resize_file(file, 1);
   writer.name(5000, 63 * kSecond);
@@ -176,12 +176,12 @@ TEST(AskDoors, GiveEachIdThatWasNamedAlsoToTheNextReader) {
   const auto reader = must(os::AskDoors::watch(path));
   must(reader.add(5, 5001));
   const auto take = [&] {
-    std::vector<std::uint16_t> ids(2);
+    std::vector<std::uint32_t> ids(2);
     ids.resize(reader.take(ids));
     return ids;
   };
   const auto doors = must(os::AskDoors::reach(path));
-  for (const std::uint16_t id : {0, 65535, 5000, 7}) os::AskDoors::name(doors, id);
+  for (const std::uint32_t id : {0, 65535, 5000, 7}) os::AskDoors::name(doors, id);
   EXPECT_THAT(take(), testing::ElementsAre(0, 5000));
   EXPECT_THAT(take(), testing::ElementsAre(7));
   EXPECT_THAT(take(), testing::IsEmpty());

@@ -313,6 +313,11 @@ TEST(AddressSpace, FourTimesTheDefaultBoundsAreEnoughAndLessIsExplained) {
   const Process agent = limited(4 * Settings().agent_memory, {"agent"});
   const std::vector<std::string> publish{"publish", "--as", "w0", "x"};
   EXPECT_EQ(limited(4 * Settings().worker_memory, publish).wait(), 0);
+  Process receiver =
+      limited(4 * Settings().worker_memory, {"receive", "--as", "w1", "--count", "1"});
+  EXPECT_EQ(
+      limited(4 * Settings().worker_memory, {"send", "--from", "w0", "--to", "w1", "x"}).wait(), 0);
+  EXPECT_EQ(receiver.wait(), 0);
   expect_explained(limited(2 * Settings().worker_memory, publish));
 }
 

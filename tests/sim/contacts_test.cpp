@@ -56,6 +56,143 @@ TEST(Contacts, OfRetiredWorkersMakeWayForTheirReplacements) {
   EXPECT_EQ(outcomes.size(), kInAll);
 }
 
+class SmallPool : public testing::Test {
+ protected:
+  static constexpr WorkerId kWorkers = 60;
+  static constexpr std::size_t kPool = 9;
+
+  void SetUp() override {
+    rig.computers[0].tuning.residents.most_contacts = kPool;
+    ASSERT_TRUE(rig.boot());
+  }
+  // Of that worker's messages, by fate.
+  std::map<Fate, std::uint64_t> fates_of(WorkerId worker) {
+    std::map<Fate, std::uint64_t> counts;
+    for (const Outcome& one : rig.endpoint(worker).ledger().outcomes())
+      counts[one.fate] += one.last.number - one.first.number + 1;
+    return counts;
+  }
+  using Counts = std::map<Fate, std::uint64_t>;
+
+  Rig rig{make_fleet(3, kWorkers)};
+};
+
+// Worker 0 reads no outcomes until the end.
+TEST_F(SmallPool, CarriesEveryChannelOnceAndInOrder) {
+  constexpr std::uint64_t kRounds = 4;
+  std::vector<std::uint64_t> from(kWorkers);
+  std::vector<std::uint64_t> to(kWorkers);
+  MessageId first;
+  for (std::uint64_t round = 1; round <= kRounds; ++round) {
+    for (WorkerId peer = 1; peer < kWorkers; ++peer)
+      ASSERT_TRUE(rig.send(0, peer, {}) && rig.send(peer, 0, {}));
+    if (round % 2 == 0) {
+      rig.run_for(130 * kMillisecond);
+      rig.computers[0].kill_agent();
+      ASSERT_TRUE(rig.computers[0].start_agent());
+    }
+    const auto has_all_come = [&] {
+      while (const auto message = rig.receive(0)) {
+        EXPECT_EQ(message->id.number, ++from[message->sender]);
+        if (first.number == 0) first = message->id;
+      }
+      for (WorkerId peer = 1; peer < kWorkers; ++peer) {
+        while (const auto message = rig.receive(peer)) EXPECT_EQ(message->id.number, ++to[peer]);
+      }
+      return std::ranges::count(from, round) + std::ranges::count(to, round) == 2 * (kWorkers - 1);
+    };
+    ASSERT_TRUE(rig.run_until(has_all_come, 20 * kSecond)) << round;
+  }
+  rig.run_for(2 * kSecond);
+  EXPECT_LE(rig.workers[0]->mailbox().header->contacts_used, kPool);
+  EXPECT_TRUE(rig.endpoint(0).confirm(first));
+  EXPECT_EQ(fates_of(0), (Counts{{Fate::delivered, kRounds * (kWorkers - 1)}}));
+  for (WorkerId peer = 1; peer < kWorkers; ++peer)
+    EXPECT_EQ(fates_of(peer), (Counts{{Fate::delivered, kRounds}})) << peer;
+}
+
+TEST_F(SmallPool, IsNotUsedUpByDeadReceiversOrTheirUnreadFailures) {
+  constexpr WorkerId kDead = kPool + 3;
+  for (WorkerId peer = 1; peer <= kDead; ++peer) rig.workers[peer].reset();
+  // Until their queues are no longer kept.
+  rig.run_for(7 * kSecond);
+  for (WorkerId peer = 1; peer <= kDead; ++peer) ASSERT_TRUE(rig.send(0, peer, {}));
+  ASSERT_TRUE(rig.send(0, 50, {}));
+  EXPECT_TRUE(rig.run_until([&] { return rig.receive(50).has_value(); }, 100 * kMillisecond));
+  EXPECT_FALSE(rig.receive(50));
+  rig.run_for(20 * kSecond);
+  rig.require_delivery(51, 0);
+  Counts fates = fates_of(0);
+  EXPECT_EQ(fates[Fate::delivered], 1U);
+  EXPECT_NE(fates[Fate::unknown], 0U);
+  EXPECT_EQ(fates[Fate::unknown] + fates[Fate::not_delivered], kDead);
+}
+
+// The sender is cut off before it can hear of the rejection.
+TEST_F(SmallPool, NeverTakesAFoldedFailureForDelivered) {
+  ASSERT_TRUE(rig.send(1, 0, {}) && rig.send(1, 0, {}));
+  rig.run_for(100 * kMillisecond);
+  rig.computers[1].kill_agent();
+  Endpoint& reader = rig.endpoint(0);
+  ASSERT_TRUE(reader.reject(reader.try_receive(rig.computers[0].now()).value().id));
+  ASSERT_TRUE(reader.confirm(reader.try_receive(rig.computers[0].now()).value().id));
+  // These stay unread, and crowd the pool.
+  for (WorkerId peer = 2; peer < 2 + 3 * (kPool - 2); peer += 3) ASSERT_TRUE(rig.send(peer, 0, {}));
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->mailbox().slot(1) == 0; }, 3 * kSecond));
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(fates_of(1), (Counts{{Fate::unknown, 1}, {Fate::delivered, 1}}));
+}
+
+TEST(Contacts, BeyondASmallerPlanAreGivenBack) {
+  Rig rig(make_fleet(2, 40));
+  ASSERT_TRUE(rig.boot());
+  for (WorkerId peer = 1; peer < 40; ++peer) rig.require_delivery(peer, 0);
+  EXPECT_FALSE(rig.receive(0));
+  rig.computers[0].kill_agent();
+  rig.computers[0].tuning.residents.most_contacts = 9;
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(rig.workers[0]->mailbox().header->contacts_used, 9U);
+  rig.require_delivery(39, 0);
+}
+
+TEST(Contacts, ReachTheHighestId) {
+  Fleet fleet = make_fleet(2, 1);
+  fleet.settings = {.max_message_bytes = 1024, .worker_memory = 64 << 20, .agent_memory = 1 << 30};
+  Rig rig(fleet);
+  ASSERT_TRUE(rig.boot());
+  constexpr WorkerId kLast = kMaxWorkers - 1;
+  fleet.workers.push_back(make_worker(kLast, 1));
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  WorkerProcess peer(rig.computers[1], kLast);
+  ASSERT_TRUE(rig.run_until([&] { return peer.try_open(); }, 10 * kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return rig.send(0, kLast, {}).has_value(); }, kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return peer.receive().has_value(); }, kSecond));
+  EXPECT_FALSE(peer.receive());
+  peer.ring_if_needed();
+  ASSERT_TRUE(rig.run_until([&] { return rig.endpoint(0).ledger().has_outcomes(); }, kSecond));
+  EXPECT_EQ(rig.endpoint(0).ledger().outcomes().at(0).fate, Fate::delivered);
+}
+
+// Each sender that restarts makes its receiver look at its column.
+TEST(Receiving, KeepsWithinTheLimitOnMappedColumns) {
+  Rig rig(make_fleet(2, 2));
+  ASSERT_TRUE(rig.boot());
+  rig.require_delivery(1, 0);
+  rig.workers[1].reset();
+  rig.workers[1] = std::make_unique<WorkerProcess>(rig.computers[1], 1);
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[1]->try_open(); }, kSecond));
+  int unmapped = 0;
+  PageBudget budget([&] { ++unmapped; });
+  budget.set_limit(PageBudget::kWindowBytes);
+  unmapped = 0;
+  rig.endpoint(0).use_budget(budget);
+  rig.computers[0].view()->header->groups_limit.store(PageBudget::kWindowBytes);
+  rig.require_delivery(1, 0);
+  EXPECT_EQ(unmapped, 1);
+}
+
 // The writer dies with half of a value written.
 TEST(Register, IsWholeWhereverItsWriterDies) {
   struct Shared {

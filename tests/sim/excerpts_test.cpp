@@ -27,7 +27,7 @@ class Excerpts : public Asking {
   Freshest ask(std::size_t machine, const Ids& excluded) {
     const Computer& computer = rig.computers[machine];
     return ViewReader(*computer.view(), nullptr)
-        .freshest(kSubject, {excluded}, computer.now(), [&](std::span<const WorkerId> ids) {
+        .freshest(kSubject, {excluded}, computer.now(), [&](std::span<const AskId> ids) {
           computer.asked_rows.insert(ids.begin(), ids.end());
         });
   }

@@ -43,7 +43,7 @@ class Agents : public Site {
 Fleet with_retired_workers(std::size_t machines, std::size_t workers, std::size_t name_length) {
   Fleet fleet = make_fleet(machines, workers);
   fleet.settings.worker_memory = 64 << 20;
-  fleet.settings.agent_memory = Settings().agent_memory;
+  fleet.settings.agent_memory = 2 * Settings().agent_memory;
   for (WorkerEntry& worker : std::span(fleet.workers).subspan(1)) {
     worker.name.resize(name_length, 'x');
     worker.retired = true;

@@ -169,13 +169,13 @@ TEST_F(ReliableHolders, AnAnswerThatRestsOnAnOldRowIsNotReliable) {
   for (const WorkerId elsewhere : {1, 2, 3, 4}) view.row(elsewhere).store({});
   EXPECT_TRUE(observe(4, {excluded}).coverage.reliable);
   view.row(5).store({});
-  Ids wanted;
-  std::ignore = ViewReader(view, nullptr)
-                    .freshest(kSubject, {excluded}, rig.computers[4].now(),
-                              [&](std::span<const WorkerId> rows) {
-                                wanted.insert(wanted.end(), rows.begin(), rows.end());
-                              });
-  EXPECT_EQ(wanted, (Ids{5, kAskedForExcerpts + kSubject}));
+  std::vector<AskId> wanted;
+  std::ignore =
+      ViewReader(view, nullptr)
+          .freshest(kSubject, {excluded}, rig.computers[4].now(), [&](std::span<const AskId> rows) {
+            wanted.insert(wanted.end(), rows.begin(), rows.end());
+          });
+  EXPECT_EQ(wanted, (std::vector<AskId>{5, kAskedForExcerpts + kSubject}));
   EXPECT_FALSE(observe(4, {excluded}).coverage.reliable);
   EXPECT_TRUE(observe(4, {.exclude = Ids{15}}).coverage.reliable);
 }

@@ -101,7 +101,8 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
   Channel& channel = sender->outbox.channel(name.receiver);
   if (channel.scheduled_for != session.peer) return false;
   if (!can_send(*sender, channel, name.receiver) ||
-      machine_of(channel, name.receiver) != session.peer) {
+      machine_of(channel, name.receiver) != session.peer ||
+      !sender->outbox.take_contact(name.receiver)) {
     channel.scheduled_for = kNoMachine;
     hold(*sender, name.receiver);
     return false;

@@ -35,6 +35,10 @@ inline constexpr std::size_t kResidentColumnBytes = 16;
 inline constexpr std::size_t kResidentContactBytes = 160;
 inline constexpr std::size_t kResidentBlockBytes = 72;
 inline constexpr std::size_t kWorkerBlockBytes = 12;
+// Where the bounds have no room for a contact with every worker, a mailbox has this many at least.
+// As many channels again may wait for their receivers, and have only their heap.
+inline constexpr std::size_t kLeastContactPool = 3072;
+inline constexpr std::size_t kWaitingChannelBytes = 136;
 // A block, with its ticket, its place in the ring and its link.
 inline constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
 // A worker's queries touch at least this much of the view before it unmaps what it has seen.
@@ -49,6 +53,13 @@ inline constexpr std::size_t kOutcomePageBytes =
     OutcomePages::kPageBytes + OutcomePages::places_in(1) * 84;
 // Of each of a compact mailbox's two logs.
 inline constexpr std::uint16_t kCompactLogPlaces = 16;
+
+// The view's header has arrays with room for every machine id. Most fleets never touch their upper
+// halves, so those never become resident.
+inline std::size_t untouched_in_view(const Fleet& fleet) {
+  const bool has_few = fleet.machines.empty() || fleet.machines.back().id < kMaxMachines / 2;
+  return has_few ? ViewHeader::kBytesForEachMachine * kMaxMachines / 2 : 0;
+}
 
 // What a mailbox cannot give back, however the fleet grows.
 struct Sizing {
@@ -146,6 +157,7 @@ class Costs {
         entries_(fleet.workers.size() + fleet.machines.size()),
         name_bytes_(kind != Mailboxes::bare ? long_name_bytes(fleet) : 0),
         retired_(retired_workers(fleet)),
+        untouched_(untouched_in_view(fleet)),
         machines_(fleet.machines.size()),
         links_(Topology(fleet, machine).neighbours().size()) {
     while (kind == Mailboxes::lean && fixed == nullptr && drop_desk()) {
@@ -155,6 +167,8 @@ class Costs {
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
+  // Each mailbox has a pool of this many contacts, where that takes less than one for every worker.
+  void pool_contacts(std::size_t count) { pool_ = std::min(count, kContactSlots); }
   // The arena gets so much more than any geometry says. Workers map no more for it.
   void add_to_arena(std::size_t bytes) { added_to_arena_ = bytes; }
   bool drop_desk() { return state_.drop_desk(); }
@@ -170,25 +184,28 @@ class Costs {
         geometry.send_blocks, extents_.empty() ? 0 : std::ranges::max(extents_));
     const std::size_t running =
         state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
-        mapped_view(geometry, columns) + columns * kWorkerColumnBytes +
+        mapped_view(geometry, columns) - untouched_ + columns * kWorkerColumnBytes +
         most_blocks * kWorkerBlockBytes +
         (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
   }
   // With each of the four budgets at its least.
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
-    const std::size_t resident =
-        mailbox(geometry, columns) + geometry.read_window_bytes() +
-        (geometry.is_compact() ? 0 : kContactEdgeBytes) + columns * kResidentColumnBytes +
-        contacts(columns) * kResidentContactBytes + geometry.send_blocks * kResidentBlockBytes;
+    const std::size_t resident = mailbox(geometry, columns) + geometry.read_window_bytes() +
+                                 (geometry.is_compact() ? 0 : kContactEdgeBytes) +
+                                 columns * kResidentColumnBytes +
+                                 contacts(columns) * kResidentContactBytes +
+                                 (folds_contacts(columns) ? pool_ * kWaitingChannelBytes : 0) +
+                                 geometry.send_blocks * kResidentBlockBytes;
     std::size_t blocks_owed = 0;
     for (const std::uint32_t extent : extents_) {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
     return kAgentProcessBytes + name_bytes_ + state_.agent_bytes(columns) + links_ * kBytesPerLink +
-           View::bytes(geometry, columns) + added_to_arena_ + columns * kAgentColumnBytes +
-           residents_ * resident + blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) +
-           least_references(columns) + 6 * least_buffer(columns);
+           View::bytes(geometry, columns) - untouched_ + added_to_arena_ +
+           columns * kAgentColumnBytes + residents_ * resident +
+           blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) + least_references(columns) +
+           6 * least_buffer(columns);
   }
   // One row each way for each machine and link, of the most blocks at which streams keep any.
   // Dropping sessions frees none of the highs that residents, their reports, landmarks and links
@@ -238,7 +255,14 @@ class Costs {
            agent(geometry, columns) + file_bytes_for(more) <= settings_.agent_memory;
   }
   [[nodiscard]] std::size_t contacts(std::size_t columns) const {
-    return std::max(contacts_, planned_contacts(retired_, columns));
+    return std::max(contacts_, folds_contacts(columns) ? pool_ : peers(columns));
+  }
+  [[nodiscard]] std::size_t peers(std::size_t columns) const {
+    return planned_contacts(retired_, columns);
+  }
+  [[nodiscard]] bool folds_contacts(std::size_t columns) const {
+    const std::size_t extra = columns * sizeof(MarksRegister) + pool_ * kWaitingChannelBytes;
+    return peers(columns) > std::min(pool_ + extra / kContactBytes, kContactSlots);
   }
   // That every mailbox could have within both bounds.
   [[nodiscard]] std::size_t most_contacts(const Geometry& geometry, std::size_t columns) const {
@@ -268,7 +292,8 @@ class Costs {
  private:
   [[nodiscard]] std::size_t mailbox(Geometry geometry, std::size_t columns) const {
     geometry.state = {};
-    return Mailbox::memory(geometry, columns, contacts(columns)) + state_.mailbox_bytes();
+    return Mailbox::memory(geometry, columns, contacts(columns)) + state_.mailbox_bytes() +
+           (folds_contacts(columns) ? columns * sizeof(MarksRegister) : 0);
   }
 
   const Settings& settings_;
@@ -279,6 +304,8 @@ class Costs {
   std::size_t name_bytes_;  // Bounds that an earlier release took find it in their margin.
   std::size_t retired_;
   std::size_t contacts_ = 0;
+  std::size_t pool_ = kLeastContactPool;
+  std::size_t untouched_;
   std::size_t machines_;
   std::size_t links_;
   std::size_t row_columns_ = 0;

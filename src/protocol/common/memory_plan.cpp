@@ -54,8 +54,8 @@ Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings
                                      const Costs& costs, std::size_t columns) {
   const std::size_t planned =
       costs.fits(geometry, with_headroom(columns)) ? with_headroom(columns) : columns;
-  const std::size_t wanted = costs.contacts(planned) +
-                             std::max<std::size_t>(geometry.send_blocks / 4 * 3,
+  const std::size_t wanted =
+      costs.peers(planned) + std::max<std::size_t>(geometry.send_blocks / 4 * 3,
                                                    ample_send_blocks(settings.max_message_bytes));
   for (Geometry larger = geometry; geometry.send_blocks < wanted; geometry = larger) {
     larger.send_blocks += 64;
@@ -74,6 +74,22 @@ std::size_t most_columns(const Costs& costs, std::size_t columns) {
   std::size_t most = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
   while (most < kMaxWorkers && fits_block_at(costs, most)) most += kBlockCells;
   return most;
+}
+
+// Folding costs time, and senders wait while a pool is full. So a mailbox has every contact if that
+// can be had, even for desks, and otherwise half of what is spare. Leaves the choice in `costs`.
+void choose_contacts(Costs& costs, std::size_t columns) {
+  const Geometry modest = modest_geometry(costs.sizing(), columns);
+  const auto fit_all = [&](Costs& trial) {
+    trial.pool_contacts(kContactSlots);
+    while (!trial.fits(modest, columns) && trial.drop_desk()) {
+    }
+    return trial.fits(modest, columns);
+  };
+  if (Costs trial = costs; !fit_all(trial) || !fit_all(costs)) {
+    const std::size_t most = std::max(costs.most_contacts(modest, columns), kLeastContactPool);
+    costs.pool_contacts((kLeastContactPool + most) / 2);
+  }
 }
 
 // Unmapping the view as it goes slows a worker's queries, so that is the last resort. Leaves the
@@ -171,9 +187,9 @@ struct Slack {
   bool is_frugal = false;  // Also what the agent saves by that.
 };
 constexpr Slack kSlack{.worker = 512 * kKiB, .agent = 2 * kMiB, .is_frugal = true};
-// What the view has grown by since version 0.3. `hearsay fleet` counts on so much of the slack, for
-// lean mailboxes alone.
-constexpr Slack kCheckedSlack{.worker = 256 * kKiB, .agent = 192 * kKiB, .agent_for_each_id = 160};
+// What shared memory has grown by since version 0.3. `hearsay fleet` counts on so much of the
+// slack, for lean mailboxes alone.
+constexpr Slack kCheckedSlack{.worker = 256 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
 
 Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::size_t workers,
                     Mailboxes kind, const Geometry* fixed) {
@@ -273,11 +289,13 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
     costs.allow_rows_of(plan.max_columns);
   } while (!costs.fits(modest_geometry(costs.sizing(), columns), columns) && costs.drop_desk());
   plan.open_desks = costs.state().geometry().desks;
+  choose_contacts(costs, columns);
   choose_groups_limit(settings, costs, columns);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
                                               costs, columns);
   plan.contacts = costs.contacts(columns);
+  plan.folds_contacts = costs.folds_contacts(columns);
   used.state = costs.state().geometry();
   plan.geometry = fixed != nullptr ? *fixed : used;
   used.inbox_bytes = plan.geometry.inbox_bytes;

@@ -51,6 +51,7 @@ struct MemoryPlan {
   std::uint32_t reserved_send_blocks = 0;  // Those of them that are allocated before they are used.
   std::size_t contacts = 0;                // For each mailbox, the empty one included.
   std::size_t most_contacts = 0;   // With those of retired workers, for which send blocks give way.
+  bool folds_contacts = false;     // There are too few for every worker to have one.
   std::uint32_t matrix_bytes = 0;  // Of the commitments, only the columns affect it.
   std::size_t open_desks = 0;      // Those that were once closed stay so.
   std::uint32_t groups_limit = 0;  // As in `ViewHeader`.

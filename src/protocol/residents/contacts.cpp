@@ -7,20 +7,21 @@ constexpr std::size_t kStepBeyondPlan = 64;
 
 }  // namespace
 
-Contacts::Contacts(const Context& context, const Mailbox& mailbox)
+Contacts::Contacts(Context& context, const Mailbox& mailbox)
     : context_(context), mailbox_(mailbox), version_(mailbox.header->contacts_version.load() + 1) {
   mailbox_.own_slots = &slots_;
   grow();
-  const std::size_t used =
-      std::min<std::size_t>(mailbox.header->contacts_used.load(), context.columns + 1);
+  const std::size_t used = std::min<std::size_t>(
+      {mailbox.header->contacts_used.load(), 2 * context.columns + 1, kContactSlots});
   // All that was used is allocated already, unless the worker has changed the count.
-  owners_.assign(used > 1 && reserve(used) ? used : 1, kNobody);
+  owners_.assign(used > 1 && allocate(used) ? used : 1, kNobody);
   if (owners_.size() == 1) return;
   for (const std::span<std::byte> part : mailbox.contact_memory(0, used))
     mailbox.header->agent_redo.finish(part);
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     const auto worker = static_cast<WorkerId>(index);
     const ContactSlot slot = shown(worker).load();
+    if (slot == kContactFolded && allocate_marks()) slots_[worker] = slot;
     if (slot == 0 || slot >= owners_.size() || owners_[slot] != kNobody) continue;
     slots_[worker] = slot;
     owners_[slot] = worker;
@@ -28,10 +29,24 @@ Contacts::Contacts(const Context& context, const Mailbox& mailbox)
   for (std::size_t slot = 1; slot < owners_.size(); ++slot) {
     if (owners_[slot] == kNobody) draining_.push_back(static_cast<ContactSlot>(slot));
   }
+  mailbox.header->agent_redo.finish(std::as_writable_bytes(std::span(mailbox.marks, marked_)));
   mailbox.header->contacts_version.store(version_);
 }
 
-Result<> Contacts::reserve(std::size_t count) {
+Result<> Contacts::reserve(std::size_t count, bool folds) {
+  planned_ = std::min({count, context_.tuning.residents.most_contacts, kContactSlots});
+  folds_ = folds || planned_ < count;
+  return allocate(planned_);
+}
+
+bool Contacts::allocate_marks() {
+  if (marked_ != slots_.size() &&
+      context_.host.allocate(std::as_writable_bytes(std::span(mailbox_.marks, slots_.size()))))
+    marked_ = slots_.size();
+  return marked_ == slots_.size();
+}
+
+Result<> Contacts::allocate(std::size_t count) {
   count = std::min(count, kContactSlots);
   if (count <= reserved_) return {};
   for (const std::span<std::byte> part : mailbox_.contact_memory(0, count)) {
@@ -53,14 +68,14 @@ bool Contacts::is_forgotten(WorkerId worker) const {
 }
 
 bool Contacts::add(WorkerId worker) {
-  // A slot that has never been used is zero, and most of its pages need never be touched.
-  const bool is_used = !free_.empty();
-  if (!is_used) {
+  // A slot that has never been used is zero, and most of its pages need never be touched. In a
+  // pool, an agent may have died while it gave one back.
+  const bool is_used = !free_.empty() || marked_ != 0;
+  if (free_.empty()) {
     const std::size_t slot = owners_.size();
-    const std::size_t most = std::clamp(context_.plan.most_contacts, reserved_, kContactSlots);
-    if (slot >= most) return false;
+    if (slot >= most()) return false;
     if (const Result<> made =
-            slot < reserved_ ? Result<>() : reserve(std::min(slot + kStepBeyondPlan, most));
+            slot < reserved_ ? Result<>() : allocate(std::min(slot + kStepBeyondPlan, most()));
         !made) {
       context_.warn("messages to and from worker " + std::to_string(worker) +
                     " wait for room in the run folder: " + made.error().message());
@@ -78,37 +93,71 @@ bool Contacts::add(WorkerId worker) {
   if (is_forgotten(worker)) {
     mailbox_.contact_at(slot).accepted.store({.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});
   }
+  if (slots_[worker] == kContactFolded) {
+    // The worker may be using its own `Redo`.
+    Redo& redo = mailbox_.header->agent_redo;
+    mailbox_.marks_of(worker).live().unfold(
+        {mailbox_.sendings[slot], mailbox_.arrivals[slot], mailbox_.rarities[slot], redo, redo});
+  }
   owners_[slot] = worker;
   slots_[worker] = slot;
   shown(worker).store(slot, std::memory_order_release);
   return true;
 }
 
-void Contacts::take_back(bool worker_runs, const std::function<bool(WorkerId)>& release) {
+// The lowest places are used first, so that those beyond a smaller plan come free for good.
+void Contacts::free_drained() {
+  free_.insert(free_.end(), draining_.begin(), draining_.end());
+  draining_.clear();
+  std::ranges::sort(free_);
+  for (;
+       folds_ && owners_.size() > planned_ && !free_.empty() && free_.back() + 1U == owners_.size();
+       free_.pop_back())
+    owners_.pop_back();
+  std::ranges::reverse(free_);
+  const std::size_t needed = std::max(owners_.size(), planned_);
+  if (!folds_ || needed >= reserved_) return;
+  mailbox_.header->contacts_used.store(owners_.size());
+  for (const std::span<std::byte> part : mailbox_.contact_memory(needed, reserved_))
+    context_.host.release(part);
+  reserved_ = needed;
+}
+
+void Contacts::take_back(bool worker_runs, const std::function<bool(WorkerId, bool)>& release) {
   MailboxHeader& header = *mailbox_.header;
   // Only a running worker can answer. It has then also finished its predecessor's last write.
-  if (!draining_.empty() && worker_runs && header.contacts_seen.load() == version_) {
-    free_.insert(free_.end(), draining_.begin(), draining_.end());
-    draining_.clear();
-  }
+  if (draining_.empty() ? folds_ && reserved_ > std::max(owners_.size(), planned_)
+                        : worker_runs && header.contacts_seen.load() == version_)
+    free_drained();
   const ResidentTuning& tuning = context_.tuning.residents;
-  const bool is_short = in_use() + tuning.spare_contacts > context_.plan.contacts &&
-                        context_.columns + 1 > context_.plan.contacts;
+  const bool folds = tuning.always_fold_contacts ||
+                     (folds_ && (2 * in_use() > planned_ || owners_.size() > planned_));
+  const bool is_short =
+      in_use() + tuning.spare_contacts > planned_ && context_.columns + 1 > planned_;
   if (!worker_runs || !draining_.empty() || context_.now < look_at_ ||
-      !(is_short || tuning.always_take_back_contacts)) {
+      !(folds || is_short || tuning.always_take_back_contacts)) {
     return;
   }
   look_at_ = context_.now + tuning.contacts_look_gap;
+  const bool can_fold = folds && allocate_marks();
   bool any_retired = false;
   for (WorkerId& owner : owners_) {
-    if (owner == kNobody || !is_retired(owner)) continue;
-    any_retired = true;
-    if (!release(owner)) continue;
-    shown(owner).store(kContactForgotten);
-    draining_.push_back(std::exchange(slots_[owner], 0));
+    if (owner == kNobody) continue;
+    const bool is_gone = is_retired(owner);
+    any_retired |= is_gone;
+    if (!(is_gone || can_fold) || !release(owner, is_gone)) continue;
+    if (!is_gone) {
+      const ContactMarks marks =
+          ContactMarks::of(mailbox_.contact(owner), mailbox_.reported(owner).load());
+      if (marks.has_failed != 0) header.drops.begin();
+      context_.metrics.outcomes_merged += marks.is_blurred;
+      mailbox_.marks_of(owner).store(marks);
+    }
+    shown(owner).store(is_gone ? kContactForgotten : kContactFolded);
+    draining_.push_back(std::exchange(slots_[owner], is_gone ? 0 : kContactFolded));
     owner = kNobody;
   }
-  if (any_retired) header.contacts_version.store(++version_);
+  if (any_retired || !draining_.empty()) header.contacts_version.store(++version_);
 }
 
 }  // namespace hearsay

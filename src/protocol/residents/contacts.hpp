@@ -1,7 +1,9 @@
 // Gives out the places for one mailbox's contacts, at the first message with each other worker.
 //
-// When places run short, those of retired workers are taken back. The worker may be paused just
-// after looking one up, so a place is used again only once it has acknowledged a later version.
+// When places run short, those of retired workers are taken back. If the plan has too few for all,
+// contacts at rest are folded too, and unfolded at their next message. The worker may be paused
+// just after looking a place up, so that is used again only once it has acknowledged a later
+// version.
 #pragma once
 
 #include "protocol/common/context.hpp"
@@ -11,18 +13,21 @@ namespace hearsay {
 class Contacts {
  public:
   // Takes over the contacts that the mailbox holds.
-  Contacts(const Context& context, const Mailbox& mailbox);
+  Contacts(Context& context, const Mailbox& mailbox);
   Contacts(const Contacts&) = delete;
   Contacts& operator=(const Contacts&) = delete;
 
   // Finds contacts by this agent's own record of their places.
   [[nodiscard]] const Mailbox& mailbox() const { return mailbox_; }
   void grow() { slots_.resize(context_.columns); }
-  // Allocates the memory for as many as the plan has.
-  Result<> reserve(std::size_t count);
+  // Allocates the memory for as many as the plan has. If they fold, any beyond those are given
+  // back.
+  Result<> reserve(std::size_t count, bool folds);
 
   // 0 if there is none.
-  [[nodiscard]] ContactSlot slot(std::size_t worker) const { return slots_[worker]; }
+  [[nodiscard]] ContactSlot slot(std::size_t worker) const {
+    return slots_[worker] != kContactFolded ? slots_[worker] : 0;
+  }
   void expect_slot(std::size_t worker) const { prefetch_line(&slots_[worker]); }
   // By slot. `kNobody` for one that is not in use.
   [[nodiscard]] const std::vector<WorkerId>& owners() const { return owners_; }
@@ -31,27 +36,41 @@ class Contacts {
   [[nodiscard]] bool is_retired(WorkerId worker) const;
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;
 
-  // Makes an empty contact for a worker that has none, also beyond the plan. False if the bounds or
-  // the system have no memory for it.
+  // Gives a place to the contact of a worker that has none, also beyond the plan. False if the
+  // bounds or the system have no memory for it.
   bool add(WorkerId worker);
 
-  // Call each tick. Calls `release(worker)` for retired workers if places are short, which must say
-  // whether nothing needs that contact any more.
-  void take_back(bool worker_runs, const std::function<bool(WorkerId)>& release);
+  // Whether so few places are left that even failures which are unread must make way.
+  [[nodiscard]] bool is_crowded() const { return 4 * in_use() > 3 * planned_ && folds_; }
+  // The most channels that may be open: one for each contact, and those that have yet to need one.
+  [[nodiscard]] std::size_t most_channels() const { return folds_ ? 2 * planned_ : most(); }
+
+  // Call each tick. If places are short, it calls `release(worker, is_retired)` for those that
+  // could go, which must say whether nothing needs that place any more.
+  void take_back(bool worker_runs, const std::function<bool(WorkerId, bool)>& release);
 
  private:
+  Result<> allocate(std::size_t count);
+  bool allocate_marks();
+  void free_drained();
+  [[nodiscard]] std::size_t most() const {
+    return folds_ ? planned_ : std::clamp(context_.plan.most_contacts, reserved_, kContactSlots);
+  }
   [[nodiscard]] std::size_t in_use() const { return owners_.size() - free_.size(); }
   [[nodiscard]] std::atomic<ContactSlot>& shown(WorkerId worker) const {
     return mailbox_.groups[worker / kBlockCells].slots[worker % kBlockCells];
   }
 
-  const Context& context_;
+  Context& context_;
   Mailbox mailbox_;
-  std::vector<ContactSlot> slots_;
+  std::vector<ContactSlot> slots_;  // Or `kContactFolded`.
   std::vector<WorkerId> owners_;
   std::vector<ContactSlot> free_;
   std::vector<ContactSlot> draining_;  // Until the worker has seen `version_`.
   std::size_t reserved_ = 0;
+  std::size_t planned_ = 0;
+  std::size_t marked_ = 0;  // The ids whose marks are allocated.
+  bool folds_ = false;
   std::uint32_t version_;
   Time look_at_ = 0;
 };

@@ -62,18 +62,18 @@ SendState Outbox::stored_state(WorkerId receiver) const {
   return state;
 }
 
-// A worker sends only to members, and those are in the plan. So this may go beyond the plan only
-// while retired workers' contacts wait to be taken back.
 bool Outbox::open_channel(WorkerId receiver) {
-  if (contacts_.slot(receiver) == 0 && !contacts_.add(receiver)) return false;
   if (free_places_.empty()) {
-    channels_.reserve(contacts_.reserved());
+    // A new agent must take up every channel that is bound.
+    const SendState state = stored_state(receiver);
+    if (channels_.size() >= contacts_.most_channels() && state.settled == state.left) return false;
+    channels_.reserve(std::min(contacts_.most_channels(), context_.columns + 1));
     free_places_.push_back(static_cast<std::uint16_t>(channels_.size()));
     channels_.emplace_back();
   }
   places_[receiver] = free_places_.back();
   free_places_.pop_back();
-  channel(receiver) = {.state = stored_state(receiver), .slot = contacts_.slot(receiver)};
+  channel(receiver) = {.state = stored_state(receiver)};
   return true;
 }
 
@@ -104,9 +104,10 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
     free_places_.push_back(std::exchange(places_[receiver], 0));
 }
 
-bool Outbox::release_channel(WorkerId receiver) {
+bool Outbox::release_channel(WorkerId receiver, bool for_good) {
+  const SendState state = state_of(receiver);
   if (is_listed_[receiver] || table_.count(receiver) != 0 ||
-      state_of(receiver).settled > mailbox_.reported(receiver).load())
+      (for_good ? state.settled > mailbox_.reported(receiver).load() : state.owes_row != 0))
     return false;
   if (places_[receiver] != 0) free_places_.push_back(std::exchange(places_[receiver], 0));
   return true;
@@ -249,6 +250,7 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   Channel& channel = this->channel(receiver);
   SendState& state = channel.state;
   if (last <= state.settled) return true;
+  if (!take_contact(receiver)) return false;
   if (fate != Fate::delivered) owe_for_expired(receiver, last);
   if (!keep_fate(receiver, last, fate)) return false;
   Metrics& metrics = context_.metrics;
@@ -283,8 +285,9 @@ void Outbox::pass_over(WorkerId receiver, Incarnation first) {
 void Outbox::commit(WorkerId receiver) {
   Channel& channel = this->channel(receiver);
   const SendState& state = channel.state;
-  HEARSAY_ASSERT(channel.slot != 0 && state.settled <= state.accepted &&
-                 state.accepted <= state.left);
+  HEARSAY_ASSERT(state.settled <= state.accepted && state.accepted <= state.left);
+  // Nothing has left or been settled since it was folded, so a late status has changed nothing.
+  if (contacts_.slot(receiver) == 0) return;
   publish(receiver, state);
   const std::uint32_t before = channel.count;
   while (channel.head != kNoMessage &&

@@ -63,7 +63,6 @@ struct alignas(kCacheLine) Channel {
   bool outgrown : 1 = false;     // As the last status said of the receiver's machine.
   bool on_trial : 1 = false;     // It was stuck, and a new binding has yet to answer.
   std::uint16_t gather_ms = 0;   // As the last status asked, while anything is unsettled.
-  ContactSlot slot = 0;
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }
   // Until what has left is settled, nothing may go to any other binding.
@@ -117,7 +116,7 @@ class Outbox {
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
   // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense or
-  // must wait for a contact.
+  // must wait for room for its channel.
   WorkerId take();
   // Tries those that wait for one again, now and then. Returns whether it did: their channels are
   // then held, for a review to take up.
@@ -172,8 +171,13 @@ class Outbox {
   void rest(WorkerId receiver, bool spares_a_row);
   // Gives back the memory that a lower limit on send blocks has left unused.
   void trim();
-  // Forgets the channel, unless it is open or the worker has yet to read of its outcomes.
-  bool release_channel(WorkerId receiver);
+  // Forgets the channel, unless it is open, or goes `for_good` with outcomes that are unread.
+  bool release_channel(WorkerId receiver, bool for_good);
+  // Must be true before a message leaves. One that only waits has no contact, so that channels to
+  // dead receivers cannot use them all up.
+  bool take_contact(WorkerId receiver) {
+    return contacts_.slot(receiver) != 0 || contacts_.add(receiver);
+  }
   [[nodiscard]] const Waiting& message(std::uint32_t index) const { return messages_[index]; }
   // Call when it leaves, unless an earlier copy may have been accepted.
   void date_departure(std::uint32_t index) {
@@ -225,7 +229,7 @@ class Outbox {
   }
 
   // Gives every open message up to `last` this fate. False if the channel's ring and the table are
-  // both full, until the worker has read some outcomes.
+  // both full, until the worker has read some outcomes, or if there is no room for a contact.
   bool settle(WorkerId receiver, Mark last, Fate fate);
   // Call before a message leaves a channel that is not bound. Those of incarnations before `first`
   // that are not here came from another mailbox, and what the receiver says of them is no news.
@@ -306,7 +310,7 @@ class Outbox {
   std::uint32_t next_place_ = 0;  // `taken_`, as a place in the ring.
   std::uint64_t releases_;
   std::uint64_t blocks_held_ = 0;
-  // In order, the messages for receivers that had no room for a contact at the last try.
+  // In order, the messages for receivers that had no room for a channel at the last try.
   std::vector<std::uint32_t> parked_;
   std::vector<bool> is_parked_;  // By receiver.
   Time retry_at_ = 0;

@@ -18,6 +18,7 @@ void Outbox::owe_for_expired(WorkerId receiver, Mark last) {
     if (envelope.mark <= channel.state.accepted || envelope.expires_at > context_.now ||
         messages_[index].has_taught)
       continue;
+    if (!take_contact(receiver)) return;
     channel.state.owes_row = 1;
     publish(receiver, channel.state);
     return list_debt(receiver);

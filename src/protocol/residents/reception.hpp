@@ -20,6 +20,9 @@ struct Correspondent {
   MachineId machine = 0;
   bool owed = false;
   bool turned_away = false;  // Since the last status.
+  // For a contact that waits to be folded: a sum that each message changes, and since which tick.
+  std::uint16_t traffic = 0;
+  std::uint16_t quiet_since = 0;
 };
 
 // A sender's newest message, and the newest whose receiver was nominated.

@@ -1,6 +1,11 @@
 #include "protocol/residents/resident.hpp"
 
 namespace hearsay {
+namespace {
+
+constexpr Time kFailuresKeptFor = 2 * kSecond;
+
+}  // namespace
 
 Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch, bool fresh)
     : id(latch.live().worker),
@@ -40,15 +45,42 @@ bool Resident::add_contact(WorkerId sender) {
   return true;
 }
 
-// Nobody reads the outcomes of a retired worker, so its messages need not have been settled.
-bool Resident::release_contact(WorkerId worker) {
+// Whether no letter of that sender is left to be handed over.
+bool Resident::has_passed(const Contact& contact) const {
+  const Accepted accepted = contact.accepted.live();
+  return contact.read.load().mark >= accepted.mark || accepted.binding < permit_.binding ||
+         inbox.letters_left() == 0 || contact.drops.skipped.load().mark >= accepted.mark;
+}
+
+// Whether the worker will write nothing more to the contact until another letter comes, and whoever
+// has failures to learn of from it has had the time.
+bool Resident::is_at_rest(WorkerId worker) {
   const Contact contact = mailbox.contact(worker);
-  const Accepted accepted = contact.accepted.load();
-  const bool is_passed = accepted.binding < permit_.binding || inbox.letters_left() == 0 ||
-                         contact.read.load().mark >= accepted.mark;
-  if (!is_passed || correspondent(worker).owed || grants.room_of(worker) ||
-      (context_.may_forget && !context_.may_forget(id, worker)) ||
-      !outbox.release_channel(worker)) {
+  const Reading read = contact.read.load();
+  if (read.reader == permit_.incarnation && contact.confirmed.load() < read.mark) return false;
+  const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
+  // Claims about the sender's earlier incarnations rest on those readings.
+  if (marks.lacks_earlier != 0 && read.reader == permit_.incarnation) return false;
+  const Mark forgotten = contact.drops.forgotten.live();
+  const bool has_new_gap =
+      contact.confirmed.load() < marks.accepted || contact.drops.last() > forgotten;
+  if (!has_new_gap && marks.is_blurred == 0) return true;
+  if (!meet(worker)) return false;
+  Correspondent& other = correspondent(worker);
+  const auto traffic = static_cast<std::uint16_t>((marks.letters + marks.settled.number) | 0x8000);
+  const auto ticks = static_cast<std::uint16_t>(context_.now / kTick);
+  if (std::exchange(other.traffic, traffic) != traffic) other.quiet_since = ticks;
+  return static_cast<std::uint16_t>(ticks - other.quiet_since) * kTick >= kFailuresKeptFor &&
+         contacts.is_crowded();
+}
+
+// Nobody reads the outcomes of a retired worker, so its messages need not have been settled.
+bool Resident::release_contact(WorkerId worker, bool is_retired) {
+  if (!has_passed(mailbox.contact(worker)) || correspondent(worker).owed ||
+      grants.room_of(worker) ||
+      (is_retired ? context_.may_forget && !context_.may_forget(id, worker)
+                  : !is_at_rest(worker)) ||
+      !outbox.release_channel(worker, is_retired)) {
     return false;
   }
   correspondent(worker) = {};
@@ -59,7 +91,7 @@ bool Resident::release_contact(WorkerId worker) {
 
 void Resident::take_back_contacts() {
   contacts.take_back(permit_.phase == Phase::running,
-                     [this](WorkerId worker) { return release_contact(worker); });
+                     std::bind_front(&Resident::release_contact, this));
 }
 
 bool Resident::absorb_learnt(std::size_t column) {

@@ -33,9 +33,10 @@ class Resident {
         own.incarnation == permit_.incarnation && own != std::exchange(absorbed_, own)) {
       row.raise(id, own);
     }
-    mailbox.header->learnt.drain([&](std::size_t column) {
-      if (absorb_learnt(column)) on_raise(static_cast<WorkerId>(column));
-    });
+    mailbox.drain(mailbox.header->learnt, &IdGroup::newly_learnt, context_.columns,
+                  [&](std::size_t column) {
+                    if (absorb_learnt(column)) on_raise(static_cast<WorkerId>(column));
+                  });
   }
 
   // Ends and starts incarnations and queues. `look_for_death` costs a system call if the worker is
@@ -116,7 +117,9 @@ class Resident {
 
  private:
   bool add_contact(WorkerId sender);
-  bool release_contact(WorkerId worker);
+  [[nodiscard]] bool has_passed(const Contact& contact) const;
+  bool is_at_rest(WorkerId worker);
+  bool release_contact(WorkerId worker, bool is_retired);
   bool absorb_learnt(std::size_t column);
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
   void take_number(Incarnation number);

@@ -40,7 +40,7 @@ Result<> Residents::allocate(const Mailbox& mailbox, bool fresh) const {
 Result<> Residents::fit_to_plan(Resident& resident) {
   const MemoryPlan& plan = context_.plan;
   resident.outbox.trim();
-  return resident.contacts.reserve(plan.contacts).and_then([&] {
+  return resident.contacts.reserve(plan.contacts, plan.folds_contacts).and_then([&] {
     return send_limits_.apply(resident, plan.send_blocks, plan.reserved_send_blocks);
   });
 }
@@ -151,7 +151,10 @@ bool Residents::follow_stay(Resident& resident) {
 
 Commitments Residents::commitments() const {
   Commitments now{.columns = context_.columns};
-  const std::size_t in_plan = planned_contacts(retired_workers(context_.fleet), context_.columns);
+  const std::size_t in_plan =
+      context_.plan.folds_contacts
+          ? context_.plan.contacts
+          : planned_contacts(retired_workers(context_.fleet), context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
     if (resident->contacts.reserved() > in_plan)

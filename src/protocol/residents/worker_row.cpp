@@ -31,7 +31,9 @@ void WorkerRow::freeze(Incarnation ended) {
   if (frozen_) return;
   frozen_ = row_;
   Redo& redo = mailbox_.header->worker_redo;
-  const std::size_t slots = std::ranges::max(*mailbox_.own_slots) + std::size_t{1};
+  std::size_t slots = 1;
+  for (std::size_t column = 0; column < context_.columns; ++column)
+    slots = std::max(slots, mailbox_.slot(column) + std::size_t{1});
   for (const std::span<std::byte> part : mailbox_.contact_memory(0, slots)) redo.finish(part);
   redo.finish(std::as_writable_bytes(std::span(mailbox_.groups, row_.blocks())));
   for (std::size_t column = 0; column < context_.columns; ++column) {

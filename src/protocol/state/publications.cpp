@@ -85,11 +85,11 @@ void Publications::poll() {
     for (std::size_t subject = 0; !before && changes != 0 && subject < context_.columns;
          ++subject) {
       if (resident->mailbox.hold(subject).load().keeper == resident->permit().incarnation)
-        header.held.mark(subject);
+        resident->mailbox.mark(header.held, &IdGroup::newly_held, subject);
     }
-    header.held.drain([&](std::size_t subject) {
-      if (subject < context_.columns) claims_.touch(resident->id, static_cast<WorkerId>(subject));
-    });
+    resident->mailbox.drain(
+        header.held, &IdGroup::newly_held, context_.columns,
+        [&](std::size_t subject) { claims_.touch(resident->id, static_cast<WorkerId>(subject)); });
     take_versions(*resident);
   }
   claims_.note_polled();

@@ -11,6 +11,11 @@ struct ResidentTuning {
   // On, this exercises that in small fleets. It is off since a retired worker's last messages can
   // then be refused (journal/mailbox-memory.md).
   bool always_take_back_contacts = false;
+  // The same for folding those at rest. It is off since that costs time, and can make a failure
+  // `unknown`.
+  bool always_fold_contacts = false;
+  // A cap on the contacts that the memory plan gives. It only lets tests fill a small fleet's pool.
+  std::size_t most_contacts = SIZE_MAX;
   // And they are then looked for this often.
   Time contacts_look_gap = 100 * kMillisecond;
   // How often to look whether a spilled queue's files are still there.

@@ -100,7 +100,7 @@ Freshest Answers::freshest(const Questioner& asker, WorkerId q, const FreshestOp
   // The other computers get no previews.
   if (asker.computer.index() % 2 == 0) asker.computer.asked_rows.insert(kAskedAboutHolders);
   const Freshest answer =
-      asker.queries.freshest(q, options, asker.computer.now(), [&](std::span<const WorkerId> rows) {
+      asker.queries.freshest(q, options, asker.computer.now(), [&](std::span<const AskId> rows) {
         asker.computer.asked_rows.insert(rows.begin(), rows.end());
         reliance_.note_wanted(asker, rows, q);
       });

@@ -100,7 +100,7 @@ bool Reliance::is_calm(const Computer& computer) {
 }
 
 // Rows that nobody has asked about may be old. Asking gets them within a second, and for ten.
-void Reliance::note_wanted(const Questioner& asker, std::span<const WorkerId> rows, WorkerId q) {
+void Reliance::note_wanted(const Questioner& asker, std::span<const AskId> rows, WorkerId q) {
   const Time now = timeline_.now();
   const View view = *asker.computer.view();
   for (const WorkerId p : rows) {

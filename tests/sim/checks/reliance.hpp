@@ -12,7 +12,7 @@ class Reliance {
       : timeline_(timeline), tally_(tally), lives_(lives), health_(health) {}
 
   // Call while the question about `q` is being answered.
-  void note_wanted(const Questioner& asker, std::span<const WorkerId> rows, WorkerId q);
+  void note_wanted(const Questioner& asker, std::span<const AskId> rows, WorkerId q);
   void check(const Questioner& asker, const FreshestOptions& options, const Freshest& answer);
 
  private:

@@ -1,7 +1,6 @@
 #include "sim/world/agent_process.hpp"
 
 #include "base/error.hpp"
-#include "ipc/reserves.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/links/greeting.hpp"
 
@@ -285,7 +284,7 @@ Result<> AgentProcess::allocate(std::span<std::byte> part) {
   Mapping& file = mapping_of(part);
   const bool is_apart =
       &file != computer_.view_file.get() && &file != computer_.state_file.get() &&
-      part.data() >= file.base() + mailbox_reserve(computer_.view()->header->geometry);
+      part.data() >= file.base() + Mailbox::bytes(computer_.view()->header->geometry, kMaxWorkers);
   return take_room(computer_, file, part).map([&] {
     is_apart ? file.allocate_apart(part) : file.allocate(part);
   });

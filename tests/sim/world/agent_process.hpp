@@ -56,7 +56,7 @@ class AgentProcess final : public Host {
   [[nodiscard]] bool is_open(WorkerId worker) override;
   void wake_futex(WorkerId worker) override;
   void ring_bell(WorkerId worker) override { wake_futex(worker); }
-  std::size_t take_asked_rows(std::span<WorkerId> into) override {
+  std::size_t take_asked_rows(std::span<AskId> into) override {
     const Charge call = enter();
     std::size_t count = 0;
     for (auto& asked = computer_.asked_rows; count < into.size() && !asked.empty(); ++count)

@@ -72,7 +72,7 @@ class Computer {
   std::shared_ptr<Mapping> view_file;
   std::shared_ptr<Mapping> state_file;
   std::map<std::uint64_t, Fleet> name_files;  // By digest.
-  mutable std::set<WorkerId> asked_rows;      // In the FIFO through which clients ask for rows.
+  mutable std::set<AskId> asked_rows;         // In the FIFO through which clients ask for rows.
   std::map<WorkerId, std::shared_ptr<Mapping>> mailbox_files;
   // The workers whose lock is held, each with the way to wake its holder.
   std::map<WorkerId, std::function<void()>> locks;
