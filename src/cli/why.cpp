@@ -50,7 +50,8 @@ Exit run(const Options& options) {
   }
   if (const auto line = describe_published(names, published, worker.id))
     lines.insert(lines.begin() + 1, *line);
-  if (const Status asked = observer->status(); asked.state == AgentState::waiting) {
+  if (const Status asked = observer->status();
+      asked.state == AgentState::waiting && !asked.coverage.reliable_in_view) {
     lines = {fmt::format("Nothing is known of {} yet: the agent of {} waits for the witnesses {}.",
                          worker.name, names.machine(asked.machine),
                          fmt::join(names.machines(asked.waiting_for), ", "))};

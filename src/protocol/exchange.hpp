@@ -6,6 +6,7 @@
 #include "protocol/channels/outbound.hpp"
 #include "protocol/channels/owed_rows.hpp"
 #include "protocol/gossip/gossip.hpp"
+#include "protocol/gossip/listener_repairs.hpp"
 #include "protocol/health/health_reports.hpp"
 #include "protocol/health/wait_meter.hpp"
 #include "protocol/health/wait_sampler.hpp"
@@ -34,6 +35,9 @@ class Exchange final : SessionUser {
   std::uint64_t poll(bool look_for_deaths);
   void tick(unsigned phase);
   void serve();
+  // In place of those two, until the machine has an era.
+  void tick_as_listener(unsigned phase);
+  void serve_as_listener();
   // Asks the workers to ring the bell for these reasons. False if one already has cause to.
   bool listen(std::uint32_t reasons);
   [[nodiscard]] Time next_due() const;
@@ -94,6 +98,7 @@ class Exchange final : SessionUser {
 
   Context& context_;
   Network& network_;
+  ListenerRepairs listener_repairs_{context_, network_.listening, requests, repairs};
   WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
   WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
   std::uint64_t stays_version_ = 0;

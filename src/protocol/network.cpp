@@ -30,6 +30,7 @@ Network::Network(Context& context, NetworkUser& user, Floors floors, consensus::
       bases(context, links),
       dialler(context, links, routes),
       extra_links(context, links, routes, dialler),
+      listening(context, links, routes, relay, dialler),
       reservation(
           context, links, std::move(floors),
           [this](MachineId machine, std::uint64_t copy) { return hears_rival(machine, copy); }),
@@ -39,13 +40,18 @@ Network::Network(Context& context, NetworkUser& user, Floors floors, consensus::
 
 bool Network::hears_rival(MachineId machine, std::uint64_t copy) const {
   const Time heard_at = user_.heard_at(machine);
-  return heard_at != 0 && context_.now - heard_at < 400 * kMillisecond &&
+  return context_.ready() && heard_at != 0 && context_.now - heard_at < 400 * kMillisecond &&
          link_states.identity(machine).copy != copy;
 }
 
 void Network::on_open(Link& link) {
+  if (link.to_listener) return;
   const std::uint64_t newest =
       std::max(link_states.identity(link.peer).epoch, reservation.floors().last_run(link.peer));
+  if (!link.errand && !context_.ready()) {
+    if (link.identity.epoch < newest) links.close(link);
+    return;
+  }
   if (!link.errand && link.identity.epoch < newest) {
     // An older copy of a machine is told so, and is good for nothing else.
     link.errand = true;
@@ -57,11 +63,13 @@ void Network::on_open(Link& link) {
 }
 
 void Network::on_close(Link& link) {
+  // Even a listener's link has carried the record, if it was estranged.
+  record_carrier.on_close(link);
+  if (link.to_listener) return;
   relay.recall(link);
   if (link.bit != 0) user_.on_way_lost(link.peer);
   dialler.on_close(link);
   reservation.on_close(link);
-  record_carrier.on_close(link);
 }
 
 void Network::give_way(const std::string& witness) {
@@ -87,6 +95,8 @@ void Network::on_link_state(Link& link, Reader& in) {
 void Network::on_segment(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   if (!relay.on_segment(link, in)) return pacer.note_demand(1);
+  if ((Reader(whole).fixed<SegmentHeader>().flags & SegmentHeader::kForListener) != 0)
+    return listening.on_segment(Reader(whole));
   pacer.note_arrival();
   if (pacer.batching() && arrivals_.hold(whole)) return;
   release_arrivals();
@@ -98,7 +108,37 @@ void Network::release_arrivals() {
                     [&](Reader in) { user_.on_segment(in); });
 }
 
+// A listener may only ask.
+void Network::on_listeners_record(Link& link, Record type, Reader& in) {
+  if (type == Record::subscription) user_.on_subscription(link, in);
+  if (type == Record::listener_word) listening.on_question(link, in);
+}
+
+// A listener takes no subscription and no segment, so it passes nothing on.
+void Network::on_hosts_record(Link& link, Record type, Reader& in) {
+  if (type == Record::bulletin) user_.on_bulletin(link, in);
+  if (type == Record::row_report) user_.on_row_report(link, in);
+  if (type == Record::base) bases.on_base(link, in);
+  if (type == Record::link_state) link_states.on_link_state(link, in);
+  if (type == Record::listener_word) listening.on_answer(in);
+}
+
+// It dials again with its era, and acts on the link states that it has only been keeping.
+void Network::stop_listening() {
+  dialler.start_afresh();
+  // Its routes have left it a state with no era, which must never be sent.
+  if (link_states.size() != 0) link_states.advertise(0, LinkStates::kCatchingUp);
+  for (std::size_t index = 0; index < link_states.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if (machine == context_.self || link_states.identity(machine).epoch == 0) continue;
+    reservation.remember(machine, link_states.identity(machine));
+    user_.on_restart(machine);
+  }
+}
+
 void Network::on_record(Link& link, Record type, Reader& in) {
+  if (link.to_listener) return on_listeners_record(link, type, in);
+  if (!link.errand && !context_.ready()) return on_hosts_record(link, type, in);
   switch (type) {
     case Record::listed_moves:
     case Record::moves:
@@ -139,22 +179,24 @@ void Network::on_record(Link& link, Record type, Reader& in) {
 }
 
 void Network::on_frame(Link& link) {
+  if (!context_.ready()) return;
   link_states.put_owed(link);
-  reservation.put_owed(link);
+  if (!link.to_listener) reservation.put_owed(link);
   bases.put_owed(link);
   relay.put_machine_row(link);
 }
 
 void Network::update() {
+  if (std::exchange(is_listener_, !context_.ready()) && context_.ready()) stop_listening();
   record_carrier.update();
   if (record_carrier.is_replaced()) give_way("the fleet record");
   const std::uint64_t version = links.neighbours_version();
   links.reap();
   pacer.begin_turn(std::popcount(routes.grades().direct));
   // Between slots nothing is sent, so routes can wait unless their links have changed places.
-  if (!context_.ready() || (pacer.is_between_slots() && links.neighbours_version() == version))
-    return;
-  if (routes.update()) user_.on_ways_changed();
+  const bool may_wait = context_.ready() ? pacer.is_between_slots() : links.neighbours().empty();
+  if (may_wait && links.neighbours_version() == version) return;
+  if (routes.update() && context_.ready()) user_.on_ways_changed();
   relay.update();
 }
 
@@ -175,7 +217,7 @@ void Network::tick() {
   links.tick();
   reservation.tick();
   record_carrier.tick();
-  if (!context_.ready()) return;
+  if (!context_.ready()) return listening.tick();
   dialler.tick();
   extra_links.tick();
   controller.note_round_trip(

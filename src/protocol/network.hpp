@@ -7,6 +7,7 @@
 #include "protocol/record/record_carrier.hpp"
 #include "protocol/routing/arrivals.hpp"
 #include "protocol/routing/extra_links.hpp"
+#include "protocol/routing/listening.hpp"
 #include "protocol/routing/relay.hpp"
 
 namespace hearsay {
@@ -58,6 +59,7 @@ class Network final : LinkListener {
   BaseFlood bases;
   Dialler dialler;
   ExtraLinks extra_links;
+  Listening listening;
   Reservation reservation;
   RecordCarrier record_carrier;
   RecordService& record = record_carrier.service();
@@ -73,11 +75,15 @@ class Network final : LinkListener {
   void on_link_state(Link& link, Reader& in);
   [[nodiscard]] bool hears_rival(MachineId machine, std::uint64_t copy) const;
   void on_segment(Link& link, Reader& in);
+  void on_listeners_record(Link& link, Record type, Reader& in);
+  void on_hosts_record(Link& link, Record type, Reader& in);
+  void stop_listening();
 
   Context& context_;
   NetworkUser& user_;
   Arrivals arrivals_;
   Time withdrawn_at_ = 0;
+  bool is_listener_ = false;
 };
 
 }  // namespace hearsay

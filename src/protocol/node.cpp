@@ -261,7 +261,7 @@ void RunningNode::tick() {
   network_.tick();
   context_.view.header->deadline_grain.store(network_.pacer.deadline_grain(),
                                              std::memory_order_relaxed);
-  if (context_.ready()) exchange_.tick(phase);
+  context_.ready() ? exchange_.tick(phase) : exchange_.tick_as_listener(phase);
   if (network_.links.is_clock_in_doubt()) exchange_.roster.note_gap(context_.now, kTick);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||
@@ -315,7 +315,7 @@ Wait RunningNode::turn(Time now) {
     const bool ticks = context_.now >= next_tick_;
     if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
     if (ticks) tick();
-    if (context_.ready()) exchange_.serve();
+    context_.ready() ? exchange_.serve() : exchange_.serve_as_listener();
   }
   // Frames first: the next machines' slots do not wait, and a woken worker may take this core.
   const Time frames_due = network_.flush();

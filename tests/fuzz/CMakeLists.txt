@@ -18,7 +18,7 @@ gtest_discover_tests(fuzz_test)
 # The script `run` makes such a build.
 if(HEARSAY_SANITIZE MATCHES fuzzer-no-link)
   foreach(target IN ITEMS links differences mailbox record spill tls_records tls_handshake copies
-      fleet_record)
+      fleet_record listeners)
     add_executable(fuzz-${target} libfuzzer_main.cpp)
     target_compile_definitions(fuzz-${target} PRIVATE HEARSAY_FUZZ_TARGET=${target})
     target_link_libraries(fuzz-${target} PRIVATE hearsay_fuzz_targets -fsanitize=fuzzer)

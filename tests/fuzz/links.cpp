@@ -14,10 +14,16 @@ constexpr std::array kLinkRecords{
     Record::subscription, Record::bulletin, Record::machine_row, Record::segment,
     Record::floors,       Record::reserve,  Record::verdict,     Record::row_report,
     Record::slice,        Record::base,     Record::awaiting,    Record::wall_clock};
+constexpr std::array kListenerRecords{
+    Record::listener_word, Record::listener_word, Record::listener_word, Record::subscription,
+    Record::bulletin,      Record::link_state,    Record::row_report,    Record::base,
+    Record::hello,         Record::record_tidings};
 
 class Editor {
  public:
-  explicit Editor(Bytes script) : script_(script) { choose_next(); }
+  Editor(Bytes script, std::span<const Record> types) : script_(script), types_(types) {
+    choose_next();
+  }
 
   [[nodiscard]] bool done() const { return script_.empty(); }
 
@@ -41,7 +47,7 @@ class Editor {
   // Segments hold the most decoders, so half of the choices are for them.
   void choose_next() {
     const std::uint8_t choice = script_.byte();
-    type_ = choice % 2 == 0 ? Record::segment : kLinkRecords.at(choice / 2 % kLinkRecords.size());
+    type_ = choice % 2 == 0 ? Record::segment : types_[choice / 2 % types_.size()];
     const bool is_frequent = type_ == Record::segment || type_ == Record::bulletin;
     skip_ = script_.byte() % (is_frequent ? 32 : 4);
   }
@@ -74,6 +80,7 @@ class Editor {
   }
 
   Reader script_;
+  std::span<const Record> types_;
   Record type_ = Record::segment;
   unsigned skip_ = 0;
 };
@@ -124,7 +131,7 @@ void links(Bytes input) {
     broken.fleet.workers.push_back(
         sim::make_worker(broken.fleet.workers.back().id + 197, kBrokenMachine));
 
-  Editor editor(input.subspan(1));
+  Editor editor(input.subspan(1), kLinkRecords);
   bool editing = (options & 24) == 0;
   rig.network.tamper = [&](const sim::Station& from, std::vector<std::byte>& frame) {
     if (editing && &from == &broken.station) editor.edit(frame);
@@ -140,6 +147,38 @@ void links(Bytes input) {
             .poll());
     // Health and traces are sent about once a second.
     rig.run_for(((options & 128) != 0 ? 60 : 15) * kMillisecond);
+  }
+}
+
+void listeners(Bytes input) {
+  if (input.empty()) return;
+  const auto options = std::to_integer<unsigned>(input[0]);
+  // Past the workers' machines come five witnesses. All lose power, and only the first boots.
+  Fleet fleet = sim::make_fleet(kWorkers + kDefaultWitnesses, kWorkers);
+  fleet.settings.event_resolution = Duration((options & 1) * 100 * kMillisecond);
+  for (MachineEntry& machine : fleet.machines) machine.witness = machine.id >= kWorkers;
+  sim::Rig rig(fleet);
+  if (!rig.boot()) sim::violate("set-up", "the fleet has not started");
+  keep_busy(rig, 0);
+  for (std::size_t index = kWorkers; index < rig.computers.size(); ++index)
+    rig.computers[index].power_off();
+  sim::Computer& listener = rig.computers[kWorkers];
+  listener.power_on();
+  if (!listener.start_agent()) sim::violate("set-up", "the listener has not started");
+
+  Editor editor(input.subspan(1), kListenerRecords);
+  rig.network.tamper = [&](const sim::Station& from, std::vector<std::byte>& frame) {
+    if ((&from == &listener.station) == ((options & 2) != 0) || (options & 4) != 0)
+      editor.edit(frame);
+  };
+  rig.run_for(500 * kMillisecond);
+  for (std::size_t round = 1; round < 16; ++round) {
+    keep_busy(rig, round);
+    listener.asked_rows.insert(round % kWorkers);
+    const ViewReader queries(*listener.view(), nullptr);
+    static_cast<void>(queries.freshest(round % kWorkers, {}, listener.now()));
+    static_cast<void>(queries.silent(Duration(kSecond), Silence::life, listener.now()));
+    rig.run_for(60 * kMillisecond);
   }
 }
 

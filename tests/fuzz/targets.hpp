@@ -9,6 +9,8 @@ namespace hearsay::fuzz {
 
 // The input edits what one of three live agents writes to its links.
 void links(Bytes input);
+// The same, between a machine that has no era and those that it listens to.
+void listeners(Bytes input);
 // The input is a stream of differences.
 void differences(Bytes input);
 // The input says what a worker scribbles on its mailbox, and when its agent restarts.

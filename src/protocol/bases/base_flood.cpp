@@ -32,7 +32,7 @@ void BaseFlood::put_owed(Link& link) {
 }
 
 void BaseFlood::hand_round(const BaseRef& base) {
-  if (!context_.bases.keep(base, context_.plan.comforts.bases)) return;
+  if (!context_.bases.keep(base, context_.plan.comforts.bases) || !context_.ready()) return;
   // A new link's first base is absolute, and says nothing of what the others carry.
   std::optional<std::size_t> least;
   for (Link* link : links_.neighbours()) {

@@ -34,6 +34,7 @@ enum class Record : std::uint8_t {
   awaiting = 21,
   wall_clock = 22,
   record_tidings = 23,
+  listener_word = 24,
   // End to end, inside a session.
   run = 32,
   statuses = 33,

@@ -63,6 +63,7 @@ void Gossip::start_body(unsigned flags) {
 }
 
 void Gossip::write_previews() {
+  if (!context_.ready()) return;
   section_.clear();
   parts_[index_of(Topic::previews)]->put(false, section_);
   start_body(BulletinHead::kUrgent | static_cast<unsigned>(Audience::holders)
@@ -72,6 +73,7 @@ void Gossip::write_previews() {
 }
 
 void Gossip::write(bool is_regular) {
+  if (!context_.ready()) return;
   const bool urgent = !is_regular || hurried_ || urgent_at() != kEndOfTime;
   start_body((urgent ? BulletinHead::kUrgent : 0) | (is_regular ? BulletinHead::kRegular : 0));
   // What keeps others' bulletins from this machine most likely keeps its own from them.

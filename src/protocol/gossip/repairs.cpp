@@ -58,6 +58,12 @@ void Repairs::on_asks(Session& session, Reader& in) {
   }
 }
 
+void Repairs::answer_at_once(Session& session, Reader& in) {
+  const Ask ask = take_ask(in);
+  if (in.ok() && serves(ask.topic))
+    write({session.peer, key_of(ask, kIsAnswer), ask.held}, session);
+}
+
 Requester::Written Repairs::write(const Request& request, Session& session) {
   Lane& lane = session.small();
   if (!session.has_room(lane)) return Written::no_room;

@@ -39,6 +39,8 @@ class Repairs final : Requester {
   void ask(MachineId origin, const Ask& ask);
 
   void on_asks(Session& session, Reader& in);
+  // For one ask, in a session that is empty.
+  void answer_at_once(Session& session, Reader& in);
   void on_repair(Session& session, Lane& lane, Reader& in);
 
  private:

@@ -39,7 +39,7 @@ class Subscriptions {
   void update();
 
   [[nodiscard]] static bool has_room(const Link& link) {
-    return link.control.size() <= kMaxControlBytes;
+    return link.control.size() <= link.control_limit;
   }
   // Visits the links that have asked for this origin and have room, except `from`.
   template <class Visit>
@@ -53,8 +53,6 @@ class Subscriptions {
   }
 
  private:
-  static constexpr std::size_t kMaxControlBytes = 256 << 10;
-
   struct Origin {
     // As places in `Links::neighbours`.
     std::array<std::uint64_t, kAudiences> subscribers{};

@@ -151,6 +151,10 @@ void HolderFeed::retake_after_late_loss() {
   refill_ = Refill::asked;
   refill_asked_at_ = now;
   deaf_from_ = kEndOfTime;
+  retake_all();
+}
+
+void HolderFeed::retake_all() {
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!machine.retired) retake(machine.id);
   }
@@ -176,6 +180,9 @@ void HolderFeed::tick() {
     for (std::size_t subject = 0; subject < context_.columns; ++subject)
       log({0, static_cast<WorkerId>(subject)});
   }
+  // Others tell of the lives that ended with this machine's last boot only once they know of this
+  // one.
+  if (std::exchange(was_listener_, !context_.ready()) && context_.ready()) retake_all();
   // Tables drop a holder that is not alive, and it will not claim again what its own table has.
   for (const Roster::Revival& revival : writable_roster_.take_revivals()) {
     if (holders_.take_unknown_holder(revival.machine) || revival.was_silent)

@@ -45,6 +45,7 @@ class HolderFeed final : public Feed {
   [[nodiscard]] Time next_announcement() const;
   [[nodiscard]] bool is_any_late() const;
   void retime_if_better(MachineId machine);
+  void retake_all();
   void retake_after_late_loss();
   void publish_claims_as_of();
 
@@ -56,6 +57,7 @@ class HolderFeed final : public Feed {
   Time announce_at_ = kEndOfTime;
   Time doubts_told_at_ = kLongAgo;
   bool has_begun_ = false;
+  bool was_listener_ = false;
   // Of this agent's last gap, unless it has asked for all claims since: from when it was not
   // listening, and until when a loss that it finds may be one that others saw meanwhile.
   Time deaf_from_ = kEndOfTime;

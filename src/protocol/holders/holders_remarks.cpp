@@ -39,6 +39,7 @@ bool Holders::list_forgotten(WorkerId subject, std::vector<HolderClaim>& claims)
 
 void Holders::review_doubts() {
   doubts_.review();
+  if (!context_.ready()) return;
   for (const WorkerId worker : doubts_.objections()) {
     if (!may_volunteer() || !context_.budgets.claims.has_plenty(context_.now)) return;
     outgoing_.push_back(make_remark(Remark::objection, worker));
@@ -52,6 +53,8 @@ void Holders::review_doubts() {
 void Holders::make_recalls() {
   for (std::size_t word = 0; word < to_recall_.blocks(); ++word) {
     to_recall_.drain(word, [&](WorkerId subject) {
+      // A listener cannot speak, so it asks each machine for its claims instead.
+      if (!context_.ready()) return tables_.note_lack_of_claims();
       std::uint8_t& hesitations = audits_[subject].recall_hesitations;
       if (!may_volunteer() || !context_.budgets.claims.has_plenty(context_.now) ||
           !context_.takes_turn(hesitations)) {

@@ -82,6 +82,7 @@ class Tables {
 
   // Whether, since the last call, claims that were dropped here may have come to deserve a place.
   bool take_need_of_recall(WorkerId subject);
+  void note_lack_of_claims() { lacks_claims_ = true; }
 
   [[nodiscard]] const Standings& of(WorkerId subject) const {
     return context_.view.column(subject).standings.peek();

@@ -59,6 +59,9 @@ class LinkClock {
   bool known_ = false;
 };
 
+// A link that has queued this much takes no more bulletins.
+inline constexpr std::size_t kMaxControlBytes = 256 << 10;
+
 struct Link {
   enum class Stage : std::uint8_t {
     dialling,
@@ -99,7 +102,9 @@ struct Link {
   MachineId peer = 0;
   Identity identity;
   bool dialled = false;
-  bool errand = false;   // It serves a reservation, and carries nothing else.
+  bool errand = false;  // It serves a reservation, and carries nothing else.
+  // Its peer has no era, and is only told things. No route leads there, or through there.
+  bool to_listener = false;
   bool offered = false;  // To other machines, as a way through this one. It stays so.
   bool direct = false;   // It is outside the grid, and worth its frames as a way to its peer.
   bool leaves_zone = false;
@@ -128,6 +133,7 @@ struct Link {
 
   // Records for the next frames. Bulk segments go last, and only so many at a time.
   Buffer control;
+  std::size_t control_limit = kMaxControlBytes;
   SegmentQueue small;
   Buffer bulk;
   // Segments that were too much for one frame. They go in slices, ahead of those still queued.

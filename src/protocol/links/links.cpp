@@ -6,6 +6,8 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kMaxLinks = 1536;
+// For the queues of all listeners. They are many only where few machines run, and so speak.
+constexpr std::size_t kListenersBytes = 2 << 20;
 constexpr Time kStageTimeout = 2500 * kMillisecond;
 // TCP backs off for longer and longer across a cut, so a new connection heals sooner.
 constexpr Time kLongestDown = 2600 * kMillisecond;
@@ -68,6 +70,7 @@ void Links::on_closed(LinkId id) {
     by_machine_[link->peer] = nullptr;
     --neighbour_count_;
   }
+  std::erase(listeners_, link);
   changed_ = true;
   listener_.on_close(*link);
 }
@@ -86,6 +89,11 @@ void Links::reap() {
   for (std::size_t place = 0; place < current.size(); ++place) {
     current[place]->bit = bit_of(place);
     along_[current[place]->dimension] |= bit_of(place);
+  }
+  for (Link* link : listeners_) {
+    link->dimension = kMaxDimensions;
+    link->control_limit = std::min(kMaxControlBytes, kListenersBytes / listeners_.size());
+    current.push_back(link);
   }
   if (current != neighbours_) ++neighbours_version_;
   neighbours_ = std::move(current);
@@ -218,7 +226,10 @@ void Links::handle_hello(Link& link, Reader& in) {
     return close(link);
   }
   if (link.dialled) context_.host.confirm_dial(link.id);
-  if (!link.errand && (!context_.ready() || link.identity.epoch == 0)) return close(link);
+  // Whoever is dialled must have an era. A dialler without one is a listener.
+  if (!link.errand && (link.dialled ? link.identity : context_.identity).epoch == 0)
+    return close(link);
+  link.to_listener = !link.errand && link.identity.epoch == 0;
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
   if (hello->digest == digest_) return open(link);
@@ -308,12 +319,18 @@ bool Links::displaces(const Link& fresh, const Link& old) const {
   return fresh.dialled == (context_.self < fresh.peer);
 }
 
-// However many others dial this machine, its own neighbours find a place.
-bool Links::has_place_for(MachineId machine) const {
+// However many others dial this machine, its own neighbours find a place. A listener takes any that
+// is free, until a machine with an era needs it.
+bool Links::make_place_for(const Link& link) {
+  const bool is_full = neighbour_count_ + listeners_.size() == kMaxNeighbours;
+  if (link.to_listener) return !is_full;
   const Topology& topology = context_.topology;
   const auto absent = std::ranges::count_if(topology.neighbours(),
                                             [&](MachineId other) { return !neighbour(other); });
-  return neighbour_count_ + (topology.is_neighbour(machine) ? 0 : absent) < kMaxNeighbours;
+  if (neighbour_count_ + (topology.is_neighbour(link.peer) ? 0 : absent) >= kMaxNeighbours)
+    return false;
+  if (is_full) close(*listeners_.back());
+  return true;
 }
 
 void Links::open(Link& link) {
@@ -322,11 +339,12 @@ void Links::open(Link& link) {
   link.since = context_.now;
   listener_.on_open(link);
   if (link.stage == Link::Stage::closed || link.errand) return;
-  if (Link* old = neighbour(link.peer)) close(displaces(link, *old) ? *old : link);
-  if (!has_place_for(link.peer)) close(link);
+  if (Link* old = neighbour(link.peer); old != nullptr && !link.to_listener)
+    close(displaces(link, *old) ? *old : link);
+  if (!make_place_for(link)) close(link);
   if (link.stage == Link::Stage::closed) return;
-  entry_for(by_machine_, link.peer) = &link;
-  ++neighbour_count_;
+  (link.to_listener ? listeners_.emplace_back() : entry_for(by_machine_, link.peer)) = &link;
+  if (!link.to_listener) ++neighbour_count_;
   ++context_.metrics.links_opened;
   changed_ = true;
   link.send_by(context_.now);

@@ -51,8 +51,10 @@ class Links {
   [[nodiscard]] Link* neighbour(MachineId machine) const {
     return machine < by_machine_.size() ? by_machine_[machine] : nullptr;
   }
-  // The open links that are not errands, by dimension. Fixed from one `reap` to the next.
+  // The open links that are not errands, by dimension. Fixed from one `reap` to the next. Those to
+  // listeners are here, but in neither `neighbour` nor `along`.
   [[nodiscard]] const std::vector<Link*>& neighbours() const { return neighbours_; }
+  [[nodiscard]] std::size_t count_without_listeners() const { return neighbour_count_; }
   // The places in `neighbours` of those along this dimension.
   [[nodiscard]] std::uint64_t along(unsigned dimension) const { return along_[dimension]; }
   [[nodiscard]] std::uint64_t neighbours_version() const { return neighbours_version_; }
@@ -75,7 +77,7 @@ class Links {
   void note_refusal(const Link& link, const Error& error);
   void handle_names(Link& link, Reader& in);
   void open(Link& link);
-  [[nodiscard]] bool has_place_for(MachineId machine) const;
+  bool make_place_for(const Link& link);
   bool displaces(const Link& fresh, const Link& old) const;
   // The bytes that the next frame takes from each of the link's queues of segments.
   struct Load {
@@ -93,6 +95,7 @@ class Links {
   std::uint64_t digest_;
   std::map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<Link*> by_machine_;
+  std::vector<Link*> listeners_;
   std::vector<Link*> neighbours_;
   std::array<std::uint64_t, kMaxDimensions + 1> along_{};
   std::uint64_t neighbours_version_ = 0;

@@ -87,6 +87,13 @@ void Dialler::on_close(const Link& link) {
   attempt.next_at = context_.now + context_.jitter(attempt.pause);
 }
 
+void Dialler::start_afresh() {
+  for (const Attempt& attempt : attempts_) {
+    if (Link* link = links_.find(attempt.link)) links_.close(*link);
+  }
+  attempts_.clear();
+}
+
 void Dialler::tick() {
   for (const MachineId machine : context_.topology.neighbours()) {
     hasten(machine);

@@ -15,6 +15,8 @@ class Dialler {
   void try_dial(MachineId machine);
   // Ends a dial that has got no answer in this time. Returns whether none is under way any more.
   bool give_up(MachineId machine, Time timeout);
+  // Closes every link that it has dialled, and forgets which machines did not answer.
+  void start_afresh();
   void on_close(const Link& link);
 
   // True from the dial until the link closes.

@@ -14,8 +14,9 @@ constexpr std::size_t kDialsPerTick = 3;
 
 void ExtraLinks::tick() {
   if (context_.now - weighed_at_ >= kWeighEvery) weigh();
-  if (std::ranges::any_of(links_.neighbours(),
-                          [](Link* link) { return link->health.is_delayed(); }))
+  if (std::ranges::any_of(links_.neighbours(), [](Link* link) {
+        return !link->to_listener && link->health.is_delayed();
+      }))
     note_congestion();
   choose_direct();
   dial_wanted();
@@ -78,7 +79,7 @@ void ExtraLinks::choose_direct() {
 // A place stays free for a link that some machine needs to be reached at all.
 void ExtraLinks::dial_wanted() {
   for (std::size_t count = 0; count < kDialsPerTick && !wanted_.empty(); ++count) {
-    if (links_.neighbours().size() + count + 1 >= kMaxNeighbours) return;
+    if (links_.count_without_listeners() + count + 1 >= kMaxNeighbours) return;
     const bool heavy = context_.now < demands_[wanted_.back()].heavy_until;
     if (links_.neighbour(wanted_.back()) == nullptr && (heavy || context_.now >= hold_down_until_))
       dialler_.try_dial(wanted_.back());

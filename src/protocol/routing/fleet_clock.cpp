@@ -9,7 +9,7 @@ constexpr Time kLargestShift = Time{1} << 59;
 
 // How far the fleet's clock at the link's other end is ahead of this one.
 std::optional<Time> lead_of(const Link& link, Time shift) {
-  if (!link.answers() || !link.clock.is_known()) return std::nullopt;
+  if (link.to_listener || !link.answers() || !link.clock.is_known()) return std::nullopt;
   return link.peer_clock_shift - link.clock.best_offset() - shift;
 }
 

@@ -41,18 +41,22 @@ LinkGrades grade_links(MachineContext& context, const Links& links) {
   LinkGrades grades;
   Time total = 0;
   unsigned cheapest = kHighestCost;
+  Time count = 0;
   for (Link* link : neighbours) {
+    if (link->to_listener) continue;
+    ++count;
     total += sluggishness(*link);
     const unsigned cost = cost_of(context, *link);
     if (std::exchange(link->cost, cost) != cost) grades.costs_changed = true;
     cheapest = std::min(cheapest, cost);
   }
-  const Time usual = total / static_cast<Time>(neighbours.size());
+  const Time usual = total / std::max<Time>(count, 1);
 
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
     const bool was_up = link.answers();
     link.verdict = link.health.judge(context.now, context.tuning.network.routes.answer_within);
+    if (link.to_listener) continue;
     if (was_up && link.verdict == LinkVerdict::late) ++context.metrics.links_suspected;
     const bool up = link.answers();
     const bool slow = sluggishness(link) > 3 * usual / 2 + 3 * kMillisecond;

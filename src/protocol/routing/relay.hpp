@@ -15,6 +15,8 @@ struct SegmentHeader {
   static constexpr std::uint8_t kNeedsMachineRow = 2;
   // It has waited for a link that had more than it could carry.
   static constexpr std::uint8_t kMetQueue = 4;
+  // It is a listener's question or its answer, and belongs to no session.
+  static constexpr std::uint8_t kForListener = 8;
   // Three bits count what it has used of its allowance for detours and copies.
   static constexpr unsigned kDetourShift = 4;
   static constexpr unsigned kMostDetours = 7;

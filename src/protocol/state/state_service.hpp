@@ -23,6 +23,7 @@ class StateService {
   void poll();
   void serve();
   void tick();
+  void tick_as_listener() { claims_.tick(); }
   void wake_clients() { fetches_.wake_clients(); }
   // Whether a worker has held or published something since `poll`.
   [[nodiscard]] bool is_behind() const { return publications_.is_behind(); }
