@@ -95,6 +95,20 @@ TEST(RecordKeepers, AFoundingThatIsTakenOverWaitsForItsOwnWitnesses) {
   EXPECT_TRUE(fleet.settle());
 }
 
+TEST(RecordKeepers, AFirstEntryThatItsLeaderLosesIsFoundAgainAtOnce) {
+  Chamber fleet(make_fleet(5, 5));
+  fleet.longest_delay = 20 * kMillisecond;
+  const auto has_heard = [](const Member& one) { return one.keeper->is_catching_up(); };
+  ASSERT_TRUE(fleet.run_until([&] { return std::ranges::any_of(fleet.members, has_heard); }));
+  const std::uint64_t lineage = fleet[0].record().lineage;
+  fleet[0].lose_power();
+  fleet[0].disk.restore({});
+  fleet[0].start();
+  for (const Member& one : fleet.members) ASSERT_EQ(one.record().entry, 0);
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.is_settled(); }, 3 * kSecond));
+  EXPECT_EQ(fleet[0].record().lineage, lineage);
+}
+
 TEST(RecordKeepers, TwoEmptyDisksFoundNoSecondFleet) {
   Settled fleet(with_witnesses(5, 1));
   const std::uint64_t lineage = fleet[4].record().lineage;

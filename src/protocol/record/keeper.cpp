@@ -7,8 +7,6 @@ namespace hearsay::consensus {
 namespace {
 
 constexpr Time kUpdateGap = 5 * kMillisecond;
-// A booting machine's first links are short-lived, and may close before they have brought a record.
-constexpr Time kRecordAwaitedFor = 10 * kSecond;
 
 template <class... Calls>
 struct Overloads : Calls... {
@@ -91,9 +89,7 @@ void Keeper::begin_new_lineage() {
 }
 
 bool Keeper::is_catching_up() const {
-  return spreading_.is_behind() ||
-         (current().entry == 0 &&
-          world_.now() - spreading_.heard_of_record_at() < kRecordAwaitedFor);
+  return spreading_.is_behind() || spreading_.has_heard_of_record();
 }
 
 bool Keeper::leads() const {

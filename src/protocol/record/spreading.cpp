@@ -6,6 +6,8 @@ namespace hearsay::consensus {
 namespace {
 
 constexpr Time kSnapshotKeptFor = 3 * kSecond;
+// A booting machine's first links are short-lived, and may close before they have brought a record.
+constexpr Time kRecordAwaitedFor = 10 * kSecond;
 
 constexpr std::uint64_t recoveries_before(EntryNumber entry) { return entry / kLineageSpan; }
 
@@ -30,6 +32,12 @@ bool Spreading::is_source(const Neighbour& neighbour) const {
 bool Spreading::is_behind() const {
   return may_be_behind_ && std::ranges::any_of(neighbours_, [&](const auto& one) {
            return is_source(one.second) && one.second.first_told > record_.entry;
+         });
+}
+
+bool Spreading::has_heard_of_record() const {
+  return record_.entry == 0 && std::ranges::any_of(heard_of_record_at_, [&](const auto& one) {
+           return world_.now() - one.second < kRecordAwaitedFor;
          });
 }
 
@@ -70,8 +78,14 @@ bool Spreading::on(LinkId link, const Position& position) {
   Neighbour& neighbour = neighbours_[link];
   neighbour.position = position;
   if (neighbour.first_told == 0) neighbour.first_told = position.entry;
-  heard_of_record_at_ = world_.now();
+  if (record_.entry == 0) heard_of_record_at_[neighbour.machine] = world_.now();
   may_be_behind_ = true;
+  return true;
+}
+
+// The first entry's leader may lose power before any disk has more of it than a vote.
+bool Spreading::on(LinkId link, const Drafted& /*drafted*/) {
+  heard_of_record_at_.erase(neighbours_[link].machine);
   return true;
 }
 
@@ -149,6 +163,7 @@ void Spreading::update() {
     for (const auto& [link, neighbour] : neighbours_) tell_position(link);
     may_be_behind_ = true;
     patience_ = kRetryGap / 2;
+    heard_of_record_at_.clear();
   }
   if (outgoing_.entry != 0 && now - outgoing_.used_at > kSnapshotKeptFor) outgoing_ = {};
   if (!may_be_behind_ || (is_pulling_ && now - pulled_at_ < patience_)) return;

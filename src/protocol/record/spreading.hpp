@@ -30,8 +30,9 @@ class Spreading {
 
   // Whether it lacks an entry that a neighbour had when it first told of any.
   [[nodiscard]] bool is_behind() const;
-  // When one last said that it has any record, even if its link has closed since.
-  [[nodiscard]] Time heard_of_record_at() const { return heard_of_record_at_; }
+  // While this agent has none: whether a neighbour has lately said that it has a record, and has
+  // not taken that back. Its link may have closed since.
+  [[nodiscard]] bool has_heard_of_record() const;
   // The neighbours whose records are of another history.
   [[nodiscard]] std::size_t rivals() const;
   // Whether a record there should replace this agent's.
@@ -55,7 +56,7 @@ class Spreading {
   bool on(LinkId link, const Pull& pull);
   bool on(LinkId link, Entries& piece);
   bool on(LinkId link, const Part& part);
-  static bool on(LinkId /*link*/, const Drafted& /*drafted*/) { return true; }
+  bool on(LinkId link, const Drafted& drafted);
   [[nodiscard]] bool is_source(const Neighbour& neighbour) const;
   [[nodiscard]] bool is_rival(const Neighbour& neighbour) const;
   void note_rival(Neighbour& neighbour);
@@ -67,7 +68,7 @@ class Spreading {
   const FleetRecord& record_ = history_.record();
   std::map<LinkId, Neighbour> neighbours_;
   EntryNumber told_;
-  Time heard_of_record_at_ = kLongAgo;
+  std::map<MachineId, Time> heard_of_record_at_;
 
   bool may_be_behind_ = false;
   LinkId source_ = 0;
