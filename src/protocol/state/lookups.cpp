@@ -148,6 +148,13 @@ void Lookups::advance(Lookup& lookup) {
   if (!verdict) return;
   if (verdict->obstacle == StateObstacle::set_out_of_reach && round.reading.awaits_scan())
     return start_again(lookup, tuning_.set_review_gap);
+  // A copy can reach the disk before the entry that names its set, so a new agent may have one that
+  // its record knows nothing of. The answer stays unsure.
+  if (*verdict && !lookup.found.stamp.known() && !std::exchange(round.has_looked_here, true) &&
+      questions_.ask(round.question, context_.self, lookup.most_bytes)) {
+    round.giver = context_.self;
+    return;
+  }
   finish(lookup, *verdict);
 }
 

@@ -67,6 +67,7 @@ class Lookups {
     FixedList<Synced, kSetSize + 1> synced{};
     RecordService::Question confirmation = 0;
     Time confirm_by = 0;
+    bool has_looked_here = false;
   };
   struct Lookup {
     LookupUser* user = nullptr;
