@@ -86,6 +86,11 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--churn", options.churn,
                  "The percentage of scripted workers that restart each second")
       ->check(CLI::Range(0.0, 10.0));
+  app.add_option("--ticks", options.ticks, "Ticks a second from each scripted worker")
+      ->check(CLI::Range(0.0, 10.0));
+  app.add_option("--quiet", options.quiet,
+                 "The percentage of scripted workers whose stamps stand still")
+      ->check(CLI::Range(0.0, 100.0));
   app.add_option("--wait-ms", options.wait_ms,
                  "A message's mean wait between scripted workers. By default 4 for each dimension")
       ->check(CLI::Range(1, 200));

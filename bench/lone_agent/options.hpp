@@ -37,6 +37,8 @@ struct Options {
   std::size_t workers_each = 8;
   double rate = 2000;  // Messages a second from each worker.
   double churn = 0;    // The percentage of the scripted workers that start each second.
+  double ticks = 0;    // A second, from each scripted worker.
+  double quiet = 0;    // The percentage of the scripted workers that have no events of their own.
   // How long a message takes between two scripted workers. Unset: by the grid's dimensions.
   std::optional<unsigned> wait_ms;
   std::optional<unsigned> resolution_ms;

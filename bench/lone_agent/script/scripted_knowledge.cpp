@@ -39,6 +39,7 @@ ScriptedKnowledge::ScriptedKnowledge(Cast& cast, Neighbours& neighbours)
     if (!cast.workers[id].runs()) continue;
     common_.set(id, cast.workers[id].stamp());
     busy_[id / kBlockCells] |= bit_of(id);
+    if (100 * cast.random.fraction() < cast.options.quiet) quiet_[id / kBlockCells] |= bit_of(id);
   }
 }
 
@@ -54,8 +55,7 @@ void ScriptedKnowledge::note_end(WorkerId worker) {
 void ScriptedKnowledge::settle() {
   const Time known_to_all = cast_.context.now - epidemic_.length();
   for (; !waves_.empty() && waves_.front().began <= known_to_all; waves_.pop_front()) {
-    for (std::size_t block = 0; block < busy_.size(); ++block)
-      add_one(common_.lows(block), waves_.front().workers[block]);
+    add_one(common_.lows(waves_.front().block), waves_.front().workers);
     ++common_version_;
   }
   for (; !rumours_.empty() && rumours_.front().began <= known_to_all; rumours_.pop_front()) {
@@ -67,14 +67,30 @@ void ScriptedKnowledge::settle() {
   }
 }
 
+void ScriptedKnowledge::begin_wave(std::size_t block, std::uint64_t workers) {
+  workers &= busy_[block] & ~quiet_[block];
+  waves_.push_back({cast_.context.now, block, workers});
+  for_each_bit(workers,
+               [&](std::size_t cell) { ++cast_.workers[block * kBlockCells + cell].event; });
+}
+
+void ScriptedKnowledge::draw_ticks() {
+  const double per_second = cast_.options.ticks * static_cast<double>(cast_.workers.size());
+  if (!cast_.is_loaded || per_second == 0) next_tick_ = cast_.context.now;
+  for (; next_tick_ < cast_.context.now; next_tick_ += static_cast<Time>(kSecond / per_second)) {
+    const std::size_t id = cast_.random.below(cast_.workers.size());
+    begin_wave(id / kBlockCells, bit_of(id));
+  }
+}
+
 bool ScriptedKnowledge::update() {
   settle();
+  draw_ticks();
   const Context& context = cast_.context;
   if (context.now < next_interval_) return false;
   next_interval_ = context.next_aligned(resolution_.interval());
   if (!cast_.is_loaded) return false;
-  waves_.push_back({context.now, busy_});
-  for_each_column(busy_, [&](std::size_t id) { ++cast_.workers[id].event; });
+  for (std::size_t block = 0; block < busy_.size(); ++block) begin_wave(block, busy_[block]);
   return true;
 }
 
@@ -82,10 +98,8 @@ void ScriptedKnowledge::draw_row(Row& row, Time as_of) {
   row = common_;
   const std::size_t first = cast_.random.next() >> 32;
   for (const Wave& wave : waves_) {
-    for (std::size_t block = 0; block < busy_.size(); ++block) {
-      if (const std::uint64_t known = epidemic_.known(first + block, as_of - wave.began))
-        add_one(row.lows(block), known & wave.workers[block]);
-    }
+    const std::uint64_t known = epidemic_.known(first + wave.block, as_of - wave.began);
+    if ((known & wave.workers) != 0) add_one(row.lows(wave.block), known & wave.workers);
   }
   for (const auto& [began, cell] : rumours_) {
     if ((epidemic_.known(first + cell.column / kBlockCells, as_of - began) & bit_of(cell.column)) !=

@@ -38,7 +38,8 @@ class ScriptedKnowledge {
  private:
   struct Wave {
     Time began = 0;
-    std::vector<std::uint64_t> workers;  // Each has had one more event.
+    std::size_t block = 0;
+    std::uint64_t workers = 0;  // Each has had one more event.
   };
   struct Rumour {
     Time began = 0;
@@ -46,6 +47,8 @@ class ScriptedKnowledge {
   };
   void draw_row(Row& row, Time as_of);
   void settle();
+  void begin_wave(std::size_t block, std::uint64_t workers);
+  void draw_ticks();
 
   Cast& cast_;
   Neighbours& neighbours_;
@@ -55,6 +58,8 @@ class ScriptedKnowledge {
   Row common_{cast_.context.highs};
   std::uint64_t common_version_ = 0;
   std::vector<std::uint64_t> busy_;
+  std::vector<std::uint64_t> quiet_ = busy_;
+  Time next_tick_ = 0;
   std::deque<Wave> waves_;  // These two are still spreading.
   std::deque<Rumour> rumours_;
   Time next_interval_ = 0;
