@@ -207,6 +207,30 @@ TEST_F(Moved, ItsOldHomeGoesByAWitnesssFileThoughEveryDiskIsOld) {
   EXPECT_TRUE(opens_on(0, 2));
 }
 
+using MovedAfterGrowth = SavedAmong<1>;
+
+// That disk makes m0 the only witness again, so it decides entries that it must then give up.
+TEST_F(MovedAfterGrowth, AMoveOutlastsTheBranchOfTheRecordThatMadeIt) {
+  rig.run_for(3 * kSecond);
+  const Disk::Record alone = rig.computers[0].disk.backups().back();
+  const Fleet grown = with_machines(first_file(), 2);
+  give(grown, {0});
+  start_added(grown);
+  for (int boots = 0; boots < 12; ++boots) {
+    rig.run_for(2 * kSecond);
+    power_off({1});
+    boot(1);
+  }
+  rig.run_for(2 * kSecond);
+  power_off({0, 1});
+  rig.computers[0].disk.restore(alone);
+  give(with_move(grown, 0, 1), {0});
+  boot(0);
+  rig.run_for(2 * kSecond);
+  boot(1);
+  EXPECT_TRUE(opens_on(0, 1));
+}
+
 TEST_F(Moved, AnUndecidedMoveEvictsNobodyAndEndsWhenItsFileIsTakenBack) {
   rig.run_for(kSecond);
   part({0, 1}, {2, 3, 4});

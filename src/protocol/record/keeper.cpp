@@ -156,7 +156,8 @@ void Keeper::advance(const RecordEntry& entry, Bytes bytes) {
 }
 
 void Keeper::replace(FleetRecord record) {
-  if (current().entry != 0 && record.lineage != current().lineage) {
+  if (current().entry != 0 &&
+      (record.lineage != current().lineage || has_gone_back(current(), record))) {
     std::vector<RecordChange> lost = lost_changes(current(), record);
     if (!lost.empty()) {
       world_.warn(

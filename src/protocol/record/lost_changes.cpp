@@ -23,4 +23,15 @@ std::vector<RecordChange> lost_changes(const FleetRecord& old, const FleetRecord
   return changes;
 }
 
+bool has_gone_back(const FleetRecord& old, const FleetRecord& later) {
+  const auto is_lost = [&](const MachineEntry& machine) {
+    return later.machines.find(machine.id) == nullptr;
+  };
+  const auto has_fallen = [&](const WorkerEntry& worker) {
+    const WorkerEntry* kept = later.workers.find(worker.id);
+    return kept == nullptr || kept->moves < worker.moves;
+  };
+  return std::ranges::any_of(old.machines, is_lost) || std::ranges::any_of(old.workers, has_fallen);
+}
+
 }  // namespace hearsay::consensus

@@ -9,4 +9,7 @@ namespace hearsay::consensus {
 // worker would lose its saved state, and a moved one could open nowhere.
 std::vector<RecordChange> lost_changes(const FleetRecord& old, const FleetRecord& recovered);
 
+// Whether `later` cannot have followed from `old`, since no id leaves a record and no count falls.
+bool has_gone_back(const FleetRecord& old, const FleetRecord& later);
+
 }  // namespace hearsay::consensus
