@@ -84,7 +84,7 @@ void Member::send(MachineId machine, const Word& word) {
     const bool is_meant = machine == machine_ ? &other == this : other.machine_ == machine;
     if (!is_meant || !chamber_.passes(*this, other)) continue;
     for (int copies = strikes() ? 0 : strikes() ? 2 : 1; copies != 0; --copies) {
-      const Time delay = chance.spread(50 * kMicrosecond, chamber_.longest_delay);
+      const Time delay = other.lag + chance.spread(50 * kMicrosecond, chamber_.longest_delay);
       chamber_.timeline.after(delay, [this, &other, bytes] {
         const std::optional<Word> read = decode_word(*bytes);
         if (!read && chamber_.is_honest) violate("malformed", "a word cannot be read");

@@ -31,6 +31,7 @@ class Member final : public consensus::Surroundings {
   std::unique_ptr<consensus::Keeper> keeper;
   bool is_disk_failing = false;
   Time disk_latency = 2 * kMillisecond;
+  Time lag = 0;            // Added to each word that it is sent.
   MachineList overlooked;  // It takes these for out of reach, though words pass.
   std::vector<Chronicle::Asked> asked;
   std::vector<std::string> warnings;

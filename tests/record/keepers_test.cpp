@@ -69,6 +69,27 @@ TEST(RecordKeepers, FoundTheFleetFromItsFile) {
   EXPECT_EQ(record.workers.find("w3")->set.term, 0);
 }
 
+TEST(RecordKeepers, ASlowLeaderIsPassedOver) {
+  Settled fleet(5);
+  fleet[0].lag = 2 * kSecond;
+  for (std::size_t count = 0; count < 20; ++count) {
+    const Time began_at = fleet.timeline.now();
+    ASSERT_TRUE(fleet.decides(1 + count % 4));
+    EXPECT_LT(fleet.timeline.now() - began_at, kSecond);
+  }
+}
+
+TEST(RecordKeepers, RivalLeadersLetOneFinishOnSlowDisks) {
+  Settled fleet(5);
+  std::size_t decided = 0;
+  for (Member& member : fleet.members) member.disk_latency = 2 * kSecond;
+  for (Member& member : fleet.members) {
+    member.keeper->propose(NoChange(), kEndOfTime, [&](const ChangeOutcome&) { ++decided; });
+    fleet.timeline.run_for(700 * kMillisecond);
+  }
+  EXPECT_TRUE(fleet.run_until([&] { return decided == 5; }, 40 * kSecond));
+}
+
 TEST(RecordKeepers, FoundNothingWithoutEveryWitness) {
   Chamber fleet(make_fleet(7, 7));
   fleet[4].lose_power();

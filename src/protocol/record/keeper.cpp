@@ -95,7 +95,7 @@ bool Keeper::is_catching_up() const {
 bool Keeper::leads() const {
   if (!is_ready()) return false;
   if (current().entry != 0) {
-    return !docket_.is_empty() && leader_of(current(), world_) == world_.self() &&
+    return !docket_.is_empty() &&
            are_enough(current(), expected_voices(current(), world_), docket_.written_off());
   }
   const auto first = std::ranges::find(world_.file().machines, true, &MachineEntry::witness);
@@ -218,8 +218,7 @@ void Keeper::update() {
     }
   }
   acceptor_.update();
-  if (!petitions_.is_empty())
-    petitions_.update(is_ready() ? leader_of(current(), world_) : std::nullopt);
+  if (!petitions_.is_empty()) petitions_.update(is_ready());
   if (is_ready()) questions_.update();
   spreading_.update();
   file_.update();

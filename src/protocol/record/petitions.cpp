@@ -5,6 +5,7 @@
 namespace hearsay::consensus {
 
 void Petitions::add(RecordChange change, Time deadline, RecordService::Done done) {
+  if (pending_.empty()) stalled_since_ = world_.now();
   Proposal proposal{next_tag_++, std::move(change)};
   const Blob bytes = encode(proposal);
   const bool is_valid =
@@ -19,6 +20,7 @@ void Petitions::on_entry(const RecordEntry& entry, const AppliedEntry& applied) 
   for (std::size_t place = 0; place < entry.proposals.size(); ++place) {
     const auto found = pending_.extract(entry.proposals[place].tag);
     if (found.empty()) continue;
+    stalled_since_ = world_.now();
     has_more_ |= !pending_.empty() && !pending_.rbegin()->second.was_sent;
     const std::optional<ChangeRefusal>& refusal = applied.refusals[place];
     if (!found.mapped().done) continue;
@@ -64,6 +66,14 @@ void Petitions::refuse_what_would_stick() {
             });
 }
 
+// A witness that is heard may still be slow, so each gets its turn, and twice as long as the last.
+std::optional<MachineId> Petitions::choose_leader() {
+  // Write-offs can make up for absent witnesses only if they all reach one leader.
+  if (!are_enough(record_, expected_voices(record_, world_))) stalled_since_ = world_.now();
+  const auto turns = static_cast<std::uint64_t>((world_.now() - stalled_since_) / (2 * kRetryGap));
+  return leader_of(record_, world_, std::bit_width(turns));
+}
+
 void Petitions::send(MachineId leader, std::uint64_t below_tag) {
   Petition petition{record_.lineage, record_.entry, written_off()};
   std::size_t bytes = 0;
@@ -81,7 +91,7 @@ void Petitions::send(MachineId leader, std::uint64_t below_tag) {
   sent_to_ = leader;
 }
 
-void Petitions::update(std::optional<MachineId> leader) {
+void Petitions::update(bool may_send) {
   const Time now = world_.now();
   const std::uint64_t checked_below = next_tag_;  // The callbacks may add more.
   if (now >= next_deadline_) {
@@ -93,7 +103,8 @@ void Petitions::update(std::optional<MachineId> leader) {
     for (const auto& [tag, one] : pending_)
       next_deadline_ = std::min(next_deadline_, one.bytes != 0 ? one.deadline : kLongAgo);
   }
-  if (pending_.empty() || !leader) return;
+  const std::optional<MachineId> leader = choose_leader();
+  if (pending_.empty() || !may_send || !leader) return;
   const bool is_news = has_more_ || *leader != sent_to_;
   if (now - sent_at_ < (is_news ? world_.tuning().entry_gap / 2 : kRetryGap)) return;
   refuse_what_would_stick();

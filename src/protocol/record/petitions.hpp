@@ -20,7 +20,7 @@ class Petitions {
   void on_entry(const RecordEntry& entry, const AppliedEntry& applied);
   // The record was replaced whole, by one that may have any change that was asked for.
   void on_jump();
-  void update(std::optional<MachineId> leader);
+  void update(bool may_send);
 
  private:
   struct Pending {
@@ -34,6 +34,7 @@ class Petitions {
   void finish_if(const ChangeOutcome& outcome, const std::function<bool(const Pending&)>& is_over);
   [[nodiscard]] MachineList written_off() const;
   void refuse_what_would_stick();
+  std::optional<MachineId> choose_leader();
   void send(MachineId leader, std::uint64_t below_tag);
 
   Surroundings& world_;
@@ -41,7 +42,8 @@ class Petitions {
   std::uint64_t next_tag_;
   std::map<std::uint64_t, Pending> pending_;  // By tag, and so in order.
   Time next_deadline_ = kEndOfTime;
-  bool has_more_ = false;  // A petition would now have something that the last did not.
+  bool has_more_ = false;   // A petition would now have something that the last did not.
+  Time stalled_since_ = 0;  // None has been decided since, though enough witnesses were in reach.
   Time sent_at_ = kLongAgo;
   MachineId sent_to_ = 0;
 };

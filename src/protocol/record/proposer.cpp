@@ -3,7 +3,11 @@
 namespace hearsay::consensus {
 
 void Proposer::begin() {
-  if (std::exchange(highest_after_, record_.entry) != record_.entry) highest_ = {};
+  if (std::exchange(highest_after_, record_.entry) != record_.entry) {
+    highest_ = {};
+    defeats_ = 0;
+    yield_until_ = kLongAgo;
+  }
   highest_ = {highest_.round + 1, world_.random()};
   round_ = std::make_unique<Round>(
       Round{.bid = {record_.entry + 1, record_.mark, highest_},
@@ -45,7 +49,10 @@ void Proposer::on_outbid(const Outbid& outbid) {
   if (!round_ || outbid.ballot != round_->bid.ballot) return;
   highest_ = std::max(highest_, outbid.promised);
   round_.reset();
-  begin_at_ = world_.now() + static_cast<Time>(world_.random() % (kRetryGap / 2));
+  // Longer each time, so that the rival can finish however slow the disks are.
+  constexpr unsigned kMostDoublings = 6;
+  const Time longest = kRetryGap / 2 << std::min(defeats_++, kMostDoublings);
+  yield_until_ = world_.now() + static_cast<Time>(world_.random() % longest);
 }
 
 bool Proposer::has_quorum() const {
@@ -116,7 +123,9 @@ std::optional<Blob> Proposer::update(bool leads) {
                  (is_founding && round_->founders != founders_for(world_))))
     round_.reset();
   if (!round_) {
-    if (leads && (is_founding || !docket_.is_empty()) && world_.now() >= begin_at_) begin();
+    const bool yields = highest_after_ == record_.entry && world_.now() < yield_until_;
+    if (leads && !yields && (is_founding || !docket_.is_empty()) && world_.now() >= begin_at_)
+      begin();
   } else if (!has_quorum()) {
     if (world_.now() - round_->sent_at < kRetryGap) return std::nullopt;
     ask_again_if_stuck();

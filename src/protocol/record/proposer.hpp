@@ -44,6 +44,8 @@ class Proposer {
   std::unique_ptr<Round> round_;
   Ballot highest_;  // That is known to have been promised for the entry after `highest_after_`.
   EntryNumber highest_after_ = 0;
+  unsigned defeats_ = 0;  // For that entry too.
+  Time yield_until_ = kLongAgo;
   Time begin_at_ = kLongAgo;
   Time warned_at_ = kLongAgo;
 };

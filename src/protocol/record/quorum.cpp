@@ -71,13 +71,15 @@ Voices expected_voices(const FleetRecord& record, const Surroundings& world) {
   return voices;
 }
 
-std::optional<MachineId> leader_of(const FleetRecord& record, const Surroundings& world) {
+std::optional<MachineId> leader_of(const FleetRecord& record, const Surroundings& world,
+                                   std::size_t passed) {
+  std::vector<MachineId> named;
   std::optional<MachineId> doubtful;
   for (const MachineId id : record.witnesses) {
-    if (is_heard_named(*record.machines.find(id), world)) return id;
+    if (is_heard_named(*record.machines.find(id), world)) named.push_back(id);
     if (!doubtful && world.in_reach(id)) doubtful = id;
   }
-  return doubtful;
+  return named.empty() ? doubtful : named[passed % named.size()];
 }
 
 }  // namespace hearsay::consensus

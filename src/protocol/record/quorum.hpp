@@ -24,9 +24,10 @@ MachineList founders_for(const Surroundings& world);
 // What the witnesses in reach would probably answer with.
 Voices expected_voices(const FleetRecord& record, const Surroundings& world);
 
-// The lowest witness in reach, and a named one if there is any. Only progress depends on all
-// machines choosing the same.
-std::optional<MachineId> leader_of(const FleetRecord& record, const Surroundings& world);
+// The lowest witness in reach, and a named one if there is any, after so many of those have been
+// `passed` in turn. Only progress depends on all machines choosing the same.
+std::optional<MachineId> leader_of(const FleetRecord& record, const Surroundings& world,
+                                   std::size_t passed = 0);
 
 // Whether a route leads to the machine, in the run folder of a recorded life with a disk.
 bool is_heard_named(const RecordedMachine& machine, const Surroundings& world);
