@@ -98,6 +98,7 @@
   X(witnesses_too_few, false, "1 if the other machines could not change the fleet record")         \
   X(peer_disks_failing, false, "Other machines that are heard, and whose disks refuse or hang")    \
   X(slow_keepers, false, "Other machines that are left out of sets for being slow")                \
+  X(sets_unanchored, false, "Sets of the whole fleet whose members are all short-lived")           \
   X(files_refused, false, "Of the fleet file and the key file now in place, how many are refused")
 
 namespace hearsay {

@@ -19,6 +19,7 @@ namespace hearsay::cli {
 namespace {
 
 constexpr const char* kOptionalHelp = "They are not silent before they start, or after they close";
+constexpr const char* kShortLivedHelp = "It may go with no warning, as a spot machine does";
 
 struct Options {
   std::string fleet;
@@ -246,6 +247,14 @@ std::string set_witness(Fleet& fleet, const Options& options) {
       machine.name, Witness ? "now" : "no longer", kDefaultWitnesses);
 }
 
+template <bool ShortLived>
+std::string mark_machine(Fleet& fleet, const Options& options) {
+  MachineEntry& machine = editable(fleet.machines, active_machine(fleet, options.machine));
+  machine.short_lived = ShortLived;
+  ++machine.edits;
+  return fmt::format("Marked {} as {}.", machine.name, ShortLived ? "short-lived" : "lasting");
+}
+
 // What the change does to published state, which no file can show to be done.
 void warn_about_state(const Fleet& before, const Fleet& fleet) {
   std::vector<std::string> leaving;
@@ -313,6 +322,7 @@ Exit check(const Options& options) {
                         {"metrics", machine.metrics},
                         {"zone", machine.zone},
                         {"witness", machine.witness},
+                        {"short_lived", machine.short_lived},
                         {"workers", workers},
                         {"optional_workers", optional}});
   }
@@ -344,7 +354,7 @@ void with_home(Command<Options> command, const std::string& flag) {
       ->required();
 }
 
-void with_address(Command<Options> command) {
+Command<Options> with_address(Command<Options> command) {
   MachineEntry& entry = command.options.entry;
   command.app.add_option("name", entry.name, "The machine")->required();
   command.app
@@ -353,6 +363,7 @@ void with_address(Command<Options> command) {
   command.app.add_option("--listen", entry.listen, "Where it listens, if that differs");
   command.app.add_option("--metrics", entry.metrics, "HOST:PORT for its metrics");
   command.app.add_option("--zone", entry.zone, "Its rack or zone");
+  return command;
 }
 
 }  // namespace
@@ -370,7 +381,8 @@ void add_fleet(CLI::App& app) {
   const auto added = for_workers(add_command(add, "worker", "Add workers", edit<add_workers>));
   with_home(added, "--on");
   added.app.add_flag("--optional", added.options.optional, kOptionalHelp);
-  with_address(add_command(add, "machine", "Add a machine", edit<add_machine>));
+  const auto host = with_address(add_command(add, "machine", "Add a machine", edit<add_machine>));
+  host.app.add_flag("--short-lived", host.options.entry.short_lived, kShortLivedHelp);
   for_machine(add_command(add, "witness", "Make a machine a witness", edit<set_witness<true>>));
 
   CLI::App& retire = add_verb(fleet, "retire", "Retire workers, a machine or a witness");
@@ -392,10 +404,13 @@ void add_fleet(CLI::App& app) {
                      "State that their old machine is off, so that they need not wait for it");
   with_address(add_command(move, "machine", "Give a machine a new address", edit<move_machine>));
 
-  CLI::App& mark = add_verb(fleet, "mark", "Mark workers as optional or required");
+  CLI::App& mark = add_verb(fleet, "mark", "Mark workers as optional, or a machine as short-lived");
   for_workers(add_command(mark, "optional", kOptionalHelp, edit<mark_workers<true>>));
   for_workers(add_command(mark, "required", "They are silent whenever they do not run",
                           edit<mark_workers<false>>));
+  for_machine(add_command(mark, "short-lived", kShortLivedHelp, edit<mark_machine<true>>));
+  for_machine(add_command(mark, "lasting", "It keeps copies for short-lived machines",
+                          edit<mark_machine<false>>));
 
   add_record_commands(fleet);
   fleet.footer(

@@ -163,6 +163,7 @@ Exit show_health(const ViewOptions& options) {
                 {"obstacle", name(one.obstacle)},
                 {"awaited", known.machines(one.awaited)}};
   };
+  const std::uint64_t unanchored = status.metric("sets_unanchored");
   if (options.json) {
     print_json({{"silent", list(silent.workers, presence_json)},
                 {"unheard_machines", list(lost, lost_json)},
@@ -170,11 +171,18 @@ Exit show_health(const ViewOptions& options) {
                 {"backlogs", list(health.backlogs, backlog_json)},
                 {"slow", list(health.slow, slowness_json)},
                 {"saving", list(health.saving, saving_json)},
+                {"unanchored", unanchored},
                 {"busy", list(health.busy, busy_json)},
                 {"coverage", coverage_json(health.coverage)}});
   } else {
     print_lost(names, status, lost);
     print_health(names, health, silent, lost);
+    if (unanchored != 0) {
+      fmt::print(
+          "\nThe saved state of {} is only on short-lived machines. Start or add lasting ones, or "
+          "raise agent_memory.\n",
+          counted(unanchored, "worker"));
+    }
   }
   return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty() &&
                      health.slow.empty() && health.saving.empty(),

@@ -24,12 +24,13 @@ Result<MachineEntry> parse_host(std::string_view line, const HostDefaults& defau
   std::istringstream words{std::string(line)};
   words >> machine.address;
   for (std::string word; words >> word;) {
+    if (word == "short-lived" && !std::exchange(machine.short_lived, true)) continue;
     const std::size_t equals = word.find('=');
     const auto field = fields.find(word.substr(0, equals));
     if (field == fields.end() || equals >= word.size() - 1 || !(machine.*field->second).empty()) {
       return fail(Errc::bad_config, "unexpected " + quote(word) +
                                         "; give one host a line, then any of name=, zone=, "
-                                        "listen= and metrics=, once each");
+                                        "listen=, metrics= and short-lived, once each");
     }
     machine.*field->second = word.substr(equals + 1);
   }

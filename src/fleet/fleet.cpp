@@ -68,11 +68,13 @@ std::filesystem::path Fleet::run_dir_of(const MachineEntry& entry) const {
 }
 
 void choose_witnesses(std::vector<MachineEntry>& machines) {
-  std::map<std::string_view, std::size_t> seen_in_zone;
+  std::map<std::pair<bool, std::string_view>, std::size_t> seen_in_zone;
   std::vector<std::pair<std::size_t, MachineEntry*>> by_turn;
   for (MachineEntry& machine : machines) {
     machine.witness = false;
-    if (!machine.retired) by_turn.emplace_back(seen_in_zone[machine.zone]++, &machine);
+    if (machine.retired) continue;
+    const std::size_t turn = seen_in_zone[{machine.short_lived, machine.zone}]++;
+    by_turn.emplace_back(turn + (machine.short_lived ? machines.size() : 0), &machine);
   }
   std::ranges::sort(by_turn);
   by_turn.resize(std::min(by_turn.size(), kDefaultWitnesses));

@@ -52,6 +52,7 @@ struct MachineEntry {
   bool witness = false;  // If the file marks none, loading chooses them.
   bool retired = false;
   bool written_off = false;  // It is retired, and nobody is to wait for what its disk had.
+  bool short_lived = false;  // It may go with no warning, and together with others.
   std::uint32_t edits = 0;   // Of two copies of the file, the one with more has the later fields.
 
   void take_addresses_of(const MachineEntry& other) {
@@ -139,7 +140,8 @@ Result<> check_successor(const Fleet& current, const Fleet& next);
 // directly. An agent cannot ask for as much, since it may have skipped a file.
 Result<> check_next_step(const Fleet& current, const Fleet& next);
 
-// Marks `kDefaultWitnesses` machines, taking the zones in turn and the lowest ids first.
+// Marks `kDefaultWitnesses` machines, taking the zones in turn and the lowest ids first, and
+// short-lived ones last.
 void choose_witnesses(std::vector<MachineEntry>& machines);
 
 // Names become folder names and metric labels, so they keep to characters that need no escaping.

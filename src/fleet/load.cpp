@@ -207,14 +207,16 @@ Address read_address(const Section& entry, std::string_view key) {
 }
 
 MachineEntry read_machine(const Section& entry) {
-  static constexpr auto kKeys = std::to_array<std::string_view>(
-      {"id", "address", "listen", "metrics", "zone", "witness", "retired", "written_off", "edits"});
+  static constexpr auto kKeys =
+      std::to_array<std::string_view>({"id", "address", "listen", "metrics", "zone", "witness",
+                                       "retired", "written_off", "short_lived", "edits"});
   entry.allow_only(kKeys);
   MachineEntry machine{.id = entry.number<MachineId>("id", kMaxMachines - 1),
                        .name = std::string(entry.name()),
                        .witness = entry.flag("witness"),
                        .retired = entry.flag("retired"),
                        .written_off = entry.flag("written_off"),
+                       .short_lived = entry.flag("short_lived"),
                        .edits = entry.count("edits", INT32_MAX)};
   const Address address = read_address(entry, "address");
   if (address.is_wildcard()) {

@@ -49,6 +49,7 @@ std::string NameTable::format(const Fleet& fleet) {
                        one.id, one.id, 0,
                        flags_of({{one.retired, Entry::kRetired},
                                  {one.witness, Entry::kWitness},
+                                 {one.short_lived, Entry::kShortLived},
                                  {one.written_off, Entry::kWrittenOff}}),
                        one.edits});
   }
@@ -114,6 +115,7 @@ Fleet NameTable::fleet() const {
                               .witness = entry.has(Entry::kWitness),
                               .retired = entry.retired(),
                               .written_off = entry.has(Entry::kWrittenOff),
+                              .short_lived = entry.has(Entry::kShortLived),
                               .edits = entry.edits});
   }
   for (const Entry& entry : workers_) {

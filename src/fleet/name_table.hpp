@@ -21,7 +21,13 @@ class NameTable {
     std::uint32_t workers = 0;
   };
   struct Entry {
-    enum Flag : std::uint8_t { kRetired = 1, kOptional = 2, kWitness = 4, kWrittenOff = 8 };
+    enum Flag : std::uint8_t {
+      kRetired = 1,
+      kOptional = 2,
+      kWitness = 4,
+      kWrittenOff = 8,
+      kShortLived = 16
+    };
 
     Text text;  // Its name. A machine has further lines: address, listen, metrics and zone.
     std::uint16_t id = 0;

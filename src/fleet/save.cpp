@@ -37,6 +37,7 @@ std::string format_entry(const Fleet& /*fleet*/, const MachineEntry& machine) {
   if (!machine.zone.empty()) line += ", zone = " + toml_string(machine.zone);
   if (machine.witness) line += ", witness = true";
   if (machine.retired) line += ", retired = true";
+  if (machine.short_lived) line += ", short_lived = true";
   if (machine.written_off) line += ", written_off = true";
   if (machine.edits != 0) line += ", edits = " + std::to_string(machine.edits);
   return line + " }";

@@ -37,6 +37,30 @@ def test_a_saved_state_survives_a_power_loss_of_every_machine(shell):
     assert shell.until("fetch w0 -m m1") == "precious"
 
 
+def test_health_counts_the_states_that_only_short_lived_machines_keep(shell):
+    shell.boot("--machines 4")
+    shell.run("publish --as w0 precious")
+    for index in range(4):
+        shell.run(f"fleet mark short-lived m{index}")
+    eventually(lambda: "of 1 worker is only on short-lived" in shell.run("health -m m1", None))
+    assert shell.run("fleet show -m m2").count("short_lived = true") >= 3
+    for index in range(4):
+        shell.run(f"fleet mark lasting m{index}")
+        eventually(lambda: shell.json("health -m m1", None)["unanchored"] == 0)
+        shell.run(f"fleet mark short-lived m{index}")
+        eventually(lambda: shell.json("health -m m1", None)["unanchored"] == 1)
+
+
+def test_short_lived_machines_are_the_last_to_be_witnesses(shell):
+    hosts = [f"10.0.0.{index + 1}" + " short-lived" * (index < 2) for index in range(6)]
+    (shell.folder / "hosts").write_text("\n".join(hosts))
+    shell.run("init --hosts hosts")
+    shell.run("fleet add machine m6 10.0.0.7 --short-lived")
+    machines = shell.json("fleet check")["machines"]
+    assert [one["name"] for one in machines if one["short_lived"]] == ["m0", "m1", "m6"]
+    assert [one["name"] for one in machines if not one["witness"]] == ["m1", "m6"]
+
+
 def test_every_disk_is_replaced_in_turn_as_safe_to_stop_allows(shell):
     shell.boot("--machines 3")
     shell.run("publish --as w0 precious")

@@ -382,6 +382,15 @@ TEST(WitnessSeats, PassFromAWitnessWhoseDiskFailsOrHangsAndBack) {
   EXPECT_TRUE(fleet.settle());
 }
 
+TEST(WitnessSeats, GoToLastingMachinesFirst) {
+  Fleet file = with_witnesses(7, 3);
+  file.machines[3].short_lived = true;
+  Settled fleet(file);
+  EXPECT_TRUE(fleet.seats({0, 1, 2, 4, 5}));
+  fleet.propose(0, fleet.edit_of(4, [](MachineEntry& machine) { machine.short_lived = true; }));
+  EXPECT_TRUE(fleet.seats({0, 1, 2, 5, 6}));
+}
+
 TEST(WitnessSeats, OutlastEveryFirstWitness) {
   Settled fleet(10);
   for (const Indices& dying : {Indices{0, 1}, Indices{2, 3}, Indices{4}}) {

@@ -29,8 +29,10 @@ StatePlan::StatePlan(const Fleet& fleet, std::size_t residents, bool has_buffers
       static_cast<std::size_t>(std::ranges::count(fleet.workers, false, &WorkerEntry::retired));
   const auto machines = std::max<std::size_t>(1, fleet.machines_in_service());
   // Twice the mean, and once more for when a third of the machines are gone.
-  guests_ =
-      std::min(workers - std::min(workers, residents), 3 * ((workers + machines - 1) / machines));
+  guests_ = 3 * ((workers + machines - 1) / machines);
+  if (std::ranges::any_of(fleet.machines, &MachineEntry::short_lived))
+    guests_ += most_anchored(fleet.settings);
+  guests_ = std::min(guests_, workers - std::min(workers, residents));
 
   // A snapshot's speed is its desks' room for each round trip.
   const std::size_t desk = geometry_.desk_bytes();

@@ -13,6 +13,14 @@ constexpr std::size_t version_index_bytes(const StateGeometry& geometry) {
   return 1024 + geometry.max_state_bytes / 512;
 }
 
+// The most workers of other machines that one lasting machine is the anchor of. Their index takes
+// about a fortieth of its agent's memory.
+inline std::size_t most_anchored(const Settings& settings) {
+  const StateGeometry geometry{.max_state_bytes =
+                                   static_cast<std::uint32_t>(settings.max_state_bytes)};
+  return settings.agent_memory / 400 / version_index_bytes(geometry);
+}
+
 // Lookups at one time for the stamps that keepers hold.
 inline constexpr std::size_t kMostVettings = 32;
 // Changes of set that one agent makes at a time.

@@ -14,7 +14,7 @@ void fields(auto& io, Is<MachineEntry> auto& machine) {
   io.text(machine.metrics);
   io.text(machine.zone);
   io.number(machine.edits, std::uint64_t{1} << 32);
-  io.flags(machine.witness, machine.retired, machine.written_off);
+  io.flags(machine.witness, machine.retired, machine.written_off, machine.short_lived);
 }
 
 void fields(auto& io, Is<WorkerEntry> auto& worker) {

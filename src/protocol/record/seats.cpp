@@ -35,7 +35,7 @@ std::ptrdiff_t Seats::witnesses_in(const std::string& zone) const {
 
 const RecordedMachine* Seats::best_candidate() const {
   const auto rank = [&](const RecordedMachine& machine) {
-    return std::pair(!machine.witness, witnesses_in(machine.zone));
+    return std::tuple(!machine.witness, machine.short_lived, witnesses_in(machine.zone));
   };
   const RecordedMachine* best = nullptr;
   for (const RecordedMachine& machine : record_.machines) {
@@ -49,7 +49,7 @@ const RecordedMachine* Seats::best_candidate() const {
 const RecordedMachine& Seats::worst_witness() const {
   const auto rank = [&](MachineId id) {
     const RecordedMachine& witness = *record_.machines.find(id);
-    return std::tuple(witness.retired, is_gone(witness), !witness.witness,
+    return std::tuple(witness.retired, is_gone(witness), !witness.witness, witness.short_lived,
                       !is_heard_named(witness, world_), witnesses_in(witness.zone), id);
   };
   return *record_.machines.find(std::ranges::max(record_.witnesses, {}, rank));
@@ -79,6 +79,7 @@ std::optional<ChangeWitness> Seats::next_change() const {
     if (is_gone(worst)) return true;
     if (absent_for_.size() > absent_for_.count(worst.id)) return false;
     if (candidate->witness != worst.witness) return candidate->witness;
+    if (candidate->short_lived != worst.short_lived) return worst.short_lived;
     return witnesses_in(candidate->zone) + 1 < witnesses_in(worst.zone);
   };
   const bool should_go =

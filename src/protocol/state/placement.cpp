@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "protocol/common/state_plan.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -12,14 +14,59 @@ std::uint64_t ring_order(MachineId machine) { return XXH3_64bits(&machine, sizeo
 
 void Placement::follow_machines() {
   ring_.clear();
+  has_short_lived_ = false;
   std::map<std::string_view, std::size_t> zones;
   for (const RecordedMachine& machine : record().machines) {
     if (machine.retired) continue;
     const std::size_t zone = zones.emplace(machine.zone, zones.size()).first->second;
     ring_.push_back({ring_order(machine.id), machine.id, zone});
+    has_short_lived_ |= machine.short_lived;
   }
   zones_ = zones.size();
   std::ranges::sort(ring_, {}, &Place::order);
+  review_anchors();
+}
+
+void Placement::review_anchors() {
+  if (!has_short_lived_) return;
+  bool has_changed = false;
+  for (Place& place : ring_) {
+    const RecordedMachine& machine = *record().machines.find(place.machine);
+    const bool can_anchor = !machine.short_lived && can_keep(machine.id);
+    has_changed |= std::exchange(place.can_anchor, can_anchor) != can_anchor;
+    has_changed |= std::exchange(place.workers, machine.workers) != machine.workers;
+  }
+  if (has_changed) assign_anchors();
+}
+
+// The next round the ring that has room, and in another zone if any such has.
+void Placement::assign_anchors() {
+  std::vector<std::pair<const Place*, std::size_t>> rooms;
+  for (const Place& place : ring_) {
+    if (place.can_anchor) rooms.emplace_back(&place, most_anchored(context_.fleet.settings));
+  }
+  std::size_t next = 0;
+  for (Place& place : ring_) {
+    place.anchor = place.can_anchor ? &place : nullptr;
+    next += place.can_anchor ? 1 : 0;
+    for (std::size_t step = 0; step < 2 * rooms.size() && place.anchor == nullptr; ++step) {
+      auto& [anchor, room] = rooms[(next + step) % rooms.size()];
+      if (room < place.workers || (step < rooms.size() && anchor->zone == place.zone)) continue;
+      room -= place.workers;
+      place.anchor = anchor;
+    }
+  }
+}
+
+std::size_t Placement::count_unanchored() const {
+  if (!has_short_lived_) return 0;
+  const auto is_short_lived = [&](MachineId one) {
+    return record().machines.find(one)->short_lived;
+  };
+  return std::ranges::count_if(record().workers, [&](const RecordedWorker& worker) {
+    return !worker.retired && worker.set.size != 0 &&
+           std::ranges::all_of(worker.set.members(), is_short_lived);
+  });
 }
 
 CopySet Placement::set_of(WorkerId subject) const {
@@ -57,14 +104,20 @@ Placement::Machines Placement::around(MachineId home, const Test& usable) const 
   const auto has = [](const auto& list, auto item) {
     return std::ranges::count(list.span(), item) != 0;
   };
+  const auto take = [&](const Place& place) {
+    if (has(machines, place.machine) || !usable(place.machine)) return;
+    machines.push(place.machine);
+    if (!has(zones, place.zone)) zones.push(place.zone);
+  };
+  if (start < ring_.size() && ring_[start].anchor != nullptr) {
+    take(ring_[start]);
+    take(*ring_[start].anchor);
+  }
   for (const bool new_zones_only : {true, false}) {
-    const std::size_t enough = std::min(wanted(), new_zones_only ? zones_ : kSetSize);
-    for (std::size_t step = 0; step < ring_.size() && machines.count < enough; ++step) {
+    for (std::size_t step = 0; step < ring_.size() && machines.count < wanted(); ++step) {
+      if (new_zones_only && zones.count == zones_) break;
       const Place& place = ring_[(start + step) % ring_.size()];
-      if (new_zones_only ? has(zones, place.zone) : has(machines, place.machine)) continue;
-      if (!usable(place.machine)) continue;
-      machines.push(place.machine);
-      zones.push(place.zone);
+      if (!new_zones_only || !has(zones, place.zone)) take(place);
     }
   }
   return machines;

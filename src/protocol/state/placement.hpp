@@ -3,6 +3,9 @@
 // The machines stand in a ring, in an order that every agent derives from their ids. A worker's own
 // machine comes first, and then the next ones round the ring that add a zone, or else any. So the
 // load is even, a machine's workers share their sessions, and a change moves few copies.
+//
+// Short-lived machines may all go at once. So where there are any, a machine that is one, or is
+// away, has an anchor: a lasting machine, which comes second in its workers' sets.
 #pragma once
 
 #include <functional>
@@ -26,6 +29,8 @@ class Placement {
       : context_(context), roster_(roster), routes_(routes), record_(record) {}
   // Call when the record's machines have changed.
   void follow_machines();
+  // Call a few times a second.
+  void review_anchors();
 
   // ---- By this agent's copy of the record.
 
@@ -39,6 +44,8 @@ class Placement {
     return has_rightful_writer(subject) && set_of(subject).writer == context_.self;
   }
   [[nodiscard]] std::size_t wanted() const { return std::min(kSetSize, ring_.size()); }
+  // How many sets have only short-lived members.
+  [[nodiscard]] std::size_t count_unanchored() const;
   // Unless the fleet file, or news of the worker, tells of a later move.
   [[nodiscard]] MachineId home_of(WorkerId subject) const;
 
@@ -80,6 +87,9 @@ class Placement {
     std::uint64_t order = 0;
     MachineId machine = 0;
     std::size_t zone = 0;
+    std::size_t workers = 0;
+    bool can_anchor = false;
+    const Place* anchor = nullptr;
   };
   struct PassedOver {
     Fault fault = Fault::refuses;
@@ -88,12 +98,15 @@ class Placement {
     std::set<WorkerId> subjects;
   };
 
+  void assign_anchors();
+
   const Context& context_;
   const Roster& roster_;
   const Routes& routes_;
   const RecordService& record_;
   std::vector<Place> ring_;
   std::size_t zones_ = 0;
+  bool has_short_lived_ = false;
   std::map<MachineId, PassedOver> passed_over_;
 };
 

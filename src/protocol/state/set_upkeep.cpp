@@ -203,7 +203,10 @@ void SetUpkeep::serve() {
 void SetUpkeep::tick() {
   changes_.review();
   const bool reviews_all = context_.now >= review_at_;
-  if (reviews_all) review_at_ = context_.now + tuning_.set_review_gap;
+  if (reviews_all) {
+    review_at_ = context_.now + tuning_.set_review_gap;
+    placement_.review_anchors();
+  }
   for (const auto& [subject, care] : cares_) {
     if (reviews_all || (care.need == Need::repair && !care.impasse)) look_at(subject);
   }

@@ -76,6 +76,7 @@ class SetUpkeep {
   std::set<WorkerId> scattered_;  // Those of the whole fleet, if this machine may keep strays.
   std::set<WorkerId> due_;
   Time review_at_ = 0;
+  Time count_at_ = 0;
   Time warn_at_ = 0;
 };
 

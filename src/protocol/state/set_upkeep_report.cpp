@@ -74,6 +74,10 @@ void SetUpkeep::report() {
   context_.metrics.peer_disks_failing = failing.size();
   context_.metrics.witnesses_too_few = record_.hears_enough_other_witnesses(failing) ? 0 : 1;
   context_.metrics.slow_keepers = placement_.slow_machines().size();
+  if (context_.now >= count_at_) {
+    count_at_ = context_.now + kSecond;
+    context_.metrics.sets_unanchored = placement_.count_unanchored();
+  }
   for (const auto& resident : residents_) {
     const Impasse own = why_unsaved(*resident);
     resident->mailbox.header->state.impasse.store(own, std::memory_order_relaxed);
