@@ -76,6 +76,7 @@ function verdict(quality) {
     .filter(([number]) => number > 0).map((words) => plural(...words));
   if (model.unheardMachines.size > 0) troubles.unshift(`${unheardShare()} unheard`);
   if (model.slow.length > 0) troubles.push("slow messages");
+  if (model.saving.length > 0) troubles.push("saves held up");
   if (model.neverStarted > 0) troubles.push(`${count(model.neverStarted)} never started`);
   if (troubles.length > 0) return troubles.join(", ");
   return quality === "whole" ? "all alive" : "partial view";

@@ -68,6 +68,10 @@ export function slowRow({ id, holdup, machine_name: machine, percent, wait_ms })
     duration(wait_ms)];
 }
 
+export const SAVING_HEADINGS = ["Saves of", "Waiting for", "Because"];
+
+export const savingRow = ({ id, awaited, reason }) => [linkTo(id), awaited.join(", "), reason];
+
 export const STUCK_HEADINGS = ["Stuck channel", "Because", "Waiting", "For"];
 
 export const stuckRow = ({ sender, receiver, receiver_name: name, obstacle, waiting, stuck_for_ms }) =>
@@ -87,6 +91,9 @@ export function drawHealth() {
 
   byId("slow").hidden = model.slow.length === 0;
   drawList("slow", SLOW_HEADINGS, model.slow, slowRow);
+
+  byId("saving").hidden = model.saving.length === 0;
+  drawList("saving", SAVING_HEADINGS, model.saving, savingRow);
 
   byId("loops").hidden = model.crashLoops.size === 0;
   drawList("loops", ["In a crash loop", "Crashes", "Last"], [...model.crashLoops.values()], (loop) =>

@@ -21,6 +21,7 @@ export const model = {
   backlogs: new Map(),
   crashLoops: new Map(),
   slow: [],
+  saving: [],
   stuck: [],
   stuckChannels: 0, // `stuck` names only some of them.
   heldUp: new Set(), // The workers of those two.
@@ -63,6 +64,7 @@ export async function refreshModel(thresholds) {
   model.backlogs = indexed(fleet.backlogs.filter(isKnown));
   model.crashLoops = indexed(fleet.crash_loops.filter(isKnown));
   model.slow = fleet.slow.filter(isKnown).sort((a, b) => b.wait_ms - a.wait_ms);
+  model.saving = fleet.saving.filter(isKnown);
   model.stuck = fleet.stuck;
   model.stuckChannels = fleet.stuck_channels;
   model.heldUp = new Set([

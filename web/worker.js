@@ -4,7 +4,8 @@ import {
   selectedMachineName, selectedName, sinceMoved, table,
 } from "./common.js";
 import {
-  SLOW_HEADINGS, STUCK_HEADINGS, feedersOf, gapNote, incidentRow, oldestOf, slowRow, streakOf, stuckRow, trend,
+  SAVING_HEADINGS, SLOW_HEADINGS, STUCK_HEADINGS, feedersOf, gapNote, incidentRow, oldestOf, savingRow, slowRow,
+  streakOf, stuckRow, trend,
 } from "./health.js";
 import { machinePanel } from "./machine.js";
 import { causeOf, isTrusted, linkTo, model, selectedWorker, stateOf } from "./model.js";
@@ -57,11 +58,12 @@ function facts({ presence, newest, published, busy_for_ms, queue }) {
 const section = (title, explanation, headings, rows) =>
   (rows.length === 0 ? [] : [element("div", {}, heading(title, explanation), table(headings, rows))]);
 
-const holdups = ({ stuck, slow, feeds }, worker) => [
+const holdups = ({ stuck, slow, saving, feeds }, worker) => [
   ...section("Stuck channels", "to or from it", STUCK_HEADINGS, stuck.map(stuckRow)),
   ...(worker.machine === model.view.machine ? []
     : [note(`Only ${worker.machine_name} knows whether the channels that it sends on are stuck.`)]),
   ...section("Slow messages", "to or from it or its machine", SLOW_HEADINGS, slow.map(slowRow)),
+  ...section("Saves held up", "by other machines", SAVING_HEADINGS, saving.map(savingRow)),
   ...section("Feeds backlogs", "as one of their senders", ["Worker", "Its part", "Oldest"],
     feeds.map(({ id, messages, oldest_unread_ms }) => [linkTo(id), count(messages), duration(oldest_unread_ms)])),
 ];

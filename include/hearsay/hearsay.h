@@ -562,6 +562,9 @@ typedef struct hearsay_status {
   const hearsay_metric* metrics;
   size_t metric_count;
   const char* version;
+  hearsay_state_obstacle state_obstacle; /* What holds up the repair of a set here. */
+  const hearsay_machine_id* state_awaited;
+  size_t state_awaited_count;
 } hearsay_status;
 
 /* ---- Observers, queries and watches (observer.hpp) ---- */

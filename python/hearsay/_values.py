@@ -398,3 +398,6 @@ class Status(NamedTuple):
     stuck: list[StuckChannel]
     metrics: list[Metric]
     version: str
+    state_obstacle: StateObstacle = StateObstacle.NONE
+    """What holds up the repair of a set that has this machine, or one of its workers' state."""
+    state_awaited: list[int] = []

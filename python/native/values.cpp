@@ -412,7 +412,9 @@ PyObject* to_python(const hearsay_status& status) {
       list(status.waiting_for, status.waiting_for_count), list(status.links, status.link_count),
       list(status.machines, status.machine_count), list(status.queues, status.queue_count),
       list(status.stuck, status.stuck_count), list(status.metrics, status.metric_count),
-      text(status.version));
+      text(status.version),
+      enumerator<"StateObstacle">(hearsay_state_obstacle_name(status.state_obstacle)),
+      list(status.state_awaited, status.state_awaited_count));
 }
 
 }  // namespace hearsay::python

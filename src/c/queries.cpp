@@ -121,24 +121,28 @@ hearsay_code hearsay_query_status(hearsay_queries* queries, const hearsay_status
       return hearsay_metric{memory.text(metric.name), memory.text(metric.help), metric.is_counter,
                             metric.value};
     });
-    *answer = memory.release(hearsay_status{.machine = status.machine,
-                                            .state = static_cast<hearsay_agent_state>(status.state),
-                                            .pid = status.pid,
-                                            .coverage = to_c(status.coverage),
-                                            .event_resolution_ns = status.event_resolution.count(),
-                                            .waiting_for = memory.list(status.waiting_for, kToC),
-                                            .waiting_for_count = status.waiting_for.size(),
-                                            .links = memory.list(status.links, kToC),
-                                            .link_count = status.links.size(),
-                                            .machines = memory.list(status.machines, kToC),
-                                            .machine_count = status.machines.size(),
-                                            .queues = memory.list(status.queues, kToC),
-                                            .queue_count = status.queues.size(),
-                                            .stuck = memory.list(status.stuck, kToC),
-                                            .stuck_count = status.stuck.size(),
-                                            .metrics = metrics,
-                                            .metric_count = status.metrics.size(),
-                                            .version = memory.text(status.version)});
+    *answer = memory.release(
+        hearsay_status{.machine = status.machine,
+                       .state = static_cast<hearsay_agent_state>(status.state),
+                       .pid = status.pid,
+                       .coverage = to_c(status.coverage),
+                       .event_resolution_ns = status.event_resolution.count(),
+                       .waiting_for = memory.list(status.waiting_for, kToC),
+                       .waiting_for_count = status.waiting_for.size(),
+                       .links = memory.list(status.links, kToC),
+                       .link_count = status.links.size(),
+                       .machines = memory.list(status.machines, kToC),
+                       .machine_count = status.machines.size(),
+                       .queues = memory.list(status.queues, kToC),
+                       .queue_count = status.queues.size(),
+                       .stuck = memory.list(status.stuck, kToC),
+                       .stuck_count = status.stuck.size(),
+                       .metrics = metrics,
+                       .metric_count = status.metrics.size(),
+                       .version = memory.text(status.version),
+                       .state_obstacle = static_cast<hearsay_state_obstacle>(status.state_obstacle),
+                       .state_awaited = memory.list(status.state_awaited, kToC),
+                       .state_awaited_count = status.state_awaited.size()});
   });
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/health.hpp"
+#include "cli/published.hpp"
 #include "cli/table.hpp"
 
 namespace hearsay::cli {
@@ -136,6 +137,10 @@ void describe_health(const Names& names, const Explanation& explanation,
   if (slow.size() > kSlownessShown)
     lines.push_back(
         fmt::format("`hearsay health` lists {} more such.", slow.size() - kSlownessShown));
+  for (const SavingTrouble& one : explanation.health.saving) {
+    lines.push_back(fmt::format("Its saves are held up, since {}.",
+                                describe(names, one.obstacle, one.awaited)));
+  }
   for (const auto& [backlog, messages] : explanation.feeds) {
     lines.push_back(fmt::format("It feeds the backlog of {}: {} of {}, {} old and {}.",
                                 names.worker(backlog.worker), messages,

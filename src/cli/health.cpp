@@ -158,11 +158,6 @@ Exit show_health(const ViewOptions& options) {
     return Json{{"worker", known.worker(busy.worker)},
                 {"remaining_ms", milliseconds(busy.remaining)}};
   };
-  const auto saving_json = [](const Names& known, const SavingTrouble& one) {
-    return Json{{"worker", known.worker(one.worker)},
-                {"obstacle", name(one.obstacle)},
-                {"awaited", known.machines(one.awaited)}};
-  };
   const std::uint64_t unanchored = status.metric("sets_unanchored");
   if (options.json) {
     print_json({{"silent", list(silent.workers, presence_json)},
@@ -289,6 +284,12 @@ Json crash_loop_json(const Names& names, const CrashLoop& loop) {
           {"crashes", loop.crashes},
           {"first", utc_time(loop.first_age)},
           {"last", utc_time(loop.last_age)}};
+}
+
+Json saving_json(const Names& names, const SavingTrouble& trouble) {
+  return {{"worker", names.worker(trouble.worker)},
+          {"obstacle", name(trouble.obstacle)},
+          {"awaited", names.machines(trouble.awaited)}};
 }
 
 Json incident_json(const Names& names, const Incident& incident) {

@@ -14,6 +14,7 @@ std::string describe(const Names& names, const Slowness& slow);
 std::string describe(const Names& names, const Incident& incident);
 
 Json slowness_json(const Names& names, const Slowness& slow);
+Json saving_json(const Names& names, const SavingTrouble& trouble);
 Json backlog_json(const Names& names, const Backlog& backlog);
 Json crash_loop_json(const Names& names, const CrashLoop& loop);
 Json incident_json(const Names& names, const Incident& incident);

@@ -22,6 +22,7 @@ void add_health_json(const Names& names, const Explanation& found, Json& json) {
     return Json{{"messages", feeding.messages}, {"backlog", backlog_json(names, feeding.backlog)}};
   });
   json["slow"] = array_of(slow, [&](auto& each) { return slowness_json(names, each); });
+  json["saving"] = saving.empty() ? Json() : saving_json(names, saving[0]);
   json["crash_loop"] = crash_loops.empty() ? Json() : crash_loop_json(names, crash_loops[0]);
   json["busy_for_ms"] = busy.empty() ? Json() : Json(milliseconds(busy[0].remaining));
   json["history"] = array_of(history, [&](auto& each) { return incident_json(names, each); });
@@ -88,7 +89,7 @@ void add_why(CLI::App& app) {
   command.footer(
       "A stuck channel shows on its sender's machine. Exits with 1 if the worker is silent, is\n"
       "in a crash loop or has a backlog, or a channel is stuck, or messages to or from it\nare "
-      "slow.");
+      "slow, or its saves are held up.");
 }
 
 }  // namespace hearsay::cli

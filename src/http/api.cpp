@@ -147,6 +147,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"stuck", stuck_json(status.stuck, names)},
           {"stuck_channels", stuck_channels},
           {"slow", slow_json(health.slow, names)},
+          {"saving", saving_json(health.saving, names)},
           {"crash_loops", array_of(health.crash_loops, crash_loop_json)},
           {"history", history_json(health.history, incidents, status.machine, names)},
           {"history_is_cut",
@@ -176,6 +177,7 @@ Json worker_answer(const Request& request, Queries& queries, const Status& statu
           {"queue", found.queue ? queue_json(*found.queue) : Json()},
           {"stuck", stuck_json(found.stuck, names)},
           {"slow", slow_json(health.slow, names)},
+          {"saving", saving_json(health.saving, names)},
           {"feeds", array_of(found.feeds, feeding_json)},
           {"history", history_json(health.history, kIncidentsOfAWorker, status.machine, names)},
           {"history_is_cut", health.history.size() > kIncidentsOfAWorker}};

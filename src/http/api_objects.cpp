@@ -66,6 +66,16 @@ Json crash_loop_json(const CrashLoop& loop) {
           {"last_age_ms", in_ms(loop.last_age)}};
 }
 
+Json saving_json(const std::vector<SavingTrouble>& all, const FleetNames& names) {
+  return array_of(all, [&](const SavingTrouble& one) -> Json {
+    return {{"id", one.worker},
+            {"obstacle", name(one.obstacle)},
+            {"reason", explain(one.obstacle)},
+            {"awaited",
+             array_of(one.awaited, [&](MachineId id) -> Json { return names.machine(id); })}};
+  });
+}
+
 Json slow_json(const std::vector<Slowness>& all, const FleetNames& names) {
   return array_of(all, [&](const Slowness& slow) -> Json {
     return {{"id", slow.receiver},         {"sender", slow.sender},

@@ -12,6 +12,7 @@ Json holder_json(const Holder& holder);
 Json freshest_json(const Freshest& freshest);
 Json backlog_json(const Backlog& backlog, const FleetNames& names);
 Json crash_loop_json(const CrashLoop& loop);
+Json saving_json(const std::vector<SavingTrouble>& all, const FleetNames& names);
 Json slow_json(const std::vector<Slowness>& all, const FleetNames& names);
 Json history_json(std::vector<Incident> history, std::size_t most, MachineId here,
                   const FleetNames& names);

@@ -22,7 +22,8 @@ struct Explanation : Hearers {
 
   [[nodiscard]] bool healthy() const {
     return !presence.is_silent() && stuck.empty() && (!queue || queue->stuck_channels == 0) &&
-           health.backlogs.empty() && health.crash_loops.empty() && health.slow.empty();
+           health.backlogs.empty() && health.crash_loops.empty() && health.slow.empty() &&
+           health.saving.empty();
   }
 };
 

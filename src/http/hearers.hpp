@@ -51,6 +51,7 @@ inline Health health_of(Queries& queries, WorkerId worker) {
   Health health = queries.health();
   std::erase_if(health.crash_loops, [&](const CrashLoop& loop) { return loop.worker != worker; });
   std::erase_if(health.busy, [&](const Busy& busy) { return busy.worker != worker; });
+  std::erase_if(health.saving, [&](const SavingTrouble& one) { return one.worker != worker; });
   std::erase_if(health.slow, [&](const Slowness& slow) {
     if (is_receivers(slow.holdup)) return slow.receiver != worker && slow.sender != worker;
     return slow.machine != machine && home_of(slow.receiver) != machine &&

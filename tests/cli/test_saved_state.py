@@ -139,6 +139,8 @@ def test_an_unsure_fetch_a_waiting_save_and_a_no_each_name_the_machine_and_the_c
     shell.start("fleet.toml w0 --publish", "example_worker")
     trouble = {"worker": "w0", "obstacle": "too_few_machines", "awaited": ["m2"]}
     eventually(lambda: shell.json("health -m m1", None)["saving"] == [trouble])
+    eventually(lambda: "saves are held up, since too few" in shell.run("why w0 -m m1", None))
+    assert shell.json("why w1 -m m1", None)["saving"] is None
 
     cut_power(shell, "m1")
     for worker in ("w0", "w1"):

@@ -214,6 +214,7 @@ class FakeFleet final : public Queries {
       answer.history.push_back({Kind::machine_back, 0, 1, 100min, 100min});
       answer.history.push_back({Kind::machine_lost, 0, 1, 101min, 101min});
     }
+    if (is_slow) answer.saving = {{7, StateObstacle::slow_machine, {3}}};
     if (is_slow)
       answer.slow = {{8, 1, Holdup::reader, 8, 69, 525ms}, {9, 2, Holdup::window, 2, 12, 810ms}};
     for (WorkerId id = 0; id < static_cast<WorkerId>(old_incidents); ++id)

@@ -378,6 +378,15 @@ def test_says_what_slow_messages_wait_for(page, server):
     page.until(lambda: "slow messages" in page.title, "the title saying so")
 
 
+def test_says_what_holds_saves_up(page, server):
+    assert not page.one("#saving").is_displayed()
+    server.order("slow 1")
+    page.shows("#saving", "worker-7 host-3")
+    page.until(lambda: "saves held up" in page.title, "the title saying so")
+    page.get(server.url + "#worker=worker-7")
+    page.shows("#worker", "check its link and its disk")
+
+
 def test_a_worker_that_only_published_has_its_state_shown_as_kept(page, server):
     server.order("crash 53")
     page.shows("#silent", "worker-53 host-53, state kept on 2 machines crashed")

@@ -19,6 +19,23 @@ def test_a_keeper_is_named_until_it_lets_go(fleet, w0, w1):
         eventually(lambda: w1.stats() and not w0.freshest(w0.id).keepers)
 
 
+def test_a_save_and_a_fetch_say_which_machine_they_wait_for(fleet_file):
+    obstacles = hearsay.StateObstacle
+    with hearsay.Agent(fleet_file, "m0"):
+        with hearsay.Agent(fleet_file, "m1"):
+            w0 = hearsay.Worker(fleet_file, "w0", timeout=PATIENCE)
+            w0.wait_for_copies(w0.publish(b"saved"), PATIENCE)
+            assert w0.fetch(w0.id, PATIENCE).obstacle == obstacles.NONE
+        with w0:
+            w0.publish(b"unsaved")
+            why = (obstacles.TOO_FEW_WITNESSES, [1])
+            eventually(lambda: w0.health().saving == [(w0.id, *why)])
+            status = w0.status()
+            assert (status.state_obstacle, status.state_awaited) == why
+            state = w0.fetch(w0.id, PATIENCE)
+            assert (state.obstacle, state.awaited) == why
+
+
 def test_a_dead_workers_state_is_fetched(fleet, w0, w1):
     stamp = w0.publish(b"\0precious")
     w0.wait_for_copies(stamp, PATIENCE)
