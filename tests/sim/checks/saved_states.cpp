@@ -63,19 +63,20 @@ void States::notice_fleet(const Computer& computer) {
 }
 
 // With every machine in reach, one bad disk among five or more must not stop saving.
-void States::still_unsaved(const Lifetime& life, Stamp stamp) {
+void States::still_unsaved(const Lifetime& life, Stamp stamp, bool awaits_recovery) {
   constexpr Time kSaveDue = 3 * kSecond;
   const Time due = timeline_.now() - kSaveDue;
-  const Time published_at = versions_[life.worker][stamp].published_at;
-  if (published_at > due || health_.has_left(life) || !health_.in_view(life, *life.computer, due) ||
-      !health_.joined_to_all(*life.computer, due)) {
+  Version& version = versions_[life.worker][stamp];
+  if (awaits_recovery) version.excused_at = timeline_.now();
+  if (std::max(version.published_at, version.excused_at) > due || health_.has_left(life) ||
+      !health_.in_view(life, *life.computer, due) || !health_.joined_to_all(*life.computer, due)) {
     return;
   }
   const auto bad_disks = std::ranges::count_if(
       site_.computers, [&](const Computer& one) { return health_.disk(one).since() > due; });
   if (bad_disks > (site_.computers.size() >= 5 ? 1 : 0)) return;
   violate("unsaved state", "{} published {} at {:.3f}, and it is not saved", life.label(), stamp,
-          seconds(published_at));
+          seconds(version.published_at));
 }
 
 void States::copied(const Lifetime& life, Stamp stamp) {

@@ -18,7 +18,7 @@ class States {
   void published(const Lifetime& life, Stamp stamp, Bytes bytes);
   void copied(const Lifetime& life, Stamp stamp);
   // Its publisher has just found that it is not saved yet.
-  void still_unsaved(const Lifetime& life, Stamp stamp);
+  void still_unsaved(const Lifetime& life, Stamp stamp, bool awaits_recovery);
   // Unknown if there is none.
   [[nodiscard]] Stamp last_version(WorkerId q) {
     return versions_[q].empty() ? Stamp{} : versions_[q].rbegin()->first;
@@ -66,6 +66,7 @@ class States {
     Time published_at = 0;
     std::size_t copies = 0;      // That its publisher was told exist,
     Time saved_at = kEndOfTime;  // and when.
+    Time excused_at = kLongAgo;  // When it last awaited a recovery of the record.
   };
   struct Fetch {
     FetchProcess process;

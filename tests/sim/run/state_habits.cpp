@@ -47,7 +47,7 @@ void StateHabits::work() {
   const bool awaits_recovery =
       endpoint_.state().impasse().obstacle == StateObstacle::too_few_witnesses &&
       judge_.records.may_need_recovery();
-  if (!uncopied_.empty() && !awaits_recovery) judge_.states.still_unsaved(life_, uncopied_[0]);
+  if (!uncopied_.empty()) judge_.states.still_unsaved(life_, uncopied_[0], awaits_recovery);
   if (!random_.one_in(publish_rarity_) || !endpoint_.state().can_publish()) return;
   const auto largest = static_cast<std::int64_t>(life_.geometry.state.max_state_bytes);
   const Bytes bytes =
