@@ -343,6 +343,30 @@ TEST(RecordKeepers, ADiskFromAnotherHistoryIsReportedAndNotFollowed) {
   EXPECT_EQ(fleet[0].keeper->rivals() + fleet[5].keeper->rivals(), 0);
 }
 
+TEST(RecordKeepers, TwoDisksOfAnAbandonedBranchDoNotPassForTheLatest) {
+  Settled fleet(3);
+  const auto back_up = [&] {
+    fleet.timeline.run_for(kSecond);
+    return std::array{fleet[0].disk.record(), fleet[1].disk.record(), fleet[2].disk.record()};
+  };
+  const auto restore = [&](const auto& backups, const Indices& indices) {
+    fleet.switch_off(indices);
+    for (const std::size_t index : indices) fleet[index].disk.restore(backups[index]);
+    fleet.switch_on(indices);
+    fleet.timeline.run_for(2 * kSecond);
+  };
+  const auto early = back_up();
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(fleet.decides(0));
+  const auto abandoned = back_up();
+  restore(early, {0, 1, 2});
+  ASSERT_TRUE(fleet.decides(0));
+  restore(abandoned, {0, 1});
+  EXPECT_FALSE(fleet.confirms_latest(0));
+  EXPECT_TRUE(fleet.has_warned_of("another history"));
+  ASSERT_TRUE(fleet[2].keeper->recover());
+  EXPECT_TRUE(fleet.settle());
+}
+
 TEST(RecordKeepers, ThreeMachinesAllAgreeToAFourth) {
   Settled fleet(3);
   fleet.switch_off({2});

@@ -249,5 +249,25 @@ TEST_F(NamedSets, AChangeWhoseAgentDiesHalfwayStopsNoSave) {
   }
 }
 
+// Two of three machines decide an entry. The parameter varies which of the third's syncs is first.
+class SetsOfThree : public SavedAmong<3>, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(AnyOrder, SetsOfThree, testing::Range(0, 6));
+
+TEST_P(SetsOfThree, AFirstSaveIsFoundOnTheOneDiskThatIsLeft) {
+  const std::array backups{rig.computers[0].disk.record(), rig.computers[1].disk.record()};
+  rig.run_for(GetParam() * 100 * kMillisecond);
+  rig.computers[2].disk.latency = 300 * kMillisecond;
+  const Stamp stamp = publish_and_wait(0, "precious");
+  power_off({0, 1, 2});
+  rig.computers[2].disk.latency = kMillisecond;
+  for (const std::size_t machine : {0, 1}) {
+    rig.computers[machine].disk.restore(backups[machine]);
+    rig.computers[machine].disk.copies.replace({});
+  }
+  for (const std::size_t machine : {0, 1, 2}) boot(machine);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(fetch(0, 0).stamp, stamp) << "a saved version is denied";
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -37,7 +37,7 @@ void Acceptor::on_bid(MachineId leader, Bid bid) {
 // What is not yet synced can only make the reply more cautious.
 void Acceptor::on_query(MachineId asker, const Query& query) {
   const EntryNumber highest = holds_value() ? pledge_.entry : record_.entry;
-  world_.send(asker, Reply{query.nonce, record_.lineage, highest, {file_.life(), file_.disk()}});
+  world_.send(asker, Reply{query.nonce, record_.mark, highest, {file_.life(), file_.disk()}});
 }
 
 void Acceptor::update() {

@@ -196,7 +196,7 @@ void fields(auto& io, Is<Query> auto& query) { io.random(query.nonce); }
 
 void fields(auto& io, Is<Reply> auto& reply) {
   io.random(reply.nonce);
-  io.random(reply.lineage);
+  io.random(reply.mark);
   io.number(reply.highest);
   fields(io, reply.voice);
 }

@@ -14,7 +14,7 @@ AppliedEntry History::advance(const RecordEntry& entry, Bytes bytes) {
       bytes_ -= tail_.front().memory();
       tail_.pop_front();
     }
-    Kept kept{blob_of(bytes), std::vector<std::uint64_t>(entry.proposals.size())};
+    Kept kept{blob_of(bytes), std::vector<std::uint64_t>(entry.proposals.size()), entry.follows};
     std::ranges::transform(entry.proposals, kept.tags.begin(), &Proposal::tag);
     std::ranges::sort(kept.tags);
     bytes_ += kept.memory();
@@ -38,6 +38,12 @@ Entries History::entries_after(EntryNumber entry, std::size_t bytes) const {
     taken += piece.entries.back().bytes.size();
   }
   return piece;
+}
+
+bool History::has_had(std::uint64_t mark) const {
+  return mark == record_.mark || std::any_of(tail_.rbegin(), tail_.rend(), [&](const Kept& kept) {
+           return kept.follows == mark;
+         });
 }
 
 bool History::may_have(std::uint64_t tag, EntryNumber after) const {

@@ -24,6 +24,8 @@ class History {
   }
   // The first of those, until they reach so many bytes.
   [[nodiscard]] Entries entries_after(EntryNumber entry, std::size_t bytes) const;
+  // Whether that is the mark of the record, or of one that it reaches back to.
+  [[nodiscard]] bool has_had(std::uint64_t mark) const;
   // False only if no entry after that one has the proposal.
   [[nodiscard]] bool may_have(std::uint64_t tag, EntryNumber after) const;
 
@@ -31,6 +33,7 @@ class History {
   struct Kept {
     Blob bytes;
     std::vector<std::uint64_t> tags;  // Sorted.
+    std::uint64_t follows = 0;
 
     [[nodiscard]] std::size_t memory() const;
   };

@@ -31,6 +31,7 @@ class Keeper final : public RecordService {
   [[nodiscard]] std::size_t rivals() const { return spreading_.rivals(); }
 
   [[nodiscard]] const FleetRecord& current() const override { return history_.record(); }
+  [[nodiscard]] EntryNumber safe_entry() const override { return file_.safe_entry(); }
   [[nodiscard]] bool has_regressed() const override;
   [[nodiscard]] bool is_catching_up() const override;
   [[nodiscard]] bool is_drafted(const WorkerEntry& worker) const override {
@@ -68,7 +69,7 @@ class Keeper final : public RecordService {
   Docket docket_{world_, history_};
   Proposer proposer_{world_, history_.record(), docket_};
   Petitions petitions_{world_, history_.record()};
-  Questions questions_{world_, history_.record()};
+  Questions questions_{world_, history_};
   Spreading spreading_{world_, history_};
   Seats seats_{world_, history_.record()};
   std::deque<Listener> listeners_;

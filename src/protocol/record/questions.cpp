@@ -11,14 +11,15 @@ void Questions::on_reply(MachineId witness, const Reply& reply) {
   if (!is_asking_ || reply.nonce != nonce_) return;
   // A life's first reply is kept, since a busy record could outrun every later one.
   const auto [kept, is_new] = replies_.try_emplace(witness, reply);
-  if (kept->second.voice.life != reply.voice.life || kept->second.lineage != reply.lineage)
-    kept->second = reply;
+  const bool is_useless =
+      kept->second.highest <= record_.entry && !history_.has_had(kept->second.mark);
+  if (kept->second.voice.life != reply.voice.life || is_useless) kept->second = reply;
 }
 
 bool Questions::has_enough() const {
   Voices voices;
   for (const auto& [witness, reply] : replies_) {
-    if (reply.lineage == record_.lineage && reply.highest <= record_.entry)
+    if (reply.highest <= record_.entry && history_.has_had(reply.mark))
       voices[witness] = reply.voice;
   }
   return are_enough(record_, voices);

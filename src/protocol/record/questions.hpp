@@ -2,9 +2,11 @@
 //
 // If the next entry was decided before a round began, enough witnesses had accepted it that any
 // who are enough include one that says so. That holds for whichever record the agent has when it
-// counts, so replies stay good while it catches up with them.
+// counts, so replies stay good while it catches up with them. A witness of another history says
+// nothing of this one, and so does not count.
 #pragma once
 
+#include "protocol/record/history.hpp"
 #include "protocol/record/quorum.hpp"
 #include "protocol/record/record_service.hpp"
 
@@ -14,7 +16,8 @@ class Questions {
  public:
   using Round = RecordService::Question;
 
-  Questions(Surroundings& world, const FleetRecord& record) : world_(world), record_(record) {}
+  Questions(Surroundings& world, const History& history)
+      : world_(world), history_(history), record_(history.record()) {}
 
   // Returns a round that has yet to begin.
   Round ask(Time deadline);
@@ -27,6 +30,7 @@ class Questions {
   [[nodiscard]] bool has_enough() const;
 
   Surroundings& world_;
+  const History& history_;
   const FleetRecord& record_;
   Round wanted_ = 0;
   Round begun_ = 0;

@@ -136,7 +136,12 @@ std::uint64_t RecordFile::note_pledge() {
   return writes_ + 1;
 }
 
+EntryNumber RecordFile::safe_entry() const {
+  return is_third_disk() ? synced_entry_ : record_.entry;
+}
+
 void RecordFile::update() {
+  is_urgent_ |= is_third_disk() && written_entry_ != record_.entry;
   if (is_writing_ || !(is_behind_ || is_urgent_)) return;
   if ((is_urgent_ && !is_failing_) || world_.now() - written_at_ >= world_.tuning().store_gap)
     write();
@@ -167,6 +172,7 @@ void RecordFile::write() {
   entries_ = {};
   is_behind_ = is_urgent_ = false;
   is_writing_ = true;
+  written_entry_ = record_.entry;
   written_at_ = world_.now();
   if (!unsynced_since_) unsynced_since_ = written_at_;
   world_.store({.file = StoredFile::fleet_record, .appends = !is_whole, .bytes = out.bytes()},
@@ -178,6 +184,7 @@ void RecordFile::on_stored(const Result<>& result) {
   const bool was_failing = std::exchange(is_failing_, !result);
   if (result) {
     synced_ = world_.inventory().live().writes = writes_;
+    synced_entry_ = written_entry_;
     unsynced_since_.reset();
     return;
   }

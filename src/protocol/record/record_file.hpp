@@ -45,10 +45,14 @@ class RecordFile {
   // Returns the number of a write that will have the pledge, and the record before it.
   std::uint64_t note_pledge();
   [[nodiscard]] bool has_synced(std::uint64_t write) const { return synced_ >= write; }
+  // As in `RecordService`.
+  [[nodiscard]] EntryNumber safe_entry() const;
 
   void update();
 
  private:
+  // So small a fleet decides an entry on two disks, and this may not be one of them.
+  [[nodiscard]] bool is_third_disk() const { return record_.machines_in_service <= kSetSize; }
   void write();
   void on_stored(const Result<>& result);
 
@@ -69,6 +73,8 @@ class RecordFile {
   std::optional<Time> unsynced_since_;
   std::uint64_t writes_ = 0;
   std::uint64_t synced_ = 0;
+  EntryNumber written_entry_ = 0;
+  EntryNumber synced_entry_ = 0;
   std::uint64_t checksum_ = 0;  // The last frame's.
   std::size_t tail_room_ = 0;
 };

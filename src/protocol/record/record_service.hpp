@@ -30,6 +30,8 @@ class RecordService {
 
   // All of it is decided, but later entries may be. Its `entry` is 0 until the fleet has a record.
   [[nodiscard]] virtual const FleetRecord& current() const = 0;
+  // The last entry of `current` that a power loss and any two lost disks cannot take away.
+  [[nodiscard]] virtual EntryNumber safe_entry() const = 0;
   // Whether an earlier agent of this run folder had a later entry, which had not reached the disk.
   [[nodiscard]] virtual bool has_regressed() const = 0;
   // Whether it lacks an entry that a neighbour had when they met. With no record, also for a while

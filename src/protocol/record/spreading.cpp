@@ -11,6 +11,16 @@ constexpr Time kRecordAwaitedFor = 10 * kSecond;
 
 constexpr std::uint64_t recoveries_before(EntryNumber entry) { return entry / kLineageSpan; }
 
+// Lives only rise within one history, and a second history begins by admitting new ones.
+bool forgets_a_life(const FleetRecord& record, const FleetRecord& later) {
+  return later.lineage == record.lineage && later.entry > record.entry &&
+         std::ranges::any_of(record.machines, [&](const RecordedMachine& machine) {
+           const RecordedMachine* same = later.machines.find(machine.id);
+           return same != nullptr && same->admitted != 0 && machine.admitted != 0 &&
+                  same->life < machine.life;
+         });
+}
+
 }  // namespace
 
 bool Spreading::is_ahead(const Position& position) const {
@@ -128,7 +138,12 @@ bool Spreading::on(LinkId link, const Part& part) {
   incoming_.bytes.insert(incoming_.bytes.end(), part.bytes.begin(), part.bytes.end());
   if (incoming_.bytes.size() < part.size) return true;
   arrival_.record = decode_record(std::exchange(incoming_, {}).bytes);
-  return arrival_.record.has_value();
+  if (!arrival_.record) return false;
+  if (forgets_a_life(record_, *arrival_.record)) {
+    note_rival(neighbours_[link]);
+    arrival_.record.reset();
+  }
+  return true;
 }
 
 // It stays with a source that answers, so a snapshot comes whole from one.

@@ -62,7 +62,7 @@ struct Query {
 
 struct Reply {
   std::uint64_t nonce = 0;
-  std::uint64_t lineage = 0;
+  std::uint64_t mark = 0;   // Of the witness's record.
   EntryNumber highest = 0;  // The last entry that the witness has, or has accepted a value for.
   Voice voice;
 };

@@ -43,6 +43,9 @@ class Placement {
   [[nodiscard]] bool is_writer(WorkerId subject) const {
     return has_rightful_writer(subject) && set_of(subject).writer == context_.self;
   }
+  [[nodiscard]] bool is_safely_recorded(const CopySet& set) const {
+    return set.term <= record_.safe_entry();
+  }
   [[nodiscard]] std::size_t wanted() const { return std::min(kSetSize, ring_.size()); }
   // How many sets have only short-lived members.
   [[nodiscard]] std::size_t count_unanchored() const;

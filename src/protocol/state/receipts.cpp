@@ -30,7 +30,7 @@ std::optional<Receipt> Receipts::answer(const Owed& owed) const {
   // Until the scan has ended, the marks may claim more than the disk has.
   if (!store_.is_open() && !store_.is_failing()) return std::nullopt;
   // So that whichever member survives can tell others where to look.
-  if (record_.current().entry < term) return std::nullopt;
+  if (record_.safe_entry() < term) return std::nullopt;
   if (!store_.is_open() || !store_.knows_owner(subject, term) ||
       !store_.marks().vouch(subject, term)) {
     receipt.compliance = store_.is_open() ? Compliance::outdated : Compliance::unable;

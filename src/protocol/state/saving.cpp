@@ -36,7 +36,7 @@ Stamp Saving::send_what_is_due(Store::Key key, Term& term) {
   for (std::size_t place = 0; place < term.set.size; ++place) {
     const MachineId member = term.set.places[place];
     Transfer& transfer = term.transfers[key.second][place];
-    if (member == context_.self && store_.is_open() &&
+    if (member == context_.self && store_.is_open() && placement_.is_safely_recorded(term.set) &&
         store_.marks().vouch(key.first, term.set.term)) {
       transfer.held = version.synced();
     }

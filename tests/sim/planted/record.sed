@@ -14,10 +14,15 @@ s/return holds_value\(\)/& \&\& !PLANTED("value_left_waiting")/
 # in protocol/record/proposer.cpp
 s/vote\.accepted > round_->accepted/& \&\& !PLANTED("earlier_value_ignored")/
 
+# in protocol/record/spreading.cpp
+s/if \(forgets_a_life\(record_, \*arrival_\.record\)/& \&\& !PLANTED("any_snapshot_will_do")/
+
 # in protocol/record/questions.cpp
+s/history_\.has_had\(reply\.mark\)/(& || PLANTED("any_history_confirms"))/
 s/reply\.nonce != nonce_/(& \&\& !PLANTED("any_reply_will_do"))/
 
 # in protocol/record/record_file.cpp
+s/return is_third_disk\(\)/& \&\& !PLANTED("set_on_two_disks")/
 s/if \(inventory\.disk != 0/& \&\& !PLANTED("life_outlasts_disk")/
 
 # in protocol/record/docket.cpp
