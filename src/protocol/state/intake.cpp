@@ -3,20 +3,25 @@
 namespace hearsay {
 
 void Intake::pull(WorkerId subject, const Sighting& goal) {
+  const EntryNumber term = placement_.set_of(subject).term;
   const std::uint64_t number = questions_.begin(
       {.subject = subject, .incarnation = goal.stamp.incarnation},
-      [=, this](MachineId, const StateAnswer* answer) { on_pulled(subject, goal, answer); });
+      [=, this](MachineId, const StateAnswer* answer) { on_pulled(subject, term, goal, answer); });
   pulls_[{{subject, goal.stamp.incarnation}, goal.machine}] = number;
   questions_.ask(number, goal.machine, context_.plan.geometry.state.max_state_bytes);
 }
 
-void Intake::on_pulled(WorkerId subject, const Sighting& goal, const StateAnswer* answer) {
+void Intake::on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
+                       const StateAnswer* answer) {
   const Source source{{subject, goal.stamp.incarnation}, goal.machine};
   questions_.end(pulls_.extract(source).mapped());
   if (answer == nullptr || answer->stamp < goal.stamp ||
       store_.put(subject, answer->stamp, answer->is_event, answer->bytes, Store::Source::peer) !=
           Store::Verdict::kept) {
     failed_at_[source] = context_.now;
+  } else if (store_.marks().is_promised_beyond(subject, term) ||
+             placement_.set_of(subject).term != term) {
+    late_pulls_[subject] = term;
   }
   on_progress_();
 }
@@ -84,11 +89,18 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
     has_all = has_all && result;
   }
   if (!has_all) return std::nullopt;
+  if (is_binding && has_surplus(subject)) late_pulls_.erase(subject);
   if (is_binding) store_.marks().promise(subject, question.term);
   return Compliance::done;
 }
 
+bool Intake::has_surplus(WorkerId subject) const {
+  const auto found = late_pulls_.find(subject);
+  return found != late_pulls_.end() && found->second != placement_.set_of(subject).term;
+}
+
 void Intake::tick() {
+  std::erase_if(late_pulls_, [&](const auto& one) { return store_.find(one.first, 0) == nullptr; });
   std::erase_if(failed_at_, [&](const auto& one) { return context_.now - one.second > kSecond; });
 }
 

@@ -23,6 +23,8 @@ class Intake {
   // until that is over. The caller keeps `confirmation` meanwhile, which starts as 0.
   std::optional<Compliance> pursue(const StateQuestion& question, Time came_at,
                                    RecordService::Question& confirmation);
+  // Whether a change that lost its race may have left a version here which the set's others lack.
+  [[nodiscard]] bool has_surplus(WorkerId subject) const;
   void tick();
 
  private:
@@ -31,7 +33,8 @@ class Intake {
 
   std::optional<Compliance> pursue(WorkerId subject, const Sighting& goal, Time came_at);
   void pull(WorkerId subject, const Sighting& goal);
-  void on_pulled(WorkerId subject, const Sighting& goal, const StateAnswer* answer);
+  void on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
+                 const StateAnswer* answer);
   void drop_unsaved_and_missing(const StateQuestion& question);
 
   using Source = std::pair<Store::Key, MachineId>;
@@ -44,6 +47,8 @@ class Intake {
   std::function<void()> on_progress_;
   std::map<Source, std::uint64_t> pulls_;  // The numbers of their questions.
   std::map<Source, Time> failed_at_;
+  // The term in which a pull began that ended after this machine had promised, or after that term.
+  std::map<WorkerId, EntryNumber> late_pulls_;
 };
 
 }  // namespace hearsay

@@ -11,7 +11,7 @@ bool is_among(std::span<const MachineId> machines, MachineId machine) {
 
 SetUpkeep::SetUpkeep(Context& context, RecordService& record, Residents& residents,
                      const Store& store, Placement& placement, StateQuestions& questions,
-                     Saving& saving)
+                     Saving& saving, const Intake& intake)
     : context_(context),
       tuning_(context.tuning.state),
       record_(record),
@@ -19,6 +19,7 @@ SetUpkeep::SetUpkeep(Context& context, RecordService& record, Residents& residen
       store_(store),
       placement_(placement),
       saving_(saving),
+      intake_(intake),
       changes_(context, record, placement, questions, std::bind_front(&SetUpkeep::on_end, this)) {}
 
 void SetUpkeep::follow_record(const RecordNews& news) {
@@ -92,6 +93,10 @@ bool SetUpkeep::has_lost_some(const RecordedWorker& worker) const {
          (store_.marks().of(worker.id).is_whole == 0 || store_.misses_any(worker.id));
 }
 
+bool SetUpkeep::has_surplus(const RecordedWorker& worker) const {
+  return intake_.has_surplus(worker.id) && is_among(worker.set.members(), context_.self);
+}
+
 // Whether it takes a new term to save again, even with the same members.
 bool SetUpkeep::is_term_spent(const RecordedWorker& worker) const {
   const CopySet& set = worker.set;
@@ -111,7 +116,7 @@ SetUpkeep::Need SetUpkeep::need_of(const RecordedWorker& worker,
   if (worker.set.term == 0) return Need::none;
   if (worker.set.size != placement_.wanted()) return Need::repair;
   // A copy that cannot be read stops no save.
-  Need need = has_lost_some(worker) ? Need::improvement : Need::none;
+  Need need = has_lost_some(worker) || has_surplus(worker) ? Need::improvement : Need::none;
   for (const MachineId member : worker.set.members()) {
     if (is_among(best.span(), member)) continue;
     if (!is_usable(worker, member, false)) return Need::repair;
@@ -122,7 +127,7 @@ SetUpkeep::Need SetUpkeep::need_of(const RecordedWorker& worker,
 
 bool SetUpkeep::is_turn(const RecordedWorker& worker, const Care& care) const {
   const Time waited = context_.now - care.need_since;
-  if (has_lost_some(worker)) return true;
+  if (has_lost_some(worker) || has_surplus(worker)) return true;
   if (care.need == Need::improvement)
     return leads(worker) && waited >= care.hold_down && !store_.is_closing();
   return leads(worker) || waited >= 2 * care.hold_down || store_.is_closing();

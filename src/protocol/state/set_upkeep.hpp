@@ -6,6 +6,7 @@
 // what only it can know, and on anything else once the leader has had its time.
 #pragma once
 
+#include "protocol/state/intake.hpp"
 #include "protocol/state/saving.hpp"
 #include "protocol/state/set_changes.hpp"
 
@@ -14,7 +15,7 @@ namespace hearsay {
 class SetUpkeep {
  public:
   SetUpkeep(Context& context, RecordService& record, Residents& residents, const Store& store,
-            Placement& placement, StateQuestions& questions, Saving& saving);
+            Placement& placement, StateQuestions& questions, Saving& saving, const Intake& intake);
 
   void follow_record(const RecordNews& news);
   // Has the worker's set looked at in this turn or the next.
@@ -52,6 +53,7 @@ class SetUpkeep {
                                bool even_if_slow) const;
   [[nodiscard]] Placement::Machines choose(const RecordedWorker& worker) const;
   [[nodiscard]] bool has_lost_some(const RecordedWorker& worker) const;
+  [[nodiscard]] bool has_surplus(const RecordedWorker& worker) const;
   [[nodiscard]] bool is_term_spent(const RecordedWorker& worker) const;
   [[nodiscard]] Need need_of(const RecordedWorker& worker, const Placement::Machines& best) const;
   [[nodiscard]] bool is_turn(const RecordedWorker& worker, const Care& care) const;
@@ -71,6 +73,7 @@ class SetUpkeep {
   const Store& store_;
   Placement& placement_;
   Saving& saving_;
+  const Intake& intake_;
   SetChanges changes_;
   std::map<WorkerId, Care> cares_;
   std::set<WorkerId> scattered_;  // Those of the whole fleet, if this machine may keep strays.

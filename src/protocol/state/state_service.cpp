@@ -20,7 +20,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       publications_(context, residents, store_, saving_, claims_),
       intake_(context, record, placement_, store_, questions_, [this] { answers_.wake_askers(); }),
       answers_(context, sessions, record, store_, publications_, intake_),
-      upkeep_(context, record, residents, store_, placement_, questions_, saving_),
+      upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
       dropping_(context, record, placement_, store_) {
   record.listen([this](const RecordNews& news) { follow_record(news); });
 }
