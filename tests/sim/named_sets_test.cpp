@@ -130,7 +130,9 @@ TEST_F(NamedSets, MembersThatMissTheirReplacementVouchNoMore) {
   rig.workers[q] = std::make_unique<WorkerProcess>(rig.computers[home], q);
   ASSERT_TRUE(rig.run_until([&] { return rig.workers[q]->try_open(); }, 5 * kSecond));
   publish_and_wait(q, "on the new set");
+  rig.run_for(5 * kSecond);  // For the old members to find routes to each other.
   ASSERT_TRUE(std::ranges::all_of(set_of(q, q).members(), is_old));
+  ASSERT_TRUE(std::ranges::none_of(old, has_taken));
   EXPECT_TRUE(fetch(q, q).out_of_reach) << "a saved version is denied";
 }
 
