@@ -68,8 +68,7 @@ Health ViewReader::health(Time now) const {
       answer.crash_loops.push_back(
           {worker, crashes.streak, age_of(crashes.first_at, now), age_of(crashes.last_at, now)});
     }
-    if (!report.stands(view_.vitals(q).running.load(), view_.vitals(q).machine_heard_at.load()))
-      continue;
+    if (!report.stands(view_.vitals(q).running.load(), view_.reported_at(q))) continue;
     // A report from a machine that has since fallen silent says nothing of now.
     if (const SlownessRecord& slow = report.slowness;
         slow.percent != 0 && now - report.reported_at < 10 * kHealthReportEvery) {

@@ -58,7 +58,7 @@ bool Inquiry::was_just_lost(const Holding& lost) const {
   if (lost.worker >= columns_) return false;
   const LifeRecord life = view_.column(lost.worker).life.load();
   const bool has_ended = life.incarnation != lost.incarnation || life.phase != Phase::running;
-  const Time alive_at = view_.vitals(lost.worker).alive_at.load() + view_.transit(life.machine);
+  const Time alive_at = view_.alive_at(lost.worker) + view_.transit(life.machine);
   const Time lost_at = has_ended ? life.last_end_at : alive_at + threshold_;
   return as_of_ - lost_at < kRefillTime;
 }
@@ -108,7 +108,7 @@ bool Inquiry::awaits_last_claims(WorkerId subject, Incarnation incarnation) cons
   const LifeRecord life = view_.column(subject).life.load();
   const bool is_earlier = incarnation != 0 && incarnation < life.incarnation;
   if (life.incarnation == 0 || (!is_earlier && is_running(subject, life.incarnation))) return false;
-  const Time ended_at = is_earlier ? life.last_end_at : view_.vitals(subject).alive_at.load();
+  const Time ended_at = is_earlier ? life.last_end_at : view_.alive_at(subject);
   return claims_as_of_ < ended_at + kOfferTime;
 }
 

@@ -79,7 +79,7 @@ class Inquiry {
     if (incarnation == 0 || p >= columns_) return false;
     const Vitals& vitals = view_.vitals(p);
     if (vitals.running.load() != incarnation) return false;
-    const Time silence = as_of_ - vitals.alive_at.load();
+    const Time silence = as_of_ - view_.alive_at(p);
     return silence < threshold_ || silence - view_.transit(vitals.machine.load()) < threshold_;
   }
   void expect_lives(std::span<const Holding> holdings) const;

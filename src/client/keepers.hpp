@@ -21,7 +21,7 @@ inline void date_by_feed(Duration age, Holder& holder) {
 inline Duration keeper_feed_age(const View& view, WorkerId keeper, Time now) {
   const Vitals& vitals = view.vitals(keeper);
   return std::max(feed_age(view, vitals.machine.load(), &FeedTimes::keepers, now),
-                  age_of(vitals.machine_heard_at.load(), now));
+                  age_of(view.reported_at(keeper), now));
 }
 
 // Sends may share a stamp. A count of 0 is not known, and so is not earlier.

@@ -124,7 +124,7 @@ Coverage ViewReader::coverage(Time now) const {
   const Time life_threshold = of_life ? threshold.count() : view_.header->silence_threshold.load();
   for (std::size_t index = 0, count = view_.column_count(); index < count; ++index) {
     const auto q = static_cast<WorkerId>(index);
-    const Time last = of_life ? view_.vitals(q).alive_at.load() : view_.heard(q).after.load();
+    const Time last = of_life ? view_.alive_at(q) : view_.heard_after(q);
     const bool may_have_ended = of_life && view_.vitals(q).running.load() == 0;
     if (age_of(last, now) < threshold && !may_have_ended) {
       if (of_life && last <= unsure_before && age_of(view_.earliest(last), now) >= threshold)

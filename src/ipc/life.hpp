@@ -8,7 +8,7 @@
 
 namespace hearsay {
 
-// A machine counts as heard for this long after its last bulletin was written, and its transit.
+// A machine counts as heard for this long after its last beat, and its transit.
 inline constexpr Time kHeardWithin = kSecond;
 
 // Clocks need not agree, so a time from another machine looks older by the round trip of its way
@@ -26,6 +26,17 @@ inline constexpr Time kSureStall = 600 * kMillisecond;
 // `lost` is never reported: it was last reported running, and a later boot of its machine does not
 // know it. It may have closed just before the power went, or still run on a copy of the machine.
 enum class Phase : std::uint8_t { never_started, running, closed, crashed, lost };
+
+// What each later beat of its machine says of a worker, so that no new report is needed. As bits.
+struct Steady {
+  static constexpr std::uint8_t kVouched = 1;     // All else in the report still holds.
+  static constexpr std::uint8_t kLively = 2;      // It has shown life within `kLifeLag`.
+  static constexpr std::uint8_t kHeard = 4;       // Its state has been heard within `kHeardLag`,
+  static constexpr std::uint8_t kMayBeHeard = 8;  // or may have been.
+
+  static constexpr Time kLifeLag = 150 * kMillisecond;
+  static constexpr Time kHeardLag = 300 * kMillisecond;
+};
 
 struct Life {
   Incarnation incarnation = 0;
@@ -45,7 +56,17 @@ struct Life {
   MachineId machine = 0;
   Phase phase = Phase::never_started;
   bool awaits_successor = false;  // Its queue takes messages meanwhile.
+  std::uint8_t steady = 0;
 
+  // Makes it a report as of that beat of its machine.
+  void advance_to(Time beat) {
+    if ((steady & Steady::kVouched) == 0 || beat <= machine_heard_at) return;
+    machine_heard_at = beat;
+    if ((steady & Steady::kLively) != 0) alive_at = std::max(alive_at, beat - Steady::kLifeLag);
+    if ((steady & Steady::kHeard) != 0)
+      heard_after = std::max(heard_after, beat - Steady::kHeardLag);
+    if ((steady & Steady::kMayBeHeard) != 0) heard_before = std::max(heard_before, beat);
+  }
   // Orders the reports on one worker.
   [[nodiscard]] std::pair<Incarnation, bool> progress() const {
     return {std::max(incarnation, binding), phase == Phase::closed || phase == Phase::crashed};

@@ -56,18 +56,22 @@ struct RowEntry {
   Time as_of = kLongAgo;  // The row has all that the worker knew then.
 };
 
-// The part of a worker's entry that every bulletin changes and most queries read.
+// The part of a worker's entry that most queries read. Its times are as of its machine's last roll,
+// so read them through `View`, which adds what the beats since then have said.
 struct Vitals {
+  static constexpr Time kQuietUnit = 5 * kMillisecond;
+
   std::atomic<Incarnation> running;  // 0 unless that is its phase.
   std::atomic<Time> alive_at;
   std::atomic<Time> machine_heard_at;
   std::atomic<std::uint32_t> unread;
   std::atomic<MachineId> machine;
-  std::atomic<std::uint16_t> quiet_ms;
+  std::atomic<std::uint8_t> quiet;
+  std::atomic<std::uint8_t> steady;
 };
 static_assert(sizeof(Vitals) == 32);
 
-// The rest of what every bulletin changes, which only questions about state read.
+// The rest of those times, which only questions about state read.
 struct HeardBounds {
   std::atomic<Time> after;
   std::atomic<Time> before;
@@ -264,7 +268,7 @@ struct RecordInventory {
 
 struct ViewHeader {
   static constexpr std::size_t kBytesForEachMachine =
-      sizeof(MachineStatus) + sizeof(FeedTimes) + sizeof(Time) + 1;
+      sizeof(Time) + sizeof(MachineStatus) + sizeof(FeedTimes) + sizeof(Time) + 1;
 
   std::atomic<std::uint64_t> magic;  // Stored last, when the rest is ready.
   std::uint64_t fleet_id;
@@ -323,6 +327,8 @@ struct ViewHeader {
   // there is none.
   std::atomic<Time> unheard_claims_as_of;
   std::array<FeedTimes, kMaxMachines> feeds;
+  // By machine: its workers' entries still held then. Stored after the entries of a new roll.
+  std::array<std::atomic<Time>, kMaxMachines> beats;
   // How old even the promptest bulletin would look by the way that each machine's latest came, in
   // `kTransitUnit`.
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
@@ -457,24 +463,51 @@ class View {
   [[nodiscard]] Time transit(MachineId machine) const {
     return header->least_transits[machine % kMaxMachines].load() * kTransitUnit;
   }
+  // The last beat of the worker's machine, if that says `what` of it, and otherwise `kLongAgo`.
+  [[nodiscard]] Time beat_of(const Vitals& one, std::uint8_t what) const {
+    const MachineId machine = one.machine.load();
+    // First, since a beat that follows a stall must not meet the flags from before it.
+    const Time beat = header->beats[machine % kMaxMachines].load();
+    return (one.steady.load() & what) != 0 && one.machine.load() == machine ? beat : kLongAgo;
+  }
+  // These three are as in `life`, and cheaper.
+  [[nodiscard]] Time alive_at(std::size_t worker) const {
+    const Vitals& one = vitals(worker);
+    const Time by_beat = beat_of(one, Steady::kLively) - Steady::kLifeLag;
+    return std::max(by_beat, one.alive_at.load());
+  }
+  [[nodiscard]] Time heard_after(std::size_t worker) const {
+    const Time by_beat = beat_of(vitals(worker), Steady::kHeard) - Steady::kHeardLag;
+    return std::max(by_beat, heard(worker).after.load());
+  }
+  [[nodiscard]] Time reported_at(std::size_t worker) const {
+    const Vitals& one = vitals(worker);
+    const Time by_beat = beat_of(one, Steady::kVouched);
+    return std::max(by_beat, one.machine_heard_at.load());
+  }
   // The agent stores the vitals first, so they are at least as new as the rest.
   [[nodiscard]] Life life(std::size_t worker) const {
     const LifeRecord record = column(worker).life.load();
+    const Time beat = beat_of(vitals(worker), Steady::kVouched);
+    const std::uint8_t steady = vitals(worker).steady.load();
     const Time heard_at = vitals(worker).machine_heard_at.load();
-    return {.incarnation = record.incarnation,
-            .binding = record.binding,
-            .alive_at = vitals(worker).alive_at.load(),
-            .machine_heard_at = heard_at,
-            .transit = transit(record.machine),
-            .quiet_for = vitals(worker).quiet_ms.load() * kMillisecond,
-            .heard_after = heard(worker).after.load(),
-            .heard_before = heard(worker).before.load(),
-            .machine_epoch = record.machine_epoch,
-            .unread = vitals(worker).unread.load(),
-            .restarts = record.restarts,
-            .machine = record.machine,
-            .phase = record.phase,
-            .awaits_successor = record.awaits_successor};
+    Life result{.incarnation = record.incarnation,
+                .binding = record.binding,
+                .alive_at = vitals(worker).alive_at.load(),
+                .machine_heard_at = heard_at,
+                .transit = transit(record.machine),
+                .quiet_for = vitals(worker).quiet.load() * Vitals::kQuietUnit,
+                .heard_after = heard(worker).after.load(),
+                .heard_before = heard(worker).before.load(),
+                .machine_epoch = record.machine_epoch,
+                .unread = vitals(worker).unread.load(),
+                .restarts = record.restarts,
+                .machine = record.machine,
+                .phase = record.phase,
+                .awaits_successor = record.awaits_successor,
+                .steady = steady};
+    result.advance_to(beat);
+    return result;
   }
 
   // Null unless the worker has a mailbox on this machine.

@@ -72,7 +72,7 @@ std::string describe_view() {
             AT(hidden_time), AT(unsure_time), AT(unsure_before), AT(arena_round),
             AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents), AT(permits),
             AT(changes), AT(status), AT(machines_behind), AT(lacks_previews), AT(feeds_cut_short),
-            AT(claims_as_of), AT(doubts_until), AT(unheard_claims_as_of), AT(feeds),
+            AT(claims_as_of), AT(doubts_until), AT(unheard_claims_as_of), AT(feeds), AT(beats),
             AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts), AT(record));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then));
@@ -99,7 +99,7 @@ std::string describe_view() {
   STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),
             AT(keepers), AT(set_marks));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
-            AT(quiet_ms));
+            AT(quiet), AT(steady));
   STRUCTURE(HeardBounds, AT(after), AT(before));
   STRUCTURE(Lead, AT(best), AT(learnt_at), AT(winners));
   STRUCTURE(Column, AT(standings), AT(life), AT(lasting));

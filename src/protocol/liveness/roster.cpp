@@ -118,8 +118,8 @@ void Roster::publish_signs(WorkerId worker, const Life& life) const {
   HeardBounds& heard = context_.view.heard(worker);
   // A reader that sees the time of a report must see all that the report said.
   vitals.alive_at.store(life.alive_at, std::memory_order_release);
-  vitals.quiet_ms.store(static_cast<std::uint16_t>(life.quiet_for / kMillisecond),
-                        std::memory_order_release);
+  vitals.quiet.store(static_cast<std::uint8_t>(life.quiet_for / Vitals::kQuietUnit),
+                     std::memory_order_release);
   heard.after.store(life.heard_after, std::memory_order_release);
   heard.before.store(life.heard_before, std::memory_order_release);
   vitals.machine_heard_at.store(life.machine_heard_at, std::memory_order_release);

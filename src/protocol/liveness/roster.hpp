@@ -51,9 +51,7 @@ class Roster {
   void note_gap(Time from, Time catch_up);
 
   [[nodiscard]] const LifeRecord& life(std::size_t worker) const { return lives_[worker]; }
-  [[nodiscard]] Time alive_at(std::size_t worker) const {
-    return context_.view.vitals(worker).alive_at.load(std::memory_order_relaxed);
-  }
+  [[nodiscard]] Time alive_at(std::size_t worker) const { return context_.view.alive_at(worker); }
   // Of the machine's latest bulletin. See `kTransitUnit`.
   [[nodiscard]] Time transit(MachineId machine) const { return context_.view.transit(machine); }
   // Whether it may be named as a holder.
