@@ -166,7 +166,11 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
       ->check(between(1, 65'535))
       ->capture_default_str();
   app.add_option("--churn", args.plan.churn,
-                 "Percent of the workers that start again each second, after a kill or a close");
+                 "Percent of the workers that start again each second, after a kill or a close; a "
+                 "fifth of them elsewhere or under a new name");
+  app.add_option(
+      "--replace", args.plan.replace,
+      "Percent of the machines that new ones replace within the run, half of them without warning");
   app.add_option("--upgrade-batch", args.plan.upgrade_batch,
                  "Restart every agent once, so many at a time");
   app.add_option("--failing", args.failing,

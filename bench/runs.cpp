@@ -54,9 +54,11 @@ std::unique_ptr<System> make_peer(const Plan& plan, const std::vector<Address>& 
                                   const RunOptions& options) {
   if (!options.peer) return nullptr;
   if (plan.queries || plan.publish != 0 || !plan.outages.empty() || plan.churn != 0 ||
-      plan.upgrade_batch != 0 || plan.test == Workload::backlog || plan.threads > 1) {
+      plan.replace != 0 || plan.upgrade_batch != 0 || plan.test == Workload::backlog ||
+      plan.threads > 1) {
     throw BadUsage(
-        "--queries, --publish, --outage, --churn, --upgrade-batch, --threads and --test backlog "
+        "--queries, --publish, --outage, --churn, --replace, --upgrade-batch, --threads and --test "
+        "backlog "
         "are for Hearsay alone");
   }
   return options.peer(plan, hosts);

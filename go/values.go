@@ -6,7 +6,7 @@ import "C"
 import "time"
 
 // A WorkerID names a worker. [Queries.Find] gives it.
-type WorkerID uint16
+type WorkerID uint32
 
 // A MachineID names a machine.
 type MachineID uint16

@@ -1,6 +1,7 @@
 package hearsay
 
 // #include <hearsay/hearsay.h>
+// #include <stdlib.h>
 import "C"
 
 import (
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 )
 
 // A ConfirmMode says how many messages may be unsettled, and which of them one Confirm covers.
@@ -87,12 +89,11 @@ func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error
 	var text texts
 	defer text.free()
 	fleet, name := text.add(o.Fleet), text.add(o.Name)
-	var about []*C.char
-	if !o.NewsAboutAll {
-		for _, other := range o.NewsAbout {
-			about = append(about, text.add(other))
-		}
-		about = append(about, nil) // To C, a null list means all.
+	// The options point to the list, so it must be in C's memory.
+	about := (**C.char)(C.malloc(C.size_t(len(o.NewsAbout)+1) * C.size_t(unsafe.Sizeof(fleet))))
+	defer C.free(unsafe.Pointer(about))
+	for i, other := range o.NewsAbout {
+		unsafe.Slice(about, len(o.NewsAbout))[i] = text.add(other)
 	}
 	if text.err != nil {
 		return nil, text.err
@@ -101,10 +102,21 @@ func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error
 	if o.TakeOver {
 		flags |= C.HEARSAY_TAKE_OVER
 	}
+	if o.NewsAboutAll {
+		flags |= C.HEARSAY_NEWS_ABOUT_ALL
+	}
+	options := C.hearsay_worker_options{
+		size:             C.sizeof_hearsay_worker_options,
+		fleet:            fleet,
+		name:             name,
+		confirm:          C.hearsay_confirm(o.Confirm),
+		flags:            flags,
+		news_about:       about,
+		news_about_count: C.size_t(len(o.NewsAbout)),
+	}
 	err = openPatiently(ctx, func() error {
 		return check(noCode, func() C.hearsay_code {
-			return C.hearsay_worker_open_with_flags(fleet, name, C.hearsay_confirm(o.Confirm), 0,
-				lend[*C.char](about), C.size_t(len(o.NewsAbout)), flags, &worker)
+			return C.hearsay_worker_open_with(&options, &worker)
 		})
 	})
 	return worker, err

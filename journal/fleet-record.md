@@ -45,13 +45,3 @@ From `record_costs`, on simulated machines with no CPU to spare and syncs of up 
 None of the idle bytes are the record's, which sends and stores nothing while it stands still. The simulator could not allocate 8,000 open workers on 1,000 machines.
 
 A worker takes about 110 bytes in memory and 20 in a snapshot. At 32,768 ids an agent's whole heap is 500 bytes for each, of the 512 that the plan has, and 658 while it founds the fleet. With names of 63 letters those are 644 and 1,022, so the plan now counts long names. Counting a second record for every fleet raised the least bounds by 1%, and so refused files that 0.3 took. A copy of the first bid for each witness had made the last figure 1,225.
-
-## Reusing ids
-
-Not built yet. Raising `moves` at each reuse would rank the stamps, but ends at 1,023. `tests/model/reuse.cpp` holds with these rules instead, and fails without any one of them:
-
-1. One entry frees the id, and a later one gives it out, with a first era above the floors that its voters told of.
-2. A vote for an era tells the witness's entry, and the era is used only once the machine has that entry. A machine that was cut off then cannot start the old owner above the new one.
-3. The new owner starts only in that era or a later one.
-4. No earlier stamp counts as its own.
-5. An agent reads a peer's rows only once it has that peer's entry. Nothing does this today.

@@ -11,7 +11,7 @@ The figure is the wait between healthy workers, so that word needed a meaning un
 
 Routine kills are not judged for their last readers. That takes about a thousand notes for each kill, and the target has 720 of them in a run.
 
-Joining under a new name, moving, and replacing machines are not in the benchmark yet, since a fleet cannot yet do them by itself.
+Workers that move, newcomers, and those of a replaced machine count apart too. Senders draw a newcomer from the start, so that the traffic needs no news of it, and those early sends are refused.
 
 ## First figures
 

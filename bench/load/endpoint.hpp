@@ -33,6 +33,7 @@ class Endpoint {
   virtual bool has_copies(Stamp /*version*/) { return true; }
   virtual std::vector<Outcome> outcomes() { return {}; }
   virtual std::uint64_t unread() { return 0; }
+  virtual void retire_at_close() {}
   virtual void close() {}
 };
 

@@ -30,7 +30,7 @@ struct Header {
   Evidence evidence : 2 = Evidence::none;
   std::uint8_t thread : 6 = 0;  // From 1, if several threads share the channel.
   std::uint32_t number = 0;     // The low bits of its number on the channel, or among its thread's.
-  WorkerId sender = 0;
+  WorkerId sender : 16 = 0;
   std::uint16_t stamp_count = 0;
 };
 

@@ -89,6 +89,15 @@ void place_workers(Plan& plan, std::uint32_t workers, std::uint32_t machines) {
   }
 }
 
+void add_newcomers(Plan& plan) {
+  plan.newcomers = 0;
+  const auto count =
+      std::clamp<std::int64_t>(plan.restarts() / kRestartsInRound, 0, std::ssize(plan.machine_of));
+  plan.newcomers = static_cast<std::uint32_t>(count);
+  // The roster says where each starts.
+  plan.machine_of.resize(plan.workers() + plan.newcomers);
+}
+
 void validate(const Plan& plan) {
   require(plan.workers() >= 2, "a run needs at least 2 workers");
   require(plan.seconds > 0 && plan.windows > 0, "--seconds and --windows must be at least 1");
@@ -108,10 +117,12 @@ void validate(const Plan& plan) {
   require(plan.quiet_rate == 0 || plan.quiet_share > 0, "--quiet-rate needs --quiet-share");
   require(plan.quiet_rate * plan.quiet_share <= plan.rate * (1 - plan.quiet_share),
           "--quiet-rate: the quiet workers cannot get more than the busy ones send");
-  require(plan.test == Workload::load || (plan.churn == 0 && plan.upgrade_batch == 0),
-          "--churn and --upgrade-batch go only with --test load");
+  require(plan.test == Workload::load ||
+              (plan.churn == 0 && plan.upgrade_batch == 0 && plan.replace == 0),
+          "--churn, --replace and --upgrade-batch go only with --test load");
   require(plan.churn >= 0 && plan.churn * plan.windows * plan.seconds <= 50,
           "--churn may restart from none to half of the workers within the run");
+  require(plan.replace >= 0 && plan.replace <= 30, "--replace takes 0 to 30 percent");
   validate_outages(plan);
   validate_shapes(plan);
   validate_stream(plan);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <hearsay/types.hpp>
 #include <optional>
 #include <vector>
@@ -47,12 +48,14 @@ inline constexpr std::uint32_t kSecondsInTenths = 600;
 // What each message of a chain of calls says of it.
 struct Chain {
   RunTime began{};
-  WorkerId origin = 0;
+  WorkerId origin : 16 = 0;
   std::uint16_t kind = 0;       // Its place in `Plan::chains`.
   std::uint32_t hops_left = 0;  // After this message.
 };
 // With fewer workers, a chain could not avoid both its origin and its last caller.
 inline constexpr std::size_t kLeastInChain = 3;
+// Of so many restarts, one is on another machine and one under a new name.
+inline constexpr std::int64_t kRestartsInRound = 10;
 inline constexpr std::uint32_t kMostThreads = 63;
 
 struct Plan {
@@ -96,6 +99,8 @@ struct Plan {
 
   double churn = 0;                 // Percent of the workers that start again each second.
   std::uint32_t upgrade_batch = 0;  // Every agent restarts once, so many at a time.
+  double replace = 0;               // Percent of the machines that are replaced within the run.
+  std::uint32_t newcomers = 0;      // The last so many workers join during the run.
 
   bool queries = false;
   bool alternate_queries = false;  // Only in every second window, and with no workers failed.
@@ -116,6 +121,11 @@ struct Plan {
   [[nodiscard]] bool fails(MachineId machine) const {
     return std::ranges::binary_search(failing, machine);
   }
+  [[nodiscard]] std::size_t founders() const { return workers() - newcomers; }
+  // How many workers `churn` ends.
+  [[nodiscard]] std::int64_t restarts() const {
+    return std::llround(churn / 100 * static_cast<double>(founders() * windows * seconds));
+  }
   [[nodiscard]] bool asks_in(std::uint32_t window) const {
     return !(alternate_queries || alternate_publish) || window % 2 == 1;
   }
@@ -131,6 +141,9 @@ std::vector<MachineId> all_machines(const Plan& plan);
 
 // Deals the workers out to the machines in turn, as a new fleet does.
 void place_workers(Plan& plan, std::uint32_t workers, std::uint32_t machines);
+
+// Adds the workers that will join under new names.
+void add_newcomers(Plan& plan);
 
 // Throws `BadUsage`, naming the option at fault.
 void validate(const Plan& plan);

@@ -108,8 +108,9 @@ void cast_for_queries(const Plan& plan, std::vector<WorkerId> candidates, Roster
 // Evenly over the windows, and of the workers that have no other part.
 void cast_for_churn(const Plan& plan, std::vector<WorkerId> candidates, Roster& roster) {
   const std::uint32_t seconds = plan.windows * plan.seconds;
-  const std::int64_t count =
-      std::llround(plan.churn / 100 * static_cast<double>(plan.workers() * seconds));
+  const std::int64_t count = plan.restarts();
+  std::vector<MachineId> steady = all_machines(plan);
+  std::erase_if(steady, [&](MachineId one) { return plan.fails(one) || roster.replaces(one); });
   std::erase_if(candidates, [&](WorkerId worker) {
     return roster.faulted[worker] || std::ranges::count(roster.watched, worker) > 0;
   });
@@ -118,18 +119,45 @@ void cast_for_churn(const Plan& plan, std::vector<WorkerId> candidates, Roster& 
   Random(plan.seed, kRosterStream + 1).shuffle(candidates);
   for (std::int64_t index = 0; index < count; ++index) {
     const WorkerId victim = candidates[static_cast<std::size_t>(index)];
-    roster.faults.push_back({index % 2 == 0 ? Fault::Kind::routine_kill : Fault::Kind::close,
-                             victim,
-                             std::chrono::seconds(plan.warmup) +
-                                 Duration(std::chrono::seconds(seconds)) / count * index});
+    const std::int64_t round = index / kRestartsInRound;
+    roster.faults.push_back(
+        {(index + round) % 2 == 0 ? Fault::Kind::routine_kill : Fault::Kind::close, victim,
+         std::chrono::seconds(plan.warmup) +
+             Duration(std::chrono::seconds(seconds)) / count * index});
     roster.faulted[victim] = true;
+    if (index % kRestartsInRound == kRestartsInRound - 1 && round < plan.newcomers)
+      roster.faults.back().newcomer = static_cast<WorkerId>(plan.founders() + round);
+    if (index % kRestartsInRound == kRestartsInRound / 2 - 1 && steady.size() > 1) {
+      const auto next = std::ranges::upper_bound(steady, plan.machine_of[victim]);
+      roster.faults.back().moves_to = next != steady.end() ? *next : steady.front();
+    }
   }
+}
+
+// Evenly over the machines and the windows. The first machine and the askers' stay.
+std::vector<Replacement> choose_replacements(const Plan& plan, MachineId asking_machine) {
+  std::vector<MachineId> candidates = all_machines(plan);
+  std::erase_if(candidates, [&](MachineId one) {
+    return one == 0 || one == asking_machine || plan.fails(one);
+  });
+  const std::int64_t count = std::llround(plan.replace / 100 * plan.machines);
+  if (count > std::ssize(candidates))
+    throw BadUsage("--replace: too few machines have no other part");
+  const Duration span = std::chrono::seconds(plan.windows * plan.seconds);
+  std::vector<Replacement> chosen;
+  for (std::int64_t index = 0; index < count; ++index) {
+    chosen.push_back({candidates[static_cast<std::size_t>(index * std::ssize(candidates) / count)],
+                      std::chrono::seconds(plan.warmup) + span / (count + 1) * index,
+                      index % 2 == 0});
+  }
+  return chosen;
 }
 
 }  // namespace
 
 Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan)) {
   std::vector<WorkerId> active = all_workers(plan);
+  active.resize(plan.founders());
   if (plan.test == Workload::backlog) std::erase(active, sink);
   Random(plan.seed, kRosterStream).shuffle(active);
   quiet.assign(active.end() - std::llround(plan.quiet_share * static_cast<double>(active.size())),
@@ -140,12 +168,20 @@ Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan
   for (const WorkerId worker : active) weight[worker] = 1;
   if (plan.pattern != Pattern::uniform) skew(plan, active, weight);
   for (const WorkerId worker : active) lottery.insert(lottery.end(), weight[worker], worker);
+  for (auto newcomer = static_cast<WorkerId>(plan.founders()); newcomer < plan.workers();
+       ++newcomer) {
+    weight[newcomer] = 1;
+    lottery.push_back(newcomer);
+  }
   if (plan.fan_in > 0) collectors = choose_collectors(plan, active);
 
-  for (const MachineId machine : plan.machine_of) faulted.push_back(plan.fails(machine));
   // The last healthy machine, since the first has the leader's work to do.
   asking_machine = static_cast<MachineId>(plan.machines - 1);
   while (asking_machine > 0 && plan.fails(asking_machine)) --asking_machine;
+  replacements = choose_replacements(plan, asking_machine);
+  for (const MachineId machine : plan.machine_of)
+    faulted.push_back(plan.fails(machine) || replaces(machine) ||
+                      faulted.size() >= plan.founders());
   if (plan.queries) cast_for_queries(plan, active, *this);
   cast_for_churn(plan, active, *this);
   std::ranges::sort(faults, {}, &Fault::victim);

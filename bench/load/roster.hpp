@@ -19,6 +19,15 @@ struct Fault {
   WorkerId victim = 0;
   RunTime at{};
   Duration lasts{};  // Until the victim is started again, or resumed.
+  std::optional<MachineId> moves_to = {};
+  std::optional<WorkerId> newcomer = {};  // It takes the victim's place for good.
+};
+
+// A new machine takes that one's workers, and its place on its host.
+struct Replacement {
+  MachineId machine = 0;
+  RunTime at{};
+  bool is_sudden = false;  // The old one stops without a word. Otherwise it leaves.
 };
 
 struct Roster {
@@ -27,6 +36,10 @@ struct Roster {
   [[nodiscard]] bool is_quiet(WorkerId worker) const { return weight[worker] == 0; }
   // Null unless the worker is a victim.
   [[nodiscard]] const Fault* fault_of(WorkerId worker) const;
+
+  [[nodiscard]] bool replaces(MachineId machine) const {
+    return std::ranges::binary_search(replacements, machine, {}, &Replacement::machine);
+  }
 
   // How often a worker is drawn as a receiver. At 0 it is quiet, and has only the quiet rate.
   std::vector<std::uint8_t> weight;
@@ -46,6 +59,7 @@ struct Roster {
   std::vector<WorkerId> traced;    // The watched workers that `freshest` is checked on too.
   std::vector<WorkerId> stranded;  // Workers of a failing machine whose last readers are judged.
   MachineId asking_machine = 0;
+  std::vector<Replacement> replacements;  // In order of machine.
 };
 
 }  // namespace hearsay::bench

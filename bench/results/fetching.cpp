@@ -8,7 +8,7 @@ void add_fetching(Summary& out, const Report& report) {
   FineHistogram copies;
   std::uint64_t uncopied = 0;
   std::vector<double> snapshots_ms;
-  std::uint64_t least_states = report.plan.workers();
+  std::uint64_t least_states = report.plan.founders();
   for (const Note& note : report.notes) {
     if (note.kind == Note::Kind::fetch_time) fetches.record(Duration(note.value));
     if (note.kind == Note::Kind::fetch_failed) ++failed;

@@ -90,6 +90,8 @@ void visit_plain_fields(SomePlan& plan, Visit visit) {
   visit("outages", plan.outages);
   visit("churn", plan.churn);
   visit("upgrade_batch", plan.upgrade_batch);
+  visit("replace", plan.replace);
+  visit("newcomers", plan.newcomers);
   visit("queries", plan.queries);
   visit("alternate_queries", plan.alternate_queries);
   visit("publish", plan.publish);

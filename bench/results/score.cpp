@@ -59,7 +59,8 @@ class Judge {
 
   [[nodiscard]] bool machine_in_trouble(WorkerId worker) const {
     const MachineId machine = report_.plan.machine_of[worker];
-    return report_.plan.fails(machine) || std::ranges::count(report_.absent, machine) > 0;
+    return report_.plan.fails(machine) || roster_.replaces(machine) ||
+           std::ranges::count(report_.absent, machine) > 0;
   }
 
   // The first note of this kind about this subject, or null.
@@ -125,7 +126,7 @@ class Judge {
   // doing, neither the kind nor the time is known for each machine.
   [[nodiscard]] bool may_have_ended_with_its_machine(const Note& flag) const {
     if (!machine_in_trouble(flag.subject)) return false;
-    if (report_.outages.empty() ||
+    if (report_.outages.empty() || roster_.replaces(report_.plan.machine_of[flag.subject]) ||
         std::ranges::count(report_.absent, report_.plan.machine_of[flag.subject]) > 0) {
       return true;
     }
@@ -140,6 +141,7 @@ class Judge {
   bool is_true(const Note& flag) {
     if (may_have_ended_with_its_machine(flag)) return true;
     const auto cause = static_cast<Cause>(flag.value);
+    if (cause == Cause::never_started) return flag.subject >= report_.plan.founders();
     const Fault* fault = fault_behind(flag);
     const bool in_fault = fault != nullptr && flag.as_of() - kTick <= end_of(*fault);
     if (cause == Cause::stalled) return in_fault || was_held_up(flag);

@@ -17,7 +17,7 @@ Note find_note(const Report& report, Note::Kind kind) {
 
 void add_plan(Summary& out, const Plan& plan) {
   out["test"] = kTestNames.at(static_cast<std::size_t>(plan.test));
-  out["workers"] = plan.workers();
+  out["workers"] = plan.founders();
   out["machines"] = plan.machines;
   if (plan.open_loop()) {
     out["rate"] = plan.rate;
@@ -254,7 +254,7 @@ Summary summarise(const Report& report, bool per_host) {
   if (plan.queries) add_score(out, score, plan);
   add_polls(out, report, Call::silent, "usable_polls_share");
   add_polls(out, report, Call::freshest, "usable_freshest_share");
-  if (plan.churn > 0)
+  if (plan.churn > 0 || plan.replace > 0)
     out["restarts"] = std::ranges::count(report.notes, Note::Kind::reopened, &Note::kind);
   if (plan.alternate_queries) out["query_effect"] = query_effect(report);
   if (plan.publish != 0) add_fetching(out, report);

@@ -245,6 +245,11 @@ void play_collector(Stage& stage, Queries& queries) {
       const auto subject = of_backlog ? stage.roster.sink
                                       : static_cast<WorkerId>(random.below(stage.plan.workers()));
       const Result<State> state = queries.fetch(subject, Clock::now() + kPatience);
+      // It has retired or has yet to join, or is too new to have published.
+      if (!state && (state.error().code == Errc::unknown_worker
+                         ? stage.faulted(subject)
+                         : state.error().code == Errc::empty && subject >= stage.plan.founders()))
+        return;
       return note_time(
           state && is_whole(*state) ? Note::Kind::fetch_time : Note::Kind::fetch_failed, subject,
           began);
@@ -283,8 +288,9 @@ void play_dashboard(Stage& stage, Queries& queries) {
         blamed.add(entry, answered_at, asked_at - age);
       } else if (reliable) {
         unheard.add(entry, answered_at, asked_at);
-        const MachineId machine = stage.plan.machine_of[entry.worker];
-        is_usable = is_usable && (stage.plan.fails(machine) || board.absent(machine));
+        const MachineId machine = stage.plan.machine_of.at(entry.worker);
+        is_usable = is_usable && (stage.plan.fails(machine) || stage.roster.replaces(machine) ||
+                                  board.absent(machine));
       }
     }
     for (const Fault& fault : stage.roster.faults) {

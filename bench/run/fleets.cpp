@@ -23,6 +23,7 @@ TemporaryFleet::~TemporaryFleet() {
   remove_fleet_data(fleet_);
   std::error_code ignored;
   std::filesystem::remove_all(folder_, ignored);
+  std::filesystem::remove_all(fleet_.run_dir, ignored);  // With those of machines that joined.
 }
 
 std::vector<MachineEntry> machines_on_hosts(const std::string& pattern, std::uint32_t machines,

@@ -8,6 +8,10 @@
 
 #include "bench/load/failure.hpp"
 #include "bench/load/traffic.hpp"
+#include "fleet/address.hpp"
+#include "fleet/files.hpp"
+#include "os/clock.hpp"
+#include "os/folders.hpp"
 
 namespace hearsay::bench {
 namespace {
@@ -19,8 +23,10 @@ class HearsayEndpoint : public Endpoint {
   explicit HearsayEndpoint(std::unique_ptr<Worker> worker) : worker_(std::move(worker)) {}
 
   bool send(WorkerId peer, Bytes payload, Deadline deadline) override {
-    return succeeded(deadline == kAtOnce ? worker_->try_send(peer, payload)
-                                         : worker_->send(peer, payload, deadline));
+    const Result<MessageId> sent = deadline == kAtOnce ? worker_->try_send(peer, payload)
+                                                       : worker_->send(peer, payload, deadline);
+    // It has retired, or has yet to join. Any other's refusal counts against the run.
+    return (sent || sent.error().code != Errc::unknown_worker) && succeeded(sent);
   }
 
   bool send_to_all(std::span<const WorkerId> peers, Bytes payload, Deadline deadline) override {
@@ -47,6 +53,7 @@ class HearsayEndpoint : public Endpoint {
     return outcomes;
   }
   std::uint64_t unread() override { return worker_->stats().unread; }
+  void retire_at_close() override { worker_->retire_at_close(); }
   // What a failed close has to say is in the outcomes.
   void close() override { std::ignore = worker_->close(Clock::now() + 1s); }
 
@@ -85,6 +92,7 @@ void HearsaySystem::fit(Plan& plan) const {
   plan.machines = static_cast<std::uint32_t>(fleet_.machines.size());
   plan.machine_of.clear();
   for (const WorkerEntry& worker : fleet_.workers) plan.machine_of.push_back(worker.machine);
+  add_newcomers(plan);
   if (plan.payload.value_or(kLargePayload) > fleet_.settings.max_message_bytes) {
     throw BadUsage(fmt::format("a payload of {} bytes is over the fleet's max_message_bytes, {}",
                                plan.payload.value_or(kLargePayload),
@@ -116,11 +124,47 @@ void HearsaySystem::restart(Children& children, MachineId machine, bool rebooted
 }
 
 HearsaySystem::Local HearsaySystem::spawn_agent(Children& children, MachineId machine) const {
-  const std::string& name = fleet_.machines[machine].name;
-  return {machine, children.spawn(Role::agent, "agent " + name, [&] { run_agent(name); })};
+  return {machine,
+          children.spawn(Role::agent, "agent " + name_of(machine), [&] { run_agent(machine); })};
 }
 
-void HearsaySystem::run_agent(const std::string& machine) const {
+std::string HearsaySystem::name_of(MachineId machine) const {
+  return fleet_.machines[machine].name + (replaced_.contains(machine) ? "-new" : "");
+}
+
+void HearsaySystem::replace(Children& children, MachineId machine) {
+  replaced_.insert(machine);
+  restart(children, machine, false);
+}
+
+void HearsaySystem::dismiss(MachineId machine) {
+  const os::RunFolder folder{fleet_.run_dir_of(fleet_.machines[machine])};
+  must(write_config(folder.leave_order(), "", Readers::anyone, Outlasts::process));
+}
+
+JoinOptions HearsaySystem::options_to_replace(MachineId machine) const {
+  constexpr std::uint16_t kPortsAbove = 500;
+  const MachineEntry& old = fleet_.machines[machine];
+  JoinOptions options{
+      .through = fleet_.machines.front().address + "," + fleet_.machines.back().address,
+      .key_file = fleet_.key_file,
+      .state_dir = fleet_.state_dir,
+      .run_dir = fleet_.run_dir,
+      .zone = old.zone,
+      .timeout = patience_};
+  if (must(parse_address(old.address)).is_loopback()) return options;
+  const auto beside = [](const std::string& text) {
+    Address address = must(parse_address(text));
+    address.port += kPortsAbove;
+    return address.to_string();
+  };
+  options.address = beside(old.address);
+  options.listen = beside(old.listen);
+  return options;
+}
+
+void HearsaySystem::run_agent(MachineId id) const {
+  const std::string machine = name_of(id);
   int warnings_left = 5;  // Hundreds of agents may have the same thing to say.
   const auto log = [&](LogLevel level, std::string_view line) {
     if (verbose_ || level == LogLevel::error ||
@@ -128,7 +172,9 @@ void HearsaySystem::run_agent(const std::string& machine) const {
       fmt::print(stderr, "agent {}: {}\n", machine, line);
     }
   };
-  const auto agent = must(Agent::start({.fleet = file_, .machine = machine, .log = log}));
+  AgentOptions options{.fleet = file_, .machine = machine, .log = log};
+  if (replaced_.contains(id)) options.join = options_to_replace(id);
+  const auto agent = must(Agent::start(options));
   agent_to_stop = agent.get();
   std::signal(SIGTERM, [](int) { agent_to_stop.load()->stop(); });
   const Result<> ended = agent->wait();
@@ -182,9 +228,24 @@ std::unique_ptr<Endpoint> HearsaySystem::open(WorkerId worker) {
       Worker::open({.fleet = file_, .name = fleet_.workers[worker].name, .timeout = patience_})));
 }
 
+System::Joined HearsaySystem::join(WorkerId worker, MachineId machine, bool takes_over) {
+  const WorkerOptions options{.fleet = fleet_.run_dir / name_of(machine) / "",
+                              .name = worker < fleet_.workers.size()
+                                          ? fleet_.workers[worker].name
+                                          : fmt::format("new-{}", worker),
+                              .timeout = patience_,
+                              .take_over = takes_over,
+                              .join = true};
+  // Its predecessor may be on another host, and slow to close.
+  auto opened = must(os::retry_until(os::time_after(patience_), Errc::name_in_use,
+                                     [&] { return Worker::open(options); }));
+  const WorkerId id = opened->id();
+  return {id, std::make_unique<HearsayEndpoint>(std::move(opened))};
+}
+
 std::unique_ptr<Queries> HearsaySystem::observe(MachineId machine) {
   return must(Observer::open(
-      {.fleet = file_, .machine = fleet_.machines[machine].name, .timeout = patience_}));
+      {.fleet = fleet_.run_dir / "", .machine = name_of(machine), .timeout = patience_}));
 }
 
 }  // namespace hearsay::bench

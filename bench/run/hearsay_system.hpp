@@ -1,6 +1,9 @@
 // Hearsay itself, through its public API.
 #pragma once
 
+#include <hearsay/agent.hpp>
+#include <set>
+
 #include "bench/run/system.hpp"
 #include "fleet/fleet.hpp"
 
@@ -21,9 +24,12 @@ class HearsaySystem : public System {
   void start(Children& children, std::span<const MachineId> machines) override;
   [[nodiscard]] pid_t agent(MachineId machine) const override;
   void restart(Children& children, MachineId machine, bool rebooted) override;
+  void replace(Children& children, MachineId machine) override;
+  void dismiss(MachineId machine) override;
   std::string obstacle() override;
   AgentFigures take_figures() override;
   std::unique_ptr<Endpoint> open(WorkerId worker) override;
+  Joined join(WorkerId worker, MachineId machine, bool takes_over) override;
   std::unique_ptr<Queries> observe(MachineId machine) override;
 
  private:
@@ -36,7 +42,9 @@ class HearsaySystem : public System {
   };
 
   Local spawn_agent(Children& children, MachineId machine) const;
-  void run_agent(const std::string& machine) const;
+  void run_agent(MachineId id) const;
+  [[nodiscard]] std::string name_of(MachineId machine) const;
+  [[nodiscard]] JoinOptions options_to_replace(MachineId machine) const;
   Queries& observer_of(Local& local);
 
   std::filesystem::path file_;
@@ -44,6 +52,7 @@ class HearsaySystem : public System {
   Duration patience_;
   bool verbose_;
   std::vector<Local> locals_;
+  std::set<MachineId> replaced_;
 };
 
 }  // namespace hearsay::bench

@@ -39,7 +39,7 @@ class Host {
     record_.machines.assign(machines.begin(), machines.end());
     record_.cores = std::thread::hardware_concurrency();
     for (const WorkerId worker : all_workers(plan)) {
-      if (hosts(plan.machine_of[worker])) workers_[worker] = 0;
+      if (worker < plan.founders() && hosts(plan.machine_of[worker])) workers_[worker] = 0;
     }
   }
 
@@ -59,7 +59,20 @@ class Host {
   void spawn_worker(WorkerId worker) {
     workers_[worker] = children_.spawn(Role::worker, fmt::format("worker {}", worker), [&] {
       mark_inherited_memory();
-      play_role(stage_, *system_.open(worker), worker);
+      const auto endpoint = system_.open(worker);
+      if (const Fault* fault = stage_.roster.fault_of(worker); fault != nullptr && fault->newcomer)
+        endpoint->retire_at_close();
+      play_role(stage_, *endpoint, worker);
+    });
+  }
+
+  void spawn_joiner(WorkerId worker, MachineId machine, bool takes_over = false) {
+    workers_[worker] = children_.spawn(Role::worker, fmt::format("worker {}", worker), [&] {
+      mark_inherited_memory();
+      const auto [id, endpoint] = system_.join(worker, machine, takes_over);
+      if (id >= plan_.workers())
+        throw Failure("workers have joined this fleet before: empty its state folders");
+      play_role(stage_, *endpoint, id);
     });
   }
 
@@ -130,9 +143,14 @@ class Host {
                       [this] { close_window(); });
     }
     for (const Fault& fault : stage_.roster.faults) {
+      if (fault.moves_to && hosts(*fault.moves_to) && !workers_.contains(fault.victim))
+        schedule_fault(fault.at, [&, to = *fault.moves_to] { spawn_joiner(fault.victim, to); });
       if (!workers_.contains(fault.victim)) continue;
       schedule_fault(fault.at, [&] { begin_fault(fault); });
       schedule_fault(fault.at + fault.lasts, [&] { end_fault(fault); });
+    }
+    for (const Replacement& one : stage_.roster.replacements) {
+      if (hosts(one.machine)) agenda_.emplace(one.at, [&] { replace(one); });
     }
     if (plan_.upgrade_batch != 0) schedule_upgrade();
     for (const Outage& outage : plan_.outages) {
@@ -156,7 +174,8 @@ class Host {
     const Duration share = Duration(std::chrono::seconds(plan_.windows * plan_.seconds)) / count;
     std::map<std::uint32_t, std::vector<MachineId>> batches;
     for (const MachineId machine : record_.machines) {
-      if (!plan_.fails(machine)) batches[machine / plan_.upgrade_batch].push_back(machine);
+      if (!plan_.fails(machine) && !stage_.roster.replaces(machine))
+        batches[machine / plan_.upgrade_batch].push_back(machine);
     }
     for (const auto& [index, batch] : batches) {
       agenda_.emplace(std::chrono::seconds(plan_.warmup) + share * index + share / 2,
@@ -213,6 +232,40 @@ class Host {
     note_step(Note::Kind::fault_began, fault, from);
   }
 
+  void spawn_successor(const Fault& fault) {
+    if (fault.newcomer) return spawn_joiner(*fault.newcomer, plan_.machine_of[fault.victim]);
+    if (!fault.moves_to) return spawn_worker(fault.victim);
+    if (hosts(*fault.moves_to)) spawn_joiner(fault.victim, *fault.moves_to);
+  }
+
+  // Stopped processes close no connection, as on a machine that has lost power.
+  void cut_power(pid_t pid) {
+    children_.signal(pid, SIGSTOP);
+    agenda_.emplace(board_.now() + 3s, [this, pid] { children_.signal(pid, SIGKILL); });
+  }
+
+  void move_once_closed(WorkerId worker, MachineId machine) {
+    children_.reap();
+    board_.slot(worker).must_close = children_.is_running(workers_[worker]);
+    if (!board_.slot(worker).must_close) return spawn_joiner(worker, machine);
+    agenda_.emplace(board_.now() + 10ms, [=, this] { move_once_closed(worker, machine); });
+  }
+
+  void replace(const Replacement& one) {
+    if (one.is_sudden) {
+      cut_power(system_.agent(one.machine));
+    } else {
+      agenda_.emplace(one.at + 3s, [&] { system_.dismiss(one.machine); });
+    }
+    system_.replace(children_, one.machine);
+    for (WorkerId worker = 0; worker < plan_.founders(); ++worker) {
+      if (plan_.machine_of[worker] != one.machine) continue;
+      if (one.is_sudden) cut_power(workers_[worker]);
+      one.is_sudden ? spawn_joiner(worker, one.machine, true)
+                    : move_once_closed(worker, one.machine);
+    }
+  }
+
   void end_fault(const Fault& fault) {
     // Like a supervisor, it starts the successor only once the victim has gone.
     children_.reap();
@@ -221,7 +274,7 @@ class Host {
       return schedule_fault(from + 1ms, [&] { end_fault(fault); });
     if (fault.ends_victim()) {
       board_.slot(fault.victim).must_close = false;
-      spawn_worker(fault.victim);
+      spawn_successor(fault);
     } else {
       children_.signal(workers_[fault.victim], SIGCONT);
     }
@@ -235,7 +288,8 @@ class Host {
       if (hosts(machine)) pids.push_back(system_.agent(machine));
     }
     for (const auto& [worker, pid] : workers_) {
-      if (with_workers && plan_.fails(plan_.machine_of[worker])) pids.push_back(pid);
+      if (with_workers && worker < plan_.founders() && plan_.fails(plan_.machine_of[worker]))
+        pids.push_back(pid);
     }
     return pids;
   }
@@ -267,7 +321,8 @@ class Host {
       if (hosts(machine)) start_agent_again(machine, kind == Outage::Kind::power);
     }
     for (const auto& [worker, pid] : workers_) {
-      if (with_workers && plan_.fails(plan_.machine_of[worker])) spawn_worker(worker);
+      if (with_workers && worker < plan_.founders() && plan_.fails(plan_.machine_of[worker]))
+        spawn_worker(worker);
     }
   }
 

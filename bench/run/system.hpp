@@ -31,8 +31,22 @@ class System {
   // Counters are since the last call.
   virtual AgentFigures take_figures() { return {}; }
 
-  // These two are called in the process that will use the handle.
+  // Spawns the agent of a new machine, which from now on stands for this one.
+  virtual void replace(Children& /*children*/, MachineId /*machine*/) {}
+  // Has the one that was replaced leave.
+  virtual void dismiss(MachineId /*machine*/) {}
+
+  struct Joined {
+    WorkerId id = 0;
+    std::unique_ptr<Endpoint> endpoint;
+  };
+
+  // These are called in the process that will use the handle.
   virtual std::unique_ptr<Endpoint> open(WorkerId worker) = 0;
+  // Newcomers that join at once may get each other's ids.
+  virtual Joined join(WorkerId /*worker*/, MachineId /*machine*/, bool /*takes_over*/) {
+    return {};
+  }
   virtual std::unique_ptr<Queries> observe(MachineId /*machine*/) { return nullptr; }
 };
 

@@ -37,6 +37,7 @@ struct NoNetwork final : NetworkUser {
   void on_bulletin(Link& /*link*/, Reader& /*in*/) override {}
   void on_row_report(Link& /*link*/, Reader& /*in*/) override {}
   void on_subscription(Link& /*link*/, Reader& /*in*/) override {}
+  void on_enrolment(LinkId /*link*/, Reader& /*in*/) override {}
   void on_awaiting(const Link& /*link*/) override {}
   void on_restart(MachineId /*machine*/) override {}
   void on_way_lost(MachineId /*neighbour*/) override {}

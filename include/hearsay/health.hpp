@@ -100,7 +100,7 @@ struct Incident {
     machine_back,
   };
   Kind kind = Kind::crashed;
-  std::uint16_t subject = 0;  ///< A `MachineId` if `is_about_machine()`, and else a `WorkerId`.
+  std::uint32_t subject = 0;  ///< A `MachineId` if `is_about_machine()`, and else a `WorkerId`.
   std::uint32_t times = 1;
   Duration age{};        ///< Of the last time.
   Duration first_age{};  ///< Restarts whose news came late lie somewhere between the two.

@@ -73,7 +73,7 @@ const char* hearsay_last_error(void);
 
 /* ---- Values (types.hpp) ---- */
 
-typedef uint16_t hearsay_worker_id;
+typedef uint32_t hearsay_worker_id;
 typedef uint16_t hearsay_machine_id;
 
 /* Ordered by incarnation, then event. Incarnation 0 means that nothing is known. */
@@ -179,11 +179,26 @@ hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
 enum { HEARSAY_TAKE_OVER = 1 };
 /* Fails back what an earlier incarnation left unread, which this one would otherwise take over. */
 enum { HEARSAY_FRESH_QUEUE = 2 };
-/* `hearsay_worker_open_with_news`, with a sum of such flags. */
-hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
-                                            hearsay_confirm confirm, int64_t timeout_ns,
-                                            const char* const* news_about, size_t count,
-                                            unsigned flags, hearsay_worker** worker);
+/* Adds the name to the fleet if it is new, or moves the worker here unless it runs elsewhere. */
+enum { HEARSAY_JOIN = 4 };
+/* Its news names every third party, whatever `news_about` is. */
+enum { HEARSAY_NEWS_ABOUT_ALL = 8 };
+/* Later versions add fields at the end, for which zero is the default. So clear the whole, and set
+ * `size` to its sizeof. A library refuses fields that it does not know, unless they are zero. */
+typedef struct hearsay_worker_options {
+  size_t size;
+  const char* fleet;
+  const char* name;
+  hearsay_confirm confirm;
+  unsigned flags; /* A sum of those above. */
+  int64_t timeout_ns;
+  const char* const* news_about;
+  size_t news_about_count;
+} hearsay_worker_options;
+hearsay_code hearsay_worker_open_with(const hearsay_worker_options* options,
+                                      hearsay_worker** worker);
+/* Has the close also remove the worker from the fleet, with its saved state. */
+void hearsay_worker_retire_at_close(hearsay_worker* worker);
 /* Flushes and ends the incarnation, and confirms nothing. The handle must still be destroyed. */
 hearsay_code hearsay_worker_close(hearsay_worker* worker, int64_t timeout_ns);
 /* Without a close, this ends the incarnation as a crash would, and confirms nothing. */
@@ -419,7 +434,7 @@ const char* hearsay_incident_kind_name(hearsay_incident_kind kind);
 
 typedef struct hearsay_incident {
   hearsay_incident_kind kind;
-  uint16_t subject; /* A machine's id for the last two kinds, and else a worker's. */
+  uint32_t subject; /* A machine's id for the last two kinds, and else a worker's. */
   uint32_t times;
   int64_t age_ns;
   int64_t first_age_ns;

@@ -21,8 +21,10 @@ using Bytes = std::span<const std::byte>;
 /// The deadline of a call that may wait for ever.
 inline constexpr Deadline kNever = Deadline::max();
 
-/// Ids come from the fleet file. They start at 0, may have gaps, and are never reused.
-using WorkerId = std::uint16_t;
+/// No two workers of a fleet ever have the same id, and a worker keeps its own when it moves. Ids
+/// start at 0 and may have gaps. One of 65,536 or more belongs to a worker that joined by itself.
+using WorkerId = std::uint32_t;
+/// The id of a machine that joined by itself may go to another once it has been removed.
 using MachineId = std::uint16_t;
 
 /// One start of a worker. A later start has a higher number, though not the next one. 0 is none.

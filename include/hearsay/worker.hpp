@@ -97,6 +97,10 @@ struct WorkerOptions {
   bool take_over = false;
   /// Fails back what an earlier incarnation left unread, which this one would otherwise take over.
   bool fresh_queue = false;
+  /// Adds the name to the fleet if it is new, or moves the worker here. If it is running elsewhere,
+  /// `open` fails with `name_in_use`. If its machine is unheard, `open` waits for that or for
+  /// `take_over`. A change needs most of the witnesses, and a restart in place needs none.
+  bool join = false;
 };
 
 struct SendOptions {
@@ -249,6 +253,10 @@ class Worker : public Queries {
   /// with `undelivered` if a message of this incarnation has failed, unless a flush had already
   /// failed for it when this one began.
   [[nodiscard]] virtual Result<> flush(Deadline deadline) = 0;
+  /// Has `close` also remove the worker from the fleet, with its saved state. Its id is then void
+  /// for good. If the worker had joined by itself, its name may join again as a new worker. `close`
+  /// fails with `no_agent` if the removal is not certain by its deadline, or 2.5 s after.
+  virtual void retire_at_close() = 0;
   /// Wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes`
   /// then has every range not yet reported, with `unknown` for messages still under way. It may
   /// pass the deadline to collect outcomes that its agent has. Unread messages wait for a

@@ -92,9 +92,19 @@ class AsyncWorker(BaseWorker):
         news_about: NewsAbout = (),
         take_over: bool = False,
         fresh_queue: bool = False,
+        join: bool = False,
     ) -> None:
         super().__init__(confirm)
-        self._options = opener(fleet, name, confirm, news_about, take_over, fresh_queue), timeout
+        attempt = opener(
+            fleet,
+            name,
+            confirm,
+            news_about,
+            take_over=take_over,
+            fresh_queue=fresh_queue,
+            join=join,
+        )
+        self._options = attempt, timeout
         self._opening = asyncio.Lock()
         self._has_opened = False
         self._fetching = asyncio.Semaphore(MOST_FETCHES)

@@ -51,21 +51,22 @@ def packed(news_about: NewsAbout) -> bytes:
     return b"".join(name + b"\0" for name in names)
 
 
+OPEN_FLAGS = {"take_over": 1, "fresh_queue": 2, "join": 4, "news_about_all": 8}
+
+
 def opener(
-    fleet: Path,
-    name: str,
-    confirm: Confirm,
-    news_about: NewsAbout,
-    take_over: bool,
-    fresh_queue: bool,
+    fleet: Path, name: str, confirm: Confirm, news_about: NewsAbout, **switches: bool
 ) -> Callable[[], object]:
     """One attempt to open the worker, which does not wait for an agent to start."""
-    # Text such as "false" must not pass for the statement that a machine is off, or drop a backlog.
-    if not isinstance(take_over, bool) or not isinstance(fresh_queue, bool):
-        raise TypeError("each of fresh_queue and take_over takes True or False")
+    switches["news_about_all"] = news_about is True
+    for switch, value in switches.items():
+        # Text such as "false" must not pass for the statement that a machine is off.
+        if not isinstance(value, bool):
+            raise TypeError(f"{switch} takes True or False")
+    flags = sum(OPEN_FLAGS[switch] for switch, value in switches.items() if value)
     mode = list(Confirm).index(Confirm(confirm))
-    options = os.fsencode(fleet), os.fsencode(name), mode, packed(news_about), news_about is True
-    return lambda: _native.open_worker(*options, take_over, fresh_queue)
+    options = os.fsencode(fleet), os.fsencode(name), mode, packed(news_about), flags
+    return lambda: _native.open_worker(*options)
 
 
 class Closure:
@@ -243,6 +244,11 @@ class BaseWorker(Queries):
     def left_unsettled(self) -> list[Outcome]:
         """The ranges that the last incarnation to receive anything here left unsettled."""
         return _native.left_unsettled(self._handle)
+
+    def retire_at_close(self) -> None:
+        """Has `close` also remove the worker from the fleet, with its saved state."""
+        if not self._is_ending:
+            _native.retire_at_close(self._handle)
 
     def stats(self) -> Stats:
         """Counts of messages, queue depths and memory."""

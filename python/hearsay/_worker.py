@@ -46,6 +46,8 @@ if TYPE_CHECKING:
 class Worker(BaseWorker, BlockingQueries):
     """Opens a new incarnation of the named worker, waiting up to `timeout` for its agent.
 
+    With `join`, a new name is added to the fleet, and an old one is moved to this machine.
+
     Every call is safe from any thread. Leaving a `with` block calls `close`, or `abandon` if an
     exception is on its way out.
     """
@@ -60,13 +62,19 @@ class Worker(BaseWorker, BlockingQueries):
         news_about: NewsAbout = (),
         take_over: bool = False,
         fresh_queue: bool = False,
+        join: bool = False,
     ) -> None:
         super().__init__(confirm)
-        self._adopt(
-            open_patiently(
-                opener(fleet, name, confirm, news_about, take_over, fresh_queue), timeout
-            )
+        attempt = opener(
+            fleet,
+            name,
+            confirm,
+            news_about,
+            take_over=take_over,
+            fresh_queue=fresh_queue,
+            join=join,
         )
+        self._adopt(open_patiently(attempt, timeout))
         self._interest: int = Interest.MESSAGES
         self._waiters = Interests()
 

@@ -48,7 +48,7 @@ bool read(PyObject* from, hearsay_worker_id& to) {
     PyErr_Clear();
     PyErr_Format(PyExc_TypeError, "expected a worker's id, not its name: use find(%R)", from);
   } else if (PyErr_Occurred() == nullptr) {
-    raise(HEARSAY_INVALID_ARGUMENT, "a worker's id is from 0 to 65535");
+    raise(HEARSAY_INVALID_ARGUMENT, "a worker's id is from 0 to 4294967295");
   }
   return false;
 }

@@ -29,7 +29,7 @@ void destroy(PyObject* self) {
 
 PyObject* describe(PyObject* self) {
   const hearsay_message& fields = message_of(self).fields;
-  return PyUnicode_FromFormat("<hearsay.Message %llu from worker %d, %zu bytes>",
+  return PyUnicode_FromFormat("<hearsay.Message %llu from worker %u, %zu bytes>",
                               static_cast<unsigned long long>(fields.id.number), fields.sender,
                               fields.size);
 }

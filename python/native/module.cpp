@@ -70,23 +70,27 @@ PyObject* finished(hearsay_code code) {
 }
 
 PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm,
-                      const Payload& news_about, bool all, bool take_over, bool fresh_queue) {
+                      const Payload& news_about, std::uint64_t flags) {
   // `confirm` is a place in the order of `hearsay.Confirm`.
   static_assert(HEARSAY_CONFIRM_ONE_AT_A_TIME == 0 && HEARSAY_CONFIRM_MANUAL == 1 &&
                 HEARSAY_CONFIRM_INDIVIDUAL == 2);
+  // `flags` is a sum of `OPEN_FLAGS`.
+  static_assert(HEARSAY_TAKE_OVER == 1 && HEARSAY_FRESH_QUEUE == 2 && HEARSAY_JOIN == 4 &&
+                HEARSAY_NEWS_ABOUT_ALL == 8);
   // Each name ends in a zero byte.
   std::vector<const char*> names;
   const auto* const first = static_cast<const char*>(news_about.view.buf);
   for (const char* next = first; next < first + news_about.view.len; next += std::strlen(next) + 1)
     names.push_back(next);
-  names.push_back(nullptr);
   hearsay_worker* worker = nullptr;
-  const auto code = without_gil([&] {
-    return hearsay_worker_open_with_flags(
-        fleet, name, static_cast<hearsay_confirm>(confirm), 0, all ? nullptr : names.data(),
-        names.size() - 1,
-        (take_over ? HEARSAY_TAKE_OVER : 0) | (fresh_queue ? HEARSAY_FRESH_QUEUE : 0), &worker);
-  });
+  const hearsay_worker_options options{.size = sizeof options,
+                                       .fleet = fleet,
+                                       .name = name,
+                                       .confirm = static_cast<hearsay_confirm>(confirm),
+                                       .flags = static_cast<unsigned>(flags),
+                                       .news_about = names.data(),
+                                       .news_about_count = names.size()};
+  const auto code = without_gil([&] { return hearsay_worker_open_with(&options, &worker); });
   return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
 }
 
@@ -286,6 +290,7 @@ PyMethodDef functions[] = {
     exported<kPlain<hearsay_worker_stop_for_successor>>("stop_for_successor"),
     exported<set_queue_grace>("set_queue_grace"),
     exported<kAsk<hearsay_worker_left_unsettled>>("left_unsettled"),
+    exported<kPlain<hearsay_worker_retire_at_close>>("retire_at_close"),
     exported<busy_for>("busy_for"),
     exported<flush_first>("flush_first"),
     exported<kPlain<hearsay_worker_begin_close>>("begin_close"),

@@ -30,6 +30,11 @@ class AddressBook {
   void note_failure(const std::string& name, const SocketAddress& address);
   // A dial has led to the machine that was meant.
   void note_success(const std::string& name) { entries_.at(name).sought_since.reset(); }
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  void forget_if(const std::function<bool(const std::string&)>& is_needless) {
+    std::erase_if(entries_,
+                  [&](const auto& one) { return !one.second.asked_at && is_needless(one.first); });
+  }
 
  private:
   struct Entry {
@@ -45,7 +50,7 @@ class AddressBook {
 
   Resolver& resolver_;
   Log& log_;
-  std::map<std::string, Entry> entries_;  // Never erased: lookups under way point at them.
+  std::map<std::string, Entry> entries_;  // Lookups under way point at them.
 };
 
 }  // namespace hearsay::agent

@@ -58,6 +58,18 @@ void Connections::set_keys(std::span<const Key> keys) {
   for (const LinkId id : revoked) lose(id);
 }
 
+void Connections::follow(const Fleet& fleet) {
+  if (book_.size() <= 2 * fleet.machines.size()) return;
+  std::set<std::string_view> needed;
+  for (const MachineEntry& machine : fleet.machines) {
+    if (!machine.removed) needed.insert(machine.address);
+  }
+  for (const auto& [id, link] : links_) needed.insert(link.name);
+  book_.forget_if([&](const std::string& name) { return !needed.contains(name); });
+  for (auto* counts : {&stalls_, &refusals_})
+    std::erase_if(*counts, [&](const auto& one) { return !needed.contains(one.first); });
+}
+
 LinkId Connections::dial(const MachineEntry& machine) {
   const LinkId id = next_id_++;
   const Time now = os::now();

@@ -41,6 +41,9 @@ class Connections {
   // Also closes the links that were made with a key that is gone.
   void set_keys(std::span<const Key> keys);
 
+  // Lets go of what it knows of the addresses that this fleet no longer has.
+  void follow(const Fleet& fleet);
+
   LinkId dial(const MachineEntry& machine);
   [[nodiscard]] Time dial_answered_in(LinkId id) const;
   void confirm_dial(LinkId id);

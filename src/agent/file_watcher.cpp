@@ -12,12 +12,11 @@ constexpr std::chrono::milliseconds kLookEvery(200);
 }  // namespace
 
 FileWatcher::FileWatcher(WatchedFile fleet_file, WatchedFile key_file, os::LockFile run_lock,
-                         std::filesystem::path recovery_order, std::shared_ptr<LoopQueue> loop,
-                         FileEvents& events)
+                         os::RunFolder run, std::shared_ptr<LoopQueue> loop, FileEvents& events)
     : fleet_file_(std::move(fleet_file)),
       key_file_(std::move(key_file)),
       run_lock_(std::move(run_lock)),
-      recovery_order_(std::move(recovery_order)),
+      run_(std::move(run)),
       loop_(std::move(loop)),
       events_(events),
       resident_bytes_(os::resident_bytes()),
@@ -63,7 +62,11 @@ void FileWatcher::look() {
   if (run_lock_.is_unlinked()) {
     return loop_->post([this] { events_.on_run_folder_removed(); });
   }
-  if (unlink(recovery_order_.c_str()) == 0) loop_->post([this] { events_.on_recovery_order(); });
+  if (unlink(run_.recovery_order().c_str()) == 0)
+    loop_->post([this] { events_.on_recovery_order(); });
+  loop_->post([this, stands = access(run_.leave_order().c_str(), F_OK) == 0] {
+    events_.on_leave_order(stands);
+  });
   if (auto fleet = fleet_file_.poll(LoadedFleet::load)) {
     loop_->post(
         [this, read = std::move(*fleet)]() mutable { events_.on_fleet_file(std::move(read)); });

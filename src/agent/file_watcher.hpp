@@ -19,6 +19,7 @@ class FileEvents {
   virtual void on_key_file(const Result<std::vector<Key>>& keys) = 0;
   virtual void on_run_folder_removed() = 0;
   virtual void on_recovery_order() = 0;
+  virtual void on_leave_order(bool stands) = 0;
   virtual void on_cpu_sample(CpuSample sample) = 0;
 };
 
@@ -56,8 +57,7 @@ class WatchedFile {
 class FileWatcher {
  public:
   FileWatcher(WatchedFile fleet_file, WatchedFile key_file, os::LockFile run_lock,
-              std::filesystem::path recovery_order, std::shared_ptr<LoopQueue> loop,
-              FileEvents& events);
+              os::RunFolder run, std::shared_ptr<LoopQueue> loop, FileEvents& events);
   ~FileWatcher();
 
   // The fleet file in force names this key file.
@@ -75,7 +75,7 @@ class FileWatcher {
   WatchedFile fleet_file_;
   WatchedFile key_file_;
   const os::LockFile run_lock_;  // Not locked: it only shows whether the run folder is still there.
-  const std::filesystem::path recovery_order_;
+  const os::RunFolder run_;
   const std::shared_ptr<LoopQueue> loop_;
   FileEvents& events_;
   std::atomic<std::uint64_t> resident_bytes_;

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include "agent/disposal.hpp"
+#include "agent/joining.hpp"
 #include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "os/procfs.hpp"
@@ -64,6 +65,7 @@ bool gives_to_another(const Fleet& fleet, const MachineEntry& old,
 // All that can fail to be made, so that the constructor cannot.
 struct Loop::Parts {
   LoadedFleet loaded;
+  std::string given_record;
   MachineEntry machine;
   WatchedFile key_file;
   TlsContext tls;
@@ -75,8 +77,9 @@ struct Loop::Parts {
 
 Result<std::unique_ptr<Loop, Loop::End>> Loop::start(const AgentOptions& options,
                                                      const std::shared_ptr<LoopQueue>& queue) {
-  auto loaded = LoadedFleet::load(options.fleet);
-  if (!loaded) return fail(loaded.error());
+  auto papers = get_papers(options);
+  if (!papers) return fail(papers.error());
+  LoadedFleet* const loaded = &papers->loaded;
   const auto found = loaded->machine(options.machine);
   if (!found) return fail(found.error());
   const MachineEntry machine = **found;
@@ -96,6 +99,7 @@ Result<std::unique_ptr<Loop, Loop::End>> Loop::start(const AgentOptions& options
     return fail(added.error());
 
   Parts parts{std::move(*loaded),
+              std::move(papers->record),
               machine,
               key_file,
               std::move(*tls),
@@ -161,15 +165,17 @@ Result<> Loop::listen_and_start(Parts& parts) {
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);
+  options->given_record = as_bytes(parts.given_record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
   file_read_at_ = parts.loaded.version.current_at;
   host_.keep_copy(parts.loaded.file, std::move(parts.loaded.text));
 
+  on_leave_order(access(folders_.run.leave_order().c_str(), F_OK) == 0);
   // One that no agent took was about the fleet as it was then.
   unlink(folders_.run.recovery_order().c_str());
   file_watcher_ = std::make_unique<FileWatcher>(
       WatchedFile(parts.loaded.file, parts.loaded.version), parts.key_file, std::move(*run_lock),
-      folders_.run.recovery_order(), queue_, *this);
+      folders_.run, queue_, *this);
   // The first turn publishes a pulse, which every reader of the view waits for.
   host_.node().turn(os::now());
   auto serving = metrics_port_->serve_on(machine_.metrics);
@@ -207,7 +213,13 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
   if (node.failure()) failure_ = node.failure();
   node.stop(os::now());
   if (!failure_) return {};
-  return fail(*failure_);
+  if (failure_->code != Errc::evicted) return fail(*failure_);
+  // No agent will use it again, and clients must not wait there.
+  std::error_code ignored;
+  std::filesystem::remove_all(folders_.run.path, ignored);
+  if (!is_leaving_) return fail(*failure_);
+  log_.info("this machine has left the fleet");
+  return {};
 }
 
 // No successor can start before a sync has ended, so the machine is served meanwhile.
@@ -317,6 +329,11 @@ void Loop::on_recovery_order() {
   const Result<> begun = host_.node().record().recover();
   log_.warn(begun ? "recovering the fleet record, as ordered"
                   : "cannot recover the fleet record: " + begun.error().message());
+}
+
+void Loop::on_leave_order(bool stands) {
+  is_leaving_ = stands;
+  host_.node().order_to_leave(stands);
 }
 
 void Loop::follow_own_entry() {

@@ -40,6 +40,7 @@ class Loop final : public FileEvents {
   void on_fleet_file(Result<LoadedFleet> loaded) override;
   void on_fleet_file_read(Time wall_time) override;
   void on_recovery_order() override;
+  void on_leave_order(bool stands) override;
   void on_key_file(const Result<std::vector<Key>>& keys) override;
   void on_run_folder_removed() override;
   void on_cpu_sample(CpuSample sample) override;
@@ -63,6 +64,7 @@ class Loop final : public FileEvents {
   Time move_listener_at_ = kEndOfTime;
   Time move_metrics_at_ = kEndOfTime;
   std::optional<Time> stopping_since_;
+  bool is_leaving_ = false;
   bool has_withdrawn_ = false;
   bool has_blamed_disk_ = false;
   std::set<std::string_view> refused_files_;  // By kind.

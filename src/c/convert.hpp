@@ -7,7 +7,8 @@
 
 namespace hearsay::c {
 
-inline std::uint16_t to_c(std::uint16_t id) { return id; }
+inline hearsay_worker_id to_c(WorkerId id) { return id; }
+inline hearsay_machine_id to_c(MachineId id) { return id; }
 
 inline hearsay_stamp to_c(const Stamp& stamp) { return {stamp.incarnation, stamp.event}; }
 

@@ -25,31 +25,53 @@ Result<MessageId> send_within(Worker& worker, WorkerId peer, Bytes payload, int6
   return sent;
 }
 
+// The caller's header may be older or newer than this library's.
+Result<hearsay_worker_options> read_options(const hearsay_worker_options* given) {
+  constexpr std::size_t kLeastSize =
+      offsetof(hearsay_worker_options, news_about_count) + sizeof(size_t);
+  if (given == nullptr || given->size < kLeastSize)
+    return fail(Errc::invalid_argument, "the options are null, or their size is not set");
+  hearsay_worker_options options{};
+  const Bytes bytes(reinterpret_cast<const std::byte*>(given), given->size);
+  const std::size_t known = std::min(bytes.size(), sizeof options);
+  std::memcpy(&options, bytes.data(), known);
+  if (std::ranges::any_of(bytes.subspan(known), [](std::byte one) { return one != std::byte{}; }))
+    return fail(Errc::invalid_argument, "the options set a field that this version does not know");
+  return options;
+}
+
+Result<WorkerOptions> options_of(const hearsay_worker_options& given) {
+  constexpr unsigned kFlags =
+      unsigned{HEARSAY_TAKE_OVER} | HEARSAY_FRESH_QUEUE | HEARSAY_JOIN | HEARSAY_NEWS_ABOUT_ALL;
+  const auto has = [&](unsigned flag) { return (given.flags & flag) != 0; };
+  if (given.fleet == nullptr) return fail(Errc::invalid_argument, "the fleet file's path is null");
+  if (given.name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
+  if (static_cast<unsigned>(given.confirm) > HEARSAY_CONFIRM_INDIVIDUAL)
+    return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
+  if (has(~kFlags))
+    return fail(Errc::invalid_argument, "flags has a bit that this version does not know");
+  const std::span names(given.news_about, given.news_about == nullptr ? 0 : given.news_about_count);
+  if (std::ranges::count(names, nullptr) != 0)
+    return fail(Errc::invalid_argument, "a name in news_about is null");
+  return WorkerOptions{.fleet = given.fleet,
+                       .name = given.name,
+                       .confirm = static_cast<Confirm>(given.confirm),
+                       .timeout = timeout(given.timeout_ns),
+                       .news_about = {names.begin(), names.end()},
+                       .news_about_all = has(HEARSAY_NEWS_ABOUT_ALL),
+                       .take_over = has(HEARSAY_TAKE_OVER),
+                       .fresh_queue = has(HEARSAY_FRESH_QUEUE),
+                       .join = has(HEARSAY_JOIN)};
+}
+
 }  // namespace
 
-hearsay_code hearsay_worker_open_with_flags(const char* fleet, const char* name,
-                                            hearsay_confirm confirm, int64_t timeout_ns,
-                                            const char* const* news_about, size_t count,
-                                            unsigned flags, hearsay_worker** worker) {
-  return guard([&]() -> Result<> {
-    if (fleet == nullptr) return fail(Errc::invalid_argument, "the fleet file's path is null");
-    if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
-    if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_INDIVIDUAL)
-      return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
-    if ((flags & ~(unsigned{HEARSAY_TAKE_OVER} | HEARSAY_FRESH_QUEUE)) != 0)
-      return fail(Errc::invalid_argument, "flags has a bit that this version does not know");
-    const std::span names(news_about, news_about == nullptr ? 0 : count);
-    if (std::ranges::count(names, nullptr) != 0)
-      return fail(Errc::invalid_argument, "a name in news_about is null");
-    const WorkerOptions options{.fleet = fleet,
-                                .name = name,
-                                .confirm = static_cast<Confirm>(confirm),
-                                .timeout = timeout(timeout_ns),
-                                .news_about = {names.begin(), names.end()},
-                                .news_about_all = news_about == nullptr,
-                                .take_over = (flags & HEARSAY_TAKE_OVER) != 0,
-                                .fresh_queue = (flags & HEARSAY_FRESH_QUEUE) != 0};
-    return hand_over(open_in_role(options, Role::receives_too), worker);
+hearsay_code hearsay_worker_open_with(const hearsay_worker_options* options,
+                                      hearsay_worker** worker) {
+  return guard([&] {
+    return read_options(options).and_then(options_of).and_then([&](const WorkerOptions& read) {
+      return hand_over(open_in_role(read, Role::receives_too), worker);
+    });
   });
 }
 
@@ -57,8 +79,10 @@ hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
                                            hearsay_confirm confirm, int64_t timeout_ns,
                                            const char* const* news_about, size_t count,
                                            hearsay_worker** worker) {
-  return hearsay_worker_open_with_flags(fleet, name, confirm, timeout_ns, news_about, count, 0,
-                                        worker);
+  const unsigned flags = news_about == nullptr ? HEARSAY_NEWS_ABOUT_ALL : 0;
+  const hearsay_worker_options options{sizeof options, fleet,      name,       confirm,
+                                       flags,          timeout_ns, news_about, count};
+  return hearsay_worker_open_with(&options, worker);
 }
 
 hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_confirm confirm,
@@ -66,6 +90,8 @@ hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_co
   const char* const nobody = nullptr;
   return hearsay_worker_open_with_news(fleet, name, confirm, timeout_ns, &nobody, 0, worker);
 }
+
+void hearsay_worker_retire_at_close(hearsay_worker* worker) { object(worker)->retire_at_close(); }
 
 hearsay_code hearsay_worker_close(hearsay_worker* worker, int64_t timeout_ns) {
   return guard([&] { return object(worker)->close(deadline(timeout_ns)); });

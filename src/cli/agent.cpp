@@ -28,6 +28,8 @@ struct Options {
   std::string fleet;
   std::string machine;
   bool quiet = false;
+  std::optional<std::string> through;
+  JoinOptions join;
 };
 
 std::atomic<Agent*> running_agent = nullptr;
@@ -91,10 +93,45 @@ Result<std::unique_ptr<Agent>> start_unless_stopped(const AgentOptions& options)
   return agent;
 }
 
+// Its state goes where a package would put it, if its key is there.
+JoinOptions with_defaults(JoinOptions join, const std::string& through) {
+  constexpr const char* kPackagedKey = "/etc/hearsay/fleet.key";
+  join.through = through;
+  join.timeout = std::chrono::milliseconds(1500);
+  if (join.key_file.empty())
+    join.key_file = access("fleet.key", F_OK) != 0 && access(kPackagedKey, F_OK) == 0 ? kPackagedKey
+                                                                                      : "fleet.key";
+  if (join.state_dir.empty() && join.key_file == kPackagedKey) join.state_dir = "/var/lib/hearsay";
+  return join;
+}
+
+Result<> serve(const AgentOptions& options) {
+  return start_unless_stopped(options).and_then([](const std::unique_ptr<Agent>& agent) {
+    running_agent = agent.get();
+    if (stop_requested()) agent->stop();
+    Result<> result = agent->wait();
+    running_agent = nullptr;
+    return result;
+  });
+}
+
+// It asks for as long as it takes, and again if the fleet has removed it while it was away.
+Result<> join_and_serve(const AgentOptions& options) {
+  for (std::string said;;) {
+    Result<> ended = serve(options);
+    if (ended || (ended.error().code != Errc::no_agent && ended.error().code != Errc::evicted))
+      return ended;
+    if (stop_requested()) return {};
+    if (std::exchange(said, ended.error().message()) != ended.error().message())
+      options.log(LogLevel::warning, said + "; trying to join again");
+  }
+}
+
 Exit run_agent(const Options& options) {
   os::outrank_workers();  // A restart waits for this thread too.
-  const std::string machine =
-      options.machine.empty() ? own_machine(must(load_fleet(options.fleet))) : options.machine;
+  const std::string machine = !options.machine.empty() ? options.machine
+                              : options.through        ? host_name()
+                                                : own_machine(must(load_fleet(options.fleet)));
   const os::StandardError out;
   const auto log = [&](LogLevel level, std::string_view text) {
     if (level == LogLevel::error || !options.quiet) out.write_line(log_line(machine, level, text));
@@ -105,15 +142,9 @@ Exit run_agent(const Options& options) {
   catch_stop_signals(stop_agent);
   // By custom it asks a daemon to read its files again, which this one does unasked.
   std::signal(SIGHUP, SIG_IGN);
-  const Result<> ended =
-      start_unless_stopped({.fleet = options.fleet, .machine = machine, .log = log})
-          .and_then([](const std::unique_ptr<Agent>& agent) {
-            running_agent = agent.get();
-            if (stop_requested()) agent->stop();
-            Result<> result = agent->wait();
-            running_agent = nullptr;
-            return result;
-          });
+  AgentOptions wanted{.fleet = options.fleet, .machine = machine, .log = log};
+  if (options.through) wanted.join = with_defaults(options.join, *options.through);
+  const Result<> ended = wanted.join ? join_and_serve(wanted) : serve(wanted);
   if (ended) return Exit::ok;
   // Not thrown, since printing it there would wait for standard error.
   const Failure failure(ended.error());
@@ -142,6 +173,33 @@ void add_agent(CLI::App& app) {
       command, options.machine,
       "Which machine this is; by default the only one, or the one named like this host");
   command.add_flag("-q,--quiet", options.quiet, "Log errors only");
+  CLI::Option* join =
+      add_text_option(command, "--join", options.through,
+                      "Join the fleet that has an agent at this address, with no fleet file")
+          ->type_name("HOST[:PORT]");
+  const auto for_joining = [&, &app = command](const char* name, auto& value, const char* type,
+                                               const char* help) {
+    app.add_option_function<std::string>(
+           name, [&value](const std::string& text) { value = text; }, help)
+        ->type_name(type)
+        ->needs(join)
+        ->group("To join");
+  };
+  for_joining("--key", options.join.key_file, "FILE",
+              "The key file; by default fleet.key, here or in /etc/hearsay");
+  for_joining("--address", options.join.address, "HOST[:PORT]",
+              "Where the others dial it; by default its address on the way to the fleet");
+  for_joining("--listen", options.join.listen, "HOST[:PORT]", "Where it listens, if not there");
+  for_joining("--metrics", options.join.metrics, "HOST:PORT", "Where it serves metrics");
+  for_joining("--zone", options.join.zone, "NAME", "Its zone");
+  command
+      .add_flag("--short-lived", options.join.short_lived, "It may be taken away with many others")
+      ->needs(join)
+      ->group("To join");
+  for_joining("--state-dir", options.join.state_dir, "DIR",
+              "By default fleet.state beside the key, or /var/lib/hearsay");
+  for_joining("--run-dir", options.join.run_dir, "DIR",
+              "By default the one that the fleet has chosen, or /dev/shm/hearsay");
   command.footer(
       "Runs until SIGINT or SIGTERM, and follows changes to the fleet file and the key file.\n"
       "SIGHUP is ignored. Workers outlive it, and carry on when it is started again.");

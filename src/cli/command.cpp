@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/error.hpp"
+#include "fleet/fleet.hpp"
 #include "fleet/text.hpp"
 #include "fleet/units.hpp"
 
@@ -24,9 +25,12 @@ void add_fleet_option(CLI::App& command, std::string& file) {
   constexpr const char* kPackaged = "/etc/hearsay/fleet.toml";
   const bool is_packaged = access("fleet.toml", F_OK) != 0 && access(kPackaged, F_OK) == 0;
   file = is_packaged ? kPackaged : "fleet.toml";
+  if (command.get_name() != "init" && access(file.c_str(), F_OK) != 0 &&
+      access(run_dir_without_file().c_str(), F_OK) == 0)
+    file = run_dir_without_file();
   command
       .add_option("-f,--fleet", file,
-                  "The fleet file; by default fleet.toml, here or in /etc/hearsay")
+                  "The fleet file or run folder; by default fleet.toml, here or in /etc/hearsay")
       ->envname("HEARSAY_FLEET")
       ->type_name("FILE");
 }

@@ -12,6 +12,7 @@ namespace hearsay::cli {
 
 void add_init(CLI::App& app);
 void add_agent(CLI::App& app);
+void add_leave(CLI::App& app);
 void add_up(CLI::App& app);
 void add_upgrade(CLI::App& app);
 void add_status(CLI::App& app);

@@ -69,6 +69,10 @@ Exit edit(const Options& options) {
     current = brought_up_to_date(std::move(current), *running);
   Fleet next = current;
   const std::string report = Change(next, options);
+  next = without_joiners(std::move(next), [&](const WorkerEntry& worker) {
+    return worker == *current.worker(worker.id);
+  });
+  current = without_joiners(std::move(current), &WorkerEntry::joined);
   const std::string rewritten = format_fleet(next, options.fleet);
   const auto checked = parse_fleet(rewritten, options.fleet);
   if (!checked) {

@@ -15,6 +15,12 @@ using namespace std::chrono_literals;
 
 template <class Entry>
 void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
+  // A file has no say about one that joined by itself and has gone.
+  std::erase_if(listed, [&](const Entry& entry) {
+    const auto same = std::ranges::lower_bound(in_force, entry.id, {}, &Entry::id);
+    return entry.joined &&
+           (same == in_force.end() || same->name != entry.name || same->reuses != entry.reuses);
+  });
   for (const Entry& entry : in_force) {
     const auto place = std::ranges::lower_bound(listed, entry.id, {}, &Entry::id);
     if (place == listed.end() || place->id != entry.id) {
@@ -56,13 +62,27 @@ std::string with_running_fleet(const std::string& text, const ViewOptions& optio
   const Names names(finder, must(finder.agent(options.machine)));
   const std::uint64_t entry = observe(names)->status().metric("record_entry");
   if (entry == 0) warn("the fleet has no record yet, so this is what the agent's own file says");
-  Fleet fleet = file.with_entries_of(names.fleet());
+  Fleet fleet =
+      without_joiners(file.with_entries_of(names.agent().names->fleet()), &WorkerEntry::retired);
   for (MachineEntry& machine : fleet.machines) machine.witness &= !machine.retired;
   return patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet));
 }
 
+// As much as a run folder tells.
+Fleet setup_of(const Names& names) {
+  return {.id = names.fleet().id,
+          .key_file = "fleet.key",
+          .state_dir = "fleet.state",
+          .run_dir = names.agent().view.site().folder.path.parent_path(),
+          .settings = names.fleet().settings,
+          .machines = without_joiners({.machines = names.fleet().machines}, {}).machines};
+}
+
 Exit show(const ViewOptions& options) {
-  std::string text = must(read_config(options.fleet, Readers::anyone));
+  std::string text =
+      std::filesystem::is_directory(options.fleet)
+          ? format_fleet(setup_of(Names(options.fleet, options.machine)), "fleet.toml")
+          : must(read_config(options.fleet, Readers::anyone));
   // A shell empties the file before it runs `fleet show > fleet.toml`.
   const bool is_emptied = text.empty();
   if (is_emptied) {
@@ -143,6 +163,16 @@ Fleet brought_up_to_date(Fleet file, const Fleet& in_force) {
   take_news(file.machines, in_force.machines);
   take_news(file.workers, in_force.workers);
   return file;
+}
+
+Fleet without_joiners(Fleet fleet, const std::function<bool(const WorkerEntry&)>& is_needless) {
+  std::erase_if(fleet.workers, [&](const auto& one) { return one.joined && is_needless(one); });
+  std::set<MachineId> homes;
+  for (const WorkerEntry& worker : fleet.workers) homes.insert(worker.machine);
+  std::erase_if(fleet.machines, [&](const MachineEntry& one) {
+    return one.joined && one.removed && !homes.contains(one.id);
+  });
+  return fleet;
 }
 
 void add_record_commands(CLI::App& fleet) {

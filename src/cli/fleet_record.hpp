@@ -7,6 +7,10 @@
 namespace hearsay::cli {
 
 // Adds `show` and `recover`.
+// Leaves out those of the workers that joined by themselves, and the machines of that kind that are
+// gone.
+Fleet without_joiners(Fleet fleet, const std::function<bool(const WorkerEntry&)>& is_needless);
+
 void add_record_commands(CLI::App& fleet);
 
 // The fleet that an agent of this host has in force, once it has judged the file's last edit.

@@ -1,11 +1,10 @@
 // Machines as an operator lists them: "HOST[:PORT] [name=N] [zone=Z] [listen=A] [metrics=A]".
 #pragma once
 
+#include "fleet/address.hpp"
 #include "fleet/fleet.hpp"
 
 namespace hearsay::cli {
-
-inline constexpr std::uint16_t kDefaultPort = 7400;
 
 struct HostDefaults {
   std::uint16_t port = kDefaultPort;

@@ -19,6 +19,7 @@ reliable view, 5 timed out, 6 name in use, 7 system error, 8 superseded or evict
 void add_commands(CLI::App& app) {
   add_init(app);
   add_agent(app);
+  add_leave(app);
   add_up(app);
   add_status(app);
   add_send(app);

@@ -48,10 +48,10 @@ Exit run(const Options& options) {
                                              : Purges::kAnySender;
   const MappedView& view = names.agent().view;
   const Site& site = view.site();
-  const Latch<Permit>* permit = view.view().permit(worker.id);
+  const Latch<Permit>* permit = view.view().permit(column_of(worker.id));
   if (permit == nullptr || !permit->load().hosted)
     throw Failure(site.no_agent("has no mailbox for worker " + worker.name).value());
-  const auto memory = must(os::Mapping::open(site.folder.mailbox(worker.id),
+  const auto memory = must(os::Mapping::open(site.folder.mailbox(column_of(worker.id)),
                                              os::Mapping::Access::write, kMappingReserve));
   if (memory.size() < sizeof(MailboxHeader))
     throw Failure(site.no_agent("has not prepared the mailbox of " + worker.name).value());

@@ -19,7 +19,7 @@ const Entry& active(const Entry* entry, std::string_view kind, std::string_view 
 }
 
 template <class Entry>
-std::string name_or_id(const Entry* entry, std::uint16_t id) {
+std::string name_or_id(const Entry* entry, std::uint32_t id) {
   return entry != nullptr ? entry->name : fmt::format("#{}", id);
 }
 
@@ -41,6 +41,9 @@ Names::Names(Finder finder, LocalAgent agent)
 
 Fleet Names::read_fleet() const {
   Fleet fleet = agent_.names->fleet();
+  for (WorkerEntry& worker : fleet.workers) worker.id = worker.public_id();
+  std::erase_if(fleet.workers, [](const WorkerEntry& worker) { return worker.name.empty(); });
+  std::ranges::sort(fleet.workers, {}, &WorkerEntry::id);
   const ViewHeader& header = *agent_.view.view().header;
   fleet.settings.silence_threshold = Duration(header.silence_threshold.load());
   fleet.settings.max_message_bytes = header.geometry.max_message_bytes;

@@ -23,6 +23,7 @@ class Names {
   [[nodiscard]] const Finder& finder() const { return finder_; }
   [[nodiscard]] const LocalAgent& agent() const { return agent_; }
   // Without paths. Of the settings, it has only the threshold of silence and the two size limits.
+  // Its workers have their public ids.
   [[nodiscard]] const Fleet& fleet() const { return fleet_; }
   [[nodiscard]] WorkerId id_of(std::string_view worker) const;
   [[nodiscard]] std::vector<WorkerId> ids_of(const std::vector<std::string>& workers) const;

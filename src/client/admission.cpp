@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/applying.hpp"
 #include "client/finder.hpp"
 #include "ipc/reserves.hpp"
 #include "os/clock.hpp"
@@ -12,6 +13,7 @@ namespace {
 
 struct Applicant {
   WorkerId id;
+  WorkerId public_id;
   std::string title;
   Site site;
   MappedNames names;
@@ -30,8 +32,9 @@ Applicant identify(const LocalAgent& home, const WorkerOptions& options, Role ro
     const WorkerId subject = home.names->worker(name)->id;
     subjects[subject / kBlockCells] |= bit_of(subject);
   }
-  return {entry.id, "worker " + options.name, home.view.site(),   home.names, subjects,
-          role,     options.take_over,        options.fresh_queue};
+  return {
+      entry.id, entry.public_id(), "worker " + options.name, home.view.site(), home.names, subjects,
+      role,     options.take_over, options.fresh_queue};
 }
 
 tl::unexpected<Error> explain_hold(View view, const Applicant& applicant, MachineId holder) {
@@ -53,9 +56,7 @@ tl::unexpected<Error> explain_hold(View view, const Applicant& applicant, Machin
             "given them up"));
 }
 
-// Why the agent cannot start this worker now, if there is a reason.
-Result<> check_agent(View view, const Applicant& applicant) {
-  const Site& site = applicant.site;
+Result<> check_serving(View view, const Site& site, const MappedNames& machines) {
   const Time now = view.time_at(os::now());
   const Pulse pulse = view.header->pulse.load();
   if (pulse.state == AgentState::stopped) return site.no_agent("has stopped");
@@ -63,11 +64,18 @@ Result<> check_agent(View view, const Applicant& applicant) {
   if (pulse.state == AgentState::waiting) {
     std::vector<std::string> names;
     for (const MachineId witness : ViewReader(view, nullptr).status(now).waiting_for) {
-      names.push_back(applicant.names.machine_name(witness));
+      names.push_back(machines.machine_name(witness));
     }
     if (names.empty()) return site.no_agent("is waiting for its start to be recorded");
     return site.no_agent(fmt::format("is waiting for witnesses: {}", fmt::join(names, ", ")));
   }
+  return {};
+}
+
+// Why the agent cannot start this worker now, if there is a reason.
+Result<> check_agent(View view, const Applicant& applicant) {
+  const Site& site = applicant.site;
+  if (Result<> serving = check_serving(view, site, applicant.names); !serving) return serving;
   const Latch<Permit>* permit = view.permit(applicant.id);
   const Permit state = permit != nullptr ? permit->load() : Permit();
   if (state.is_held && !applicant.takes_over) return explain_hold(view, applicant, state.held_by);
@@ -157,17 +165,63 @@ Result<Admission> attempt(LocalAgent home, const Applicant& applicant, Time dead
   if (!seat) return fail(seat.error());
   const auto permitted = await_permit(view, *seat, applicant, deadline);
   if (!permitted) return fail(permitted.error());
+  if (!view.view().is_of(applicant.public_id, seat->permit->load().incarnation))
+    return applicant.site.no_agent("has given another worker the id of " + applicant.title);
   return Admission{std::move(view), std::move(*seat), std::move(directory)};
+}
+
+bool lives_at(const LocalAgent& agent, std::string_view worker) {
+  const NameTable::Entry* entry = agent.names->worker(worker);
+  return entry != nullptr && !entry->retired() &&
+         entry->machine == agent.view.view().header->machine &&
+         !agent.names->machine(entry->machine)->retired();
+}
+
+// The agent that has the worker, which it is first asked to add or to move here if need be.
+Result<LocalAgent> join(const Finder& finder, const WorkerOptions& options, Time deadline) {
+  using Wish = ApplicationForm::Wish;
+  Result<LocalAgent> home = finder.home_for(options.name);
+  if (!home) return home;
+  const MappedView& view = home->view;
+  Result<> ready = finder.check_knows(*home, options.news_about);
+  if (ready && lives_at(*home, options.name)) return home;
+  if (ready) ready = check_serving(view.view(), view.site(), home->names);
+  if (!ready) return fail(ready.error());
+  // Word that it has closed or died elsewhere may be on its way.
+  ready = os::retry_until(std::min(deadline, os::now() + os::kDyingTime), Errc::name_in_use, [&] {
+    return apply(view,
+                 {options.take_over ? Wish::take_over : Wish::join, FixedText<64>(options.name)});
+  });
+  if (ready) ready = home->follow_names();
+  if (!ready) return fail(ready.error());
+  if (lives_at(*home, options.name)) return home;
+  return view.site().no_agent(
+      fmt::format("has not taken up worker {}: its log may say why", options.name));
 }
 
 }  // namespace
 
+Result<WorkerId> join_ahead(const WorkerOptions& options) {
+  const Time deadline = os::time_after(options.timeout);
+  return Finder::at(options.fleet)
+      .and_then([&](const Finder& finder) {
+        return os::retry_until(deadline, Errc::no_agent,
+                               [&] { return join(finder, options, deadline); });
+      })
+      .map([&](const LocalAgent& home) { return home.names->worker(options.name)->public_id(); });
+}
+
 Result<Admission> admit(const WorkerOptions& options, Role role) {
+  if (const Result<> valid = options.join ? check_name(options.name) : Result<>(); !valid)
+    return fail(Errc::invalid_argument, valid.error().detail);
   const auto finder = Finder::at(options.fleet);
   if (!finder) return fail(finder.error());
   const Time deadline = os::time_after(options.timeout);
   return os::retry_until(deadline, Errc::no_agent, [&] {
-    return finder->home_of(options.name, options.news_about).and_then([&](const LocalAgent& home) {
+    const Result<LocalAgent> found = options.join
+                                         ? join(*finder, options, deadline)
+                                         : finder->home_of(options.name, options.news_about);
+    return found.and_then([&](const LocalAgent& home) {
       return attempt(home, identify(home, options, role), deadline);
     });
   });

@@ -28,6 +28,9 @@ struct Admission {
 // Fails as `Worker::open` does.
 Result<Admission> admit(const WorkerOptions& options, Role role);
 
+// Does only what `join` adds to that, and returns the public id.
+Result<WorkerId> join_ahead(const WorkerOptions& options);
+
 // `Worker::open`, for the commands and the C API. Such a worker never prints.
 Result<std::unique_ptr<Worker>> open_in_role(const WorkerOptions& options, Role role);
 // The agent of an open worker, through the worker's own mapping of the view.

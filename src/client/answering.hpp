@@ -4,6 +4,7 @@
 #include "client/arena_hold.hpp"
 #include "client/directory.hpp"
 #include "client/fetcher.hpp"
+#include "client/public_ids.hpp"
 #include "client/row_interest.hpp"
 #include "client/snapshot.hpp"
 #include "client/view_reader.hpp"
@@ -28,28 +29,32 @@ class Answering : public Interface {
     }
     return handle().glance([&](const ViewReader& reader, Time now) {
       if (std::is_same_v<Interface, Observer>) interest_.note_holders(now);
-      return reader.knows(q);
+      return stamp_of(reader.view(), q, reader.knows(column_of(q)));
     });
   }
   Claim knows(WorkerId p, WorkerId q) final {
     if (origin_.forked()) return {};
     prefetch(&group_of(p).rows[p % kBlockCells]);
     return handle().glance([&](const ViewReader& reader, Time now) {
-      interest_.note(p, now);
-      return reader.knows(p, q, now);
+      interest_.note(column_of(p), now);
+      return reader.knows_publicly(p, q, now);
     });
   }
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       interest_.note_holders(now);
-      return reader.freshest(q, options, now, want_rows(now));
+      Freshest answer =
+          reader.freshest(column_of(q), by_columns(reader, options), now, want_rows(now));
+      if (reader.reuses_ids() || reuses_of(q) != 0) make_public(reader.view(), answer, q);
+      return answer;
     });
   }
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       interest_.note_holders(now);
       const std::vector<WorkerId> lacking = view_.view().left_out();
-      std::vector<Freshest> all = reader.freshest_all(options, now, want_rows(now));
+      std::vector<Freshest> all =
+          reader.freshest_all(by_columns(reader, options), now, want_rows(now));
       for (const WorkerId q : lacking) {
         const auto place = std::ranges::lower_bound(all, q, {}, &Freshest::subject);
         if (place != all.end() && place->subject == q) continue;
@@ -58,24 +63,28 @@ class Answering : public Interface {
         unknown.coverage = reader.coverage(now);
         rely_only_if(unknown.coverage, false);
       }
-      return all;
+      return in_public(reader, std::move(all));
     });
   }
   Silent silent(Duration threshold, Silence kind) final {
-    Silent answer = ask_about_all(
-        [&](const ViewReader& reader, Time now) { return reader.silent(threshold, kind, now); });
+    Silent answer = ask_about_all([&](const ViewReader& reader, Time now) {
+      return in_public(reader, reader.silent(threshold, kind, now));
+    });
     forget_earlier_stays(answer.workers);
     return answer;
   }
   Presence presence(WorkerId q) final {
-    Presence answer =
-        ask([&](const ViewReader& reader, Time now) { return reader.presence(q, now); });
+    Presence answer = ask([&](const ViewReader& reader, Time now) {
+      Presence found = reader.presence(column_of(q), now);
+      make_public(reader.view(), found, q);
+      return found;
+    });
     forget_earlier_stays({&answer, 1});
     return answer;
   }
   KnownBy known_by(std::span<const WorkerId> group, WorkerId q) final {
     return ask([&](const ViewReader& reader, Time now) {
-      for (const WorkerId p : group) interest_.note(p, now);
+      for (const WorkerId p : group) interest_.note(column_of(p), now);
       return reader.known_by(group, q, now);
     });
   }
@@ -83,10 +92,12 @@ class Answering : public Interface {
     return ask([](const ViewReader& reader, Time now) { return reader.coverage(now); });
   }
   Health health() final {
-    return ask_about_all([](const ViewReader& reader, Time now) { return reader.health(now); });
+    return ask_about_all(
+        [](const ViewReader& reader, Time now) { return in_public(reader, reader.health(now)); });
   }
   Status status() final {
-    return ask([](const ViewReader& reader, Time now) { return reader.status(now); });
+    return ask(
+        [](const ViewReader& reader, Time now) { return in_public(reader, reader.status(now)); });
   }
 
   Result<std::unique_ptr<Watch>> watch() final {
@@ -115,7 +126,12 @@ class Answering : public Interface {
     return make_snapshot({[this] { return handle().check_in(); }, note_fetched}, options, deadline);
   }
 
-  std::vector<Member> members() final { return members_from(0, SIZE_MAX); }
+  std::vector<Member> members() final {
+    std::vector<Member> all = members_from(0, SIZE_MAX);
+    if (!std::ranges::is_sorted(all, {}, &Member::id)) std::ranges::sort(all, {}, &Member::id);
+    return all;
+  }
+  // In order of column, from that id's.
   std::vector<Member> members_from(WorkerId first, std::size_t most) {
     if (origin_.forked()) return {};
     const Directory& names = directory();
@@ -178,6 +194,17 @@ class Answering : public Interface {
     }
   }
 
+  template <class Answer>
+  static Answer in_public(const ViewReader& reader, Answer answer) {
+    if (reader.reuses_ids()) make_public(reader.view(), answer);
+    return answer;
+  }
+  FreshestOptions by_columns(const ViewReader& reader, FreshestOptions options) {
+    if (reader.reuses_ids())
+      options.exclude = excluded_ = columns_of(reader.view(), options.exclude);
+    return options;
+  }
+
   WantRows want_rows(Time now) {
     return [this, now](std::span<const AskId> rows) {
       interest_.note_needed(rows, view_.view(), now);
@@ -187,7 +214,7 @@ class Answering : public Interface {
   // Only to prefetch from, since without the lock it may have been unmapped. A load would have to
   // wait for the lock and the clock, and for the last call's misses.
   [[nodiscard]] const ColumnGroup& group_of(WorkerId id) const {
-    return groups_.load(std::memory_order_relaxed)[id / kBlockCells];
+    return groups_.load(std::memory_order_relaxed)[column_of(id) / kBlockCells];
   }
 
   template <class Question>
@@ -208,7 +235,8 @@ class Answering : public Interface {
 
   std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
-  RowInterest interest_;  // Guarded by the handle's lock.
+  RowInterest interest_;            // Guarded by the handle's lock.
+  std::vector<WorkerId> excluded_;  // Likewise.
 };
 
 }  // namespace hearsay

@@ -1,4 +1,5 @@
 // A worker's outcomes, flushing and closing.
+#include "client/applying.hpp"
 #include "client/seated_worker.hpp"
 
 namespace hearsay {
@@ -124,6 +125,19 @@ Result<> SeatedWorker::last_flush(Call& call, Deadline deadline) {
   return flush(call, ledger.flush_target(), deadline);
 }
 
+void SeatedWorker::retire_at_close() { retires_ = true; }
+
+Result<> SeatedWorker::retire(Call& call, Deadline deadline) {
+  MappedView view = view_;
+  call.leave();
+  // Also if the thread is cancelled.
+  const std::unique_ptr<Call, void (*)(Call*)> entering(&call, [](Call* left) { left->enter(); });
+  return os::retry_until(os::to_time(deadline), Errc::no_agent, [&]() -> Result<> {
+    if (view.removed(os::now())) return fail(Errc::evicted);
+    return apply(view, {ApplicationForm::Wish::retire, FixedText<64>(name_), incarnation()});
+  });
+}
+
 Result<> SeatedWorker::close(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   // It has no detail, since the interrupted call may be in the allocator.
@@ -150,6 +164,9 @@ Result<> SeatedWorker::close(Deadline deadline) {
   endpoint_.finish_close();
   enter_stage(Stage::closed);
   seat_.agent_bell.ring();
+  if (retires_ && !obstacle) {
+    if (Result<> retired = retire(call, deadline); !retired && result) result = std::move(retired);
+  }
   // A successor's letters would overwrite a payload that is still in use. If it cannot be set
   // apart, there must be no successor until the handle is destroyed.
   if (seat_.memory.detach(endpoint_.payload_in_hand().value_or(Bytes()))) seat_.lock.release();

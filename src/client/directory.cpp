@@ -16,15 +16,16 @@ std::vector<Member> Directory::members(const ViewReader& reader, WorkerId first,
                                        std::size_t most) const {
   const std::lock_guard lock(mutex_);
   const auto all = names_->workers();
-  const std::span rest(std::ranges::lower_bound(all, first, {}, &NameTable::Entry::id), all.end());
+  const std::span rest(std::ranges::lower_bound(all, column_of(first), {}, &NameTable::Entry::id),
+                       all.end());
   std::vector<Member> members;
   members.reserve(std::min(most, rest.size()));
   for (const NameTable::Entry& worker : rest) {
     if (members.size() == most) break;
     if (worker.retired()) continue;
     const MachineId machine = reader.home_of(worker.id, worker.machine, worker.moves);
-    members.push_back(
-        {worker.id, std::string(names_->name_of(worker)), machine, names_.machine_name(machine)});
+    members.push_back({worker.public_id(), std::string(names_->name_of(worker)), machine,
+                       names_.machine_name(machine)});
   }
   return members;
 }
@@ -33,7 +34,7 @@ Result<WorkerId> Directory::find(std::string_view name) const {
   const std::lock_guard lock(mutex_);
   const NameTable::Entry* entry = names_->worker(name);
   if (entry == nullptr || entry->retired()) return no_such_worker(name, entry != nullptr);
-  return entry->id;
+  return entry->public_id();
 }
 
 bool Directory::has_moved_since(WorkerId id, Incarnation incarnation, std::uint64_t digest) {
@@ -55,7 +56,9 @@ std::string Directory::machine_name(MachineId id) const {
 std::string Directory::worker_name(WorkerId id) const {
   const std::lock_guard lock(mutex_);
   const NameTable::Entry* entry = names_->worker(id);
-  return std::string(entry != nullptr && !entry->retired() ? names_->name_of(*entry) : "");
+  return std::string(entry != nullptr && entry->public_id() == id && !entry->retired()
+                         ? names_->name_of(*entry)
+                         : "");
 }
 
 std::string Directory::describe(const Impasse& impasse) const {

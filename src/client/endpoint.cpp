@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "client/public_ids.hpp"
 #include "client/skipping.hpp"
 #include "client/versions.hpp"
 
@@ -43,7 +44,7 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
       permit_(permit.load()),
       confirm_(confirm),
       buffer_(mailbox, view.column_count(), spare),
-      ledger_(mailbox, buffer_, permit_, view.column_count(), std::move(spare.read)),
+      ledger_(mailbox, buffer_, permit_, public_id_, view.column_count(), std::move(spare.read)),
       stamp_{permit_.incarnation, 0},
       head_(permit_.inbox_start),
       tail_(permit_.inbox_start) {
@@ -193,16 +194,25 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
   return !refused_at;
 }
 
-[[gnu::flatten]] Result<MessageId> Endpoint::accept(WorkerId peer, Bytes payload, Time now,
+// A worker that has just joined can be answered before this machine's record has it.
+bool Endpoint::may_send_to(WorkerId receiver) const {
+  const WorkerId column = column_of(receiver);
+  if (column >= view_.column_count()) return false;
+  if (view_.is_member(column)) return view_.is_of(receiver);
+  const Incarnation heard = mailbox_.contact(column).read.live().mark.incarnation;
+  return heard != 0 && view_.is_of(receiver, heard) &&
+         reuses_of(receiver) == view_.owner(column).reuses + (view_.is_retired(column) ? 1 : 0);
+}
+
+[[gnu::flatten]] Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,
                                                     Time expires_at, std::uint16_t copy,
                                                     Spare spare) {
   if (payload.size() > mailbox_.geometry.max_message_bytes) return fail(Errc::too_large);
-  if (peer >= view_.column_count() || !view_.is_member(peer)) {
-    return fail(Errc::unknown_worker);
-  }
+  if (!may_send_to(receiver)) return fail(Errc::unknown_worker);
+  const StoredWorker peer = column_of(receiver);
   if (expires_at != kEndOfTime && Duration(expires_at - exact(now)) > SendOptions::kLongestLife)
     return fail(Errc::invalid_argument, "a message can expire at most 30 days from now");
-  const std::uint64_t number = ledger_.next_number(peer);
+  const std::uint64_t number = ledger_.next_number(receiver);
   if (number == 0) {
     mailbox_.note_refused(peer, now);
     return fail(Errc::outcomes_unread);
@@ -216,6 +226,7 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
   refused_at_.reset();
   note_event(now);
   buffer_.next_envelope() = {.length = static_cast<std::uint32_t>(payload.size()),
+                             .reuses = reuses_of(receiver) % 256U,
                              .receiver = peer,
                              .copy = copy,
                              .mark = {incarnation(), number},
@@ -226,7 +237,7 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
   buffer_.submit(payload);
   ledger_.note_sent(peer);
   ring_reasons_ |= kRingForSends;
-  return MessageId{id(), peer, incarnation(), number};
+  return MessageId{public_id_, receiver, incarnation(), number};
 }
 
 bool Endpoint::has_message() {
@@ -361,6 +372,7 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
   if (letter.has_entries != 0) {
     last_payload_ =
         take_news_entries(last_payload_, letter.mark.incarnation, news_entries_, news.entries_cut);
+    if (view_.header->reuses_ids.load() != 0) make_public(view_, news_entries_);
     news.entries = news_entries_;
   }
   if (permit_.binding != incarnation() &&
@@ -373,8 +385,9 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
   const bool may_have_expired =
       letter.lifetime != 0 && view_.is_unsure(letter.arrived_at) &&
       letter.expires_at() - view_.header->unsure_time.load() <= exact(now);
-  return Message{.id = {letter.sender, id(), letter.mark.incarnation, letter.mark.number},
-                 .sender = letter.sender,
+  const WorkerId from = view_.id_at(letter.sender, letter.mark.incarnation);
+  return Message{.id = {from, public_id_, letter.mark.incarnation, letter.mark.number},
+                 .sender = from,
                  .stamp = {letter.mark.incarnation, letter.event},
                  .send_count = letter.send_count,
                  .news = news,
@@ -383,32 +396,35 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
 }
 
 bool Endpoint::may_have_received(const MessageId& message) const {
-  if (message.receiver != id() || message.sender >= view_.header->columns.load()) return false;
+  const WorkerId sender = column_of(message.sender);
+  if (message.receiver != public_id_ || sender >= view_.header->columns.load()) return false;
   // Its contact may have been taken back.
-  if (view_.is_retired(message.sender)) return true;
-  const Reading read = mailbox_.contact(message.sender).read.live();
+  if (view_.is_retired(sender) || view_.is_bygone(sender, message.incarnation)) return true;
+  const Reading read = mailbox_.contact(sender).read.live();
   return read.reader == incarnation() && message.number != 0 &&
          Mark{message.incarnation, message.number} <= read.mark;
 }
 
 Result<> Endpoint::confirm(const MessageId& message) {
   if (!may_have_received(message)) return not_received();
+  const WorkerId sender = column_of(message.sender);
   const Mark mark{message.incarnation, message.number};
   if (confirm_ == Confirm::manual) {
-    unconfirmed_.remove_through(message.sender, mark);
+    unconfirmed_.remove_through(sender, mark);
   } else {
-    unconfirmed_.remove(message.sender, mark);
+    unconfirmed_.remove(sender, mark);
   }
-  release_settled(message.sender);
+  release_settled(sender);
   return {};
 }
 
 Result<> Endpoint::reject(const MessageId& message) {
   if (!may_have_received(message)) return not_received();
+  const WorkerId sender = column_of(message.sender);
   const Mark mark{message.incarnation, message.number};
-  if (!unconfirmed_.remove(message.sender, mark)) return {};
-  note_rejected(message.sender, {mark.incarnation, mark.number - 1}, mark);
-  release_settled(message.sender);
+  if (!unconfirmed_.remove(sender, mark)) return {};
+  note_rejected(sender, {mark.incarnation, mark.number - 1}, mark);
+  release_settled(sender);
   return {};
 }
 

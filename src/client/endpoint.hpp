@@ -27,6 +27,8 @@ class Endpoint final : public Asker {
            SpareMemory spare = {});
 
   [[nodiscard]] WorkerId id() const override { return permit_.worker; }
+  // Messages and their outcomes have such ids, and sends take them.
+  [[nodiscard]] WorkerId public_id() const { return public_id_; }
   [[nodiscard]] Incarnation incarnation() const override { return permit_.incarnation; }
   [[nodiscard]] Stamp knows(WorkerId q) const override;
   void learn(WorkerId q, Stamp stamp) override;
@@ -139,6 +141,7 @@ class Endpoint final : public Asker {
   [[nodiscard]] std::uint64_t next_free_number() const;
   Stamp begin_event(std::uint64_t number, Time now);
   void note_event(Time now);
+  [[nodiscard]] bool may_send_to(WorkerId receiver) const;
   [[nodiscard]] bool may_have_received(const MessageId& message) const;
   void note_rejected(WorkerId sender, Mark after, Mark through);
   void release_settled(WorkerId sender);
@@ -156,6 +159,7 @@ class Endpoint final : public Asker {
   Mailbox mailbox_;
   const Latch<Permit>* live_permit_;
   Permit permit_;
+  WorkerId public_id_ = view_.id_at(permit_.worker, permit_.incarnation);
   Confirm confirm_;
   SendBuffer buffer_;
   Ledger ledger_;

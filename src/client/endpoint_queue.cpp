@@ -23,8 +23,9 @@ void Endpoint::list_left_unsettled() {
     const Mark settled = contact.confirmed.live();
     if (settled >= read.mark) continue;
     const Mark first = {settled.incarnation, settled.number + 1};
-    left_unsettled_.push_back({{sender, id(), first.incarnation, first.number},
-                               {sender, id(), read.mark.incarnation, read.mark.number},
+    const WorkerId from = view_.id_at(sender, read.mark.incarnation);
+    left_unsettled_.push_back({{from, public_id_, first.incarnation, first.number},
+                               {from, public_id_, read.mark.incarnation, read.mark.number},
                                Fate::unknown});
   }
 }

@@ -30,8 +30,9 @@ Failures::Failures(const Mailbox& mailbox, const Permit& permit, std::size_t col
     LoggedFailure& place = places_[index];
     const MessageId& last = place.outcome.last;
     // One that its channel has yet to pass was logged just before a crash, and is still there.
-    const bool left = place.holder.load() != 0 && last.receiver < columns &&
-                      Mark{last.incarnation, last.number} <= mailbox.reported(last.receiver).load();
+    const WorkerId peer = column_of(last.receiver);
+    const bool left = place.holder.load() != 0 && peer < columns &&
+                      Mark{last.incarnation, last.number} <= mailbox.reported(peer).load();
     place.holder.store(left ? incarnation_ : 0);
     if (left) placed_.push_back({place.outcome, index});
   }

@@ -47,6 +47,7 @@ bool hosts(const LocalAgent& agent, std::string_view worker) {
 }  // namespace
 
 Result<Finder> Finder::at(const std::filesystem::path& fleet) {
+  if (fleet.empty()) return at(run_dir_without_file());
   Finder finder;
   std::error_code ignored;
   if (fleet.native().ends_with('/') || is_directory(fleet, ignored)) {
@@ -108,10 +109,10 @@ std::vector<std::string> Finder::folders() const {
 Result<LocalAgent> Finder::open(std::string_view machine) const {
   for (;; os::sleep_until(os::now() + 5 * kMillisecond)) {
     Result<LocalAgent> agent = LocalAgent::open(site(machine));
-    if (!agent || os::now() >= await_edit_until_ ||
-        agent->view.view().header->file_judged_at.load() >= edited_at_) {
+    if (!agent || os::now() >= await_edit_until_) return agent;
+    // The names that were mapped may be from just before the judgement.
+    if (agent->view.view().header->file_judged_at.load() >= edited_at_ && agent->follow_names())
       return agent;
-    }
   }
 }
 
@@ -172,6 +173,27 @@ tl::unexpected<Error> Finder::lacks(const LocalAgent& agent, const std::string& 
   return no_such_worker(worker, false);
 }
 
+Result<> Finder::check_knows(const LocalAgent& agent, std::span<const std::string> workers) const {
+  for (const std::string& worker : workers) {
+    if (agent.names->worker(worker) == nullptr) return lacks(agent, worker);
+  }
+  return {};
+}
+
+Result<LocalAgent> Finder::home_for(const std::string& worker) const {
+  if (const auto allowed = check_permission(access_, Use::work); !allowed)
+    return fail(allowed.error());
+  const std::vector<std::string> here = folders();
+  Result<LocalAgent> any = agent("");
+  const NameTable::Entry* entry = any ? any->names->worker(worker) : nullptr;
+  if (entry == nullptr || entry->retired() || hosts(*any, worker)) return any;
+  const std::string home = any->names.machine_name(entry->machine);
+  if (!std::ranges::binary_search(here, home) || any->names->machine(entry->machine)->retired())
+    return any;
+  unmap(any);
+  return open(home);
+}
+
 Result<LocalAgent> Finder::home_of(const std::string& worker,
                                    std::span<const std::string> others) const {
   if (const auto allowed = check_permission(access_, Use::work); !allowed)
@@ -203,9 +225,7 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
                                                    worker, home, run_dir_.native())};
     } else {
       if (agent->names->worker(worker)->retired()) return no_such_worker(worker, true);
-      for (const std::string& other : others) {
-        if (agent->names->worker(other) == nullptr) return lacks(*agent, other);
-      }
+      if (const Result<> known = check_knows(*agent, others); !known) return fail(known.error());
       return agent;
     }
   }

@@ -25,6 +25,11 @@ class Finder {
   // fail with `unknown_worker`.
   [[nodiscard]] Result<LocalAgent> home_of(const std::string& worker,
                                            std::span<const std::string> others = {}) const;
+  // Where a worker that joins goes: to its own machine if that is on this host and in service, and
+  // otherwise as for `agent`.
+  [[nodiscard]] Result<LocalAgent> home_for(const std::string& worker) const;
+  [[nodiscard]] Result<> check_knows(const LocalAgent& agent,
+                                     std::span<const std::string> workers) const;
   // The whole fleet file, if there is one that this version can read.
   [[nodiscard]] const std::optional<Fleet>& hints() const;
 

@@ -38,10 +38,10 @@ std::string describe(const MessageId& first, const MessageId& last) {
 }  // namespace
 
 Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
-               std::size_t columns, ReadUnmapped read)
+               WorkerId public_id, std::size_t columns, ReadUnmapped read)
     : mailbox_(mailbox),
       read_(std::move(read)),
-      self_(permit.worker),
+      self_(public_id),
       incarnation_(permit.incarnation),
       first_recorded_(permit.first_binding),
       jumps_(mailbox.header->jumps.load()),
@@ -59,6 +59,7 @@ Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit
     channels_.resize(index + 1);
     inherited_.resize(index + 1);
     inherited_[peer] = newest;
+    channels_[peer].reuses = mailbox.addressed(peer).load();
     update(peer, false);
     // So that a successor's ranges do not reach back over incarnations that sent nothing.
     if (const auto reported = mailbox.reported(peer); reported.live() >= newest)
@@ -86,8 +87,9 @@ template <class Visit>
 void Ledger::split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const {
   const auto emit = [&](Mark from, Mark to, Fate its_fate) {
     if (to <= from) return;
-    visit(Outcome{{self_, peer, from.incarnation, from.number + 1},
-                  {self_, peer, to.incarnation, to.number},
+    const WorkerId receiver = public_id(peer, channels_[peer].reuses);
+    visit(Outcome{{self_, receiver, from.incarnation, from.number + 1},
+                  {self_, receiver, to.incarnation, to.number},
                   its_fate});
   };
   // What was sent before this mailbox's records begin may have had any fate.
@@ -143,7 +145,9 @@ void Ledger::update(WorkerId peer, bool report) {
 // Call before the channel's `settled` passes it, so that each counts once.
 void Ledger::count_failure(const Outcome& failure) {
   const MessageId& last = failure.last;
-  if (last.incarnation != incarnation_ || last.number <= channels_[last.receiver].settled) return;
+  if (last.incarnation != incarnation_ ||
+      last.number <= channels_[column_of(last.receiver)].settled)
+    return;
   if (failures_seen_++ == failures_flushed_) failure_ = failure;
 }
 
@@ -211,7 +215,37 @@ void Ledger::begin_close() {
   for (const WorkerId peer : unreported_) make_room(peer);
 }
 
-std::uint64_t Ledger::next_number(WorkerId peer) {
+// A channel's outcomes name one receiver at a time, so what is still open with the id's last owner
+// ends here.
+[[gnu::noinline]] void Ledger::turn_to(WorkerId receiver) {
+  const WorkerId peer = column_of(receiver);
+  Channel& channel = channels_[peer];
+  const Mark last = channel.sent != 0          ? Mark{incarnation_, channel.sent}
+                    : peer < inherited_.size() ? inherited_[peer]
+                                               : Mark{};
+  if (last > mailbox_.reported(peer).live()) give_up(peer, last);
+  mailbox_.addressed(peer).store(reuses_of(receiver));
+  channel = {.sent = channel.sent,
+             .reuses = reuses_of(receiver),
+             .settled = channel.sent,
+             .listed = channel.listed};
+}
+
+// Reports the channel's outcomes up to there, with `unknown` for those that have none.
+void Ledger::give_up(WorkerId peer, Mark last) {
+  const auto reported = mailbox_.reported(peer);
+  reserve_for_report();
+  update(peer, true);
+  reserve_for_report();
+  split(peer, reported.load(), last, Fate::unknown, [&](const Outcome& outcome) {
+    report(outcome);
+    count_failure(outcome);
+  });
+  reported.store(last);
+}
+
+std::uint64_t Ledger::next_number(WorkerId receiver) {
+  const WorkerId peer = column_of(receiver);
   if (const std::uint64_t failures = mailbox_.header->failures_settled.load();
       failures != failures_settled_) {
     failures_settled_ = failures;
@@ -219,6 +253,7 @@ std::uint64_t Ledger::next_number(WorkerId peer) {
   }
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
+  if (channel.reuses != reuses_of(receiver)) turn_to(receiver);
   if (channel.is_far_behind) update(peer, false);
   make_room(peer);
   const bool is_refused = channel.unread_failures >= kMaxUnreadFailures || channel.is_far_behind;
@@ -289,16 +324,8 @@ std::vector<Outcome> Ledger::outcomes() {
 
 void Ledger::close() {
   report_listed();
-  for (const MessageId& id : flush_target().last_sent) {
-    const auto reported = mailbox_.reported(id.receiver);
-    reserve_for_report();
-    update(id.receiver, true);
-    reserve_for_report();
-    const Mark last{incarnation_, id.number};
-    split(id.receiver, reported.load(), last, Fate::unknown,
-          [&](const Outcome& outcome) { report(outcome); });
-    reported.store(last);
-  }
+  for (const MessageId& id : flush_target().last_sent)
+    give_up(id.receiver, {incarnation_, id.number});
   // That may have found more outcomes.
   report_listed();
   closed_ = true;

@@ -21,10 +21,11 @@ class Ledger {
 
   // Takes over the failures that earlier incarnations did not dismiss.
   Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
-         std::size_t columns, ReadUnmapped read = nullptr);
+         WorkerId public_id, std::size_t columns, ReadUnmapped read = nullptr);
 
-  // The next message's number, or 0 if the channel has too many unread failures.
-  std::uint64_t next_number(WorkerId peer);
+  // The next message's number, or 0 if the channel has too many unread failures. This takes a
+  // public id, as outcomes have.
+  std::uint64_t next_number(WorkerId receiver);
   void note_sent(WorkerId peer);
 
   [[nodiscard]] bool has_outcomes();
@@ -63,7 +64,8 @@ class Ledger {
  private:
   // Small, since a send to one of thousands must fetch it.
   struct Channel {
-    std::uint64_t sent = 0;
+    std::uint64_t sent : 48 = 0;
+    std::uint64_t reuses : 16 = 0;          // Of the receiver that this incarnation last sent to.
     std::uint64_t settled : 57 = 0;         // Of this incarnation.
     std::uint64_t unread_failures : 3 = 0;  // It saturates.
     bool is_far_behind : 1 = false;         // As in `SendState`.
@@ -75,6 +77,8 @@ class Ledger {
   // Looks at the channels that the agent has settled further.
   void collect(bool report = false);
   void make_room(WorkerId peer);
+  void turn_to(WorkerId receiver);
+  void give_up(WorkerId peer, Mark last);
   void update(WorkerId peer, bool report);
   void reserve_for_report();
   [[nodiscard]] bool can_report();
@@ -96,7 +100,7 @@ class Ledger {
   NumberJumps jumps_;
   std::vector<Channel> channels_;
   std::vector<Mark> inherited_;  // The last message of earlier incarnations, by receiver.
-  std::vector<WorkerId> unreported_;
+  std::vector<StoredWorker> unreported_;
   std::uint64_t failures_settled_ = 0;  // As of the last look that a send made.
   Failures failures_;
   PackedOutcomes delivered_;  // Reported, but not yet taken.

@@ -29,13 +29,18 @@ Result<LocalAgent> LocalAgent::open(const Site& site) {
 }
 
 Result<LocalAgent> LocalAgent::behind(const MappedView& view) {
+  LocalAgent agent{view, {}};
+  return agent.follow_names().map([&] { return agent; });
+}
+
+Result<> LocalAgent::follow_names() {
   const auto& in_force = view.view().header->fleet_digest;
   for (;;) {
     const std::uint64_t digest = in_force.load();
-    const auto names = MappedNames::open(view.site(), digest);
-    if (names) return LocalAgent{view, *names};
+    const auto newer = MappedNames::open(view.site(), digest);
+    if (newer) names = *newer;
     // Otherwise the agent has removed that table for a later one.
-    if (digest == in_force.load()) return fail(names.error());
+    if (newer || digest == in_force.load()) return newer.map([](const MappedNames&) {});
   }
 }
 

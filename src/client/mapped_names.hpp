@@ -31,6 +31,8 @@ struct LocalAgent {
   // Fails as `MappedView::open` does.
   static Result<LocalAgent> open(const Site& site);
   static Result<LocalAgent> behind(const MappedView& view);
+  // Moves on to those that are now in force. Fails likewise.
+  Result<> follow_names();
   [[nodiscard]] std::string machine_name() const {
     return names.machine_name(static_cast<MachineId>(view.view().header->machine));
   }

@@ -108,6 +108,15 @@ MappedView::MappedView(Site site, os::Mapping mapping)
   site_.fleet_id = view_.header->fleet_id;
 }
 
+Result<os::Mapping> MappedView::map_desks() const {
+  if (const auto allowed = check_permission(site_.access, Use::work); !allowed)
+    return fail(allowed.error());
+  const std::size_t bytes = view_.header->geometry.state.desks_bytes();
+  auto memory = os::Mapping::open(site_.folder.state(), os::Mapping::Access::write, bytes);
+  if (memory ? memory->size() >= bytes : errno != ENOENT) return memory;
+  return site_.no_agent("has not prepared " + site_.folder.state().native());
+}
+
 Time MappedView::now() const { return view_.time_at(os::now()); }
 
 void MappedView::look(Time now) {

@@ -34,6 +34,8 @@ class MappedView {
   [[nodiscard]] const std::shared_ptr<const os::Mapping>& mapping() const { return mapping_; }
   // The time as the view counts it: see `View::time_at`.
   [[nodiscard]] Time now() const;
+  // The file of the desks, to write to. Fails with `no_agent` or `io`.
+  [[nodiscard]] Result<os::Mapping> map_desks() const;
   void unmap_pages() const { mapping_->unmap_pages(); }
 
   // Whether the file was unlinked, so that no agent will write it again. It asks the kernel only

@@ -20,7 +20,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   SeatedWorker(Admission admission, const WorkerOptions& options);
   ~SeatedWorker() override;
 
-  [[nodiscard]] WorkerId id() const override { return endpoint_.id(); }
+  [[nodiscard]] WorkerId id() const override { return endpoint_.public_id(); }
   [[nodiscard]] Incarnation incarnation() const override { return endpoint_.incarnation(); }
   [[nodiscard]] std::size_t max_message_bytes() const override {
     return seat_.mailbox.geometry.max_message_bytes;
@@ -57,6 +57,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> flush(Deadline deadline) override;
   Result<> flush_first(std::uint64_t count, Deadline deadline) override;
   void begin_close() override;
+  void retire_at_close() override;
   Result<> close(Deadline deadline) override;
   int fd(unsigned interest) override;
   Stats stats() override;
@@ -94,6 +95,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Time start_spinning(Time now);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
   Result<> last_flush(Call& call, Deadline deadline);
+  Result<> retire(Call& call, Deadline deadline);
   void enter_stage(Stage stage);
   void stop_reading();
   void advise(const Error& error);
@@ -123,6 +125,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
   bool close_called_ = false;
+  std::atomic<bool> retires_ = false;
+  const std::string name_;
   bool owes_advice_ = false;
   bool counts_lack_of_room_ = true;
   Time rejections_wait_until_ = 0;  // Not 0 from when their log is found full until it has room.

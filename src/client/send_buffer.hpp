@@ -108,10 +108,10 @@ class SendBuffer {
   std::vector<bool> used_ = std::vector<bool>(mailbox_.geometry.send_blocks);
   std::vector<Held> held_;
   std::vector<Queue> queues_;
-  std::vector<WorkerId> busy_;  // The channels that hold blocks.
-  std::uint32_t limit_ = 0;     // Of the blocks that may be used.
-  std::uint32_t target_ = 0;    // The same, once stuck messages no longer keep it higher.
-  std::uint32_t allocated_;     // The blocks below this are allocated, and stay so.
+  std::vector<StoredWorker> busy_;  // The channels that hold blocks.
+  std::uint32_t limit_ = 0;         // Of the blocks that may be used.
+  std::uint32_t target_ = 0;        // The same, once stuck messages no longer keep it higher.
+  std::uint32_t allocated_;         // The blocks below this are allocated, and stay so.
   std::size_t columns_;
   std::uint32_t with_spare_ = 0;  // The blocks allocated, if that is more than were reserved.
   std::uint32_t extent_ = 0;      // The blocks from here on are neither held nor in `free_`.

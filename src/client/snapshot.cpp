@@ -36,7 +36,12 @@ class DeskSnapshot final : public StateStream {
         incarnation_(options.incarnation),
         with_bytes_(options.with_bytes),
         deadline_(deadline),
-        left_out_(left_out.rbegin(), left_out.rend()) {}
+        left_out_(left_out.rbegin(), left_out.rend()) {
+    for (WorkerId& subject : subjects_) {
+      if (reuses_of(subject) != 0) reused_.push_back(std::exchange(subject, column_of(subject)));
+    }
+    std::ranges::sort(reused_, {}, column_of);
+  }
   DeskSnapshot(const DeskSnapshot&) = delete;
   ~DeskSnapshot() override {
     if (visit_ && !origin_.forked()) visit_->fetcher.give_back_desks();
@@ -46,11 +51,16 @@ class DeskSnapshot final : public StateStream {
 
  private:
   Result<> follow_view();
+  [[nodiscard]] WorkerId asked_for(WorkerId column) const {
+    const auto found = std::ranges::lower_bound(reused_, column, {}, column_of);
+    return found != reused_.end() && column_of(*found) == column ? *found : column;
+  }
   [[nodiscard]] tl::unexpected<Error> explain_timeout() const;
 
   os::Origin origin_;
   SnapshotOwner owner_;
   std::vector<WorkerId> subjects_;  // Those that no visit has taken on.
+  std::vector<WorkerId> reused_;    // The public ids that differ from those, by column.
   Incarnation incarnation_;
   bool with_bytes_;
   Deadline deadline_;
@@ -65,15 +75,10 @@ Result<> DeskSnapshot::follow_view() {
   if (visit_) subjects_ = visit_->fetcher.unanswered();
   visit_.reset();
 
-  if (const auto allowed = check_permission(view->site().access, Use::work); !allowed)
-    return fail(allowed.error());
   const os::RunFolder& folder = view->site().folder;
   const StateGeometry geometry = view->view().header->geometry.state;
-  auto memory =
-      os::Mapping::open(folder.state(), os::Mapping::Access::write, geometry.desks_bytes());
-  if (!memory && errno != ENOENT) return fail(memory.error());
-  if (!memory || memory->size() < geometry.desks_bytes())
-    return view->site().no_agent("has not prepared " + folder.state().native());
+  auto memory = view->map_desks();
+  if (!memory) return fail(memory.error());
   auto bell = os::Bell::open(folder.agent_bell());
   if (!bell) return fail(bell.error());
   const Desks desks{memory->data(), geometry};
@@ -116,6 +121,10 @@ Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
     if (visit.fetcher.take_ring()) visit.agent_bell.ring();
     if (state) {
       owner_.note_fetched(state->worker, state->stamp, visit.fetcher.reached());
+      // The worker has retired meanwhile, and this is of its column's next owner.
+      const WorkerId asked = asked_for(state->worker);
+      if (!visit.view.view().is_of(asked, state->stamp.incarnation)) *state = {};
+      state->worker = asked;
       if (visit.fetcher.left() == 0) visit_.reset();
       return state;
     }
@@ -135,13 +144,15 @@ Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
   const Result<MappedView> mapped = owner.check_in();
   if (!mapped) return fail(mapped.error());
   const View view = mapped->view();
-  if (!std::ranges::all_of(options.workers, [&](WorkerId q) { return has_member(view, q); }))
+  if (!std::ranges::all_of(options.workers, [&](WorkerId q) {
+        return has_member(view, column_of(q)) && view.is_of(q);
+      }))
     return fail(Errc::unknown_worker);
   std::vector<WorkerId> subjects(options.workers.begin(), options.workers.end());
   const auto left_out = subjects.empty() ? view.left_out() : std::vector<WorkerId>();
   for (std::size_t q = 0; options.workers.empty() && q < view.column_count(); ++q) {
     if (has_member(view, q) && !std::ranges::binary_search(left_out, q))
-      subjects.push_back(static_cast<WorkerId>(q));
+      subjects.push_back(view.id_at(static_cast<WorkerId>(q)));
   }
   return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options, deadline,
                                         left_out);

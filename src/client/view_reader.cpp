@@ -109,6 +109,12 @@ Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {
   return claim;
 }
 
+Claim ViewReader::knows_publicly(WorkerId p, WorkerId q, Time now) const {
+  Claim claim = knows(column_of(p), column_of(q), now);
+  if (!view_.is_of(q, claim.stamp.incarnation)) claim.stamp = {};
+  return view_.is_of(p, claim.incarnation) ? claim : Claim{};
+}
+
 Coverage ViewReader::coverage(Time now) const {
   return coverage_of(view_.header->pulse.load(), now);
 }
@@ -178,10 +184,10 @@ KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time n
       stamp = cells[index - 1].first;
       continue;
     }
-    const Claim claim = knows(p, q, now);
+    const Claim claim = knows_publicly(p, q, now);
     // What an earlier incarnation knew says nothing about the worker as it is now.
-    const bool current =
-        p < view_.column_count() && claim.incarnation >= view_.column(p).life.load().incarnation;
+    const bool current = column_of(p) < view_.column_count() &&
+                         claim.incarnation >= view_.column(column_of(p)).life.load().incarnation;
     if (current) stamp = claim.stamp;
     answer.age = std::max(answer.age, current ? claim.age : kUnknownAge);
   }
@@ -244,7 +250,8 @@ std::optional<Change> ViewReader::next_change(std::uint64_t& cursor, Time now) c
     return Change{.kind = Change::Kind::missed};
   }
   ++cursor;
-  return Change{entry.kind, entry.worker, entry.incarnation, entry.cause, age_of(entry.at, now)};
+  return Change{entry.kind, view_.id_at(entry.worker, entry.incarnation), entry.incarnation,
+                entry.cause, age_of(entry.at, now)};
 }
 
 }  // namespace hearsay

@@ -53,6 +53,10 @@ class ViewReader {
   [[nodiscard]] Silent silent(Duration threshold, Silence kind, Time now) const;
   [[nodiscard]] Presence presence(WorkerId q, Time now) const;
   [[nodiscard]] KnownBy known_by(std::span<const WorkerId> group, WorkerId q, Time now) const;
+  // This, `known_by` and `next_change` go by public ids.
+  [[nodiscard]] Claim knows_publicly(WorkerId p, WorkerId q, Time now) const;
+  [[nodiscard]] const View& view() const { return view_; }
+  [[nodiscard]] bool reuses_ids() const { return view_.header->reuses_ids.load() != 0; }
   [[nodiscard]] Coverage coverage(Time now) const;
   [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;

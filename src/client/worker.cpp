@@ -29,7 +29,8 @@ SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
                 {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
                  [this](auto part) { seat_.memory.release(part); },
                  [this](auto part) { seat_.memory.unmap_pages(part); },
-                 [this](auto from, auto into) { seat_.memory.read(from, into); }}) {
+                 [this](auto from, auto into) { seat_.memory.read(from, into); }}),
+      name_(options.name) {
   endpoint_.use_clock(os::now, os::KernelTick::kLongest);
   endpoint_.use_budget(page_budget_);
 }
@@ -68,7 +69,7 @@ void SeatedWorker::count_refusals(std::uint64_t count) {
 void SeatedWorker::claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline) {
   const Time until = std::clamp(os::to_time(deadline), call.now, call.now + kLongestClaim) +
                      (counts_lack_of_room_ ? 0 : kBetweenSlices);
-  if (until > call.now) endpoint_.claim_room(peer, payload, view_.view().time_at(until));
+  if (until > call.now) endpoint_.claim_room(column_of(peer), payload, view_.view().time_at(until));
 }
 
 // These four build their result where the caller wants it. Moving one costs as much as the send.
@@ -283,7 +284,11 @@ Result<> SeatedWorker::busy_for(Duration span) {
 }
 
 Result<> SeatedWorker::hold(WorkerId q, Stamp stamp) {
-  return while_open([&](Call& call) { return endpoint_.hold(q, stamp, call.view_time()); });
+  return while_open([&](Call& call) -> Result<> {
+    // The column's next owner may have a hold there, which this must not clear.
+    if (!view_.view().is_of(q)) return stamp.known() ? fail(Errc::unknown_worker) : Result<>();
+    return endpoint_.hold(column_of(q), stamp, call.view_time());
+  });
 }
 
 Result<Stamp> SeatedWorker::publish(Bytes state) {

@@ -6,6 +6,8 @@
 
 namespace hearsay {
 
+inline constexpr std::uint16_t kDefaultPort = 7400;
+
 struct Address {
   // A lower-case host name, or an IPv4 or IPv6 address in its shortest form, without brackets.
   // Ready for getaddrinfo.

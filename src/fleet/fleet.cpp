@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxNameLength = 63;
 
 template <class Entry>
-const Entry* find_by_id(const std::vector<Entry>& entries, std::uint16_t id) {
+const Entry* find_by_id(const std::vector<Entry>& entries, decltype(Entry::id) id) {
   // Ids seldom have gaps, and a search among thousands misses the cache at most of its steps.
   if (id < entries.size() && entries[id].id == id) return &entries[id];
   const auto found = std::ranges::lower_bound(entries, id, {}, &Entry::id);
@@ -106,6 +106,14 @@ std::filesystem::path default_run_dir(std::uint64_t fleet_id) {
 
 std::string kept_copy_name(const std::filesystem::path& file) {
   return file.filename().native() + ".last";
+}
+
+std::filesystem::path run_dir_without_file() {
+  constexpr const char* kPackaged = "/run/hearsay";
+  std::error_code ignored;
+  return std::filesystem::path(std::filesystem::exists(kPackaged, ignored) ? kPackaged
+                                                                           : kJoinersRunDir) /
+         "";
 }
 
 std::filesystem::path folder_of(const std::filesystem::path& file) {

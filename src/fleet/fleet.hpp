@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/worker_ids.hpp"
+
 namespace hearsay {
 
 // Ids index arrays, so they are kept small. Workers' ids fill whole blocks of a row, and leave the
@@ -29,6 +31,8 @@ struct Settings {
   std::uint64_t agent_memory = 256 << 20;
   std::uint64_t spill_quota = std::uint64_t{8} << 30;  // For each queue.
   std::optional<unsigned> agent_cpu;                   // In percent of one core.
+  Duration remove_after = std::chrono::minutes(10);
+  std::optional<Duration> state_retention;  // Unset: for ever.
 
   friend bool operator==(const Settings&, const Settings&) = default;
 };
@@ -54,6 +58,9 @@ struct MachineEntry {
   bool written_off = false;  // It is retired, and nobody is to wait for what its disk had.
   bool short_lived = false;  // It may go with no warning, and together with others.
   std::uint32_t edits = 0;   // Of two copies of the file, the one with more has the later fields.
+  bool joined = false;   // By itself. It may then be removed if it stays away, and its id reused.
+  bool removed = false;  // It is retired, has nothing to hand on, and is refused.
+  std::uint16_t reuses = 0;  // How many machines had its id before.
 
   void take_addresses_of(const MachineEntry& other) {
     address = other.address;
@@ -66,6 +73,8 @@ struct MachineEntry {
 
 struct WorkerEntry {
   WorkerId id = 0;
+  std::uint16_t reuses = 0;  // These two are as for a machine.
+  bool joined = false;
   std::string name;
   MachineId machine = 0;
   std::uint32_t moves = 0;  // Rises whenever `machine` changes.
@@ -74,8 +83,15 @@ struct WorkerEntry {
   bool takes_over = false;  // Only in a file: its last move need not wait for its old machine.
   std::uint32_t edits = 0;  // Of `optional`, as for a machine.
 
+  [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(id, reuses); }
+
   friend bool operator==(const WorkerEntry&, const WorkerEntry&) = default;
 };
+
+// Whether the worker can stay in the fleet, until it opens elsewhere, once that machine is retired.
+inline bool may_outlast(const WorkerEntry& worker, const MachineEntry& home) {
+  return worker.joined || home.joined;
+}
 
 // A fleet file's paths as it spells them. The file is copied to other folders, where a relative
 // path means another place and an absolute one does not, so neither may turn into the other.
@@ -131,8 +147,9 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed);
 
 // Whether a running agent can take the id, paths and settings of `next`. Fails with `bad_config`.
 Result<> check_same_setup(const Fleet& current, const Fleet& next);
-// Whether each id that both have keeps its name. Likewise.
-Result<> check_same_names(const Fleet& current, const Fleet& next);
+// Whether each id that both have keeps its name, unless it was reused. Likewise.
+enum class Age : std::uint8_t { later, any };
+Result<> check_same_names(const Fleet& current, const Fleet& next, Age age = Age::later);
 // Whether `next` also has all that `current` has come to. Fails with `bad_config`.
 Result<> check_successor(const Fleet& current, const Fleet& next);
 
@@ -153,6 +170,9 @@ std::string format_fleet_id(std::uint64_t id);
 std::filesystem::path default_run_dir(std::uint64_t fleet_id);
 // What an agent calls its copy of the fleet file, in its state folder.
 std::string kept_copy_name(const std::filesystem::path& file);
+// Of a machine that joins, and so where a process looks that is given no fleet.
+inline constexpr const char* kJoinersRunDir = "/dev/shm/hearsay";
+std::filesystem::path run_dir_without_file();
 // The absolute folder that the file's relative paths start from. Links are not followed.
 std::filesystem::path folder_of(const std::filesystem::path& file);
 // `path` as seen from `folder`, in the one spelling that lets two of them be compared.

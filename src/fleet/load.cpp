@@ -207,9 +207,9 @@ Address read_address(const Section& entry, std::string_view key) {
 }
 
 MachineEntry read_machine(const Section& entry) {
-  static constexpr auto kKeys =
-      std::to_array<std::string_view>({"id", "address", "listen", "metrics", "zone", "witness",
-                                       "retired", "written_off", "short_lived", "edits"});
+  static constexpr auto kKeys = std::to_array<std::string_view>(
+      {"id", "address", "listen", "metrics", "zone", "witness", "retired", "written_off",
+       "short_lived", "removed", "edits", "joined", "reuses"});
   entry.allow_only(kKeys);
   MachineEntry machine{.id = entry.number<MachineId>("id", kMaxMachines - 1),
                        .name = std::string(entry.name()),
@@ -217,7 +217,10 @@ MachineEntry read_machine(const Section& entry) {
                        .retired = entry.flag("retired"),
                        .written_off = entry.flag("written_off"),
                        .short_lived = entry.flag("short_lived"),
-                       .edits = entry.count("edits", INT32_MAX)};
+                       .edits = entry.count("edits", INT32_MAX),
+                       .joined = entry.flag("joined"),
+                       .removed = entry.flag("removed"),
+                       .reuses = static_cast<std::uint16_t>(entry.count("reuses", UINT16_MAX))};
   const Address address = read_address(entry, "address");
   if (address.is_wildcard()) {
     entry.refuse_key("address",
@@ -233,6 +236,7 @@ MachineEntry read_machine(const Section& entry) {
     entry.check("zone", check_name(machine.zone));
   }
   if (machine.witness && machine.retired) entry.refuse("a retired machine cannot be a witness");
+  if (machine.removed && !machine.retired) entry.refuse("only a retired machine can be removed");
   if (machine.written_off && !machine.retired)
     entry.refuse("only a retired machine can be written off");
   return machine;
@@ -246,7 +250,7 @@ std::vector<MachineEntry> read_machines(const Section& top) {
     for_each_entry({top.at("machines"), "machines"}, "machine", [&](const Section& entry) {
       const MachineEntry& machine = machines.emplace_back(read_machine(entry));
       id_lines.push_back(entry.line_of("id"));
-      address_lines.push_back(machine.retired ? 0 : entry.line_of("address"));
+      address_lines.push_back(machine.retired || machine.joined ? 0 : entry.line_of("address"));
     });
   }
   require_unique(machines, id_lines, "machine", "id", &MachineEntry::id);
@@ -255,7 +259,10 @@ std::vector<MachineEntry> read_machines(const Section& top) {
     top.refuse("[machines] must list at least one machine that is not retired");
   }
   std::ranges::sort(machines, {}, &MachineEntry::id);
-  if (std::ranges::none_of(machines, &MachineEntry::witness)) choose_witnesses(machines);
+  // Machines that have joined a fleet must never found one.
+  if (std::ranges::none_of(machines, &MachineEntry::witness) &&
+      !std::ranges::all_of(machines, &MachineEntry::joined))
+    choose_witnesses(machines);
   return machines;
 }
 
@@ -263,7 +270,7 @@ using MachinesByName = std::unordered_map<std::string_view, const MachineEntry*>
 
 WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
   static constexpr auto kKeys = std::to_array<std::string_view>(
-      {"id", "machine", "moves", "take_over", "optional", "edits", "retired"});
+      {"id", "machine", "moves", "take_over", "optional", "edits", "retired", "joined", "reuses"});
   entry.allow_only(kKeys);
   const std::string_view home_name = entry.text("machine");
   const auto home = machines.find(home_name);
@@ -271,6 +278,8 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
     entry.refuse_key("machine", quote(home_name) + " is not in [machines]");
   WorkerEntry worker{
       .id = entry.number<WorkerId>("id", kMaxWorkers - 1),
+      .reuses = static_cast<std::uint16_t>(entry.count("reuses", UINT16_MAX)),
+      .joined = entry.flag("joined"),
       .name = std::string(entry.name()),
       .machine = home->second->id,
       .moves = entry.count("moves", kMaxMoves),
@@ -281,7 +290,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
   // It names its move, so that it cannot be left standing for the next.
   worker.takes_over =
       entry.has("take_over") && entry.count("take_over", worker.moves) == worker.moves;
-  if (home->second->retired && !worker.retired) {
+  if (home->second->retired && !worker.retired && !may_outlast(worker, *home->second)) {
     entry.refuse_key("machine", quote(home_name) + " is retired; move or retire this worker");
   }
   return worker;

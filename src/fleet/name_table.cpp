@@ -13,8 +13,8 @@ namespace {
 
 using Entry = NameTable::Entry;
 
-std::uint16_t flags_of(std::initializer_list<std::pair<bool, Entry::Flag>> marks) {
-  std::uint16_t flags = 0;
+std::uint32_t flags_of(std::initializer_list<std::pair<bool, Entry::Flag>> marks) {
+  std::uint32_t flags = 0;
   for (const auto& [is_set, flag] : marks) flags |= is_set ? flag : 0;
   return flags;
 }
@@ -46,17 +46,20 @@ std::string NameTable::format(const Fleet& fleet) {
   for (const MachineEntry& one : fleet.machines) {
     entries.push_back({add_text(fmt::format("{}\n{}\n{}\n{}\n{}", one.name, one.address, one.listen,
                                             one.metrics, one.zone)),
-                       one.id, one.id, 0,
+                       one.id, one.id, 0, one.reuses, one.edits,
                        flags_of({{one.retired, Entry::kRetired},
                                  {one.witness, Entry::kWitness},
                                  {one.short_lived, Entry::kShortLived},
-                                 {one.written_off, Entry::kWrittenOff}}),
-                       one.edits});
+                                 {one.written_off, Entry::kWrittenOff},
+                                 {one.joined, Entry::kJoined},
+                                 {one.removed, Entry::kRemoved}})});
   }
   for (const WorkerEntry& one : fleet.workers) {
-    entries.push_back(
-        {add_text(one.name), one.id, one.machine, static_cast<std::uint16_t>(one.moves),
-         flags_of({{one.retired, Entry::kRetired}, {one.optional, Entry::kOptional}}), one.edits});
+    entries.push_back({add_text(one.name), column_of(one.id), one.machine,
+                       static_cast<std::uint16_t>(one.moves), one.reuses, one.edits,
+                       flags_of({{one.retired, Entry::kRetired},
+                                 {one.optional, Entry::kOptional},
+                                 {one.joined, Entry::kJoined}})});
   }
   std::vector<std::uint16_t> by_name(fleet.workers.size());
   std::iota(by_name.begin(), by_name.end(), 0);
@@ -98,7 +101,8 @@ const Entry* NameTable::worker(std::string_view name) const {
   const auto entry_at = [&](std::uint16_t index) { return &workers_[index % workers_.size()]; };
   const auto name_at = [&](std::uint16_t index) { return name_of(*entry_at(index)); };
   const auto found = std::ranges::lower_bound(by_name_, name, {}, name_at);
-  return found != by_name_.end() && name_at(*found) == name ? entry_at(*found) : nullptr;
+  return found != by_name_.end() && !name.empty() && name_at(*found) == name ? entry_at(*found)
+                                                                             : nullptr;
 }
 
 Fleet NameTable::fleet() const {
@@ -116,10 +120,15 @@ Fleet NameTable::fleet() const {
                               .retired = entry.retired(),
                               .written_off = entry.has(Entry::kWrittenOff),
                               .short_lived = entry.has(Entry::kShortLived),
-                              .edits = entry.edits});
+                              .edits = entry.edits,
+                              .joined = entry.has(Entry::kJoined),
+                              .removed = entry.has(Entry::kRemoved),
+                              .reuses = entry.reuses});
   }
   for (const Entry& entry : workers_) {
     fleet.workers.push_back({.id = entry.id,
+                             .reuses = entry.reuses,
+                             .joined = entry.has(Entry::kJoined),
                              .name = std::string(name_of(entry)),
                              .machine = entry.machine,
                              .moves = entry.moves,

@@ -26,20 +26,24 @@ class NameTable {
       kOptional = 2,
       kWitness = 4,
       kWrittenOff = 8,
-      kShortLived = 16
+      kShortLived = 16,
+      kJoined = 32,
+      kRemoved = 64,
     };
 
     Text text;  // Its name. A machine has further lines: address, listen, metrics and zone.
     std::uint16_t id = 0;
     MachineId machine = 0;
     std::uint16_t moves = 0;
-    std::uint16_t flags = 0;
+    std::uint16_t reuses = 0;
     std::uint32_t edits = 0;
+    std::uint32_t flags = 0;
 
     [[nodiscard]] bool has(Flag flag) const { return (flags & flag) != 0; }
     [[nodiscard]] bool retired() const { return has(kRetired); }
+    [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(id, reuses); }
   };
-  static_assert(sizeof(Header) == 16 && sizeof(Entry) == 20);
+  static_assert(sizeof(Header) == 16 && sizeof(Entry) == 24);
 
   static std::string format(const Fleet& fleet);
   // Nothing if they are cut short. They must be aligned to eight bytes.

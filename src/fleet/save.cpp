@@ -27,6 +27,11 @@ std::string toml_path(const std::filesystem::path& path, const std::string& writ
   return toml_string(still_leads_there ? written : path.string());
 }
 
+std::string format_origin(const auto& entry) {
+  return (entry.joined ? ", joined = true" : "") +
+         (entry.reuses != 0 ? ", reuses = " + std::to_string(entry.reuses) : "");
+}
+
 std::string format_entry(const Fleet& /*fleet*/, const MachineEntry& machine) {
   std::string line = toml_key(machine.name) + " = { id = " + std::to_string(machine.id) +
                      ", address = " + toml_string(machine.address);
@@ -39,8 +44,9 @@ std::string format_entry(const Fleet& /*fleet*/, const MachineEntry& machine) {
   if (machine.retired) line += ", retired = true";
   if (machine.short_lived) line += ", short_lived = true";
   if (machine.written_off) line += ", written_off = true";
+  if (machine.removed) line += ", removed = true";
   if (machine.edits != 0) line += ", edits = " + std::to_string(machine.edits);
-  return line + " }";
+  return line + format_origin(machine) + " }";
 }
 
 std::string format_entry(const Fleet& fleet, const WorkerEntry& worker) {
@@ -52,7 +58,7 @@ std::string format_entry(const Fleet& fleet, const WorkerEntry& worker) {
   if (worker.optional) line += ", optional = true";
   if (worker.edits != 0) line += ", edits = " + std::to_string(worker.edits);
   if (worker.retired) line += ", retired = true";
-  return line + " }";
+  return line + format_origin(worker) + " }";
 }
 
 std::string format_settings(const Settings& settings) {

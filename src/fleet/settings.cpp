@@ -102,6 +102,16 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.spill_quota, parse_size(text), 0, kMiB * kGiB);
      },
      get<&Settings::spill_quota>},
+    {"remove_after", "How long a machine or worker that joined by itself may be away", true,
+     [](Settings& settings, std::string_view text) {
+       return assign(settings.remove_after, parse_duration(text), 5s, 87'600h);
+     },
+     get<&Settings::remove_after>},
+    {"state_retention", "The same for such a worker with saved state; by default for ever", true,
+     [](Settings& settings, std::string_view text) {
+       return assign(settings.state_retention, parse_duration(text), 5s, 87'600h);
+     },
+     get<&Settings::state_retention>},
 });
 
 }  // namespace

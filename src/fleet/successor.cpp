@@ -23,8 +23,13 @@ std::string describe(std::string_view kind, const auto& entry) {
 }
 
 template <class Entry>
-Result<> check_name_kept(std::string_view kind, const Entry& before, const Entry* after) {
-  if (after == nullptr || after->name == before.name) return {};
+Result<> check_name_kept(std::string_view kind, const Entry& before, const Entry* after, Age age) {
+  if (after == nullptr) return {};
+  if (after->reuses < before.reuses && age == Age::later)
+    return refuse(describe(kind, before) + " has lost its id to the one that had it before");
+  if (after->name == before.name) return {};
+  // Its id has gone to another, or its name has.
+  if (after->reuses != before.reuses || after->name.empty() || before.name.empty()) return {};
   return refuse(describe(kind, before) + " is now named " + quote(after->name) +
                 "; an id keeps its name");
 }
@@ -70,6 +75,9 @@ MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) 
   later.retired |= listed.retired;
   later.written_off |= listed.written_off;
   later.witness &= !later.retired;
+  later.removed = in_force.removed;
+  later.joined = in_force.joined;
+  later.reuses = in_force.reuses;
   return later;
 }
 
@@ -90,13 +98,14 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
   return later;
 }
 
-Result<> check_same_names(const Fleet& current, const Fleet& next) {
+Result<> check_same_names(const Fleet& current, const Fleet& next, Age age) {
   for (const MachineEntry& machine : current.machines) {
-    if (auto kept = check_name_kept("machine", machine, next.machine(machine.id)); !kept)
+    if (auto kept = check_name_kept("machine", machine, next.machine(machine.id), age); !kept)
       return kept;
   }
   for (const WorkerEntry& worker : current.workers) {
-    if (auto kept = check_name_kept("worker", worker, next.worker(worker.id)); !kept) return kept;
+    if (auto kept = check_name_kept("worker", worker, next.worker(worker.id), age); !kept)
+      return kept;
   }
   return {};
 }

@@ -1,6 +1,7 @@
 #include "http/dashboard.hpp"
 
 #include "base/error.hpp"
+#include "base/worker_ids.hpp"
 
 namespace hearsay::http {
 namespace {
@@ -57,8 +58,13 @@ void Dashboard::keep_history(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const std::vector<Member> members = queries_.members();
     for (int i = 0; i < kMomentsPerMemberList && !stop.stop_requested(); ++i) {
-      std::vector<Stamp> newest(members.empty() ? 0 : members.back().id + 1);
-      for (const Member& member : members) newest[member.id] = queries_.knows(member.id);
+      std::vector<Stamp> newest;
+      for (const Member& member : members) {
+        const std::size_t column = column_of(member.id);
+        newest.resize(std::max(newest.size(), column + 1));
+        newest[column] = queries_.knows(member.id);
+      }
+      newest.shrink_to_fit();
       history_.record(std::move(newest), Clock::now());
       std::this_thread::sleep_for(kHistoryInterval);
     }

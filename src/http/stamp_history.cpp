@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/worker_ids.hpp"
+
 namespace hearsay::http {
 namespace {
 
@@ -40,6 +42,7 @@ void StampHistory::thin(Clock::time_point now) {
 StampHistory::Column StampHistory::column(WorkerId worker, Clock::time_point now) const {
   const std::scoped_lock lock(mutex_);
   Column column;
+  worker = column_of(worker);
   for (const Moment& moment : moments_) {
     if (worker < moment.newest.size() && moment.at <= now) {
       column.sightings.push_back({now - moment.at, moment.newest[worker]});

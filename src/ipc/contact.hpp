@@ -253,6 +253,8 @@ struct IdGroup {
   std::atomic<std::uint64_t> newly_learnt;
   std::atomic<std::uint64_t> newly_held;
   std::atomic<std::uint64_t> refused;
+  // Worker: the reuses of the receiver that the messages after `reported` were sent to.
+  std::array<std::atomic<std::uint16_t>, kBlockCells> addressed;
 };
 
 }  // namespace hearsay

@@ -11,6 +11,7 @@
 #include <hearsay/types.hpp>
 
 #include "base/time.hpp"
+#include "ipc/applications.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/set_marks.hpp"
 
@@ -101,6 +102,7 @@ struct DesksHeader {
   // Clients: for the desks of short leases, and for those of long ones.
   std::array<std::atomic<DeskWait>, 2> longest_waits;
   DirtyAmong<4096> posted;  // Clients: desks with new requests.
+  ApplicationBoard applications;
 };
 
 // Fixed when a machine's shared memory is first made.

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/time.hpp"
+#include "base/worker_ids.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/mark.hpp"
 
@@ -44,14 +45,14 @@ class Purges {
   };
 
   static Order order(WorkerId sender, Time before) {
-    return static_cast<Order>(std::max<Time>(before / kMillisecond, 1)) << 16 | sender;
+    return static_cast<Order>(std::max<Time>(before / kMillisecond, 1)) << 16 | column_of(sender);
   }
   static Time time_of(Order order) { return static_cast<Time>((order >> 16) * kMillisecond); }
   // The place of the first order that covers the letter.
   static std::optional<std::size_t> covering(const Orders& orders, WorkerId sender,
                                              Time arrived_at) {
     for (std::size_t place = 0; place < orders.size(); ++place) {
-      const auto named = static_cast<WorkerId>(orders[place]);
+      const auto named = static_cast<StoredWorker>(orders[place]);
       if (arrived_at < time_of(orders[place]) && (named == sender || named == kAnySender))
         return place;
     }

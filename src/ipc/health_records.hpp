@@ -4,6 +4,7 @@
 #include <hearsay/health.hpp>
 
 #include "base/time.hpp"
+#include "base/worker_ids.hpp"
 #include "fleet/fleet.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/set_marks.hpp"
@@ -39,7 +40,7 @@ struct BacklogRecord {
   Time oldest_at = 0;       // When the oldest unread message arrived.
   std::int32_t growth = 0;  // In messages a minute.
   std::array<std::uint32_t, Backlog::kMostFeeders> counts{};
-  std::array<WorkerId, Backlog::kMostFeeders> feeders{};
+  std::array<StoredWorker, Backlog::kMostFeeders> feeders{};
   std::uint16_t senders = 0;  // 0 if there is no backlog.
 
   [[nodiscard]] std::size_t named() const {
@@ -80,7 +81,7 @@ struct IncidentEntry {
   Time first_at = 0;
   Time at = 0;
   std::uint32_t turn = 0;     // Rises with each entry that is added or folded into.
-  std::uint16_t subject = 0;  // A worker or a machine, by the kind.
+  std::uint32_t subject = 0;  // A worker or a machine, by the kind.
   Incident::Kind kind = Incident::Kind::crashed;
 };
 

@@ -37,8 +37,9 @@ inline constexpr std::size_t kSendBlockBytes = 256;
 
 // At the start of a message's first block; the payload follows.
 struct Envelope {
-  std::uint32_t length = 0;
-  WorkerId receiver = 0;
+  std::uint32_t length : 24 = 0;
+  std::uint32_t reuses : 8 = 0;  // The low bits of those in the receiver's public id.
+  StoredWorker receiver = 0;
   // 0, or its place from 1 among consecutive messages that share all but their first blocks.
   std::uint16_t copy = 0;
   Mark mark;
@@ -66,7 +67,7 @@ struct Letterhead {
 
   std::uint32_t checksum = 0;  // Of the rest of the record; set only on the way to the overflow.
   std::uint32_t length = 0;
-  WorkerId sender = 0;
+  StoredWorker sender = 0;
   News::Verdict verdict = News::Verdict::cannot_tell;
   std::uint8_t exact = 0;
   std::uint16_t news_count = 0;
@@ -318,6 +319,9 @@ class Mailbox {
   }
   [[nodiscard]] Register<Stamp>::Ref learnt(std::size_t worker) const {
     return {groups[worker / kBlockCells].learnt[worker % kBlockCells], header->worker_redo};
+  }
+  [[nodiscard]] std::atomic<std::uint16_t>& addressed(std::size_t worker) const {
+    return groups[worker / kBlockCells].addressed[worker % kBlockCells];
   }
   [[nodiscard]] Register<Mark>::Ref reported(std::size_t receiver) const {
     return {groups[receiver / kBlockCells].reported[receiver % kBlockCells], header->worker_redo};

@@ -12,6 +12,7 @@
 #include "ipc/health_records.hpp"
 #include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
+#include "ipc/owner.hpp"
 #include "ipc/page_budget.hpp"
 #include "ipc/standings.hpp"
 
@@ -110,6 +111,7 @@ struct ColumnGroup {
   std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
   std::array<Seqlock<HealthRecord>, kBlockCells> health;
   std::array<std::atomic<SetMark>, kBlockCells> set_marks;
+  std::array<std::atomic<ColumnOwner>, kBlockCells> owners;
 };
 
 // A queue is `kept` from the end of one reader until the next, or until its grace has run out.
@@ -134,7 +136,7 @@ struct Permit {
   std::uint64_t inbox_start = 0;
   std::uint64_t letters_start = 0;
   std::uint32_t restarts = 0;
-  WorkerId worker = 0;
+  StoredWorker worker = 0;
   Phase phase = Phase::never_started;
   bool hosted = false;       // The mailbox exists, and the fleet file puts the worker here.
   std::uint16_t moves = 0;   // In any incarnation that it draws. If not `hosted`, the most known.
@@ -264,6 +266,7 @@ struct RecordInventory {
   std::uint64_t writes = 0;  // The last of this life's that was synced.
   std::uint64_t entry = 0;   // The last that was in force, synced or not.
   std::uint64_t renewals_then = 0;
+  std::uint64_t rested = 0;  // The highest `FleetRecord::rested` that was had or heard of.
 };
 
 struct ViewHeader {
@@ -306,6 +309,7 @@ struct ViewHeader {
   std::atomic<Time> unsure_before;
   // Rises after `matrix_limit` is stored, and before what lies past that is released.
   std::atomic<std::uint32_t> arena_round;
+  std::atomic<std::uint32_t> reuses_ids;  // Otherwise every `ColumnOwner` is zero.
   Time namespace_offset;  // What the agent's time namespace adds to the system's clock.
 
   alignas(64) Latch<Pulse> pulse;
@@ -508,6 +512,23 @@ class View {
                 .steady = steady};
     result.advance_to(beat);
     return result;
+  }
+
+  // Read it after whatever has the incarnation.
+  [[nodiscard]] ColumnOwner owner(std::size_t column) const {
+    if (header->reuses_ids.load() == 0 || column >= column_count()) return {};
+    return visit(groups[column / kBlockCells].owners[column % kBlockCells]).load();
+  }
+  // The public id of that incarnation's worker, or else of the column's present owner.
+  [[nodiscard]] WorkerId id_at(WorkerId column, Incarnation incarnation = 0) const {
+    return public_id(column, owner(column).reuses_at(incarnation));
+  }
+  [[nodiscard]] bool is_of(WorkerId public_id, Incarnation incarnation = 0) const {
+    return id_at(column_of(public_id), incarnation) == public_id;
+  }
+  // Whether it is of a worker that the column had before.
+  [[nodiscard]] bool is_bygone(WorkerId column, Incarnation incarnation) const {
+    return incarnation != 0 && incarnation >> kMovesShift < owner(column).first_moves;
   }
 
   // Null unless the worker has a mailbox on this machine.

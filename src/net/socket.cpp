@@ -118,10 +118,15 @@ Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses,
   return listeners;
 }
 
-std::uint16_t local_port(const os::Descriptor& socket) {
+SocketAddress local_address(const os::Descriptor& socket) {
   SocketAddress address;
   getsockname(socket.get(), &address.any, &address.length);
-  return ntohs(address.v6.sin6_port);  // An IPv4 address has its port in the same place.
+  return address;
+}
+
+std::uint16_t local_port(const os::Descriptor& socket) {
+  // An IPv4 address has its port in the same place.
+  return ntohs(local_address(socket).v6.sin6_port);
 }
 
 os::Descriptor start_connecting(const SocketAddress& address) {

@@ -32,6 +32,7 @@ bool is_unknown_name(const Error& error);
 // [::] takes both families, or IPv4 alone on a kernel without IPv6.
 Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses,
                                               std::string_view advice = {});
+SocketAddress local_address(const os::Descriptor& socket);
 std::uint16_t local_port(const os::Descriptor& socket);
 
 // These two leave some descriptors for the disk and the workers: running out there is worse.

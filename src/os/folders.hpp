@@ -36,6 +36,8 @@ struct RunFolder {
   [[nodiscard]] std::filesystem::path listing() const { return path / "names"; }
   // Left by `hearsay fleet recover`. Only the agent's user and root can make a file here.
   [[nodiscard]] std::filesystem::path recovery_order() const { return path / "recover"; }
+  // Likewise by `hearsay leave`, for as long as the machine is to leave.
+  [[nodiscard]] std::filesystem::path leave_order() const { return path / "leave"; }
   [[nodiscard]] std::filesystem::path boot() const { return path / "boot"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }

@@ -65,6 +65,7 @@ Result<> Exchange::grow(std::size_t columns) {
   holders.grow();
   state.grow();
   matrix.grow();
+  context_.on_columns_grown();
   context_.view.header->columns.store(columns, std::memory_order_release);
   return {};
 }
@@ -95,6 +96,8 @@ Result<> Exchange::follow_fleet() {
   }
   return {};
 }
+
+void Exchange::on_new_owner(WorkerId worker) { matrix.forget(worker); }
 
 void Exchange::report_life(Resident& resident) {
   if (!resident.is_reported_here()) return;

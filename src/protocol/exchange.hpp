@@ -31,6 +31,10 @@ class Exchange final : SessionUser {
   // In place of `poll`, until the machine has an era: settles which workers will be let run.
   void follow_stays();
 
+  // Forgets what is kept by that id with no incarnation to tell whose it is. The fleet in force
+  // follows after this.
+  void on_new_owner(WorkerId worker);
+
   // Takes in what the workers have done, and returns how many messages they submitted.
   std::uint64_t poll(bool look_for_deaths);
   void tick(unsigned phase);

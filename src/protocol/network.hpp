@@ -25,6 +25,7 @@ class NetworkUser {
   // A worker of that neighbour waits for outcomes.
   virtual void on_awaiting(const Link& link) = 0;
   // Another agent than before now runs that machine.
+  virtual void on_enrolment(LinkId link, Reader& in) = 0;
   virtual void on_restart(MachineId machine) = 0;
   // The link to this neighbour has closed, and what went through it lately may be lost.
   virtual void on_way_lost(MachineId neighbour) = 0;
@@ -68,6 +69,7 @@ class Network final : LinkListener {
   void on_open(Link& link) override;
   void on_estranged(Link& link) override { record_carrier.on_open(link); }
   void on_close(Link& link) override;
+  void on_enrolment(Link& link, Reader& in) override { user_.on_enrolment(link.id, in); }
   void on_record(Link& link, Record type, Reader& in) override;
   void on_frame(Link& link) override;
   // Some copy of this machine has run with that epoch, as the link's peer knows.

@@ -2,7 +2,12 @@
 
 #include "base/error.hpp"
 #include "protocol/links/greeting.hpp"
+#include "protocol/membership/column_owners.hpp"
+#include "protocol/membership/doorkeeper.hpp"
 #include "protocol/membership/handovers.hpp"
+#include "protocol/membership/janitor.hpp"
+#include "protocol/membership/leaving.hpp"
+#include "protocol/membership/registrar.hpp"
 #include "protocol/membership/steward.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
@@ -22,6 +27,7 @@ class RunningNode final : public Node, NetworkUser {
       : context_(host, std::move(memory.fleet), options.machine, memory.plan, memory.view,
                  options.seed, now, options.tuning),
         network_(context_, *this, std::move(floors), std::move(stored)),
+        leaving_(context_, network_.record, options.fleet.machine(options.machine)->reuses),
         handovers_(context_, network_.record,
                    [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
         steward_(context_, network_.record, std::move(options.fleet),
@@ -39,6 +45,7 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     return steward_.take_file(std::move(file));
   }
+  void order_to_leave(bool is_ordered) override { leaving_.set_ordered(is_ordered); }
   [[nodiscard]] const Fleet& fleet() const override { return context_.fleet; }
   [[nodiscard]] bool has_judged_file() const override { return steward_.has_judged_file(); }
   [[nodiscard]] bool is_refusing_fleet() const override { return steward_.is_refusing(); }
@@ -110,6 +117,7 @@ class RunningNode final : public Node, NetworkUser {
     exchange_.gossip.on_subscription(link, in);
   }
   void on_awaiting(const Link& link) override { exchange_.inbound.on_awaiting(link.peer); }
+  void on_enrolment(LinkId link, Reader& in) override { doorkeeper_.on_enrolment(link, in); }
   void on_restart(MachineId machine) override {
     exchange_.roster.end_earlier_boots(
         {.machine_heard_at = heard_at(machine),
@@ -138,9 +146,15 @@ class RunningNode final : public Node, NetworkUser {
   Context context_;
   Network network_;
   // In the order in which they must hear of an entry.
+  Leaving leaving_;
+  ColumnOwners column_owners_{context_, network_.record,
+                              [this](WorkerId worker) { exchange_.on_new_owner(worker); }};
   Handovers handovers_;
   Steward steward_;
   Exchange exchange_;
+  Registrar registrar_{context_, network_.record, exchange_.roster};
+  Doorkeeper doorkeeper_{context_, network_.record, network_.links, exchange_.roster};
+  Janitor janitor_{context_, network_.record, exchange_.roster};
   std::int32_t pid_;
   Time expected_at_;  // When the last wait was to end.
   Time next_tick_ = 0;
@@ -175,6 +189,7 @@ Result<> RunningNode::start() {
   exchange_.roster.note_gap(last.beat != 0 ? last.as_of(last.beat) : context_.now,
                             1500 * kMillisecond);
   if (Result<> followed = follow_fleet(); !followed) return followed;
+  if (Result<> opened = registrar_.open(); !opened) return opened;
   if (context_.ready()) {
     network_.reservation.remember(context_.self,
                                   {.epoch = tenure.range.first, .copy = tenure.identity.copy});
@@ -264,6 +279,10 @@ void RunningNode::tick() {
   context_.ready() ? exchange_.tick(phase) : exchange_.tick_as_listener(phase);
   if (network_.links.is_clock_in_doubt()) exchange_.roster.note_gap(context_.now, kTick);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
+  if (context_.ready()) {
+    leaving_.tick();
+    janitor_.tick();
+  }
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||
       status_links_ != network_.links.neighbours_version()) {
     status_links_ = network_.links.neighbours_version();
@@ -306,9 +325,11 @@ Wait RunningNode::turn(Time now) {
   if (context_.failure) return {now + kTick, true};
   network_.links.review_clock();
   if (const auto range = network_.reservation.take_range()) take_up(*range);
+  registrar_.update();
   network_.update();
   steward_.update();
   handovers_.update();
+  doorkeeper_.update();
   if (!context_.ready()) exchange_.follow_stays();
   if (context_.failure) return {now + kTick, true};
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
@@ -333,6 +354,11 @@ Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions&
     if (stored.error().code == Errc::incompatible) return stored;
     host.log(LogLevel::warning, stored.error().detail + ": starting without it");
     stored.emplace();
+  }
+  if (!options.given_record.empty()) {
+    std::optional<FleetRecord> given = consensus::decode_record(options.given_record);
+    if (!given) return fail(Errc::incompatible, "the fleet's record has a later format");
+    if (given->entry > stored->record.entry) stored->record = std::move(*given);
   }
   if (stored->disk == 0) stored->has_strays = !options.stored_record.empty();
   return stored;

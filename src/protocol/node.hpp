@@ -22,6 +22,7 @@ struct NodeOptions {
   // What `Host::store` last left in each file; empty if nothing.
   Bytes stored_record;
   Bytes stored_fleet_record;
+  Bytes given_record;         // A snapshot, for a machine that has just joined.
   std::uint64_t boot_id = 0;  // Shared memory from another boot is thrown away.
   Time namespace_offset = 0;  // Likewise, since every time in it would be off.
   std::uint64_t seed = 0;     // Truly random in a real agent: it tells clones apart.
@@ -64,6 +65,8 @@ class Node {
   // Puts a changed file's settings in force and proposes its other changes to the fleet record, or
   // fails and changes nothing.
   virtual Result<> reload(Fleet file, Time now) = 0;
+  // Whether the machine is to leave the fleet. Once it has, the node fails with `evicted`.
+  virtual void order_to_leave(bool is_ordered) = 0;
   // The one in force.
   [[nodiscard]] virtual const Fleet& fleet() const = 0;
   // These two are as in `Steward`.
@@ -75,7 +78,7 @@ class Node {
   // Tells readers that the agent has stopped. Make no call after it.
   virtual void stop(Time now) = 0;
 
-  // Set once the node can go no further: `superseded` or `io`. The agent must then stop.
+  // Set once the node can go no further: `superseded`, `evicted` or `io`. The agent must then stop.
   [[nodiscard]] virtual const std::optional<Error>& failure() const = 0;
   // Run a turn after any call that changes it.
   [[nodiscard]] virtual RecordService& record() = 0;

@@ -90,6 +90,14 @@ TEST(Run, RestartsWorkersAndUpgradesAgentsWithNoLossToTheRest) {
   EXPECT_GE(summary["worst_window_p99_ms"], summary["p99_ms"]);
 }
 
+TEST(Run, MovesAndRenamesWorkersAndReplacesMachinesWithNoLossToTheRest) {
+  const Plan plan{.warmup = 1, .seconds = 3, .windows = 2, .rate = 50, .churn = 7, .replace = 25};
+  const Summary summary = summarise(run_here(plan, {.machines = 8, .workers = 24}, kNoGenerator));
+  EXPECT_TRUE(clean(summary)) << summary;
+  // One of ten gives way to a newcomer, and the two machines had six workers.
+  EXPECT_EQ(summary["restarts"], 9 + 6);
+}
+
 TEST(Run, TimesRoundTrips) {
   const Plan plan{.test = Workload::pingpong, .warmup = 0, .seconds = 1, .payload = 128};
   EXPECT_LT(run_clean(plan, 2)["rtt_p50_us"], kInfiniteMs);

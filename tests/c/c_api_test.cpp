@@ -70,6 +70,30 @@ class CApi : public testing::Test {
   hearsay_message message{};
 };
 
+TEST_F(CApi, JoinsAndRetiresWithOptionsOfALaterVersion) {
+  struct {
+    hearsay_worker_options options;
+    std::uint64_t later;
+  } given{{.fleet = file.c_str(), .name = "fresh", .flags = HEARSAY_JOIN, .timeout_ns = kPatience},
+          1};
+  hearsay_worker* fresh = nullptr;
+  EXPECT_EQ(hearsay_worker_open_with(nullptr, &fresh), HEARSAY_INVALID_ARGUMENT);
+  EXPECT_EQ(hearsay_worker_open_with(&given.options, &fresh), HEARSAY_INVALID_ARGUMENT);
+  EXPECT_TRUE(last_error_has("size is not set"));
+  given.options.size = sizeof given;
+  EXPECT_EQ(hearsay_worker_open_with(&given.options, &fresh), HEARSAY_INVALID_ARGUMENT);
+  EXPECT_TRUE(last_error_has("does not know"));
+  given.later = 0;
+  ASSERT_OK(hearsay_worker_open_with(&given.options, &fresh));
+  const hearsay_worker_id id = hearsay_worker_self(fresh);
+  hearsay_worker_retire_at_close(fresh);
+  EXPECT_EQ(hearsay_worker_close(fresh, kPatience), HEARSAY_OK);
+  hearsay_worker_destroy(fresh);
+  ASSERT_OK(hearsay_worker_open_with(&given.options, &fresh));
+  EXPECT_NE(hearsay_worker_self(fresh), id);
+  hearsay_worker_destroy(fresh);
+}
+
 TEST_F(CApi, AQueuePassesToASuccessorUnlessThatWantsAFreshOne) {
   EXPECT_EQ(hearsay_worker_set_queue_grace(w1, -1), HEARSAY_INVALID_ARGUMENT);
   ASSERT_OK(hearsay_worker_set_queue_grace(w1, kPatience));
@@ -92,8 +116,13 @@ TEST_F(CApi, AQueuePassesToASuccessorUnlessThatWantsAFreshOne) {
   ASSERT_OK(hearsay_worker_confirm(w1, message.id));
   hearsay_worker_destroy(std::exchange(w1, nullptr));
 
-  ASSERT_OK(hearsay_worker_open_with_flags(file.c_str(), "w1", HEARSAY_CONFIRM_MANUAL, kPatience,
-                                           nullptr, 0, HEARSAY_FRESH_QUEUE, &w1));
+  const hearsay_worker_options afresh{.size = sizeof afresh,
+                                      .fleet = file.c_str(),
+                                      .name = "w1",
+                                      .confirm = HEARSAY_CONFIRM_MANUAL,
+                                      .flags = HEARSAY_FRESH_QUEUE,
+                                      .timeout_ns = kPatience};
+  ASSERT_OK(hearsay_worker_open_with(&afresh, &w1));
   EXPECT_EQ(hearsay_worker_flush(w0, kPatience), HEARSAY_UNDELIVERED);
   ASSERT_OK(hearsay_worker_outcomes(w0, &ranges));
   ASSERT_EQ(ranges->count, 3);

@@ -74,9 +74,9 @@ class ScriptedPeer : public testing::Test {
   void greet(U8 errand) {
     const Fleet fleet = sample_fleet();
     host.node->on_connected(kLink, host.now);
-    const Buffer hello =
-        record(1, U16{6}, U16{6}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun}, kCopy, errand,
-               digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0}, Var{0}, Var{0});
+    const Buffer hello = record(1, U16{6}, U16{6}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun},
+                                kCopy, errand, digest_of(fleet), Var{1024}, Var{65536}, host.now,
+                                Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{0});
     host.node->on_bytes(kLink, hello.bytes(), host.now);
     host.step();
   }
@@ -485,9 +485,10 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   constexpr LinkId kOther = 2;
   const Fleet fleet = sample_fleet();
   host.node->on_connected(kOther, host.now);
-  const Buffer hello = record(1, kOldestWireVersion, kNewestWireVersion, fleet.id, Var{2}, Var{0},
-                              Var{kEpoch}, Var{kRun}, kCopy, U8{0}, digest_of(fleet), Var{1024},
-                              Var{65536}, host.now, Var{0}, Var{0}, Var{0}, Var{0}, "a field");
+  const Buffer hello =
+      record(1, kOldestWireVersion, kNewestWireVersion, fleet.id, Var{2}, Var{0}, Var{kEpoch},
+             Var{kRun}, kCopy, U8{0}, digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0},
+             Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, "a field");
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
   const Buffer rows = fields(head, clock(), U8{99}, "a form");

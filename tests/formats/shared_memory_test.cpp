@@ -37,8 +37,8 @@ std::string describe_mailbox() {
             AT(row_frozen), AT(subjects_changed_at), AT(only_sends), AT(fresh_queue),
             AT(queue_grace), AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until),
             AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled), AT(failures));
-  STRUCTURE(Envelope, AT(length), AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count),
-            AT(sent_at), AT(expires_at));
+  STRUCTURE(Envelope, AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count), AT(sent_at),
+            AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
             AT(news_count), AT(has_entries), AT(counted), AT(mark), AT(event), AT(send_count),
             AT(arrived_at), AT(ordinal), AT(lifetime));
@@ -58,8 +58,8 @@ std::string describe_mailbox() {
   STRUCTURE(RareRecord, AT(read_earlier), AT(voided), AT(skipped), AT(unlogged), AT(forgotten),
             AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
-  STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds), AT(newly_learnt),
-            AT(newly_held), AT(refused));
+  STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds), AT(addressed),
+            AT(newly_learnt), AT(newly_held), AT(refused));
   return text;
 }
 
@@ -73,9 +73,12 @@ std::string describe_view() {
             AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents), AT(permits),
             AT(changes), AT(status), AT(machines_behind), AT(lacks_previews), AT(feeds_cut_short),
             AT(claims_as_of), AT(doubts_until), AT(unheard_claims_as_of), AT(feeds), AT(beats),
-            AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts), AT(record));
+            AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts), AT(record),
+            AT(reuses_ids));
+  STRUCTURE(ColumnOwner, AT(reuses), AT(successors_first_moves), AT(first_moves),
+            AT(predecessors_first_moves));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
-            AT(renewals_then));
+            AT(renewals_then), AT(rested));
   STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(is_complete));
   STRUCTURE(Impasse, AT(obstacle), AT(count), AT(awaited));
@@ -97,7 +100,7 @@ std::string describe_view() {
             AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),
-            AT(keepers), AT(set_marks));
+            AT(keepers), AT(set_marks), AT(owners));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
             AT(quiet), AT(steady));
   STRUCTURE(HeardBounds, AT(after), AT(before));
@@ -122,7 +125,9 @@ std::string describe_state() {
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
   STRUCTURE(KeeperTable, AT(left_out), AT(left_out_earlier), AT(left_out_before), AT(ranked));
-  STRUCTURE(DesksHeader, AT(futex), AT(closed), AT(posted));
+  STRUCTURE(DesksHeader, AT(futex), AT(closed), AT(posted), AT(applications));
+  STRUCTURE(ApplicationForm, AT(wish), AT(name), AT(incarnation), AT(until));
+  STRUCTURE(ApplicationPlace, AT(leased_until), AT(answered), AT(refusal), AT(reason));
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
   STRUCTURE(Reply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),

@@ -63,7 +63,8 @@ foreach(flag DISKS_ARE_TRUSTED TWO_DISKS_ARE_ENOUGH NO_SEAL TWO_OPEN_ARE_ENOUGH
 endforeach()
 
 search_test(reuse Holds holds)
-foreach(flag EVERY_CELL_COUNTS ONE_ENTRY_IS_ENOUGH VOTES_TELL_NO_ENTRY ANY_ERA_WILL_DO ROWS_PASS_ENTRIES)
+foreach(flag A_REUSE_IS_NO_MOVE EARLIER_STAMPS_COUNT LATER_STAMPS_COUNT NO_REST
+             REST_IS_NOT_PASSED_ON ROWS_PASS_ENTRIES)
   search_test(reuse FailsWith.${flag} fails ${flag})
 endforeach()
 

@@ -1,126 +1,108 @@
-// One worker id passes from an old owner to a new one, with no count of moves to rank their stamps.
-// Entry 1 frees the id, and entry 2 gives it out with the first era that is the new owner's. The
-// old owner's machine may be cut off, and go on starting it. A stamp stands for its era alone. The
-// record is taken to be one history, and no witness forgets its floors.
+// One column passes from owner to owner. Three entries make each turn: the owner retires, the id
+// has rested, and the next owner is added. Agents learn entries late, or never, and an old owner's
+// machine may go on starting it. A stamp stands for its moves alone. The record is one history.
 #include "search.hpp"
 
-#ifndef LAST_ERA
-#define LAST_ERA 4
+#ifndef OWNERS
+#define OWNERS 3
 #endif
 
-enum Home : u8 { kOld, kNew, kOnlooker, kHomes };
-enum Entry : u8 { kFreed = 1, kReused };
+enum Stage : u8 { kOwned, kRetired, kRested, kStages };
 
-struct Witness {
-  u8 record;
-  u8 floor;     // Of the old owner's machine.
-  u8 voted;     // For the era that this machine wants.
-  u8 promised;  // For entry 2.
+struct Stamp {
+  u8 is_known, moves, maker;
 };
+
 struct Agent {
-  u8 record, era, cell;
+  u8 record;
+  u8 rested;  // It has that entry, and hears only those that have it too.
+  Stamp cell;
+
+  u8 owner() const { return record / kStages; }
+
+  static u8 moves_of([[maybe_unused]] u8 owner) {
+#ifdef A_REUSE_IS_NO_MOVE
+    return 0;
+#else
+    return owner;
+#endif
+  }
+
+  // As `ColumnOwner::reuses_at`. -1 is nobody.
+  int maker_of(Stamp stamp) const {
+#ifndef LATER_STAMPS_COUNT
+    if (record % kStages != kOwned && stamp.moves > moves_of(owner())) return owner() + 1;
+#endif
+#ifndef EARLIER_STAMPS_COUNT
+    if (stamp.moves < moves_of(owner()))
+      return stamp.moves == moves_of(owner() - 1) ? owner() - 1 : -1;
+#endif
+    return owner();
+  }
+
+  void hear(Stamp stamp) {
+    if (stamp.is_known && (!cell.is_known || stamp.moves > cell.moves)) cell = stamp;
+  }
 };
+
+constexpr int kOnlookers = 2;
+constexpr int kAgents = OWNERS + kOnlookers;
 
 struct State {
-  std::array<Witness, 3> machines;
-  Agent agents[kHomes];
-  u8 decided, first, highest_floor;
-  u8 wanted, needed;  // The old machine's next era, and the last entry that a vote told of.
-  u8 made[2];         // By each owner, as bits by era.
+  std::array<Agent, kOnlookers> machines;
+  Agent homes[OWNERS];
+  u8 decided;
 
-  bool are_most(u8 Witness::*field) const { return std::ranges::count(machines, 1, field) >= 2; }
+  Agent& at(int a) { return a < OWNERS ? homes[a] : machines[a - OWNERS]; }
+  const Agent& at(int a) const { return a < OWNERS ? homes[a] : machines[a - OWNERS]; }
 
   void steps(Search<State>& search) const {
-    for (const Agent& agent : agents) {
-      if (!agent.cell || agent.record == kFreed) continue;
-#ifndef EVERY_CELL_COUNTS
-      if (agent.record == kReused && agent.cell < first) continue;
-#endif
-      search.require(made[agent.record == kReused] >> agent.cell & 1,
-                     "a stamp counts only for the worker that made it");
-    }
-    search.require(!made[kNew] || (made[kNew] & -made[kNew]) > made[kOld],
-                   "no stamp of the old owner hides one of the new owner");
-    decide(search);
-    reserve(search);
-    for (int a = 0; a < kHomes; ++a) work(search, a);
-  }
-
-  void decide(Search<State>& search) const {
-    if (decided == 0 || (decided == kFreed && are_most(&Witness::promised))) {
+    if (decided < (OWNERS - 1) * kStages) {
       State next = *this;
-      if (++next.decided == kReused) next.first = highest_floor + 1;
+      ++next.decided;
       search.visit(next, "entry %d is decided", next.decided);
     }
-    for (int w = 0; w < 3 && decided != kReused; ++w) {
-#ifndef ONE_ENTRY_IS_ENOUGH
-      if (decided != kFreed) continue;
-#endif
-      State next = *this;
-      next.machines[w].record = decided;
-      next.machines[w].promised = 1;
-      next.highest_floor = std::max(highest_floor, machines[w].floor);
-      search.visit(next, "witness %d tells its floor", w);
+    for (u8 a = 0; a < kAgents; ++a) {
+      check(search, at(a));
+      work(search, a);
     }
   }
 
-  void reserve(Search<State>& search) const {
-    for (u8 era = 2; era <= LAST_ERA; ++era) {
-      State next = *this;
-      next.agents[kNew].era = std::max(era, agents[kNew].era);
-      search.visit(next, "the new machine gets era %d", era);
-      if (wanted || era <= agents[kOld].era) continue;
-      next = *this;
-      next.wanted = era;
-      search.visit(next, "the old machine wants era %d", era);
-    }
-    for (int w = 0; w < 3 && wanted; ++w) {
-      State next = *this;
-      next.machines[w].floor = wanted;
-      next.machines[w].voted = 1;
-#ifndef VOTES_TELL_NO_ENTRY
-      next.needed = std::max(needed, machines[w].record);
-#endif
-      search.visit(next, "witness %d records the era", w);
-    }
-    if (!are_most(&Witness::voted) || agents[kOld].record < needed) return;
-    State next = *this;
-    next.agents[kOld].era = std::exchange(next.wanted, 0);
-    for (Witness& witness : next.machines) witness.voted = 0;
-    search.visit(next, "the old machine gets that era");
+  void check(Search<State>& search, const Agent& agent) const {
+    if (!agent.cell.is_known) return;
+    const int maker = agent.maker_of(agent.cell);
+    search.require(maker == agent.cell.maker || (maker < 0 && agent.cell.maker + 1 < agent.owner()),
+                   "a stamp counts for the worker that made it, or if long gone for nobody");
   }
 
-  void work(Search<State>& search, int a) const {
-    const Agent& agent = agents[a];
+  void work(Search<State>& search, u8 a) const {
+    const Agent& agent = at(a);
     if (agent.record < decided) {
       State next = *this;
-      ++next.agents[a].record;
+      ++next.at(a).record;
+#ifndef NO_REST
+      if (next.at(a).record % kStages == kRested) next.at(a).rested = agent.record;
+#endif
       search.visit(next, "agent %d learns entry %d", a, agent.record + 1);
     }
-    bool may_arrive = agent.record == kReused;
-#ifndef ANY_ERA_WILL_DO
-    may_arrive &= agent.era >= first;
-#endif
-    if (a == kOld ? agent.record == 0 : a == kNew && may_arrive) {
+    if (agent.record == a * kStages) {
       State next = *this;
-      next.made[a] |= 1 << agent.era;
-      next.agents[a].cell = std::max(agent.cell, agent.era);
-      search.visit(next, "owner %d starts in era %d", a, agent.era);
+      next.at(a).hear({1, Agent::moves_of(a), a});
+      search.require(next.at(a).cell.maker == a, "no stamp hides one of a later owner");
+      search.visit(next, "owner %d starts", a);
     }
-    for (int from = 0; from < kHomes; ++from) {
+    for (int from = 0; from < kAgents; ++from) {
 #ifndef ROWS_PASS_ENTRIES
-      if (agents[from].record > agent.record) continue;
+      if (at(from).rested > agent.record) continue;
 #endif
       State next = *this;
-      next.agents[a].cell = std::max(agent.cell, agents[from].cell);
+#ifndef REST_IS_NOT_PASSED_ON
+      next.at(a).rested = std::max(agent.rested, at(from).rested);
+#endif
+      next.at(a).hear(at(from).cell);
       search.visit(next, "agent %d reads a row of %d", a, from);
     }
   }
 };
 
-int main() {
-  State first{};
-  for (Witness& witness : first.machines) witness.floor = 1;
-  first.agents[kOld].era = first.agents[kNew].era = 1;
-  return Search<State>::run(first);
-}
+int main() { return Search<State>::run({}); }

@@ -152,8 +152,8 @@ def test_a_worker_can_be_given_to_a_selector(w0, w1):
     [
         (lambda w: w.send(1, bytes(w.max_message_bytes + 1)), hearsay.TooLarge, "max_message"),
         (lambda w: w.send(99, b""), hearsay.UnknownWorker, "worker"),
-        (lambda w: w.send(65537, b""), hearsay.InvalidArgument, "65535"),
-        (lambda w: w.send(-1, b""), hearsay.InvalidArgument, "65535"),
+        (lambda w: w.send(2**32 + 1, b""), hearsay.InvalidArgument, "4294967295"),
+        (lambda w: w.send(-1, b""), hearsay.InvalidArgument, "4294967295"),
         (lambda w: w.send("w1", b""), TypeError, "find"),
         (lambda w: w.send(1, "text"), TypeError, "bytes-like"),
         (lambda w: w.receive(0), hearsay.TimedOut, "no message"),

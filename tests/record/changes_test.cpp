@@ -166,5 +166,94 @@ TEST_F(RecordChanges, ANewLineageLooksForCopiesOnEveryMachineThatMayHaveThem) {
   EXPECT_EQ(reason(AdmitLife{1, {.epoch = 10}}), "");
 }
 
+class Turnover : public RecordChanges {
+ protected:
+  static AddWorker joining(const std::string& name, MachineId machine = 0) {
+    return {{.joined = true, .name = name, .machine = machine}, true};
+  }
+  static AddMachine enrolling(const std::string& name, const std::string& zone = "") {
+    return {{.name = name, .zone = zone, .joined = true}, true};
+  }
+  WorkerId join(const std::string& name) {
+    EXPECT_EQ(reason(joining(name)), "");
+    return record.workers.find(name)->public_id();
+  }
+  [[nodiscard]] RetireWorker retiring(const std::string& name) const {
+    return {record.workers.find(name)->id, record.workers.find(name)->revision};
+  }
+  [[nodiscard]] RemoveMachine removal(const std::string& name) const {
+    return {record.machines.find(name)->id, record.machines.find(name)->revision};
+  }
+  void rest() { EXPECT_EQ(reason(RestIds{record.entry}), ""); }
+  // As one entry for each of so many names.
+  void for_each_name(int round, int count, const std::function<RecordChange(std::string)>& change) {
+    std::vector<RecordChange> changes;
+    for (int index = 0; index < count; ++index)
+      changes.push_back(change(fmt::format("n{}-{}", round, index)));
+    ASSERT_EQ(reasons(changes), std::vector<std::string>(changes.size()));
+  }
+};
+
+TEST_F(Turnover, ReusesTheIdThatHasRestedLongest) {
+  const WorkerId first = join("a");
+  const WorkerId second = join("b");
+  EXPECT_EQ(reason(retiring("b")), "");
+  EXPECT_EQ(reason(retiring("a")), "");
+  EXPECT_EQ(reason(retiring("w0")), "");
+  EXPECT_EQ(join("a"), 5U);
+  rest();
+  EXPECT_EQ(join("c"), public_id(second, 1));
+  EXPECT_EQ(join("d"), public_id(first, 1));
+  EXPECT_EQ(record.workers.find("d")->moves, 1U);
+  EXPECT_EQ(join("e"), 6U);
+  EXPECT_EQ(reason(joining("w0")), "worker w0 is retired");
+}
+
+TEST_F(Turnover, KeepsWhatStateDependsOn) {
+  ASSERT_EQ(reason(first_set()), "");
+  EXPECT_EQ(reason(retiring("w0")), "worker w0 has saved state");
+  ASSERT_EQ(reason(retirement(3)), "");
+  ASSERT_EQ(reason(ChangeWitness{record.seated, 3, false}), "");
+  EXPECT_EQ(reason(removal("m3")), "the fleet still counts on machine m3");
+  ASSERT_EQ(reason(RetireWorker{0, w0().revision, true}), "");
+  EXPECT_EQ(reason(removal("m3")), "");
+}
+
+TEST_F(Turnover, ReusesAMachinesIdInItsZoneOnceNoWorkerIsLeftOnIt) {
+  ASSERT_EQ(reason(enrolling("a", "z")), "");
+  ASSERT_EQ(reason(joining("lodger", 4)), "");
+  ASSERT_EQ(reason(retirement(4)), "");
+  ASSERT_EQ(reason(removal("a")), "");
+  rest();
+  reasons({enrolling("b", "z"), retiring("lodger"), enrolling("c", "y"), enrolling("d", "z")});
+  EXPECT_EQ(record.machines.find("b")->id, 5);
+  EXPECT_EQ(record.machines.find("c")->id, 6);
+  EXPECT_EQ(record.machines.find("d")->id, 4);
+}
+
+TEST_F(Turnover, GivesARemovedMachineItsIdAndWorkersBack) {
+  ASSERT_EQ(reason(enrolling("a")), "");
+  ASSERT_EQ(reason(joining("lodger", 4)), "");
+  ASSERT_EQ(reason(retirement(4)), "");
+  ASSERT_EQ(reason(removal("a")), "");
+  ASSERT_EQ(reason(enrolling("a")), "");
+  EXPECT_EQ(record.machines.find(4)->workers, 1);
+}
+
+TEST_F(Turnover, StaysSmallThrough100000NamesAnd10000Machines) {
+  for (int round = 0; round < 1000; ++round) {
+    for_each_name(round, 10, [](const auto& name) { return enrolling(name); });
+    for_each_name(round, 100, [](const auto& name) { return joining(name, 4); });
+    for_each_name(round, 100, [&](const auto& name) { return retiring(name); });
+    for_each_name(round, 10,
+                  [&](const auto& name) { return retirement_of(*record.machines.find(name)); });
+    for_each_name(round, 10, [&](const auto& name) { return removal(name); });
+    rest();
+  }
+  EXPECT_EQ(record.machines.size(), 4U + 10);
+  // An id serves 512 workers.
+  EXPECT_EQ(record.workers.size(), 3U + 200);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -51,8 +51,8 @@ TEST_P(Flood, MemoryLevelsOffAndSendsAreRefused) {
     const std::uint64_t moved = fleet().bytes_moved(0);
     wait(1s);
     // What was accepted may still be on its way to being turned away.
-    return counts->refused_senders == senders && counts->accepted == accepted &&
-           fleet().bytes_moved(0) < moved + kMiB;
+    return std::cmp_equal(counts->refused_senders.load(), senders) &&
+           counts->accepted == accepted && fleet().bytes_moved(0) < moved + kMiB;
   }));
 
   const std::uint64_t level = agents_resident();

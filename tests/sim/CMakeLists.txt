@@ -4,7 +4,7 @@ if(HEARSAY_SANITIZE STREQUAL thread)
 endif()
 
 file(GLOB world_sources CONFIGURE_DEPENDS world/*.cpp)
-file(GLOB run_sources CONFIGURE_DEPENDS checks/*.cpp run/*.cpp run/tuning/*.cpp)
+file(GLOB run_sources CONFIGURE_DEPENDS checks/*.cpp churn/*.cpp run/*.cpp run/tuning/*.cpp)
 
 add_library(hearsay_sim_world STATIC ${world_sources})
 target_link_libraries(hearsay_sim_world PUBLIC hearsay_protocol hearsay_client)
@@ -31,6 +31,7 @@ elseif(NOT HEARSAY_SANITIZE)
   add_test(NAME Simulator.Turnover COMMAND hearsay-sim --jobs 1 --count 100 --faults
     replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)
   add_test(NAME Simulator.PauseLookalikes COMMAND hearsay-sim --jobs 1 --count 300 ${pause_lookalikes})
+  add_test(NAME Simulator.Churn COMMAND hearsay-sim --jobs 1 --count 100 --churn)
   add_test(NAME Simulator.MostLost COMMAND hearsay-sim --jobs 1 --count 60 --faults lose_most)
   add_test(NAME Simulator.Cube COMMAND hearsay-sim --machines 150 --seed 3)
 endif()

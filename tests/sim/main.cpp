@@ -29,6 +29,7 @@ struct Options {
   unsigned jobs = std::thread::hardware_concurrency();
   bool trace = false;
   bool summary = false;
+  bool churn = false;
   Choices choices;
   std::vector<std::string> expect;
 };
@@ -47,9 +48,12 @@ struct Slot {
   setrlimit(RLIMIT_CPU, &limit);
   // So that a crash loses none of the trace.
   if (options.trace) setvbuf(stdout, nullptr, _IOLBF, 0);
-  Report report = simulate(slot.seed, options.choices, options.trace);
-  if (slot.seed % kReplayEvery == 0 &&
-      simulate(slot.seed, options.choices, false).digest != report.digest) {
+  const auto run = [&](bool tracing) {
+    return options.churn ? simulate_churn(slot.seed, tracing)
+                         : simulate(slot.seed, options.choices, tracing);
+  };
+  Report report = run(options.trace);
+  if (slot.seed % kReplayEvery == 0 && run(false).digest != report.digest) {
     report = {.check = "determinism", .detail = "a second run went differently"};
   }
   report.check.copy(slot.check.data(), slot.check.size() - 1);
@@ -144,6 +148,8 @@ int main(int argc, char** argv) {
       ->type_name(fmt::format("{{{}}}", fmt::join(std::views::keys(faults), ",")));
   app.add_option("--machines", options.choices.machines, "Use a fleet of this size")
       ->check(CLI::Range(1, 500));
+  app.add_flag("--churn", options.churn, "Have machines and workers join and leave by themselves")
+      ->excludes("--faults", "--machines");
   app.add_option("--expect", options.expect, "Succeed only if one of these checks fails");
   CLI11_PARSE(app, argc, argv);
   return hearsay::sim::Runner(options).run();

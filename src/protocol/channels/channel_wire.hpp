@@ -10,8 +10,12 @@
 namespace hearsay {
 
 struct ChannelName {
-  WorkerId sender = 0;
-  WorkerId receiver = 0;
+  ChannelName() = default;
+  constexpr ChannelName(WorkerId from, WorkerId to)
+      : sender(column_of(from)), receiver(column_of(to)) {}
+
+  StoredWorker sender = 0;
+  StoredWorker receiver = 0;
   friend constexpr bool operator==(const ChannelName&, const ChannelName&) = default;
 };
 

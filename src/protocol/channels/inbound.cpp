@@ -356,7 +356,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   const std::size_t kept = grants.has_accounts() && !had_turn ? grants.kept_from(sender) : 0;
   std::size_t used = 0;
   std::size_t refused = 0;
-  Letterhead letter{.sender = sender, .mark = run.first, .arrived_at = context_.now};
+  Letterhead letter{.sender = column_of(sender), .mark = run.first, .arrived_at = context_.now};
   std::uint64_t queued = 0;
   MessageHead head;
   for (; !in.empty(); ++letter.mark.number) {

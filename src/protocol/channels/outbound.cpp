@@ -14,10 +14,25 @@ MachineId Outbound::machine_of(const Channel& channel, WorkerId receiver) const 
   return channel.bound() ? channel.state.machine : roster_.life(receiver).machine;
 }
 
-std::optional<Obstacle> Outbound::obstacle(const Channel& channel, WorkerId receiver) const {
+// Whether that binding is of another owner of the id than any waiting message was sent to.
+bool Outbound::is_for_another(const Resident& sender, const Channel& channel, WorkerId receiver,
+                              Binding binding) const {
+  const ColumnOwner owner = context_.view.owner(receiver);
+  if (owner == ColumnOwner() || channel.cursor == kNoMessage) return false;
+  const auto is_for_it = [&](std::uint32_t block) {
+    return sender.outbox.message(block).envelope.reuses == owner.reuses_at(binding) % 256;
+  };
+  return context_.view.is_bygone(receiver, binding) || !is_for_it(channel.cursor) ||
+         !is_for_it(channel.tail);
+}
+
+std::optional<Obstacle> Outbound::obstacle(const Resident& sender, const Channel& channel,
+                                           WorkerId receiver) const {
   if (!roster_.is_reachable(machine_of(channel, receiver))) return Obstacle::receiver_unreachable;
   const LifeRecord& life = roster_.life(receiver);
   if (!life.takes_messages()) return Obstacle::receiver_not_running;
+  if (is_for_another(sender, channel, receiver, life.binding))
+    return Obstacle::receiver_not_running;
   if (life.binding > channel.state.binding) {
     return channel.bound() ? std::optional(Obstacle::receiver_not_running) : std::nullopt;
   }
@@ -33,7 +48,7 @@ bool Outbound::awaits_room(const Resident& sender, const Channel& channel) const
 
 bool Outbound::can_send(const Resident& sender, const Channel& channel, WorkerId receiver) const {
   return departures_.may_leave(sender.outbox, channel) &&
-         !departures_.gathers(sender.outbox, channel) && !obstacle(channel, receiver);
+         !departures_.gathers(sender.outbox, channel) && !obstacle(sender, channel, receiver);
 }
 
 void Outbound::hold(Resident& sender, WorkerId receiver) {

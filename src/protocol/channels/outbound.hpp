@@ -69,7 +69,10 @@ class Outbound final : Requester {
 
   static void expect_release(Resident& sender, WorkerId receiver);
   [[nodiscard]] MachineId machine_of(const Channel& channel, WorkerId receiver) const;
-  [[nodiscard]] std::optional<Obstacle> obstacle(const Channel& channel, WorkerId receiver) const;
+  [[nodiscard]] bool is_for_another(const Resident& sender, const Channel& channel,
+                                    WorkerId receiver, Binding binding) const;
+  [[nodiscard]] std::optional<Obstacle> obstacle(const Resident& sender, const Channel& channel,
+                                                 WorkerId receiver) const;
   [[nodiscard]] bool can_send(const Resident& sender, const Channel& channel,
                               WorkerId receiver) const;
   [[nodiscard]] bool awaits_room(const Resident& sender, const Channel& channel) const;

@@ -100,7 +100,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   if (!give_up_stranded(sender, receiver) || !fail_expired(sender, receiver))
     channel.record_full = true;
   const MachineId machine = machine_of(channel, receiver);
-  std::optional<Obstacle> found = obstacle(channel, receiver);
+  std::optional<Obstacle> found = obstacle(sender, channel, receiver);
   const bool full = awaits_room(sender, channel);
   if (!found && full) found = Obstacle::receiver_full;
   // A machine can be heard and still not answer, if the way there is broken.

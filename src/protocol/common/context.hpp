@@ -22,6 +22,7 @@ struct Context : MachineContext {
   View view;
   Wakefulness awake{now};
   bool has_record = false;  // The machines and workers of `fleet` come from the fleet record.
+  std::uint64_t furthest_entry = 0;  // The last that any agent of this run folder has had.
 
   // Tables indexed by worker id have this many entries: a whole number of blocks.
   std::size_t columns = 0;
@@ -29,6 +30,7 @@ struct Context : MachineContext {
   std::size_t columns_wanted = 0;
   // Grows them all. False past the memory bounds, or if the run folder is full.
   std::function<bool(std::size_t)> grow_columns;
+  std::function<void()> on_columns_grown = [] {};
 
   // A worker's row, which had that stamp of the subject, has moved on to a later incarnation.
   std::function<void(const Row& row, WorkerId subject, Stamp stamp)> on_superseded;

@@ -30,7 +30,7 @@ inline constexpr std::size_t kMostMachinesWithOwnHighs = 512;
 // Heap for each worker id: in a worker, in the agent, and in the agent for each of its workers.
 inline constexpr std::size_t kWorkerColumnBytes = 112;
 inline constexpr std::size_t kAgentColumnBytes = 512;
-inline constexpr std::size_t kResidentColumnBytes = 16;
+inline constexpr std::size_t kResidentColumnBytes = 14;
 // The agent's heap for each of a worker's contacts and send blocks, and the worker's for a block.
 inline constexpr std::size_t kResidentContactBytes = 160;
 inline constexpr std::size_t kResidentBlockBytes = 72;

@@ -230,6 +230,13 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
                     kind, fixed);
 }
 
+Result<> check_running(const Fleet& fleet, MachineId machine, std::size_t workers,
+                       const Geometry& fixed) {
+  const Mailboxes kind = kind_of(fixed);
+  const bool is_least = kind != Mailboxes::full && fixed.state.desks == 1;
+  return check_with(is_least ? kSlack : Slack{}, fleet, machine, workers, kind, &fixed);
+}
+
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
   for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact}) {
     if (check_memory(fleet, machine, workers, kind)) return kind;
@@ -270,12 +277,10 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   const std::size_t workers = workers_of(fleet, machine);
   const Mailboxes kind =
       fixed != nullptr ? kind_of(*fixed) : mailboxes_for(fleet, machine, workers);
-  const bool is_least = fixed != nullptr ? kind != Mailboxes::full && fixed->state.desks == 1
-                                         : kind >= Mailboxes::lean;
-  if (const Result<> fits =
-          check_with(is_least ? kSlack : Slack{}, fleet, machine, workers, kind, fixed);
-      !fits)
-    return fail(fits.error());
+  const Slack slack = kind >= Mailboxes::lean ? kSlack : Slack{};
+  const Result<> fits = fixed != nullptr ? check_running(fleet, machine, workers, *fixed)
+                                         : check_with(slack, fleet, machine, workers, kind, fixed);
+  if (!fits) return fail(fits.error());
   const Settings& settings = fleet.settings;
   // The tables are rounded up to whole blocks, which the costs already allow for.
   const bool outgrown = blocks_for(commitments.columns) > blocks_for(columns_of(fleet));

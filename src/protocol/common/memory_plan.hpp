@@ -82,6 +82,10 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
 Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
                       const Geometry* fixed = nullptr);
 
+// The same for a machine that has its shared memory, as `plan_memory` would judge.
+Result<> check_running(const Fleet& fleet, MachineId machine, std::size_t workers,
+                       const Geometry& fixed);
+
 // The kind that the machine would make afresh.
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers);
 

@@ -35,6 +35,10 @@ enum class Record : std::uint8_t {
   wall_clock = 22,
   record_tidings = 23,
   listener_word = 24,
+  estranged = 28,
+  enrolment = 29,
+  welcome = 30,
+  rested = 31,
   // End to end, inside a session.
   run = 32,
   statuses = 33,

@@ -11,8 +11,8 @@
 namespace hearsay {
 
 struct FeedKey {
-  std::uint16_t table = 0;
-  std::uint16_t place = 0;  // A table takes memory up to its highest place.
+  std::uint32_t table = 0;
+  std::uint32_t place = 0;  // A table takes memory up to its highest place.
 };
 
 class ChangeLog {
@@ -61,7 +61,7 @@ class ChangeLog {
 
   std::uint64_t& last_of(FeedKey key) { return versions_[key.table][key.place]; }
 
-  std::map<std::uint16_t, std::vector<std::uint64_t>> versions_;  // Of each key's last change.
+  std::map<std::uint32_t, std::vector<std::uint64_t>> versions_;  // Of each key's last change.
   std::deque<Change> log_;
   std::size_t superseded_ = 0;  // Entries of the log.
   std::uint64_t version_ = 0;

@@ -120,7 +120,7 @@ BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) 
   if (Duration(age) < Backlog::kLeastAge) return {};
   BacklogRecord backlog{.oldest_at = context_.now - age, .growth = growth_of(local)};
   for (std::size_t index = 0; index < context_.columns; ++index) {
-    auto sender = static_cast<WorkerId>(index);
+    auto sender = static_cast<StoredWorker>(index);
     auto count =
         static_cast<std::uint32_t>(std::min(resident.inbox.unread_from(sender), kCountEnd - 1));
     if (count == 0) continue;

@@ -54,8 +54,8 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
     if (entry.kind >= Kind::machine_lost) {
       entry_for(machines_, entry.subject) =
           entry.kind == Kind::machine_lost ? Hearing::lost : Hearing::heard;
-    } else if (entry.subject < workers_.size()) {
-      workers_[entry.subject].stalled = entry.kind == Kind::stalled;
+    } else if (context_.view.is_of(entry.subject) && column_of(entry.subject) < workers_.size()) {
+      workers_[column_of(entry.subject)].stalled = entry.kind == Kind::stalled;
     }
   }
 }
@@ -65,10 +65,12 @@ void IncidentLog::grow() {
 }
 
 std::uint16_t& IncidentLog::place_of(const IncidentEntry& entry) {
-  return entry_for(places_, entry.subject).at(static_cast<std::size_t>(entry.kind));
+  return entry_for(places_, column_of(entry.subject)).at(static_cast<std::size_t>(entry.kind));
 }
 
 void IncidentLog::add(IncidentEntry entry) {
+  if (entry.kind < Kind::machine_lost)
+    entry.subject = context_.view.id_at(entry.subject, roster_.life(entry.subject).incarnation);
   entry.turn = ++turn_;
   std::uint16_t& place = place_of(entry);
   const IncidentEntry last = ring_.entries[place].load();

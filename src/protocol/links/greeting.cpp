@@ -11,7 +11,20 @@ namespace {
 constexpr std::uint64_t kLongestMs = kEndOfTime / kMillisecond;
 
 std::uint32_t hash_of(std::string_view name) {
-  return static_cast<std::uint32_t>(XXH3_64bits(name.data(), name.size()));
+  return name.empty() ? 0 : static_cast<std::uint32_t>(XXH3_64bits(name.data(), name.size()));
+}
+
+void put_name(Buffer& out, const auto& entry) {
+  out.fixed(hash_of(entry.name));
+  out.varint(entry.reuses);
+}
+
+// One end may only be ahead of the other, and have reused the id or the name.
+bool take_rival_name(Reader& in, const auto* mine) {
+  const auto hash = in.fixed<std::uint32_t>();
+  const std::uint64_t reuses = in.varint();
+  return in.ok() && mine != nullptr && reuses == mine->reuses && hash != 0 && !mine->name.empty() &&
+         hash != hash_of(mine->name);
 }
 
 tl::unexpected<Error> refuse(std::string why) { return fail(Errc::bad_config, std::move(why)); }
@@ -21,7 +34,9 @@ tl::unexpected<Error> refuse(std::string why) { return fail(Errc::bad_config, st
 std::uint64_t digest_of(const Fleet& fleet) {
   Buffer names;
   put_names(names, fleet);
-  for (const MachineEntry& machine : fleet.machines) names.byte(machine.retired ? 1 : 0);
+  for (const MachineEntry& machine : fleet.machines) {
+    names.byte((machine.retired ? 1 : 0) + (machine.removed ? 1 : 0));
+  }
   for (const WorkerEntry& worker : fleet.workers) {
     names.varint(worker.machine);
     names.byte(worker.retired ? 1 : 0);
@@ -49,6 +64,8 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(static_cast<std::uint64_t>(running_for / kMillisecond));
     out.varint(
         static_cast<std::uint64_t>(std::max<Time>(context.host.wall_clock(), 0) / kMillisecond));
+    out.varint(context.furthest_entry);
+    out.varint(link.told_rested);
   });
 }
 
@@ -73,6 +90,8 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const Time dial_time = in.below<Time>(std::uint64_t{1} << 40) * kMicrosecond;
   const Time running_for = in.below<Time>(kLongestMs) * kMillisecond;
   const Time wall_clock = in.below<Time>(kLongestMs) * kMillisecond;
+  const std::uint64_t entry = in.varint();
+  const std::uint64_t rested = in.varint();
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
 
@@ -94,7 +113,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
     return refuse("its " + std::string(setting) + " is " + std::to_string(theirs) +
                   ", and this machine's is " + std::to_string(ours));
   }
-  return Hello{digest, sent_at, hidden_time, running_for, wall_clock};
+  return Hello{digest, sent_at, hidden_time, running_for, wall_clock, entry, rested};
 }
 
 void put_names(Buffer& out, const Fleet& fleet, bool is_recorded) {
@@ -102,11 +121,11 @@ void put_names(Buffer& out, const Fleet& fleet, bool is_recorded) {
     out.varint(fleet.machines.size());
     for (const MachineEntry& machine : fleet.machines) {
       out.varint(machine.id);
-      out.fixed(hash_of(machine.name));
+      put_name(out, machine);
     }
     for (const WorkerEntry& worker : fleet.workers) {
       out.varint(worker.id);
-      out.fixed(hash_of(worker.name));
+      put_name(out, worker);
       // A file's own count is no news, since the record may refuse it.
       out.varint(is_recorded ? worker.moves : 0);
     }
@@ -116,18 +135,17 @@ void put_names(Buffer& out, const Fleet& fleet, bool is_recorded) {
 Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays) {
   for (std::size_t count = in.below(kMaxMachines + 1); count > 0; --count) {
     const MachineEntry* mine = fleet.machine(take_machine(in));
-    const auto hash = in.fixed<std::uint32_t>();
-    if (in.ok() && mine != nullptr && hash != hash_of(mine->name)) {
+    if (take_rival_name(in, mine)) {
       return refuse("its fleet file gives the id of machine " + mine->name + " to another");
     }
   }
   std::vector<std::pair<WorkerId, std::uint64_t>> moved;
   while (!in.empty()) {
     const WorkerEntry* mine = fleet.worker(take_worker(in));
-    const auto hash = in.fixed<std::uint32_t>();
+    const bool is_rival = take_rival_name(in, mine);
     const std::uint64_t moves = in.varint();
     if (!in.ok() || mine == nullptr) continue;
-    if (hash != hash_of(mine->name)) {
+    if (is_rival) {
       return refuse("its fleet file gives the id of worker " + mine->name + " to another");
     }
     if (moves > mine->moves) moved.emplace_back(mine->id, moves);

@@ -11,6 +11,8 @@ struct Hello {
   Time hidden_time = 0;  // The part of `sent_at` that the peer's system clock has missed.
   Time running_for = 0;  // Since its agent started.
   Time wall_clock = 0;
+  std::uint64_t entry = 0;  // These two are as in `RecordInventory`.
+  std::uint64_t rested = 0;
 };
 
 inline Time take_hidden_time(Reader& in) { return in.below<Time>(std::uint64_t{1} << 59); }

@@ -68,6 +68,7 @@ struct Link {
     greeting,
     comparing_names,
     estranged,  // The ends give an id to different names. Only the record crosses, to settle that.
+    enrolling,  // The peer is not yet a member.
     open,
     closed,
   };
@@ -159,6 +160,8 @@ struct Link {
   // For each audience, as bits: whose bulletins to pass on to it, and whose it was asked for.
   std::array<std::vector<std::uint64_t>, kAudiences> peer_wants;
   std::array<std::vector<std::uint64_t>, kAudiences> wanted;
+  std::uint64_t told_digest = 0;
+  std::uint64_t told_rested = 0;
   bool floors_owed = false;
   bool briefed = false;  // It has been owed every link state once.
 };

@@ -13,6 +13,7 @@ constexpr Time kStageTimeout = 2500 * kMillisecond;
 constexpr Time kLongestDown = 2600 * kMillisecond;
 // An errand has no frames to show that its link is dead, so one that is not done dials again.
 constexpr Time kErrandLifetime = 3 * kSecond;
+constexpr Time kEnrolmentLifetime = 10 * kSecond;
 // What the system holds cannot be reordered, so little is given to it at a time.
 constexpr std::size_t kMaxUnsent = 64 << 10;
 // A frame of bulk is an eighth of the link's window, within these bounds. Only a fast link has a
@@ -157,6 +158,8 @@ void Links::handle_wall_clock(const Link& link, Reader& in) {
 
 void Links::greet(Link& link) {
   link.told_wall_lead = wall_lead();
+  link.told_digest = digest_;
+  link.told_rested = context_.view.header->record.live().rested;
   put_hello(preface_, context_, link, digest_, pauses_.running_for(context_.now));
   link.health.note_sent(preface_.size(), false, context_.now);
   write(link, preface_, preface_.size());
@@ -232,7 +235,9 @@ void Links::handle_hello(Link& link, Reader& in) {
   link.to_listener = !link.errand && link.identity.epoch == 0;
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
-  if (hello->digest == digest_) return open(link);
+  if (is_removed(link.peer) || hello->entry < link.told_rested || !take_rested(hello->rested))
+    return estrange(link);
+  if (hello->digest == link.told_digest) return open(link);
   link.stage = Link::Stage::comparing_names;
   put_names(link.control, context_.fleet, context_.has_record);
   send_frame(link);
@@ -293,12 +298,35 @@ void Links::handle_names(Link& link, Reader& in) {
   const Result<> agreed = check_names(in, context_.fleet, context_.stays);
   if (!agreed) note_refusal(link, agreed.error());
   if (link.stage != Link::Stage::comparing_names) return agreed ? void() : close(link);
-  if (agreed) return open(link);
+  agreed ? open(link) : estrange(link);
+}
+
+bool Links::is_removed(MachineId machine) const {
+  const MachineEntry* entry = context_.fleet.machine(machine);
+  return entry != nullptr && entry->removed;
+}
+
+bool Links::take_rested(std::uint64_t rested) {
+  RecordInventory& own = context_.view.header->record.live();
+  if (rested > context_.furthest_entry) return false;
+  own.rested = std::max(own.rested, rested);
+  return true;
+}
+
+// The other end may have found no fault, and must not take the link for a way.
+void Links::estrange(Link& link) {
+  put_record(link.control, Record::estranged, [] {});
+  send_frame(link);
   link.stage = Link::Stage::estranged;
   listener_.on_estranged(link);
 }
 
 void Links::handle(Link& link, Record type, Reader& in) {
+  if (link.stage == Link::Stage::enrolling) return in.fail();
+  if (link.stage == Link::Stage::greeting && type == Record::enrolment && !link.dialled) {
+    link.stage = Link::Stage::enrolling;
+    return listener_.on_enrolment(link, in);
+  }
   if (link.stage <= Link::Stage::greeting) {
     return type == Record::hello ? handle_hello(link, in) : in.fail();
   }
@@ -306,7 +334,10 @@ void Links::handle(Link& link, Record type, Reader& in) {
   if (link.stage == Link::Stage::estranged)
     return type == Record::record_tidings ? listener_.on_record(link, type, in) : void();
   if (type == Record::names) return handle_names(link, in);
+  if (type == Record::estranged)
+    return link.stage == Link::Stage::open ? close(link) : estrange(link);
   if (link.stage != Link::Stage::open) return in.fail();
+  if (type == Record::rested) return take_rested(in.varint()) ? void() : close(link);
   if (type == Record::wall_clock) return handle_wall_clock(link, in);
   if (type == Record::slice && !link.errand) return handle_slice(link, in);
   listener_.on_record(link, type, in);
@@ -354,9 +385,14 @@ void Links::on_reload() {
   const std::uint64_t before = std::exchange(digest_, digest_of(context_.fleet));
   changed_ = true;
   for (const auto& [id, link] : links_) {
-    // A greeting under way has compared the old digest. A retired machine keeps its links, and
-    // dials new ones itself, so that it can hand its copies on.
-    if (link->stage != Link::Stage::open) {
+    if (link->stage == Link::Stage::enrolling) continue;
+    // A retired machine keeps its links, and dials new ones itself, so that it can hand its copies
+    // on. Greetings must get through however often the record changes.
+    const bool is_peer_known = link->dialled || link->stage > Link::Stage::greeting;
+    if (link->stage == Link::Stage::estranged
+            ? !is_removed(link->peer)
+            : (is_peer_known && is_removed(link->peer)) ||
+                  (link->stage != Link::Stage::open && !context_.has_record)) {
       close(*link);
     } else if (before != digest_ && !context_.has_record) {
       put_names(link->control, context_.fleet, context_.has_record);
@@ -375,7 +411,9 @@ void Links::tick() {
   for (const auto& [id, link] : links_) {
     link->health.note_held_nearby(held);
     const Time age = context_.awake.time_since(link->since, now);
-    if (link->stage != Link::Stage::open) {
+    if (link->stage == Link::Stage::enrolling) {
+      if (age > kEnrolmentLifetime) close(*link);
+    } else if (link->stage != Link::Stage::open) {
       // A dial takes two round trips, and each may have the whole time.
       const bool is_dialling = link->stage == Link::Stage::dialling;
       const Time first_trip = is_dialling ? context_.host.dial_answered_in(id) : 0;
@@ -443,6 +481,10 @@ std::size_t Links::send_frame(Link& link) {
     preface_.varint(
         std::min<std::uint64_t>(link.health.deaf_for(context_.now) / kMillisecond, 60'000));
   });
+  // Ahead of all that could tell of an id's next owner.
+  if (const std::uint64_t rested = context_.view.header->record.live().rested;
+      link.stage == Link::Stage::open && std::exchange(link.told_rested, rested) < rested)
+    put_record(preface_, Record::rested, [&] { preface_.varint(rested); });
   if (load.sliced != 0) {
     put_record(link.control, Record::slice,
                [&] { link.control.append(link.sliced.bytes().first(load.sliced)); });

@@ -16,6 +16,7 @@ class LinkListener {
   virtual ~LinkListener() = default;
   virtual void on_open(Link& link) = 0;
   virtual void on_estranged(Link& /*link*/) {}
+  virtual void on_enrolment(Link& /*link*/, Reader& in) { in.fail(); }
   // For every link, whether it had opened or not.
   virtual void on_close(Link& link) = 0;
   // A listener that finds the record malformed fails the reader, which closes the link.
@@ -78,6 +79,10 @@ class Links {
   void handle_names(Link& link, Reader& in);
   void open(Link& link);
   bool make_place_for(const Link& link);
+  void estrange(Link& link);
+  [[nodiscard]] bool is_removed(MachineId machine) const;
+  // False if this agent lacks that entry.
+  bool take_rested(std::uint64_t rested);
   bool displaces(const Link& fresh, const Link& old) const;
   // The bytes that the next frame takes from each of the link's queues of segments.
   struct Load {

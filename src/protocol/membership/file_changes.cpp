@@ -20,6 +20,12 @@ Result<> check_same_id(std::string_view kind, const auto& listed, const auto& re
       fmt::format("{} {} has id {}, not {}", kind, listed.name, recorded.id, listed.id));
 }
 
+// A file cannot add one that joined by itself, nor speak of it once another has its name or its id.
+bool is_bygone(const auto& listed, const auto* recorded) {
+  return listed.joined && (recorded == nullptr || !recorded->joined || recorded->id != listed.id ||
+                           recorded->reuses != listed.reuses);
+}
+
 MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded, MachineId self) {
   MachineEntry wanted = later_of(recorded, listed);
   // Each machine's file may have its own way to another.
@@ -27,8 +33,13 @@ MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded,
   return wanted;
 }
 
-Result<> add_change(const WorkerEntry& listed, const FleetRecord& record, Proposed& changes) {
+Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const FleetRecord& record,
+                    Proposed& changes) {
   const RecordedWorker* found = record.workers.find(listed.name);
+  if (is_bygone(listed, found)) return {};
+  if ((found == nullptr || listed.moves > found->moves) && !listed.retired &&
+      is_bygone(home, record.machines.find(home.name)))
+    return contradiction(fmt::format("machine {} has left the fleet", home.name));
   if (found == nullptr) {
     changes.emplace_back(AddWorker{listed});
     return {};
@@ -59,7 +70,7 @@ Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
   for (const MachineEntry& added : tried.result.machines) {
     if (added.retired || record.machines.find(added.id) != nullptr) continue;
     for (const MachineEntry& other : tried.result.machines) {
-      if (!other.retired && other.id != added.id && other.address == added.address)
+      if (!other.retired && !other.joined && other.id != added.id && other.address == added.address)
         return contradiction(
             fmt::format("machine {} has the address {} already", other.name, other.address));
     }
@@ -74,6 +85,7 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
   Proposed retirements;  // A machine's workers must leave it first.
   for (const MachineEntry& listed : file.machines) {
     const RecordedMachine* found = record.machines.find(listed.name);
+    if (is_bygone(listed, found)) continue;
     if (found == nullptr) {
       changes.emplace_back(AddMachine{listed});
       continue;
@@ -84,7 +96,8 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
       (wanted.retired ? retirements : changes).emplace_back(EditMachine{found->revision, wanted});
   }
   for (const WorkerEntry& listed : file.workers) {
-    if (Result<> added = add_change(listed, record, changes); !added) return fail(added.error());
+    if (Result<> added = add_change(listed, *file.machine(listed.machine), record, changes); !added)
+      return fail(added.error());
   }
   std::ranges::move(retirements, std::back_inserter(changes));
   return try_out(std::move(changes), record);

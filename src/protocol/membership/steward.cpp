@@ -112,7 +112,7 @@ Result<> Steward::take_file(Fleet file) {
   const Fleet& in_force = context_.fleet;
   Result<> taken =
       is_before_record() ? check_successor(in_force, file) : check_same_setup(in_force, file);
-  if (taken) taken = check_same_names(in_force, file);
+  if (taken) taken = check_same_names(in_force, file, Age::any);
   if (taken && is_record_usable()) taken = check(file).map([](const auto&) {});
   if (taken)
     taken = put_in_force_(is_before_record() ? file : with_members(file, in_force, context_.self));
@@ -155,7 +155,10 @@ Fleet Steward::wanted_fleet() const {
     return last != 0 && last >> kMovesShift == worker.moves;
   };
   for (const WorkerEntry& worker : file_.workers) {
-    if (has_opened_here(worker) && record.workers.find(worker.id) == nullptr &&
+    // Clients may have been told of it already.
+    const bool is_in_force =
+        context_.fleet.worker(worker.id) != nullptr && fleet.machine(worker.machine) != nullptr;
+    if ((is_in_force || has_opened_here(worker)) && record.workers.find(worker.id) == nullptr &&
         record.workers.find(worker.name) == nullptr)
       insert_by_id(fleet.workers, worker);
   }
@@ -170,7 +173,7 @@ Fleet Steward::wanted_fleet() const {
 }
 
 void Steward::follow_record() {
-  if (!is_record_usable()) return;
+  if (!is_record_usable() || context_.failure) return;
   is_behind_ = false;
   Fleet fleet = wanted_fleet();
   if (Result<> same = check_same_names(context_.fleet, fleet);

@@ -16,6 +16,8 @@ inline Blob blob_of(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
 template <class Given, class T>
 concept Is = std::same_as<std::remove_const_t<Given>, T>;
 
+void fields(auto& io, Is<WorkerId> auto& worker) { io.number(worker, kMaxWorkers); }
+
 class Putter {
  public:
   explicit Putter(Buffer& out) : out_(out) {}

@@ -50,23 +50,59 @@ class Editor {
     news_ = {.is_all_new = true};
   }
 
+  void give_id(RecordedMachine& machine) {
+    const RecordedMachine* old = record_.machines.find(machine.name);
+    machine.id =
+        old != nullptr ? old->id : static_cast<MachineId>(record_.next_machine_id(machine.zone));
+    old = record_.machines.find(machine.id);
+    if (old == nullptr) return;
+    machine.reuses = old->reuses + 1;
+    machine.edits = old->edits + 1;
+    machine.life = old->life;
+    machine.workers = old->workers;
+    // A write-off has ended those holds, and they must not come back.
+    for (const RecordedWorker& worker : record_.workers) {
+      if (worker.held_by == old->id && old->written_off)
+        record_.workers.edit(worker.id).held_by.reset();
+    }
+  }
+
+  // From whoever had them last.
+  void take_name_and_id(RecordedWorker& worker) {
+    if (const RecordedWorker* namesake = record_.workers.find(worker.name)) {
+      news_.workers.push_back(namesake->id);
+      record_.workers.rename(namesake->id, "");
+    }
+    const RecordedWorker* old = record_.workers.find(worker.id);
+    if (old == nullptr) return;
+    record_.spare_ids.erase({old->revision, old->id});
+    worker.reuses = std::max<std::uint16_t>(worker.reuses, old->reuses + 1);
+    worker.first_moves = static_cast<std::uint16_t>(old->moves + 1);
+    worker.moves = std::max<std::uint32_t>(worker.moves, worker.first_moves);
+    worker.predecessors_first_moves = old->first_moves;
+    news_.sets.push_back(worker.id);
+  }
+
   void make(const AddMachine& change) {
     RecordedMachine machine{change.machine, entry_};
-    if (change.takes_any_id) machine.id = static_cast<MachineId>(record_.machines.lowest_free_id());
+    if (change.takes_any_id) give_id(machine);
     if (!machine.retired) ++record_.machines_in_service;
     machine.may_keep_strays = !machine.retired && may_have_a_past();
-    news_.machines.push_back(record_.machines.add(std::move(machine)).id);
+    news_.machines.push_back(record_.machines.put(std::move(machine)).id);
   }
 
   void make(const AddWorker& change) {
     RecordedWorker worker{change.worker, entry_};
-    if (change.takes_any_id) worker.id = static_cast<WorkerId>(record_.workers.lowest_free_id());
+    if (change.takes_any_id)
+      worker.id = static_cast<WorkerId>(record_.next_worker_id(change.worker, change.avoided));
+    take_name_and_id(worker);
+    if (worker.has_spare_id()) record_.spare_ids.emplace(entry_, worker.id);
     if (!worker.retired) ++record_.machines.edit(worker.machine).workers;
     if (!worker.retired && may_have_a_past()) {
       worker.set = {.term = entry_};
       news_.sets.push_back(worker.id);
     }
-    news_.workers.push_back(record_.workers.add(std::move(worker)).id);
+    news_.workers.push_back(record_.workers.put(std::move(worker)).id);
   }
 
   void make(const EditMachine& change) {
@@ -79,6 +115,7 @@ class Editor {
 
   void make(const EditWorker& change) {
     RecordedWorker& worker = record_.workers.edit(change.worker.id);
+    record_.spare_ids.erase({worker.revision, worker.id});
     // While one machine holds it, it cannot have opened on the next.
     if (!record_.is_held(worker)) worker.held_by = worker.machine;
     if (change.takes_over || worker.held_by == change.worker.machine) worker.held_by.reset();
@@ -88,11 +125,28 @@ class Editor {
     news_.workers.push_back(worker.id);
     if (worker.retired) {
       worker.set = {};
+      if (worker.has_spare_id()) record_.spare_ids.emplace(entry_, worker.id);
       news_.sets.push_back(worker.id);
     } else {
       ++record_.machines.edit(worker.machine).workers;
     }
   }
+
+  void make(const RetireWorker& change) {
+    EditWorker edit{change.revision, record_.workers.find(change.worker)->as_listed()};
+    edit.worker.retired = true;
+    make(edit);
+  }
+
+  void make(const RemoveMachine& change) {
+    EditMachine edit{change.revision, record_.machines.find(change.machine)->as_listed()};
+    edit.machine.removed = true;
+    edit.machine.written_off |= change.is_own_word;
+    make(edit);
+    record_.machines.edit(change.machine).may_keep_strays = false;
+  }
+
+  void make(const RestIds& change) { record_.rested = change.through; }
 
   void make(const ReleaseWorker& change) {
     record_.workers.edit(change.worker).held_by.reset();

@@ -25,7 +25,8 @@ struct FoundFleet {
   std::vector<HeldWorker> held = {};  // They may have opened elsewhere before this entry.
 };
 
-// These two expect the name to be new, and the id too, unless the lowest free one will do.
+// These two expect the name to be new, and the id too, unless any will do. In that case the name
+// may also be that of one which had joined by itself and is gone. A machine then gets its id back.
 struct AddMachine {
   MachineEntry machine;
   bool takes_any_id = false;
@@ -33,6 +34,7 @@ struct AddMachine {
 struct AddWorker {
   WorkerEntry worker;
   bool takes_any_id = false;
+  std::vector<WorkerId> avoided = {};  // Its machine still has their last owners' mailboxes.
 };
 
 // These two expect that revision, and replace every field. A name never changes, a retirement or a
@@ -46,6 +48,13 @@ struct EditWorker {
   WorkerEntry worker;
   bool takes_over = false;  // The caller states that the machine which holds the worker is off.
 };
+
+inline EditMachine retirement_of(const RecordedMachine& machine) {
+  EditMachine edit{machine.revision, machine.as_listed()};
+  edit.machine.retired = true;
+  edit.machine.witness = false;
+  return edit;
+}
 
 // A machine, in the life that this entry admitted.
 struct AdmittedMachine {
@@ -85,12 +94,32 @@ struct ChangeWitness {
   bool sits = false;
 };
 
+// Expects that revision, and unless it `drops_state`, that the worker has no set.
+struct RetireWorker {
+  WorkerId worker = 0;
+  EntryNumber revision = 0;
+  bool drops_state = false;
+};
+
+// Expects that revision, and the machine to be retired, no witness, and in no set.
+struct RemoveMachine {
+  MachineId machine = 0;
+  EntryNumber revision = 0;
+  bool is_own_word = false;  // It has evicted its workers, so it is written off too.
+};
+
+// Raises `FleetRecord::rested`.
+struct RestIds {
+  EntryNumber through = 0;
+};
+
 // Changes nothing. An entry of it settles a vote that was left open.
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
 using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
-                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness>;
+                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
+                                  RetireWorker, RemoveMachine, RestIds>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

@@ -14,7 +14,9 @@ void fields(auto& io, Is<MachineEntry> auto& machine) {
   io.text(machine.metrics);
   io.text(machine.zone);
   io.number(machine.edits, std::uint64_t{1} << 32);
-  io.flags(machine.witness, machine.retired, machine.written_off, machine.short_lived);
+  io.flags(machine.witness, machine.retired, machine.written_off, machine.short_lived,
+           machine.joined, machine.removed);
+  io.number(machine.reuses, 1 << 16);
 }
 
 void fields(auto& io, Is<WorkerEntry> auto& worker) {
@@ -23,7 +25,8 @@ void fields(auto& io, Is<WorkerEntry> auto& worker) {
   io.number(worker.machine, kMaxMachines);
   io.number(worker.moves, std::uint64_t{1} << 32);
   io.number(worker.edits, std::uint64_t{1} << 32);
-  io.flags(worker.retired, worker.optional);
+  io.flags(worker.retired, worker.optional, worker.joined);
+  io.number(worker.reuses, 1 << 16);
 }
 
 template <class Base, class Derived>
@@ -55,6 +58,9 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
   io.number(worker.revision);
   fields(io, worker.set);
   io.maybe(worker.held_by, [&](auto& machine) { io.number(machine, kMaxMachines); });
+  if (worker.reuses == 0) return;
+  io.number(worker.first_moves, kMaxMoves + 1);
+  io.number(worker.predecessors_first_moves, kMaxMoves + 1);
 }
 
 void fields(auto& io, Is<FleetRecord> auto& record) {
@@ -64,6 +70,7 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
   io.random(record.lineage);
   io.machines(record.witnesses);
   io.number(record.seated);
+  io.number(record.rested);
   io.list(record.machines, kMaxMachines);
   io.list(record.workers, kMaxWorkers);
 }
@@ -94,6 +101,7 @@ void fields(auto& io, Is<AddMachine> auto& change) {
 void fields(auto& io, Is<AddWorker> auto& change) {
   fields(io, change.worker);
   io.flags(change.takes_any_id);
+  io.list(change.avoided, kMaxWorkers);
 }
 
 void fields(auto& io, Is<EditMachine> auto& change) {
@@ -137,6 +145,20 @@ void fields(auto& io, Is<ChangeWitness> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.flags(change.sits);
 }
+
+void fields(auto& io, Is<RetireWorker> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.revision);
+  io.flags(change.drops_state);
+}
+
+void fields(auto& io, Is<RemoveMachine> auto& change) {
+  io.number(change.machine, kMaxMachines);
+  io.number(change.revision);
+  io.flags(change.is_own_word);
+}
+
+void fields(auto& io, Is<RestIds> auto& change) { io.number(change.through); }
 
 void fields(auto& io, Is<Proposal> auto& proposal) {
   io.random(proposal.tag);
@@ -250,6 +272,7 @@ std::optional<FleetRecord> decode_record(Bytes bytes) {
         (worker.set.has_writer && !is_known(worker.set.writer)))
       return std::nullopt;
     if (!worker.retired) ++machines.edit(worker.machine).workers;
+    if (worker.has_spare_id()) record->spare_ids.emplace(worker.revision, worker.id);
   }
   record->machines_in_service =
       static_cast<std::size_t>(std::ranges::count(machines, false, &MachineEntry::retired));

@@ -1,5 +1,7 @@
 #include "protocol/record/fleet_record.hpp"
 
+#include <bitset>
+
 namespace hearsay {
 
 bool FleetRecord::is_named(MachineId machine, const MachineLife& life) const {
@@ -25,6 +27,39 @@ std::vector<MachineId> FleetRecord::members_of(const CopySet& set) const {
     if (machine.may_keep_strays) members.push_back(machine.id);
   }
   return members;
+}
+
+bool FleetRecord::is_in_any_set(MachineId machine) const {
+  return std::ranges::any_of(
+      workers, [&](const RecordedWorker& worker) { return includes(worker.set, machine); });
+}
+
+std::size_t FleetRecord::next_worker_id(const WorkerEntry& worker,
+                                        std::span<const WorkerId> avoided) const {
+  for (const auto& [revision, id] : spare_ids) {
+    if (revision > rested || !worker.joined) break;
+    if (std::ranges::count(avoided, id) == 0) return id;
+  }
+  return workers.lowest_free_id();
+}
+
+std::size_t FleetRecord::next_machine_id(std::string_view zone) const {
+  std::bitset<kMaxMachines> holders;
+  for (const RecordedWorker& worker : workers) {
+    if (!worker.retired && is_held(worker)) holders[*worker.held_by] = true;
+  }
+  const auto rank = [&](const RecordedMachine& one) {
+    return std::pair(one.zone != zone, one.revision);
+  };
+  const RecordedMachine* best = nullptr;
+  for (const RecordedMachine& machine : machines) {
+    if (machine.joined && machine.removed && machine.revision <= rested && machine.workers == 0 &&
+        !holders[machine.id] && machine.reuses != UINT16_MAX &&
+        (best == nullptr || rank(machine) < rank(*best)))
+      best = &machine;
+  }
+  const std::size_t fresh = machines.lowest_free_id();
+  return best != nullptr && (best->zone == zone || fresh >= kMaxMachines) ? best->id : fresh;
 }
 
 bool FleetRecord::is_held(const RecordedWorker& worker) const {

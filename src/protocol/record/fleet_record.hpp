@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "protocol/common/machine_list.hpp"
 #include "protocol/record/roll.hpp"
@@ -62,7 +63,13 @@ struct RecordedWorker : WorkerEntry {
   EntryNumber revision = 0;  // The entry that last changed the fields of `WorkerEntry`.
   CopySet set = {};
   std::optional<MachineId> held_by = {};  // It moved from there, and may still be open there.
+  // Its `moves` when it was given its id, and those of the worker before it. A reuse counts as a
+  // move, so these tell whose an incarnation is.
+  std::uint16_t first_moves = 0;
+  std::uint16_t predecessors_first_moves = 0;
 
+  // Whether its id can go to another, once it has rested. Each gets half of the moves at least.
+  [[nodiscard]] bool has_spare_id() const { return joined && retired && moves < kMaxMoves / 2; }
   [[nodiscard]] const WorkerEntry& as_listed() const { return *this; }
   friend bool operator==(const RecordedWorker&, const RecordedWorker&) = default;
 };
@@ -75,7 +82,11 @@ struct FleetRecord {
   EntryNumber seated = 0;     // The entry that last changed them.
   Roll<RecordedMachine> machines;
   Roll<RecordedWorker> workers;
-  std::size_t machines_in_service = 0;  // Those that are not retired.
+  // Ids that were given up by this entry may be reused. An agent that lacks it is talked to about
+  // nothing but the record, so it never takes the next owner of an id for the last.
+  EntryNumber rested = 0;
+  std::size_t machines_in_service = 0;                   // Those that are not retired.
+  std::set<std::pair<EntryNumber, WorkerId>> spare_ids;  // By `revision`.
 
   // Whether an answer from that life comes from a machine that has forgotten nothing.
   [[nodiscard]] bool is_named(MachineId machine, const MachineLife& life) const;
@@ -84,6 +95,13 @@ struct FleetRecord {
   // These two take a scattered set too.
   [[nodiscard]] bool includes(const CopySet& set, MachineId machine) const;
   [[nodiscard]] std::vector<MachineId> members_of(const CopySet& set) const;
+  [[nodiscard]] bool is_in_any_set(MachineId machine) const;
+  // The id that a newcomer gets: the one that has rested longest, or else the lowest that is new.
+  // It may be past the limit.
+  [[nodiscard]] std::size_t next_worker_id(const WorkerEntry& worker,
+                                           std::span<const WorkerId> avoided) const;
+  // An id changes its zone only if no other is left, since that rewires the grid.
+  [[nodiscard]] std::size_t next_machine_id(std::string_view zone) const;
   // Whether the worker must wait for `held_by` before it opens.
   [[nodiscard]] bool is_held(const RecordedWorker& worker) const;
   // Whether it was recovered, and a machine that may have had a later one is yet to follow it.

@@ -45,6 +45,9 @@ class Keeper final : public RecordService {
   }
   [[nodiscard]] MachineLife life() const override { return file_.life(); }
   [[nodiscard]] bool is_named() const override { return current().is_named(world_.self(), life()); }
+  [[nodiscard]] bool is_leader() const override {
+    return leader_of(current(), world_) == world_.self();
+  }
   [[nodiscard]] bool hears_enough_witnesses() const override;
   [[nodiscard]] bool hears_enough_other_witnesses(const MachineList& unfit) const override;
   [[nodiscard]] MachineList witnesses_in_doubt() const override;

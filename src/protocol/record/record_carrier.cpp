@@ -36,6 +36,9 @@ void RecordCarrier::on_close(const Link& link) { keeper_->on_close(link.id); }
 
 void RecordCarrier::follow() {
   const FleetRecord& record = keeper_->current();
+  context_.furthest_entry = std::max(record.entry, inventory().live().entry);
+  inventory().live().rested =
+      std::min(std::max(inventory().live().rested, record.rested), context_.furthest_entry);
   context_.metrics.record_entry = record.entry;
   context_.metrics.record_seated = record.witnesses.count(context_.self);
   // So that a boot reserves an era which the record can admit.

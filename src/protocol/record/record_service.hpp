@@ -57,6 +57,8 @@ class RecordService {
   [[nodiscard]] virtual MachineLife life() const = 0;
   [[nodiscard]] virtual bool is_named() const = 0;
 
+  // Whether this machine is the one to propose entries, as far as its routes show.
+  [[nodiscard]] virtual bool is_leader() const = 0;
   // Whether routes lead to enough witnesses to decide an entry. It is a forecast, and no proof.
   [[nodiscard]] virtual bool hears_enough_witnesses() const = 0;
   // The same, if this machine stopped, and those could not vote.

@@ -30,16 +30,24 @@ Verdict check_in_service(const auto& roll, std::uint16_t id) {
   return refuse(retired, "{} {} is retired", kind_of(roll), roll.find(id)->name);
 }
 
-Verdict check_new(const auto& roll, const auto& item, bool takes_any_id, std::size_t id_limit) {
+bool is_name_free(const MachineEntry& last) {
+  return last.joined && last.removed && last.reuses != UINT16_MAX;
+}
+bool is_name_free(const WorkerEntry& last) { return last.joined && last.retired; }
+
+// `any_id` is the one that it would get, if any will do.
+Verdict check_new(const auto& roll, const auto& item, std::optional<std::size_t> any_id,
+                  std::size_t id_limit) {
   if (const Result<> named = check_name(item.name); !named)
     return ChangeRefusal{invalid, named.error().detail};
-  if (const auto* other = roll.find(item.name)) {
+  if (const auto* other = roll.find(item.name);
+      other != nullptr && !(any_id && is_name_free(*other))) {
     if (other->retired) return check_in_service(roll, other->id);
     return refuse(taken, "the fleet has a {} named {} already", kind_of(roll), item.name);
   }
-  if ((takes_any_id ? roll.lowest_free_id() : item.id) >= id_limit)
+  if (any_id.value_or(item.id) >= id_limit)
     return refuse(full, "the ids of {}s end at {}", kind_of(roll), id_limit - 1);
-  if (takes_any_id || roll.find(item.id) == nullptr) return {};
+  if (any_id || roll.find(item.id) == nullptr) return {};
   return refuse(taken, "{} {} cannot have id {}, which {} has", kind_of(roll), item.name, item.id,
                 roll.find(item.id)->name);
 }
@@ -48,7 +56,7 @@ Verdict check_edit(const FleetRecord& record, const auto& roll, const auto& item
                    EntryNumber revision) {
   if (Verdict refusal = check_known(roll, item.id)) return refusal;
   const auto& old = *roll.find(item.id);
-  if (old.name != item.name)
+  if (old.name != item.name || old.reuses != item.reuses)
     return refuse(taken, "id {} belongs to {} {}", item.id, kind_of(roll), old.name);
   if (old.revision != revision || revision > record.entry)
     return refuse(outdated, "{} {} was changed meanwhile", kind_of(roll), old.name);
@@ -64,10 +72,11 @@ Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
   if (worker.moves > kMaxMoves)
     return refuse(full, "worker {} cannot move more than {} times", worker.name, kMaxMoves);
   if (worker.retired) return check_known(record.machines, worker.machine);
+  const RecordedWorker* old = record.workers.find(worker.name);
+  if (old != nullptr && !old->retired && old->machine == worker.machine) return {};
   if (Verdict refusal = check_in_service(record.machines, worker.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(worker.machine);
-  const RecordedWorker* old = record.workers.find(worker.name);
-  if (machine.workers < kMaxResidents || (old != nullptr && old->machine == machine.id)) return {};
+  if (machine.workers < kMaxResidents) return {};
   return refuse(full, "machine {} has {} workers already", machine.name, machine.workers);
 }
 
@@ -89,13 +98,26 @@ Verdict check(const FleetRecord& record, const FoundFleet& /*change*/) {
 
 Verdict check(const FleetRecord& record, const AddMachine& change) {
   const Verdict refusal =
-      check_new(record.machines, change.machine, change.takes_any_id, kMaxMachines);
+      check_new(record.machines, change.machine,
+                change.takes_any_id ? std::optional(record.next_machine_id(change.machine.zone))
+                                    : std::nullopt,
+                kMaxMachines);
   return refusal ? refusal : check_fields(change.machine);
 }
 
 Verdict check(const FleetRecord& record, const AddWorker& change) {
-  const Verdict refusal =
-      check_new(record.workers, change.worker, change.takes_any_id, kMaxWorkers);
+  // After a recovery, a reuse that was lost is made again.
+  if (const RecordedWorker* last = record.workers.find(change.worker.id);
+      !change.takes_any_id && last != nullptr && last->has_spare_id() &&
+      last->reuses < change.worker.reuses && last->moves < change.worker.moves) {
+    const Verdict refusal = check_new(record.workers, change.worker, last->id, kMaxWorkers);
+    return refusal ? refusal : check_place(record, change.worker);
+  }
+  const Verdict refusal = check_new(
+      record.workers, change.worker,
+      change.takes_any_id ? std::optional(record.next_worker_id(change.worker, change.avoided))
+                          : std::nullopt,
+      kMaxWorkers);
   return refusal ? refusal : check_place(record, change.worker);
 }
 
@@ -106,8 +128,13 @@ Verdict check(const FleetRecord& record, const EditMachine& change) {
   const RecordedMachine& old = *record.machines.find(machine.id);
   if (old.written_off && !machine.written_off)
     return refuse(retired, "machine {} is written off", old.name);
-  if (machine.retired && old.workers != 0)
+  const auto needs_it = [&](const WorkerEntry& worker) {
+    return worker.machine == old.id && !worker.retired && !may_outlast(worker, old);
+  };
+  if (machine.retired && old.workers != 0 && std::ranges::any_of(record.workers, needs_it))
     return refuse(invalid, "machine {} still has workers: move or retire them first", old.name);
+  if (machine.retired && !old.retired && record.machines_in_service == 1)
+    return refuse(invalid, "machine {} is the fleet's last", old.name);
   return check_fields(machine);
 }
 
@@ -118,6 +145,28 @@ Verdict check(const FleetRecord& record, const EditWorker& change) {
   if (const auto least = old.moves + (worker.machine != old.machine ? 1 : 0); worker.moves < least)
     return refuse(invalid, "worker {} needs moves = {} or more", old.name, least);
   return check_place(record, worker);
+}
+
+Verdict check(const FleetRecord& record, const RetireWorker& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  const RecordedWorker& worker = *record.workers.find(change.worker);
+  if (worker.set.term != 0 && !change.drops_state)
+    return refuse(outdated, "worker {} has saved state", worker.name);
+  return check_edit(record, record.workers, worker, change.revision);
+}
+
+Verdict check(const FleetRecord& record, const RemoveMachine& change) {
+  if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
+  const RecordedMachine& machine = *record.machines.find(change.machine);
+  if (machine.removed) return refuse(retired, "machine {} has been removed", machine.name);
+  if (!machine.retired || record.witnesses.contains(machine.id) || record.is_in_any_set(machine.id))
+    return refuse(outdated, "the fleet still counts on machine {}", machine.name);
+  return check_edit(record, record.machines, machine, change.revision);
+}
+
+Verdict check(const FleetRecord& record, const RestIds& change) {
+  if (change.through > record.rested && change.through <= record.entry) return {};
+  return refuse(outdated, "those ids have rested already, or are not yet free");
 }
 
 Verdict check(const FleetRecord& record, const ReleaseWorker& change) {

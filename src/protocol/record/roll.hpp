@@ -42,14 +42,28 @@ class Roll {
     HEARSAY_ASSERT(found != nullptr);
     return items_[static_cast<std::size_t>(found - items_.data())];
   }
-  // Its id and its name must be new.
+  // Its id and its name must be new. Any number may have no name.
   Item& add(Item item) {
     HEARSAY_ASSERT(find(item.id) == nullptr && find(item.name) == nullptr);
     // Doubling would take a large fleet past the memory plan.
     if (size() == items_.capacity()) reserve(size() + size() / 8 + 1);
-    by_name_.insert(place_of(item.name), item.id);
+    if (!item.name.empty()) by_name_.insert(place_of(item.name), item.id);
     const auto place = place_of(item.id);
     return *items_.insert(place, std::move(item));
+  }
+  void rename(Id id, std::string_view name) {
+    Item& item = edit(id);
+    if (!item.name.empty()) by_name_.erase(place_of(item.name));
+    HEARSAY_ASSERT(find(name) == nullptr);
+    if (!name.empty()) by_name_.insert(place_of(name), id);
+    item.name = name;
+  }
+  // Adds it, in place of any that has its id.
+  Item& put(Item item) {
+    if (find(item.id) == nullptr) return add(std::move(item));
+    rename(item.id, item.name);
+    Item& place = edit(item.id);
+    return place = std::move(item);
   }
   void reserve(std::size_t count) {
     items_.reserve(count);

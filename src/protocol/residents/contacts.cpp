@@ -91,7 +91,11 @@ bool Contacts::add(WorkerId worker) {
     std::ranges::fill(part, std::byte{});
   // A message was sent as its receiver retired. What that one had sent must still be refused.
   if (is_forgotten(worker)) {
-    mailbox_.contact_at(slot).accepted.store({.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});
+    const Incarnation successor = Incarnation{context_.view.owner(worker).successors_first_moves}
+                                  << kMovesShift;
+    mailbox_.contact_at(slot).accepted.store(
+        successor != 0 ? Accepted{.mark = {successor, 0}}
+                       : Accepted{.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});
   }
   if (slots_[worker] == kContactFolded) {
     // The worker may be using its own `Redo`.
@@ -141,7 +145,7 @@ void Contacts::take_back(bool worker_runs, const std::function<bool(WorkerId, bo
   look_at_ = context_.now + tuning.contacts_look_gap;
   const bool can_fold = folds && allocate_marks();
   bool any_retired = false;
-  for (WorkerId& owner : owners_) {
+  for (StoredWorker& owner : owners_) {
     if (owner == kNobody) continue;
     const bool is_gone = is_retired(owner);
     any_retired |= is_gone;

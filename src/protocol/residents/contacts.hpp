@@ -30,7 +30,7 @@ class Contacts {
   }
   void expect_slot(std::size_t worker) const { prefetch_line(&slots_[worker]); }
   // By slot. `kNobody` for one that is not in use.
-  [[nodiscard]] const std::vector<WorkerId>& owners() const { return owners_; }
+  [[nodiscard]] const std::vector<StoredWorker>& owners() const { return owners_; }
   static constexpr WorkerId kNobody = 0xffff;
   [[nodiscard]] std::size_t reserved() const { return reserved_; }
   [[nodiscard]] bool is_retired(WorkerId worker) const;
@@ -64,7 +64,7 @@ class Contacts {
   Context& context_;
   Mailbox mailbox_;
   std::vector<ContactSlot> slots_;  // Or `kContactFolded`.
-  std::vector<WorkerId> owners_;
+  std::vector<StoredWorker> owners_;
   std::vector<ContactSlot> free_;
   std::vector<ContactSlot> draining_;  // Until the worker has seen `version_`.
   std::size_t reserved_ = 0;

@@ -39,8 +39,11 @@ void Resident::grow() {
 }
 
 bool Resident::add_contact(WorkerId sender) {
-  if (contacts.slot(sender) == 0 && (contacts.is_forgotten(sender) || !contacts.add(sender)))
-    return false;
+  // The id's next owner may be ahead of this machine's record.
+  const auto is_shut_out = [&] {
+    return contacts.is_forgotten(sender) && context_.view.owner(sender).successors_first_moves == 0;
+  };
+  if (contacts.slot(sender) == 0 && (is_shut_out() || !contacts.add(sender))) return false;
   cover_slots(correspondents_, contacts);
   return true;
 }

@@ -4,9 +4,14 @@
 
 namespace hearsay {
 
+// The mailbox of an id's last owner must go before the next gets one.
 bool Residents::belongs(WorkerId worker) const {
+  if (const Resident* resident = find(worker);
+      resident != nullptr && context_.view.is_bygone(worker, resident->permit().incarnation))
+    return false;
   const WorkerEntry* entry = context_.fleet.worker(worker);
-  return entry != nullptr && entry->machine == context_.self && !entry->retired;
+  return entry != nullptr && entry->machine == context_.self && !entry->retired &&
+         !context_.fleet.machine(context_.self)->retired;
 }
 
 // The worker's own place in the table of permits, or else a vacant one. The table must not be full.
@@ -15,7 +20,7 @@ Latch<Permit>* Residents::permit_for(WorkerId worker) const {
   ViewHeader& view = *context_.view.header;
   Latch<Permit>* vacant = context_.view.permit(kVacantPermit);
   Latch<Permit>* place = vacant != nullptr ? vacant : &view.permits.at(view.residents.load());
-  place->store({.worker = worker});
+  place->store({.worker = column_of(worker)});
   if (vacant == nullptr) view.residents.fetch_add(1);
   return place;
 }
@@ -64,7 +69,7 @@ Result<> Residents::admit(WorkerId worker) {
     latch->store({.incarnation = old.incarnation,
                   .binding = old.binding,
                   .restarts = old.restarts,
-                  .worker = worker,
+                  .worker = column_of(worker),
                   .phase = old.phase == Phase::running ? Phase::crashed : old.phase});
     mailbox.header->state.has_buffers.store(geometry.state.has_buffers);
     if (!geometry.state.has_buffers)
@@ -280,6 +285,7 @@ void Residents::sweep() {
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;
     forget(*resident);
+    if (belongs(resident->id)) waiting_.push_back(resident->id);
     return true;
   });
   tables_.clear();

@@ -63,7 +63,7 @@ class WorkerRow {
   Raised raised_;
   std::vector<Published> published_;
   std::uint64_t version_ = kLogLength + 1;
-  std::array<WorkerId, kLogLength> log_{};
+  std::array<StoredWorker, kLogLength> log_{};
   CodedRow coded_;
 };
 

@@ -29,7 +29,7 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
   if (as_text(in.take(kMagic.size())) != kMagic) return {};
   if (const auto sum = in.fixed<std::uint64_t>(); sum != checksum_of(in.rest())) return {};
   Block block{.format = in.fixed<std::uint32_t>()};
-  const auto subject = in.fixed<WorkerId>();
+  const auto subject = in.fixed<StoredWorker>();
   const auto index_and_flag = in.fixed<std::uint16_t>();
   const bool is_ours = in.fixed<std::uint64_t>() == fleet_id;
   block.label = {.subject = subject,
@@ -53,7 +53,11 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
 
 }  // namespace
 
-Owner owner_of(const WorkerEntry& worker) { return checksum_of(as_bytes(worker.name)) | 1; }
+// A name that has retired may join again, as another worker.
+Owner owner_of(const WorkerEntry& worker) {
+  const std::string serial = worker.joined ? "/" + std::to_string(worker.public_id()) : "";
+  return checksum_of(as_bytes(worker.name + serial)) | 1;
+}
 
 CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, bool is_event, Bytes state, Owner owner) {
   return {subject,  owner,
@@ -74,7 +78,7 @@ void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes
     copy_bytes(as_bytes(kMagic), out.data() + start);
     out.commit(kCheckedFrom);
     out.fixed(kFormat);
-    out.fixed(label.subject);
+    out.fixed(column_of(label.subject));
     out.fixed(static_cast<std::uint16_t>(2 * index + (label.is_event ? 1 : 0)));
     out.fixed(fleet_id);
     out.fixed(label.stamp.incarnation);

@@ -173,7 +173,9 @@ void Lookups::finish(Lookup& lookup, Impasse impasse) {
   const Round& round = lookup.round;
   Found found = lookup.found;
   note_seen(lookup.subject, std::max({found.stamp, found.last, found.newer}));
-  if (found.newer <= found.stamp) found.newer = {};
+  if (found.newer <= found.stamp ||
+      context_.view.is_bygone(lookup.subject, found.newer.incarnation))
+    found.newer = {};
   found.impasse = impasse;
   if (!impasse && !found.stamp.known() && found.newer.known())
     found.impasse = Impasse::of(StateObstacle::set_out_of_reach, round.reading.set().members());

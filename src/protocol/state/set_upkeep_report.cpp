@@ -19,6 +19,7 @@ Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
   if (store_.find(resident.id, 0) == nullptr) return {};
   if (record.entry == 0) return Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
   const RecordedWorker* worker = record.workers.find(resident.id);
+  if (worker != nullptr && worker->retired) return {};
   const auto care = cares_.find(resident.id);
   if (worker == nullptr || care == cares_.end() || worker->machine != context_.self ||
       worker->moves != resident.permit().moves) {

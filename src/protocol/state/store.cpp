@@ -18,6 +18,7 @@ std::vector<Store::Key> Store::keys_of(WorkerId subject) const {
 }
 
 bool Store::is_obsolete(Key key) const {
+  if (context_.view.is_bygone(key.first, key.second)) return true;
   const auto later = std::ranges::count_if(versions_of(key.first), [&](const auto& entry) {
     return entry.first > key && (entry.second.written.stamp.known() || entry.second.is_missing());
   });

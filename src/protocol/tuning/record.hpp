@@ -20,6 +20,9 @@ struct RecordTuning {
   Time store_gap = 200 * kMillisecond;
   // A witness that has had no route, or no working disk, for so long is replaced.
   Time witness_absence = 60 * kSecond;
+  // An id is reused only so long after it was given up. Agents that have yet to hear of that lose
+  // their links until they have, and messages to its last owner that are still open end `unknown`.
+  Time id_rest = 15 * kSecond;
 };
 
 }  // namespace hearsay

@@ -63,6 +63,7 @@ class Load {
     const auto until =
         options_.until > 0 ? static_cast<Micros>(options_.until * kSecond) : ~Micros{};
     while (requests.end_load == 0 && wall_now() < until) {
+      if (requests.retire != 0) worker_.retire_at_close();
       if (requests.leave != 0) return leave();
       if (auto staled = let_messages_go_stale(Clock::now()); !staled) return staled;
       if (auto stepped = step(true); !stepped) return stepped;

@@ -12,6 +12,7 @@ namespace hearsay::chaos {
 struct Requests {
   volatile std::sig_atomic_t end_load = 0;  // Stop sending, linger, then close.
   volatile std::sig_atomic_t leave = 0;     // Close now.
+  volatile std::sig_atomic_t retire = 0;    // At that close.
 };
 
 // Sends, receives and asks until the load ends, then closes the worker.

@@ -1,8 +1,9 @@
 // hearsay-recorder: one worker under load, writing its journal.
-// SIGUSR1 ends its load, and SIGTERM makes it close at once.
+// SIGUSR1 ends its load, and SIGTERM makes it close at once. SIGUSR2 also retires it.
 #include <fmt/core.h>
 #include <sysexits.h>
 
+#include "client/admission.hpp"
 #include "client/load.hpp"
 
 namespace {
@@ -25,6 +26,10 @@ int exit_status(const WorkerOptions& worker, const Error& error) {
 int main(int argc, char** argv) try {
   std::signal(SIGTERM, [](int) { requests.leave = 1; });
   std::signal(SIGUSR1, [](int) { requests.end_load = 1; });
+  std::signal(SIGUSR2, [](int) {
+    requests.retire = 1;
+    requests.leave = 1;
+  });
   WorkerOptions options;
   WorkerId id = 0;
   std::string machine;
@@ -33,12 +38,20 @@ int main(int argc, char** argv) try {
   CLI::App app("Runs one worker under load, and records what it sent, got and was told.");
   app.add_option("--fleet", options.fleet, "The fleet file")->required();
   app.add_option("--name", options.name, "The worker's name")->required();
-  app.add_option("--id", id, "The worker's id")->required();
+  app.add_option("--id", id, "The worker's id, unless it joins");
+  app.add_flag("--join", options.join, "Add the worker to the fleet, or move it here");
+  app.add_flag("--take-over", options.take_over, "Its old machine is off");
   app.add_option("--machine", machine, "The name of its machine, for an observer");
   app.add_option("--record", record, "The folder for its journal")->required();
   load.add_to(app);
   CLI11_PARSE(app, argc, argv);
 
+  // Its journal must name it before it opens.
+  if (options.join) {
+    const Result<WorkerId> joined = join_ahead(options);
+    if (!joined) return exit_status(options, joined.error());
+    id = *joined;
+  }
   constexpr std::array kModes{Confirm::manual, Confirm::one_at_a_time, Confirm::individual,
                               Confirm::one_at_a_time};
   options.confirm = kModes.at((id + load.seed) % kModes.size());

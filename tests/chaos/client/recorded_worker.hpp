@@ -51,6 +51,7 @@ class RecordedWorker {
   Result<Stamp> tick(std::size_t count = 1);
   std::vector<Outcome> outcomes();
   Result<> flush(Deadline deadline);
+  void retire_at_close() { worker_->retire_at_close(); }
   Result<> close(Deadline deadline, bool forgets_to_confirm = false);
 
   // Reads its own row for itself and `subjects`.

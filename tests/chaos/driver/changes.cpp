@@ -41,6 +41,8 @@ void Faults::restart_next_agent() {
   if (Clock::now() < restart_done_) return;
   restart_done_ = Clock::now() + 1s;
   const auto machine = static_cast<MachineId>(next_restart_++ % fleet_.hosts().size());
+  if (machine >= fleet_.fleet().machines.size() && std::ranges::count(joiners_, machine) == 0)
+    return;
   log(fmt::format("restart agent {}", machine));
   fleet_.host(machine).agent().end(SIGTERM, below(200) * 1ms);
 }

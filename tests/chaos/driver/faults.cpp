@@ -33,6 +33,8 @@ Faults::Faults(LocalFleet& fleet, unsigned kinds, std::uint64_t seed, Duration m
   offer(kBlackouts, 1, &Faults::black_out);
   offer(kWideOutages, 1, &Faults::lose_many_machines);
   offer(kFullDisks, 4, &Faults::fill_disk);
+  offer(kJoins, 6, &Faults::churn_workers);
+  offer(kJoins, 3, &Faults::churn_machines);
   offer(kMistakes, 2, &Faults::ship_bad_file);
 }
 
@@ -42,6 +44,7 @@ void Faults::step() {
   while (!planned_.empty() && planned_.begin()->first <= Clock::now()) {
     planned_.extract(planned_.begin()).mapped()();
   }
+  learn_ids();
   if (menu_.empty()) return;
   if (Clock::now() >= grow_at_ && !rotating_) grow_fleet();
   if (Clock::now() < next_fault_) return;
@@ -55,7 +58,8 @@ void Faults::finish() {
   fleet_.heal();
   std::ignore = fleet_.run_until([&] {
     step();
-    return planned_.empty();
+    return planned_.empty() &&
+           std::ranges::all_of(lodgers_, [](const auto& one) { return one.second.id.has_value(); });
   });
   log("healed");
 }

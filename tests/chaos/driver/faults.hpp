@@ -26,10 +26,12 @@ enum FaultKind : std::uint16_t {
   kBlackouts = 2048,     // Every machine reboots at once.
   kFullDisks = 4096,
   kWideOutages = 8192,  // A third of the machines, or 60%, lose power together.
+  // Further machines and workers come, move and go by themselves. It does not mix with edits.
+  kJoins = 16384,
 };
 inline constexpr unsigned kHarmfulFaults = kWorkerFaults | kAgentFaults | kMachineFaults |
                                            kLinkFaults | kClones | kRollingReboots | kReplacements |
-                                           kBlackouts | kFullDisks | kWideOutages;
+                                           kBlackouts | kFullDisks | kWideOutages | kJoins;
 
 // A seed fixes the order of the faults and their targets, but not how processes are scheduled.
 class Faults {
@@ -58,6 +60,13 @@ class Faults {
   [[nodiscard]] const std::map<Word, Micros>& retired_at() const { return retired_at_; }
 
  private:
+  // A worker that opens with `join`.
+  struct Lodger {
+    std::string name;
+    MachineId host = 0;
+    std::optional<WorkerId> id = {};  // Once an agent has told.
+  };
+
   void hurt_worker();
   void hurt_agent();
   void hurt_machine();
@@ -74,7 +83,13 @@ class Faults {
   void black_out();
   void lose_many_machines();
   void fill_disk();
+  void churn_workers();
+  void churn_machines();
 
+  void learn_ids();
+  void move_lodger(WorkerId key, bool takes_over);
+  void await_leaving(MachineId machine, const std::shared_ptr<Process>& command);
+  MachineId any_host();
   void run_clone(MachineId machine, Duration duration);
   void hurt(Service& service, const std::string& name);
   void hand_out_keys(std::vector<std::vector<Key>> steps);
@@ -121,6 +136,11 @@ class Faults {
   bool growing_ = false;
   bool outgrew_mesh_ = false;
   Key key_{};
+  std::map<WorkerId, Lodger> lodgers_;  // By their keys among a host's workers.
+  WorkerId lodgers_made_ = 0;
+  std::vector<MachineId> joiners_;  // Those that stay, the oldest first.
+  Deadline learn_at_;
+  Deadline next_loss_;
 };
 
 }  // namespace hearsay::chaos

@@ -49,7 +49,8 @@ void Service::reap() {
   wakes_at_ = kNever;
   const bool failed = WIFEXITED(*status) && WEXITSTATUS(*status) != 0;
   const bool broke = WIFSIGNALED(*status)
-                         ? WTERMSIG(*status) != SIGKILL && WTERMSIG(*status) != SIGTERM
+                         ? WTERMSIG(*status) != SIGKILL && WTERMSIG(*status) != SIGTERM &&
+                               WTERMSIG(*status) != SIGUSR2
                          : failed && WEXITSTATUS(*status) != EX_TEMPFAIL && !may_fail &&
                                !(may_be_superseded && WEXITSTATUS(*status) == kSupersededStatus);
   if (broke) {
@@ -121,7 +122,12 @@ Host::~Host() {
 
 void Host::follow_fleet() {
   const Fleet fleet = test::must(load_fleet(options_.fleet));
-  const MachineEntry* machine = fleet.machine(options_.machine);
+  // The id only labels its entries in the journal.
+  const MachineEntry joiner{
+      .id = static_cast<MachineId>(kMaxMachines +
+                                   std::hash<std::string>()(options_.machine) % kMaxMachines),
+      .name = options_.machine};
+  const MachineEntry* machine = options_.join.empty() ? fleet.machine(options_.machine) : &joiner;
   if (machine == nullptr) {
     throw std::runtime_error(
         fmt::format("{} has no machine named {}", options_.fleet.string(), options_.machine));
@@ -130,11 +136,13 @@ void Host::follow_fleet() {
   run_folder_ = fleet.run_dir_of(*machine);
   id_ = machine->id;
   retired_ = machine->retired;
+  worker_bytes_ = fleet.settings.worker_memory + options_.program_bytes;
   if (!agent_) {
+    std::vector<std::string> command{
+        sibling_program("hearsay"), "agent", "--fleet", options_.fleet, "--machine", machine->name};
+    command.insert(command.end(), options_.join.begin(), options_.join.end());
     agent_.emplace(journal_, Resident{Role::agent, machine->id, 0, fleet.settings.agent_memory},
-                   std::vector<std::string>{sibling_program("hearsay"), "agent", "--fleet",
-                                            options_.fleet, "--machine", machine->name},
-                   options_.record / fmt::format("agent-{}.log", machine->name));
+                   command, options_.record / fmt::format("agent-{}.log", machine->name));
   }
   agent_->may_fail |= retired_;
 
@@ -142,16 +150,24 @@ void Host::follow_fleet() {
   for (const WorkerEntry& worker : fleet.workers) {
     if (worker.machine != machine->id || worker.retired) continue;
     if (options_.recorded && !options_.recorded->contains(worker.id)) continue;
-    placed_.insert(worker.id);
-    std::vector<std::string> command = options_.load.arguments();
-    command.insert(command.begin(), {sibling_program("hearsay-recorder"), "--fleet", options_.fleet,
-                                     "--name", worker.name, "--id", std::to_string(worker.id),
-                                     "--machine", machine->name, "--record", options_.record});
-    workers_.try_emplace(
-        worker.id, journal_,
-        Resident{Role::worker, worker.id, 0, fleet.settings.worker_memory + options_.program_bytes},
-        command, options_.record / fmt::format("workers-{}.log", machine->name));
+    place(worker.id, worker.name, {"--fleet", options_.fleet, "--id", std::to_string(worker.id)});
   }
+}
+
+void Host::lodge(WorkerId key, const std::string& name, bool takes_over) {
+  std::vector<std::string> more{"--fleet", run_folder_ / "", "--join"};
+  if (takes_over) more.emplace_back("--take-over");
+  place(key, name, std::move(more));
+}
+
+void Host::place(WorkerId key, const std::string& name, std::vector<std::string> more) {
+  placed_.insert(key);
+  std::vector<std::string> command = options_.load.arguments();
+  command.insert(command.begin(), {sibling_program("hearsay-recorder"), "--name", name, "--machine",
+                                   options_.machine, "--record", options_.record});
+  std::ranges::move(more, std::back_inserter(command));
+  workers_.try_emplace(key, journal_, Resident{Role::worker, key, 0, worker_bytes_}, command,
+                       options_.record / fmt::format("workers-{}.log", options_.machine));
 }
 
 void Host::tend() {

@@ -63,6 +63,8 @@ struct HostOptions {
   std::uint64_t program_bytes = 0;
   // If not 0, the state folder is a file system of this size. Call `enter_private_mounts` first.
   std::uint64_t disk_bytes = 0;
+  // If not empty, the machine is in no file, and joins with these further arguments.
+  std::vector<std::string> join = {};
 };
 
 enum class Disk : std::uint8_t { kept, wiped, rolled_back };
@@ -75,6 +77,11 @@ class Host {
 
   // Reads the fleet file again. Workers that are no longer this machine's are not started again.
   void follow_fleet();
+  // Runs a worker that opens with `join`. `key` is its place in `workers`.
+  void lodge(WorkerId key, const std::string& name, bool takes_over);
+  void unplace(WorkerId key) { placed_.erase(key); }
+  // Its agent is not started again.
+  void retire() { retired_ = true; }
   void tend();
   void heal();
 
@@ -101,6 +108,7 @@ class Host {
  private:
   void for_each_service(const std::function<void(Service&)>& action);
   void empty_disk();
+  void place(WorkerId key, const std::string& name, std::vector<std::string> more);
   void tend_disk();
 
   HostOptions options_;
@@ -111,6 +119,7 @@ class Host {
   std::map<WorkerId, Service> workers_;
   std::set<WorkerId> placed_;
   MachineId id_ = 0;
+  std::uint64_t worker_bytes_ = 0;
   Deadline full_until_;
   bool is_handing_on_ = false;
   bool is_gone_ = false;  // It is retired, and its agent has ended.

@@ -53,6 +53,22 @@ void LocalFleet::publish(MachineId machine) {
   hosts_.try_emplace(machine, options).first->second.follow_fleet();
 }
 
+MachineId LocalFleet::add_joiner() {
+  const auto place = static_cast<MachineId>(hosts_.size());
+  std::string members = fleet().machines.front().address + "," + fleet().machines.back().address;
+  hosts_.try_emplace(place, HostOptions{file_of(0),
+                                        joiner_name(place),
+                                        options_.record,
+                                        options_.load,
+                                        options_.recorded,
+                                        options_.program_bytes,
+                                        0,
+                                        {"--join", std::move(members), "--key", key_file_of(0),
+                                         "--address", reserve_address(), "--state-dir",
+                                         fleet().state_dir, "--run-dir", fleet().run_dir}});
+  return place;
+}
+
 void LocalFleet::tend() {
   for (auto& [id, host] : hosts_) host.tend();
 }

@@ -43,6 +43,12 @@ class LocalFleet {
   // Changes the master file. A machine sees the change once it is published there.
   void edit(const std::function<void(Fleet&)>& change) { files_.edit(change); }
   void publish(MachineId machine);
+  // Starts a machine that joins by itself, and is dialled past the proxy. Returns its place in
+  // `hosts`.
+  MachineId add_joiner();
+  [[nodiscard]] static std::string joiner_name(MachineId place) {
+    return "joined" + std::to_string(place);
+  }
   std::string reserve_address() { return files_.reserve_address(); }
 
   // Ends the load, waits for the recording clients to close, and reads the record.

@@ -113,7 +113,9 @@ void crowd_workers(LocalFleet& fleet, std::size_t every_nth_machine) {
 bool reached_its_aims(const RunOptions& options, const Faults& faults, const Findings& findings) {
   bool reached = !options.outgrow_mesh || faults.outgrew_mesh();
   if (!reached) fmt::print("FAIL: the fleet did not grow from a mesh into a grid under faults\n");
-  if (std::ranges::count(options.faults, kReplacements) != 0) {
+  if (std::ranges::count(options.faults, kReplacements) +
+          std::ranges::count(options.faults, kJoins) !=
+      0) {
     fmt::print("{} retired machines were allowed to stop\n", faults.machines_discarded());
     if (faults.machines_stuck() != 0) fmt::print("FAIL: {} never were\n", faults.machines_stuck());
     reached &= faults.machines_stuck() == 0;
@@ -145,6 +147,9 @@ bool run(const RunOptions& options) {
   unsigned kinds = 0;
   for (const FaultKind kind : options.faults) kinds |= kind;
 
+  if ((kinds & kJoins) != 0 && (kinds & (kFleetChanges | kReplacements | kRollingReboots |
+                                         kMistakes | kClones | kKeyRotations)) != 0)
+    throw std::runtime_error("joins do not go with faults that need every machine to have a file");
   const bool fills_disks = (kinds & kFullDisks) != 0;
   if (fills_disks && !enter_private_mounts())
     throw std::runtime_error("full disks need a user namespace, which this host does not allow");
@@ -204,7 +209,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
       {"links", kLinkFaults},        {"fleet", kFleetChanges},        {"keys", kKeyRotations},
       {"rolling", kRollingRestarts}, {"mistakes", kMistakes},         {"clones", kClones},
       {"reboots", kRollingReboots},  {"replacements", kReplacements}, {"blackouts", kBlackouts},
-      {"disks", kFullDisks},         {"outages", kWideOutages}};
+      {"disks", kFullDisks},         {"outages", kWideOutages},       {"joins", kJoins}};
   const auto options = std::make_shared<RunOptions>();
   CLI::App& command = *app.add_subcommand("run", "Hurt, heal and judge a fleet on this host");
   command.option_defaults()->always_capture_default();

@@ -72,6 +72,8 @@ void Chronicle::notice(const FleetRecord& record) {
                    record.witnesses, disks};
   const auto [known, is_new] = known_.try_emplace(record.entry, seen);
   if (is_new) {
+    if (consensus::decode_record(consensus::encode(record)) != record)
+      violate("garbled record", "a snapshot at entry {} gives another record", record.entry);
     timeline_.trace("entry {} is decided, and leaves the witnesses {}", record.entry,
                     fmt::join(record.witnesses, " "));
   }

@@ -10,7 +10,7 @@ namespace {
 
 WorkerId subject_of(const CopyFile::Block& block) {
   constexpr std::size_t kSubjectAt = 20;
-  return Reader(Bytes(*block).subspan(kSubjectAt)).fixed<WorkerId>();
+  return Reader(Bytes(*block).subspan(kSubjectAt)).fixed<StoredWorker>();
 }
 
 bool serves_in(const Fleet& fleet, const Computer& computer) {

@@ -140,6 +140,11 @@ hearsay_expect_caught(entries_of_sender "named news")
 hearsay_expect_caught(entries_from_nothing "named news")
 hearsay_expect_caught(vote_before_sync "unsynced entry")
 hearsay_expect_caught(impure_change "garbled record")
+hearsay_expect_caught(any_owner_will_do stranger --churn)
+hearsay_expect_caught(every_stamp_counts overstated --churn)
+hearsay_expect_caught(rows_pass_entries overstated sender stranger --churn)
+hearsay_expect_caught(namesake_inherits stranger --churn)
+hearsay_expect_caught(state_is_no_reason "lost state" --churn)
 hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
 # The textbook comparison and the fuzz targets must be able to fail too.

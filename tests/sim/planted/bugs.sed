@@ -183,3 +183,19 @@ s/slot % kDeskPlaces, taken_\[slot\]\.request\)/PLANTED("replies_overlap") ? 0 :
 # in protocol/channels/named_news.cpp
 s/worker != sender &&/(worker != sender || PLANTED("entries_of_sender")) \&\&/
 s/entries_\.push_back\(\{worker, before, after\}\)/entries_.push_back({worker, PLANTED("entries_from_nothing") ? Stamp{} : before, after})/
+
+# in protocol/channels/outbound.cpp
+s/owner == ColumnOwner\(\) \|\|/& PLANTED("any_owner_will_do") ||/
+
+# in protocol/membership/column_owners.cpp
+s/shown\.store\(owner\)/shown.store(PLANTED("every_stamp_counts") ? ColumnOwner{owner.reuses} : owner)/
+
+# in protocol/links/links.cpp
+s/(if \(rested > context_\.furthest_entry\) return) false/\1 PLANTED("rows_pass_entries")/
+s/hello->entry < link\.told_rested/(& \&\& !PLANTED("rows_pass_entries"))/
+
+# in protocol/state/copy_blocks.cpp
+s/serial = worker\.joined/& \&\& !PLANTED("namesake_inherits")/
+
+# in protocol/membership/janitor.cpp
+s/\(worker\.set\.term == 0 \|\|/& PLANTED("state_is_no_reason") ||/

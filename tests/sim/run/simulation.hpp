@@ -18,4 +18,7 @@ struct Report {
 // second run with the usual one.
 Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing);
 
+// One in which machines and workers join and leave by themselves. It has checks of its own.
+Report simulate_churn(std::uint64_t seed, bool tracing);
+
 }  // namespace hearsay::sim

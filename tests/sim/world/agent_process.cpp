@@ -54,6 +54,7 @@ Result<> AgentProcess::start() {
                         .machine = computer_.machine(),
                         .stored_record = computer_.disk.record().incarnations.bytes(),
                         .stored_fleet_record = computer_.disk.record().fleet_record.bytes(),
+                        .given_record = computer_.given_record,
                         .boot_id = computer_.boot_id,
                         .seed = timeline_.random.next(),
                         .cores = computer_.cores,
@@ -72,6 +73,7 @@ std::optional<Time> AgentProcess::step() {
   follow_wall_clock();
   try {
     take_up_fleet();
+    node_->order_to_leave(computer_.is_ordered_to_leave);
     finish_disk_work(now);
     had_input = read_links(now);
     wait_ = in_node([&] { return node_->turn(now); });

@@ -57,7 +57,9 @@ class Computer {
   Clocks clocks;
   Disk disk;
   Processor processor;
-  Fleet fleet;  // Its file.
+  Fleet fleet;                          // Its file.
+  std::vector<std::byte> given_record;  // If it has joined by itself.
+  bool is_ordered_to_leave = false;
   unsigned cores = 1;
   double busy_cores = 0;  // With other work than the agent's.
   Tuning tuning;

@@ -33,10 +33,9 @@ class WorkerProcess {
   NewsSubjects news_subjects{};  // Set it before opening.
   bool fresh_queue = false;
   Role role = Role::receives_too;
-
- private:
   [[nodiscard]] View view() const { return View(view_->base()); }
 
+ private:
   Computer& computer_;
   WorkerId worker_;
   Confirm confirm_;

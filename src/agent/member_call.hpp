@@ -1,0 +1,17 @@
+// One question to a member of the fleet, by a machine that has no agent yet. Every call blocks.
+#pragma once
+
+#include "agent/connection.hpp"
+#include "net/socket.hpp"
+#include "protocol/membership/enrolment.hpp"
+
+namespace hearsay::agent {
+
+// Says who is joining, given this host's end of the connection.
+using Introduce = std::function<Result<MachineEntry>(const SocketAddress& own)>;
+
+// Fails with `no_agent` if that member, or another, may yet answer better.
+Result<Welcome> ask_to_join(const SocketAddress& member, const TlsContext& tls,
+                            const Introduce& introduce);
+
+}  // namespace hearsay::agent

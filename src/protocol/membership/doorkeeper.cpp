@@ -1,0 +1,84 @@
+#include "protocol/membership/doorkeeper.hpp"
+
+#include <fmt/core.h>
+
+#include "fleet/save.hpp"
+#include "protocol/membership/rulings.hpp"
+#include "protocol/record/encoding.hpp"
+
+namespace hearsay {
+
+Result<std::optional<RecordChange>> Doorkeeper::step_for(const MachineEntry& machine) const {
+  if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
+  const RecordedMachine* known = record_.current().machines.find(machine.name);
+  if (known == nullptr || (known->removed && known->joined)) return AddMachine{machine, true};
+  if (known->retired && !known->joined) {
+    return fail(
+        Errc::invalid_argument,
+        fmt::format("machine {} is retired, and a fleet file's names are not reused", known->name));
+  }
+  EditMachine edit{known->revision, known->as_listed()};
+  edit.machine.take_addresses_of(machine);
+  edit.machine.zone = machine.zone;
+  edit.machine.short_lived = machine.short_lived;
+  if (edit.machine == known->as_listed()) return std::nullopt;
+  if (known->address != machine.address &&
+      (known->id == context_.self || roster_.is_reachable(known->id))) {
+    return fail(Errc::name_in_use,
+                fmt::format("machine {} is already running at {}", known->name, known->address));
+  }
+  ++edit.machine.edits;
+  return edit;
+}
+
+void Doorkeeper::on_enrolment(LinkId link, Reader& in) {
+  const Result<MachineEntry> machine = take_enrolment(in);
+  auto step = machine.and_then([&](const MachineEntry& valid) { return step_for(valid); });
+  if (!step) return answer(link, fail(step.error()));
+  if (!*step) return admitted_.push_back({link, machine->name});
+  if (!record_.hears_enough_witnesses()) return answer(link, fail(ruling_on({}).error()));
+  record_.propose(std::move(**step), context_.now + 2 * kSecond,
+                  [this, guest = Guest{link, machine->name}](const ChangeOutcome& outcome) {
+                    const Result<> made = ruling_on(outcome);
+                    made ? admitted_.push_back(guest) : answer(guest.link, fail(made.error()));
+                  });
+}
+
+Result<Welcome> Doorkeeper::welcome_for(const std::string& name) const {
+  const RecordedMachine* machine = record_.current().machines.find(name);
+  if (machine == nullptr || machine->removed) return fail(Errc::no_agent, "it was removed again");
+  Fleet file = context_.fleet.with_entries_of({.machines = {machine->as_listed()}});
+  // As one that has joined, it is never taken for the witness of a fleet of one.
+  MachineEntry& own = file.machines.front();
+  own.joined = true;
+  own.witness = own.retired = own.written_off = false;
+  // A relative path would mean nothing there, and the default is too hard to find without a file.
+  if (!file.written.run_dir.starts_with('/') || file.run_dir == default_run_dir(file.id))
+    file.run_dir = kJoinersRunDir;
+  return Welcome{format_fleet(file, "/"),
+                 std::string(as_text(consensus::encode(record_.current())))};
+}
+
+void Doorkeeper::answer(LinkId link, const Result<Welcome>& welcome) {
+  if (links_.find(link) == nullptr) return;
+  Buffer out;
+  put_welcome(out, welcome);
+  context_.host.write(link, out.bytes());
+  context_.host.flush(link);
+}
+
+void Doorkeeper::update() {
+  constexpr std::size_t kMostAtOnce = 4;
+  std::erase_if(welcomed_, [&](LinkId link) { return links_.find(link) == nullptr; });
+  // Small records may all go at once.
+  const std::size_t entries = record_.current().workers.size() + record_.current().machines.size();
+  for (; !admitted_.empty() && welcomed_.size() < kMostAtOnce + 8192 / entries;
+       admitted_.pop_front()) {
+    const auto& [link, name] = admitted_.front();
+    if (links_.find(link) == nullptr) continue;
+    answer(link, welcome_for(name));
+    welcomed_.push_back(link);
+  }
+}
+
+}  // namespace hearsay

@@ -1,0 +1,131 @@
+#include "protocol/membership/registrar.hpp"
+
+#include <fmt/core.h>
+
+#include "ipc/desks.hpp"
+#include "protocol/membership/rulings.hpp"
+
+namespace hearsay {
+namespace {
+
+void give_ruling(ApplicationPlace& place, std::uint64_t checksum, const Result<>& ruling) {
+  if (place.asked.load() != checksum) return;
+  place.refusal = ruling ? Errc{} : ruling.error().code;
+  place.reason = decltype(place.reason)(ruling ? "" : ruling.error().detail);
+  place.answered.store(checksum);
+}
+
+}  // namespace
+
+Result<> Registrar::open() {
+  const StateGeometry& geometry = context_.plan.geometry.state;
+  return context_.host.map_state(geometry.desks_bytes()).map([&](std::byte* memory) {
+    board_ = &Desks{memory, geometry}.header().applications;
+  });
+}
+
+Result<> Registrar::check_room() const {
+  const std::size_t workers = record_.current().machines.find(context_.self)->workers;
+  return check_running(context_.fleet, context_.self, workers + arrivals_ + 1,
+                       context_.plan.geometry);
+}
+
+Registrar::Step Registrar::add(const std::string& name) const {
+  const FleetRecord& record = record_.current();
+  AddWorker addition{{.joined = true, .name = name, .machine = context_.self}, true};
+  const ViewHeader& view = *context_.view.header;
+  for (const Latch<Permit>& permit : std::span(view.permits).first(view.residents.load())) {
+    const RecordedWorker* last = record.workers.find(WorkerId{permit.load().worker});
+    if (last != nullptr && last->retired) addition.avoided.push_back(last->id);
+  }
+  if (record.next_worker_id(addition.worker, addition.avoided) >= context_.plan.max_columns) {
+    return fail(Errc::bad_config,
+                fmt::format("worker_memory and agent_memory have room for only {} worker ids",
+                            context_.plan.max_columns));
+  }
+  return check_room().map([&] { return std::optional<RecordChange>(std::move(addition)); });
+}
+
+Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) const {
+  const FleetRecord& record = record_.current();
+  const RecordedMachine& home =
+      *record.machines.find(record.is_held(worker) ? *worker.held_by : worker.machine);
+  const bool is_heard = home.id == context_.self || roster_.is_reachable(home.id);
+  if (!takes_over && !home.written_off) {
+    if (!is_heard) {
+      return fail(Errc::no_agent,
+                  fmt::format("it may still be open on machine {}, which is unheard: reconnect "
+                              "that, or once it is off, open with take_over",
+                              home.name));
+    }
+    const Life life = worker.id < context_.columns ? context_.view.life(worker.id) : Life();
+    const bool has_started =
+        life.incarnation != 0 && !context_.stays.is_over(worker.id, life.incarnation);
+    if (has_started ? life.phase == Phase::running : worker.revision > old_entry_)
+      return fail(Errc::name_in_use, "it is already running on machine " + home.name);
+  }
+  EditWorker edit{worker.revision, worker.as_listed(), takes_over};
+  edit.worker.machine = context_.self;
+  ++edit.worker.moves;
+  return check_room().map([&] { return std::optional<RecordChange>(std::move(edit)); });
+}
+
+Registrar::Step Registrar::retire(const RecordedWorker* worker, Incarnation incarnation) const {
+  if (worker == nullptr || worker->retired) return std::nullopt;
+  const Latch<Permit>* permit = context_.view.permit(worker->id);
+  if (worker->machine != context_.self || permit == nullptr ||
+      permit->load().incarnation != incarnation)
+    return fail(Errc::evicted, "it has moved or started again");
+  return RetireWorker{worker->id, worker->revision, true};
+}
+
+Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
+  using Wish = ApplicationForm::Wish;
+  if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
+  const std::string name = form.name.text();
+  const RecordedWorker* worker = record_.current().workers.find(name);
+  if (form.wish == Wish::retire) return retire(worker, form.incarnation);
+  const RecordedMachine* self = record_.current().machines.find(context_.self);
+  if (self == nullptr) return fail(Errc::no_agent, "the fleet has not yet taken up this machine");
+  if (self->retired) return fail(Errc::evicted, "this machine is leaving the fleet");
+  if (worker == nullptr || (worker->retired && worker->joined)) return add(name);
+  if (worker->retired)
+    return fail(Errc::unknown_worker, "it is retired, and a fleet file's names are not reused");
+  if (worker->machine == context_.self) return std::nullopt;
+  return move(*worker, form.wish == Wish::take_over);
+}
+
+void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
+  const auto rule = [this, &place, checksum = form.checksum()](const Result<>& ruling) {
+    give_ruling(place, checksum, ruling);
+    context_.host.wake_desks();
+  };
+  Step step = step_for(form);
+  if (!step || !*step) return rule(step.map([](const auto&) {}));
+  if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
+  const std::size_t arrives = form.wish != ApplicationForm::Wish::retire ? 1 : 0;
+  arrivals_ += arrives;
+  record_.propose(std::move(**step), context_.now + ApplicationBoard::kRulingTime,
+                  [this, rule, arrives](const ChangeOutcome& outcome) {
+                    arrivals_ -= arrives;
+                    rule(ruling_on(outcome));
+                  });
+}
+
+void Registrar::update() {
+  if (context_.now - sampled_at_ >= kSecond / 3) {
+    sampled_at_ = context_.now;
+    old_entry_ = std::exchange(sampled_entry_, record_.current().entry);
+  }
+  if (const std::uint64_t posted = board_->posted.load(); std::exchange(posted_, posted) == posted)
+    return;
+  for (std::size_t index = 0; index < taken_.size(); ++index) {
+    ApplicationPlace& place = board_->places[index];
+    const std::uint64_t asked = place.asked.load();
+    if (std::exchange(taken_[index], asked) == asked || place.answered.load() == asked) continue;
+    const ApplicationForm form = place.form;
+    if (form.checksum() == asked && context_.now < form.until) take_up(place, form);
+  }
+}
+
+}  // namespace hearsay

@@ -1,0 +1,119 @@
+"""Machines that join, leave and are removed, with no fleet file but the founders'."""
+
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from conftest import eventually
+
+
+def found(shell, options):
+    shell.boot(options)
+    eventually(lambda: shell.json("status -m m0")["metrics"]["record_life_admitted"])
+
+
+def start_joiner(shell, name, through="", more=""):
+    fleet = shell.fleet()
+    through = through or fleet["machines"]["m0"]["address"]
+    line = f"agent --join {through} -m {name} --run-dir {fleet['run_dir']} {more}"
+    shell.agents[name] = shell.start(line)
+    return shell.agents[name]
+
+
+def join(shell, *names, through=""):
+    for name in names:
+        start_joiner(shell, name, through)
+    shell.wait_until_all_heard()
+
+
+def address_of(shell, name):
+    return shell.agents[name].err.read_text().split("listening on ")[1].split()[0]
+
+
+def machines(shell, asked):
+    return shell.json(f"status -m {asked}", None).get("coverage", {}).get("machines")
+
+
+def leave(shell, name):
+    assert "has left" in shell.run(f"leave -m {name}")
+    assert shell.agents.pop(name).finish() == 0
+    shell.wait_until_all_heard()
+
+
+def kill(shell, name):
+    agent = shell.agents.pop(name)
+    agent.kill()
+    agent.wait()
+
+
+def test_a_fleet_grows_from_one_machine_and_shrinks_to_another_with_its_state(shell):
+    found(shell, "--machines 1 --workers 1")
+    shell.run("publish --as w0", stdin=b"precious")
+    join(shell, "a", "b", "c", "d", "e")
+    assert "move or retire it first" in shell.run("leave -m m0", 1)
+    assert "give --machine" in shell.run("leave", 2)
+    shell.run("fleet move worker w0 --to e")
+    for name in ("m0", "a", "b", "c", "d"):
+        leave(shell, name)
+    assert machines(shell, "e") == 1
+    assert shell.until(f"fetch w0 -f {shell.fleet()['run_dir']}") == "precious"
+    assert "joined = true" in shell.run(f"fleet show -f {shell.fleet()['run_dir']}")
+    assert "last machine" in shell.run("leave", 1)
+    join(shell, "a", through=address_of(shell, "e"))
+    line = f"agent --join {address_of(shell, 'e')} -m m0 --state-dir other"
+    assert "not reused" in shell.run(line, 2)
+
+
+def test_a_joined_machine_restarts_and_boots_without_the_member_that_it_asked(shell):
+    found(shell, "--machines 3")
+    join(shell, "a", "b")
+    kill(shell, "m0")
+    for boots in (False, True):
+        kill(shell, "a")
+        if boots:
+            shutil.rmtree(Path(shell.fleet()["run_dir"]) / "a")
+        join(shell, "a")
+
+
+def test_a_joiner_waits_for_the_fleet_and_founds_none(shell):
+    shell.run("init --machines 1")
+    start_joiner(shell, "a", more="--short-lived").wait_for("trying to join again")
+    assert not (shell.folder / "fleet.state" / "a").exists()
+    shell.start_agents("m0")
+    shell.wait_until_all_heard()
+    assert "short_lived = true" in shell.run("fleet show -m m0")
+
+
+def test_a_wrong_key_a_name_in_use_and_bad_options_are_refused(shell):
+    found(shell, "--machines 2")
+    line = f"agent --join {shell.fleet()['machines']['m0']['address']} --state-dir other"
+    shell.run("init -f stranger.toml")
+    assert "does not share a key" in shell.run(f"{line} -m a --key stranger.key", 3)
+    assert "already running" in shell.run(f"{line} -m m1", 6)
+    assert "cannot dial" in shell.run(f"{line} -m a --address 0.0.0.0", 2)
+    assert "not a valid name" in shell.run(f"{line} -m ../a", 2)
+    assert machines(shell, "m0") == 2
+
+
+def test_an_absent_joiner_is_removed_and_joins_again_when_it_wakes(shell):
+    found(shell, "--machines 4 --remove-after 5s")
+    join(shell, "a")
+    shell.agents["a"].send_signal(signal.SIGSTOP)
+    eventually(lambda: machines(shell, "m0") == 4)
+    eventually(lambda: "\na = " not in shell.run("fleet show -m m0"))
+    shell.agents["a"].send_signal(signal.SIGCONT)
+    shell.agents["a"].wait_for("has been removed")
+    shell.wait_until_all_heard()
+
+
+def test_a_wide_outage_removes_nobody(shell):
+    found(shell, "--machines 4 --remove-after 5s")
+    join(shell, "a", "b")
+    kill(shell, "a")
+    kill(shell, "b")
+    time.sleep(8)
+    assert machines(shell, "m0") == 6
+    start_joiner(shell, "a")
+    eventually(lambda: machines(shell, "m0") == 5)
+    assert "\na = " in shell.run("fleet show -m m0")

@@ -1,0 +1,257 @@
+// A run in which machines and workers come and go by themselves, amid faults.
+#include <list>
+
+#include "sim/churn/estate.hpp"
+#include "sim/churn/tenant.hpp"
+#include "sim/run/simulation.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Churn {
+ public:
+  explicit Churn(std::uint64_t seed) : estate_(seed, annals.tally) {}
+
+  void run();
+
+  Annals annals;
+
+ private:
+  [[nodiscard]] bool is_listed(WorkerId id) const;
+  Time any_duration() { return random_.spread(20 * kMillisecond, 8 * kSecond); }
+  Computer& any_computer();
+  void step_tenants();
+  void add_tenant(const std::string& name);
+  void check_one_home(const Tenant& opened) const;
+  void change_workers();
+  void change_machines();
+  void isolate(const Computer& computer);
+  void strike();
+  void check_removals();
+  Complaint unsettled();
+  void require_delivery();
+
+  Estate estate_;
+  Random& random_ = estate_.site.timeline.random;
+  std::list<Tenant> tenants_;
+  std::set<std::string> taken_over_;
+  std::set<WorkerId> retiring_;
+  std::size_t names_used_ = 0;
+
+ public:
+  Timeline& timeline = estate_.site.timeline;
+};
+
+bool Churn::is_listed(WorkerId id) const {
+  const RecordedWorker* worker = estate_.record().workers.find(WorkerId{column_of(id)});
+  return worker != nullptr && worker->public_id() == id && !worker->retired;
+}
+
+Computer& Churn::any_computer() {
+  const std::vector<Computer*> staying = estate_.staying();
+  return staying.empty() ? estate_.site.computers.back() : *random_.pick(staying);
+}
+
+void Churn::step_tenants() {
+  for (Tenant& tenant : tenants_) {
+    // Its supervisor can tell when a machine is off for good.
+    const RecordedWorker* worker = estate_.record().workers.find(tenant.name());
+    const auto runs = [&](MachineId machine) {
+      return std::ranges::any_of(estate_.site.computers, [&](const Computer& one) {
+        return one.machine() == machine && !estate_.is_scrapped(one);
+      });
+    };
+    const bool is_stuck = worker != nullptr && !worker->retired && !tenant.is_open() &&
+                          !runs(worker->held_by.value_or(worker->machine)) && random_.one_in(50);
+    if (!tenant.is_over() && (is_stuck || estate_.is_scrapped(tenant.computer()))) {
+      if (is_stuck) taken_over_.insert(tenant.name());
+      tenant.move_to(any_computer(), is_stuck);
+    }
+    tenant.step();
+  }
+  timeline.after(random_.between(5, 30) * kMillisecond, [this] { step_tenants(); });
+}
+
+void Churn::check_one_home(const Tenant& opened) const {
+  for (const Tenant& other : tenants_) {
+    if (&other != &opened && other.is_open() && opened.is_open() && other.id() == opened.id() &&
+        !taken_over_.contains(opened.name()))
+      violate("two homes", "{} is open twice", opened.name());
+  }
+}
+
+void Churn::add_tenant(const std::string& name) {
+  Tenant& tenant = tenants_.emplace_back(name, any_computer(), annals,
+                                         [this](WorkerId id) { return is_listed(id); });
+  tenant.on_open = [this](const Tenant& opened) { check_one_home(opened); };
+}
+
+void Churn::change_workers() {
+  std::vector<Tenant*> living;
+  for (Tenant& tenant : tenants_) {
+    if (!tenant.is_over()) living.push_back(&tenant);
+  }
+  if (living.size() < 3 + random_.below(8)) {
+    // An old name may be gone, or may still be running.
+    const bool is_new = tenants_.empty() || !random_.one_in(5);
+    return add_tenant(is_new ? fmt::format("t{}", ++names_used_) : random_.pick(tenants_).name());
+  }
+  Tenant& tenant = *random_.pick(living);
+  switch (random_.below(9)) {
+    case 0:
+      return tenant.end(random_.one_in(2));
+    case 1:
+    case 2:
+      return tenant.move_to(any_computer(), false);
+    case 3:
+      return tenant.abandon();
+    case 4:
+      (random_.one_in(2) ? tenant.reads_from : tenant.reads_outcomes_from) =
+          timeline.now() + any_duration();
+      return;
+    default:
+      if (!tenant.is_open()) return;
+      timeline.trace("{} retires", tenant.name());
+      retiring_.insert(tenant.id().value_or(0));
+      return tenant.retire();
+  }
+}
+
+void Churn::change_machines() {
+  const std::size_t count = estate_.staying().size();
+  if (count < 1 + random_.below(9)) return estate_.add_machine();
+  // Two that die together could take the record with them.
+  if (estate_.unsettled() || count == 1) return;
+  Computer& computer = any_computer();
+  if (count >= 5 && estate_.record().witnesses.size() >= 5 && !computer.given_record.empty() &&
+      random_.one_in(2)) {
+    timeline.trace("c{} dies for good", computer.index());
+    return estate_.scrap(computer);
+  }
+  for (auto left = random_.between(1, static_cast<std::int64_t>(count) / 2); left > 0; --left) {
+    Computer& leaver = any_computer();
+    timeline.trace("c{} is to leave", leaver.index());
+    estate_.order_to_leave(leaver);
+  }
+}
+
+void Churn::isolate(const Computer& computer) {
+  std::vector<const Computer*> others;
+  for (const Computer& other : estate_.site.computers) others.push_back(&other);
+  const auto change = [this, &computer, others](int by) {
+    for (const Computer* other : others) {
+      estate_.site.network.path(computer.station, other->station).cuts += by;
+      estate_.site.network.path(other->station, computer.station).cuts += by;
+    }
+  };
+  change(1);
+  timeline.after(any_duration(), [=] { change(-1); });
+}
+
+void Churn::strike() {
+  Computer& computer = random_.pick(estate_.site.computers);
+  if (!computer.station.powered) return;
+  const auto kind = random_.below(4);
+  timeline.trace("c{} is struck by fault {}", computer.index(), kind);
+  switch (kind) {
+    case 0:
+      computer.kill_agent();
+      return estate_.start_agent(computer, any_duration());
+    case 1:
+      estate_.cut_power(computer);
+      return timeline.after(any_duration(), [this, &computer] { estate_.restore_power(computer); });
+    case 2:
+      computer.pause_agent(true);
+      return timeline.after(any_duration(), [&computer] { computer.pause_agent(false); });
+    default:
+      return isolate(computer);
+  }
+}
+
+void Churn::check_removals() {
+  for (const auto& [id, name] : annals.names()) {
+    if (annals.saved_of(id).known() && !is_listed(id) && !retiring_.contains(id) &&
+        !estate_.settings.state_retention)
+      violate("lost state", "{} was removed with its saved state", name);
+  }
+}
+
+Complaint Churn::unsettled() {
+  if (Complaint complaint = estate_.unsettled()) return complaint;
+  std::map<std::string, bool> is_open;
+  for (const Tenant& tenant : tenants_) {
+    if (!tenant.is_over())
+      is_open[tenant.name()] |= tenant.is_open() && is_listed(tenant.id().value_or(0));
+  }
+  for (const Tenant& tenant : tenants_) {
+    if (!tenant.is_over() && !is_open[tenant.name()]) return tenant.describe();
+  }
+  for (const RecordedWorker& worker : estate_.record().workers) {
+    if (!worker.retired && !is_open.contains(worker.name) &&
+        (worker.set.term == 0 || estate_.settings.state_retention))
+      return worker.name + " is never removed";
+  }
+  return std::nullopt;
+}
+
+void Churn::require_delivery() {
+  std::vector<MessageId> sent;
+  for (Tenant& sender : tenants_) {
+    for (const Tenant& receiver : tenants_) {
+      if (!sender.is_open() || !receiver.is_open()) continue;
+      const Result<MessageId> id = sender.send(receiver.id().value_or(0));
+      if (!id) violate("progress", "{} cannot send to {}", sender.name(), receiver.name());
+      sent.push_back(*id);
+    }
+  }
+  timeline.run_for(kSecond);
+  for (const MessageId& id : sent) {
+    if (!annals.was_received(id))
+      violate("progress", "nothing gets from {:#x} to {:#x}", id.sender, id.receiver);
+  }
+}
+
+void Churn::run() {
+  estate_.before_power_loss = [this](const Computer& computer) {
+    for (Tenant& tenant : tenants_) {
+      if (&tenant.computer() == &computer) tenant.end(false);
+    }
+  };
+  step_tenants();
+  const auto calm = random_.pick<std::uint64_t>({8, 25, 1000});
+  while (timeline.now() < 25 * kSecond) {
+    timeline.run_for(random_.spread(10, 500) * kMillisecond);
+    random_.one_in(calm) ? strike() : random_.one_in(8) ? change_machines() : change_workers();
+    check_removals();
+  }
+  timeline.run_for(9 * kSecond);
+  for (Tenant& tenant : tenants_) tenant.is_quiet = true;
+  const auto is_settled = [&] {
+    estate_.write_off_the_dead();
+    return !unsettled();
+  };
+  if (!timeline.run_until(is_settled, 40 * kSecond, 100 * kMillisecond))
+    violate("progress", "{}", unsettled().value_or(""));
+  timeline.run_for(estate_.settings.delivery_timeout.count() + 2 * kSecond);
+  check_removals();
+  require_delivery();
+}
+
+}  // namespace
+
+Report simulate_churn(std::uint64_t seed, bool tracing) {
+  Churn churn(seed);
+  churn.timeline.tracing = tracing;
+  Report report;
+  try {
+    churn.run();
+  } catch (const Violation& violation) {
+    report = {std::string(violation.check),
+              fmt::format("at {:.3f} s: {}", seconds(churn.timeline.now()), violation.what())};
+  }
+  report.digest = churn.timeline.digest();
+  report.tally = churn.annals.tally;
+  return report;
+}
+
+}  // namespace hearsay::sim

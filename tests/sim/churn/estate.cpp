@@ -1,0 +1,142 @@
+#include "sim/churn/estate.hpp"
+
+#include "protocol/record/encoding.hpp"
+#include "sim/world/agent_process.hpp"
+
+namespace hearsay::sim {
+
+Estate::Estate(std::uint64_t seed, Tally& tally) : site(seed, {}), tally_(tally) {
+  Random& random = site.timeline.random;
+  tuning_.record.id_rest = random.spread(50, 2000) * kMillisecond;
+  tuning_.record.witness_absence = 2 * kSecond;
+  tuning_.residents.always_take_back_contacts = random.one_in(2);
+  settings.remove_after = Duration(random.between(5, 7) * kSecond);
+  settings.delivery_timeout = Duration(random.between(1, 4) * kSecond);
+  if (random.one_in(4)) settings.state_retention = 2 * settings.remove_after;
+  Fleet file = make_fleet(random.between(1, 6), 0);
+  file.settings = settings;
+  for (const MachineEntry& machine : file.machines) add_computer(machine.id, file);
+  records_.keep_asking();
+}
+
+Computer& Estate::add_computer(MachineId machine, const Fleet& file) {
+  Computer& computer = site.add_computer(machine, file);
+  computer.tuning = tuning_;
+  computer.disk.latency = site.timeline.random.spread(200 * kMicrosecond, 10 * kMillisecond);
+  computer.on_exit = [this, &computer](const auto& failure) { on_exit(computer, failure); };
+  records_.watch(computer);
+  computer.on_step = [this, &computer] {
+    records_.after_step(computer);
+    const FleetRecord& own = computer.agent()->record().current();
+    if (own.entry > record_.entry && !computer.is_agent_dying) record_ = own;
+  };
+  start_agent(computer, kMillisecond);
+  return computer;
+}
+
+void Estate::start_agent(Computer& computer, Time delay) {
+  site.timeline.after(delay, [this, &computer] {
+    if (!computer.station.powered || computer.agent() != nullptr) return;
+    if (const Result<> started = computer.start_agent(); !started)
+      on_exit(computer, started.error());
+  });
+}
+
+// As a member's doorkeeper would.
+void Estate::join(const std::string& name) {
+  joining_.insert(name);
+  if (const RecordedMachine* known = record_.machines.find(name);
+      known != nullptr && !known->removed) {
+    Fleet file = make_fleet(0, 0);
+    file.settings = settings;
+    file.machines = {known->as_listed()};
+    Computer& computer = add_computer(known->id, file);
+    computer.given_record = consensus::encode(record_);
+    site.timeline.trace("c{} joins as {}, with id {}", computer.index(), name, known->id);
+    ++tally_.machines_joined;
+    tally_.ids_reused += known->reuses != 0 ? 1 : 0;
+    joining_.erase(name);
+    return;
+  }
+  if (const Computer& member = site.timeline.random.pick(site.computers); member.serving()) {
+    const std::string address = name + ".invalid:7000";
+    member.agent()->use_record([&](RecordService& record) {
+      record.propose(
+          AddMachine{{.name = name, .address = address, .listen = address, .joined = true}, true},
+          member.now() + kSecond, {});
+    });
+  }
+  site.timeline.after(100 * kMillisecond, [this, name] { join(name); });
+}
+
+void Estate::on_exit(Computer& computer, const std::optional<Error>& failure) {
+  if (!failure) return start_agent(computer, site.timeline.random.spread(1, 500) * kMillisecond);
+  if (failure->code != Errc::evicted)
+    violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
+  site.timeline.trace("c{} has been removed", computer.index());
+  ++tally_.machines_left;
+  scrap(computer);
+  if (!computer.is_ordered_to_leave) join(computer.fleet.machine(computer.machine())->name);
+}
+
+void Estate::cut_power(Computer& computer) {
+  if (!computer.station.powered) return;
+  before_power_loss(computer);
+  computer.power_off();
+}
+
+void Estate::restore_power(Computer& computer) {
+  if (computer.station.powered || is_scrapped(computer)) return;
+  // A machine that boots asks a member for the record.
+  if (!computer.given_record.empty()) computer.given_record = consensus::encode(record_);
+  computer.power_on();
+  start_agent(computer, site.timeline.random.spread(1, 200) * kMillisecond);
+}
+
+void Estate::scrap(Computer& computer) {
+  cut_power(computer);
+  scrapped_.insert(computer.index());
+}
+
+// As an operator must, once most witnesses have booted while another is dead.
+void Estate::write_off_the_dead() {
+  for (const MachineId id : record_.witnesses) {
+    const auto runs = [&](const Computer& one) { return one.machine() == id && !is_scrapped(one); };
+    const Computer& member = site.timeline.random.pick(site.computers);
+    if (std::ranges::any_of(site.computers, runs) || !member.serving() ||
+        member.agent()->record().hears_enough_witnesses())
+      continue;
+    EditMachine edit = retirement_of(*record_.machines.find(id));
+    edit.machine.written_off = true;
+    member.agent()->use_record(
+        [&](RecordService& record) { record.propose(edit, member.now() + kSecond, {}); });
+  }
+}
+
+std::vector<Computer*> Estate::staying() {
+  std::vector<Computer*> found;
+  for (Computer& computer : site.computers) {
+    if (!is_scrapped(computer) && !computer.is_ordered_to_leave) found.push_back(&computer);
+  }
+  return found;
+}
+
+Complaint Estate::unsettled() {
+  if (!joining_.empty()) return *joining_.begin() + " has not joined";
+  std::set<std::string> names;
+  for (const Computer& computer : site.computers) {
+    if (is_scrapped(computer)) continue;
+    if (computer.is_ordered_to_leave) return fmt::format("c{} has not left", computer.index());
+    if (!computer.serving() ||
+        !record_.is_named(computer.machine(), computer.agent()->record().life()))
+      return fmt::format("c{} is not admitted", computer.index());
+    names.insert(computer.fleet.machine(computer.machine())->name);
+  }
+  for (const RecordedMachine& machine : record_.machines) {
+    if (names.contains(machine.name) ? machine.retired : !machine.removed)
+      return machine.name + " is neither in service nor gone";
+  }
+  return std::nullopt;
+}
+
+}  // namespace hearsay::sim

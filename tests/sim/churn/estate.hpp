@@ -1,0 +1,50 @@
+// The computers of a fleet that an autoscaler runs, and their supervisors. No file is ever edited.
+#pragma once
+
+#include "sim/checks/records.hpp"
+#include "sim/checks/tally.hpp"
+
+namespace hearsay::sim {
+
+class Estate {
+ public:
+  Estate(std::uint64_t seed, Tally& tally);
+
+  // These three keep trying until they are done.
+  void add_machine() { join(fmt::format("j{}", ++names_used_)); }
+  void order_to_leave(Computer& computer) { computer.is_ordered_to_leave = true; }
+  void start_agent(Computer& computer, Time delay);
+
+  void cut_power(Computer& computer);
+  void restore_power(Computer& computer);
+  void scrap(Computer& computer);
+  void write_off_the_dead();
+  [[nodiscard]] bool is_scrapped(const Computer& computer) const {
+    return scrapped_.contains(computer.index());
+  }
+  // Those that are neither scrapped nor leaving.
+  [[nodiscard]] std::vector<Computer*> staying();
+  // The latest that any agent has had.
+  [[nodiscard]] const FleetRecord& record() const { return record_; }
+  // Whether it has no machines but those that stay, and none is about to join.
+  [[nodiscard]] Complaint unsettled();
+
+  Site site;
+  Settings settings = small_settings();
+  std::function<void(Computer&)> before_power_loss;
+
+ private:
+  Computer& add_computer(MachineId machine, const Fleet& file);
+  void join(const std::string& name);
+  void on_exit(Computer& computer, const std::optional<Error>& failure);
+
+  Tally& tally_;
+  Tuning tuning_;
+  Records records_{site};
+  FleetRecord record_;
+  std::set<std::size_t> scrapped_;
+  std::set<std::string> joining_;
+  std::size_t names_used_ = 0;
+};
+
+}  // namespace hearsay::sim

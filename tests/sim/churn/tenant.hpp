@@ -1,0 +1,76 @@
+// A program that opens its worker with `join`, wherever it is started.
+#pragma once
+
+#include "ipc/applications.hpp"
+#include "sim/churn/annals.hpp"
+#include "sim/world/fetch_process.hpp"
+#include "sim/world/worker_process.hpp"
+
+namespace hearsay::sim {
+
+class Tenant {
+ public:
+  // Whether no entry has yet retired that worker.
+  using IsListed = std::function<bool(WorkerId)>;
+
+  Tenant(std::string name, Computer& computer, Annals& annals, IsListed is_listed)
+      : name_(std::move(name)),
+        computer_(&computer),
+        annals_(annals),
+        is_listed_(std::move(is_listed)) {}
+
+  // Call every few milliseconds.
+  void step();
+  // Ends the process. The next step starts another.
+  void end(bool closes);
+  void move_to(Computer& computer, bool takes_over);
+  void retire();
+  // For good, with no word to the fleet.
+  void abandon();
+  Result<MessageId> send(WorkerId receiver);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] Computer& computer() const { return *computer_; }
+  [[nodiscard]] bool is_open() const { return stage_ == Stage::open && !endpoint().evicted(); }
+  [[nodiscard]] bool is_over() const { return stage_ >= Stage::retiring; }
+  [[nodiscard]] std::string describe() const;
+  // As of its last opening.
+  [[nodiscard]] std::optional<WorkerId> id() const { return id_; }
+
+  std::function<void(Tenant&)> on_open;
+  bool is_quiet = false;  // It sends nothing of its own accord.
+  Time reads_from = 0;
+  Time reads_outcomes_from = 0;
+
+ private:
+  enum class Stage : std::uint8_t { joining, opening, open, retiring, gone };
+
+  [[nodiscard]] Endpoint& endpoint() const { return process_->endpoint(); }
+  [[nodiscard]] const WorkerEntry* entry_here() const;
+  std::optional<Result<>> apply(const ApplicationForm& form);
+  void open();
+  void work();
+  void read();
+  void ask(WorkerId subject);
+  void fetch(WorkerId subject);
+
+  std::string name_;
+  Computer* computer_;
+  Annals& annals_;
+  IsListed is_listed_;
+  Random& random_ = computer_->timeline.random;
+  const bool publishes_ = random_.one_in(2);
+  Stage stage_ = Stage::joining;
+  bool takes_over_ = false;
+  std::optional<WorkerId> id_;
+  std::shared_ptr<Mapping> board_;
+  std::optional<Application> application_;
+  std::unique_ptr<WorkerProcess> process_;
+  WorkerId opens_as_ = 0;
+  Stamp unsaved_;
+  std::optional<FetchProcess> fetch_;
+  WorkerId fetched_ = 0;
+  Stamp least_fetched_;
+};
+
+}  // namespace hearsay::sim
