@@ -21,7 +21,9 @@ TEST(LoadFleet, SortsByIdAndFillsInDefaults) {
       .machines = {{2, "a", "a.example:7400", "a.example:7400", "", "east", true, false},
                    {3, "old", "a.example:7400", "a.example:7400", "", "", false, true},
                    {7, "b", "[2001:db8::1]:7400", "[::]:7400", "", "", false, false}},
-      .workers = {{0, "gone", 3, 0, true}, {1, "db", 2, 0, false}, {5, "web.1", 7, 2, false}},
+      .workers = {{.id = 0, .name = "gone", .machine = 3, .retired = true},
+                  {.id = 1, .name = "db", .machine = 2},
+                  {.id = 5, .name = "web.1", .machine = 7, .moves = 2}},
       .written = {"fleet.key", "fleet.state", "/dev/shm/hearsay-00000000000000ab"}};
   const Fleet fleet = sample();
   EXPECT_EQ(fleet, expected);
