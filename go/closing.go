@@ -23,6 +23,7 @@ func (w *Worker) Close(ctx context.Context) error {
 	w.awaitHandlers(ctx)
 	_ = w.handle.do(func() { C.hearsay_worker_begin_close(w.worker) })
 	flushed := w.Flush(ctx)
+	w.retire(ctx)
 	closed := w.handle.call(func() C.hearsay_code { return C.hearsay_worker_close(w.worker, 0) })
 	w.poller.close()
 	// Outcomes can be read for as long as the program holds the worker.
@@ -34,6 +35,19 @@ func (w *Worker) Close(ctx context.Context) error {
 		return flushed
 	}
 	return closed
+}
+
+// retire finishes an attempt that has begun, even after the context has ended. The library's close
+// gives the result.
+func (w *Worker) retire(ctx context.Context) {
+	for {
+		err := w.handle.call(func() C.hearsay_code { return C.hearsay_worker_try_retire(w.worker) })
+		if errors.Is(err, ErrTimedOut) {
+			time.Sleep(2 * time.Millisecond)
+		} else if !errors.Is(err, ErrNoAgent) || pause(ctx, 25*time.Millisecond) != nil {
+			return
+		}
+	}
 }
 
 func (w *Worker) awaitHandlers(ctx context.Context) {

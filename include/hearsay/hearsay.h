@@ -265,6 +265,7 @@ void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count);
 hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count, int64_t timeout_ns);
 bool hearsay_worker_has_unsettled(hearsay_worker* worker);
 void hearsay_worker_begin_close(hearsay_worker* worker);
+hearsay_code hearsay_worker_try_retire(hearsay_worker* worker);
 
 /* ---- Answers (answers.hpp) ---- */
 

@@ -30,6 +30,11 @@ class Stepwise {
   /// they can no longer be settled. After it only `flush_first`, `fd`, `close`, the queries and the
   /// calls on outcomes work.
   virtual void begin_close() = 0;
+  /// The part of `close` that `retire_at_close` asks for, without waiting. Call it after that
+  /// flush, since it ends the incarnation. It fails with `timed_out` while an attempt is under way,
+  /// and with `no_agent` when one has failed: the next call then begins another. It succeeds if
+  /// there is nothing to do. `close` must follow, and fails as the last attempt did.
+  [[nodiscard]] virtual Result<> try_retire() = 0;
 
  protected:
   ~Stepwise() = default;

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Closed, Error, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
+from ._errors import Closed, Error, Evicted, InvalidArgument, NoAgent, NoRoom, TimedOut, Undelivered
 from ._fanout import NO_ROOM, NO_ROOM_IN_TIME
 from ._handlers import current_handler
 from ._modes import Confirm
@@ -33,6 +33,8 @@ HANDLER_GRACE = 1.0
 # Nothing announces that a message is settled or a `close` is over, so it is looked for this often.
 CLOSE_SLICE = 0.002
 CLOSE_TIMEOUT = 10
+# Between two attempts to retire.
+RETRY_PAUSE = 0.025
 
 # What a call does whose waits are its caller's: it yields an interest, or 0 to sleep, and the most
 # seconds to wait, and is sent the seconds that it may spend in a native wait instead.
@@ -274,6 +276,19 @@ class BaseWorker(Queries):
                 self._flush_failure = str(error)
                 raise
 
+    def _retiring(self, deadline: Deadline) -> Steps:
+        """An attempt that has begun is finished, even after the deadline."""
+        while True:
+            try:
+                if _native.try_retire(self._handle):
+                    return
+            except NoAgent:
+                if deadline.left() <= 0:
+                    raise
+                yield 0, RETRY_PAUSE
+            else:
+                yield 0, CLOSE_SLICE
+
     def _leaving(self) -> Steps:
         """The normal end of a `with` block, which outwaits a `close` that is under way."""
         others = 0.0 if self._closure is None else self._closure.deadline.left() + HANDLER_GRACE
@@ -308,14 +323,20 @@ class BaseWorker(Queries):
                 self.coverage()  # Any call is a sign of life.
                 yield 0, CLOSE_SLICE
             _native.begin_close(self._handle)
-            yield from self._flushing(closure.deadline.left())
-        except TimedOut:
-            pass  # The native close judges that, with whatever has come since.
+            try:
+                yield from self._flushing(closure.deadline.left())
+            except TimedOut:
+                pass  # The native close judges that, with whatever has come since.
+            except Error as error:
+                failure = type(error), str(error)
+            yield from self._retiring(closure.deadline)
         except Error as error:
-            failure = type(error), str(error)
+            failure = failure or (type(error), str(error))
         finally:
             if self._closure is closure:
                 try:
+                    with suppress(Error):
+                        _native.try_retire(self._handle)  # After it, the native close never waits.
                     if _native.close(self._handle):
                         closure.failure = failure
                 except Error as error:

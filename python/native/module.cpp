@@ -151,6 +151,8 @@ PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout)
   return finished(timeout.ns == 0 ? flush() : without_gil(flush));
 }
 
+PyObject* try_retire(hearsay_worker* worker) { return finished(hearsay_worker_try_retire(worker)); }
+
 // It ends the last payload's life, so it keeps the GIL, and does not wait.
 PyObject* close(hearsay_worker* worker) {
   const hearsay_code code = hearsay_worker_close(worker, 0);
@@ -294,6 +296,7 @@ PyMethodDef functions[] = {
     exported<busy_for>("busy_for"),
     exported<flush_first>("flush_first"),
     exported<kPlain<hearsay_worker_begin_close>>("begin_close"),
+    exported<try_retire>("try_retire"),
     exported<close>("close"),
     exported<new_descriptor>("new_descriptor"),
     exported<worker_fd>("worker_fd"),

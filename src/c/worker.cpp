@@ -254,6 +254,10 @@ void hearsay_worker_begin_close(hearsay_worker* worker) {
   object(worker)->stepwise().begin_close();
 }
 
+hearsay_code hearsay_worker_try_retire(hearsay_worker* worker) {
+  return guard([&] { return object(worker)->stepwise().try_retire(); });
+}
+
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest) {
   return object(worker)->fd(interest);
 }

@@ -3,46 +3,46 @@
 #include <fmt/core.h>
 
 #include "ipc/desks.hpp"
-#include "os/bell.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
 
 namespace hearsay {
-namespace {
 
-Result<> await_ruling(const MappedView& view, const ApplicationForm& form) {
+Result<> Applicant::await_ruling(bool waits) {
   // The agent wakes the desks without raising their futex, so a wake-up can be missed.
   constexpr Time kLookEvery = 10 * kMillisecond;
-  const auto memory = view.map_desks();
-  if (!memory) return fail(memory.error());
-  const auto bell = os::Bell::open(view.site().folder.agent_bell());
-  if (!bell) return fail(bell.error());
-  DesksHeader& header = Desks{memory->data(), view.view().header->geometry.state}.header();
-  std::optional<Application> application;
-  for (Time until = view.now() + ApplicationBoard::kRulingTime; view.now() < until;) {
-    if (!application) {
-      application = Application::post(header.applications, form, view.now());
-      if (application) {
-        until = application->until();
-        bell->ring();
-      }
-    } else if (const std::optional<Result<>> ruling = application->take_ruling()) {
-      return *ruling;
+  if (!desks_) return fail(desks_.error());
+  if (!bell_) return fail(bell_.error());
+  DesksHeader& header = Desks{desks_->data(), view_.view().header->geometry.state}.header();
+  while (true) {
+    const bool is_over = view_.now() >= until_;
+    if (application_) {
+      if (const std::optional<Result<>> ruling = application_->take_ruling()) return *ruling;
     }
+    if (is_over) return fail(Errc::no_agent, "the agent is not responding");
+    if (!application_) {
+      application_ = Application::post(header.applications, form_, view_.now());
+      if (application_) {
+        until_ = application_->until();
+        bell_->ring();
+      }
+    }
+    if (!waits) return fail(Errc::timed_out);
     os::futex_wait(header.futex, header.futex.load(), os::now() + kLookEvery);
   }
-  return fail(Errc::no_agent, "the agent is not responding");
 }
 
-}  // namespace
+Result<> Applicant::proceed(bool waits) {
+  return await_ruling(waits).map_error([&](const Error& error) {
+    const bool retires = form_.wish == ApplicationForm::Wish::retire;
+    return Error{error.code, fmt::format("worker {} cannot {} machine {}: {}", form_.name.text(),
+                                         retires ? "retire from" : "join",
+                                         view_.site().machine_name, error.message())};
+  });
+}
 
 Result<> apply(const MappedView& view, const ApplicationForm& form) {
-  return await_ruling(view, form).map_error([&](const Error& error) {
-    const bool retires = form.wish == ApplicationForm::Wish::retire;
-    return Error{error.code, fmt::format("worker {} cannot {} machine {}: {}", form.name.text(),
-                                         retires ? "retire from" : "join", view.site().machine_name,
-                                         error.message())};
-  });
+  return Applicant(view, form).proceed(true);
 }
 
 }  // namespace hearsay

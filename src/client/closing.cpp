@@ -138,13 +138,8 @@ Result<> SeatedWorker::retire(Call& call, Deadline deadline) {
   });
 }
 
-Result<> SeatedWorker::close(Deadline deadline) {
-  if (origin_.forked()) return fail(Errc::forked);
-  // It has no detail, since the interrupted call may be in the allocator.
-  if (mutex_.is_held_by_caller()) return fail(Errc::invalid_argument);
-  Call call(*this);
-  if (std::exchange(close_called_, true)) return fail(Errc::closed);
-  const auto obstacle = call.obstacle(stage_);
+Result<> SeatedWorker::end_incarnation(Call& call, std::optional<Errc> obstacle,
+                                       Deadline deadline) {
   seat_.readiness.end(call.now);
   if (stage_ == Stage::open) {
     enter_stage(Stage::finishing);
@@ -164,8 +159,51 @@ Result<> SeatedWorker::close(Deadline deadline) {
   endpoint_.finish_close();
   enter_stage(Stage::closed);
   seat_.agent_bell.ring();
-  if (retires_ && !obstacle) {
-    if (Result<> retired = retire(call, deadline); !retired && result) result = std::move(retired);
+  return result;
+}
+
+Result<> SeatedWorker::try_retire() {
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  if (!retirement_) {
+    if (close_called_) return fail(Errc::closed);
+    if (stage_ == Stage::open) return fail(Errc::invalid_argument, "call `begin_close` first");
+    if (!retires_ || call.obstacle(stage_)) return {};
+    close_called_ = true;
+    retirement_.emplace(
+        Retirement{end_incarnation(call, std::nullopt, Deadline()),
+                   fail(Errc::no_agent, "the worker closed before it had retired")});
+  }
+  auto& [ended, retired, attempt] = *retirement_;
+  if (retired || retired.error().code != Errc::no_agent) return retired;
+  if (view_.removed(call.now)) return retired = fail(Errc::evicted);
+  if (!attempt) {
+    attempt.emplace(
+        view_, ApplicationForm{ApplicationForm::Wish::retire, FixedText<64>(name_), incarnation()});
+  }
+  Result<> ruling = attempt->proceed(false);
+  if (!ruling && ruling.error().code == Errc::timed_out) return ruling;
+  attempt.reset();
+  return retired = std::move(ruling);
+}
+
+Result<> SeatedWorker::close(Deadline deadline) {
+  if (origin_.forked()) return fail(Errc::forked);
+  // It has no detail, since the interrupted call may be in the allocator.
+  if (mutex_.is_held_by_caller()) return fail(Errc::invalid_argument);
+  Call call(*this);
+  Result<> result;
+  if (retirement_) {
+    result = std::move(retirement_->ended ? retirement_->retired : retirement_->ended);
+    retirement_.reset();
+  } else {
+    if (std::exchange(close_called_, true)) return fail(Errc::closed);
+    const auto obstacle = call.obstacle(stage_);
+    result = end_incarnation(call, obstacle, deadline);
+    if (retires_ && !obstacle) {
+      if (Result<> retired = retire(call, deadline); !retired && result)
+        result = std::move(retired);
+    }
   }
   // A successor's letters would overwrite a payload that is still in use. If it cannot be set
   // apart, there must be no successor until the handle is destroyed.

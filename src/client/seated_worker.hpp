@@ -7,6 +7,7 @@
 
 #include "client/admission.hpp"
 #include "client/answering.hpp"
+#include "client/applying.hpp"
 #include "client/call_lock.hpp"
 #include "client/conversation.hpp"
 #include "client/deadline_rounding.hpp"
@@ -58,6 +59,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> flush_first(std::uint64_t count, Deadline deadline) override;
   void begin_close() override;
   void retire_at_close() override;
+  Result<> try_retire() override;
   Result<> close(Deadline deadline) override;
   int fd(unsigned interest) override;
   Stats stats() override;
@@ -84,6 +86,13 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
     SeatedWorker* worker = nullptr;
   };
 
+  // From the first `try_retire` until `close`, which gives the first failure of these two.
+  struct Retirement {
+    Result<> ended;
+    Result<> retired;
+    std::optional<Applicant> attempt = {};
+  };
+
   class Call;
 
   template <class Act>
@@ -98,6 +107,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> retire(Call& call, Deadline deadline);
   void enter_stage(Stage stage);
   void stop_reading();
+  Result<> end_incarnation(Call& call, std::optional<Errc> obstacle, Deadline deadline);
   void advise(const Error& error);
   Result<> await_room_to_reject(Call& call);
   void count_send(Call& call, const Result<MessageId>& result);
@@ -126,6 +136,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Stage stage_ = Stage::open;
   bool close_called_ = false;
   std::atomic<bool> retires_ = false;
+  std::optional<Retirement> retirement_;
   const std::string name_;
   bool owes_advice_ = false;
   bool counts_lack_of_room_ = true;

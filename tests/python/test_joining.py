@@ -1,7 +1,7 @@
 import asyncio
 
 import pytest
-from conftest import PATIENCE, take
+from conftest import PATIENCE, eventually, take
 
 import hearsay
 
@@ -27,3 +27,28 @@ def test_a_task_joins_and_retires(fleet):
             return worker.id
 
     assert asyncio.run(visit()) != asyncio.run(visit())
+
+
+def test_a_retirement_outwaits_a_restart_of_the_agent_while_other_tasks_run(fleet_file):
+    async def retire():
+        with hearsay.Agent(fleet_file, "m0"):
+            worker = await hearsay.AsyncWorker(fleet_file, "w0", timeout=PATIENCE)
+        worker.retire_at_close()
+        closing = asyncio.create_task(worker.close(PATIENCE))
+        await asyncio.wait([closing], timeout=3)  # Longer than any one attempt.
+        assert not closing.done(), closing.exception()
+        with hearsay.Agent(fleet_file, "m0"):
+            await closing
+            with hearsay.Worker(fleet_file, "w2", timeout=PATIENCE) as other:
+                eventually(lambda: "w0" not in [member.name for member in other.members()])
+
+    with hearsay.Agent(fleet_file, "m1"):
+        asyncio.run(retire())
+
+
+def test_a_retirement_that_finds_no_agent_fails(fleet_file):
+    with hearsay.Agent(fleet_file, "m0"), hearsay.Agent(fleet_file, "m1"):
+        worker = hearsay.Worker(fleet_file, "w0", timeout=PATIENCE)
+    worker.retire_at_close()
+    with pytest.raises(hearsay.NoAgent, match="cannot retire"):
+        worker.close(0)
