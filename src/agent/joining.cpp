@@ -10,12 +10,49 @@
 #include "fleet/save.hpp"
 #include "fleet/text.hpp"
 #include "os/clock.hpp"
+#include "protocol/record/encoding.hpp"
 #include "protocol/record/record_file.hpp"
 
 namespace hearsay::agent {
 namespace {
 
 constexpr Time kAskAgainAfter = 100 * kMillisecond;
+// In a wide outage every machine asks, and each answer is a whole record.
+constexpr Time kFirstScoutingGap = 2 * kSecond;
+constexpr Time kLongestScoutingGap = 60 * kSecond;
+
+// If so, it was removed in between.
+bool is_another(const MachineEntry& before, const MachineEntry& now) {
+  return before.id != now.id || before.reuses != now.reuses;
+}
+
+// An address may be stale, and lead to a stranger. So a refusal is final only if no other is left.
+Result<Welcome> ask_each(std::span<const Address> members, const std::filesystem::path& key_file,
+                         const std::function<Introduce(const SocketAddress&)>& introduce_to,
+                         const std::atomic<bool>& is_abandoned) {
+  std::optional<Error> error;
+  const auto note = [&](const std::string& member, Errc code, const Error& cause) {
+    if (!error || error->code != Errc::no_agent)
+      error = Error{code, fmt::format("cannot join through {}: {}", member, cause.message())};
+  };
+  SocketAddresses all;
+  for (const Address& member : members) {
+    const Result<SocketAddresses> found = resolve(member);
+    if (found) all.insert(all.end(), found->begin(), found->end());
+    if (!found) note(member.to_string(), Errc::no_agent, found.error());
+  }
+  std::ranges::shuffle(all, std::minstd_rand(static_cast<unsigned>(os::now())));
+  // The program may be exiting by the time that a name server answers, and OpenSSL with it.
+  if (is_abandoned) return fail(Errc::no_agent);
+  const auto tls = load_keys(key_file).and_then(TlsContext::make);
+  if (!tls) return fail(tls.error());
+  for (const SocketAddress& member : all) {
+    Result<Welcome> welcome = ask_to_join(member, *tls, introduce_to(member), is_abandoned);
+    if (welcome || is_abandoned) return welcome;
+    note(member.to_string(), welcome.error().code, welcome.error());
+  }
+  return fail(error.value_or(Error{Errc::no_agent}));
+}
 
 class Joiner {
  public:
@@ -35,7 +72,6 @@ class Joiner {
   [[nodiscard]] bool has_record(const Fleet& fleet) const;
   [[nodiscard]] bool is_as_given(const Fleet& fleet) const;
   Result<MachineEntry> introduce(const SocketAddress& member, const SocketAddress& own);
-  Result<Welcome> ask_each(const TlsContext& tls);
   [[nodiscard]] Result<Papers> keep(Welcome welcome) const;
 
   const JoinOptions& options_;
@@ -112,29 +148,6 @@ Result<MachineEntry> Joiner::introduce(const SocketAddress& member, const Socket
   return machine;
 }
 
-// An address may be stale, and lead to a stranger. So a refusal is final only if no other is left.
-Result<Welcome> Joiner::ask_each(const TlsContext& tls) {
-  std::optional<Error> error;
-  const auto note = [&](const std::string& member, Errc code, const Error& cause) {
-    if (!error || error->code != Errc::no_agent)
-      error = Error{code, fmt::format("cannot join through {}: {}", member, cause.message())};
-  };
-  SocketAddresses all;
-  for (const Address& member : members_) {
-    const Result<SocketAddresses> found = resolve(member);
-    if (found) all.insert(all.end(), found->begin(), found->end());
-    if (!found) note(member.to_string(), Errc::no_agent, found.error());
-  }
-  std::ranges::shuffle(all, std::minstd_rand(static_cast<unsigned>(os::now())));
-  for (const SocketAddress& member : all) {
-    Result<Welcome> welcome =
-        ask_to_join(member, tls, [&](const SocketAddress& own) { return introduce(member, own); });
-    if (welcome) return welcome;
-    note(member.to_string(), welcome.error().code, welcome.error());
-  }
-  return fail(error.value_or(Error{Errc::no_agent}));
-}
-
 Result<Papers> Joiner::keep(Welcome welcome) const {
   Result<Fleet> fleet = parse_fleet(welcome.fleet_file, file_);
   if (!fleet) return fail(Errc::incompatible, fleet.error().detail);
@@ -145,8 +158,7 @@ Result<Papers> Joiner::keep(Welcome welcome) const {
     fleet->run_dir = earlier_->run_dir;
     // It was removed meanwhile, so its shared memory is another machine's.
     const MachineEntry& before = *earlier_->machine(own.name);
-    if (before.id != own.id || before.reuses != own.reuses)
-      unlink(os::RunFolder{earlier_->run_dir_of(before)}.view().c_str());
+    if (is_another(before, own)) unlink(os::RunFolder{earlier_->run_dir_of(before)}.view().c_str());
   }
   fleet->key_file = key_file_;
   fleet->state_dir = state_dir_;
@@ -155,28 +167,30 @@ Result<Papers> Joiner::keep(Welcome welcome) const {
       .and_then([&] { return save_fleet(*fleet, file_); })
       .and_then([&] { return LoadedFleet::load(file_); })
       .map([&](LoadedFleet&& loaded) {
-        return Papers{std::move(loaded), std::move(welcome.record)};
+        return Papers{std::move(loaded), std::move(welcome.record), members_};
       });
 }
 
 Result<Papers> Joiner::join() {
   if (const Result<> valid = read_options(); !valid)
     return fail(Errc::invalid_argument, valid.error().detail);
-  const auto tls = load_keys(key_file_).and_then(TlsContext::make);
-  if (!tls) return fail(tls.error());
   std::optional<Papers> kept;
   if (Result<LoadedFleet> loaded = LoadedFleet::load(file_);
       loaded && loaded->fleet.machine(machine_.name) != nullptr) {
     earlier_ = loaded->fleet;
     const MachineEntry& own = *earlier_->machine(machine_.name);
     spare_port_ = parse_address(own.address)->port;
-    if (is_as_given(*earlier_) && has_record(*earlier_)) kept = {std::move(*loaded)};
+    if (is_as_given(*earlier_) && has_record(*earlier_))
+      kept = {.loaded = std::move(*loaded), .members = members_};
     // Only a boot can have changed its address, and workers wait for a restart.
     if (kept && access(os::RunFolder{earlier_->run_dir_of(own)}.view().c_str(), F_OK) == 0)
       return std::move(*kept);
   }
+  const auto introduce_to = [this](const SocketAddress& member) {
+    return std::bind_front(&Joiner::introduce, this, member);
+  };
   for (const Time until = os::time_after(options_.timeout);;) {
-    Result<Welcome> welcome = ask_each(*tls);
+    Result<Welcome> welcome = ask_each(members_, key_file_, introduce_to, false);
     if (welcome) return keep(std::move(*welcome));
     if (kept && welcome.error().code != Errc::name_in_use) return std::move(*kept);
     if (!welcome.error().retryable() || os::now() >= until) return fail(welcome.error());
@@ -191,6 +205,31 @@ Result<Papers> get_papers(const AgentOptions& options) {
   return LoadedFleet::load(options.fleet).map([](LoadedFleet&& loaded) {
     return Papers{std::move(loaded)};
   });
+}
+
+void Scout::tend(const Fleet& fleet, const MachineEntry& own, const RecordService& record,
+                 Time now) {
+  if (record.hears_enough_witnesses()) {
+    in_touch_at_ = asked_at_ = now;
+    return;
+  }
+  const Time gap = std::clamp(asked_at_ - in_touch_at_, kFirstScoutingGap, kLongestScoutingGap);
+  if (now - asked_at_ < gap || is_asking_.exchange(true)) return;
+  asked_at_ = now;
+  thread_.post(
+      [this, own, id = fleet.id, key_file = fleet.key_file, entry = record.current().entry] {
+        const auto introduce_to = [&](const SocketAddress&) {
+          return [&](const SocketAddress&) { return own; };
+        };
+        const Result<Welcome> welcome = ask_each(members_, key_file, introduce_to, is_abandoned_);
+        is_asking_ = false;
+        if (!welcome) return;
+        const Result<Fleet> theirs = parse_fleet(welcome->fleet_file, key_file);
+        const auto later = consensus::decode_record(as_bytes(welcome->record));
+        if (theirs && theirs->id == id && later && later->entry > entry &&
+            is_another(own, theirs->machines.front()))
+          queue_->post(on_removed_);
+      });
 }
 
 }  // namespace hearsay::agent

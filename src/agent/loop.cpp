@@ -6,7 +6,6 @@
 #include <sys/resource.h>
 
 #include "agent/disposal.hpp"
-#include "agent/joining.hpp"
 #include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "os/procfs.hpp"
@@ -66,6 +65,7 @@ bool gives_to_another(const Fleet& fleet, const MachineEntry& old,
 struct Loop::Parts {
   LoadedFleet loaded;
   std::string given_record;
+  std::vector<Address> members;
   MachineEntry machine;
   WatchedFile key_file;
   TlsContext tls;
@@ -100,6 +100,7 @@ Result<std::unique_ptr<Loop, Loop::End>> Loop::start(const AgentOptions& options
 
   Parts parts{std::move(*loaded),
               std::move(papers->record),
+              std::move(papers->members),
               machine,
               key_file,
               std::move(*tls),
@@ -129,6 +130,7 @@ void Loop::End::operator()(Loop* loop) const {
   loop->host_.connections().shut_down();
   destroy_within(kMostMetricsWait, std::move(loop->metrics_port_));
   destroy_within(kMostWatcherWait, std::move(loop->file_watcher_));
+  destroy_within(kMostWatcherWait, std::move(loop->scout_));
   if (loop->host_.wind_down()) return;
   const Time now = os::now();
   const Time until = loop->stopping_since_.value_or(now) + kMostDiskWait;
@@ -176,6 +178,14 @@ Result<> Loop::listen_and_start(Parts& parts) {
   file_watcher_ = std::make_unique<FileWatcher>(
       WatchedFile(parts.loaded.file, parts.loaded.version), parts.key_file, std::move(*run_lock),
       folders_.run, queue_, *this);
+  if (!parts.members.empty()) {
+    scout_ = std::make_unique<Scout>(
+        std::move(parts.members), queue_,
+        [this] {
+          failure_ = Error{Errc::evicted, "a member says that this machine has been removed"};
+        },
+        os::now());
+  }
   // The first turn publishes a pulse, which every reader of the view waits for.
   host_.node().turn(os::now());
   auto serving = metrics_port_->serve_on(machine_.metrics);
@@ -289,7 +299,10 @@ void Loop::on_cpu_sample(CpuSample sample) {
   const Time cpu_time = os::thread_cpu_time();
   sample.own = seconds_in(cpu_time - std::exchange(cpu_time_, cpu_time)) /
                seconds_in(now - std::exchange(sampled_at_, now));
-  host_.node().on_cpu_sample(sample, now);
+  Node& node = host_.node();
+  node.on_cpu_sample(sample, now);
+  // To ask is to join again, which one that is leaving must not.
+  if (scout_ && !is_leaving_) scout_->tend(node.fleet(), machine_, node.record(), now);
 }
 
 void Loop::refuse_file(std::string_view kind, const Error& error) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "agent/file_watcher.hpp"
+#include "agent/joining.hpp"
 #include "agent/metrics_port.hpp"
 #include "agent/system_host.hpp"
 
@@ -58,6 +59,7 @@ class Loop final : public FileEvents {
   SystemHost host_;
   std::unique_ptr<MetricsPort> metrics_port_;
   std::unique_ptr<FileWatcher> file_watcher_;
+  std::unique_ptr<Scout> scout_;  // If the machine joined by itself.
 
   std::array<epoll_event, 256> events_{};
   Time alarm_at_ = kEndOfTime;  // Until its event is taken.

@@ -117,3 +117,38 @@ def test_a_wide_outage_removes_nobody(shell):
     start_joiner(shell, "a")
     eventually(lambda: machines(shell, "m0") == 5)
     assert "\na = " in shell.run("fleet show -m m0")
+
+
+def test_joined_machines_start_again_after_a_power_loss_that_takes_two_disks(shell):
+    found(shell, "--machines 1 --workers 1")
+    run_dir = Path(shell.fleet()["run_dir"])
+    shell.run("publish --as w0", stdin=b"precious")
+    join(shell, "a", "b", "c")
+    shell.run("fleet move worker w0 --to a")
+    leave(shell, "m0")
+    addresses = {name: address_of(shell, name) for name in "abc"}
+    for name in addresses:
+        kill(shell, name)
+        shutil.rmtree(run_dir / name)
+    for name in "bc":
+        shutil.rmtree(shell.folder / "fleet.state" / name)
+    start_joiner(shell, "a", addresses["a"], f"--address {addresses['a']}")
+    start_joiner(shell, "b", addresses["a"]).wait_for(f"is known at {addresses['b']}")
+    kill(shell, "b")
+    for name in "bc":
+        start_joiner(shell, name, addresses["a"], f"--address {addresses[name]}")
+    assert shell.until(f"fetch w0 -m a -f {run_dir}") == "precious"
+
+
+def test_a_removed_machine_joins_again_though_all_that_it_knew_have_left(shell):
+    found(shell, "--machines 3 --workers 1 --remove-after 5s")
+    join(shell, "old")
+    kill(shell, "old")
+    join(shell, "a")
+    eventually(lambda: "\nold = " not in shell.run("fleet show -m m0"))
+    shell.run("fleet move worker w0 --to a")
+    for name in ("m0", "m1", "m2"):
+        leave(shell, name)
+    start_joiner(shell, "old", address_of(shell, "a")).wait_for("has been removed")
+    shell.wait_until_all_heard()
+    assert machines(shell, "a") == 2

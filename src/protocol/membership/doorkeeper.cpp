@@ -9,8 +9,12 @@
 namespace hearsay {
 
 Result<std::optional<RecordChange>> Doorkeeper::step_for(const MachineEntry& machine) const {
-  if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
   const RecordedMachine* known = record_.current().machines.find(machine.name);
+  // A member that has lost its disk needs no change, and this agent may be waiting for its vote.
+  const bool is_member = known != nullptr && !known->removed && !record_.is_catching_up();
+  const Result<> able = check_can_propose(record_).and_then(
+      [&] { return record_.hears_enough_witnesses() ? Result<>() : ruling_on({}); });
+  if (!is_member && !able) return fail(able.error());
   if (known == nullptr || (known->removed && known->joined)) return AddMachine{machine, true};
   if (known->retired && !known->joined) {
     return fail(
@@ -27,6 +31,13 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const MachineEntry& mac
     return fail(Errc::name_in_use,
                 fmt::format("machine {} is already running at {}", known->name, known->address));
   }
+  if (!able) {
+    return fail(Errc::no_agent,
+                fmt::format("machine {} is known at {}, and {}: start it with the addresses and "
+                            "options that it had, or run `hearsay fleet recover` if most witnesses "
+                            "are gone for good",
+                            known->name, known->address, ruling_on({}).error().detail));
+  }
   ++edit.machine.edits;
   return edit;
 }
@@ -36,7 +47,6 @@ void Doorkeeper::on_enrolment(LinkId link, Reader& in) {
   auto step = machine.and_then([&](const MachineEntry& valid) { return step_for(valid); });
   if (!step) return answer(link, fail(step.error()));
   if (!*step) return admitted_.push_back({link, machine->name});
-  if (!record_.hears_enough_witnesses()) return answer(link, fail(ruling_on({}).error()));
   record_.propose(std::move(**step), context_.now + 2 * kSecond,
                   [this, guest = Guest{link, machine->name}](const ChangeOutcome& outcome) {
                     const Result<> made = ruling_on(outcome);
