@@ -46,6 +46,19 @@ Registrar::Step Registrar::add(const std::string& name) const {
   return check_room().map([&] { return std::optional<RecordChange>(std::move(addition)); });
 }
 
+// Its incarnations can count no further move. It is removed, as after an absence, to be added anew.
+Registrar::Step Registrar::give_up_id(const RecordedWorker& worker) const {
+  if (worker.set.term != 0) {
+    return fail(Errc::bad_config,
+                fmt::format("its id has no moves left: fetch its state, run `hearsay fleet retire "
+                            "worker {}`, join, and publish that state",
+                            worker.name));
+  }
+  return add(worker.name).map([&](const auto&) {
+    return std::optional<RecordChange>(RetireWorker{worker.id, worker.revision, false});
+  });
+}
+
 Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) const {
   const FleetRecord& record = record_.current();
   const RecordedMachine& home =
@@ -64,6 +77,7 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) c
     if (has_started ? life.phase == Phase::running : worker.revision > old_entry_)
       return fail(Errc::name_in_use, "it is already running on machine " + home.name);
   }
+  if (worker.moves == kMaxMoves && worker.joined) return give_up_id(worker);
   EditWorker edit{worker.revision, worker.as_listed(), takes_over};
   edit.worker.machine = context_.self;
   ++edit.worker.moves;
@@ -95,6 +109,11 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
   return move(*worker, form.wish == Wish::take_over);
 }
 
+void Registrar::ask_again(const ApplicationPlace& place) {
+  taken_[static_cast<std::size_t>(&place - board_->places.data())] = 0;
+  --posted_;
+}
+
 void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
   const auto rule = [this, &place, checksum = form.checksum()](const Result<>& ruling) {
     give_ruling(place, checksum, ruling);
@@ -105,9 +124,11 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
   if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const std::size_t arrives = form.wish != ApplicationForm::Wish::retire ? 1 : 0;
   arrivals_ += arrives;
+  const bool has_next_step = arrives != 0 && std::holds_alternative<RetireWorker>(**step);
   record_.propose(std::move(**step), context_.now + ApplicationBoard::kRulingTime,
-                  [this, rule, arrives](const ChangeOutcome& outcome) {
+                  [=, this, &place](const ChangeOutcome& outcome) {
                     arrivals_ -= arrives;
+                    if (has_next_step && ruling_on(outcome)) return ask_again(place);
                     rule(ruling_on(outcome));
                   });
 }

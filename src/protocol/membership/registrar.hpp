@@ -24,8 +24,10 @@ class Registrar {
   using Step = Result<std::optional<RecordChange>>;
 
   void take_up(ApplicationPlace& place, const ApplicationForm& form);
+  void ask_again(const ApplicationPlace& place);
   [[nodiscard]] Step step_for(const ApplicationForm& form) const;
   [[nodiscard]] Step add(const std::string& name) const;
+  [[nodiscard]] Step give_up_id(const RecordedWorker& worker) const;
   [[nodiscard]] Step move(const RecordedWorker& worker, bool takes_over) const;
   [[nodiscard]] Step retire(const RecordedWorker* worker, Incarnation incarnation) const;
   [[nodiscard]] Result<> check_room() const;
