@@ -34,12 +34,21 @@ func (s Stamp) Before(other Stamp) bool {
 	return s.Incarnation < other.Incarnation || s.Incarnation == other.Incarnation && s.Event < other.Event
 }
 
+// A Track is one of the channels of a pair of workers. Each has its own numbers, order and queue.
+type Track uint8
+
+const (
+	TrackOrdinary Track = C.HEARSAY_TRACK_ORDINARY
+	TrackUrgent   Track = C.HEARSAY_TRACK_URGENT
+)
+
 // A MessageID names a message. Its sender and its receiver see the same value.
 type MessageID struct {
 	Sender      WorkerID
 	Receiver    WorkerID
 	Incarnation Incarnation // The sender's.
 	Number      uint64      // From 1, on each channel and sender incarnation.
+	Track       Track
 }
 
 func stampOf(s C.hearsay_stamp) Stamp { return Stamp{Incarnation(s.incarnation), uint64(s.event)} }
@@ -54,6 +63,7 @@ func messageIDOf(id C.hearsay_message_id) MessageID {
 		Receiver:    WorkerID(id.receiver),
 		Incarnation: Incarnation(id.incarnation),
 		Number:      uint64(id.number),
+		Track:       Track(id.track),
 	}
 }
 
@@ -63,6 +73,7 @@ func (id MessageID) c() C.hearsay_message_id {
 		receiver:    C.hearsay_worker_id(id.Receiver),
 		incarnation: C.uint64_t(id.Incarnation),
 		number:      C.uint64_t(id.Number),
+		track:       C.hearsay_track(id.Track),
 	}
 }
 

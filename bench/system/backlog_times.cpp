@@ -1,4 +1,4 @@
-// What a backlog costs: the time that a successor needs to take it over.
+// What a backlog costs: the time that a successor needs to take it over, and a request to pass it.
 // Usage: backlog_times [MESSAGES]
 #include <hearsay/hearsay.hpp>
 
@@ -35,6 +35,27 @@ class Backlog {
                (os::now() - start) / kMicrosecond);
   }
 
+  void time_requests() {
+    std::vector<Time> times(5000);
+    const std::jthread server([&] {
+      for (std::size_t count = 0; count < times.size(); ++count) {
+        const Message request = must(reader_->receive(kNever, From::urgent));
+        must(reader_->reply(request.id, request.payload, kNever));
+        must(reader_->confirm(request.id));
+      }
+    });
+    for (Time& time : times) {
+      const Time start = os::now();
+      must(sender_->request(1, as_bytes("sixteen letters."),
+                            Clock::now() + std::chrono::seconds(10)));
+      time = os::now() - start;
+    }
+    std::ranges::sort(times);
+    fmt::print("a request past {} unread messages: median {} us, p99 {} us\n", sent_ - read_,
+               times[times.size() / 2] / kMicrosecond,
+               times[times.size() * 99 / 100] / kMicrosecond);
+  }
+
   void read_all() {
     while (read_ < sent_) read_one();
     must(sender_->flush(kNever));
@@ -61,7 +82,9 @@ class Backlog {
 int main(int argc, char** argv) {
   constexpr std::uint64_t kTakeovers = 6;
   hearsay::model::Backlog backlog;
+  backlog.time_requests();
   backlog.fill(std::max(argc > 1 ? std::stoul(argv[1]) : 10'000'000, kTakeovers));
+  backlog.time_requests();
   for (std::uint64_t round = 0; round < kTakeovers; ++round) backlog.time_takeover(round % 2 == 0);
   backlog.read_all();
 }

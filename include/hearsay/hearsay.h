@@ -61,8 +61,9 @@ typedef enum hearsay_code {
   HEARSAY_IO = 17, /* Running out of memory too. */
   /* This one may succeed later too. */
   HEARSAY_OUT_OF_REACH = 18,
-  /* And this one will not. */
-  HEARSAY_UNSETTLED = 19
+  /* And these will not. */
+  HEARSAY_UNSETTLED = 19,
+  HEARSAY_UNANSWERED = 20
 } hearsay_code;
 
 /* Every `_name` call gives static text: the enumerator's C++ name, such as "no_room". */
@@ -85,11 +86,19 @@ typedef struct hearsay_stamp {
 /* Negative, 0 or positive as `a` is older than, the same as or newer than `b`. */
 int hearsay_stamp_compare(hearsay_stamp a, hearsay_stamp b);
 
+typedef enum hearsay_track {
+  HEARSAY_TRACK_ORDINARY,
+  HEARSAY_TRACK_URGENT,
+  HEARSAY_TRACK_REPLY
+} hearsay_track;
+const char* hearsay_track_name(hearsay_track track);
+
 typedef struct hearsay_message_id {
   hearsay_worker_id sender;
   hearsay_worker_id receiver;
   uint64_t incarnation;
   uint64_t number;
+  hearsay_track track;
 } hearsay_message_id;
 
 /* ---- Workers (worker.hpp) ---- */
@@ -125,7 +134,23 @@ typedef struct hearsay_message {
   const void* payload;
   size_t size;
   bool may_have_expired;
+  bool is_request;
+  uint64_t tag;
+  int64_t waited_ns;
+  uint64_t reserved[4]; /* Zero. Later versions put their fields here. */
 } hearsay_message;
+
+typedef struct hearsay_reply {
+  const void* payload;
+  size_t size;
+  hearsay_stamp stamp;
+} hearsay_reply;
+
+typedef enum hearsay_from {
+  HEARSAY_FROM_ANY,
+  HEARSAY_FROM_ORDINARY,
+  HEARSAY_FROM_URGENT
+} hearsay_from;
 
 typedef enum hearsay_fate {
   HEARSAY_DELIVERED,
@@ -162,7 +187,15 @@ typedef enum hearsay_confirm {
 } hearsay_confirm;
 
 /* What makes `hearsay_worker_fd` readable. Combine with `|`. */
-enum { HEARSAY_MESSAGES = 1, HEARSAY_OUTCOMES = 2, HEARSAY_ROOM = 4, HEARSAY_FLUSH = 8 };
+enum {
+  HEARSAY_MESSAGES = 1,
+  HEARSAY_OUTCOMES = 2,
+  HEARSAY_ROOM = 4,
+  HEARSAY_FLUSH = 8,
+  HEARSAY_ORDINARY_MESSAGES = 16,
+  HEARSAY_URGENT_MESSAGES = 32,
+  HEARSAY_REPLIES = 64
+};
 
 /* `fleet` is the path of the fleet file or the run folder. `timeout_ns` is how long to wait for the
  * agent. */
@@ -207,6 +240,7 @@ void hearsay_worker_destroy(hearsay_worker* worker);
 hearsay_worker_id hearsay_worker_self(const hearsay_worker* worker);
 uint64_t hearsay_worker_incarnation(const hearsay_worker* worker);
 size_t hearsay_worker_max_message_bytes(const hearsay_worker* worker);
+size_t hearsay_worker_max_urgent_bytes(const hearsay_worker* worker);
 /* A view of the same worker, which lives as long as it does. */
 hearsay_queries* hearsay_worker_queries(hearsay_worker* worker);
 
@@ -232,9 +266,54 @@ hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_wo
                                         int64_t timeout_ns, int64_t lifetime_ns,
                                         hearsay_sent* results);
 
+/* Later versions add fields at the end, for which zero is the default. So clear the whole, and set
+ * `size` to its sizeof. A library refuses fields that it does not know, unless they are zero. */
+typedef struct hearsay_send_options {
+  size_t size;
+  uint64_t flags;      /* A sum of those below. */
+  int64_t lifetime_ns; /* With HEARSAY_SEND_EXPIRING. */
+  uint64_t tag;
+} hearsay_send_options;
+enum { HEARSAY_SEND_EXPIRING = 1, HEARSAY_SEND_URGENT = 2 };
+/* The calls above, with all options. `options` may be null. */
+hearsay_code hearsay_worker_try_send_with(hearsay_worker* worker, hearsay_worker_id peer,
+                                          const void* payload, size_t size,
+                                          const hearsay_send_options* options,
+                                          hearsay_message_id* id);
+hearsay_code hearsay_worker_send_with(hearsay_worker* worker, hearsay_worker_id peer,
+                                      const void* payload, size_t size, int64_t timeout_ns,
+                                      const hearsay_send_options* options, hearsay_message_id* id);
+hearsay_code hearsay_worker_send_to_all_with(hearsay_worker* worker, const hearsay_worker_id* peers,
+                                             size_t count, const void* payload, size_t size,
+                                             int64_t timeout_ns,
+                                             const hearsay_send_options* options,
+                                             hearsay_sent* results);
+
+/* `timeout_ns` sets the request's deadline in both. The second never waits. */
+hearsay_code hearsay_worker_request(hearsay_worker* worker, hearsay_worker_id peer,
+                                    const void* payload, size_t size, int64_t timeout_ns,
+                                    uint64_t tag, const hearsay_reply** reply);
+hearsay_code hearsay_worker_try_request(hearsay_worker* worker, hearsay_worker_id peer,
+                                        const void* payload, size_t size, int64_t timeout_ns,
+                                        uint64_t tag, hearsay_message_id* request);
+/* These two give HEARSAY_EMPTY while the request stays open. */
+hearsay_code hearsay_worker_wait_for_reply(hearsay_worker* worker, hearsay_message_id request,
+                                           int64_t timeout_ns, const hearsay_reply** reply);
+hearsay_code hearsay_worker_try_take_reply(hearsay_worker* worker, hearsay_message_id request,
+                                           const hearsay_reply** reply);
+void hearsay_worker_cancel_request(hearsay_worker* worker, hearsay_message_id request);
+hearsay_code hearsay_worker_reply(hearsay_worker* worker, hearsay_message_id request,
+                                  const void* payload, size_t size, int64_t timeout_ns);
+hearsay_code hearsay_worker_try_reply(hearsay_worker* worker, hearsay_message_id request,
+                                      const void* payload, size_t size);
+
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message);
 hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
                                     hearsay_message* message);
+hearsay_code hearsay_worker_try_receive_from(hearsay_worker* worker, hearsay_from from,
+                                             hearsay_message* message);
+hearsay_code hearsay_worker_receive_from(hearsay_worker* worker, hearsay_from from,
+                                         int64_t timeout_ns, hearsay_message* message);
 /* Settle each message by one of these three. Only the first gives HEARSAY_DELIVERED. */
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id);
 hearsay_code hearsay_worker_reject(hearsay_worker* worker, hearsay_message_id id);
@@ -260,10 +339,16 @@ hearsay_stats hearsay_worker_stats(hearsay_worker* worker);
 /* ---- For event loops and bindings (stepwise.hpp) ---- */
 
 hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns);
+hearsay_code hearsay_worker_wait_for_message_from(hearsay_worker* worker, hearsay_from from,
+                                                  int64_t timeout_ns);
+/* HEARSAY_EMPTY if there is none. */
+hearsay_code hearsay_worker_next_finished_request(hearsay_worker* worker,
+                                                  hearsay_message_id* request);
 /* Give each send of such a wait a timeout above 0, or it keeps no place in line for room. */
 void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count);
 hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count, int64_t timeout_ns);
 bool hearsay_worker_has_unsettled(hearsay_worker* worker);
+bool hearsay_worker_has_unsettled_from(hearsay_worker* worker, hearsay_from from);
 void hearsay_worker_begin_close(hearsay_worker* worker);
 hearsay_code hearsay_worker_try_retire(hearsay_worker* worker);
 

@@ -11,7 +11,11 @@ class Stepwise {
   /// Waits as `receive` does, but takes nothing, and a signal handler ends the wait. For a runtime
   /// that must hold a lock of its own while it receives. Succeeds when a receive is worth trying,
   /// and fails with `timed_out`.
-  [[nodiscard]] virtual Result<> wait_for_message(Deadline deadline) = 0;
+  [[nodiscard]] virtual Result<> wait_for_message(Deadline deadline, From from = From::any) = 0;
+
+  /// Names each open request once, when it has a reply or has failed. A deadline that passes is
+  /// left to the caller's own timer.
+  [[nodiscard]] virtual std::optional<MessageId> next_finished_request() = 0;
 
   /// For a binding that makes one wait out of many sends. Adds `count` to `Stats::refused`. From
   /// the first call on, a send that fails with `no_room` or `timed_out` is counted only by this,
@@ -25,7 +29,7 @@ class Stepwise {
   [[nodiscard]] virtual Result<> flush_first(std::uint64_t count, Deadline deadline) = 0;
 
   /// Whether any message that was received is neither confirmed nor rejected.
-  [[nodiscard]] virtual bool has_unsettled() = 0;
+  [[nodiscard]] virtual bool has_unsettled(From from = From::any) = 0;
   /// The part of `close` that comes before its flush. It does not wait for unsettled messages, and
   /// they can no longer be settled. After it only `flush_first`, `fd`, `close`, the queries and the
   /// calls on outcomes work.

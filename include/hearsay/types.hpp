@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
+#include <tuple>
 
 namespace hearsay {
 
@@ -40,14 +41,28 @@ struct Stamp {
   friend constexpr auto operator<=>(const Stamp&, const Stamp&) = default;
 };
 
+/// Each pair of workers has a channel on each track, with its own numbers, order and queue.
+enum class Track : std::uint8_t {
+  ordinary,
+  urgent,  ///< Urgent messages and requests, which pass any backlog of ordinary ones.
+  reply,   ///< Only the library reads this, so nothing that a program leaves unread can block it.
+};
+std::string_view name(Track track);
+
 /// Names a message. Its sender and its receiver see the same value.
 struct MessageId {
   WorkerId sender = 0;
   WorkerId receiver = 0;
   Incarnation incarnation = 0;  ///< The sender's.
   std::uint64_t number = 0;     ///< From 1, on each channel and sender incarnation.
+  Track track = Track::ordinary;
 
-  friend constexpr auto operator<=>(const MessageId&, const MessageId&) = default;
+  friend constexpr bool operator==(const MessageId&, const MessageId&) = default;
+  /// By channel, and then in the order of sending.
+  friend constexpr std::strong_ordering operator<=>(const MessageId& a, const MessageId& b) {
+    return std::tie(a.sender, a.receiver, a.track, a.incarnation, a.number) <=>
+           std::tie(b.sender, b.receiver, b.track, b.incarnation, b.number);
+  }
 };
 
 enum class Errc : std::uint8_t {
@@ -62,7 +77,7 @@ enum class Errc : std::uint8_t {
   too_large,         ///< Over `max_message_bytes`, or a state over `max_state_bytes`.
   unknown_worker,    ///< No such name or id in the fleet file, or it is retired.
   invalid_argument,  ///< The detail says which.
-  undelivered,       ///< A message failed: `outcomes` says which.
+  undelivered,       ///< A message failed: `outcomes` says which. Or a request was never received.
   closed,            ///< `close` was called.
   forked,            ///< The handle belongs to the parent of this process.
   evicted,           ///< The worker was moved or retired, or its shared memory was removed.
@@ -72,8 +87,9 @@ enum class Errc : std::uint8_t {
   io,                ///< The system refused; the detail has the path and cause.
   // This one may succeed later too.
   out_of_reach,  ///< The machines that keep a worker's published state cannot be asked.
-  // And this one will not.
-  unsettled,  ///< A received message was neither confirmed nor rejected.
+  // And these will not.
+  unsettled,   ///< A received message was neither confirmed nor rejected.
+  unanswered,  ///< A request ended as `unknown` with no reply. It may have been handled.
 };
 
 /// The enumerator's own name, such as "no_room".

@@ -25,9 +25,9 @@ struct News {
   /// verdict is `cannot_tell`, what the message taught, which the sender need not have known.
   /// Valid as long as the payload.
   std::span<const Entry> entries = {};
-  /// Some rises go unnamed, so ask `knows`: they came with messages that were dropped, or do not
-  /// fit. At 11 to 24 bytes each, entries have what the payload leaves of `max_message_bytes`, and
-  /// up to a tenth more.
+  /// Some rises go unnamed, so ask `knows`: they came with messages that were dropped or not
+  /// ordinary, or do not fit. At 11 to 24 bytes each, entries have what the payload leaves of
+  /// `max_message_bytes`, and up to a tenth more.
   bool entries_cut = false;
 };
 
@@ -37,11 +37,28 @@ struct Message {
   Stamp stamp;                   ///< The sender's event for this send.
   std::uint64_t send_count = 0;  ///< From 1, over all channels of the sender's incarnation.
   News news;
-  /// Points into shared memory. Valid until the next `receive` or `try_receive` on any thread, or
-  /// until the worker is destroyed. Settling and closing leave it intact.
+  /// Points into shared memory. Valid until the next receive that covers its track, on any thread,
+  /// or until the worker is destroyed. Settling and closing leave it intact.
   Bytes payload;
   /// It has expired if this machine was paused for as long as a neighbour's wall clock suggests.
   bool may_have_expired = false;
+  bool is_request = false;  ///< Its sender waits for a `reply`.
+  std::uint64_t tag = 0;    ///< As in `SendOptions`.
+  /// From its send until this receive, within a tick of the kernel. From another machine it is too
+  /// long by up to the way's round trip and 2 ms a hop, or `kUnknownAge` just after a start.
+  Duration waited{};
+};
+
+struct Reply {
+  std::vector<std::byte> payload;
+  Stamp stamp;  ///< The replier's event for it. `knows` covers all that it knew by then.
+};
+
+/// The tracks that a receive covers.
+enum class From : std::uint8_t {
+  any,  ///< Urgent messages first, but an ordinary one after every 16.
+  ordinary,
+  urgent,
 };
 
 enum class Fate : std::uint8_t {
@@ -65,7 +82,7 @@ struct Outcome {
 
 /// How many messages may be unsettled, and which of them one `confirm` covers.
 enum class Confirm : std::uint8_t {
-  one_at_a_time,  ///< One. Until it is settled, a receive fails with `unsettled`.
+  one_at_a_time,  ///< One on each track. Until then, a receive from it fails with `unsettled`.
   manual,         ///< Any number. A `confirm` covers that sender's earlier ones too. For batches.
   individual,     ///< Any number. A `confirm` covers just the one. For handlers that run at once.
 };
@@ -76,6 +93,9 @@ enum Interest : std::uint8_t {
   kOutcomes = 2,  ///< `outcomes` has a range.
   kRoom = 4,      ///< Room was freed since a send was last refused; until the next send.
   kFlush = 8,     ///< A `Stepwise::flush_first` that timed out can now finish.
+  kOrdinaryMessages = 16,  ///< `kMessages`, for a receive from that track alone.
+  kUrgentMessages = 32,
+  kReplies = 64,  ///< `Stepwise::next_finished_request` has one.
 };
 
 /// Where messages wait while a worker drains.
@@ -111,6 +131,10 @@ struct SendOptions {
   /// it may expire early, by the way's delay, a few milliseconds and a thousandth of its life. A
   /// time beyond `kLongestLife` from now is refused with `invalid_argument`.
   Deadline expires = kNever;
+  /// Any value, such as a trace's id, which the receiver sees. 0 takes no room.
+  std::uint64_t tag = 0;
+  /// Sends it on `Track::urgent`. That queue is small and never spills, so senders wait for it.
+  bool urgent = false;
 };
 
 struct Stats {
@@ -123,8 +147,8 @@ struct Stats {
   std::uint64_t shared_memory_bytes = 0;  ///< All that this process maps.
 };
 
-/// Threads: every call is safe from any thread, but only one thread should receive, since each
-/// receive ends the last payload's life. The library starts no threads and handles no signals.
+/// Threads: every call is safe from any thread, but only one should receive from a track, since
+/// each receive ends the last payload's life. The library starts no threads and handles no signals.
 ///
 /// Fork: in a child, every call that can fail does so with `forked`. The child may destroy the
 /// handle or open another worker, and never keeps the parent's name in use. A child cannot read a
@@ -148,6 +172,9 @@ class Worker : public Queries {
   [[nodiscard]] virtual Incarnation incarnation() const = 0;
   /// The fleet's limit on a payload: 1 MiB by default. Empty payloads are allowed.
   [[nodiscard]] virtual std::size_t max_message_bytes() const = 0;
+  /// The same for urgent messages, requests and replies: 64 KiB by default. If it is 0, the memory
+  /// bounds had no room for those, and sending one fails with `bad_config`.
+  [[nodiscard]] virtual std::size_t max_urgent_bytes() const = 0;
 
   /// Copies the payload and accepts the message, which will end in exactly one outcome. A refused
   /// message uses no id. `no_room` and `outcomes_unread` can be retried; `too_large` and
@@ -168,10 +195,12 @@ class Worker : public Queries {
   /// The next message. By the time it is returned, `knows(q)` is at least what the sender's was,
   /// for every `q`. Settle it with `confirm` or `reject`. Fails with `empty`, or under
   /// `Confirm::one_at_a_time` with `unsettled`, which leaves the last payload valid.
-  [[nodiscard]] virtual Result<Message> try_receive() = 0;
+  [[nodiscard]] virtual Result<Message> try_receive(From from) = 0;
+  [[nodiscard]] Result<Message> try_receive() { return try_receive(From::any); }
   /// The same, but waits for a message. Fails with `timed_out`. After `stop_receiving` it fails
   /// with `empty` once the agent has seen the stop and the queue is drained.
-  [[nodiscard]] virtual Result<Message> receive(Deadline deadline) = 0;
+  [[nodiscard]] virtual Result<Message> receive(Deadline deadline, From from) = 0;
+  [[nodiscard]] Result<Message> receive(Deadline deadline) { return receive(deadline, From::any); }
   /// "This message's work is done." Nothing else gives its sender `delivered`. With
   /// `Confirm::manual` it covers that sender's earlier messages too, except rejected ones. It does
   /// so even if this one was rejected.
@@ -189,6 +218,33 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<> reject(const MessageId& id) = 0;
   /// Rejects every message that is unsettled, if any. For a program that has lost track of one.
   [[nodiscard]] virtual Result<> reject() = 0;
+
+  /// Sends an urgent message that expires at the deadline, and waits for its reply. It is never
+  /// sent twice, and has no part in `outcomes` or `flush`. It fails as `send` does, and as soon as
+  /// its outcome is known: with `undelivered` if it never was and never will be received, or with
+  /// `unanswered`. After `timed_out` it may have been handled.
+  [[nodiscard]] virtual Result<Reply> request(WorkerId peer, Bytes payload, Deadline deadline,
+                                              std::uint64_t tag = 0) = 0;
+  /// Its first half, for many requests at once. It refuses as `try_send` does, and with `no_room`
+  /// while `kMostRequests` are open. Their replies count as the program's own memory.
+  [[nodiscard]] virtual Result<MessageId> try_request(WorkerId peer, Bytes payload,
+                                                      Deadline deadline, std::uint64_t tag = 0) = 0;
+  static constexpr std::size_t kMostRequests = 65536;
+  /// The second half. It fails with `empty` if `until` comes before the request's own deadline. Any
+  /// other result ends the request, and a later call fails with `invalid_argument`.
+  [[nodiscard]] virtual Result<Reply> wait_for_reply(const MessageId& request,
+                                                     Deadline until = kNever) = 0;
+  [[nodiscard]] Result<Reply> try_take_reply(const MessageId& request) {
+    return wait_for_reply(request, Deadline());
+  }
+  /// Ends a request whose reply is no longer wanted. It may still be handled.
+  virtual void cancel_request(const MessageId& request) = 0;
+  /// Answers a request, from any thread, before or after settling it. It settles nothing. Only the
+  /// first reply that arrives in time counts, and none has an outcome. Waits and fails as `send`
+  /// does, or with `invalid_argument` unless the id is of an urgent message to this worker.
+  [[nodiscard]] virtual Result<> reply(const MessageId& request, Bytes payload,
+                                       Deadline deadline) = 0;
+  [[nodiscard]] virtual Result<> try_reply(const MessageId& request, Bytes payload) = 0;
 
   /// Records a local event, which is always a new one.
   [[nodiscard]] virtual Result<Stamp> tick() = 0;
@@ -245,7 +301,7 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<> set_queue_grace(Duration grace) = 0;
   static constexpr Duration kLongestQueueGrace = std::chrono::hours(24);
   /// What the last incarnation that received anything on this machine left unsettled, as one
-  /// `unknown` range for each sender. None is delivered again. A range ends with the last message
+  /// `unknown` range for each channel. None is delivered again. A range ends with the last message
   /// that was received, and may also cover some that were dropped, or settled out of turn.
   [[nodiscard]] virtual std::vector<Outcome> left_unsettled() const = 0;
   /// Waits until every message sent before the call has an outcome. Fails with `timed_out`,

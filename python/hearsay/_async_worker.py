@@ -7,13 +7,29 @@ import itertools
 import threading
 import weakref
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Generator, Iterable
+from collections.abc import (
+    AsyncIterator,
+    Callable,
+    Collection,
+    Coroutine,
+    Generator,
+    Hashable,
+    Iterable,
+)
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, NewsAbout, Steps, opener
+from ._base_worker import (
+    ARRIVALS,
+    NO_MESSAGE_IN_TIME,
+    UNCOPIED,
+    BaseWorker,
+    NewsAbout,
+    Steps,
+    opener,
+)
 from ._errors import Closed, Empty, Error, TimedOut
 from ._fanout import Fanout
 from ._lines import Lines, Ticket
@@ -22,8 +38,17 @@ from ._native import Message
 from ._queries import Path
 from ._readable import Readable
 from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version
-from ._values import Interest, MessageId, Stamp, State
-from ._waiting import ROOM_SLICE, Deadline, left_of, open_patiently, room_wait, slices
+from ._values import Interest, MessageId, Reply, Stamp, State, Track
+from ._waiting import (
+    ROOM_SLICE,
+    SLICE,
+    Deadline,
+    left_of,
+    life_of,
+    open_patiently,
+    room_wait,
+    slices,
+)
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -34,6 +59,11 @@ CALLS_PER_TURN = 64
 HEARTBEAT = 0.1
 # Each holds two descriptors, and an agent serves only a few at a time.
 MOST_FETCHES = 32
+
+
+def line_for(peer: int, urgent: bool) -> Hashable:
+    """An urgent send does not stand behind ordinary ones that wait for room."""
+    return (peer, Track.URGENT) if urgent else peer
 
 
 def in_background(call: Callable[[], object]) -> Future[object]:
@@ -110,6 +140,7 @@ class AsyncWorker(BaseWorker):
         self._fetching = asyncio.Semaphore(MOST_FETCHES)
         self._readable = Readable()
         self._lines = Lines()  # For room at each peer, for messages and for flushes.
+        self._asking: dict[MessageId, Ticket] = {}  # By the request that each waits for.
         self._giving_way: Counter[int] = Counter()  # The sends that let other tasks run, by peer.
         self._turn_is_over = itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
 
@@ -134,18 +165,22 @@ class AsyncWorker(BaseWorker):
         timeout: float | None = None,
         *,
         expires: float | None = None,
+        tag: int = 0,
+        urgent: bool = False,
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
         life = None if expires is None else Deadline(expires)
         if next(self._turn_is_over) or peer in self._giving_way:
             await self._give_way([peer])
-        if life is None and peer not in self._lines:
+        if life is None and tag == 0 and not urgent and peer not in self._lines:
             if (sent := _native.try_send(self._live, peer, payload)) is not None:
                 return sent
         deadline, waits = Deadline(timeout), self._room_slices(timeout, ROOM_SLICE)
-        with Ticket(self._lines, [peer]) as ticket:
-            while not ticket.is_first(peer) or not (
-                sent := _native.send(self._live, peer, payload, room_wait(timeout), left_of(life))
+        with Ticket(self._lines, [line := line_for(peer, urgent)]) as ticket:
+            while not ticket.is_first(line) or not (
+                sent := _native.send(
+                    self._live, peer, payload, room_wait(timeout), left_of(life), tag, urgent
+                )
             ):
                 await self._wait(ticket, Interest.ROOM, next(waits), deadline)
         return sent
@@ -157,16 +192,55 @@ class AsyncWorker(BaseWorker):
         timeout: float | None = 0,
         *,
         expires: float | None = None,
+        tag: int = 0,
+        urgent: bool = False,
     ) -> list[MessageId | Error]:
         """As in `Worker`. If it is cancelled, the channels that had room have their messages."""
-        fanout = Fanout(peers, payload, timeout, expires)
+        fanout = Fanout(peers, payload, timeout, expires, tag, urgent)
         if next(self._turn_is_over) or any(peer in self._giving_way for peer in fanout.peers):
             await self._give_way(fanout.peers)
-        with Ticket(self._lines, fanout.peers) as ticket:
-            while not fanout.attempt(self._live, 0, ticket.is_first):
-                ticket.keep_only(fanout.waiting())
+        with Ticket(self._lines, (line_for(peer, urgent) for peer in fanout.peers)) as ticket:
+            while not fanout.attempt(
+                self._live, 0, lambda peer: ticket.is_first(line_for(peer, urgent))
+            ):
+                ticket.keep_only([line_for(peer, urgent) for peer in fanout.waiting()])
                 await self._wait(ticket, Interest.ROOM, fanout.next_wait(), fanout.deadline)
         return fanout.results
+
+    async def request(
+        self, peer: int, payload: ReadableBuffer, timeout: float | None = None, *, tag: int = 0
+    ) -> Reply:
+        """As in `Worker`. Many may be under way. One that is cancelled may still be handled."""
+        life, deadline = life_of(timeout), Deadline(timeout)
+        waits = self._room_slices(timeout, ROOM_SLICE)
+        with Ticket(self._lines, [line := line_for(peer, True)]) as ticket:
+            while not ticket.is_first(line) or not (
+                sent := _native.try_request(self._live, peer, payload, left_of(life), tag)
+            ):
+                await self._wait(ticket, Interest.ROOM, next(waits), deadline)
+        try:
+            with Ticket(self._lines, ["replies"]) as self._asking[sent]:
+                while (reply := self.try_take_reply(sent)) is None:
+                    await self._await_replies(self._asking[sent], max(deadline.left(), POLL_SLICE))
+                return reply
+        finally:
+            self._asking.pop(sent, None)
+            self.cancel_request(sent)
+
+    async def _await_replies(self, ticket: Ticket, seconds: float) -> None:
+        """The first in line watches for all, and wakes just those whose requests have ended."""
+        await self._wait(ticket, Interest.REPLIES, min(seconds, SLICE), Deadline(seconds))
+        while (finished := _native.next_finished_request(self._live)) is not None:
+            if finished in self._asking:
+                self._asking[finished].wake()
+
+    async def reply(
+        self, request: MessageId | Message, payload: ReadableBuffer, timeout: float | None = None
+    ) -> None:
+        """Like `try_reply`, but waits for room. Raises TimedOut."""
+        waits = self._room_slices(timeout, ROOM_SLICE)
+        while not _native.reply(self._live, request, payload, room_wait(timeout)):
+            await self._readable.wait(self._descriptor, Interest.ROOM, next(waits))
 
     async def _give_way(self, peers: Collection[int]) -> None:
         """Later sends to these peers do so too, and the loop resumes them in the same order."""
@@ -180,32 +254,40 @@ class AsyncWorker(BaseWorker):
                     del self._giving_way[peer]
 
     # It notes its caller at once, since `wait_for` and `shield` may run it in a task of its own.
-    def receive(self, timeout: float | None = None) -> Coroutine[Any, Any, Message]:
+    def receive(
+        self, timeout: float | None = None, *, track: Track | None = None
+    ) -> Coroutine[Any, Any, Message]:
         """Waits for a message, which must then be settled, as by `with message:`.
 
         Raises TimedOut, Unsettled, or Empty when drained after `stop_receiving`.
         """
-        return self._receive(self._receiver(), timeout)
+        return self._receive(self._receiver(), timeout, track)
 
-    async def _receive(self, receiver: object, timeout: float | None) -> Message:
+    async def _receive(
+        self, receiver: object, timeout: float | None, track: Track | None
+    ) -> Message:
         if next(self._turn_is_over):
             await asyncio.sleep(0)
-        if (message := _native.receive_now[self._live, receiver]) is not None:
+        if (message := _native.receive_now[self._live, receiver, track]) is not None:
             return message
         deadline, waits = Deadline(timeout), slices(timeout, NO_MESSAGE_IN_TIME)
         while True:
             # It leaves the line before it takes a message, after which it must call nothing.
-            with Ticket(self._lines, ["messages"]) as ticket:
+            with Ticket(self._lines, [("messages", track)]) as ticket:
                 for seconds in waits:
-                    await self._wait(ticket, Interest.MESSAGES, seconds, deadline)
-                    if _native.wait_for_message(self._live, 0):
+                    await self._wait(ticket, ARRIVALS[track], seconds, deadline)
+                    if _native.wait_for_message(self._live, track, 0):
                         break
-            if (message := _native.receive_now[self._live, receiver]) is not None:
+            if (message := _native.receive_now[self._live, receiver, track]) is not None:
                 return message
 
     def __aiter__(self) -> AsyncIterator[Message]:
         """The messages, until the worker is closed, or drained after `stop_receiving`."""
-        return AsyncMessages(self)
+        return AsyncMessages(self, None)
+
+    def messages(self, track: Track) -> AsyncIterator[Message]:
+        """The same for one track, so that each can have a task of its own."""
+        return AsyncMessages(self, track)
 
     async def flush(self, timeout: float | None = None) -> None:
         """Waits until all that was sent has an outcome.
@@ -282,7 +364,8 @@ class AsyncWorker(BaseWorker):
 
 
 class AsyncMessages:
-    def __init__(self, worker: AsyncWorker) -> None:
+    def __init__(self, worker: AsyncWorker, track: Track | None) -> None:
+        self._track = track
         self._worker = worker
 
     def __aiter__(self) -> AsyncMessages:
@@ -294,6 +377,6 @@ class AsyncMessages:
 
     async def _next(self, receiver: object) -> Message:
         try:
-            return await self._worker._receive(receiver, None)
+            return await self._worker._receive(receiver, None, self._track)
         except (Closed, Empty):
             raise StopAsyncIteration from None

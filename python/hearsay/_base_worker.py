@@ -16,7 +16,7 @@ from ._handlers import current_handler
 from ._modes import Confirm
 from ._native import Message
 from ._queries import Path, Queries
-from ._values import MessageId, Outcome, Stamp, Stats
+from ._values import Interest, MessageId, Outcome, Reply, Stamp, Stats, Track
 from ._waiting import Deadline, slices
 
 if TYPE_CHECKING:
@@ -28,6 +28,12 @@ UNCOPIED = "the state did not have all of its copies in time"
 
 # The interest in a flush that can finish.
 FLUSH = 8
+# That in the messages of a track, or of any.
+ARRIVALS = {
+    None: Interest.MESSAGES,
+    Track.ORDINARY: Interest.ORDINARY_MESSAGES,
+    Track.URGENT: Interest.URGENT_MESSAGES,
+}
 # How long `close` waits for handlers to settle their messages. They may be waiting for it.
 HANDLER_GRACE = 1.0
 # Nothing announces that a message is settled or a `close` is over, so it is looked for this often.
@@ -117,6 +123,11 @@ class BaseWorker(Queries):
         return _native.max_message_bytes(self._handle)
 
     @property
+    def max_urgent_bytes(self) -> int:
+        """The same for urgent messages, requests and replies. 0 if memory had no room for those."""
+        return _native.max_urgent_bytes(self._handle)
+
+    @property
     def earlier_outcomes_lost(self) -> bool:
         """True if earlier incarnations may have run whose messages' outcomes were lost."""
         return _native.outcomes_lost(self._handle)
@@ -126,21 +137,53 @@ class BaseWorker(Queries):
         _native.dismiss_lost_outcomes(self._handle)
 
     def try_send(
-        self, peer: int, payload: ReadableBuffer, *, expires: float | None = None
+        self,
+        peer: int,
+        payload: ReadableBuffer,
+        *,
+        expires: float | None = None,
+        tag: int = 0,
+        urgent: bool = False,
     ) -> MessageId:
         """Copies the payload and accepts the message, or raises the refusal, such as NoRoom.
 
-        With `expires`, it is never handed over later than that many seconds from now.
+        With `expires`, it is never handed over later than that many seconds from now. Its
+        receiver sees the `tag`, of 64 bits. An `urgent` one passes any backlog of ordinary ones.
         """
         sent = (
             _native.try_send(self._live, peer, payload)
-            if expires is None
-            else _native.send(self._live, peer, payload, 0, expires)
+            if expires is None and tag == 0 and not urgent
+            else _native.send(self._live, peer, payload, 0, expires, tag, urgent)
         )
         if sent is None:
-            _native.count_refusals(self._handle, 1)
-            raise NoRoom(NO_ROOM)
+            raise self._refusal()
         return sent
+
+    def try_request(
+        self, peer: int, payload: ReadableBuffer, timeout: float | None = None, *, tag: int = 0
+    ) -> MessageId:
+        """Sends a request whose deadline is `timeout` from now, or raises as `try_send` does."""
+        if (sent := _native.try_request(self._live, peer, payload, timeout, tag)) is None:
+            raise self._refusal()
+        return sent
+
+    def try_take_reply(self, request: MessageId) -> Reply | None:
+        """None while that request stays open. Otherwise it ends as `request` does."""
+        return _native.wait_for_reply(self._live, request, 0)
+
+    def cancel_request(self, request: MessageId) -> None:
+        """Ends a request whose reply is no longer wanted. It may still be handled."""
+        if (handle := self._handle) is not None:
+            _native.cancel_request(handle, request)
+
+    def try_reply(self, request: MessageId | Message, payload: ReadableBuffer) -> None:
+        """Answers a request, which must still be settled, or raises as `try_send` does."""
+        if not _native.reply(self._live, request, payload, 0):
+            raise self._refusal()
+
+    def _refusal(self) -> NoRoom:
+        _native.count_refusals(self._handle, 1)
+        return NoRoom(NO_ROOM)
 
     def _room_slices(self, timeout: float | None, longest: float) -> Iterator[float]:
         """The waits of one send, which counts as refused if they run out."""
@@ -150,9 +193,9 @@ class BaseWorker(Queries):
             _native.count_refusals(self._handle, 1)
             raise
 
-    def try_receive(self) -> Message | None:
+    def try_receive(self, *, track: Track | None = None) -> Message | None:
         """The next message, or None if there is none. Raises Unsettled."""
-        return _native.try_receive[self._live, self._receiver()]
+        return _native.try_receive[self._live, self._receiver(), track]
 
     def _receiver(self) -> object:
         """Who is asking for a message, where one's `confirm` could cover another's.

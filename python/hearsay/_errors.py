@@ -98,6 +98,12 @@ class Forked(Error):
     code = "forked"
 
 
+class Unanswered(Error):
+    """A request ended as UNKNOWN with no reply. It may have been handled."""
+
+    code = "unanswered"
+
+
 class Evicted(Error):
     """The worker was moved or retired, or its shared memory was removed."""
 

@@ -24,12 +24,15 @@ class Fanout:
         payload: ReadableBuffer,
         timeout: float | None,
         expires: float | None,
+        tag: int,
+        urgent: bool,
     ) -> None:
         self.peers = list(peers)
         self.deadline = Deadline(timeout)
         self._payload = payload
         self._timeout = timeout
         self._life = None if expires is None else Deadline(expires)
+        self._how = tag, urgent
         self._found: dict[int, MessageId | Error] = {}
         self._left = list(range(len(self.peers)))  # The indices of the peers without room so far.
 
@@ -56,7 +59,9 @@ class Fanout:
         due = [index for index in self._left if has_turn(self.peers[index])]
         peers = [self.peers[index] for index in due]
         wait = room_wait(self._timeout, wait)
-        ids, why = _native.send_to_all(worker, peers, self._payload, wait, left_of(self._life))
+        ids, why = _native.send_to_all(
+            worker, peers, self._payload, wait, left_of(self._life), *self._how
+        )
         for index, id in zip(due, ids):
             found[index] = from_code(id, why) if isinstance(id, str) else id
             why = "" if isinstance(id, str) else why

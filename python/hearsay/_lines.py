@@ -32,7 +32,7 @@ class Ticket:
         """Returns when it has become the first of a line, or after `timeout`."""
         loop = asyncio.get_running_loop()
         self._moved_up = loop.create_future()
-        timer = None if timeout == math.inf else loop.call_later(timeout, self._wake)
+        timer = None if timeout == math.inf else loop.call_later(timeout, self.wake)
         try:
             await self._moved_up
         finally:
@@ -47,9 +47,9 @@ class Ticket:
             if not line:
                 del self._lines[key]
             elif was_first:
-                next(iter(line))._wake()
+                next(iter(line)).wake()
 
-    def _wake(self) -> None:
+    def wake(self) -> None:
         if self._moved_up is not None and not self._moved_up.done():
             self._moved_up.set_result(None)
 

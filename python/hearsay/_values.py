@@ -13,6 +13,16 @@ class Interest(IntFlag):
     MESSAGES = 1
     OUTCOMES = 2
     ROOM = 4
+    ORDINARY_MESSAGES = 16
+    URGENT_MESSAGES = 32
+    REPLIES = 64
+
+
+class Track(StrEnum):
+    """Each pair of workers has a channel on each, with its own numbers, order and queue."""
+
+    ORDINARY = auto()
+    URGENT = auto()
 
 
 class Verdict(StrEnum):
@@ -122,6 +132,12 @@ class MessageId(NamedTuple):
     receiver: int
     incarnation: int
     number: int
+    track: Track = Track.ORDINARY
+
+
+class Reply(NamedTuple):
+    payload: bytes
+    stamp: Stamp  # The replier's event for it.
 
 
 class NewsEntry(NamedTuple):

@@ -39,6 +39,10 @@ def left_of(deadline: Deadline | None) -> float | None:
     return None if deadline is None else deadline.left()
 
 
+def life_of(seconds: float | None) -> Deadline | None:
+    return None if seconds is None else Deadline(seconds)
+
+
 def room_wait(timeout: float | None, seconds: float = 0) -> float:
     """For one attempt of a send with that timeout. Only one that is above 0 keeps smaller sends
     from taking all the room."""

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from . import _native
 from ._base_worker import (
+    ARRIVALS,
     NO_MESSAGE_IN_TIME,
     UNCOPIED,
     BaseWorker,
@@ -24,13 +25,14 @@ from ._modes import Confirm
 from ._native import Message
 from ._queries import BlockingQueries, Path
 from ._snapshot import POLL_SLICE
-from ._values import Interest, MessageId, Stamp
+from ._values import Interest, MessageId, Reply, Stamp, Track
 from ._waiting import (
     ROOM_SLICE,
     SLICE,
     Deadline,
     Interests,
     left_of,
+    life_of,
     open_patiently,
     pause,
     room_wait,
@@ -85,19 +87,21 @@ class Worker(BaseWorker, BlockingQueries):
         timeout: float | None = None,
         *,
         expires: float | None = None,
+        tag: int = 0,
+        urgent: bool = False,
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
         life = None if expires is None else Deadline(expires)
         sent = (
             _native.try_send(self._live, peer, payload)
-            if life is None
-            else _native.send(self._live, peer, payload, 0, life.left())
+            if life is None and tag == 0 and not urgent
+            else _native.send(self._live, peer, payload, 0, left_of(life), tag, urgent)
         )
         if sent is None:
             waits = self._room_slices(timeout, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
                 wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
-                sent = _native.send(self._live, peer, payload, wait, left_of(life))
+                sent = _native.send(self._live, peer, payload, wait, left_of(life), tag, urgent)
         return sent
 
     def send_to_all(
@@ -107,27 +111,60 @@ class Worker(BaseWorker, BlockingQueries):
         timeout: float | None = 0,
         *,
         expires: float | None = None,
+        tag: int = 0,
+        urgent: bool = False,
     ) -> list[MessageId | Error]:
         """Sends one payload, kept once, and returns an id or the refusal for each peer.
 
         It waits up to `timeout` for the channels that have no room, and by default not at all.
         """
-        fanout, wait = Fanout(peers, payload, timeout, expires), 0.0
+        fanout, wait = Fanout(peers, payload, timeout, expires, tag, urgent), 0.0
         while not fanout.attempt(self._live, wait):
             wait = self._share_wait(Interest.ROOM, fanout.next_wait())
         return fanout.results
 
-    def receive(self, timeout: float | None = None) -> Message:
+    def request(
+        self, peer: int, payload: ReadableBuffer, timeout: float | None = None, *, tag: int = 0
+    ) -> Reply:
+        """Sends an urgent message that expires after `timeout`, and waits for its reply.
+
+        Raises Undelivered if it was never received. After TimedOut or Unanswered it may have been.
+        """
+        life, waits = life_of(timeout), self._room_slices(timeout, POLL_SLICE)
+        while (sent := _native.try_request(self._live, peer, payload, left_of(life), tag)) is None:
+            pause(next(waits))
+        try:
+            return self.wait_for_reply(sent)
+        finally:
+            self.cancel_request(sent)
+
+    def wait_for_reply(self, request: MessageId) -> Reply:
+        """The rest of `request`, after `try_request`."""
+        wait = 0.0
+        while (reply := _native.wait_for_reply(self._live, request, wait)) is None:
+            # Another request's reply would keep the descriptor readable, so a greenlet polls.
+            wait = self._share_wait(0, POLL_SLICE) if shares_its_thread() else SLICE
+        return reply
+
+    def reply(
+        self, request: MessageId | Message, payload: ReadableBuffer, timeout: float | None = None
+    ) -> None:
+        """Like `try_reply`, but waits for room. Raises TimedOut."""
+        wait, waits = 0.0, self._room_slices(timeout, ROOM_SLICE)
+        while not _native.reply(self._live, request, payload, wait):
+            wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
+
+    def receive(self, timeout: float | None = None, *, track: Track | None = None) -> Message:
         """Waits for a message, which must then be settled, as by `with message:`.
 
         Raises TimedOut, Unsettled, or Empty when drained after `stop_receiving`.
         """
         receiver, waits = self._receiver(), None
         # Nothing is called once it has a message: a signal handler might raise, and drop it.
-        while (message := _native.receive_now[self._live, receiver]) is None:
+        while (message := _native.receive_now[self._live, receiver, track]) is None:
             waits = waits or slices(timeout, NO_MESSAGE_IN_TIME)
-            if wait := self._share_wait(Interest.MESSAGES, next(waits)):
-                _native.wait_for_message(self._live, wait)
+            if wait := self._share_wait(ARRIVALS[track], next(waits)):
+                _native.wait_for_message(self._live, track, wait)
         return message
 
     def _poll(self, interest: int, seconds: float) -> None:
@@ -156,7 +193,11 @@ class Worker(BaseWorker, BlockingQueries):
 
     def __iter__(self) -> Iterator[Message]:
         """The messages, until the worker is closed, or drained after `stop_receiving`."""
-        return Messages(self)
+        return Messages(self, None)
+
+    def messages(self, track: Track) -> Iterator[Message]:
+        """The same for one track, so that each can have a thread of its own."""
+        return Messages(self, track)
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all that was sent has an outcome.
@@ -204,7 +245,8 @@ class Worker(BaseWorker, BlockingQueries):
 class Messages:
     """Not a generator, which an error such as Unsettled would end for good."""
 
-    def __init__(self, worker: Worker) -> None:
+    def __init__(self, worker: Worker, track: Track | None) -> None:
+        self._track = track
         self._worker = worker
 
     def __iter__(self) -> Messages:
@@ -212,6 +254,6 @@ class Messages:
 
     def __next__(self) -> Message:
         try:
-            return self._worker.receive()
+            return self._worker.receive(track=self._track)
         except (Closed, Empty):
             raise StopIteration from None

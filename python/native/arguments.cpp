@@ -95,7 +95,27 @@ bool read(PyObject* from, hearsay_message_id& to) {
     to = *id;
     return true;
   }
-  return read_tuple(from, "a message or its id", to.sender, to.receiver, to.incarnation, to.number);
+  return read_tuple(from, "a message or its id", to.sender, to.receiver, to.incarnation, to.number,
+                    to.track);
+}
+
+bool read(PyObject* from, hearsay_track& to) {
+  for (const hearsay_track track : {HEARSAY_TRACK_ORDINARY, HEARSAY_TRACK_URGENT}) {
+    to = track;
+    if (PyUnicode_Check(from) &&
+        PyUnicode_CompareWithASCIIString(from, hearsay_track_name(track)) == 0)
+      return true;
+  }
+  return refuse(from, "a Track");
+}
+
+bool read(PyObject* from, hearsay_from& to) {
+  to = HEARSAY_FROM_ANY;
+  if (from == Py_None) return true;
+  hearsay_track track{};
+  if (!read(from, track)) return false;
+  to = track == HEARSAY_TRACK_URGENT ? HEARSAY_FROM_URGENT : HEARSAY_FROM_ORDINARY;
+  return true;
 }
 
 bool read(PyObject* from, hearsay_outcome& to) {

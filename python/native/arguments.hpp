@@ -49,6 +49,8 @@ bool read(PyObject* from, const char*& to);  // From bytes.
 bool read(PyObject* from, Payload& to);
 bool read(PyObject* from, hearsay_message_id& to);  // From a message too.
 bool read(PyObject* from, hearsay_outcome& to);
+bool read(PyObject* from, hearsay_track& to);
+bool read(PyObject* from, hearsay_from& to);  // From a track, or None for any.
 inline bool read(PyObject* from, PyObject*& to) { return (to = from) != nullptr; }
 bool read(PyObject* from, hearsay_queries*& to);  // From a worker or an observer.
 

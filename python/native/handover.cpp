@@ -3,6 +3,7 @@
 // Python code either, and what they cannot find the memory for is kept for the next call.
 #include "handover.hpp"
 
+#include <array>
 #include <optional>
 
 #include "arguments.hpp"
@@ -25,8 +26,10 @@ constexpr const char* kAnothersAreUnsettled =
 // What a worker's capsule owns. The GIL guards it.
 struct Belongings {
   std::shared_ptr<hearsay_worker> worker;  // Its messages have only weak references.
-  Owned receiver;                          // Who last asked for a message, if that matters.
-  std::optional<hearsay_message> message;  // Its payload lasts until the next native receive.
+  // By track.
+  std::array<Owned, 2> receivers;  // Who last asked for a message, if that matters.
+  std::array<std::optional<hearsay_message>, 2>
+      messages;  // A payload lasts until the next native receive.
   OwnedOutcomes outcomes{nullptr, hearsay_free};
 };
 
@@ -38,39 +41,45 @@ Belongings& belongings_of(PyObject* handle) {
 // receive can come in between.
 template <class Receive>
 PyObject* take_message(PyObject* arguments, hearsay_code not_yet, Receive receive) {
-  if (!PyTuple_Check(arguments) || PyTuple_Size(arguments) != 2)
-    return PyErr_Format(PyExc_TypeError, "expected 2 arguments");
+  if (!PyTuple_Check(arguments) || PyTuple_Size(arguments) != 3)
+    return PyErr_Format(PyExc_TypeError, "expected 3 arguments");
   PyObject* const handle = PyTuple_GetItem(arguments, 0);
   PyObject* const receiver = PyTuple_GetItem(arguments, 1);
   hearsay_worker* worker = nullptr;
-  if (!read(handle, worker)) return nullptr;
+  hearsay_from from{};
+  if (!read(handle, worker) || !read(PyTuple_GetItem(arguments, 2), from)) return nullptr;
   Belongings& own = belongings_of(handle);
-  if (receiver != Py_None && receiver != own.receiver.get()) {
-    if (hearsay_worker_has_unsettled(worker))
+  std::optional<hearsay_message>* taken = nullptr;
+  for (const auto& [track, alone] : {std::pair(HEARSAY_TRACK_ORDINARY, HEARSAY_FROM_ORDINARY),
+                                     std::pair(HEARSAY_TRACK_URGENT, HEARSAY_FROM_URGENT)}) {
+    if (from != HEARSAY_FROM_ANY && from != alone) continue;
+    if (own.messages[track]) taken = &own.messages[track];
+    if (receiver == Py_None || receiver == own.receivers[track].get()) continue;
+    if (hearsay_worker_has_unsettled_from(worker, alone))
       return raise(HEARSAY_UNSETTLED, kAnothersAreUnsettled);
-    own.receiver.reset(Py_NewRef(receiver));
+    own.receivers[track].reset(Py_NewRef(receiver));
   }
-  if (!own.message) {
+  if (taken == nullptr) {
     hearsay_message fields;
-    const hearsay_code code = receive(worker, &fields);
+    const hearsay_code code = receive(worker, from, &fields);
     if (code == HEARSAY_UNSETTLED) return raise(code, kLastIsUnsettled);
     if (code != HEARSAY_OK) return code == not_yet ? none() : raise(code);
-    own.message = fields;
+    taken = &(own.messages[fields.id.track] = fields);
   }
-  PyObject* const message = new_message(*own.message, own.worker);
-  if (message != nullptr) own.message.reset();
+  PyObject* const message = new_message(**taken, own.worker);
+  if (message != nullptr) taken->reset();
   return message;
 }
 
 PyObject* try_receive(PyObject* arguments) {
-  return take_message(arguments, HEARSAY_EMPTY, hearsay_worker_try_receive);
+  return take_message(arguments, HEARSAY_EMPTY, hearsay_worker_try_receive_from);
 }
 
 // The same, but raises Empty once `stop_receiving` has been called and the queue is drained.
 PyObject* receive_now(PyObject* arguments) {
   return take_message(arguments, HEARSAY_TIMED_OUT,
-                      [](hearsay_worker* worker, hearsay_message* message) {
-                        return hearsay_worker_receive(worker, 0, message);
+                      [](hearsay_worker* worker, hearsay_from from, hearsay_message* message) {
+                        return hearsay_worker_receive_from(worker, from, 0, message);
                       });
 }
 

@@ -43,6 +43,10 @@ PyObject* get_payload(PyObject* self, void* /*closure*/) {
   return Py_NewRef(message_of(self).payload);
 }
 
+PyObject* get_waited(PyObject* self, void* /*closure*/) {
+  return to_seconds(message_of(self).fields.waited_ns);
+}
+
 PyObject* enter(PyObject* self, PyObject* /*unused*/) { return Py_NewRef(self); }
 
 // Native, so that no signal handler can raise between the block's end and the settlement.
@@ -98,6 +102,9 @@ bool add_message_class(PyObject* module) {
        "Whether the sender knew anything newer about third parties."},
       {"may_have_expired", get<&hearsay_message::may_have_expired>, nullptr,
        "It has, if this machine was paused for as long as a neighbour's wall clock suggests."},
+      {"is_request", get<&hearsay_message::is_request>, nullptr, "Its sender waits for a reply."},
+      {"tag", get<&hearsay_message::tag>, nullptr, "The number that its sender gave it, or 0."},
+      {"waited", get_waited, nullptr, "The seconds from its send until it was received."},
       {}};
   static PyMethodDef methods[] = {
       {"__enter__", enter, METH_NOARGS},

@@ -103,23 +103,30 @@ PyObject* try_send(hearsay_worker* worker, hearsay_worker_id peer, const Payload
   return result_unless(HEARSAY_NO_ROOM, code, id);
 }
 
+hearsay_send_options send_options(Time lifetime, std::uint64_t tag, bool urgent) {
+  const unsigned flags = HEARSAY_SEND_EXPIRING | (urgent ? HEARSAY_SEND_URGENT : 0);
+  return {sizeof(hearsay_send_options), flags, lifetime.ns, tag};
+}
+
 PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload, Time timeout,
-               Time lifetime) {
+               Time lifetime, std::uint64_t tag, bool urgent) {
+  const hearsay_send_options options = send_options(lifetime, tag, urgent);
   hearsay_message_id id{};
   const auto call = [&] {
-    return hearsay_worker_send_expiring(worker, peer, payload.view.buf, payload.view.len,
-                                        timeout.ns, lifetime.ns, &id);
+    return hearsay_worker_send_with(worker, peer, payload.view.buf, payload.view.len, timeout.ns,
+                                    &options, &id);
   };
   return result_unless(HEARSAY_TIMED_OUT, is_instant(timeout) ? call() : without_gil(call), id);
 }
 
 // Gives an id or the name of a code for each peer, and the first refusal's message.
 PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payload& payload,
-                      Time timeout, Time lifetime) {
+                      Time timeout, Time lifetime, std::uint64_t tag, bool urgent) {
+  const hearsay_send_options options = send_options(lifetime, tag, urgent);
   std::vector<hearsay_sent> sent(peers.size());
   const auto call = [&] {
-    return hearsay_worker_send_to_all(worker, peers.data(), peers.size(), payload.view.buf,
-                                      payload.view.len, timeout.ns, lifetime.ns, sent.data());
+    return hearsay_worker_send_to_all_with(worker, peers.data(), peers.size(), payload.view.buf,
+                                           payload.view.len, timeout.ns, &options, sent.data());
   };
   const hearsay_code code = is_instant(timeout) ? call() : without_gil(call);
   const Owned why(PyUnicode_FromString(code == HEARSAY_OK ? "" : hearsay_last_error()));
@@ -133,8 +140,41 @@ PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payl
   return PyTuple_Pack(2, results.get(), why.get());
 }
 
-PyObject* wait_for_message(hearsay_worker* worker, Time timeout) {
-  const auto wait = [&] { return hearsay_worker_wait_for_message(worker, timeout.ns); };
+PyObject* try_request(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload,
+                      Time timeout, std::uint64_t tag) {
+  hearsay_message_id id{};
+  const auto code = hearsay_worker_try_request(worker, peer, payload.view.buf, payload.view.len,
+                                               timeout.ns, tag, &id);
+  return result_unless(HEARSAY_NO_ROOM, code, id);
+}
+
+PyObject* wait_for_reply(hearsay_worker* worker, hearsay_message_id request, Time timeout) {
+  const hearsay_reply* reply = nullptr;
+  const auto wait = [&] {
+    return hearsay_worker_wait_for_reply(worker, request, timeout.ns, &reply);
+  };
+  const auto code = timeout.ns == 0 ? wait() : without_gil(wait);
+  return result_unless(HEARSAY_EMPTY, code, reply);
+}
+
+PyObject* next_finished_request(hearsay_worker* worker) {
+  hearsay_message_id id{};
+  const auto code = hearsay_worker_next_finished_request(worker, &id);
+  return result_unless(HEARSAY_EMPTY, code, id);
+}
+
+PyObject* reply(hearsay_worker* worker, hearsay_message_id request, const Payload& payload,
+                Time timeout) {
+  const auto call = [&] {
+    return hearsay_worker_reply(worker, request, payload.view.buf, payload.view.len, timeout.ns);
+  };
+  if (timeout.ns != 0) return finished(is_instant(timeout) ? call() : without_gil(call));
+  const auto code = hearsay_worker_try_reply(worker, request, payload.view.buf, payload.view.len);
+  return finished(code == HEARSAY_NO_ROOM ? HEARSAY_TIMED_OUT : code);
+}
+
+PyObject* wait_for_message(hearsay_worker* worker, hearsay_from from, Time timeout) {
+  const auto wait = [&] { return hearsay_worker_wait_for_message_from(worker, from, timeout.ns); };
   return finished(timeout.ns == 0 ? wait() : without_gil(wait));
 }
 
@@ -275,6 +315,12 @@ PyMethodDef functions[] = {
     exported<kPlain<hearsay_worker_self>>("worker_id"),
     exported<kPlain<hearsay_worker_incarnation>>("incarnation"),
     exported<kPlain<hearsay_worker_max_message_bytes>>("max_message_bytes"),
+    exported<kPlain<hearsay_worker_max_urgent_bytes>>("max_urgent_bytes"),
+    exported<try_request>("try_request"),
+    exported<wait_for_reply>("wait_for_reply"),
+    exported<kPlain<hearsay_worker_cancel_request>>("cancel_request"),
+    exported<next_finished_request>("next_finished_request"),
+    exported<reply>("reply"),
     exported<try_send>("try_send"),
     exported<send>("send"),
     exported<send_to_all>("send_to_all"),

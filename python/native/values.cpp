@@ -99,6 +99,7 @@ PyObject* record(const Fields&... fields) {
 
 // Values that appear only inside others.
 
+PyObject* track_of(hearsay_track track) { return enumerator<"Track">(hearsay_track_name(track))(); }
 PyObject* fate_of(hearsay_fate fate) { return enumerator<"Fate">(hearsay_fate_name(fate))(); }
 
 PyObject* part(const hearsay_outcome& outcome) {
@@ -285,6 +286,7 @@ bool import_classes() {
                                                               PyModule_GetDict(module.get())) == 0;
                              }) &&
          // So that converting outcomes never runs Python code.
+         Owned(track_of(HEARSAY_TRACK_ORDINARY)) && Owned(track_of(HEARSAY_TRACK_URGENT)) &&
          std::ranges::all_of(std::array{HEARSAY_DELIVERED, HEARSAY_NOT_DELIVERED, HEARSAY_UNKNOWN},
                              [](hearsay_fate fate) { return Owned(fate_of(fate)) != nullptr; });
 }
@@ -305,8 +307,19 @@ PyObject* to_python(const hearsay_stamp& stamp) {
 }
 
 PyObject* to_python(const hearsay_message_id& id) {
-  return record<"MessageId">(id.sender, id.receiver, id.incarnation, id.number);
+  return record<"MessageId">(id.sender, id.receiver, id.incarnation, id.number,
+                             [&] { return track_of(id.track); });
 }
+
+PyObject* to_python(const hearsay_reply& reply) {
+  const auto payload = [&] {
+    return PyBytes_FromStringAndSize(static_cast<const char*>(reply.payload),
+                                     static_cast<Py_ssize_t>(reply.size));
+  };
+  return record<"Reply">(payload, reply.stamp);
+}
+
+PyObject* to_seconds(std::int64_t nanoseconds) { return seconds(nanoseconds)(); }
 
 PyObject* to_python(const hearsay_news& news) {
   constexpr std::array kVerdicts{"nothing_newer", "newer", "cannot_tell"};

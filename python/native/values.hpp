@@ -10,6 +10,8 @@ namespace hearsay::python {
 PyObject* to_python(const hearsay_stamp& stamp);
 PyObject* to_python(const hearsay_message_id& id);
 PyObject* to_python(const hearsay_news& news);
+PyObject* to_python(const hearsay_reply& reply);
+PyObject* to_seconds(std::int64_t nanoseconds);
 PyObject* to_python(const hearsay_outcomes& outcomes);
 PyObject* to_python(const hearsay_stats& stats);
 PyObject* to_python(const hearsay_members& members);

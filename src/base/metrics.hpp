@@ -11,6 +11,8 @@
   X(messages_resent, true, "Messages sent again after a refusal or a new session")                 \
   X(messages_accepted, true, "Messages put in a queue of this machine")                            \
   X(messages_exact, true, "Accepted messages that carried their sender's own row")                 \
+  X(messages_urgent, true, "Accepted messages that were urgent, or requests")                      \
+  X(replies, true, "Accepted messages that were replies")                                          \
   X(messages_turned_away, true, "Messages left with their sender because a queue was full")        \
   X(message_hops, true, "Links crossed by accepted messages; one for a local message")             \
   X(outcomes_delivered, true, "Messages that ended as delivered")                                  \

@@ -32,8 +32,9 @@ constexpr auto kErrors = std::to_array<ErrorText>({
     {"unsettled",
      "the last message is not settled: add `confirm` after its work, or `reject` if that fails. To "
      "have several messages at once, open the worker with the confirm mode `individual`"},
+    {"unanswered", "the request was rejected, or its receiver was lost; it may have been handled"},
 });
-static_assert(kErrors.size() == static_cast<std::size_t>(Errc::unsettled) + 1);
+static_assert(kErrors.size() == static_cast<std::size_t>(Errc::unanswered) + 1);
 
 // Values may come from shared memory, so one out of range is possible.
 template <class Enum>
@@ -71,6 +72,8 @@ std::string_view name(Incident::Kind kind) {
   return pick(kind, {"crashed", "closed", "stalled", "resumed", "restarted", "machine_lost",
                      "machine_back"});
 }
+
+std::string_view name(Track track) { return pick(track, {"ordinary", "urgent", "reply"}); }
 
 std::string_view name(Fate fate) { return pick(fate, {"delivered", "not_delivered", "unknown"}); }
 

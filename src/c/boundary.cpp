@@ -20,7 +20,10 @@ constexpr bool same(Enum cpp, CEnum c) {
 }
 
 // Enumerators cross the boundary by value. One inserted on the C++ side would move the last.
-static_assert(same(Errc::empty, HEARSAY_EMPTY) && same(Errc::unsettled, HEARSAY_UNSETTLED));
+static_assert(same(Errc::empty, HEARSAY_EMPTY) && same(Errc::unanswered, HEARSAY_UNANSWERED));
+static_assert(same(Track::reply, HEARSAY_TRACK_REPLY) && same(From::urgent, HEARSAY_FROM_URGENT));
+static_assert(same(kOrdinaryMessages, HEARSAY_ORDINARY_MESSAGES) &&
+              same(kUrgentMessages, HEARSAY_URGENT_MESSAGES) && same(kReplies, HEARSAY_REPLIES));
 static_assert(same(News::Verdict::cannot_tell, HEARSAY_CANNOT_TELL));
 static_assert(same(Fate::unknown, HEARSAY_UNKNOWN));
 static_assert(same(Confirm::manual, HEARSAY_CONFIRM_MANUAL) &&
@@ -85,6 +88,7 @@ int hearsay_stamp_compare(hearsay_stamp a, hearsay_stamp b) {
 const char* hearsay_code_name(hearsay_code code) {
   return code == HEARSAY_OK ? "ok" : name_of<Errc>(code);
 }
+const char* hearsay_track_name(hearsay_track track) { return name_of<Track>(track); }
 const char* hearsay_fate_name(hearsay_fate fate) { return name_of<Fate>(fate); }
 const char* hearsay_cause_name(hearsay_cause cause) { return name_of<Cause>(cause); }
 const char* hearsay_change_kind_name(hearsay_change_kind kind) {

@@ -13,7 +13,17 @@ inline hearsay_machine_id to_c(MachineId id) { return id; }
 inline hearsay_stamp to_c(const Stamp& stamp) { return {stamp.incarnation, stamp.event}; }
 
 inline hearsay_message_id to_c(const MessageId& id) {
-  return {id.sender, id.receiver, id.incarnation, id.number};
+  return {id.sender, id.receiver, id.incarnation, id.number, static_cast<hearsay_track>(id.track)};
+}
+
+// A value that is no track becomes one that every call refuses.
+inline MessageId from_c(const hearsay_message_id& id) {
+  const auto track = std::min<unsigned>(id.track, HEARSAY_TRACK_REPLY);
+  return {id.sender, id.receiver, id.incarnation, id.number, static_cast<Track>(track)};
+}
+
+inline Bytes bytes(const void* payload, size_t size) {
+  return {static_cast<const std::byte*>(payload), size};
 }
 
 inline hearsay_message to_c(const Message& message) {
@@ -30,7 +40,10 @@ inline hearsay_message to_c(const Message& message) {
                    message.news.entries.size(), message.news.entries_cut},
           .payload = message.payload.data(),
           .size = message.payload.size(),
-          .may_have_expired = message.may_have_expired};
+          .may_have_expired = message.may_have_expired,
+          .is_request = message.is_request,
+          .tag = message.tag,
+          .waited_ns = message.waited.count()};
 }
 
 inline hearsay_outcome to_c(const Outcome& outcome) {

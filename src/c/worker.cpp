@@ -8,23 +8,6 @@ using namespace hearsay::c;
 
 namespace {
 
-Bytes bytes(const void* payload, size_t size) {
-  return {static_cast<const std::byte*>(payload), size};
-}
-
-MessageId from_c(const hearsay_message_id& id) {
-  return {id.sender, id.receiver, id.incarnation, id.number};
-}
-
-// One that does not wait must claim no room, even for a binding whose waits are made of slices.
-Result<MessageId> send_within(Worker& worker, WorkerId peer, Bytes payload, int64_t timeout_ns,
-                              const SendOptions& options) {
-  if (timeout_ns != 0) return worker.send(peer, payload, deadline(timeout_ns), options);
-  Result<MessageId> sent = worker.try_send(peer, payload, options);
-  if (!sent && sent.error().code == Errc::no_room) sent = fail(Errc::timed_out);
-  return sent;
-}
-
 // The caller's header may be older or newer than this library's.
 Result<hearsay_worker_options> read_options(const hearsay_worker_options* given) {
   constexpr std::size_t kLeastSize =
@@ -109,81 +92,12 @@ size_t hearsay_worker_max_message_bytes(const hearsay_worker* worker) {
   return object(worker)->max_message_bytes();
 }
 
+size_t hearsay_worker_max_urgent_bytes(const hearsay_worker* worker) {
+  return object(worker)->max_urgent_bytes();
+}
+
 hearsay_queries* hearsay_worker_queries(hearsay_worker* worker) {
   return handle<hearsay_queries>(object(worker));
-}
-
-hearsay_code hearsay_worker_try_send(hearsay_worker* worker, hearsay_worker_id peer,
-                                     const void* payload, size_t size, hearsay_message_id* id) {
-  return guard([&] { return store(object(worker)->try_send(peer, bytes(payload, size)), id); });
-}
-
-hearsay_code hearsay_worker_send(hearsay_worker* worker, hearsay_worker_id peer,
-                                 const void* payload, size_t size, int64_t timeout_ns,
-                                 hearsay_message_id* id) {
-  return guard([&] {
-    return store(send_within(*object(worker), peer, bytes(payload, size), timeout_ns, {}), id);
-  });
-}
-
-hearsay_code hearsay_worker_send_expiring(hearsay_worker* worker, hearsay_worker_id peer,
-                                          const void* payload, size_t size, int64_t timeout_ns,
-                                          int64_t lifetime_ns, hearsay_message_id* id) {
-  return guard([&] {
-    const SendOptions options{.expires = deadline(lifetime_ns)};
-    return store(send_within(*object(worker), peer, bytes(payload, size), timeout_ns, options), id);
-  });
-}
-
-hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_worker_id* peers,
-                                        size_t count, const void* payload, size_t size,
-                                        int64_t timeout_ns, int64_t lifetime_ns,
-                                        hearsay_sent* results) {
-  std::fill_n(results, count, hearsay_sent{.code = HEARSAY_IO});  // If memory runs out.
-  return guard([&] {
-    const auto until = timeout_ns == 0 ? std::nullopt : std::optional(deadline(timeout_ns));
-    Result<> first;
-    for (auto& id : object(worker)->send_to_all({peers, count}, bytes(payload, size), until,
-                                                {.expires = deadline(lifetime_ns)})) {
-      *results++ = id ? hearsay_sent{HEARSAY_OK, to_c(*id)}
-                      : hearsay_sent{static_cast<hearsay_code>(id.error().code)};
-      if (first && !id) first = fail(std::move(id.error()));
-    }
-    return first;
-  });
-}
-
-void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count) {
-  object(worker)->stepwise().count_refusals(count);
-}
-
-hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message) {
-  return guard([&] { return store(object(worker)->try_receive(), message); });
-}
-
-hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
-                                    hearsay_message* message) {
-  return guard([&] { return store(object(worker)->receive(deadline(timeout_ns)), message); });
-}
-
-hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns) {
-  return guard([&] { return object(worker)->stepwise().wait_for_message(deadline(timeout_ns)); });
-}
-
-hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id) {
-  return guard([&] { return object(worker)->confirm(from_c(id)); });
-}
-
-hearsay_code hearsay_worker_reject(hearsay_worker* worker, hearsay_message_id id) {
-  return guard([&] { return object(worker)->reject(from_c(id)); });
-}
-
-hearsay_code hearsay_worker_reject_all(hearsay_worker* worker) {
-  return guard([&] { return object(worker)->reject(); });
-}
-
-bool hearsay_worker_has_unsettled(hearsay_worker* worker) {
-  return object(worker)->stepwise().has_unsettled();
 }
 
 hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp) {

@@ -1,6 +1,7 @@
 // Catches a fleet that its agents would refuse, before the file is shipped.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/error.hpp"
@@ -9,9 +10,9 @@
 
 namespace hearsay::cli {
 
-// Whether every machine fits the memory bounds. Fails with `bad_config`, naming the fullest that
-// does not.
-inline Result<> check_capacity(const Fleet& fleet) {
+// Fails with `bad_config`, naming the fullest machine for which `check(id, workers)` does.
+inline Result<> check_each_machine(const Fleet& fleet,
+                                   const std::function<Result<>(MachineId, std::size_t)>& check) {
   std::vector<std::size_t> workers_on(kMaxMachines);
   for (const WorkerEntry& worker : fleet.workers) workers_on[worker.machine] += !worker.retired;
   std::multimap<std::size_t, const MachineEntry*, std::greater<>> fullest_first;
@@ -19,12 +20,19 @@ inline Result<> check_capacity(const Fleet& fleet) {
     if (!machine.retired) fullest_first.emplace(workers_on[machine.id], &machine);
   }
   for (const auto& [workers, machine] : fullest_first) {
-    if (const Result<> fits = check_memory(fleet, machine->id, workers, Mailboxes::lean); !fits) {
+    if (const Result<> fits = check(machine->id, workers); !fits) {
       return fail(Errc::bad_config, "with " + counted(workers, "worker") + " on " + machine->name +
                                         ", " + fits.error().detail);
     }
   }
   return {};
+}
+
+// Whether every machine fits the memory bounds.
+inline Result<> check_capacity(const Fleet& fleet) {
+  return check_each_machine(fleet, [&](MachineId machine, std::size_t workers) {
+    return check_memory(fleet, machine, workers, Mailboxes::lean);
+  });
 }
 
 // The same for the machines that already run `before`, whose mailboxes cannot shrink.

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <charconv>
+
 #include "base/error.hpp"
 #include "fleet/fleet.hpp"
 #include "fleet/text.hpp"
@@ -80,6 +82,21 @@ CLI::Option* add_list_option(CLI::App& command, const std::string& name,
       ->allow_extra_args(false)
       ->transform([](const std::string& text) { return std::string(trim(text)); })
       ->type_name("A,B");
+}
+
+void add_tag_option(CLI::App& command, std::uint64_t& tag) {
+  const auto accept = [&tag](const std::string& text) -> Result<> {
+    const bool is_hex = text.starts_with("0x");
+    const char* const end = text.data() + text.size();
+    const auto [stop, error] =
+        std::from_chars(text.data() + (is_hex ? 2 : 0), end, tag, is_hex ? 16 : 10);
+    if (error == std::errc() && stop == end) return {};
+    return tl::unexpected(
+        Error{Errc::invalid_argument, "a tag is a number of up to 64 bits, such as 7 or 0x1f"});
+  };
+  add_parsed_option(command, "--tag", "A number that the receiver sees, such as a trace's id",
+                    accept)
+      ->type_name("NUMBER");
 }
 
 void add_json_flag(CLI::App& command, bool& json) {

@@ -23,6 +23,7 @@ void add_state(CLI::App& app);
 void add_snapshot(CLI::App& app);
 void add_restore(CLI::App& app);
 void add_health(CLI::App& app);
+void add_request(CLI::App& app);
 void add_purge(CLI::App& app);
 void add_why(CLI::App& app);
 void add_fleet(CLI::App& app);
@@ -72,6 +73,7 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, std::s
 // Names separated by commas. The option may be repeated.
 CLI::Option* add_list_option(CLI::App& command, const std::string& name,
                              std::vector<std::string>& values, const std::string& help);
+void add_tag_option(CLI::App& command, std::uint64_t& tag);
 void add_json_flag(CLI::App& command, bool& json);
 
 // The options of a command that asks an agent on this host.

@@ -291,6 +291,10 @@ void check_groups(const Fleet& fleet) {
 Exit check(const Options& options) {
   const Fleet fleet = must(load_fleet(options.fleet));
   must(check_capacity(fleet));
+  if (const Result<> fits =
+          check_each_machine(fleet, std::bind_front(check_side_tracks, std::cref(fleet)));
+      !fits)
+    warn("there is no room for urgent messages or requests: " + fits.error().detail);
   if (options.previous) {
     if (options.previous->empty()) throw Failure(Exit::usage, "--after needs the name of a file");
     // Its relative paths meant what they would mean in this file's place.

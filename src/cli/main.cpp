@@ -24,6 +24,7 @@ void add_commands(CLI::App& app) {
   add_status(app);
   add_send(app);
   add_receive(app);
+  add_request(app);
   add_purge(app);
   add_queries(app);
   add_state(app);

@@ -24,17 +24,27 @@ struct Options {
 
 // Leaves the order in the mailbox, where the worker obeys it from then on, and waits until the
 // agent has voided all that it covers. Returns how many messages the two have dropped.
-std::uint64_t purge(Drops& drops, Purges::Order order, const os::Bell& agent, Time deadline) {
+std::uint64_t purge(std::span<Drops* const> queues, Purges::Order order, const os::Bell& agent,
+                    Time deadline) {
   const auto wait = [&](const char* failure) {
     if (os::now() >= deadline) throw Failure(Exit::timed_out, failure);
     agent.ring();
     os::sleep_until(os::now() + kLookEvery);
   };
-  std::optional<Purges::Ticket> ticket;
-  while (!(ticket = drops.purge(order))) wait("too many other purges of that worker are under way");
-  while (std::ranges::count(drops.purges.load(), order) != 0)
-    wait("the purge is in force, but the agent has yet to finish it and tell the senders");
-  return drops.purges.dropped(*ticket);
+  std::vector<std::pair<Drops*, Purges::Ticket>> tickets;
+  for (Drops* drops : queues) {
+    std::optional<Purges::Ticket> ticket;
+    while (!(ticket = drops->purge(order)))
+      wait("too many other purges of that worker are under way");
+    tickets.emplace_back(drops, *ticket);
+  }
+  std::uint64_t count = 0;
+  for (const auto& [drops, ticket] : tickets) {
+    while (std::ranges::count(drops->purges.load(), order) != 0)
+      wait("the purge is in force, but the agent has yet to finish it and tell the senders");
+    count += drops->purges.dropped(ticket);
+  }
+  return count;
 }
 
 Exit run(const Options& options) {
@@ -53,16 +63,20 @@ Exit run(const Options& options) {
     throw Failure(site.no_agent("has no mailbox for worker " + worker.name).value());
   const auto memory = must(os::Mapping::open(site.folder.mailbox(column_of(worker.id)),
                                              os::Mapping::Access::write, kMappingReserve));
-  if (memory.size() < sizeof(MailboxHeader))
+  const Geometry layout = view.view().header->geometry;
+  if (memory.size() < Mailbox::bytes(layout, 0))
     throw Failure(site.no_agent("has not prepared the mailbox of " + worker.name).value());
 
   // Orders are in whole milliseconds, and this one must cover all that has arrived by now.
   const Time cutoff = next_multiple(view.now(), kMillisecond);
   os::sleep_until(os::now() + kMillisecond);
   const Time age = std::min(options.older_than.value_or(Duration()).count(), cutoff);
-  const std::uint64_t count = purge(
-      reinterpret_cast<MailboxHeader*>(memory.data())->drops, Purges::order(sender, cutoff - age),
-      must(os::Bell::open(site.folder.agent_bell())), os::to_time(deadline_after(options.timeout)));
+  const os::Bell agent = must(os::Bell::open(site.folder.agent_bell()));
+  const Time deadline = os::to_time(deadline_after(options.timeout));
+  const Mailbox mailbox(memory.data(), layout);
+  std::vector<Drops*> queues{&mailbox.port->drops};
+  if (mailbox.tracks_in_use() > 1) queues.push_back(&mailbox.on(Track::urgent).port->drops);
+  const std::uint64_t count = purge(queues, Purges::order(sender, cutoff - age), agent, deadline);
   if (options.json) {
     print_json({{"worker", worker.name}, {"purged", count}});
   } else {

@@ -20,6 +20,7 @@ struct Options {
   bool news = false;
   bool fresh_queue = false;
   std::optional<Duration> queue_grace;
+  std::optional<std::string> reply;
   bool raw = false;
   bool json = false;
 };
@@ -49,6 +50,10 @@ Json message_json(const Names& names, const Message& message) {
        {"number", message.id.number},
        {"stamp", stamp_json(message.stamp)},
        {"send_count", message.send_count},
+       {"track", name(message.id.track)},
+       {"is_request", message.is_request},
+       {"tag", std::to_string(message.tag)},
+       {"waited_ms", milliseconds(message.waited)},
        {"may_have_expired", message.may_have_expired},
        {"news",
         object_of({{"verdict", kVerdicts.at(static_cast<std::size_t>(message.news.verdict))},
@@ -130,6 +135,13 @@ Exit run(const Options& options) {
     names.learn(message->sender);
     for (const News::Entry& entry : message->news.entries) names.learn(entry.worker);
     print_message(names, *message, options);
+    if (message->is_request && options.reply) {
+      // An asker that has gone, or takes no replies, must not stop the others' messages.
+      const Result<> replied = worker->try_reply(message->id, as_bytes(*options.reply));
+      if (!replied)
+        warn("no reply went to " + names.worker(message->sender) + ": " +
+             replied.error().message());
+    }
     unwritten.add(*message);
     return true;
   });
@@ -151,6 +163,7 @@ void add_receive(CLI::App& app) {
                    "Fail back what an earlier reader left unread");
   add_duration_option(command, "--queue-grace", options.queue_grace,
                       "How long unread messages wait for the next reader");
+  add_text_option(command, "--reply", options.reply, "Answer each request with this text");
   add_limit_options(command, options.limits);
   add_json_flag(command, options.json);
   command.add_flag("--raw", options.raw, "Write the payloads alone, byte for byte")

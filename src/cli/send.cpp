@@ -23,6 +23,8 @@ struct Options {
   bool whole = false;
   std::optional<Duration> timeout = std::chrono::seconds(30);
   std::optional<Duration> expires;
+  std::uint64_t tag = 0;
+  bool urgent = false;
   bool json = false;
 };
 
@@ -72,10 +74,10 @@ class Sender {
   void send(std::string_view payload) {
     check_size(payload.size());
     const Deadline deadline = deadline_after(options_.timeout);
-    const SendOptions life{.expires = deadline_after(options_.expires)};
+    const SendOptions how{deadline_after(options_.expires), options_.tag, options_.urgent};
     for (;;) {
       if (stop_requested()) throw Failure(Exit::no, "interrupted");
-      const auto id = worker_->send(peer_, as_bytes(payload), next_stop_check(deadline), life);
+      const auto id = worker_->send(peer_, as_bytes(payload), next_stop_check(deadline), how);
       if (id) break;
       if (!id.error().retryable()) throw Failure(id.error());
       if (Clock::now() >= deadline) {
@@ -229,6 +231,8 @@ void add_send(CLI::App& app) {
                       "The longest wait for room, and then for the outcomes; by default 30s");
   add_duration_option(command, "--expires", options.expires,
                       "Never hand a message over later than this after it was sent");
+  add_tag_option(command, options.tag);
+  command.add_flag("--urgent", options.urgent, "Pass the receiver's backlog of ordinary messages");
   add_json_flag(command, options.json);
   command.footer(
       "Exits with 0 only if the receiver confirmed every message.\n\n"

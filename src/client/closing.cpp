@@ -207,7 +207,8 @@ Result<> SeatedWorker::close(Deadline deadline) {
   }
   // A successor's letters would overwrite a payload that is still in use. If it cannot be set
   // apart, there must be no successor until the handle is destroyed.
-  if (seat_.memory.detach(endpoint_.payload_in_hand().value_or(Bytes()))) seat_.lock.release();
+  const auto detach = [&](Bytes payload) { return seat_.memory.detach(payload).has_value(); };
+  if (std::ranges::all_of(endpoint_.payloads_in_hand(), detach)) seat_.lock.release();
   return result;
 }
 

@@ -2,10 +2,11 @@
 // `Worker` adds those, and the simulator drives this directly.
 #pragma once
 
+#include "client/inbox_reader.hpp"
 #include "client/ledger.hpp"
+#include "client/open_requests.hpp"
 #include "client/send_buffer.hpp"
 #include "client/state_writer.hpp"
-#include "client/unconfirmed.hpp"
 #include "client/view_reader.hpp"
 
 namespace hearsay {
@@ -13,6 +14,13 @@ namespace hearsay {
 inline bool lacks_room(const Result<MessageId>& result) {
   return !result && result.error().code == Errc::no_room;
 }
+
+// How a message is to go.
+struct Postage {
+  Time expires_at = kEndOfTime;
+  Track track = Track::ordinary;
+  Label label = {};
+};
 
 // The calls mean what they do in `Worker`.
 class Endpoint final : public Asker {
@@ -24,12 +32,14 @@ class Endpoint final : public Asker {
                                const NewsSubjects& news_subjects = {}, Role role = {},
                                bool fresh_queue = false);
   Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Confirm confirm, Time now,
-           SpareMemory spare = {});
+           const SpareMemory& spare = {});
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
 
-  [[nodiscard]] WorkerId id() const override { return permit_.worker; }
+  [[nodiscard]] WorkerId id() const override { return tenancy_.permit.worker; }
   // Messages and their outcomes have such ids, and sends take them.
-  [[nodiscard]] WorkerId public_id() const { return public_id_; }
-  [[nodiscard]] Incarnation incarnation() const override { return permit_.incarnation; }
+  [[nodiscard]] WorkerId public_id() const { return tenancy_.public_id; }
+  [[nodiscard]] Incarnation incarnation() const override { return tenancy_.permit.incarnation; }
   [[nodiscard]] Stamp knows(WorkerId q) const override;
   void learn(WorkerId q, Stamp stamp) override;
   void note_fetched(WorkerId q, Stamp version, Stamp event) override;
@@ -37,16 +47,18 @@ class Endpoint final : public Asker {
   // From now on the `now` of a send or receive may be up to `lag` old, and this reads `clock` where
   // that matters.
   void use_clock(Time (*clock)(), Time lag) {
-    clock_ = clock;
-    lag_ = lag;
+    tenancy_.clock = clock;
+    mailbox_.header->send_lag.store(lag_ = lag);
   }
   // What it reads of other workers' columns then counts against the view's `groups_limit`.
-  void use_budget(PageBudget& budget) { page_budget_ = &budget; }
+  void use_budget(PageBudget& budget) { tenancy_.page_budget = &budget; }
   // Whether a send or receive needs the exact time to tell whether it starts a new event.
   [[nodiscard]] bool is_near_new_event(Time now) const {
     return interval_ends_ != 0 && now + lag_ / 2 >= interval_ends_;
   }
-  [[nodiscard]] bool has_deep_send_buffer() const { return buffer_.allocated_blocks() >= 8192; }
+  [[nodiscard]] bool has_deep_send_buffer() const {
+    return half(Track::ordinary).buffer.allocated_blocks() >= 8192;
+  }
 
   // Every call that takes `now` does this too.
   void show_life(Time now) {
@@ -62,23 +74,37 @@ class Endpoint final : public Asker {
   [[nodiscard]] bool evicted() const {
     return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
            live_permit_->read([&](const Permit& permit) {
-             return permit.incarnation != permit_.incarnation || permit.phase != Phase::running;
+             return permit.incarnation != tenancy_.permit.incarnation ||
+                    permit.phase != Phase::running;
            });
   }
 
-  Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, Time expires_at = kEndOfTime,
+  Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, const Postage& postage,
                              Spare spare = Spare::take) {
     show_life(now);
-    return accept(peer, payload, now, expires_at, 0, spare);
+    return accept(peer, payload, now, postage, 0, spare);
+  }
+  Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, Time expires_at = kEndOfTime) {
+    return try_send(peer, payload, now, Postage{expires_at});
   }
   // Tries each peer whose result is `no_room`, and says whether none is left.
-  bool try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now, Time expires_at,
-                       std::span<Result<MessageId>> results);
+  bool try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now,
+                       const Postage& postage, std::span<Result<MessageId>> results);
   // For a send that has found no room, and will try again before that time.
-  void claim_room(WorkerId peer, Bytes payload, Time until) {
-    buffer_.claim_room(peer, payload.size(), until);
+  void claim_room(WorkerId peer, Bytes payload, const Postage& postage, Time until) {
+    half(postage.track)
+        .buffer.claim_room(peer, postage.label.bytes(postage.track).size() + payload.size(), until);
   }
-  Result<Message> try_receive(Time now);
+  // A request and a reply are sent like any message, with these.
+  static Postage postage_of_request(Time deadline, std::uint64_t tag) {
+    return {deadline, Track::urgent, {.tag = tag, .is_request = true}};
+  }
+  [[nodiscard]] Result<Postage> postage_of_reply(const MessageId& request) const;
+  Result<Reply> try_take_reply(const MessageId& request, Time now);
+  std::optional<MessageId> next_finished_request();
+  OpenRequests& requests() { return requests_; }
+
+  Result<Message> try_receive(Time now, From from = From::any);
   Result<> confirm(const MessageId& id);
   Result<> reject(const MessageId& id);
   // Rejects consecutive messages of one sender, unless none is unsettled.
@@ -88,7 +114,7 @@ class Endpoint final : public Asker {
   }
   // If not, a rejection makes earlier messages `unknown` too. The agent makes room (kMessages).
   [[nodiscard]] bool has_room_to_reject() const;
-  [[nodiscard]] bool has_unsettled() const { return !unconfirmed_.empty(); }
+  [[nodiscard]] bool has_unsettled(From from = From::any) const;
   Stamp tick(Time now);
   Result<> hold(WorkerId q, Stamp stamp, Time now);
   Result<Stamp> publish(Bytes state, Time now);
@@ -98,7 +124,7 @@ class Endpoint final : public Asker {
   Result<> set_queue_grace(Duration grace);
   [[nodiscard]] const std::vector<Outcome>& left_unsettled() const { return left_unsettled_; }
   // Stopped, and no message is or will be waiting.
-  [[nodiscard]] bool drained() const;
+  [[nodiscard]] bool drained(From from = From::any) const;
   // Counts refusals that were passed on to the program.
   void count_refusals(std::uint64_t count);
 
@@ -108,8 +134,8 @@ class Endpoint final : public Asker {
   // The program has looked for an outcome or for room in vain, so statuses should not be put off.
   void note_awaiting();
 
-  // The last payload, until the next receive ends its life.
-  [[nodiscard]] std::optional<Bytes> payload_in_hand() const;
+  // The last payload of each queue, until the next receive ends its life.
+  [[nodiscard]] std::array<Bytes, 2> payloads_in_hand() const;
 
   // The first half of `close`: gives up the unread. Flush between the halves, but do not receive.
   void begin_close();
@@ -126,73 +152,70 @@ class Endpoint final : public Asker {
   [[nodiscard]] Stats stats();
 
  private:
-  [[nodiscard]] Time exact(Time now) const {
-    return clock_ != nullptr ? view_.time_at(clock_()) : now;
+  // The worker's half of a port.
+  struct Half {
+    Half(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
+        : port(*mailbox.port),
+          buffer(mailbox, tenancy.view.column_count(), spare),
+          reader(tenancy, mailbox) {}
+
+    PortHeader& port;
+    SendBuffer buffer;
+    InboxReader reader;
+  };
+  // One for each track that the mailbox has.
+  using Halves = std::vector<std::unique_ptr<Half>>;
+  static Halves take_over(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare);
+
+  [[nodiscard]] Half& half(Track track) const { return *halves_[index_of(track)]; }
+  // Those that such a receive covers.
+  [[nodiscard]] std::span<const std::unique_ptr<Half>> queues(From from = From::any) const {
+    const std::size_t end =
+        from == From::ordinary ? 1 : std::min(halves_.size(), index_of(Track::reply));
+    return std::span(halves_).first(end).subspan(from == From::urgent ? 1 : 0);
   }
-  void note_heard(WorkerId sender);
+  // For an id of no queue, one that will refuse it.
+  [[nodiscard]] InboxReader& reader_of(const MessageId& id) const {
+    return half(index_of(id.track) < queues().size() ? id.track : Track::ordinary).reader;
+  }
+  Result<Message> receive_from_either(Time now);
+  void take_replies(Time now);
+  void follow_requests();
+  [[nodiscard]] Error why_it_cannot_carry(Track track) const;
   [[nodiscard]] bool may_hold(WorkerId q, Stamp stamp) const;
-  const std::byte* take_live_letter(Letterhead& letter, Time now);
-  Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
+  Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, const Postage& postage,
                            std::uint16_t copy, Spare spare);
-  void pass_letter();
-  void list_left_unsettled();
-  bool is_next_for_successor();
   // Above every event and version so far.
   [[nodiscard]] std::uint64_t next_free_number() const;
   Stamp begin_event(std::uint64_t number, Time now);
   void note_event(Time now);
   [[nodiscard]] bool may_send_to(WorkerId receiver) const;
-  [[nodiscard]] bool may_have_received(const MessageId& message) const;
-  void note_rejected(WorkerId sender, Mark after, Mark through);
-  void release_settled(WorkerId sender);
-  void prefetch_letters();
-  void prefetch_next_contact() const;
-  bool has_message();
-  void end_last_payload();
-  void free_inbox();
-  const std::byte* take_letter();
-  void note_reading(const Letterhead& letter);
-  [[nodiscard]] bool blocks_inbox() const;
 
   View view_;
-  PageBudget* page_budget_ = nullptr;
   Mailbox mailbox_;
   const Latch<Permit>* live_permit_;
-  Permit permit_;
-  WorkerId public_id_ = view_.id_at(permit_.worker, permit_.incarnation);
-  Confirm confirm_;
-  SendBuffer buffer_;
+  Tenancy tenancy_;
+  Halves halves_;
+  OpenRequests requests_;
   Ledger ledger_;
-  StateWriter state_{mailbox_, permit_.incarnation};
+  StateWriter state_{mailbox_, tenancy_.permit.incarnation};
 
   Stamp stamp_;
   Time interval_ends_ = 0;
   Time life_ = 0;
-  Time (*clock_)() = nullptr;
   Time lag_ = 0;
   Stats stats_;
   std::optional<std::uint64_t> fleet_digest_;
   std::size_t channels_ = view_.column_count();  // That there may be, as of that digest.
-  std::uint32_t ring_reasons_ = 0;
   std::uint64_t sent_when_awaiting_ = 0;
   // The agent's count of releases when a send last found no room.
   std::optional<std::uint64_t> refused_at_;
+  Track refused_on_ = Track::ordinary;
 
-  std::uint64_t head_;  // Past the last message returned.
-  std::size_t head_offset_ = head_ % mailbox_.geometry.inbox_bytes;
-  std::uint64_t prefetched_ = 0;
-  std::uint64_t freed_when_rung_ = head_;
-  std::uint64_t tail_;
-  std::uint64_t letters_passed_ = 0;            // Handed over or skipped.
-  std::optional<WorkerId> heard_;               // Marked by `take_ring`, whose fence it shares.
-  std::uint64_t letters_to_pass_ = UINT64_MAX;  // The rest are for a successor.
-  Time stopped_at_ = kEndOfTime;  // So are those that arrived later, since drops shorten the queue.
+  bool is_closing_ = false;
+  unsigned urgent_in_a_row_ = 0;
+  std::optional<Drain> drain_;
   std::vector<Outcome> left_unsettled_;
-  std::optional<MessageId> last_received_;
-  WorkerId last_sender_ = 0;
-  Bytes last_payload_;
-  std::vector<News::Entry> news_entries_;
-  Unconfirmed unconfirmed_;
   // By subject, a fetched version that is further ahead of its event than the present resolution
   // allows. Empty unless the resolution has fallen to 0.
   std::vector<Stamp> early_versions_;

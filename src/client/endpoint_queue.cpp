@@ -1,4 +1,5 @@
-// The part of `Endpoint` that takes a queue over, drains it, and leaves it to a successor.
+// The part of `Endpoint` that receives from its queues, drains them, and leaves them to a
+// successor.
 #include "base/error.hpp"
 #include "client/endpoint.hpp"
 
@@ -7,27 +8,68 @@ namespace {
 
 // A drain waits no longer for an agent that shows no life.
 constexpr Time kAgentGone = 2 * kSecond;
+// So many urgent messages pass an ordinary one at most, so that a flood of them starves nobody.
+constexpr unsigned kMostUrgentInARow = 16;
 
 }  // namespace
 
-void Endpoint::list_left_unsettled() {
-  // Nothing was ever read from a new mailbox, and looking would only make its pages resident.
-  if (head_ == 0) return;
-  Incarnation last_reader = 0;
-  for (std::size_t column = 0; column < view_.column_count(); ++column) {
-    const auto sender = static_cast<WorkerId>(column);
-    const Contact contact = mailbox_.contact(sender);
-    const Reading read = contact.read.live();
-    if (read.reader < last_reader) continue;
-    if (std::exchange(last_reader, read.reader) != read.reader) left_unsettled_.clear();
-    const Mark settled = contact.confirmed.live();
-    if (settled >= read.mark) continue;
-    const Mark first = {settled.incarnation, settled.number + 1};
-    const WorkerId from = view_.id_at(sender, read.mark.incarnation);
-    left_unsettled_.push_back({{from, public_id_, first.incarnation, first.number},
-                               {from, public_id_, read.mark.incarnation, read.mark.number},
-                               Fate::unknown});
+bool Endpoint::has_unsettled(From from) const {
+  return std::ranges::any_of(queues(from),
+                             [](const auto& queue) { return queue->reader.has_unsettled(); });
+}
+
+[[gnu::noinline]] Result<Message> Endpoint::receive_from_either(Time now) {
+  std::array order{Track::urgent, Track::ordinary};
+  if (urgent_in_a_row_ == kMostUrgentInARow) std::ranges::reverse(order);
+  for (const Track track : order) {
+    Result<Message> message = half(track).reader.try_receive(now);
+    if (!message) continue;
+    urgent_in_a_row_ =
+        track == Track::urgent ? std::min(urgent_in_a_row_ + 1, kMostUrgentInARow) : 0;
+    return message;
   }
+  return fail(Errc::empty);
+}
+
+Result<Message> Endpoint::try_receive(Time now, From from) {
+  show_life(now);
+  if (from == From::any && mailbox_.tracks_in_use() == 1) from = From::ordinary;
+  const auto covered = queues(from);
+  if (covered.empty()) return fail(why_it_cannot_carry(Track::urgent));
+  if (tenancy_.confirm == Confirm::one_at_a_time && has_unsettled(from))
+    return fail(Errc::unsettled);
+  for (const auto& queue : covered) queue->reader.end_last_payload();
+  // It is built where the caller wants it.
+  return [&] {
+    Result<Message> message =
+        covered.size() == 1 ? covered[0]->reader.try_receive(now) : receive_from_either(now);
+    if (message) {
+      note_event(now);
+      ++stats_.received;
+    }
+    return message;
+  }();
+}
+
+std::array<Bytes, 2> Endpoint::payloads_in_hand() const {
+  std::array<Bytes, 2> payloads;
+  std::ranges::transform(queues(), payloads.begin(), [](const auto& queue) {
+    return queue->reader.payload_in_hand().value_or(Bytes());
+  });
+  return payloads;
+}
+
+Result<> Endpoint::confirm(const MessageId& id) { return reader_of(id).confirm(id); }
+
+Result<> Endpoint::reject(const MessageId& id) { return reader_of(id).reject(id); }
+
+void Endpoint::reject_oldest_run() {
+  for (const auto& queue : queues()) queue->reader.reject_oldest_run();
+}
+
+bool Endpoint::has_room_to_reject() const {
+  return std::ranges::all_of(queues(),
+                             [](const auto& queue) { return queue->reader.has_room_to_reject(); });
 }
 
 Result<> Endpoint::set_queue_grace(Duration grace) {
@@ -38,41 +80,31 @@ Result<> Endpoint::set_queue_grace(Duration grace) {
 }
 
 void Endpoint::stop_receiving(Drain drain) {
-  if (permit_.queue.phase != QueuePhase::read || mailbox_.header->stopping.load() == incarnation())
+  if (tenancy_.permit.queue.phase != QueuePhase::read || drain_ == drain ||
+      drain_ == Drain::last_on_machine)
     return;
-  if (drain == Drain::for_successor) {
-    stopped_at_ = std::min(stopped_at_, exact(life_ + kMillisecond));
-    letters_to_pass_ =
-        std::min(letters_to_pass_, mailbox_.header->inbox.load().letters - permit_.letters_start);
-    return;
-  }
-  letters_to_pass_ = UINT64_MAX;
+  drain_ = drain;
+  const bool is_last = drain == Drain::last_on_machine;
+  for (const auto& queue : queues())
+    queue->reader.stop_at(is_last ? kEndOfTime : tenancy_.exact(life_ + kMillisecond));
+  if (!is_last) return;
   mailbox_.header->stopping.store(incarnation());
-  ring_reasons_ |= kRingForSends;
-}
-
-// There must be a next letter.
-bool Endpoint::is_next_for_successor() {
-  Letterhead letter;
-  std::memcpy(&letter, mailbox_.inbox + head_offset_, sizeof letter);
-  if (letter.length == Letterhead::kWrap) std::memcpy(&letter, mailbox_.inbox, sizeof letter);
-  if (letter.arrived_at > stopped_at_) letters_to_pass_ = letters_passed_;
-  return letters_passed_ >= letters_to_pass_;
+  tenancy_.ring_reasons |= kRingForSends;
 }
 
 // The agent queues nothing after it has seen the stop, so this order makes the count final. A new
-// agent sees it before it queues anything. Without an agent, nothing comes back from the disk.
-bool Endpoint::drained() const {
+// agent sees it before it queues anything.
+bool Endpoint::drained(From from) const {
   const MailboxHeader& header = *mailbox_.header;
-  const bool is_for_successor = letters_to_pass_ != UINT64_MAX;
+  const bool is_for_successor =
+      drain_ == Drain::for_successor || tenancy_.permit.queue.phase != QueuePhase::read;
   if (!is_for_successor && header.stopping.load(std::memory_order_relaxed) != incarnation())
     return false;
   const bool is_final = is_for_successor || header.stop_seen.load() == incarnation();
   const Pulse pulse = view_.header->pulse.load();
   const bool has_agent = pulse.state != AgentState::stopped && life_ - pulse.beat < kAgentGone;
-  const InboxState inbox = header.inbox.load();
-  return letters_passed_ >= letters_to_pass_ || (!has_agent && head_ >= inbox.tail) ||
-         (is_final && inbox.letters <= permit_.letters_start + letters_passed_);
+  return std::ranges::all_of(
+      queues(from), [&](const auto& queue) { return queue->reader.drained(is_final, has_agent); });
 }
 
 }  // namespace hearsay

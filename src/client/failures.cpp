@@ -9,8 +9,8 @@ namespace {
 
 std::uint64_t range_hash(const Outcome& outcome) {
   const auto& [first, last, fate] = outcome;
-  return member_hash(
-      {first.incarnation, first.number, last.incarnation, last.number, last.receiver});
+  return member_hash({first.incarnation, first.number, last.incarnation, last.number, last.receiver,
+                      index_of(last.track)});
 }
 
 }  // namespace
@@ -31,8 +31,10 @@ Failures::Failures(const Mailbox& mailbox, const Permit& permit, std::size_t col
     const MessageId& last = place.outcome.last;
     // One that its channel has yet to pass was logged just before a crash, and is still there.
     const WorkerId peer = column_of(last.receiver);
-    const bool left = place.holder.load() != 0 && peer < columns &&
-                      Mark{last.incarnation, last.number} <= mailbox.reported(peer).load();
+    const bool left =
+        place.holder.load() != 0 && peer < columns &&
+        index_of(last.track) < mailbox.geometry.tracks().size() &&
+        Mark{last.incarnation, last.number} <= mailbox.on(last.track).reported(peer).load();
     place.holder.store(left ? incarnation_ : 0);
     if (left) placed_.push_back({place.outcome, index});
   }

@@ -219,15 +219,15 @@ std::optional<State> Fetcher::read(Held& held) {
     const auto place = static_cast<std::size_t>(std::countr_zero(rest));
     const DeskRequest request = held.requests[place];
     if (desk.places[place].answered.load(std::memory_order_acquire) != request) continue;
-    const Reply reply = desk.places[place].reply;
+    const DeskReply reply = desk.places[place].reply;
     const Bytes room = desks_.room(held.index, place, request);
     const bool fits = !with_bytes_ || reply.length <= room.size();
     const Bytes bytes = with_bytes_ && fits ? room.first(reply.length) : Bytes{};
     for (std::size_t at = 0; at < bytes.size(); at += PageBudget::kWindowBytes)
       pages_.touch(bytes[at]);
     if (!bytes.empty()) pages_.touch(bytes.back());
-    const auto kept_on =
-        std::span(reply.kept_on).first(std::min<std::size_t>(reply.copies, Reply::kMostMachines));
+    const auto kept_on = std::span(reply.kept_on)
+                             .first(std::min<std::size_t>(reply.copies, DeskReply::kMostMachines));
     State state{.worker = static_cast<WorkerId>(request.subject),
                 .stamp = reply.stamp,
                 .bytes = {bytes.begin(), bytes.end()},

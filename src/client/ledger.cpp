@@ -16,6 +16,8 @@ constexpr std::size_t kMostOutcomesAtOnce =
     kOutcomeRuns * (std::tuple_size_v<decltype(NumberJumps::newest)> + 3);
 // More than the agent's table holds.
 constexpr std::size_t kMostUntaken = 36'000;
+// A run ends at an urgent message that is no request, and stays until its outcome is read.
+constexpr std::size_t kMostRequestRuns = 4096;
 constexpr std::size_t kMostTargetBytes = 1 << 20;
 
 std::size_t bytes_of(const Ledger::Target& target) {
@@ -26,41 +28,49 @@ std::size_t bytes_of(const Ledger::Target& target) {
 // Leaves the last of each channel, in order.
 void keep_last(std::vector<MessageId>& ids) {
   std::ranges::sort(ids, std::greater());
-  ids.erase(std::ranges::unique(ids, {}, &MessageId::receiver).begin(), ids.end());
+  const auto channel = [](const MessageId& id) { return std::pair(id.receiver, id.track); };
+  ids.erase(std::ranges::unique(ids, {}, channel).begin(), ids.end());
   std::ranges::reverse(ids);
 }
 
 std::string describe(const MessageId& first, const MessageId& last) {
-  return "messages " + std::to_string(first.number) + " to " + std::to_string(last.number) +
-         " for worker " + std::to_string(last.receiver);
+  return (last.track == Track::urgent ? "urgent messages " : "messages ") +
+         std::to_string(first.number) + " to " + std::to_string(last.number) + " for worker " +
+         std::to_string(last.receiver);
 }
 
 }  // namespace
 
-Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
-               WorkerId public_id, std::size_t columns, ReadUnmapped read)
-    : mailbox_(mailbox),
+Ledger::Ledger(const Mailbox& mailbox, const Inherited& inherited, const Permit& permit,
+               WorkerId public_id, std::size_t columns, ReadUnmapped read, OpenRequests& requests)
+    : requests_(requests),
       read_(std::move(read)),
       self_(public_id),
       incarnation_(permit.incarnation),
       first_recorded_(permit.first_binding),
       jumps_(mailbox.header->jumps.load()),
       failures_(mailbox, permit, columns) {
-  channels_.reserve(columns);
-  unreported_.reserve(columns);
-  inherited_.reserve(columns);
+  for (const Track track : mailbox.geometry.tracks()) books_.push_back({mailbox.on(track)});
+  for (Book& book : books_) inherit(book, inherited, columns);
+}
+
+void Ledger::inherit(Book& book, const Inherited& inherited, std::size_t columns) {
+  const Mailbox& mailbox = book.mailbox;
+  book.channels.reserve(columns);
+  book.unreported.reserve(columns);
+  book.inherited.reserve(columns);
   // Nothing was ever sent from a new mailbox, and looking would only make its pages resident.
-  if (mailbox.header->submitted.load() == 0) return;
+  if (mailbox.port->submitted.load() == 0) return;
   for (std::size_t index = 0; index < columns; ++index) {
     const auto peer = static_cast<WorkerId>(index);
     const SendState state = mailbox.contact(peer).send.load();
-    const Mark newest = std::max({inherited.newest(peer), state.left, state.accepted});
+    const Mark newest = std::max({inherited(mailbox.track, peer), state.left, state.accepted});
     if (newest == Mark{}) continue;
-    channels_.resize(index + 1);
-    inherited_.resize(index + 1);
-    inherited_[peer] = newest;
-    channels_[peer].reuses = mailbox.addressed(peer).load();
-    update(peer, false);
+    book.channels.resize(index + 1);
+    book.inherited.resize(index + 1);
+    book.inherited[peer] = newest;
+    book.channels[peer].reuses = mailbox.addressed(peer).load();
+    update(book, peer, false);
     // So that a successor's ranges do not reach back over incarnations that sent nothing.
     if (const auto reported = mailbox.reported(peer); reported.live() >= newest)
       reported.store({incarnation_, 0});
@@ -82,31 +92,71 @@ void Ledger::split_inherited(Mark after, Mark last, Fate fate, Emit emit) const 
   emit(after, last, fate);
 }
 
+// Calls `emit(after, last, are_requests)` for each part of this incarnation's span.
+template <class Emit>
+void Ledger::split_around_requests(WorkerId peer, Mark after, Mark last, Emit emit) const {
+  for (auto run = request_runs_.upper_bound({peer, after.number});
+       after < last && run != request_runs_.end() && run->first.first == peer; ++run) {
+    const Mark start = std::clamp(Mark{incarnation_, run->second - 1}, after, last);
+    emit(after, start, false);
+    after = std::min(Mark{incarnation_, run->first.second}, last);
+    emit(start, after, true);
+  }
+  emit(after, last, false);
+}
+
 // Turns a span of marks into outcomes: inherited failures, then this incarnation's part.
 template <class Visit>
-void Ledger::split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const {
+void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate,
+                   Visit visit) const {
+  const Track track = book.mailbox.track;
+  if (track == Track::reply) return;
+  const auto range = [&](Mark from, Mark to, Fate its_fate) {
+    const WorkerId receiver = public_id(peer, book.channels[peer].reuses);
+    return Outcome{{self_, receiver, from.incarnation, from.number + 1, track},
+                   {self_, receiver, to.incarnation, to.number, track},
+                   its_fate};
+  };
   const auto emit = [&](Mark from, Mark to, Fate its_fate) {
-    if (to <= from) return;
-    const WorkerId receiver = public_id(peer, channels_[peer].reuses);
-    visit(Outcome{{self_, receiver, from.incarnation, from.number + 1},
-                  {self_, receiver, to.incarnation, to.number},
-                  its_fate});
+    if (from < to) visit(range(from, to, its_fate));
   };
   // What was sent before this mailbox's records begin may have had any fate.
   after = std::max(after, Mark{first_recorded_, 0});
-  if (fate != Fate::delivered && peer < inherited_.size())
-    split_inherited(after, std::min(last, inherited_[peer]), fate, emit);
-  emit(std::max(after, Mark{incarnation_, 0}), last, fate);
+  if (fate != Fate::delivered && peer < book.inherited.size())
+    split_inherited(after, std::min(last, book.inherited[peer]), fate, emit);
+  after = std::max(after, Mark{incarnation_, 0});
+  if (track == Track::ordinary) return emit(after, last, fate);
+  split_around_requests(peer, after, last, [&](Mark from, Mark to, bool are_requests) {
+    if (!are_requests) return emit(from, to, fate);
+    if (from < to && fate != Fate::delivered) requests_.note_failure(range(from, to, fate));
+  });
+}
+
+void Ledger::note_reported(Book& book, WorkerId peer, Mark last) {
+  book.mailbox.reported(peer).store(last);
+  if (book.mailbox.track != Track::urgent || last.incarnation != incarnation_) return;
+  request_runs_.erase(request_runs_.lower_bound({peer, 0}),
+                      request_runs_.upper_bound({peer, last.number}));
+}
+
+void Ledger::note_request(WorkerId peer, std::uint64_t number) {
+  auto run = request_runs_.extract({peer, number - 1});
+  if (run.empty()) {
+    request_runs_[{peer, number}] = number;
+    return;
+  }
+  run.key().second = number;
+  request_runs_.insert(std::move(run));
 }
 
 // Reads the channel's runs after the `reported` mark. The agent reuses a run's place only once all
 // of that run is reported, so these hold still. To `report`, call `reserve_for_report` first.
-void Ledger::update(WorkerId peer, bool report) {
-  if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
-  Channel& channel = channels_[peer];
-  const Contact contact = mailbox_.contact(peer);
+void Ledger::update(Book& book, WorkerId peer, bool report) {
+  if (peer >= book.channels.size()) book.channels.resize(peer + std::size_t{1});
+  Channel& channel = book.channels[peer];
+  const Contact contact = book.mailbox.contact(peer);
   const SendState state = contact.send.load();
-  const Mark reported = mailbox_.reported(peer).live();
+  const Mark reported = book.mailbox.reported(peer).live();
   // Past the ring, it has taken what waited, though the agent may not have seen that yet.
   channel.is_far_behind = state.is_far_behind != 0 && reported <= state.settled;
   if (state.settled <= reported) return;
@@ -124,7 +174,7 @@ void Ledger::update(WorkerId peer, bool report) {
   for (unsigned back = count; back-- > 0;) {
     const Mark last = back == 0 ? state.settled : after(back - 1);
     const Fate fate = state.runs == 0 ? Fate::delivered : contact.runs.fates[place(back)];
-    split(peer, std::max(reported, after(back)), last, fate, [&](const Outcome& outcome) {
+    split(book, peer, std::max(reported, after(back)), last, fate, [&](const Outcome& outcome) {
       any = true;
       if (report) this->report(outcome);
       if (outcome.fate == Fate::delivered) return;
@@ -134,67 +184,70 @@ void Ledger::update(WorkerId peer, bool report) {
   }
   if (state.settled.incarnation == incarnation_) channel.settled = state.settled.number;
   if (report || !any) {
-    mailbox_.reported(peer).store(state.settled);
+    note_reported(book, peer, state.settled);
     channel.full = false;
   } else if (!channel.listed) {
     channel.listed = true;
-    unreported_.push_back(peer);
+    book.unreported.push_back(peer);
   }
 }
 
 // Call before the channel's `settled` passes it, so that each counts once.
 void Ledger::count_failure(const Outcome& failure) {
   const MessageId& last = failure.last;
-  if (last.incarnation != incarnation_ ||
-      last.number <= channels_[column_of(last.receiver)].settled)
-    return;
+  if (last.incarnation != incarnation_ || last.number <= channel_of(last).settled) return;
   if (failures_seen_++ == failures_flushed_) failure_ = failure;
 }
 
 // Carries on from the rings into the agent's table. The agent drops what is `reported`. Returns
 // whether there may be more.
-bool Ledger::report_waiting() {
+bool Ledger::report_waiting(Book& book) {
   const std::vector<FateRange> ranges =
-      read_waiting_outcomes(mailbox_, read_, [this](const FateRange& range) {
-        return range.peer < channels_.size() &&
-               range.through > mailbox_.reported(range.peer).live();
+      read_waiting_outcomes(book.mailbox, read_, [&](const FateRange& range) {
+        return range.peer < book.channels.size() &&
+               range.through > book.mailbox.reported(range.peer).live();
       });
   bool any = false;
   for (const FateRange& range : ranges) {
-    const auto reported = mailbox_.reported(range.peer);
+    const auto reported = book.mailbox.reported(range.peer);
     if (range.after > reported.live() || range.through <= reported.live()) continue;
     if (untaken() >= kMostUntaken) return false;
     any = true;
     reserve_for_report();
-    split(range.peer, reported.live(), range.through, range.fate, [&](const Outcome& outcome) {
-      report(outcome);
-      if (outcome.fate != Fate::delivered) count_failure(outcome);
-    });
+    split(book, range.peer, reported.live(), range.through, range.fate,
+          [&](const Outcome& outcome) {
+            report(outcome);
+            if (outcome.fate != Fate::delivered) count_failure(outcome);
+          });
     if (range.through.incarnation == incarnation_)
-      channels_[range.peer].settled = range.through.number;
-    reported.store(range.through);
+      book.channels[range.peer].settled = range.through.number;
+    note_reported(book, range.peer, range.through);
   }
   return any && ranges.size() == kMostWaitingAtOnce;
 }
 
 void Ledger::collect(bool report) {
-  if (!mailbox_.header->settled.any()) return;
+  for (Book& book : books()) collect(book, report);
+}
+
+void Ledger::collect(Book& book, bool report) {
+  if (!book.mailbox.port->settled.any()) return;
   // Each is a few cache misses, which are made to overlap.
   std::array<WorkerId, 2 * kMostExpected> peers;
   std::size_t count = 0;
   const auto look = [&] {
     const std::span batch(peers.data(), std::exchange(count, 0));
-    for (const WorkerId peer : batch) prefetch(&mailbox_.sendings[mailbox_.slot(peer)]);
+    for (const WorkerId peer : batch) prefetch(&book.mailbox.sendings[book.mailbox.slot(peer)]);
     for (const WorkerId peer : batch) {
-      update(peer, report && can_report());
-      make_room(peer);
+      update(book, peer, report && can_report());
+      make_room(book, peer);
     }
   };
-  mailbox_.header->settled.drain([&](std::size_t peer) {
-    const IdGroup& group = mailbox_.groups[peer / kBlockCells];
+  book.mailbox.port->settled.drain([&](std::size_t peer) {
+    const PeerGroup& group = book.mailbox.peers(peer);
     prefetch(&group.slots[peer % kBlockCells]);
     prefetch(&group.reported[peer % kBlockCells]);
-    if (peer < channels_.size()) prefetch(&channels_[peer]);
+    if (peer < book.channels.size()) prefetch(&book.channels[peer]);
     peers[count++] = static_cast<WorkerId>(peer);
     if (count == peers.size()) look();
   });
@@ -203,28 +256,38 @@ void Ledger::collect(bool report) {
 
 // A reader that rejects messages, or is slow with ones that expire, can make a failure with each
 // that it takes. So the ring would fill between any two calls of `outcomes`.
-void Ledger::make_room(WorkerId peer) {
-  const Channel& channel = channels_[peer];
-  const bool is_due = (closing_ && channel.full && untaken() < kMostUntaken) ||
+void Ledger::make_room(Book& book, WorkerId peer) {
+  const Channel& channel = book.channels[peer];
+  // A request's failure must not wait for the program to read the outcomes before it.
+  const bool is_unasked = closing_ || book.mailbox.track != Track::ordinary;
+  const bool is_due = (is_unasked && channel.full && untaken() < kMostUntaken) ||
                       (channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty());
-  if (is_due && can_report()) update(peer, true);
+  if (is_due && can_report()) update(book, peer, true);
 }
 
 void Ledger::begin_close() {
   closing_ = true;
-  for (const WorkerId peer : unreported_) make_room(peer);
+  for (Book& book : books()) {
+    for (const WorkerId peer : book.unreported) make_room(book, peer);
+  }
+}
+
+void Ledger::look_for_failures(Track track) {
+  Book& book = books_[index_of(track)];
+  const std::uint64_t failures = book.mailbox.port->failures_settled.load();
+  if (std::exchange(book.failures_settled, failures) != failures) collect(book, false);
 }
 
 // A channel's outcomes name one receiver at a time, so what is still open with the id's last owner
 // ends here.
-[[gnu::noinline]] void Ledger::turn_to(WorkerId receiver) {
+[[gnu::noinline]] void Ledger::turn_to(Book& book, WorkerId receiver) {
   const WorkerId peer = column_of(receiver);
-  Channel& channel = channels_[peer];
-  const Mark last = channel.sent != 0          ? Mark{incarnation_, channel.sent}
-                    : peer < inherited_.size() ? inherited_[peer]
-                                               : Mark{};
-  if (last > mailbox_.reported(peer).live()) give_up(peer, last);
-  mailbox_.addressed(peer).store(reuses_of(receiver));
+  Channel& channel = book.channels[peer];
+  const Mark last = channel.sent != 0              ? Mark{incarnation_, channel.sent}
+                    : peer < book.inherited.size() ? book.inherited[peer]
+                                                   : Mark{};
+  if (last > book.mailbox.reported(peer).live()) give_up(book, peer, last);
+  book.mailbox.addressed(peer).store(reuses_of(receiver));
   channel = {.sent = channel.sent,
              .reuses = reuses_of(receiver),
              .settled = channel.sent,
@@ -232,42 +295,42 @@ void Ledger::begin_close() {
 }
 
 // Reports the channel's outcomes up to there, with `unknown` for those that have none.
-void Ledger::give_up(WorkerId peer, Mark last) {
-  const auto reported = mailbox_.reported(peer);
+void Ledger::give_up(Book& book, WorkerId peer, Mark last) {
+  const auto reported = book.mailbox.reported(peer);
   reserve_for_report();
-  update(peer, true);
+  update(book, peer, true);
   reserve_for_report();
-  split(peer, reported.load(), last, Fate::unknown, [&](const Outcome& outcome) {
+  split(book, peer, reported.load(), last, Fate::unknown, [&](const Outcome& outcome) {
     report(outcome);
     count_failure(outcome);
   });
-  reported.store(last);
+  note_reported(book, peer, std::max(last, reported.load()));
 }
 
-std::uint64_t Ledger::next_number(WorkerId receiver) {
+std::uint64_t Ledger::next_number(Track track, WorkerId receiver) {
   const WorkerId peer = column_of(receiver);
-  if (const std::uint64_t failures = mailbox_.header->failures_settled.load();
-      failures != failures_settled_) {
-    failures_settled_ = failures;
-    collect();
-  }
-  if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
-  Channel& channel = channels_[peer];
-  if (channel.reuses != reuses_of(receiver)) turn_to(receiver);
-  if (channel.is_far_behind) update(peer, false);
-  make_room(peer);
+  look_for_failures(track);
+  Book& book = books_[index_of(track)];
+  if (track == Track::urgent && request_runs_.size() >= book.channels.size() + kMostRequestRuns)
+    return 0;
+  if (peer >= book.channels.size()) book.channels.resize(peer + std::size_t{1});
+  Channel& channel = book.channels[peer];
+  if (channel.reuses != reuses_of(receiver)) turn_to(book, receiver);
+  if (channel.is_far_behind) update(book, peer, false);
+  make_room(book, peer);
   const bool is_refused = channel.unread_failures >= kMaxUnreadFailures || channel.is_far_behind;
   return is_refused ? 0 : channel.sent + 1;
 }
 
-void Ledger::note_sent(WorkerId peer) {
-  ++channels_[peer].sent;
+void Ledger::note_sent(Track track, WorkerId peer) {
+  ++books_[index_of(track)].channels[peer].sent;
   ++sent_;
 }
 
 bool Ledger::has_outcomes() {
   collect();
-  return !unreported_.empty() || untaken() != 0;
+  return untaken() != 0 ||
+         std::ranges::any_of(books(), [](const Book& book) { return !book.unreported.empty(); });
 }
 
 // A report that failed half way would be made again, and the channels after it not at all.
@@ -291,24 +354,28 @@ void Ledger::report(const Outcome& outcome) {
 
 void Ledger::report_listed() {
   collect(true);
-  for (; !unreported_.empty(); unreported_.pop_back()) {
-    reserve_for_report();
-    update(unreported_.back(), true);
-    channels_[unreported_.back()].listed = false;
+  for (Book& book : books()) {
+    for (; !book.unreported.empty(); book.unreported.pop_back()) {
+      reserve_for_report();
+      update(book, book.unreported.back(), true);
+      book.channels[book.unreported.back()].listed = false;
+    }
+    while (read_ && report_waiting(book)) {
+    }
+    book.mailbox.clear_refused();
   }
-  while (read_ && report_waiting()) {
-  }
-  mailbox_.clear_refused();
 }
 
 void Ledger::set_aside_retired(const View& view) {
   collect();
-  std::erase_if(unreported_, [&](WorkerId peer) {
-    if (view.is_member(peer) || !can_report()) return false;
-    update(peer, true);
-    channels_[peer].listed = false;
-    return true;
-  });
+  for (Book& book : books()) {
+    std::erase_if(book.unreported, [&](WorkerId peer) {
+      if (view.is_member(peer) || !can_report()) return false;
+      update(book, peer, true);
+      book.channels[peer].listed = false;
+      return true;
+    });
+  }
 }
 
 std::vector<Outcome> Ledger::outcomes() {
@@ -325,39 +392,54 @@ std::vector<Outcome> Ledger::outcomes() {
 void Ledger::close() {
   report_listed();
   for (const MessageId& id : flush_target().last_sent)
-    give_up(id.receiver, {incarnation_, id.number});
+    give_up(books_[index_of(id.track)], id.receiver, {incarnation_, id.number});
+  // A successor could not tell that these were requests.
+  while (!request_runs_.empty()) {
+    const auto [peer, last] = request_runs_.rbegin()->first;
+    note_reported(books_[index_of(Track::urgent)], peer, {incarnation_, last});
+  }
   // That may have found more outcomes.
   report_listed();
   closed_ = true;
 }
 
+std::uint64_t Ledger::last_to_flush(const Book& book, WorkerId peer) const {
+  const std::uint64_t sent = book.channels[peer].sent;
+  if (book.mailbox.track == Track::ordinary) return sent;
+  if (book.mailbox.track == Track::reply) return 0;
+  const auto run = request_runs_.find({peer, sent});
+  return run != request_runs_.end() ? run->second - 1 : sent;
+}
+
 Ledger::Target Ledger::flush_target() {
   collect();
   Target target{{}, failures_flushed_};
-  for (std::size_t peer = 0; peer < channels_.size(); ++peer) {
-    const Channel& channel = channels_[peer];
-    if (channel.settled < channel.sent) {
-      target.last_sent.push_back({self_, static_cast<WorkerId>(peer), incarnation_, channel.sent});
+  for (const Book& book : books()) {
+    for (std::size_t index = 0; index < book.channels.size(); ++index) {
+      const Channel& channel = book.channels[index];
+      if (channel.settled >= channel.sent) continue;
+      const auto peer = static_cast<WorkerId>(index);
+      if (const std::uint64_t last = last_to_flush(book, peer); channel.settled < last)
+        target.last_sent.push_back({self_, peer, incarnation_, last, book.mailbox.track});
     }
   }
+  if (books().size() > 1) std::ranges::sort(target.last_sent);
   return target;
 }
 
 bool Ledger::reached(Target& target) {
   collect();
   std::vector<MessageId>& ids = target.last_sent;
-  while (!ids.empty() && channels_[ids.back().receiver].settled >= ids.back().number) {
+  while (!ids.empty() && channel_of(ids.back()).settled >= ids.back().number) {
     ids.pop_back();
   }
-  return ids.empty() || channels_[ids.back().receiver].full;
+  return ids.empty() || channel_of(ids.back()).full;
 }
 
 Result<> Ledger::verdict(const Target& target) {
-  const auto is_open = [&](const MessageId& id) {
-    return channels_[id.receiver].settled < id.number;
-  };
+  const auto is_open = [&](const MessageId& id) { return channel_of(id).settled < id.number; };
   for (const MessageId& id : target.last_sent) {
-    if (!is_open(id) || !channels_[id.receiver].full) continue;
+    if (!is_open(id) || !channel_of(id).full) continue;
     return fail(Errc::outcomes_unread,
                 "the channel to worker " + std::to_string(id.receiver) +
                     " has too many unread failures; read the outcomes first");
@@ -365,7 +447,7 @@ Result<> Ledger::verdict(const Target& target) {
   if (const auto open = std::ranges::find_if(target.last_sent, is_open);
       open != target.last_sent.end()) {
     MessageId first = *open;
-    first.number = channels_[first.receiver].settled + 1;
+    first.number = channel_of(first).settled + 1;
     std::string detail = "the deadline passed with no outcome for " + describe(first, *open);
     if (const auto more = std::ranges::count_if(target.last_sent, is_open) - 1; more != 0)
       detail += ", and on " + std::to_string(more) + " more channels";

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/failures.hpp"
-#include "client/send_buffer.hpp"
+#include "client/open_requests.hpp"
 #include "client/waiting_outcomes.hpp"
 #include "ipc/view.hpp"
 
@@ -19,14 +19,21 @@ class Ledger {
     std::uint64_t failures_flushed = 0;
   };
 
+  // The mark of the newest message that earlier incarnations left in a send buffer, if any.
+  using Inherited = std::function<Mark(Track, WorkerId)>;
+
   // Takes over the failures that earlier incarnations did not dismiss.
-  Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit,
-         WorkerId public_id, std::size_t columns, ReadUnmapped read = nullptr);
+  Ledger(const Mailbox& mailbox, const Inherited& inherited, const Permit& permit,
+         WorkerId public_id, std::size_t columns, ReadUnmapped read, OpenRequests& requests);
 
   // The next message's number, or 0 if the channel has too many unread failures. This takes a
   // public id, as outcomes have.
-  std::uint64_t next_number(WorkerId receiver);
-  void note_sent(WorkerId peer);
+  std::uint64_t next_number(Track track, WorkerId receiver);
+  void note_sent(Track track, WorkerId peer);
+  // The next urgent message's outcome goes to the open requests alone. That of a reply goes
+  // nowhere.
+  void note_request(WorkerId peer, std::uint64_t number);
+  void look_for_failures(Track track);
 
   [[nodiscard]] bool has_outcomes();
   // If memory runs out, all is left for the next call.
@@ -73,35 +80,53 @@ class Ledger {
     bool full : 1 = false;  // The agent can record no other fate until the outcomes are read.
   };
   static_assert(sizeof(Channel) == 16);
+  // The channels of one track.
+  struct Book {
+    Mailbox mailbox;
+    std::vector<Channel> channels = {};
+    std::vector<Mark> inherited = {};  // The last message of earlier incarnations, by receiver.
+    std::vector<StoredWorker> unreported = {};
+    std::uint64_t failures_settled = 0;  // As of the last look that a send made.
+  };
 
+  void inherit(Book& book, const Inherited& inherited, std::size_t columns);
+  std::span<Book> books() { return std::span(books_).first(books_[0].mailbox.tracks_in_use()); }
+  Channel& channel_of(const MessageId& id) {
+    return books_[index_of(id.track)].channels[column_of(id.receiver)];
+  }
+  // The number of the last message on the channel that a flush waits for.
+  [[nodiscard]] std::uint64_t last_to_flush(const Book& book, WorkerId peer) const;
+  void note_reported(Book& book, WorkerId peer, Mark last);
   // Looks at the channels that the agent has settled further.
   void collect(bool report = false);
-  void make_room(WorkerId peer);
-  void turn_to(WorkerId receiver);
-  void give_up(WorkerId peer, Mark last);
-  void update(WorkerId peer, bool report);
+  void collect(Book& book, bool report);
+  void make_room(Book& book, WorkerId peer);
+  void turn_to(Book& book, WorkerId receiver);
+  void give_up(Book& book, WorkerId peer, Mark last);
+  void update(Book& book, WorkerId peer, bool report);
   void reserve_for_report();
   [[nodiscard]] bool can_report();
   void report(const Outcome& outcome);
-  bool report_waiting();
+  bool report_waiting(Book& book);
   void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;
   void keep_target();
   template <class Emit>
   void split_inherited(Mark after, Mark last, Fate fate, Emit emit) const;
+  template <class Emit>
+  void split_around_requests(WorkerId peer, Mark after, Mark last, Emit emit) const;
   template <class Visit>
-  void split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const;
+  void split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const;
 
-  Mailbox mailbox_;
+  std::vector<Book> books_;
+  OpenRequests& requests_;
   ReadUnmapped read_;
   WorkerId self_;
   Incarnation incarnation_;
   Incarnation first_recorded_;
   NumberJumps jumps_;
-  std::vector<Channel> channels_;
-  std::vector<Mark> inherited_;  // The last message of earlier incarnations, by receiver.
-  std::vector<StoredWorker> unreported_;
-  std::uint64_t failures_settled_ = 0;  // As of the last look that a send made.
+  // Runs of requests whose outcomes are not all reported: the first number, by receiver and last.
+  std::map<std::pair<WorkerId, std::uint64_t>, std::uint64_t> request_runs_;
   Failures failures_;
   PackedOutcomes delivered_;  // Reported, but not yet taken.
   bool closing_ = false;

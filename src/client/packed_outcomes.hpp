@@ -20,7 +20,8 @@ class PackedOutcomes {
   void add(const Outcome& outcome) {
     reserve(1);
     const std::size_t head = bytes_.size();
-    bytes_.byte(static_cast<unsigned>(outcome.fate));
+    bytes_.byte(static_cast<unsigned>(outcome.fate) | static_cast<unsigned>(outcome.last.track)
+                                                          << 4);
     bytes_.byte(0);
     unsigned differing = 0;
     unsigned bit = 1;
@@ -43,7 +44,9 @@ class PackedOutcomes {
     MessageId before;
     for (Reader reader(bytes_.bytes()); !reader.empty(); before = out.back().last) {
       Outcome& outcome = out.emplace_back();
-      outcome.fate = static_cast<Fate>(reader.byte());
+      const unsigned kind = reader.byte();
+      outcome.fate = static_cast<Fate>(kind % 16);
+      outcome.first.track = outcome.last.track = static_cast<Track>(kind >> 4);
       unsigned differing = reader.byte();
       for_each_field(before, outcome, [&]<class Field>(Field& field, std::uint64_t expected) {
         field = static_cast<Field>(differing % 2 != 0 ? reader.step(expected) : expected);

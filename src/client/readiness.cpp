@@ -28,7 +28,7 @@ Result<Readiness> Readiness::open(const std::filesystem::path& bell_file) {
 }
 
 void Readiness::set_interest(unsigned interest, MailboxHeader& header) {
-  interest &= kMessages | kOutcomes | kRoom | kFlush;
+  interest &= kWakeArrivals | kOutcomes | kRoom | kFlush;
   if (const unsigned dropped = reasons_for(interest_) & ~reasons_for(interest)) {
     header.worker_waits_for.fetch_and(~dropped);
   }

@@ -26,6 +26,10 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   [[nodiscard]] std::size_t max_message_bytes() const override {
     return seat_.mailbox.geometry.max_message_bytes;
   }
+  [[nodiscard]] std::size_t max_urgent_bytes() const override {
+    const Geometry& layout = seat_.mailbox.geometry;
+    return layout.has_side_tracks ? layout.side().max_message_bytes : 0;
+  }
   [[nodiscard]] bool earlier_outcomes_lost() const override;
 
   Result<MessageId> try_send(WorkerId peer, Bytes payload, const SendOptions& options) override;
@@ -35,13 +39,22 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
                                              std::optional<Deadline> deadline,
                                              const SendOptions& options) override;
   void count_refusals(std::uint64_t count) override;
-  Result<Message> try_receive() override;
-  Result<Message> receive(Deadline deadline) override;
-  Result<> wait_for_message(Deadline deadline) override;
+  Result<Message> try_receive(From from) override;
+  Result<Message> receive(Deadline deadline, From from) override;
+  Result<> wait_for_message(Deadline deadline, From from) override;
+  Result<Reply> request(WorkerId peer, Bytes payload, Deadline deadline,
+                        std::uint64_t tag) override;
+  Result<MessageId> try_request(WorkerId peer, Bytes payload, Deadline deadline,
+                                std::uint64_t tag) override;
+  Result<Reply> wait_for_reply(const MessageId& request, Deadline until) override;
+  void cancel_request(const MessageId& request) override;
+  std::optional<MessageId> next_finished_request() override;
+  Result<> reply(const MessageId& request, Bytes payload, Deadline deadline) override;
+  Result<> try_reply(const MessageId& request, Bytes payload) override;
   Result<> confirm(const MessageId& id) override;
   Result<> reject(const MessageId& id) override;
   Result<> reject() override;
-  bool has_unsettled() override;
+  bool has_unsettled(From from) override;
   Result<Stamp> tick() override;
   Result<> hold(WorkerId q, Stamp stamp) override;
   Result<Stamp> publish(Bytes state) override;
@@ -110,13 +123,26 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> end_incarnation(Call& call, std::optional<Errc> obstacle, Deadline deadline);
   void advise(const Error& error);
   Result<> await_room_to_reject(Call& call);
+  [[nodiscard]] Time expiry_at(Deadline deadline) const {
+    return view_.view().time_at(os::to_time_no_later(deadline));
+  }
+  [[nodiscard]] Postage postage_of(const SendOptions& options) const {
+    return {expiry_at(options.expires),
+            options.urgent ? Track::urgent : Track::ordinary,
+            {.tag = options.tag}};
+  }
+  // With no deadline, it does not wait.
+  Result<MessageId> post(WorkerId peer, Bytes payload, const Postage& postage,
+                         const Deadline* deadline);
+  Result<> post_reply(const MessageId& request, Bytes payload, const Deadline* deadline);
   void count_send(Call& call, const Result<MessageId>& result);
   void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
-                  Deadline deadline, Time expires_at);
-  Result<> rest_in_stream(Call& call, Deadline deadline);
-  void await_message(Call& call, Result<Message>& result, Deadline deadline);
-  Result<Message> next_message(const Deadline* deadline);
-  void claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline);
+                  Deadline deadline, const Postage& postage);
+  Result<> rest_in_stream(Call& call, Deadline deadline, From from);
+  void await_message(Call& call, Result<Message>& result, Deadline deadline, From from);
+  Result<Message> next_message(const Deadline* deadline, From from);
+  void claim_room(const Call& call, WorkerId peer, Bytes payload, const Postage& postage,
+                  Deadline deadline);
   template <class Question>
   auto consult(Question question);
   template <class Question>
@@ -237,7 +263,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
   const Stage stage = stage_;
   call.read_clock();
   Time until = os::to_time(deadline);
-  const Time spin_until = reasons == kMessages ? start_spinning(call.now) : 0;
+  const Time spin_until = (reasons & kWakeArrivals) != 0 ? start_spinning(call.now) : 0;
   std::optional<Errc> obstacle;
   ++waiters_;
   do {
@@ -245,7 +271,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
       obstacle = Errc::timed_out;
       break;
     }
-    if (reasons == kMessages) received_in_a_row_ = 0;
+    if ((reasons & kWakeArrivals) != 0) received_in_a_row_ = 0;
     if (call.now < spin_until) {
       call.leave();
       sched_yield();  // The agent may need this very core.

@@ -13,7 +13,7 @@ constexpr std::size_t kSmallFleet = 96;
 // largest message fits beside those blocks and the last sixteenth.
 std::size_t blocks_to_keep(const Geometry& geometry, std::size_t total) {
   const auto beyond = [&](std::size_t needed) { return total - std::min(total, needed); };
-  const std::size_t largest = send_blocks_for(geometry.max_message_bytes);
+  const std::size_t largest = send_blocks_for(geometry.longest_content());
   return std::max({beyond(ample_send_blocks(geometry.max_message_bytes)), total / 16,
                    std::min(kSmallFleet, beyond(largest + largest / 15 + 1))});
 }
@@ -25,12 +25,12 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory 
       spare_(std::move(spare)),
       allocated_(mailbox.send_extent()),
       columns_(columns),
-      submitted_(mailbox.header->submitted.load()),
-      releases_seen_(mailbox.header->releases.load()),
+      submitted_(mailbox.port->submitted.load()),
+      releases_seen_(mailbox.port->releases.load()),
       ring_(mailbox.send_ring()),
       next_submission_(submitted_ % ring_) {
   const std::uint32_t total = mailbox.geometry.send_blocks;
-  mailbox.header->send_growth.store(0);
+  mailbox.port->send_growth.store(0);
   queues_.reserve(columns);
   busy_.reserve(columns);
   held_.reserve(total);
@@ -121,7 +121,7 @@ void SendBuffer::spare_idle_channels() {
   stragglers_ = static_cast<std::size_t>(std::count(used_.begin() + limit_, used_.end(), true));
   // Only `extend` may raise the allocation, since it checks the agent's limit afterwards.
   allocated_ = std::min(allocated_, allocation_for(extent_));
-  mailbox_.header->send_extent.store(allocated_);
+  mailbox_.port->send_extent.store(allocated_);
   if (const std::uint32_t kept = std::max({extent_, limit_, reserved()});
       kept < total && spare_.release) {
     std::ranges::for_each(mailbox_.send_memory(kept, total), spare_.release);
@@ -152,7 +152,7 @@ bool SendBuffer::extend(std::size_t blocks) {
   const auto wanted = static_cast<std::uint32_t>(
       std::min<std::size_t>(limit_, extent_ + std::max(kStep, blocks - free_.size())));
   const std::uint32_t allocation = allocation_for(wanted);
-  MailboxHeader& header = *mailbox_.header;
+  PortHeader& header = *mailbox_.port;
   header.send_growth.store(allocation);
   const bool is_allowed = header.send_limit.load() >= allocation;
   const bool is_allocated = is_allowed && allocate(allocated_, allocation);
@@ -231,7 +231,7 @@ void SendBuffer::end_freeing() {
 
 [[gnu::flatten]] void SendBuffer::reclaim() {
   if (wanted_limit() != target_) refit();
-  const std::uint64_t releases = mailbox_.header->releases.load(std::memory_order_acquire);
+  const std::uint64_t releases = mailbox_.port->releases.load(std::memory_order_acquire);
   if (releases == releases_seen_) return;
   releases_seen_ = releases;
   std::erase_if(busy_, [&](WorkerId receiver) {
@@ -306,14 +306,15 @@ bool SendBuffer::make_room_for_copy(WorkerId receiver, std::size_t payload_bytes
   return find_room(receiver, send_blocks_for(payload_bytes), shared_.blocks, columns, Spare::take);
 }
 
-[[gnu::flatten]] void SendBuffer::submit(Bytes payload) {
-  const std::size_t blocks = send_blocks_for(payload.size());
+[[gnu::flatten]] void SendBuffer::submit(Bytes label, Bytes payload) {
+  mailbox_.note_use();
+  const std::size_t blocks = send_blocks_for(label.size() + payload.size());
   const Envelope& envelope = next_envelope();
   if (!claims_.empty()) claims_.settle(envelope.receiver, blocks);
   const std::uint32_t first = free_.take();
   if (envelope.copy > 1) {
     mailbox_.chain[first] = shared_.next;
-    payload = payload.first(kSendBlockBytes - sizeof envelope);
+    payload = payload.first(kSendBlockBytes - sizeof envelope - label.size());
   } else {
     for (std::uint32_t last = first, count = 1; count < blocks; ++count) {
       last = mailbox_.chain[last] = free_.take();
@@ -324,17 +325,22 @@ bool SendBuffer::make_room_for_copy(WorkerId receiver, std::size_t payload_bytes
     held(shared_.next).next = 1;
   }
   if (envelope.copy != 0) ++held_[shared_.next].next;
-  mailbox_.for_each_piece(first, payload.size(), [&](std::byte* piece, std::size_t count) {
-    copy_bytes(payload.first(count), piece);
-    payload = payload.subspan(count);
-  });
+  mailbox_.for_each_piece(first, label.size() + payload.size(),
+                          [&](std::byte* piece, std::size_t count) {
+                            if (!label.empty()) {
+                              piece = std::ranges::copy(label, piece).out;
+                              count -= std::exchange(label, {}).size();
+                            }
+                            copy_bytes(payload.first(count), piece);
+                            payload = payload.subspan(count);
+                          });
   hold(envelope.receiver, first, blocks, envelope.copy != 0);
 
   mailbox_.submissions[next_submission_] = first;
   if (++next_submission_ == ring_) next_submission_ = 0;
   mailbox_.tickets[first].store(++submitted_, std::memory_order_relaxed);
   // The message exists from this store on, whoever dies.
-  mailbox_.header->submitted.store(submitted_, std::memory_order_release);
+  mailbox_.port->submitted.store(submitted_, std::memory_order_release);
   // Each call ends in a fence, which waits for every line that it has written. The agent's core
   // read these last.
   constexpr std::uint32_t kAhead = 12;

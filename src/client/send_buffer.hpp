@@ -40,12 +40,15 @@ class SendBuffer {
   // There must be room for these two. Fill in the envelope where it will lie, and then hand the
   // message to the agent. An `envelope.copy` over 1 makes it a copy.
   Envelope& next_envelope() { return *reinterpret_cast<Envelope*>(mailbox_.block(free_.lowest())); }
-  void submit(Bytes payload);
+  void submit(Bytes label, Bytes payload);
   // Call after the last copy. Until then the shared blocks stay, even if no message needs them.
   void end_copies();
   // Gives blocks back if the agent has lowered the limit, or spare ones after a second without
   // need.
   void tend(Time now);
+  [[nodiscard]] std::size_t most_payload_bytes() const {
+    return mailbox_.geometry.max_message_bytes;
+  }
   [[nodiscard]] std::size_t capacity() const { return agents_limit() * kSendBlockBytes; }
   [[nodiscard]] std::size_t allocated_blocks() const { return limit_; }
   // The agent's count of releases, as of the last look for freed blocks.
@@ -71,9 +74,9 @@ class SendBuffer {
   };
 
   [[nodiscard]] std::uint32_t agents_limit() const {
-    return std::min(mailbox_.header->send_limit.load(), ring_);
+    return std::min(mailbox_.port->send_limit.load(), ring_);
   }
-  [[nodiscard]] std::uint32_t reserved() const { return mailbox_.header->send_reserved.load(); }
+  [[nodiscard]] std::uint32_t reserved() const { return mailbox_.port->send_reserved.load(); }
   [[nodiscard]] std::uint32_t wanted_limit() const {
     return std::min(agents_limit(), std::max(reserved(), with_spare_));
   }

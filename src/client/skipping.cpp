@@ -4,7 +4,7 @@ namespace hearsay {
 namespace {
 
 void log_gap(const Mailbox& mailbox, const FateRange& gap) {
-  GapLog& log = mailbox.header->drops.log;
+  GapLog& log = mailbox.port->drops.log;
   const std::uint64_t index = log.written.load(std::memory_order_relaxed);
   mailbox.gaps[index % mailbox.gaps.size()] = gap;
   log.written.store(index + 1, std::memory_order_release);
@@ -14,7 +14,7 @@ void log_gap(const Mailbox& mailbox, const FateRange& gap) {
 
 bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std::byte* place,
                      Time now) {
-  Drops& drops = mailbox.header->drops;
+  Drops& drops = mailbox.port->drops;
   const Contact contact = mailbox.contact(letter.sender);
   // The agent voids a channel and then looks at `inbox_taken`, which was moved before this. It
   // ends a purge only after voiding all that the purge covers.
@@ -25,7 +25,7 @@ bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std
     if (purge && !is_void && is_first_to_count(mailbox.inbox + (place - mailbox.inbox)))
       drops.purges.count(*purge);
     drops.begin();
-    if (letter.has_entries != 0) drops.entries_dropped.store(true);
+    if (letter.flags.has_entries) drops.entries_dropped.store(true);
     contact.drops.skipped.store({letter.mark, letter.ordinal});
     return true;
   }
@@ -41,7 +41,7 @@ void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark thr
   const Contact contact = mailbox.contact(sender);
   after = std::max(after, contact.confirmed.live());
   if (through <= after || mailbox.slot(sender) == 0) return;
-  mailbox.header->drops.begin();
+  mailbox.port->drops.begin();
   if (free_gap_places(mailbox) != 0) {
     log_gap(mailbox, {after, through, sender, Fate::unknown});
   } else if (through > contact.drops.unlogged.live()) {

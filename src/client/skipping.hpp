@@ -17,7 +17,7 @@ bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std
 void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark through);
 
 inline std::size_t free_gap_places(const Mailbox& mailbox) {
-  const GapLog& log = mailbox.header->drops.log;
+  const GapLog& log = mailbox.port->drops.log;
   const std::uint64_t used =
       log.written.load(std::memory_order_relaxed) - log.taken.load(std::memory_order_acquire);
   return mailbox.gaps.size() - std::min<std::uint64_t>(used, mailbox.gaps.size());
@@ -29,13 +29,13 @@ inline bool is_gap_log_full(const Mailbox& mailbox) { return free_gap_places(mai
 
 // Whether entries of `news` went with dropped letters since the last call.
 inline bool take_entries_dropped(const Mailbox& mailbox) {
-  std::atomic<bool>& dropped = mailbox.header->drops.entries_dropped;
+  std::atomic<bool>& dropped = mailbox.port->drops.entries_dropped;
   return dropped.load(std::memory_order_relaxed) && dropped.exchange(false);
 }
 
 // Whether `skip_if_dropped` could have anything to do.
 inline bool may_be_dropped(const Mailbox& mailbox, const Letterhead& letter) {
-  return letter.lifetime != 0 || mailbox.header->drops.any.load() != 0;
+  return letter.lifetime != 0 || mailbox.port->drops.any.load() != 0;
 }
 
 }  // namespace hearsay

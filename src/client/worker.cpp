@@ -20,6 +20,10 @@ constexpr Time kReceiverNap = 20 * kMicrosecond;
 constexpr Time kLongestWaitToReject = kSecond;
 constexpr std::uint64_t kStreamMessages = 256;
 
+constexpr Interest interest_in(From from) {
+  return from == From::any ? kMessages : from == From::urgent ? kUrgentMessages : kOrdinaryMessages;
+}
+
 }  // namespace
 
 SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
@@ -66,50 +70,51 @@ void SeatedWorker::count_refusals(std::uint64_t count) {
   if (!call.obstacle(Stage::open)) endpoint_.count_refusals(count);
 }
 
-void SeatedWorker::claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline) {
+void SeatedWorker::claim_room(const Call& call, WorkerId peer, Bytes payload,
+                              const Postage& postage, Deadline deadline) {
   const Time until = std::clamp(os::to_time(deadline), call.now, call.now + kLongestClaim) +
                      (counts_lack_of_room_ ? 0 : kBetweenSlices);
-  if (until > call.now) endpoint_.claim_room(column_of(peer), payload, view_.view().time_at(until));
+  if (until > call.now)
+    endpoint_.claim_room(column_of(peer), payload, postage, view_.view().time_at(until));
 }
 
-// These four build their result where the caller wants it. Moving one costs as much as the send.
-Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const SendOptions& options) {
-  if (origin_.forked()) return fail(Errc::forked);
+// This and `next_message` build their result where the caller wants it. Moving one costs as much as
+// the send.
+Result<MessageId> SeatedWorker::post(WorkerId peer, Bytes payload, const Postage& postage,
+                                     const Deadline* deadline) {
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return [&] {
-    Result<MessageId> result =
-        endpoint_.try_send(peer, payload, call.view_time(),
-                           view_.view().time_at(os::to_time_no_later(options.expires)));
+    Result<MessageId> result = endpoint_.try_send(peer, payload, call.view_time(), postage,
+                                                  deadline != nullptr ? Spare::leave : Spare::take);
+    if (deadline != nullptr && lacks_room(result))
+      await_room(call, result, peer, payload, *deadline, postage);
     count_send(call, result);
     return result;
   }();
+}
+
+Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const SendOptions& options) {
+  if (origin_.forked()) return fail(Errc::forked);
+  return post(peer, payload, postage_of(options), nullptr);
 }
 
 Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline deadline,
                                      const SendOptions& options) {
   if (origin_.forked()) return fail(Errc::forked);
-  Call call(*this, Call::RoughTime{});
-  if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
-  return [&] {
-    const Time expires_at = view_.view().time_at(os::to_time_no_later(options.expires));
-    Result<MessageId> result =
-        endpoint_.try_send(peer, payload, call.view_time(), expires_at, Spare::leave);
-    if (lacks_room(result)) await_room(call, result, peer, payload, deadline, expires_at);
-    count_send(call, result);
-    return result;
-  }();
+  return post(peer, payload, postage_of(options), &deadline);
 }
 
 // A stream that keeps moving gains nothing from spare memory, and would only wait longer in it.
 void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
-                              Deadline deadline, Time expires_at) {
+                              Deadline deadline, const Postage& postage) {
   const auto attempt = [&](Spare spare) {
-    result = endpoint_.try_send(peer, payload, call.view_time(), expires_at, spare);
-    if (lacks_room(result)) claim_room(call, peer, payload, deadline);
+    result = endpoint_.try_send(peer, payload, call.view_time(), postage, spare);
+    if (lacks_room(result)) claim_room(call, peer, payload, postage, deadline);
     return !lacks_room(result);
   };
-  if (payload.size() <= kLargestNappingPayload && endpoint_.has_deep_send_buffer()) {
+  if (postage.track == Track::ordinary && payload.size() <= kLargestNappingPayload &&
+      endpoint_.has_deep_send_buffer()) {
     const Time until = os::to_time(deadline);
     call.read_clock();
     for (unsigned naps = 0; naps < kSenderNaps && call.now + 4 * kSenderNap < until; ++naps) {
@@ -136,12 +141,12 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
     }
   };
   const Result<> called = while_open([&](Call& call) -> Result<> {
-    const Time expires_at = view_.view().time_at(os::to_time_no_later(options.expires));
+    const Postage postage = postage_of(options);
     const auto attempt = [&] {
-      endpoint_.try_send_to_all(peers, payload, call.view_time(), expires_at, results);
+      endpoint_.try_send_to_all(peers, payload, call.view_time(), postage, results);
       for (std::size_t index = 0; index < peers.size(); ++index) {
         if (deadline && lacks_room(results[index]))
-          claim_room(call, peers[index], payload, *deadline);
+          claim_room(call, peers[index], payload, postage, *deadline);
       }
       return std::ranges::none_of(results, lacks_room);
     };
@@ -158,8 +163,9 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
 }
 
 // Call on running dry.
-Result<> SeatedWorker::rest_in_stream(Call& call, Deadline deadline) {
-  if (received_in_a_row_ < kStreamMessages || endpoint_.drained()) return {};
+Result<> SeatedWorker::rest_in_stream(Call& call, Deadline deadline, From from) {
+  if (received_in_a_row_ < kStreamMessages || from == From::urgent || endpoint_.drained(from))
+    return {};
   call.read_clock();
   if (call.now + 8 * kReceiverNap >= os::to_time(deadline)) return {};
   received_in_a_row_ = 0;
@@ -168,23 +174,25 @@ Result<> SeatedWorker::rest_in_stream(Call& call, Deadline deadline) {
   return {};
 }
 
-void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline deadline) {
+void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline deadline,
+                                 From from) {
   const auto attempt = [&] {
-    result = endpoint_.try_receive(call.view_time());
-    return result || result.error().code != Errc::empty || endpoint_.drained();
+    result = endpoint_.try_receive(call.view_time(), from);
+    return result || result.error().code != Errc::empty || endpoint_.drained(from);
   };
-  Result<> waited = rest_in_stream(call, deadline);
-  if (waited) waited = wait_for(call, kMessages, deadline, attempt);
+  Result<> waited = rest_in_stream(call, deadline, from);
+  if (waited) waited = wait_for(call, interest_in(from), deadline, attempt);
   if (!waited) result = fail(waited.error());
 }
 
-Result<> SeatedWorker::wait_for_message(Deadline deadline) {
+Result<> SeatedWorker::wait_for_message(Deadline deadline, From from) {
   return while_open([&](Call& call) {
     const auto is_over = [&] {
-      return call.was_signalled || endpoint_.ready(kMessages) != 0 || endpoint_.drained();
+      return call.was_signalled || endpoint_.ready(interest_in(from)) != 0 ||
+             endpoint_.drained(from);
     };
-    return rest_in_stream(call, deadline).and_then([&] {
-      return wait_for(call, kMessages, deadline, is_over);
+    return rest_in_stream(call, deadline, from).and_then([&] {
+      return wait_for(call, interest_in(from), deadline, is_over);
     });
   });
 }
@@ -198,14 +206,14 @@ void SeatedWorker::advise(const Error& error) {
   std::ignore = ::write(STDERR_FILENO, kAdvice.data(), kAdvice.size());
 }
 
-Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
+Result<Message> SeatedWorker::next_message(const Deadline* deadline, From from) {
   if (origin_.forked()) return fail(Errc::forked);
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return [&] {
-    Result<Message> result = endpoint_.try_receive(call.view_time());
+    Result<Message> result = endpoint_.try_receive(call.view_time(), from);
     if (!result && deadline != nullptr && result.error().code == Errc::empty)
-      await_message(call, result, *deadline);
+      await_message(call, result, *deadline, from);
     if (!result) {
       advise(result.error());
       return result;
@@ -219,9 +227,11 @@ Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
   }();
 }
 
-Result<Message> SeatedWorker::try_receive() { return next_message(nullptr); }
+Result<Message> SeatedWorker::try_receive(From from) { return next_message(nullptr, from); }
 
-Result<Message> SeatedWorker::receive(Deadline deadline) { return next_message(&deadline); }
+Result<Message> SeatedWorker::receive(Deadline deadline, From from) {
+  return next_message(&deadline, from);
+}
 
 // It works also while `close` waits for it.
 template <class Act>
@@ -269,10 +279,10 @@ Result<> SeatedWorker::reject() {
   });
 }
 
-bool SeatedWorker::has_unsettled() {
+bool SeatedWorker::has_unsettled(From from) {
   if (origin_.forked()) return false;
   const std::lock_guard lock(mutex_);
-  return endpoint_.has_unsettled();
+  return endpoint_.has_unsettled(from);
 }
 
 Result<Stamp> SeatedWorker::tick() {

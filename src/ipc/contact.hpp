@@ -239,22 +239,27 @@ struct RowBlock {
   Highs highs;
 };
 
-// About 64 worker ids. The worker writes its notes without waiting for the agent, so they cannot be
-// part of a contact.
-struct IdGroup {
-  Latch<RowBlock> row;  // Agent. Lows rise in place; a change of highs switches copies.
+// What one port has about 64 worker ids. The worker writes its notes without waiting for the agent,
+// so they cannot be part of a contact.
+struct PeerGroup {
   std::array<std::atomic<ContactSlot>, kBlockCells> slots;  // Agent.
-  std::array<Register<Stamp>, kBlockCells>
-      learnt;  // Worker: from its queries. See also `row_frozen`.
-  std::array<Register<Mark>, kBlockCells>
-      reported;  // Worker: outcomes up to here were read or logged.
-  std::array<Register<Hold>, kBlockCells> holds;  // Worker.
-  // Worker: a bit for each id. See the header's `learnt`, `state.held` and `refused_since`.
-  std::atomic<std::uint64_t> newly_learnt;
-  std::atomic<std::uint64_t> newly_held;
-  std::atomic<std::uint64_t> refused;
+  // Worker: outcomes up to here were read or logged.
+  std::array<Register<Mark>, kBlockCells> reported;
   // Worker: the reuses of the receiver that the messages after `reported` were sent to.
   std::array<std::atomic<std::uint16_t>, kBlockCells> addressed;
+  std::atomic<std::uint64_t> refused;  // Worker: a bit for each id. See `refused_since`.
+};
+
+// What the worker as a whole has about them.
+struct IdGroup {
+  Latch<RowBlock> row;  // Agent. Lows rise in place; a change of highs switches copies.
+  PeerGroup ordinary;
+  // Worker: from its queries. See also `row_frozen`.
+  std::array<Register<Stamp>, kBlockCells> learnt;
+  std::array<Register<Hold>, kBlockCells> holds;  // Worker.
+  // Worker: a bit for each id. See the header's `learnt` and `state.held`.
+  std::atomic<std::uint64_t> newly_learnt;
+  std::atomic<std::uint64_t> newly_held;
 };
 
 }  // namespace hearsay

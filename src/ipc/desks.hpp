@@ -63,7 +63,7 @@ struct IncarnationList {
   [[nodiscard]] auto end() const { return std::ranges::find(newest_first, Incarnation{0}); }
 };
 
-struct Reply {
+struct DeskReply {
   static constexpr std::size_t kMostMachines = 3;
 
   Incarnation asked_for = 0;  // As the agent read it: a client that has lost its lease may write.
@@ -84,7 +84,7 @@ struct DeskPlace {
   std::atomic<Incarnation> incarnation;  // Of the subject; 0 for the newest.
   // Agent. The reply and its bytes are final once this is the request, and while its lease stands.
   std::atomic<DeskRequest> answered;
-  Reply reply;
+  DeskReply reply;
 };
 
 struct alignas(64) Desk {

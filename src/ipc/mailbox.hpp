@@ -1,8 +1,12 @@
 // The memory that one worker shares with its agent. It outlives both: a new incarnation or a new
 // agent takes it over as it stands, so it holds everything that gives a message its outcome.
 //
-//   | header | failures | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
-//   | states | contacts | groups, one for each 64 worker ids ... | marks | two tables of outcomes |
+//   | header | failures | a port for each track | groups, one for each 64 worker ids ... | marks |
+//   | two tables of outcomes for each port |
+//
+// A port is | its header | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
+// states | contacts |. That of a side track has no overflow or states, and ends with its own groups
+// and marks.
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
@@ -13,251 +17,23 @@
 #include <hearsay/worker.hpp>
 
 #include "base/prefetch.hpp"
-#include "base/time.hpp"
-#include "fleet/fleet.hpp"
-#include "ipc/contact.hpp"
-#include "ipc/desks.hpp"
-#include "ipc/drops.hpp"
-#include "ipc/failure_log.hpp"
-#include "ipc/fate_ranges.hpp"
-#include "ipc/latch.hpp"
-#include "ipc/news_entries.hpp"
-#include "ipc/number_jumps.hpp"
-#include "ipc/state.hpp"
-#include "knowledge/row.hpp"
+#include "ipc/geometry.hpp"
+#include "ipc/mailbox_header.hpp"
 
 namespace hearsay {
 
 inline constexpr std::uint64_t kMailboxMagic = 0x3658'4f42'5953'5248;  // "HRSYBOX6"
 
-// ---- Sending. The worker fills a chain of blocks, and the agent reads them until the receiver
-// has the message. Blocks are freed in any order, so a stuck channel holds up no other.
-
-inline constexpr std::size_t kSendBlockBytes = 256;
-
-// At the start of a message's first block; the payload follows.
-struct Envelope {
-  std::uint32_t length : 24 = 0;
-  std::uint32_t reuses : 8 = 0;  // The low bits of those in the receiver's public id.
-  StoredWorker receiver = 0;
-  // 0, or its place from 1 among consecutive messages that share all but their first blocks.
-  std::uint16_t copy = 0;
-  Mark mark;
-  std::uint64_t event = 0;
-  std::uint64_t send_count = 0;
-  Time sent_at = 0;
-  Time expires_at = kEndOfTime;
-};
-static_assert(sizeof(Envelope) == 56);
-
-constexpr std::size_t send_blocks_for(std::size_t payload_bytes) {
-  return (sizeof(Envelope) + payload_bytes + kSendBlockBytes - 1) / kSendBlockBytes;
-}
-
-// With so many send blocks to share, one stuck channel leaves room for the largest message.
-constexpr std::size_t ample_send_blocks(std::size_t max_message_bytes) {
-  return send_blocks_for(max_message_bytes) * 9 / 4 + 128;
-}
-
-// ---- Receiving.
-
-// Precedes each payload in the inbox, the overflow and spill files. Records are padded to 8 bytes.
-struct Letterhead {
-  static constexpr std::uint32_t kWrap = 0xffffffff;  // As `length`: go on at the inbox's start.
-
-  std::uint32_t checksum = 0;  // Of the rest of the record; set only on the way to the overflow.
-  std::uint32_t length = 0;
-  StoredWorker sender = 0;
-  News::Verdict verdict = News::Verdict::cannot_tell;
-  std::uint8_t exact = 0;
-  std::uint16_t news_count = 0;
-  std::uint8_t has_entries = 0;  // They follow the payload, and count in `length`.
-  std::uint8_t counted = 0;      // Either side, in the inbox: see `is_first_to_count`.
-  Mark mark;
-  std::uint64_t event = 0;
-  std::uint64_t send_count = 0;
-  Time arrived_at = 0;
-  std::uint32_t ordinal = 0;   // As in `Place`.
-  std::uint32_t lifetime = 0;  // One more than its milliseconds from `arrived_at`; 0 for ever.
-
-  [[nodiscard]] Time expires_at() const {
-    return lifetime == 0 ? kEndOfTime : arrived_at + (lifetime - 1) * kMillisecond;
-  }
-};
-static_assert(sizeof(Letterhead) == 64);
-
-// Both sides may drop the same letter of the inbox for a purge, and only one must count it.
-inline bool is_first_to_count(std::byte* letter) {
-  auto& counted = *reinterpret_cast<std::uint8_t*>(letter + offsetof(Letterhead, counted));
-  return std::atomic_ref(counted).exchange(1, std::memory_order_relaxed) == 0;
-}
-
-// Where the next letter lies, if it was written ahead of the merge whose rises it names.
-enum class Staged : std::uint16_t { none, inbox, overflow, torn };
-
-constexpr std::size_t letter_bytes(std::size_t payload_bytes) {
-  return (sizeof(Letterhead) + payload_bytes + 7) / 8 * 8;
-}
-
-// Positions count bytes and never wrap. Letters pass through the overflow, and from there perhaps
-// through a file, only while the inbox is full or earlier ones are still on that path.
-struct InboxState {
-  std::uint64_t tail = 0;
-  std::uint64_t overflow_tail = 0;
-  std::uint64_t written = 0;   // Overflow bytes up to here are in files or no longer needed.
-  std::uint64_t refilled = 0;  // Overflow bytes up to here have moved on to the inbox.
-  std::uint64_t letters = 0;
-  std::uint64_t spilled_letters = 0;  // Those of them that have not reached the inbox.
-  Binding binding = 0;  // Whose letters these are. If the permit names another, they are void.
-  // The newest acceptance is published by the same store as its letter. A new agent copies it to
-  // the channel's entry, in case the old one died in between.
-  Accepted last;
-  std::uint32_t last_sender = 0;
-  std::uint16_t damaged = 0;  // Letters were lost, so all that is queued must be voided.
-  Staged staged = Staged::none;
-};
-
-// Reasons to wake a worker. The first three are the public `Interest` bits.
-inline constexpr std::uint32_t kWakeCopies = 64;    // `StateHeader::copied` rose.
-inline constexpr std::uint32_t kWakeControl = 128;  // Its permit changed, or its stop was seen.
-inline constexpr std::uint32_t kWakeAll =
-    kMessages | kOutcomes | kRoom | kWakeCopies | kWakeControl;
-// Reasons shifted by this ask for the worker's bell instead of its futex.
-inline constexpr unsigned kWakeByBell = 8;
-
-// Reasons to ring the agent's bell.
-inline constexpr std::uint32_t kRingForSends = 1;
-inline constexpr std::uint32_t kRingForRest = 2;
-// The worker has freed a quarter of its inbox, or all of it.
-inline constexpr std::uint32_t kRingForRoom = 4;
-
-// An incarnation that only sends reads nothing, so the messages that wait for its worker go on
-// waiting.
-enum class Role : std::uint8_t { receives_too, only_sends };
-
-struct MailboxHeader {
-  std::atomic<std::uint64_t> magic;  // Agent.
-
-  // Worker.
-  alignas(64) std::atomic<std::uint64_t> request;  // Raised, under the lock, to start a life.
-  std::atomic<Incarnation> closed;
-  std::atomic<Incarnation> stopping;  // Also the agent, before it admits one that `only_sends`.
-  std::atomic<Incarnation> done_reading;
-  std::atomic<std::uint64_t> refusals;
-  std::atomic<std::uint32_t> send_extent;    // It uses no send block from here on.
-  std::atomic<std::uint32_t> contacts_seen;  // It has looked up no contact before this version.
-  std::atomic<Time> busy_until;  // Until then it is alive for as long as it holds its lock.
-  std::atomic<std::uint32_t> send_growth;  // It is allocating send blocks up to here, or 0.
-  alignas(64) std::atomic<Time> life;
-  std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
-  alignas(64) std::atomic<std::uint64_t> submitted;  // The tail of the submission ring.
-  Latch<Stamp> stamp;
-  std::atomic<std::uint8_t> wants_names;      // Whether any bit of `news_subjects` is set.
-  std::atomic<std::uint8_t> awaits_outcomes;  // The agent clears it when it tells other machines.
-  std::atomic<std::uint8_t> only_sends;       // Stored before `request`: see `Role`.
-  std::atomic<std::uint8_t> fresh_queue;      // Likewise.
-  std::atomic<Time> queue_grace;              // One more than its own, or 0 for the fleet's.
-  // The `Permit::moves` of a held worker, if its process states that the old machine is off.
-  std::atomic<std::uint32_t> takes_over;
-  alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
-  std::atomic<std::uint64_t> letters_taken;
-  // The worker moves it past a letter to take that letter, and then records the reading and moves
-  // `inbox_read` up to it.
-  alignas(64) std::atomic<std::uint64_t> inbox_taken;
-  std::atomic<std::uint64_t> inbox_read;
-
-  // Agent.
-  alignas(64) Latch<InboxState> inbox;
-  std::atomic<Time> spilled_since;  // No letter behind the inbox arrived before this.
-  alignas(64) std::atomic<std::uint64_t> releases;  // Rises after tickets are cleared.
-  std::atomic<Incarnation> stop_seen;
-  // The last incarnation after whose end the row went on rising. All that it knew is in `learnt`.
-  std::atomic<Incarnation> row_frozen;
-  std::atomic<std::uint32_t> send_limit;     // The worker takes no send block from here on.
-  std::atomic<std::uint32_t> send_reserved;  // From here on, it must allocate them itself.
-  // The send blocks that the plan allowed when this mailbox was made. Its ring of submissions has
-  // as many places, so its limit is never higher.
-  std::atomic<std::uint32_t> send_ring;
-  std::atomic<std::uint32_t> contacts_used;  // No slot from here on has been used.
-  // Raised to ask the worker to let go of its contacts with retired workers.
-  std::atomic<std::uint32_t> contacts_version;
-  // The pages of the tables of outcomes, for what the worker sent and what it received.
-  std::atomic<std::uint32_t> fates_logged;
-  std::atomic<std::uint32_t> gaps_logged;
-
-  // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
-  // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
-  alignas(64) std::atomic<std::uint32_t> worker_waits_for;
-  std::atomic<std::uint32_t> futex;  // Raised by the agent before it wakes the worker.
-  // Worker, before it sets its reasons: by then every thread that waits will look again by itself.
-  std::atomic<Time> sleeps_until;
-  alignas(64) std::atomic<std::uint32_t> agent_waits_for;
-
-  Redo agent_redo;
-  Redo worker_redo;
-
-  // Agent: rises after a failure is marked in `settled`, so that a send need not look there.
-  alignas(64) std::atomic<std::uint64_t> failures_settled;
-
-  DirtySet heard;      // Worker: `read` or `confirmed` changed.
-  DirtyGroups learnt;  // Worker.
-  DirtySet settled;    // Agent: `send` changed.
-
-  // Worker: since when it refuses sends on any channel because it has not read their outcomes, or
-  // 0. Such a channel may have no message under way, so its agent could not tell that it is stuck.
-  std::atomic<Time> refused_since;
-  std::uint32_t refused_groups;  // No later group names one.
-
-  StateHeader state;
-  NewsSubjects news_subjects;  // Worker, before it raises `request`.
-  Time subjects_changed_at;    // Worker: letters that arrived by then may name other subjects.
-  FailureLog failures;         // Worker.
-  Drops drops;
-  Latch<NumberJumps> jumps;  // Agent, before the permit that makes one.
-};
-
-// The layout of a machine's mailboxes and matrix, fixed when its shared memory is first made. Of
-// the send blocks and the matrix, only as much is allocated as the memory plan in force allows.
-struct Geometry {
-  std::uint32_t send_blocks = 0;  // A multiple of 64.
-  std::uint32_t inbox_bytes = 0;  // These three are multiples of 4096.
-  std::uint32_t overflow_bytes = 0;
-  std::uint32_t matrix_bytes = 0;
-  std::uint32_t max_message_bytes = 0;
-  StateGeometry state = {};
-  std::uint16_t failure_places = FailureLog::kCapacity;  // These two are multiples of 8.
-  std::uint16_t gap_places = GapLog::kCapacity;
-
-  [[nodiscard]] constexpr bool is_compact() const { return gap_places < GapLog::kCapacity; }
-  [[nodiscard]] constexpr std::size_t log_bytes() const {
-    return failure_places * sizeof(LoggedFailure) + gap_places * sizeof(FateRange);
-  }
-  // The most that a letter may have of payload and entries together.
-  [[nodiscard]] std::size_t largest_body() const {
-    return std::min(inbox_bytes / 2, overflow_bytes * 3 / 4) / 8 * 8 - sizeof(Letterhead);
-  }
-  // What the agent reads of a spilled queue at a time.
-  [[nodiscard]] std::size_t read_window_bytes() const {
-    return std::min<std::size_t>(overflow_bytes,
-                                 std::max<std::size_t>(letter_bytes(largest_body()), 256 << 10));
-  }
-
-  // A letter that would cross the inbox's end starts at its beginning instead.
-  [[nodiscard]] bool inbox_has_room(std::uint64_t head, std::uint64_t tail,
-                                    std::size_t size) const {
-    const std::size_t to_end = inbox_bytes - tail % inbox_bytes;
-    return tail + (size <= to_end ? size : size + to_end) - head <= inbox_bytes;
-  }
-};
-
-// Finds the parts of a mapped mailbox.
+// Finds the parts of a mapped mailbox, and of one of its ports.
 class Mailbox {
  public:
-  Mailbox(std::byte* base, const Geometry& geometry)
-      : geometry(geometry),
+  Mailbox(std::byte* base, const Geometry& layout, Track track = Track::ordinary)
+      : geometry(track == Track::ordinary ? layout : layout.side()),
+        track(track),
         header(reinterpret_cast<MailboxHeader*>(base)),
-        failures(reinterpret_cast<LoggedFailure*>(header + 1), geometry.failure_places),
-        gaps(reinterpret_cast<FateRange*>(failures.data() + failures.size()), geometry.gap_places),
+        port(reinterpret_cast<PortHeader*>(base + port_offset(layout, index_of(track)))),
+        failures(reinterpret_cast<LoggedFailure*>(header + 1), layout.failure_places),
+        gaps(reinterpret_cast<FateRange*>(port + 1), geometry.gap_places),
         tickets(reinterpret_cast<std::atomic<std::uint64_t>*>(gaps.data() + gaps.size())),
         submissions(reinterpret_cast<std::uint32_t*>(tickets + geometry.send_blocks)),
         chain(submissions + geometry.send_blocks),
@@ -265,18 +41,39 @@ class Mailbox {
         inbox(blocks + std::size_t{geometry.send_blocks} * kSendBlockBytes),
         overflow(inbox + geometry.inbox_bytes),
         states(overflow + geometry.overflow_bytes),
-        contacts(base + contacts_offset(geometry)),
-        sendings(contacts, kContactSlots, 0, !geometry.is_compact()),
-        arrivals(contacts, kContactSlots, sizeof(SendRecord), !geometry.is_compact()),
-        rarities(contacts, kContactSlots, sizeof(SendRecord) + sizeof(ArrivalRecord),
+        contacts(reinterpret_cast<std::byte*>(port) + contacts_offset(geometry)),
+        sendings(contacts, geometry.contact_slots, 0, !geometry.is_compact()),
+        arrivals(contacts, geometry.contact_slots, sizeof(SendRecord), !geometry.is_compact()),
+        rarities(contacts, geometry.contact_slots, sizeof(SendRecord) + sizeof(ArrivalRecord),
                  !geometry.is_compact()),
-        groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots * kContactBytes)),
-        marks(reinterpret_cast<MarksRegister*>(base + bytes(geometry, kMaxWorkers))),
-        tables(base + tables_offset(geometry), 2 * OutcomePages::kBytes) {}
+        groups(reinterpret_cast<IdGroup*>(base + bytes(layout, 0))),
+        marks(reinterpret_cast<MarksRegister*>(base + bytes(layout, kMaxWorkers))),
+        tables(base + tables_offset(layout) + index_of(track) * kTablesBytes, kTablesBytes),
+        peers_(reinterpret_cast<std::byte*>(groups) + offsetof(IdGroup, ordinary)) {
+    if (track == Track::ordinary) return;
+    peers_ = contacts + geometry.contact_slots * kContactBytes;
+    peers_stride_ = sizeof(PeerGroup);
+    marks = reinterpret_cast<MarksRegister*>(&peers(kMaxWorkers));
+  }
+
+  // Ask the ordinary port.
+  [[nodiscard]] Mailbox on(Track other) const {
+    return {reinterpret_cast<std::byte*>(header), geometry, other};
+  }
+  // Those that may have any message.
+  [[nodiscard]] std::size_t tracks_in_use() const {
+    return header->uses_side_tracks.load() != 0 ? geometry.tracks().size() : 1;
+  }
+  void note_use() const {
+    if (track != Track::ordinary && header->uses_side_tracks.load() == 0)
+      header->uses_side_tracks.store(1);
+  }
+
+  static constexpr std::size_t kTablesBytes = 2 * OutcomePages::kBytes;
 
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
-    return memory(geometry, columns, kContactSlots);
+    return port_offset(geometry, geometry.tracks().size()) + blocks_for(columns) * sizeof(IdGroup);
   }
   // On a page, so that the tables can give all of theirs back.
   static constexpr std::size_t tables_offset(const Geometry& geometry) {
@@ -284,11 +81,28 @@ class Mailbox {
     return (bytes(geometry, kMaxWorkers) + kMaxWorkers * sizeof(MarksRegister) + kPage - 1) /
            kPage * kPage;
   }
-  // What is allocated of the file, with so many contacts.
+  // What is allocated of the file, with so many contacts, but for the side tracks.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t columns,
                                       std::size_t contact_count) {
-    return contacts_offset(geometry) + contact_count * kContactBytes +
+    return port_offset(geometry, 0) + contacts_offset(geometry) + contact_count * kContactBytes +
            blocks_for(columns) * sizeof(IdGroup);
+  }
+  // The most that is allocated for each of those.
+  static constexpr std::size_t side_memory(const Geometry& layout, std::size_t columns,
+                                           std::size_t contact_count) {
+    return contacts_offset(layout.side()) + contact_count * kContactBytes +
+           blocks_for(columns) * (sizeof(PeerGroup) + kBlockCells * sizeof(MarksRegister));
+  }
+
+  // The port's group that has this worker.
+  [[nodiscard]] PeerGroup& peers(std::size_t worker) const {
+    return *reinterpret_cast<PeerGroup*>(peers_ + worker / kBlockCells * peers_stride_);
+  }
+  // What must be allocated for the port, as the fleet grows from `first` ids to `end`.
+  [[nodiscard]] std::span<std::byte> group_memory(std::size_t first, std::size_t end) const {
+    std::byte* const start =
+        track == Track::ordinary ? reinterpret_cast<std::byte*>(groups) : peers_;
+    return {start + blocks_for(first) * peers_stride_, start + blocks_for(end) * peers_stride_};
   }
 
   // 0 if its contact has no place.
@@ -305,11 +119,10 @@ class Mailbox {
     return contact_at(shown < kContactSlots ? shown : 0);
   }
   [[nodiscard]] MarksRegister::Ref marks_of(std::size_t worker) const {
-    return {marks[worker], header->agent_redo};
+    return {marks[worker], port->agent_redo};
   }
   [[nodiscard]] Contact contact_at(ContactSlot place) const {
-    return {sendings[place], arrivals[place], rarities[place], header->agent_redo,
-            header->worker_redo};
+    return {sendings[place], arrivals[place], rarities[place], port->agent_redo, port->worker_redo};
   }
   // Starts loading what the owner has read from that worker.
   void expect_readings(std::size_t worker) const {
@@ -318,16 +131,16 @@ class Mailbox {
     prefetch(&rarities[place].read_earlier);
   }
   [[nodiscard]] Register<Stamp>::Ref learnt(std::size_t worker) const {
-    return {groups[worker / kBlockCells].learnt[worker % kBlockCells], header->worker_redo};
+    return {groups[worker / kBlockCells].learnt[worker % kBlockCells], port->worker_redo};
   }
   [[nodiscard]] std::atomic<std::uint16_t>& addressed(std::size_t worker) const {
-    return groups[worker / kBlockCells].addressed[worker % kBlockCells];
+    return peers(worker).addressed[worker % kBlockCells];
   }
   [[nodiscard]] Register<Mark>::Ref reported(std::size_t receiver) const {
-    return {groups[receiver / kBlockCells].reported[receiver % kBlockCells], header->worker_redo};
+    return {peers(receiver).reported[receiver % kBlockCells], port->worker_redo};
   }
   [[nodiscard]] Register<Hold>::Ref hold(std::size_t subject) const {
-    return {groups[subject / kBlockCells].holds[subject % kBlockCells], header->worker_redo};
+    return {groups[subject / kBlockCells].holds[subject % kBlockCells], port->worker_redo};
   }
   using IdBits = std::atomic<std::uint64_t> IdGroup::*;
   void mark(DirtyGroups& dirty, IdBits bits, std::size_t id) const {
@@ -343,23 +156,24 @@ class Mailbox {
     });
   }
   void note_refused(std::size_t receiver, Time now) const {
-    header->refused_groups =
-        std::max<std::uint32_t>(header->refused_groups, receiver / kBlockCells + 1);
-    if (header->refused_since.load() == 0) header->refused_since.store(now);
-    groups[receiver / kBlockCells].refused.fetch_or(bit_of(receiver));
+    port->refused_groups =
+        std::max<std::uint32_t>(port->refused_groups, receiver / kBlockCells + 1);
+    if (port->refused_since.load() == 0) port->refused_since.store(now);
+    peers(receiver).refused.fetch_or(bit_of(receiver));
   }
   // Reading the outcomes frees every channel at once.
   void clear_refused() const {
-    if (header->refused_since.load() == 0) return;
-    for (IdGroup& group : std::span(groups, header->refused_groups)) group.refused.store(0);
-    header->refused_since.store(0);
+    if (port->refused_since.load() == 0) return;
+    for (std::size_t group = 0; group < port->refused_groups; ++group)
+      peers(group * kBlockCells).refused.store(0);
+    port->refused_since.store(0);
   }
   [[nodiscard]] bool is_refused(std::size_t receiver) const {
-    return (groups[receiver / kBlockCells].refused.load() & bit_of(receiver)) != 0;
+    return (peers(receiver).refused.load() & bit_of(receiver)) != 0;
   }
   [[nodiscard]] OutcomePages outcomes(Traffic traffic) const {
-    if (traffic == Traffic::sent) return {tables.data(), header->fates_logged};
-    return {tables.data() + OutcomePages::kBytes, header->gaps_logged};
+    if (traffic == Traffic::sent) return {tables.data(), port->fates_logged};
+    return {tables.data() + OutcomePages::kBytes, port->gaps_logged};
   }
   // The buffer of one of `StateHeader::publications`.
   [[nodiscard]] std::byte* published(std::size_t index) const {
@@ -389,11 +203,11 @@ class Mailbox {
     return {part(sendings), part(arrivals), part(rarities)};
   }
   [[nodiscard]] std::uint32_t send_ring() const {
-    return std::clamp<std::uint32_t>(header->send_ring.load(), 1, geometry.send_blocks);
+    return std::clamp<std::uint32_t>(port->send_ring.load(), 1, geometry.send_blocks);
   }
   // No block from here on holds a message.
   [[nodiscard]] std::uint32_t send_extent() const {
-    return std::min(header->send_extent.load(), geometry.send_blocks);
+    return std::min(port->send_extent.load(), geometry.send_blocks);
   }
   [[nodiscard]] Stamp row_cell(std::size_t column) const {
     const std::size_t cell = column % kBlockCells;
@@ -430,8 +244,10 @@ class Mailbox {
     }
   }
 
-  Geometry geometry;
+  Geometry geometry;  // Of the port.
+  Track track;
   MailboxHeader* header;
+  PortHeader* port;
   std::span<LoggedFailure> failures;  // Worker.
   std::span<FateRange> gaps;          // Worker.
   // For a message's first block: its place in the submission ring, plus one. The worker sets it,
@@ -459,7 +275,7 @@ class Mailbox {
  private:
   [[nodiscard]] ContactSlot shown_slot(std::size_t worker) const {
     if (own_slots != nullptr) return (*own_slots)[worker];
-    return groups[worker / kBlockCells].slots[worker % kBlockCells].load(std::memory_order_acquire);
+    return peers(worker).slots[worker % kBlockCells].load(std::memory_order_acquire);
   }
   [[nodiscard, gnu::noinline]] Contact unfolded_copy(std::size_t worker) const {
     struct Copy {
@@ -474,13 +290,24 @@ class Mailbox {
     marks_of(worker).load().unfold(contact);
     return contact;
   }
+  // Within a port.
   static constexpr std::size_t contacts_offset(const Geometry& geometry) {
-    const std::size_t bytes = sizeof(MailboxHeader) + geometry.log_bytes() +
+    const std::size_t bytes = sizeof(PortHeader) + geometry.gap_places * sizeof(FateRange) +
                               std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +
                               geometry.inbox_bytes + geometry.overflow_bytes +
                               2 * geometry.state.area_bytes();
     return (bytes + 63) / 64 * 64;
   }
+  static constexpr std::size_t port_offset(const Geometry& layout, std::size_t index) {
+    const std::size_t first = sizeof(MailboxHeader) + layout.failure_places * sizeof(LoggedFailure);
+    if (index == 0) return first;
+    const std::size_t side = side_memory(layout, kMaxWorkers, layout.side().contact_slots);
+    return first + contacts_offset(layout) + layout.contact_slots * kContactBytes +
+           (index - 1) * ((side + 63) / 64 * 64);
+  }
+
+  std::byte* peers_;
+  std::size_t peers_stride_ = sizeof(IdGroup);
 };
 
 }  // namespace hearsay

@@ -133,8 +133,6 @@ struct Permit {
   Binding binding = 0;        // Of its queue: the number of that queue's first reader.
   Binding first_binding = 0;  // The mailbox remembers nothing from before this.
   QueueRecord queue = {};
-  std::uint64_t inbox_start = 0;
-  std::uint64_t letters_start = 0;
   std::uint32_t restarts = 0;
   StoredWorker worker = 0;
   Phase phase = Phase::never_started;

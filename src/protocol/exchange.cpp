@@ -101,23 +101,24 @@ void Exchange::on_new_owner(WorkerId worker) { matrix.forget(worker); }
 
 void Exchange::report_life(Resident& resident) {
   if (!resident.is_reported_here()) return;
-  Outbox& outbox = resident.outbox;
   const auto look = [&] {
     using enum Testimony::Flight;
     Testimony::Flight flight = none;
-    for (const WorkerId receiver : outbox.listed()) {
-      const Channel& channel = outbox.channel(receiver);
-      if (receiver == resident.id || !channel.in_flight()) continue;
-      const MachineId machine = channel.state.machine;
-      if (roster.is_reachable(machine) || network_.routes.hops(machine) != 0) return may_arrive;
-      flight = cut_off;
+    for (Port* port : resident.ports_in_use()) {
+      for (const WorkerId receiver : port->outbox.listed()) {
+        const Channel& channel = port->outbox.channel(receiver);
+        if (receiver == resident.id || !channel.in_flight()) continue;
+        const MachineId machine = channel.state.machine;
+        if (roster.is_reachable(machine) || network_.routes.hops(machine) != 0) return may_arrive;
+        flight = cut_off;
+      }
     }
     return flight;
   };
   Life report = resident.life();
-  outbox.testimony.note_saved(resident.mailbox.header->state.copied.live());
-  outbox.testimony.complete(report, resident.mailbox.header->stamp.load(), resident.permit().hosted,
-                            look);
+  resident.testimony.note_saved(resident.mailbox.header->state.copied.live());
+  resident.testimony.complete(report, resident.mailbox.header->stamp.load(),
+                              resident.permit().hosted, look);
   // It is about to be listed, or has been, so word of its return must not wait.
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   if (report.phase == Phase::running && !report.has_stalled(threshold) &&
@@ -185,10 +186,12 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
       report_life(*resident);
       gossip.hurry();
     }
-    const std::uint64_t taken = outbound.poll(*resident);
-    wait_sampler_.note_taken(*resident, taken);
-    submitted += taken;
-    inbound.poll(*resident);
+    for (Port* port : resident->ports_in_use()) {
+      const std::uint64_t taken = outbound.poll(*port);
+      if (port->track() != Track::reply) wait_sampler_.note_taken(*port, taken);
+      submitted += taken;
+      inbound.poll(*port);
+    }
   }
   if (owes_word_of_awaiting()) tell_of_awaiting();
   wait_meter_.poll(look_for_deaths);
@@ -272,9 +275,8 @@ void Exchange::serve() {
 }
 
 bool Exchange::is_refilling() const {
-  return std::ranges::any_of(residents, [](const auto& one) {
-    return one->inbox.can_advance() || one->sweeper.can_advance();
-  });
+  return residents.any_port(
+      [](const Port& one) { return one.inbox.can_advance() || one.sweeper.can_advance(); });
 }
 
 Time Exchange::next_due() const {
@@ -296,9 +298,8 @@ bool Exchange::hand_over_outcomes() {
   const bool owes_status = inbound.hurry();
   if (sessions.hurry() || owes_status) {
     owed_at_ = now;
-  } else if (now - owed_at_ >= kFatesAskedWithin ||
-             std::ranges::none_of(residents, [](const auto& one) {
-               return one->mailbox.header->drops.any.load() != 0;
+  } else if (now - owed_at_ >= kFatesAskedWithin || !residents.any_port([](const Port& one) {
+               return one.mailbox.port->drops.any.load() != 0;
              })) {
     return true;
   }
@@ -307,7 +308,7 @@ bool Exchange::hand_over_outcomes() {
 
 bool Exchange::has_unread() const {
   return std::ranges::any_of(residents, [](const auto& one) {
-    return one->permit().phase == Phase::running && one->inbox.unread() != 0;
+    return one->permit().phase == Phase::running && one->unread() != 0;
   });
 }
 
@@ -317,9 +318,10 @@ bool Exchange::listen(std::uint32_t reasons) {
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
   return !state.is_behind() && !owes_word_of_awaiting() &&
-         std::ranges::none_of(residents, [&](const auto& one) {
-           return one->outbox.untaken() != 0 || one->life_changed() ||
-                  ((reasons & kRingForRest) != 0 && one->mailbox.header->heard.any());
+         std::ranges::none_of(residents, &Resident::life_changed) &&
+         !residents.any_port([&](const Port& one) {
+           return one.outbox.untaken() != 0 ||
+                  ((reasons & kRingForRest) != 0 && one.mailbox.port->heard.any());
          });
 }
 

@@ -77,11 +77,13 @@ class RunningNode final : public Node, NetworkUser {
   }
   void on_spill_written(WorkerId worker, SpillEnd end, Time now) override {
     advance(now);
-    if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_written(end);
+    if (Resident* resident = exchange_.residents.find(worker))
+      resident->ordinary.inbox.on_written(end);
   }
   void on_spill_read(WorkerId worker, SpillEnd end, Time now) override {
     advance(now);
-    if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_read(end);
+    if (Resident* resident = exchange_.residents.find(worker))
+      resident->ordinary.inbox.on_read(end);
   }
   void on_cpu_sample(const CpuSample& sample, Time now) override {
     advance(now);

@@ -46,10 +46,10 @@ void list_stuck(StatusBoard& board, const StuckChannel& channel) {
 
 // Lists each once, whether the agent has trouble with it, the worker itself refuses sends on it,
 // or both.
-void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& context,
+void list_stuck_channels(StatusBoard& board, Port& sender, const Context& context,
                          const Roster& roster) {
   const Time refused_since =
-      sender.permit().phase == Phase::running ? sender.mailbox.header->refused_since.load() : 0;
+      sender.permit().phase == Phase::running ? sender.mailbox.port->refused_since.load() : 0;
   const auto list = [&](WorkerId receiver, Obstacle obstacle, Time since) {
     const Channel& channel = sender.outbox.channel(receiver);
     const bool is_kept = obstacle == Obstacle::receiver_not_running;
@@ -78,7 +78,7 @@ void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& co
   }
 }
 
-void list_fed_backlogs(StatusBoard& board, Resident& sender, const View& view) {
+void list_fed_backlogs(StatusBoard& board, Port& sender, const View& view) {
   for (const WorkerId receiver : sender.outbox.listed()) {
     const SendState& state = sender.outbox.channel(receiver).state;
     if (state.accepted <= state.settled || view.health(receiver).peek().backlog.senders == 0)
@@ -99,16 +99,17 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
     list_machines(board, context, network, exchange.roster);
     for (const auto& resident : exchange.residents) {
       if (!resident->permit().hosted) continue;
-      const bool has_queue = resident->has_queue();
+      const Inbox& inbox = resident->ordinary.inbox;
+      std::uint64_t held_bytes = 0;
+      for (const Port* port : resident->ports_in_use()) held_bytes += port->outbox.bytes();
       board.queues.push(
           {.worker = resident->id,
-           .unread = has_queue ? resident->inbox.unread() : 0,
-           .oldest_unread = Duration(has_queue ? resident->inbox.oldest_age() : 0),
-           .spilled_bytes = resident->inbox.spilled_bytes(),
-           .send_buffer_bytes = resident->outbox.bytes(),
+           .unread = resident->unread(),
+           .oldest_unread = Duration(resident->oldest_age()),
+           .spilled_bytes = inbox.spilled_bytes(),
+           .send_buffer_bytes = held_bytes,
            .refusals = resident->mailbox.header->refusals.load(std::memory_order_relaxed),
-           .disk_wait =
-               Duration(resident->inbox.disk_is_hung() ? resident->inbox.disk_wait() : 0)});
+           .disk_wait = Duration(inbox.disk_is_hung() ? inbox.disk_wait() : 0)});
     }
     board.stuck_totals.count = 0;
     for (std::size_t obstacle = 0; obstacle < kObstacles; ++obstacle)
@@ -116,8 +117,9 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
     board.fed_backlogs.count = board.version.count = 0;
     for (const char letter : std::string_view(version())) board.version.push(letter);
     for (const auto& resident : exchange.residents) {
-      list_stuck_channels(board, *resident, context, exchange.roster);
-      list_fed_backlogs(board, *resident, context.view);
+      for (Port* port : resident->queues())
+        list_stuck_channels(board, *port, context, exchange.roster);
+      list_fed_backlogs(board, resident->ordinary, context.view);
     }
   });
 }

@@ -132,6 +132,38 @@ TEST_F(CApi, AQueuePassesToASuccessorUnlessThatWantsAFreshOne) {
   hearsay_free(ranges);
 }
 
+TEST_F(CApi, ARequestPassesAMessageAndGetsItsReply) {
+  ASSERT_OK(hearsay_worker_send(w0, 1, "slow", 4, kPatience, nullptr));
+  ASSERT_OK(hearsay_worker_try_request(w0, 1, "ping", 4, kPatience, 7, &sent));
+  const hearsay_reply* reply = nullptr;
+  EXPECT_EQ(hearsay_worker_try_take_reply(w0, sent, &reply), HEARSAY_EMPTY);
+  ASSERT_OK(hearsay_worker_receive_from(w1, HEARSAY_FROM_URGENT, kPatience, &message));
+  EXPECT_TRUE(message.is_request && message.tag == 7 && message.id.track == HEARSAY_TRACK_URGENT);
+  ASSERT_OK(hearsay_worker_try_reply(w1, message.id, "pong", 4));
+  ASSERT_OK(hearsay_worker_confirm(w1, message.id));
+  hearsay_message_id finished{};
+  ASSERT_TRUE(eventually(
+      [&] { return hearsay_worker_next_finished_request(w0, &finished) == HEARSAY_OK; }));
+  ASSERT_OK(hearsay_worker_wait_for_reply(w0, finished, kPatience, &reply));
+  EXPECT_EQ(std::string_view(static_cast<const char*>(reply->payload), reply->size), "pong");
+  hearsay_free(reply);
+  EXPECT_EQ(hearsay_worker_try_take_reply(w0, sent, &reply), HEARSAY_INVALID_ARGUMENT);
+}
+
+TEST_F(CApi, SendOptionsOfALaterVersionAreTakenWhileTheirNewFieldsAreZero) {
+  struct {
+    hearsay_send_options known;
+    std::uint64_t later;
+  } options{{sizeof options, HEARSAY_SEND_URGENT, 0, UINT64_MAX}, 1};
+  EXPECT_EQ(hearsay_worker_try_send_with(w0, 1, "x", 1, &options.known, &sent),
+            HEARSAY_INVALID_ARGUMENT);
+  options.later = 0;
+  ASSERT_OK(hearsay_worker_send_with(w0, 1, "x", 1, kPatience, &options.known, &sent));
+  ASSERT_OK(hearsay_worker_receive(w1, kPatience, &message));
+  EXPECT_EQ(message.tag, UINT64_MAX);
+  EXPECT_STREQ(hearsay_track_name(sent.track), "urgent");
+}
+
 TEST_F(CApi, StateIsHeldPublishedAndFetched) {
   hearsay_queries* queries = hearsay_worker_queries(w1);
   const hearsay_state* state = nullptr;

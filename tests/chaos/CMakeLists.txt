@@ -8,7 +8,7 @@ target_link_libraries(chaos_record PUBLIC hearsay_base PkgConfig::libxxhash)
 add_library(chaos_check STATIC check/clocks.cpp check/delivery.cpp check/digest.cpp
   check/digest_outcomes.cpp check/drops.cpp
   check/freshness.cpp check/history.cpp check/isolation.cpp check/knowledge.cpp check/life.cpp
-  check/liveness.cpp check/saved_state.cpp check/state.cpp check/verdict.cpp)
+  check/liveness.cpp check/requests.cpp check/saved_state.cpp check/state.cpp check/verdict.cpp)
 target_link_libraries(chaos_check PUBLIC chaos_record ZLIB::ZLIB Threads::Threads)
 add_executable(hearsay-check check/main.cpp)
 target_link_libraries(hearsay-check PRIVATE chaos_check)
@@ -26,7 +26,7 @@ target_link_libraries(checker_test PRIVATE chaos_driver GTest::gtest_main)
 add_dependencies(checker_test hearsay-check)
 gtest_discover_tests(checker_test)
 
-add_library(chaos_client STATIC client/load.cpp client/recorded_queries.cpp
+add_library(chaos_client STATIC client/load.cpp client/recorded_queries.cpp client/recorded_requests.cpp
   client/recorded_settling.cpp client/recorded_state.cpp client/recorded_worker.cpp)
 target_link_libraries(chaos_client PUBLIC chaos_record hearsay_client hearsay_spawn)
 add_executable(hearsay-recorder client/main.cpp)

@@ -129,6 +129,8 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     // These need messages that expire or are purged.
     if (static_cast<Rule>(rule) == Rule::expired_is_not_received) continue;
     if (static_cast<Rule>(rule) == Rule::purged_is_not_received) continue;
+    if (Rule(rule) >= Rule::request_is_taken_once && Rule(rule) <= Rule::wait_is_not_understated)
+      continue;
     // `KeptState` has these.
     if (Rule(rule) >= Rule::keeper_held && Rule(rule) <= Rule::copied_state_survives) continue;
     EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
@@ -667,6 +669,37 @@ TEST_F(Checker, AMessageFailsBackThoughASuccessorCameInTime) {
   expect_violations({Rule::backlog_is_kept});
   b1.emplace_back(GivingUpQueue{at(2900)});
   expect_violations({});
+}
+
+class AnsweredRequest : public Checker {
+ protected:
+  void SetUp() override {
+    c.emplace_back(Requested{kA, 1, at(8500), 0, 1});
+    a2.emplace_back(RequestTaken{kC, {30, 1}, 1, at(8800), 300 * kMillisecond, 1});
+    expect_violations({});
+  }
+};
+
+TEST_F(AnsweredRequest, IsTakenAgainByASuccessor) {
+  a1.emplace_back(nth<RequestTaken>(a2));
+  expect_violations({Rule::request_is_taken_once});
+}
+
+TEST_F(AnsweredRequest, GetsTheReplyToAnother) {
+  nth<Requested>(c).is_its_own_reply = 0;
+  expect_violations({Rule::request_ends_truly});
+}
+
+TEST_F(AnsweredRequest, FailsAllTheSame) {
+  nth<Requested>(c).error = static_cast<Word>(Errc::timed_out);
+  expect_violations({Rule::calm_means_answered});
+  nth<Requested>(c).error = static_cast<Word>(Errc::undelivered);
+  expect_violations({Rule::request_ends_truly, Rule::calm_means_answered});
+}
+
+TEST_F(AnsweredRequest, UnderstatesItsWait) {
+  nth<RequestTaken>(a2).waited = 250 * kMillisecond;
+  expect_violations({Rule::wait_is_not_understated});
 }
 
 TEST_F(Checker, PresenceNamesAnOlderIncarnationThanAStampDoes) {

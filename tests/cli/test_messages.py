@@ -53,6 +53,17 @@ def test_what_one_reader_leaves_unread_waits_for_the_next_unless_that_wants_a_fr
     ]
 
 
+def test_a_request_gets_its_reply_and_an_urgent_message_shows_its_tag(shell):
+    shell.boot("--machines 2")
+    listener = shell.listener("w1", "--count 2 --json --reply pong")
+    assert shell.run(f"request --as w0 --to w1 --timeout {PATIENCE}s ping") == "pong"
+    shell.run("send --as w0 --to w1 --urgent --tag 0x1f hurry")
+    assert listener.finish() == 0
+    request, urgent = map(json.loads, listener.text().splitlines())
+    assert (request["is_request"], request["tag"]) == (True, "0")
+    assert (urgent["is_request"], urgent["tag"], urgent["track"]) == (False, "31", "urgent")
+
+
 def test_the_largest_message_arrives_byte_for_byte_and_a_larger_is_refused(shell):
     shell.boot("--machines 2")
     payload = os.urandom(1 << 20)

@@ -37,7 +37,7 @@ class LoneHost final : Host {
   [[nodiscard]] Identity identity() const { return view().header->tenure.load().identity; }
 
  private:
-  static constexpr std::size_t kFileBytes = 20 << 20;
+  static constexpr std::size_t kFileBytes = 64 << 20;
   struct alignas(4096) File {
     std::array<std::byte, kFileBytes> bytes{};
   };

@@ -24,6 +24,9 @@ Var step(std::uint64_t from, std::uint64_t to) {
 using U8 = std::uint8_t;
 using U16 = std::uint16_t;
 
+constexpr U8 kOrdinary = 0;
+constexpr Var kSentThen{0};  // As the message before.
+
 void add(Buffer& out, Var field) { out.varint(field.value); }
 void add(Buffer& out, const Buffer& field) { out.append(field.bytes()); }
 void add(Buffer& out, std::string_view field) { out.append(as_bytes(field)); }
@@ -49,6 +52,8 @@ Buffer section(std::uint64_t number, const auto&... field) {
 Buffer piece(std::uint64_t from, std::uint64_t to, const auto&... entries) {
   return fields(Var{from}, Var{to - from}, Var{0}, entries...);
 }
+
+Buffer unlabelled(std::string_view payload) { return fields(Var{payload.size() * 4}, payload); }
 
 bool contains(Bytes stream, const Buffer& part) {
   return !std::ranges::search(stream, part.bytes()).empty();
@@ -138,7 +143,8 @@ class ScriptedPeer : public testing::Test {
   }
 
   Buffer run(std::uint64_t first, U8 flags, const auto&... rest) {
-    return record(32, U16{1}, U16{0}, local(), step(local(), kRemote), Var{first}, flags, rest...);
+    return record(32, U16{1}, U16{0}, kOrdinary, local(), step(local(), kRemote), Var{first}, flags,
+                  rest...);
   }
 
   // A row that has only this cell, as the next difference of `writer`.
@@ -189,8 +195,9 @@ TEST_F(ScriptedPeer, BulletinsGiveLivesAndClaims) {
 
 TEST_F(ScriptedPeer, ARunIsQueuedAndAnswered) {
   join();
-  say_in_session(run(1, 4 | 2, difference(lane, 1, {kRemote, 9}), step(0, 8), step(0, 40), Var{2},
-                     "hi", step(8, 9), step(40, 42), Var{0}));
+  say_in_session(run(1, 4 | 2, difference(lane, 1, {kRemote, 9}), step(0, 8), step(0, 40),
+                     kSentThen, unlabelled("hi"), step(8, 9), step(40, 42), kSentThen,
+                     Var{8 * 4 + 1}, std::uint64_t{77}));
   const Message first = host.worker->try_receive(host.now).value();
   EXPECT_EQ(as_text(first.payload), "hi");
   EXPECT_EQ(first.stamp, (Stamp{kRemote, 8}));
@@ -198,18 +205,19 @@ TEST_F(ScriptedPeer, ARunIsQueuedAndAnswered) {
   const Message second = host.worker->try_receive(host.now).value();
   EXPECT_EQ(second.id, (MessageId{1, 0, kRemote, 2}));
   EXPECT_EQ(second.send_count, 42U);
+  EXPECT_EQ(second.tag, 77U);
   EXPECT_EQ(host.worker->knows(1), (Stamp{kRemote, 9}));
 
   ASSERT_TRUE(host.worker->confirm(first.id));
   std::ignore = host.worker->take_ring();
-  EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, local(), U8{0}, step(local(), kRemote), step(0, 2),
-                           Var{0}, step(2, 1))));
+  EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, kOrdinary, local(), U8{0}, step(local(), kRemote),
+                           step(0, 2), Var{0}, step(2, 1))));
 }
 
 TEST_F(ScriptedPeer, AnEarlyPieceIsKeptAndAcknowledgedAsARange) {
   join();
-  const Buffer first = run(1, 4, step(0, 1), step(0, 1), Var{0});
-  const Buffer second = run(2, 0, step(0, 1), step(0, 2), Var{0});
+  const Buffer first = run(1, 4, step(0, 1), step(0, 1), kSentThen, Var{0});
+  const Buffer second = run(2, 0, step(0, 1), step(0, 2), kSentThen, Var{0});
   offset = first.size();
   say_in_session(second);
   EXPECT_TRUE(heard(fields(Var{0}, Var{2}, Var{first.size()}, Var{second.size()})));
@@ -222,7 +230,7 @@ TEST_F(ScriptedPeer, AnEarlyPieceIsKeptAndAcknowledgedAsARange) {
 
 TEST_F(ScriptedPeer, SlicesMakeUpSegmentsAndNothingElse) {
   join();
-  const Buffer whole = segment(run(1, 4, step(0, 1), step(0, 1), Var{2}, "hi"));
+  const Buffer whole = segment(run(1, 4, step(0, 1), step(0, 1), kSentThen, unlabelled("hi")));
   say(record(14, as_text(whole.bytes().first(10))));
   say(bulletin(2, section(4, life())));
   EXPECT_FALSE(host.worker->try_receive(host.now));
@@ -236,7 +244,7 @@ TEST_F(ScriptedPeer, AMachineRowStandsInForADifference) {
   join();
   DifferenceWriter link(bases);
   say(record(7, difference(link, 1, {kRemote, 11})));
-  say_in_session(run(1, 4 | 3, step(0, 11), step(0, 1), Var{0}), 2);
+  say_in_session(run(1, 4 | 3, step(0, 11), step(0, 1), kSentThen, Var{0}), 2);
   EXPECT_FALSE(host.worker->try_receive(host.now).value().news.exact);
   EXPECT_EQ(host.worker->knows(1), (Stamp{kRemote, 11}));
 }
@@ -244,9 +252,9 @@ TEST_F(ScriptedPeer, AMachineRowStandsInForADifference) {
 TEST_F(ScriptedPeer, AStatusGivesOutcomes) {
   join();
   for (int count = 0; count < 3; ++count) ASSERT_TRUE(host.worker->try_send(1, {}, host.now));
-  ASSERT_TRUE(heard(fields(U16{0}, U16{1}, kRemote, step(kRemote, local()), Var{1})));
-  say_in_session(record(33, U16{0}, U16{1}, kRemote, U8{3 * 2}, step(kRemote, local()), step(0, 3),
-                        Var{0}, step(3, 1), Var{0}, step(3, 2)));
+  ASSERT_TRUE(heard(fields(U16{0}, U16{1}, kOrdinary, kRemote, step(kRemote, local()), Var{1})));
+  say_in_session(record(33, U16{0}, U16{1}, kOrdinary, kRemote, U8{3 * 2}, step(kRemote, local()),
+                        step(0, 3), Var{0}, step(3, 1), Var{0}, step(3, 2)));
   std::vector<Fate> fates;
   for (const Outcome& outcome : host.worker->ledger().outcomes()) fates.push_back(outcome.fate);
   EXPECT_EQ(fates, (std::vector{Fate::delivered, Fate::unknown, Fate::not_delivered}));
@@ -255,17 +263,18 @@ TEST_F(ScriptedPeer, AStatusGivesOutcomes) {
 TEST_F(ScriptedPeer, AnExpiredMessageIsSkippedAndItsFateIsTold) {
   join();
   const auto past = static_cast<std::uint64_t>(host.now / kMicrosecond - 1);
-  say_in_session(run(1, 4 | 32, step(0, 1), step(0, 1), step(0, past), Var{0}, step(1, 1),
-                     step(1, 2), step(past, 0), Var{0}));
+  say_in_session(run(1, 4 | 32, step(0, 1), step(0, 1), kSentThen, step(0, past), Var{0},
+                     step(1, 1), step(1, 2), kSentThen, step(past, 0), Var{0}));
   const Message message = host.worker->try_receive(host.now).value();
   EXPECT_EQ(message.id.number, 2U);
   ASSERT_TRUE(host.worker->confirm(message.id));
-  EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, local(), U8{16}, step(local(), kRemote), step(0, 2),
-                           Var{0}, Var{0}, Var{0}, step(2, 1))));
+  EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, kOrdinary, local(), U8{16}, step(local(), kRemote),
+                           step(0, 2), Var{0}, Var{0}, Var{0}, step(2, 1))));
 
-  say_in_session(record(40, U16{1}, U16{0}, local(), kRemote, std::uint64_t{0}, Var{0}, Var{0}));
-  EXPECT_TRUE(heard(
-      record(41, U16{1}, U16{0}, local(), kRemote, std::uint64_t{2}, Var{0}, step(2, 1), U8{1})));
+  say_in_session(
+      record(40, U16{1}, U16{0}, kOrdinary, local(), kRemote, std::uint64_t{0}, Var{0}, Var{0}));
+  EXPECT_TRUE(heard(record(41, U16{1}, U16{0}, kOrdinary, local(), kRemote, std::uint64_t{2},
+                           Var{0}, step(2, 1), U8{1})));
 }
 
 TEST_F(ScriptedPeer, BulletinsGiveHealth) {
@@ -284,14 +293,15 @@ TEST_F(ScriptedPeer, BulletinsGiveHealth) {
 
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
-  say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}, Var{0}, Var{0}, Var{0}, Var{0}),
-                        record(35, Var{1 * 4 + 1}),
-                        record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12},
-                               Var{0}, difference(lane, 0, {local(), 1}))));
+  say_in_session(
+      fields(record(34, U16{1}, U16{0}, kOrdinary, Binding{77}, Var{0}, Var{0}, Var{0}, Var{0}),
+             record(35, Var{1 * 4 + 1}),
+             record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12}, Var{0},
+                    difference(lane, 0, {local(), 1}))));
   EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 12}));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 1}));
-  EXPECT_TRUE(heard(
-      record(33, U16{1}, U16{0}, Binding{77}, U8{4 * 2}, step(77, 0), Var{0}, Var{0}, Var{0})));
+  EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, kOrdinary, Binding{77}, U8{4 * 2}, step(77, 0),
+                           Var{0}, Var{0}, Var{0})));
 }
 
 TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
@@ -460,10 +470,10 @@ TEST_F(ScriptedPeerInRetake, APageFromBeforeItPutsNothingBack) {
 // What a later version may add: records, topics, flags, and fields at the end of a record.
 TEST_F(ScriptedPeer, RecordsThatAreNotKnownAreSkipped) {
   join();
-  say(record(31, "between neighbours"));
+  say(record(199, "between neighbours"));
   const Buffer ask = fields(U8{200}, Var{0}, Var{0});
   say_in_session(fields(record(200, "in a session"), record(37, ask), repair(ask, "an answer"),
-                        run(1, 4, step(0, 1), step(0, 1), Var{2}, "hi")));
+                        run(1, 4, step(0, 1), step(0, 1), kSentThen, unlabelled("hi"))));
   EXPECT_EQ(as_text(host.worker->try_receive(host.now).value().payload), "hi");
 }
 
@@ -540,7 +550,7 @@ TEST_F(ScriptedPeer, ASpilledLetterIsAsDocumented) {
   join();
   const std::string payload(1000, 'x');
   for (std::uint64_t number = 1; host.spilled.empty() && number < 100; ++number) {
-    say_in_session(run(number, 4, step(0, 1), step(0, number), Var{payload.size()}, payload));
+    say_in_session(run(number, 4, step(0, 1), step(0, number), kSentThen, unlabelled(payload)));
   }
   ASSERT_GE(host.spilled.size(), 64 + payload.size());
   const Bytes letter = host.spilled.bytes();

@@ -26,28 +26,32 @@ std::string describe_mailbox() {
   STRUCTURE(Stamp, AT(incarnation), AT(event));
   STRUCTURE(Mark, AT(incarnation), AT(number));
   STRUCTURE(Geometry, AT(send_blocks), AT(inbox_bytes), AT(overflow_bytes), AT(matrix_bytes),
-            AT(max_message_bytes), AT(state), AT(failure_places), AT(gap_places));
+            AT(max_message_bytes), AT(state), AT(failure_places), AT(gap_places), AT(contact_slots),
+            AT(label_bytes), AT(has_side_tracks));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
-            AT(refusals), AT(send_extent), AT(send_growth), AT(contacts_seen), AT(send_reserved),
-            AT(send_ring), AT(contacts_used), AT(contacts_version), AT(fates_logged),
-            AT(gaps_logged), AT(agent_redo), AT(worker_redo), AT(life), AT(spins_until),
-            AT(submitted), AT(stamp), AT(wants_names), AT(awaits_outcomes), AT(news_subjects),
-            AT(inbox_head), AT(letters_taken), AT(inbox_taken), AT(inbox_read), AT(inbox),
-            AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
-            AT(row_frozen), AT(subjects_changed_at), AT(only_sends), AT(fresh_queue),
-            AT(queue_grace), AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until),
-            AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled), AT(failures));
-  STRUCTURE(Envelope, AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count), AT(sent_at),
+            AT(refusals), AT(busy_until), AT(send_lag), AT(uses_side_tracks), AT(wants_names),
+            AT(awaits_outcomes), AT(only_sends), AT(fresh_queue), AT(life), AT(spins_until),
+            AT(stamp), AT(queue_grace), AT(takes_over), AT(stop_seen), AT(row_frozen),
+            AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(learnt),
+            AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures), AT(jumps));
+  STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
+            AT(refused_since), AT(submitted), AT(inbox_head), AT(letters_taken), AT(inbox_taken),
+            AT(inbox_read), AT(inbox), AT(spilled_since), AT(start), AT(releases), AT(send_limit),
+            AT(send_reserved), AT(send_ring), AT(contacts_used), AT(contacts_version),
+            AT(fates_logged), AT(gaps_logged), AT(agent_redo), AT(worker_redo),
+            AT(failures_settled), AT(heard), AT(settled), AT(drops));
+  STRUCTURE(QueueStart, AT(position), AT(letters_before));
+  STRUCTURE(Envelope, AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at),
             AT(expires_at));
-  STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
-            AT(news_count), AT(has_entries), AT(counted), AT(mark), AT(event), AT(send_count),
-            AT(arrived_at), AT(ordinal), AT(lifetime));
+  STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(news_count), AT(way), AT(flags),
+            AT(counted), AT(mark), AT(event), AT(send_count), AT(arrived_at), AT(ordinal),
+            AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
             AT(spilled_letters), AT(binding), AT(last), AT(last_sender), AT(damaged), AT(staged));
   STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(used));
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
-  STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number));
+  STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number), AT(track));
   STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(letters_before));
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine));
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
@@ -58,8 +62,9 @@ std::string describe_mailbox() {
   STRUCTURE(RareRecord, AT(read_earlier), AT(voided), AT(skipped), AT(unlogged), AT(forgotten),
             AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
-  STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds), AT(addressed),
-            AT(newly_learnt), AT(newly_held), AT(refused));
+  STRUCTURE(PeerGroup, AT(slots), AT(reported), AT(addressed), AT(refused));
+  STRUCTURE(IdGroup, AT(row), AT(ordinary), AT(learnt), AT(holds), AT(newly_learnt),
+            AT(newly_held));
   return text;
 }
 
@@ -96,8 +101,7 @@ std::string describe_view() {
   STRUCTURE(QueueRecord, AT(left_at), AT(grace), AT(idle_since), AT(phase), AT(had_letters),
             AT(idle_readers));
   STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(queue),
-            AT(inbox_start), AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted),
-            AT(moves));
+            AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),
             AT(keepers), AT(set_marks), AT(owners));
@@ -130,7 +134,7 @@ std::string describe_state() {
   STRUCTURE(ApplicationPlace, AT(leased_until), AT(answered), AT(refusal), AT(reason));
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
-  STRUCTURE(Reply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
+  STRUCTURE(DeskReply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
             AT(kept_on), AT(is_event), AT(incarnations), AT(impasse));
   return text;
 }
@@ -190,6 +194,23 @@ std::string describe_files() {
       in(view_memory, view.groups), view_memory.size());
 }
 
+std::string describe_side_tracks() {
+  Geometry geometry{64, 8192, 4096, 12288, 1024};
+  geometry.has_side_tracks = true;
+  std::vector<std::byte> memory(Mailbox::bytes(geometry, 0));
+  std::string text = "With side tracks too\n";
+  for (const Track track : {Track::urgent, Track::reply}) {
+    const Mailbox box(memory.data(), geometry, track);
+    const auto at = [&](const void* part) {
+      return static_cast<const std::byte*>(part) - memory.data();
+    };
+    text += fmt::format("  {}: port {}, blocks {}, inbox {}, contacts {}, groups {}, marks {}\n",
+                        name(track), at(box.port), at(box.blocks), at(box.inbox), at(box.contacts),
+                        at(&box.peers(0)), at(box.marks));
+  }
+  return text;
+}
+
 template <class T>
 std::string dump_value(std::string_view title, const T& value) {
   return dump(title, std::as_bytes(std::span(&value, 1)));
@@ -205,6 +226,11 @@ std::string describe_values() {
   return "\n" + dump_value("the magics", std::array{kMailboxMagic, kViewMagic}) +
          dump_value("a latch, after storing aa", latch) +
          dump_value("a seqlock, after storing bb", seqlock) +
+         dump_value("an envelope of copy 3 and label 2", Envelope{.copy = 3, .label = 2}) +
+         dump_value("flags of newer, with entries and label 2",
+                    Letterhead::Flags{News::Verdict::newer, false, true, 2}) +
+         dump_value("spans of 1 ms, 1 s and unknown",
+                    std::array{ShortSpan(kMillisecond), ShortSpan(kSecond), ShortSpan()}) +
          dump_value("a holding of 1, 2, 3, 4, 5", Holding{1, 2, 3, 4, 5}) +
          dump("fates: delivered, not_delivered, unknown",
               bytes(Fate::delivered, Fate::not_delivered, Fate::unknown)) +
@@ -227,7 +253,8 @@ TEST(SharedMemoryFormat, TheLayoutIsUnchanged) {
   expect_golden("shared-memory.txt", "Each field's offset and size.\n" + describe_mailbox() +
                                          describe_view() + describe_state() +
                                          describe_health_and_drops() + describe_status() +
-                                         describe_files() + describe_values() + describe_metrics());
+                                         describe_files() + describe_side_tracks() +
+                                         describe_values() + describe_metrics());
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
   show("names", [](Buffer& out) { put_names(out, sample_fleet()); });
   show("digest", [](Buffer& out) { out.fixed(digest_of(sample_fleet())); });
 
-  constexpr ChannelName kName{0x0102, 0x0304};
+  constexpr ChannelName kName{0x0102, 0x0304, Track::urgent};
   constexpr Binding kBinding = 0x0005'0000;
   constexpr Incarnation kSender = 0x0004'0001;
   show("the head of a run that leads, with cells", [&](Buffer& out) {

@@ -17,15 +17,17 @@ std::span<std::byte> bytes_of(T* first, std::size_t count = 1) {
 
 // Most of a mailbox is payloads, so the parts that the agent parses get a choice each.
 std::span<std::byte> part_of(const Mailbox& box, unsigned choice) {
-  const auto* dirty_sets = reinterpret_cast<std::byte*>(&box.header->heard);
   const std::size_t in_use = 32;
   switch (choice % 12) {
     case 0:
+      return bytes_of(box.header).first(offsetof(MailboxHeader, learnt));
     case 1:
     case 2:
-      return bytes_of(box.header).first(dirty_sets - bytes_of(box.header).data());
+      return bytes_of(box.port).first(offsetof(PortHeader, heard));
     case 3:
-      return {bytes_of(box.header).data(), sizeof(MailboxHeader) + box.geometry.log_bytes()};
+      return {
+          box.track == Track::ordinary ? bytes_of(box.header).data() : bytes_of(box.port).data(),
+          bytes_of(box.tickets).data()};
     case 4:
       return bytes_of(box.tickets, in_use);
     case 5:
@@ -37,7 +39,7 @@ std::span<std::byte> part_of(const Mailbox& box, unsigned choice) {
     case 8:
       return {box.inbox, std::size_t{box.geometry.inbox_bytes} + box.geometry.overflow_bytes};
     case 9:
-      return bytes_of(box.groups);
+      return box.track == Track::ordinary ? bytes_of(box.groups) : bytes_of(&box.peers(0));
     default:
       const auto parts = box.contact_memory(choice / 12 % 4, choice / 12 % 4 + 1);
       return parts[choice / 48 % parts.size()];
@@ -56,6 +58,10 @@ void fill(sim::Rig& rig) {
   static const std::vector<std::byte> payload(600);
   for (int round = 0; round < 4; ++round) {
     send_to_scribbler(rig, 6);
+    for (const Track track : {Track::urgent, Track::reply}) {
+      static_cast<void>(rig.send(kRemote, kScribbler, payload, {.track = track}));
+      static_cast<void>(rig.send(kScribbler, kRemote, payload, {.track = track}));
+    }
     rig.run_for(10 * kMillisecond);
     for (WorkerId peer = 0; peer < 3; ++peer)
       static_cast<void>(rig.send(kScribbler, peer, payload));
@@ -75,16 +81,18 @@ void mailbox(Bytes input) {
 
   sim::Computer& computer = rig.computer_of(kScribbler);
   const auto file = computer.mailbox_files.at(kScribbler);
-  const Mailbox box = rig.workers[kScribbler]->mailbox();
+  const Mailbox ordinary = rig.workers[kScribbler]->mailbox();
   Reader script(input);
   for (int steps = 0; steps < 40 && !script.empty(); ++steps) {
-    const std::uint8_t action = script.byte() % 16;
+    const std::uint8_t choice = script.byte();
+    const int action = choice % 16;
+    const Mailbox box = ordinary.on(choice < 192 ? Track::ordinary : kTracks[1 + choice / 16 % 2]);
     if (action < 10) {
       scribble(part_of(box, script.byte()), script);
       continue;
     }
     if (action == 10) {
-      box.header->heard.mark(script.byte() % 4);
+      box.port->heard.mark(script.byte() % 4);
       box.header->learnt.mark(script.varint() % blocks_for(kMaxWorkers));
     } else if (action == 11) {
       computer.kill_agent();

@@ -13,8 +13,8 @@ TEST(Contacts, AreMadeOnlyForChannelsInUse) {
     rig.require_delivery(0, peer);
     rig.require_delivery(peer, 0);
   }
-  EXPECT_EQ(rig.workers[0]->mailbox().header->contacts_used, 1U + 2);
-  EXPECT_EQ(rig.workers[1]->mailbox().header->contacts_used, 0U);
+  EXPECT_EQ(rig.workers[0]->mailbox().port->contacts_used, 1U + 2);
+  EXPECT_EQ(rig.workers[1]->mailbox().port->contacts_used, 0U);
 }
 
 // Worker 0 never reads its outcomes meanwhile, and its agent restarts now and then.
@@ -50,7 +50,7 @@ TEST(Contacts, OfRetiredWorkersMakeWayForTheirReplacements) {
     EXPECT_FALSE(rig.receive(0));
     rig.run_for(kSecond);
   }
-  EXPECT_LT(rig.workers[0]->mailbox().header->contacts_used, kInAll / 2);
+  EXPECT_LT(rig.workers[0]->mailbox().port->contacts_used, kInAll / 2);
   const std::vector<Outcome> outcomes = rig.endpoint(0).ledger().outcomes();
   EXPECT_EQ(std::ranges::count(outcomes, Fate::delivered, &Outcome::fate), kInAll);
   EXPECT_EQ(outcomes.size(), kInAll);
@@ -104,7 +104,7 @@ TEST_F(SmallPool, CarriesEveryChannelOnceAndInOrder) {
     ASSERT_TRUE(rig.run_until(has_all_come, 20 * kSecond)) << round;
   }
   rig.run_for(2 * kSecond);
-  EXPECT_LE(rig.workers[0]->mailbox().header->contacts_used, kPool);
+  EXPECT_LE(rig.workers[0]->mailbox().port->contacts_used, kPool);
   EXPECT_TRUE(rig.endpoint(0).confirm(first));
   EXPECT_EQ(fates_of(0), (Counts{{Fate::delivered, kRounds * (kWorkers - 1)}}));
   for (WorkerId peer = 1; peer < kWorkers; ++peer)
@@ -153,7 +153,7 @@ TEST(Contacts, BeyondASmallerPlanAreGivenBack) {
   rig.computers[0].tuning.residents.most_contacts = 9;
   ASSERT_TRUE(rig.computers[0].start_agent());
   rig.run_for(2 * kSecond);
-  EXPECT_EQ(rig.workers[0]->mailbox().header->contacts_used, 9U);
+  EXPECT_EQ(rig.workers[0]->mailbox().port->contacts_used, 9U);
   rig.require_delivery(39, 0);
 }
 

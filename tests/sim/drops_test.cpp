@@ -66,7 +66,7 @@ class Dropping : public testing::Test {
     ticket = drops().purge(Purges::order(sender, rig.computers[0].now() - age)).value();
   }
   std::uint64_t purged() { return drops().purges.dropped(ticket); }
-  Drops& drops() { return reader_mailbox().header->drops; }
+  Drops& drops() { return reader_mailbox().port->drops; }
   Mailbox reader_mailbox() {
     return {rig.computers[0].mailbox_files.at(kReader)->base(),
             rig.computers[0].view()->header->geometry};

@@ -98,7 +98,7 @@ TEST_F(KeptQueue, EachMessageThatCrashesItsReaderCostsOneCrashAndIsNamedToTheNex
   // The last gap is logged only after its sender has learnt of it, and must not stay for good.
   rig->require_delivery(kSender, kReader);
   rig->run_for(kSecond);
-  EXPECT_EQ(rig->workers[kReader]->mailbox().header->gaps_logged, 0U);
+  EXPECT_EQ(rig->workers[kReader]->mailbox().port->gaps_logged, 0U);
 }
 
 // It dies after taking a letter, after recording that, and after counting it.
@@ -108,11 +108,11 @@ TEST_F(KeptQueue, NeitherRepeatsNorMissesALetterWhereverItsReaderDies) {
     queue(3);
     take(1);
     const Mailbox mailbox = rig->workers[kReader]->mailbox();
-    const std::uint64_t read = mailbox.header->inbox_read;
+    const std::uint64_t read = mailbox.port->inbox_read;
     const Reading reading = mailbox.contact(kSender).read.load();
     take(1);
-    mailbox.header->inbox_read = read;
-    if (stores < 3) --mailbox.header->letters_taken;
+    mailbox.port->inbox_read = read;
+    if (stores < 3) --mailbox.port->letters_taken;
     if (stores < 2) mailbox.contact(kSender).read.store(reading);
     crash();
     succeed();

@@ -12,7 +12,7 @@ TEST_F(PassingTrouble, AReaderPausedAsItTakesAMessageKeepsItThoughTheNextExpires
   send(1, 0, 1, 300 * kMillisecond);
   rig->run_for(100 * kMillisecond);
   // The first step of `receive`, which the reader then takes again.
-  std::atomic<std::uint64_t>& taken = rig->workers[0]->mailbox().header->inbox_taken;
+  std::atomic<std::uint64_t>& taken = rig->workers[0]->mailbox().port->inbox_taken;
   taken += letter_bytes(1);
   rig->run_for(kSecond);
   taken -= letter_bytes(1);

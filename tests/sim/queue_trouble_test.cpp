@@ -101,7 +101,7 @@ TEST_F(TroubledQueue, AScribbledChainLeadsTheAgentToNoHole) {
   for (int count = 0; count < 3; ++count) send(0, 1, 1000);
   mailbox.chain[mailbox.submissions[0]] = hole;
   mailbox.submissions[1] = hole;
-  mailbox.header->send_extent = hole + 1;
+  mailbox.port->send_extent = hole + 1;
   computer(0).pause_agent(false);
   rig->run_for(kSecond);
   computer(0).kill_agent();

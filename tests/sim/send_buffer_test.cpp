@@ -97,7 +97,7 @@ TEST_P(StuckChannels, LeaveThatRoomPastALoweredLimitUntilTheyEnd) {
   const std::uint32_t allocated = mailbox.send_extent();
   const auto held = [&] { return sender->endpoint().stats().send_buffer_bytes / kSendBlockBytes; };
   const auto limit = static_cast<std::uint32_t>(held() - 100);
-  mailbox.header->send_limit.store(limit);
+  mailbox.port->send_limit.store(limit);
   ASSERT_GT(held(), limit);
   for (WorkerId peer = kStuck + 1; peer < kWorkers; ++peer) {
     ASSERT_TRUE(send(peer, 200)) << "with " << peer - 1 << " stuck";
@@ -106,7 +106,7 @@ TEST_P(StuckChannels, LeaveThatRoomPastALoweredLimitUntilTheyEnd) {
   EXPECT_LE(mailbox.send_extent(), allocated);
 
   for (auto& ticket : std::span(mailbox.tickets, mailbox.send_extent())) ticket.store(0);
-  mailbox.header->releases.fetch_add(1);
+  mailbox.port->releases.fetch_add(1);
   EXPECT_EQ(held(), 0U);
   EXPECT_LE(mailbox.send_extent(), limit);
 }

@@ -20,7 +20,7 @@ TEST_F(SpillTurns, ASweepAndChecksDoNotKeepAReaderWaiting) {
   rig->run_for(kSecond);
 
   computer(0).disk.latency = 80 * kMillisecond;
-  ASSERT_TRUE(rig->workers[0]->mailbox().header->drops.purge(Purges::order(3, computer(0).now())));
+  ASSERT_TRUE(rig->workers[0]->mailbox().port->drops.purge(Purges::order(3, computer(0).now())));
   rig->run_for(50 * kMillisecond);
   for (std::size_t left = kCount; left != 0;) {
     const std::size_t got = read(0, 1, 100 * kMillisecond);

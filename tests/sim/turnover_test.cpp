@@ -63,7 +63,7 @@ TEST_F(Replacing, TheContactsOfADeadMachinesWorkersAreTakenBack) {
   const Batch fresh = replace_all(1);
   greet(fresh, 1);
   EXPECT_EQ(read(0, kBatch, 5 * kSecond), kBatch);
-  EXPECT_LT(rig->workers[0]->mailbox().header->contacts_used, 2 * kBatch);
+  EXPECT_LT(rig->workers[0]->mailbox().port->contacts_used, 2 * kBatch);
 }
 
 TEST_F(Replacing, UnconfirmedMessagesOfRetiredWorkersKeepNobodyOut) {
@@ -88,7 +88,7 @@ TEST_F(Replacing, UnsettledMessagesOfRetiredWorkersKeepNoContactAndCanStillBeSet
     while (const Result<Message> message = rig->receive(0)) held.push_back(message->id);
     ASSERT_EQ(held.size(), machine * kBatch);
   }
-  EXPECT_LE(rig->workers[0]->mailbox().header->contacts_used, 1 + 2 * kBatch);
+  EXPECT_LE(rig->workers[0]->mailbox().port->contacts_used, 1 + 2 * kBatch);
   Endpoint& reader = rig->endpoint(0);
   for (const MessageId& id : held)
     EXPECT_TRUE(id.sender % 2 == 0 ? reader.confirm(id) : reader.reject(id));
@@ -146,7 +146,7 @@ TEST_F(Replacing, AtTheLeastBoundNewSendersWaitUntilThoseThatRetiredHaveBeenRead
     }
   }
   ADD_FAILURE() << "its contacts passed the bound: "
-                << rig->workers[0]->mailbox().header->contacts_used;
+                << rig->workers[0]->mailbox().port->contacts_used;
 }
 
 class Outgrown : public Channels {

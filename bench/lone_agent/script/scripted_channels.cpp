@@ -32,7 +32,7 @@ void ScriptedChannels::send(WorkerId sender, WorkerId receiver) {
   answer(life.machine);
   Account& account = accounts_[life.machine];
   Lane& lane = sessions_.lane_from(life.machine);
-  const RunHeader run{.name = {sender, receiver},
+  const RunHeader run{.name = {sender, receiver, Track::ordinary},
                       .binding = cast_.board.workers[cast_.options.place_of(receiver)].binding,
                       .first = mark,
                       .knowledge = choose_knowledge(lane),
@@ -50,8 +50,9 @@ void ScriptedChannels::send(WorkerId sender, WorkerId receiver) {
     knowledge_bytes = lane.out.size() - before;
     const MessageHead head{.event = row_.get(sender).event,
                            .send_count = cast_.send_count(sender),
+                           .sent = MessageHead::in_units(context_.now),
                            .length = payload.size()};
-    head.put(lane.out, {}, false);
+    head.put(lane.out, MessageHead::before(run), false);
     lane.out.append(payload);
   });
   lane.expedite();
@@ -93,10 +94,10 @@ const Row& ScriptedChannels::read_knowledge(const RunHeader& run, Lane& lane, Re
 }
 
 void ScriptedChannels::accept(const RunHeader& run, const Row& row, Reader& in) {
-  const auto [sender, receiver] = run.name;
+  const auto [sender, receiver, track] = run.name;
   Mark& accepted = pair_of(receiver, sender).accepted;
   std::size_t left = in.rest().size();
-  MessageHead head;
+  MessageHead head = MessageHead::before(run);
   for (Mark mark = run.first; !in.empty(); ++mark.number) {
     head = MessageHead::take(in, head, run.expiring, in.rest().size());
     const Bytes payload = in.take(head.length);

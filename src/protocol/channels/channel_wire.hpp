@@ -4,20 +4,11 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "protocol/channels/channel_name.hpp"
 #include "protocol/residents/reception.hpp"
 #include "protocol/residents/room_grants.hpp"
 
 namespace hearsay {
-
-struct ChannelName {
-  ChannelName() = default;
-  constexpr ChannelName(WorkerId from, WorkerId to)
-      : sender(column_of(from)), receiver(column_of(to)) {}
-
-  StoredWorker sender = 0;
-  StoredWorker receiver = 0;
-  friend constexpr bool operator==(const ChannelName&, const ChannelName&) = default;
-};
 
 // One machine's list is nearly always this short, and is then found with one cache miss, not two.
 template <std::size_t Few>
@@ -51,7 +42,7 @@ struct RunHeader {
   Time alive_at = 0;
 
   void put(Buffer& out) const {
-    out.fixed(name);
+    name.put(out);
     out.fixed(binding);
     out.step(binding, first.incarnation);
     out.varint(first.number);
@@ -63,7 +54,7 @@ struct RunHeader {
   }
   static RunHeader take(Reader& in) {
     RunHeader run;
-    run.name = in.fixed<ChannelName>();
+    run.name = ChannelName::take(in);
     run.binding = in.fixed<Binding>();
     run.first = {in.step(run.binding), in.below(std::uint64_t{1} << 62)};
     const unsigned bits = in.byte();
@@ -75,28 +66,45 @@ struct RunHeader {
     if ((bits & 128) != 0) run.alive_at = in.below<Time>(kEndOfTime / 4 / kAliveUnit) * kAliveUnit;
     if ((bits & 16) != 0) run.request = in.fixed<RoomRequest>();
     if (run.first.incarnation == 0 || run.name.sender >= kMaxWorkers ||
-        (run.tallied && run.request))
+        (run.tallied && (run.request || run.name.track != Track::ordinary)))
       in.fail();
     return run;
   }
 };
 
-// What a run has before each payload. Its fields are steps from the message before, or from zeros.
+// What a run has before each payload. Its fields are steps from the message before.
 struct MessageHead {
+  static constexpr Time kSentUnit = 32 * kMicrosecond;
+
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
+  std::uint64_t sent = 0;    // In those units, on its machine's clock.
   std::uint64_t expiry = 0;  // Only in a run that is `expiring`.
   std::size_t length = 0;
+  unsigned label = 0;
+
+  static std::uint64_t in_units(Time time) { return std::max<Time>(time, 0) / kSentUnit; }
+  // The header's sign of life is near the time of sending, so that step is short too.
+  static MessageHead before(const RunHeader& run) {
+    return {.sent = in_units(run.alive_at / RunHeader::kAliveUnit * RunHeader::kAliveUnit)};
+  }
+  [[nodiscard]] Time sent_at() const {
+    return static_cast<Time>(std::min(sent, in_units(kEndOfTime / 4))) * kSentUnit;
+  }
 
   void put(Buffer& out, const MessageHead& last, bool expiring) const {
     out.step(last.event, event);
     out.step(last.send_count, send_count);
+    out.step(last.sent, sent);
     if (expiring) out.step(last.expiry, expiry);
-    out.varint(length);
+    out.varint(length << Label::kBits | label);
   }
   static MessageHead take(Reader& in, const MessageHead& last, bool expiring, std::size_t longest) {
-    return {in.step(last.event), in.step(last.send_count), expiring ? in.step(last.expiry) : 0,
-            in.below(longest + 1)};
+    MessageHead head{in.step(last.event), in.step(last.send_count), in.step(last.sent),
+                     expiring ? in.step(last.expiry) : 0, in.below((longest + 1) << Label::kBits)};
+    head.label = head.length % (1U << Label::kBits);
+    head.length >>= Label::kBits;
+    return head;
   }
 };
 
@@ -129,7 +137,7 @@ struct ChannelStatus {
   bool is_outgrown = false;
 
   void put(Buffer& out) const {
-    out.fixed(name);
+    name.put(out);
     out.fixed(binding);
     out.byte(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U) |
              (dropped != Mark{} ? kHasDropped : 0U) | (gather_ms != 0 ? kGathers : 0U) |
@@ -143,7 +151,7 @@ struct ChannelStatus {
   }
   static ChannelStatus take(Reader& in) {
     ChannelStatus status;
-    status.name = in.fixed<ChannelName>();
+    status.name = ChannelName::take(in);
     status.binding = in.fixed<Binding>();
     const auto bits = in.below<unsigned>(2 * kOutgrown);
     status.is_outgrown = (bits & kOutgrown) != 0;
@@ -168,14 +176,14 @@ struct ChannelAsk {
   Mark in_flight;  // The first such message, if any.
 
   void put(Buffer& out) const {
-    out.fixed(name);
+    name.put(out);
     out.fixed(binding);
     out.varint(request.next);
     out.varint(request.all);
     put_mark(out, in_flight, {});
   }
   static ChannelAsk take(Reader& in) {
-    const ChannelAsk ask{in.fixed<ChannelName>(),
+    const ChannelAsk ask{ChannelName::take(in),
                          in.fixed<Binding>(),
                          {in.below<std::uint32_t>(~0U), in.below<std::uint32_t>(~0U)},
                          take_mark(in, {})};

@@ -16,7 +16,7 @@ constexpr std::size_t kLeastRunBytes = 4 << 10;
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
 
 // 0 if that incarnation has ended. A successor that has made its request shows life in its place.
-Time last_sign_of(const Resident& sender, Incarnation incarnation) {
+Time last_sign_of(const Port& sender, Incarnation incarnation) {
   const MailboxHeader& header = *sender.mailbox.header;
   const Permit& permit = sender.permit();
   if (permit.phase != Phase::running || permit.incarnation != incarnation) return 0;
@@ -27,14 +27,14 @@ Time last_sign_of(const Resident& sender, Incarnation incarnation) {
 }  // namespace
 
 // The receiver's ring is most likely as large as this machine's.
-std::size_t Departures::ungranted_bytes() const {
-  return hearsay::ungranted_bytes(context_.tuning.transport, context_.plan.geometry.inbox_bytes);
+std::size_t Departures::ungranted_bytes(const Outbox& outbox) const {
+  return hearsay::ungranted_bytes(context_.tuning.transport, outbox.geometry().inbox_bytes);
 }
 
 bool Departures::has_room(const Outbox& outbox, const Channel& channel) const {
   const std::size_t bytes = channel.flight_bytes + outbox.message(channel.cursor).letter();
   if (channel.granted) return bytes <= channel.room;
-  return bytes <= outbox.message(channel.head).letter() + ungranted_bytes();
+  return bytes <= outbox.message(channel.head).letter() + ungranted_bytes(outbox);
 }
 
 // The lanes keep no order between them, so a channel changes lanes only with nothing in flight.
@@ -58,7 +58,7 @@ RoomRequest Departures::request_of(const Outbox& outbox, const Channel& channel)
 }
 
 // A run that is sent again names no base, since the want of one may be why it was turned away.
-Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
+Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane, Port& sender,
                                        const Channel& channel, bool resent) {
   WorkerRow& row = sender.row;
   if (channel.row_version == row.version()) return Knowledge::unchanged;
@@ -71,7 +71,7 @@ Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane,
   return exact ? Knowledge::row : Knowledge::machine_row;
 }
 
-std::size_t Departures::put_knowledge(Session& session, Lane& lane, Resident& sender,
+std::size_t Departures::put_knowledge(Session& session, Lane& lane, Port& sender,
                                       const RunHeader& run) {
   const std::size_t before = lane.out.size();
   if (run.knowledge == Knowledge::cells)
@@ -86,10 +86,10 @@ std::size_t Departures::put_knowledge(Session& session, Lane& lane, Resident& se
 
 // It is marked as resent, so that it depends on nothing that the receiver may lack. `Testimony`
 // finds out about what it teaches as it does about a query.
-void Departures::send_row(Session& session, Resident& sender, WorkerId receiver, Binding binding) {
+void Departures::send_row(Session& session, Port& sender, WorkerId receiver, Binding binding) {
   Lane& lane = session.small();
-  holders_.absorb(sender);
-  const RunHeader run{.name = {sender.id, receiver},
+  holders_.absorb(sender.resident);
+  const RunHeader run{.name = {sender.id, receiver, sender.track()},
                       .binding = binding,
                       .first = sender.outbox.newest(receiver),
                       .knowledge = choose_knowledge(session, lane, sender, Channel{}, true),
@@ -101,7 +101,7 @@ void Departures::send_row(Session& session, Resident& sender, WorkerId receiver,
   if (run.knowledge == Knowledge::machine_row) lane.require_machine_row();
 }
 
-bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver, Phase its_phase,
+bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Phase its_phase,
                           bool& tallied) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
@@ -111,16 +111,16 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
   if (!session.takes(lane, message->envelope.length)) return false;
 
   // All that the sender knew when it submitted these messages was published before them.
-  holders_.absorb(sender);
+  holders_.absorb(sender.resident);
   piggyback_.put_changed_rows(session, lane);
   // It asks for room well before it has used up what it may send without.
-  const bool asks = channel.granted ||
-                    channel.bytes - outbox.message(channel.head).letter() > ungranted_bytes() / 2;
+  const bool asks = channel.granted || channel.bytes - outbox.message(channel.head).letter() >
+                                           ungranted_bytes(outbox) / 2;
   const bool resent = message->envelope.mark <= channel.state.left;
   tallied = tallied && channel.lane == 0 && !asks;
   const Time alive_at =
       session.peer != context_.self ? last_sign_of(sender, message->envelope.mark.incarnation) : 0;
-  const RunHeader run{.name = {sender.id, receiver},
+  const RunHeader run{.name = {sender.id, receiver, sender.track()},
                       .binding = channel.state.binding,
                       .first = message->envelope.mark,
                       .knowledge = choose_knowledge(session, lane, sender, channel, resent),
@@ -151,13 +151,17 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
     std::uint32_t ahead = message->next;
     for (std::size_t step = 0; step < kMostExpected; ++step) ahead = outbox.expect_payload(ahead);
     const std::size_t limit = lane.out.size() + std::clamp(session.room, kLeastRunBytes, kRunBytes);
-    MessageHead last_head;
+    MessageHead last_head = MessageHead::before(run);
+    const Time lag = std::clamp<Time>(sender.mailbox.header->send_lag.load(), 0, kSecond);
     while (lane.out.size() < limit) {
       ahead = outbox.expect_payload(ahead);
       const Envelope& envelope = message->envelope;
-      const MessageHead head{envelope.event, envelope.send_count,
+      const MessageHead head{envelope.event,
+                             envelope.send_count,
+                             MessageHead::in_units(envelope.sent_at - lag),
                              run.expiring ? expiry_on_the_wire(envelope.expires_at) : 0,
-                             envelope.length};
+                             envelope.length,
+                             envelope.label};
       head.put(lane.out, std::exchange(last_head, head), run.expiring);
       outbox.copy_payload(*message, lane.out);
       last = &message->envelope;

@@ -29,17 +29,16 @@ class Departures {
   static RoomRequest request_of(const Outbox& outbox, const Channel& channel);
   // Sends some messages from the channel's cursor, unless their lane has no room. Clears `tallied`
   // if the run cannot be.
-  bool send_run(Session& session, Resident& sender, WorkerId receiver, Phase its_phase,
-                bool& tallied);
+  bool send_run(Session& session, Port& sender, WorkerId receiver, Phase its_phase, bool& tallied);
   // Sends the sender's row with no message. The small lane must have room.
-  void send_row(Session& session, Resident& sender, WorkerId receiver, Binding binding);
+  void send_row(Session& session, Port& sender, WorkerId receiver, Binding binding);
 
  private:
-  [[nodiscard]] std::size_t ungranted_bytes() const;
-  Knowledge choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
+  [[nodiscard]] std::size_t ungranted_bytes(const Outbox& outbox) const;
+  Knowledge choose_knowledge(const Session& session, const Lane& lane, Port& sender,
                              const Channel& channel, bool resent);
   // Returns its size.
-  std::size_t put_knowledge(Session& session, Lane& lane, Resident& sender, const RunHeader& run);
+  std::size_t put_knowledge(Session& session, Lane& lane, Port& sender, const RunHeader& run);
 
   Context& context_;
   Holders& holders_;

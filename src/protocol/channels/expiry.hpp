@@ -42,6 +42,12 @@ class Expiry {
     return allow_for_drift(machine, moment);
   }
 
+  // The latest that its clock can show by now.
+  [[nodiscard]] std::optional<Time> now_on(MachineId machine) const {
+    if (!can_place(machine)) return std::nullopt;
+    return 2 * context_.now - allow_for_drift(machine, context_.now) - here(machine, 0);
+  }
+
  private:
   // Linux lets a time server bend a clock's rate by 500 ppm, so two may differ by a thousandth.
   [[nodiscard]] Time allow_for_drift(MachineId machine, Time moment) const {

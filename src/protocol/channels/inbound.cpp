@@ -6,11 +6,6 @@ namespace {
 // More would leave the cache again before their turn.
 constexpr std::size_t kMostAhead = 256;
 
-// A letter that can never fit would hold up all who wait behind it.
-bool is_sane(RoomRequest request, const Geometry& geometry) {
-  return request.next <= letter_bytes(geometry.max_message_bytes);
-}
-
 // Nothing is kept for it. If there is no room for the answer, the sender asks again.
 bool answer_once(Session& session, const ChannelStatus& status) {
   Lane& lane = session.small();
@@ -22,7 +17,7 @@ bool answer_once(Session& session, const ChannelStatus& status) {
 // Whether the present reader has had nothing of the channel, and will have nothing. An older mark
 // may not show all that its worker has read, since that may have run elsewhere meanwhile, unknown
 // to this machine.
-bool lacks_mark(const Resident* receiver, const RunHeader& run) {
+bool lacks_mark(const Port* receiver, const RunHeader& run) {
   return receiver != nullptr && receiver->reception(run.binding) == Reception::open &&
          receiver->inbox.unread_from(run.name.sender) == 0 &&
          receiver->is_past(receiver->mailbox.contact(run.name.sender).read.load());
@@ -30,11 +25,23 @@ bool lacks_mark(const Resident* receiver, const RunHeader& run) {
 
 }  // namespace
 
+// A letter that can never fit would hold up all who wait behind it.
+bool Inbound::can_ever_fit(RoomRequest request, Track track) const {
+  const Geometry& layout = context_.plan.geometry;
+  return request.next <= letter_bytes(track == Track::ordinary ? layout.longest_content()
+                                                               : layout.side().longest_content());
+}
+
 // The marks of an ended binding stay as they are until its sender moves on to another, which it
 // does only once it has no message open under this one.
-ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding binding) const {
+ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding binding) const {
   ChannelStatus status{.name = name, .binding = binding, .is_outgrown = context_.is_outgrown()};
-  if (receiver == nullptr) return status;
+  if (receiver == nullptr) {
+    // Its machine may only lack side tracks, and then nothing was ever accepted on this one.
+    if (const Resident* worker = residents_.find(name.receiver))
+      status.reception = std::max(worker->reception(binding), Reception::stopping);
+    return status;
+  }
   if (name.sender >= context_.columns) {
     status.reception = receiver->reception(binding);
     return status;
@@ -63,7 +70,7 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
   }
   status.confirmed = std::min(contact.confirmed.load(), accepted.mark);
   // After `confirmed`, so that it covers every gap below that.
-  if (receiver->mailbox.header->drops.any.load() != 0)
+  if (receiver->mailbox.port->drops.any.load() != 0)
     status.dropped = std::min(contact.drops.last(), accepted.mark);
   status.dropped =
       std::max(status.dropped, receiver->sweeper.expired_through(name.sender, accepted.mark));
@@ -74,7 +81,7 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
 }
 
 void Inbound::expect(ChannelName name) {
-  const Resident* receiver = residents_.find(name.receiver);
+  const Port* receiver = residents_.receiver_of(name);
   if (receiver == nullptr || name.sender >= context_.columns || expected_.size() == kMostAhead)
     return;
   receiver->contacts.expect_slot(name.sender);
@@ -83,7 +90,7 @@ void Inbound::expect(ChannelName name) {
 
 void Inbound::expect_run(MachineId machine, Reader in) {
   if (machine < owed_.size()) prefetch(&owed_[machine]);
-  expect(in.fixed<ChannelName>());
+  expect(ChannelName::take(in));
 }
 
 void Inbound::expect_fill(MachineId machine) {
@@ -97,12 +104,12 @@ void Inbound::expect_fill(MachineId machine) {
 void Inbound::load_expected() {
   for (const MachineId machine : expected_fills_) {
     const Owed& owed = owed_[machine];
-    for (const ArrivedRun& run : owed.tallied) expect(run.name);
+    for (const ArrivedRun& run : owed.tallied) expect(run.channel.name());
     for (std::size_t index = 0; index < std::min(owed.statuses.size(), kMostExpected); ++index)
       expect(owed.statuses[index]);
   }
   for (const ChannelName name : expected_) {
-    const Resident* receiver = residents_.find(name.receiver);
+    const Port* receiver = residents_.receiver_of(name);
     if (receiver == nullptr) continue;
     const auto* line = &receiver->mailbox.arrivals[receiver->contacts.slot(name.sender)];
     expected_fills_.empty() ? prefetch_to_write(line, 1) : prefetch_line(line);
@@ -111,17 +118,17 @@ void Inbound::load_expected() {
   expected_.clear();
 }
 
-void Inbound::owe_status(Resident& receiver, WorkerId sender) {
+void Inbound::owe_status(Port& receiver, WorkerId sender) {
   Correspondent& other = receiver.correspondent(sender);
   if (other.binding == 0 || std::exchange(other.owed, true)) return;
-  entry_for(owed_, other.machine).statuses.push_back({sender, receiver.id});
+  entry_for(owed_, other.machine).statuses.push_back({sender, receiver.id, receiver.track()});
   sessions_.wake_for_channels(other.machine, context_.now + delay_for(other.machine));
 }
 
 // The agent outranks its workers. On a machine with no CPU left, it would spend what a reader needs
 // on taking in messages one by one, only for them to wait, and the queue would grow for ever. They
 // may as well wait at their senders, and come in runs that share a difference and a status.
-Time Inbound::gathering_time(Resident& receiver) const {
+Time Inbound::gathering_time(Port& receiver) const {
   const TransportTuning& tuning = context_.tuning.transport;
   if (context_.policy.pressure < tuning.gathering_pressure) return 0;
   const Time behind = receiver.inbox.oldest_age();
@@ -139,7 +146,7 @@ bool Inbound::fill(Session& session) {
   Buffer& out = session.small().out;
   while (!owed.empty() && session.has_room(session.small())) {
     put_list(out, Record::statuses, owed, [&](ChannelName name) {
-      Resident* receiver = residents_.find(name.receiver);
+      Port* receiver = residents_.receiver_of(name);
       if (receiver == nullptr) return;
       Correspondent& other = receiver->correspondent(name.sender);
       if (other.machine != session.peer || !std::exchange(other.owed, false)) return;
@@ -162,7 +169,7 @@ bool Inbound::fill(Session& session) {
 void Inbound::on_reset(MachineId machine) {
   entry_for(owed_, machine).tallied.clear();
   for (const ChannelName name : std::exchange(entry_for(owed_, machine).statuses, {})) {
-    Resident* receiver = residents_.find(name.receiver);
+    Port* receiver = residents_.receiver_of(name);
     if (receiver != nullptr && receiver->correspondent(name.sender).machine == machine) {
       receiver->correspondent(name.sender).owed = false;
     }
@@ -171,28 +178,27 @@ void Inbound::on_reset(MachineId machine) {
 
 // Each is told, in case its machine comes back with the session.
 void Inbound::drop_grants(const std::function<bool(MachineId)>& is_lost) {
-  for (const auto& receiver : residents_) {
-    if (!receiver->grants.has_accounts()) continue;
+  residents_.for_each_port([&](Port& receiver) {
+    if (!receiver.grants.has_accounts()) return;
     senders_.clear();
-    receiver->grants.drop(
-        [&](WorkerId sender) { return is_lost(receiver->correspondent(sender).machine); },
-        senders_);
-    for (const WorkerId sender : senders_) owe_status(*receiver, sender);
-  }
+    receiver.grants.drop(
+        [&](WorkerId sender) { return is_lost(receiver.correspondent(sender).machine); }, senders_);
+    for (const WorkerId sender : senders_) owe_status(receiver, sender);
+  });
 }
 
 // Null unless that is the receiver's present binding, and it has a contact for the sender.
-Resident* Inbound::addressee(ChannelName name, Binding binding) const {
-  Resident* receiver = residents_.find(name.receiver);
+Port* Inbound::addressee(ChannelName name, Binding binding) const {
+  Port* receiver = residents_.receiver_of(name);
   if (receiver == nullptr || binding == 0 || binding != receiver->permit().binding) return nullptr;
   return name.sender < context_.columns && receiver->meet(name.sender) ? receiver : nullptr;
 }
 
 // Owes the session a status for the channel, and returns the receiver if the binding is open.
-Resident* Inbound::address(Session& session, ChannelName name, Binding binding) {
-  Resident* receiver = addressee(name, binding);
+Port* Inbound::address(Session& session, ChannelName name, Binding binding) {
+  Port* receiver = addressee(name, binding);
   if (receiver == nullptr) {
-    if (answer_once(session, status_of(residents_.find(name.receiver), name, binding)))
+    if (answer_once(session, status_of(residents_.receiver_of(name), name, binding)))
       sessions_.wake(session.peer, context_.now);
     return nullptr;
   }
@@ -201,7 +207,7 @@ Resident* Inbound::address(Session& session, ChannelName name, Binding binding) 
 }
 
 // Owes that machine statuses of the channel, until one leaves it nothing to wait for.
-void Inbound::follow(Resident& receiver, WorkerId sender, MachineId machine, Binding binding) {
+void Inbound::follow(Port& receiver, WorkerId sender, MachineId machine, Binding binding) {
   Correspondent& other = receiver.correspondent(sender);
   if (std::exchange(other.machine, machine) != machine) {
     other.owed = false;
@@ -217,9 +223,9 @@ void Inbound::follow(Resident& receiver, WorkerId sender, MachineId machine, Bin
 void Inbound::on_asks(Session& session, Reader& in) {
   while (!in.empty()) {
     const auto [name, binding, request, in_flight] = ChannelAsk::take(in);
-    if (!in.ok() || !is_sane(request, context_.plan.geometry)) return in.fail();
+    if (!in.ok() || !can_ever_fit(request, name.track)) return in.fail();
     context_.grow_to_hold(name.sender);
-    Resident* receiver = address(session, name, binding);
+    Port* receiver = address(session, name, binding);
     if (receiver == nullptr) continue;
     if (receiver->mailbox.contact(name.sender).accepted.load().mark < in_flight)
       receiver->correspondent(name.sender).turned_away = true;
@@ -236,7 +242,7 @@ void Inbound::on_nominations(Reader& in) {
   }
 }
 
-bool Inbound::has_room(Resident& receiver, std::size_t kept, std::size_t payload_bytes) {
+bool Inbound::has_room(Port& receiver, std::size_t kept, std::size_t payload_bytes) {
   if (!receiver.inbox.has_room(payload_bytes)) return false;
   if (kept == 0) return true;
   const QueueLevel level = receiver.inbox.level();
@@ -245,16 +251,17 @@ bool Inbound::has_room(Resident& receiver, std::size_t kept, std::size_t payload
          level.room + level.freed >= kept + letter_bytes(payload_bytes);
 }
 
-void Inbound::grant_room(Resident& receiver) {
+void Inbound::grant_room(Port& receiver) {
   senders_.clear();
   QueueLevel level = receiver.inbox.level();
   level.is_cpu_short = context_.policy.pressure >= context_.tuning.transport.gathering_pressure;
   // Senders know only their payloads' sizes, so room is kept back for the entries.
-  if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) != 0 &&
+  if (receiver.track() == Track::ordinary &&
+      receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) != 0 &&
       level.queued > level.ring / 2) {
     for (std::size_t* room : {&level.room, &level.largest})
-      *room -= std::min<std::size_t>(
-          *room, context_.plan.geometry.largest_body() - context_.plan.geometry.max_message_bytes);
+      *room -= std::min<std::size_t>(*room, receiver.mailbox.geometry.largest_body() -
+                                                receiver.mailbox.geometry.longest_content());
   }
   receiver.grants.serve(level, context_.now, senders_);
   for (const WorkerId sender : senders_) {
@@ -278,7 +285,7 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
   }
   if (run.knowledge == Knowledge::machine_row) row = &context_.machine_row.row;
   if (run.knowledge != Knowledge::row) return true;
-  const Resident* receiver = residents_.find(run.name.receiver);
+  const Port* receiver = residents_.receiver_of(run.name);
   row_name_ = receiver != nullptr ? receiver->row.merged : RowName{};
   row = lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row, row_name_);
   return row != nullptr;
@@ -297,11 +304,11 @@ bool Inbound::can_hold(const RunHeader& run, const Row*& row) {
   return context_.grow_to_hold(run.name.sender) && std::ranges::all_of(cells_, fits);
 }
 
-News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
+News Inbound::merge(Port& receiver, const RunHeader& run, const Row* row) {
   const auto is_party = [&](std::size_t column) {
     return column == run.name.sender || column == receiver.id;
   };
-  if (receiver.permit().phase != Phase::running) receiver.row.freeze(receiver.permit().incarnation);
+  receiver.resident.freeze_row_if_ended();
   std::size_t count = 0;
   if (row != nullptr) {
     const Raised& raised = receiver.row.merge(*row);
@@ -315,7 +322,7 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
     holders_.touch(cell.column);
     if (!is_party(cell.column)) ++count;
   }
-  holders_.date(receiver, run.name.sender);
+  holders_.date(receiver.resident, run.name.sender);
   // A row that covers the sender's proves that it knew nothing newer, but not that it did.
   const bool exact = !run.resent && run.knowledge != Knowledge::machine_row;
   // An agent may have died between merging a run and queueing it, so a resent one proves nothing.
@@ -324,21 +331,37 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   return {News::Verdict::newer, static_cast<std::uint32_t>(count), true};
 }
 
+// For knowledge that comes with no ordinary letter. The next one says that rises went unnamed.
+News Inbound::merge_unnamed(Port& receiver, const RunHeader& run, const Row* row) {
+  const Mailbox& mailbox = receiver.resident.mailbox;
+  const auto note_unnamed_rises = [&] {
+    if (mailbox.header->wants_names.load() == 0) return;
+    mailbox.port->drops.begin();
+    mailbox.port->drops.entries_dropped.store(true);
+  };
+  // Before the merge in case this agent dies, and after it in case the worker has just looked.
+  note_unnamed_rises();
+  const News news = merge(receiver, run, row);
+  note_unnamed_rises();
+  return news;
+}
+
 // Merges the run's knowledge for its first new letter, and gives that letter the verdict.
-void Inbound::merge_for(Letterhead& letter, Bytes body, Resident& receiver, const RunHeader& run,
+void Inbound::merge_for(Letterhead& letter, Bytes body, Port& receiver, const RunHeader& run,
                         const Row* row) {
   const bool names_earlier_rises = receiver.inbox.state().staged != Staged::none;
-  if (letter.has_entries != 0) receiver.inbox.stage(letter, body);
-  const News news = merge(receiver, run, row);
+  if (letter.flags.has_entries) receiver.inbox.stage(letter, body);
+  const News news = receiver.track() == Track::ordinary ? merge(receiver, run, row)
+                                                        : merge_unnamed(receiver, run, row);
   if (names_earlier_rises) return;
-  letter.verdict = news.verdict;
+  letter.flags.verdict = news.verdict;
   letter.news_count = static_cast<std::uint16_t>(news.count);
-  letter.exact = news.exact ? 1 : 0;
+  letter.flags.exact = news.exact;
 }
 
 // Returns how many letters the run made, or 0 unless every message made one.
-std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row,
-                             Session& session, Reader& in) {
+std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const Row* row, Session& session,
+                             Reader& in) {
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
@@ -348,7 +371,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
     if (!context_.is_outgrown()) receiver.correspondent(sender).turned_away = true;
     return 0;
   }
-  holders_.absorb(receiver);
+  holders_.absorb(receiver.resident);
   named_.list(receiver, sender, row, cells_);
   RoomGrants& grants = receiver.grants;
   // What comes again has had its turn, even if its grant has lapsed on the way.
@@ -358,10 +381,13 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   std::size_t refused = 0;
   Letterhead letter{.sender = column_of(sender), .mark = run.first, .arrived_at = context_.now};
   std::uint64_t queued = 0;
-  MessageHead head;
+  MessageHead head = MessageHead::before(run);
+  const Geometry& geometry = receiver.mailbox.geometry;
+  const std::optional<Time> now_there = expiry_.now_on(session.peer);
   for (; !in.empty(); ++letter.mark.number) {
-    const Geometry& geometry = context_.plan.geometry;
-    head = MessageHead::take(in, head, run.expiring, geometry.max_message_bytes);
+    head = MessageHead::take(in, head, run.expiring, geometry.longest_content());
+    if (now_there) letter.way = ShortSpan(*now_there - head.sent_at());
+    letter.flags.label = head.label;
     letter.event = head.event;
     letter.send_count = head.send_count;
     if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, head.expiry);
@@ -376,8 +402,8 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
       continue;
     }
     const std::size_t granted = letter_bytes(payload.size());
-    letter.has_entries = queued == 0 && !named_.empty() ? 1 : 0;
-    if (letter.has_entries != 0) payload = named_.attach(payload, run.first.incarnation, geometry);
+    letter.flags.has_entries = queued == 0 && !named_.empty();
+    if (letter.flags.has_entries) payload = named_.attach(payload, run.first.incarnation, geometry);
     if (!has_room(receiver, kept, payload.size())) {
       ++context_.metrics.messages_turned_away;
       receiver.correspondent(sender).turned_away = true;
@@ -389,7 +415,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
     if (queued == 0) merge_for(letter, payload, receiver, run, row);
     if (letter.lifetime != 0) receiver.sweeper.note_expiring(letter);
     receiver.inbox.append(letter, payload);
-    letter.verdict = News::Verdict::nothing_newer;
+    letter.flags.verdict = News::Verdict::nothing_newer;
     letter.news_count = 0;
     used += granted;
     ++queued;
@@ -404,11 +430,13 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   if (const auto sign = run.alive_at != 0 ? expiry_.past(session.peer, run.alive_at) : std::nullopt)
     roster_.note_message(sender, run.first.incarnation, *sign);
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1}, queued);
-  receiver.wake_for(kMessages);
+  receiver.resident.wake_for(arrival_reasons(receiver.track()));
   status_delay.note_arrival(run.name);
   context_.metrics.messages_accepted += queued;
+  if (receiver.track() == Track::urgent) context_.metrics.messages_urgent += queued;
+  if (receiver.track() == Track::reply) context_.metrics.replies += queued;
   queued_ = true;
-  context_.metrics.messages_exact += letter.exact * queued;
+  context_.metrics.messages_exact += letter.flags.exact ? queued : 0;
   context_.metrics.message_hops += std::max(session.hops, 1U) * queued;
   return refused == 0 && run.first > before ? static_cast<std::uint32_t>(queued) : 0;
 }
@@ -417,23 +445,22 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   if (!expected_.empty()) load_expected();
   const RunHeader run = RunHeader::take(in);
   const Row* row = nullptr;
-  if (!in.ok() || !is_sane(run.request.value_or(RoomRequest{}), context_.plan.geometry))
-    return in.fail();
+  if (!in.ok() || (run.request && !can_ever_fit(*run.request, run.name.track))) return in.fail();
   const bool is_read = read_knowledge(run, lane, in, row);
   if (!in.ok()) return;
   const bool fits = can_hold(run, row);
   // The sender has moved, so its successor's messages may have been read already. It is told that
   // they have overtaken it.
   if (fits && context_.stays.is_over(run.name.sender, run.first.incarnation) &&
-      lacks_mark(residents_.find(run.name.receiver), run)) {
-    if (run.tallied) list_tallied({.name = run.name}, session.peer, in);
+      lacks_mark(residents_.receiver_of(run.name), run)) {
+    if (run.tallied) list_tallied({.channel = run.name}, session.peer, in);
     const Mark successor{Incarnation{context_.stays.moves_of(run.name.sender)} << kMovesShift, 0};
     answer_once(session, {run.name, run.binding, Reception::open, successor});
     return sessions_.wake(session.peer, context_.now);
   }
   if (run.tallied && is_read && fits) return on_tallied_run(run, row, session, in);
-  if (run.tallied) list_tallied({.name = run.name}, session.peer, in);
-  if (Resident* receiver = address(session, run.name, run.binding); receiver != nullptr && fits) {
+  if (run.tallied) list_tallied({.channel = run.name}, session.peer, in);
+  if (Port* receiver = address(session, run.name, run.binding); receiver != nullptr && fits) {
     if (!is_read) {
       ++context_.metrics.bases_missed;
       receiver->correspondent(run.name.sender).turned_away = true;
@@ -444,37 +471,40 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   }
 }
 
-void Inbound::poll(Resident& resident) {
+void Inbound::poll(Port& port) {
   senders_.clear();
-  resident.mailbox.header->heard.drain([&](std::size_t sender) {
+  port.mailbox.port->heard.drain([&](std::size_t sender) {
     if (sender >= context_.columns) return;
     senders_.push_back(static_cast<WorkerId>(sender));
-    if (resident.awaits_status[sender]) prefetch(&resident.correspondent(sender));
+    if (port.awaits_status[sender]) prefetch(&port.correspondent(sender));
   });
   for (const WorkerId sender : senders_) {
     heard_ = true;
-    holders_.note_reading(sender);
-    if (resident.awaits_status[sender]) owe_status(resident, sender);
+    if (port.track() == Track::ordinary) holders_.note_reading(sender);
+    if (port.awaits_status[sender]) owe_status(port, sender);
   }
   senders_.clear();
-  resident.has_queue() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
+  port.has_queue() ? port.sweeper.advance(senders_) : port.sweeper.stop();
   const auto round_trip = [this](WorkerId sender) {
     const MachineId machine = roster_.life(sender).machine;
     return roster_.is_reachable(machine) ? std::optional(2 * roster_.transit(machine))
                                          : std::nullopt;
   };
-  const auto has_unread = [&](WorkerId sender) { return resident.inbox.unread_from(sender) != 0; };
-  if (resident.gaps.has_logged() && resident.gaps.advance(round_trip, has_unread))
-    resident.wake_for(kMessages);
-  for (const WorkerId sender : senders_) owe_status(resident, sender);
-  if (resident.grants.has_accounts() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
-  if (resident.inbox.advance(resident.grants.keeps_up(context_.now))) resident.wake_for(kMessages);
+  const auto has_unread = [&](WorkerId sender) { return port.inbox.unread_from(sender) != 0; };
+  if (port.gaps.has_logged() && port.gaps.advance(round_trip, has_unread))
+    port.resident.wake_for(arrival_reasons(port.track()));
+  for (const WorkerId sender : senders_) owe_status(port, sender);
+  if (port.grants.has_accounts() || port.inbox.spilled_bytes() != 0) grant_room(port);
+  if (port.inbox.advance(port.grants.keeps_up(context_.now)))
+    port.resident.wake_for(arrival_reasons(port.track()));
 }
 
-void Inbound::tell_all(Resident& resident) {
-  resident.grants.clear();
-  for (const WorkerId sender : resident.contacts.owners()) {
-    if (sender != Contacts::kNobody && resident.awaits_status[sender]) owe_status(resident, sender);
+void Inbound::tell_all(const Resident& resident) {
+  for (Port* port : resident.ports_in_use()) {
+    port->grants.clear();
+    for (const WorkerId sender : port->contacts.owners()) {
+      if (sender != Contacts::kNobody && port->awaits_status[sender]) owe_status(*port, sender);
+    }
   }
 }
 

@@ -41,14 +41,13 @@ class Inbound {
   void expect_fill(MachineId machine);
 
   // Follows what the worker has read and confirmed, and moves its spilled letters along.
-  void poll(Resident& resident);
+  void poll(Port& port);
   // The worker has stopped receiving or ended, so all who wait on it must be told.
-  void tell_all(Resident& resident);
+  void tell_all(const Resident& resident);
 
   // Whether some sender waits for a worker to read.
   [[nodiscard]] bool awaits_reading() const {
-    return std::ranges::any_of(residents_,
-                               [](const auto& one) { return one->grants.has_waiters(); });
+    return residents_.any_port([](const Port& port) { return port.grants.has_waiters(); });
   }
   // Whether any worker has read or confirmed since the last call.
   bool take_heard() { return std::exchange(heard_, false); }
@@ -59,7 +58,7 @@ class Inbound {
 
  private:
   struct alignas(kCacheLine) Owed {
-    ChannelList<4> statuses;
+    ChannelList<2> statuses;
     Runs<ArrivedRun, 4> tallied;
   };
 
@@ -72,26 +71,26 @@ class Inbound {
   }
   void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
   void on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in);
-  [[nodiscard]] Resident* receiver_if_last(const ArrivedRun& run) const;
-  void hand_over(Resident& receiver, WorkerId sender, MachineId machine);
+  [[nodiscard]] Port* receiver_if_last(const ArrivedRun& run) const;
+  void hand_over(Port& receiver, WorkerId sender, MachineId machine);
   void put_tally(Session& session, Owed& owed);
-  void follow(Resident& receiver, WorkerId sender, MachineId machine, Binding binding);
+  void follow(Port& receiver, WorkerId sender, MachineId machine, Binding binding);
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
   bool can_hold(const RunHeader& run, const Row*& row);
-  News merge(Resident& receiver, const RunHeader& run, const Row* row);
-  void merge_for(Letterhead& letter, Bytes body, Resident& receiver, const RunHeader& run,
+  News merge(Port& receiver, const RunHeader& run, const Row* row);
+  News merge_unnamed(Port& receiver, const RunHeader& run, const Row* row);
+  void merge_for(Letterhead& letter, Bytes body, Port& receiver, const RunHeader& run,
                  const Row* row);
-  std::uint32_t queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
+  std::uint32_t queue(Port& receiver, const RunHeader& run, const Row* row, Session& session,
                       Reader& in);
-  [[nodiscard]] Resident* addressee(ChannelName name, Binding binding) const;
-  Resident* address(Session& session, ChannelName name, Binding binding);
-  void owe_status(Resident& receiver, WorkerId sender);
-  [[nodiscard]] static bool has_room(Resident& receiver, std::size_t kept,
-                                     std::size_t payload_bytes);
-  void grant_room(Resident& receiver);
-  [[nodiscard]] Time gathering_time(Resident& receiver) const;
-  [[nodiscard]] ChannelStatus status_of(Resident* receiver, ChannelName name,
-                                        Binding binding) const;
+  [[nodiscard]] bool can_ever_fit(RoomRequest request, Track track) const;
+  [[nodiscard]] Port* addressee(ChannelName name, Binding binding) const;
+  Port* address(Session& session, ChannelName name, Binding binding);
+  void owe_status(Port& receiver, WorkerId sender);
+  [[nodiscard]] static bool has_room(Port& receiver, std::size_t kept, std::size_t payload_bytes);
+  void grant_room(Port& receiver);
+  [[nodiscard]] Time gathering_time(Port& receiver) const;
+  [[nodiscard]] ChannelStatus status_of(Port* receiver, ChannelName name, Binding binding) const;
 
   Context& context_;
   const Residents& residents_;

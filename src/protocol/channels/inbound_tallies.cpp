@@ -5,13 +5,13 @@ namespace hearsay {
 namespace {
 
 // The run must be its channel's last, so that the contact has its marks.
-bool is_delivered(const Resident& receiver, const ArrivedRun& run) {
-  const Contact contact = receiver.mailbox.contact(run.name.sender);
+bool is_delivered(const Port& receiver, const ArrivedRun& run) {
+  const Contact contact = receiver.mailbox.contact(run.channel.name().sender);
   const Accepted accepted = contact.accepted.live();
   if (receiver.permit().binding != accepted.binding || contact.confirmed.load() != accepted.mark)
     return false;
   // After `confirmed`, so that it covers every gap below that.
-  return receiver.mailbox.header->drops.any.load() == 0 ||
+  return receiver.mailbox.port->drops.any.load() == 0 ||
          contact.drops.last() <=
              Mark{accepted.mark.incarnation, accepted.mark.number - run.letters};
 }
@@ -39,8 +39,7 @@ void Inbound::on_awaiting(MachineId machine) {
 
 bool Inbound::hurry() {
   status_delay.hurry();
-  bool owes = std::ranges::any_of(residents_,
-                                  [](const auto& one) { return one->mailbox.header->heard.any(); });
+  bool owes = residents_.any_port([](const Port& one) { return one.mailbox.port->heard.any(); });
   for (std::size_t index = 0; index < owed_.size(); ++index) {
     const auto machine = static_cast<MachineId>(index);
     const Owed& owed = owed_[machine];
@@ -52,9 +51,9 @@ bool Inbound::hurry() {
 }
 
 void Inbound::on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in) {
-  ArrivedRun arrived{.name = run.name};
+  ArrivedRun arrived{.channel = run.name};
   const Binding binding = run.binding;
-  Resident* receiver = addressee(run.name, binding);
+  Port* receiver = addressee(run.name, binding);
   const bool is_open = receiver != nullptr && receiver->reception(binding) == Reception::open;
   if (is_open) {
     arrived.letters = queue(*receiver, run, row, session, in);
@@ -68,15 +67,15 @@ void Inbound::on_tallied_run(const RunHeader& run, const Row* row, Session& sess
 // Null unless all of the run was queued, and its channel has accepted nothing since. A later run
 // has either made the channel's statuses follow it already, or comes from a sender that no longer
 // waits for this one, or from its successor on another machine. Then the sender will ask.
-Resident* Inbound::receiver_if_last(const ArrivedRun& run) const {
-  Resident* receiver = residents_.find(run.name.receiver);
+Port* Inbound::receiver_if_last(const ArrivedRun& run) const {
+  Port* receiver = residents_.receiver_of(run.channel.name());
   if (receiver == nullptr || run.letters == 0) return nullptr;
-  const Accepted accepted = receiver->mailbox.contact(run.name.sender).accepted.live();
+  const Accepted accepted = receiver->mailbox.contact(run.channel.name().sender).accepted.live();
   return static_cast<std::uint32_t>(accepted.letters) == run.ordinal ? receiver : nullptr;
 }
 
 // Leaves the channel's last run to statuses.
-void Inbound::hand_over(Resident& receiver, WorkerId sender, MachineId machine) {
+void Inbound::hand_over(Port& receiver, WorkerId sender, MachineId machine) {
   const Binding binding = receiver.mailbox.contact(sender).accepted.live().binding;
   if (receiver.contacts.slot(sender) != 0 && receiver.correspondent(sender).binding <= binding)
     follow(receiver, sender, machine, binding);
@@ -87,13 +86,13 @@ void Inbound::hand_over(Resident& receiver, WorkerId sender, MachineId machine) 
 void Inbound::put_tally(Session& session, Owed& owed) {
   Tally tally;
   for (const ArrivedRun& run : owed.tallied) {
-    Resident* receiver = receiver_if_last(run);
+    Port* receiver = receiver_if_last(run);
     if (receiver == nullptr || !is_delivered(*receiver, run)) {
       if (const Time left = run.due_in(context_.now); left != 0 && receiver != nullptr) {
         sessions_.wake_for_channels(session.peer, context_.now + left);
         break;
       }
-      if (receiver != nullptr) hand_over(*receiver, run.name.sender, session.peer);
+      if (receiver != nullptr) hand_over(*receiver, run.channel.name().sender, session.peer);
       tally.exceptions |= std::uint64_t{1} << tally.count;
     }
     ++tally.count;

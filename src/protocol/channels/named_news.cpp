@@ -17,7 +17,7 @@ std::uint64_t perhaps_ahead(const Row& theirs, const Row& ours, std::size_t bloc
 
 }  // namespace
 
-void NamedNews::compare(const Resident& receiver, WorkerId sender, const Row* row,
+void NamedNews::compare(const Port& receiver, WorkerId sender, const Row* row,
                         std::span<const Cell> cells) {
   const NewsSubjects& wanted = receiver.mailbox.header->news_subjects;
   const Row& ours = receiver.row.latest();
@@ -41,7 +41,7 @@ void NamedNews::compare(const Resident& receiver, WorkerId sender, const Row* ro
   if (!cells.empty()) std::ranges::sort(entries_, {}, &News::Entry::worker);
 }
 
-void NamedNews::add_unnamed(const Resident& receiver, WorkerId sender) {
+void NamedNews::add_unnamed(const Port& receiver, WorkerId sender) {
   Letterhead letter;
   std::vector<std::byte> body;
   std::vector<News::Entry> unnamed;

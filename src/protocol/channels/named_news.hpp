@@ -12,11 +12,12 @@ namespace hearsay {
 class NamedNews {
  public:
   // `row` may be null. Call it after the receiver's own events have been absorbed.
-  void list(const Resident& receiver, WorkerId sender, const Row* row,
-            std::span<const Cell> cells) {
+  void list(const Port& receiver, WorkerId sender, const Row* row, std::span<const Cell> cells) {
     entries_.clear();
     is_cut_ = false;
-    if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) == 0) return;
+    if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) == 0 ||
+        receiver.track() != Track::ordinary)
+      return;
     compare(receiver, sender, row, cells);
     if (receiver.inbox.state().staged != Staged::none) add_unnamed(receiver, sender);
   }
@@ -25,10 +26,9 @@ class NamedNews {
   Bytes attach(Bytes payload, Incarnation sender, const Geometry& geometry);
 
  private:
-  void compare(const Resident& receiver, WorkerId sender, const Row* row,
-               std::span<const Cell> cells);
+  void compare(const Port& receiver, WorkerId sender, const Row* row, std::span<const Cell> cells);
 
-  void add_unnamed(const Resident& receiver, WorkerId sender);
+  void add_unnamed(const Port& receiver, WorkerId sender);
 
   std::vector<News::Entry> entries_;
   bool is_cut_ = false;

@@ -38,7 +38,7 @@ void Nominations::nominate(WorkerId sender, Trail& trail, bool is_busy) {
   }
 }
 
-void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope& last) {
+void Nominations::note_sent(Port& sender, MachineId machine, const Envelope& last) {
   Trail& trail = sender.trail;
   const Stamp stamp = sender.row.row().get(sender.id);
   if (stamp <= trail.stamp && last.send_count <= trail.send_count) return;
@@ -72,33 +72,33 @@ void Nominations::fill(Session& session) {
 }
 
 void Nominations::on_reset(MachineId machine) {
-  for (const auto& sender : residents_) {
-    Trail& trail = sender->trail;
+  residents_.for_each_port([&](Port& sender) {
+    Trail& trail = sender.trail;
     if (trail.machine == machine && trail.stamp.known()) trail.nominated = false;
-  }
+  });
 }
 
 void Nominations::tick() {
-  for (const auto& sender : residents_) {
-    Trail& trail = sender->trail;
+  residents_.for_each_port([&](Port& sender) {
+    Trail& trail = sender.trail;
     const auto has_arrived = [&](const std::optional<Trail::Bulk>& message) {
-      return message && sender->outbox.state_of(message->receiver).accepted >= message->mark;
+      return message && sender.outbox.state_of(message->receiver).accepted >= message->mark;
     };
     if (has_arrived(trail.bulk)) trail.bulk.reset();
     if (has_arrived(trail.overtaken)) {
       trail.overtaken.reset();
       trail.nominated_stamp = {};
     }
-    const bool has_ended = sender->permit().phase != Phase::running ||
-                           sender->permit().incarnation != trail.stamp.incarnation;
+    const bool has_ended = sender.permit().phase != Phase::running ||
+                           sender.permit().incarnation != trail.stamp.incarnation;
     const bool is_quiet = context_.now - trail.left_at >= (has_ended ? kTick : kGoneQuiet);
     const bool due = trail.stamp != trail.nominated_stamp
                          ? context_.now - trail.nominated_at >= gap_of(context_)
                          : is_quiet && (!trail.nominated || trail.is_previewed);
-    if (!due) continue;
-    nominate(sender->id, trail, !is_quiet);
+    if (!due) return;
+    nominate(sender.id, trail, !is_quiet);
     sessions_.wake(trail.machine, context_.now);
-  }
+  });
 }
 
 }  // namespace hearsay

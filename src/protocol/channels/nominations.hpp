@@ -14,7 +14,7 @@ class Nominations {
       : context_(context), residents_(residents), sessions_(sessions) {}
 
   // A run that ends with `last` has left for that machine.
-  void note_sent(Resident& sender, MachineId machine, const Envelope& last);
+  void note_sent(Port& sender, MachineId machine, const Envelope& last);
   void fill(Session& session);
   // Nominates the receivers of the last messages that senders sent before they went quiet.
   void tick();

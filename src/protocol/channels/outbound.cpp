@@ -15,7 +15,7 @@ MachineId Outbound::machine_of(const Channel& channel, WorkerId receiver) const 
 }
 
 // Whether that binding is of another owner of the id than any waiting message was sent to.
-bool Outbound::is_for_another(const Resident& sender, const Channel& channel, WorkerId receiver,
+bool Outbound::is_for_another(const Port& sender, const Channel& channel, WorkerId receiver,
                               Binding binding) const {
   const ColumnOwner owner = context_.view.owner(receiver);
   if (owner == ColumnOwner() || channel.cursor == kNoMessage) return false;
@@ -26,7 +26,7 @@ bool Outbound::is_for_another(const Resident& sender, const Channel& channel, Wo
          !is_for_it(channel.tail);
 }
 
-std::optional<Obstacle> Outbound::obstacle(const Resident& sender, const Channel& channel,
+std::optional<Obstacle> Outbound::obstacle(const Port& sender, const Channel& channel,
                                            WorkerId receiver) const {
   if (!roster_.is_reachable(machine_of(channel, receiver))) return Obstacle::receiver_unreachable;
   const LifeRecord& life = roster_.life(receiver);
@@ -41,22 +41,22 @@ std::optional<Obstacle> Outbound::obstacle(const Resident& sender, const Channel
 }
 
 // With messages in flight, a status is on its way whatever the receiver's room.
-bool Outbound::awaits_room(const Resident& sender, const Channel& channel) const {
+bool Outbound::awaits_room(const Port& sender, const Channel& channel) const {
   return channel.granted && channel.cursor != kNoMessage && !channel.in_flight() &&
          !departures_.has_room(sender.outbox, channel);
 }
 
-bool Outbound::can_send(const Resident& sender, const Channel& channel, WorkerId receiver) const {
+bool Outbound::can_send(const Port& sender, const Channel& channel, WorkerId receiver) const {
   return departures_.may_leave(sender.outbox, channel) &&
          !departures_.gathers(sender.outbox, channel) && !obstacle(sender, channel, receiver);
 }
 
-void Outbound::hold(Resident& sender, WorkerId receiver) {
+void Outbound::hold(Port& sender, WorkerId receiver) {
   sender.outbox.set_held(receiver, true);
   any_held_ = true;
 }
 
-void Outbound::schedule(Resident& sender, WorkerId receiver) {
+void Outbound::schedule(Port& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
   if (channel.cursor == kNoMessage) return;
   const MachineId machine = machine_of(channel, receiver);
@@ -68,22 +68,22 @@ void Outbound::schedule(Resident& sender, WorkerId receiver) {
   if (channel.scheduled_for == machine) return;
   if (!can_send(sender, channel, receiver)) return hold(sender, receiver);
   channel.scheduled_for = machine;
-  entry_for(work_, machine).ready.push_back({sender.id, receiver});
+  entry_for(work_, machine).ready.push_back({sender.id, receiver, sender.track()});
   sessions_.wake_for_channels(machine, context_.now);
 }
 
 // Each step follows what the one before has asked for.
 void Outbound::expect_submissions() {
-  for (const auto& sender : residents_) sender->outbox.expect_envelopes();
+  residents_.for_each_port([&](Port& sender) { sender.outbox.expect_envelopes(); });
   expected_.clear();
-  for (const auto& sender : residents_) {
-    sender->outbox.peek_receivers([&](WorkerId receiver) {
+  residents_.for_each_port([&](Port& sender) {
+    sender.outbox.peek_receivers([&](WorkerId receiver) {
       if (receiver >= context_.columns) return;
-      sender->outbox.expect_places(receiver);
+      sender.outbox.expect_places(receiver);
       prefetch(&roster_.life(receiver));
-      expected_.emplace_back(&sender->outbox, receiver);
+      expected_.emplace_back(&sender.outbox, receiver);
     });
-  }
+  });
   for (const auto& [outbox, receiver] : expected_) {
     outbox->expect_channel(receiver);
     expect_fill(roster_.life(receiver).machine);
@@ -91,14 +91,14 @@ void Outbound::expect_submissions() {
 }
 
 // The channel must be in the cache.
-void Outbound::expect_release(Resident& sender, WorkerId receiver) {
+void Outbound::expect_release(Port& sender, WorkerId receiver) {
   const std::uint32_t block = sender.outbox.channel(receiver).head;
   if (block == kNoMessage) return;
   prefetch(&sender.outbox.message(block));
   prefetch_to_write(&sender.mailbox.tickets[block], 1);
 }
 
-std::uint64_t Outbound::poll(Resident& sender) {
+std::uint64_t Outbound::poll(Port& sender) {
   const std::uint64_t count = sender.outbox.untaken();
   WorkerId last = kNoReceiver;
   for (std::uint64_t taken = 0; taken <= count; ++taken) {
@@ -111,7 +111,7 @@ std::uint64_t Outbound::poll(Resident& sender) {
 
 // Sends one run, and returns whether the channel is still ready.
 bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& wrote) {
-  Resident* sender = residents_.find(name.sender);
+  Port* sender = residents_.sender_of(name);
   if (sender == nullptr) return false;
   Channel& channel = sender->outbox.channel(name.receiver);
   if (channel.scheduled_for != session.peer) return false;
@@ -135,8 +135,8 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
     // A reader that has caught up answers by tallies, which would never end a request to gather.
     channel.gather_ms = 0;
   }
-  bool tallied =
-      !channel.bound() && session.peer != context_.self && work.tallied.size() < kMostTallied;
+  bool tallied = name.track == Track::ordinary && !channel.bound() &&
+                 session.peer != context_.self && work.tallied.size() < kMostTallied;
   const std::uint64_t first = sender->outbox.message(channel.cursor).envelope.mark.number;
   if (!departures_.send_run(session, *sender, name.receiver, life.phase, tallied)) return true;
   if (tallied) {
@@ -180,7 +180,7 @@ bool Outbound::fill(Session& session) {
 
 // Nothing waits for the answer: if none comes, a later review asks again. Returns false if it could
 // not ask, and then the next review does.
-bool Outbound::ask(Resident& sender, WorkerId receiver) {
+bool Outbound::ask(Port& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
   const MachineId machine = channel.state.machine;
   const std::size_t lane = channel.in_flight() ? channel.lane : 0;
@@ -188,7 +188,8 @@ bool Outbound::ask(Resident& sender, WorkerId receiver) {
       sessions_.has_route(machine) && requests_.has_room(asks_[lane], machine, kMostAsks);
   channel.quiet_since = can_ask ? context_.now : kLongAgo;
   if (can_ask)
-    requests_.open(asks_[lane], {machine, {sender.id, receiver}, lane}, context_.now + kAskKeptFor);
+    requests_.open(asks_[lane], {machine, key_of(sender, receiver), lane},
+                   context_.now + kAskKeptFor);
   return can_ask;
 }
 
@@ -196,7 +197,7 @@ void Outbound::drop_asks(MachineId machine) {
   for (const Requests::Kind kind : asks_) {
     for (const Request& request : requests_.close_all(kind, machine)) {
       const ChannelName name = channel_of(request);
-      Resident* sender = residents_.find(name.sender);
+      Port* sender = residents_.sender_of(name);
       if (sender != nullptr && sender->outbox.channel(name.receiver).open())
         sender->outbox.channel(name.receiver).quiet_since = kLongAgo;
     }
@@ -205,7 +206,7 @@ void Outbound::drop_asks(MachineId machine) {
 
 Requester::Written Outbound::write(const Request& request, Session& session) {
   const ChannelName name = channel_of(request);
-  Resident* sender = residents_.find(name.sender);
+  Port* sender = residents_.sender_of(name);
   if (sender == nullptr) return Written::finished;
   const Channel& channel = sender->outbox.channel(name.receiver);
   if (channel.state.binding == 0 || channel.state.machine != session.peer) return Written::finished;
@@ -224,12 +225,12 @@ Requester::Written Outbound::write(const Request& request, Session& session) {
   return Written::finished;
 }
 
-void Outbound::rest(Resident& sender, WorkerId receiver) {
+void Outbound::rest(Port& sender, WorkerId receiver) {
   sender.outbox.rest(
       receiver, sender.row.can_list_changes_since(sender.outbox.channel(receiver).row_version));
 }
 
-void Outbound::apply(Resident& sender, const ChannelStatus& status) {
+void Outbound::apply(Port& sender, const ChannelStatus& status) {
   Outbox& outbox = sender.outbox;
   const WorkerId receiver = status.name.receiver;
   Channel& channel = outbox.channel(receiver);
@@ -289,8 +290,9 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
 }
 
 void Outbound::apply(const Delivered& delivered) {
-  const auto& [name, serial, messages] = delivered.run;
-  Resident* sender = residents_.find(name.sender);
+  const auto& [ends, serial, messages] = delivered.run;
+  const ChannelName name = ends.name();
+  Port* sender = residents_.sender_of(name);
   if (sender == nullptr) return;
   Outbox& outbox = sender->outbox;
   Channel& channel = outbox.channel(name.receiver);
@@ -335,20 +337,21 @@ void Outbound::on_statuses(MachineId machine, Reader& in) {
 void Outbound::apply_statuses() {
   const auto for_each_channel = [&](auto visit) {
     for (const Noted& noted : noted_) {
-      if (Resident* sender = residents_.find(noted.status.name.sender))
+      if (Port* sender = residents_.sender_of(noted.status.name))
         visit(*sender, noted.status.name.receiver);
     }
     for (const auto& [machine, run] : delivered_) {
-      if (Resident* sender = residents_.find(run.name.sender)) visit(*sender, run.name.receiver);
+      const ChannelName name = run.channel.name();
+      if (Port* sender = residents_.sender_of(name)) visit(*sender, name.receiver);
     }
   };
-  for_each_channel([](Resident& sender, WorkerId to) { sender.outbox.expect_places(to); });
-  for_each_channel([](Resident& sender, WorkerId to) { sender.outbox.expect_channel(to); });
+  for_each_channel([](Port& sender, WorkerId to) { sender.outbox.expect_places(to); });
+  for_each_channel([](Port& sender, WorkerId to) { sender.outbox.expect_channel(to); });
   for_each_channel(expect_release);
   for (const Delivered& delivered : delivered_) apply(delivered);
   delivered_.clear();
   for (const auto& [machine, status] : noted_) {
-    Resident* sender = residents_.find(status.name.sender);
+    Port* sender = residents_.sender_of(status.name);
     if (sender == nullptr) continue;
     const SendState& state = sender->outbox.channel(status.name.receiver).state;
     if (state.binding != 0 && state.binding == status.binding && state.machine == machine)
@@ -359,9 +362,9 @@ void Outbound::apply_statuses() {
 
 void Outbound::record_fates() {
   record_at_ = kEndOfTime;
-  for (const auto& sender : residents_)
-    record_at_ = std::min(record_at_, sender->outbox.record_waiting());
-  fates_.record([&](Resident& sender, WorkerId receiver, bool all) {
+  residents_.for_each_port(
+      [&](Port& sender) { record_at_ = std::min(record_at_, sender.outbox.record_waiting()); });
+  fates_.record([&](Port& sender, WorkerId receiver, bool all) {
     Channel& channel = sender.outbox.channel(receiver);
     channel.record_full = !all;
     if (!all) return;
@@ -374,20 +377,20 @@ void Outbound::on_reset(MachineId machine) {
   apply_statuses();
   entry_for(work_, machine).tallied.clear();
   nominations_.on_reset(machine);
-  for (const auto& sender : residents_) {
-    for (const WorkerId receiver : sender->outbox.listed()) {
-      Channel& channel = sender->outbox.channel(receiver);
+  residents_.for_each_port([&](Port& sender) {
+    for (const WorkerId receiver : sender.outbox.listed()) {
+      Channel& channel = sender.outbox.channel(receiver);
       if (channel.state.machine != machine) continue;
       // A refusal may have come from an outdated copy of the machine. A true one is given again.
       // A channel that waits for room only asks again: a copy in flight could pass for news.
-      const bool is_full = awaits_room(*sender, channel);
+      const bool is_full = awaits_room(sender, channel);
       channel.start_afresh();
       channel.granted = is_full;
       channel.room = 0;
-      if (channel.bound()) ask(*sender, receiver);
-      schedule(*sender, receiver);
+      if (channel.bound()) ask(sender, receiver);
+      schedule(sender, receiver);
     }
-  }
+  });
 }
 
 }  // namespace hearsay

@@ -32,7 +32,7 @@ class Outbound final : Requester {
   }
 
   // Takes what the worker has submitted, and returns how many messages that was.
-  std::uint64_t poll(Resident& sender);
+  std::uint64_t poll(Port& sender);
   // Returns whether anything was left for lack of room.
   bool fill(Session& session);
   // Those that no sender is waiting for are only noted, until `apply_statuses`.
@@ -52,7 +52,7 @@ class Outbound final : Requester {
 
  private:
   struct alignas(kCacheLine) Work {
-    ChannelList<4> ready;
+    ChannelList<2> ready;
     Runs<SentRun, 7> tallied;
     std::uint16_t serial = 0;  // Of the last of those.
   };
@@ -67,32 +67,31 @@ class Outbound final : Requester {
     ChannelStatus status;
   };
 
-  static void expect_release(Resident& sender, WorkerId receiver);
+  static void expect_release(Port& sender, WorkerId receiver);
   [[nodiscard]] MachineId machine_of(const Channel& channel, WorkerId receiver) const;
-  [[nodiscard]] bool is_for_another(const Resident& sender, const Channel& channel,
-                                    WorkerId receiver, Binding binding) const;
-  [[nodiscard]] std::optional<Obstacle> obstacle(const Resident& sender, const Channel& channel,
+  [[nodiscard]] bool is_for_another(const Port& sender, const Channel& channel, WorkerId receiver,
+                                    Binding binding) const;
+  [[nodiscard]] std::optional<Obstacle> obstacle(const Port& sender, const Channel& channel,
                                                  WorkerId receiver) const;
-  [[nodiscard]] bool can_send(const Resident& sender, const Channel& channel,
-                              WorkerId receiver) const;
-  [[nodiscard]] bool awaits_room(const Resident& sender, const Channel& channel) const;
-  void hold(Resident& sender, WorkerId receiver);
-  void schedule(Resident& sender, WorkerId receiver);
+  [[nodiscard]] bool can_send(const Port& sender, const Channel& channel, WorkerId receiver) const;
+  [[nodiscard]] bool awaits_room(const Port& sender, const Channel& channel) const;
+  void hold(Port& sender, WorkerId receiver);
+  void schedule(Port& sender, WorkerId receiver);
   bool send_some(Session& session, Work& work, ChannelName name, bool& wrote);
-  bool ask(Resident& sender, WorkerId receiver);
+  bool ask(Port& sender, WorkerId receiver);
   Written write(const Request& request, Session& session) override;
-  static void rest(Resident& sender, WorkerId receiver);
-  void apply(Resident& sender, const ChannelStatus& status);
+  static void rest(Port& sender, WorkerId receiver);
+  void apply(Port& sender, const ChannelStatus& status);
   void apply(const Delivered& delivered);
-  void review(Resident& sender, WorkerId receiver);
-  bool fail_expired(Resident& sender, WorkerId receiver);
+  void review(Port& sender, WorkerId receiver);
+  bool fail_expired(Port& sender, WorkerId receiver);
   [[nodiscard]] Time judged_at() const;
   [[nodiscard]] Time timed_out_before() const {
     return judged_at() - context_.fleet.settings.delivery_timeout.count();
   }
   [[nodiscard]] bool is_stranded(const Channel& channel, WorkerId receiver) const;
-  bool give_up_stranded(Resident& sender, WorkerId receiver);
-  bool expire(Resident& sender, WorkerId receiver, Time since, bool unreachable);
+  bool give_up_stranded(Port& sender, WorkerId receiver);
+  bool expire(Port& sender, WorkerId receiver, Time since, bool unreachable);
 
   Context& context_;
   const Residents& residents_;

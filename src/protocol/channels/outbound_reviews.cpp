@@ -20,14 +20,14 @@ constexpr Time kWaitForWrittenOff = 5 * kSecond;
 
 // Fails the messages at the front that have expired without leaving, and asks about those that
 // left. Returns false if the record of outcomes is full.
-bool Outbound::fail_expired(Resident& sender, WorkerId receiver) {
+bool Outbound::fail_expired(Port& sender, WorkerId receiver) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   if (channel.state.settled < channel.state.accepted) return true;
   const Mark last = outbox.last_expired(channel);
   if (last == Mark{}) return true;
   if (channel.bound()) {
-    fates_.ask({sender.id, receiver}, channel.state.machine);
+    fates_.ask({sender.id, receiver, sender.track()}, channel.state.machine);
     return true;
   }
   if (!outbox.settle(receiver, last, Fate::not_delivered)) return false;
@@ -61,7 +61,7 @@ bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
 }
 
 // Returns false if the record of outcomes is full.
-bool Outbound::give_up_stranded(Resident& sender, WorkerId receiver) {
+bool Outbound::give_up_stranded(Port& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
   if (!is_stranded(channel, receiver)) return true;
   if (!sender.outbox.settle(receiver, channel.state.left, Fate::unknown)) return false;
@@ -72,7 +72,7 @@ bool Outbound::give_up_stranded(Resident& sender, WorkerId receiver) {
 
 // Outcomes are given in order, so what waits behind accepted messages waits for theirs. Returns
 // false if the record of outcomes is full.
-bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unreachable) {
+bool Outbound::expire(Port& sender, WorkerId receiver, Time since, bool unreachable) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   const Time cutoff = timed_out_before();
@@ -94,7 +94,7 @@ bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unre
   return recorded;
 }
 
-void Outbound::review(Resident& sender, WorkerId receiver) {
+void Outbound::review(Port& sender, WorkerId receiver) {
   const Time now = context_.now;
   Channel& channel = sender.outbox.channel(receiver);
   if (!give_up_stranded(sender, receiver) || !fail_expired(sender, receiver))
@@ -163,18 +163,18 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
 void Outbound::review(bool periodic) {
   if (periodic) {
     ++reviews_;
-    for (const auto& sender : residents_) any_held_ |= sender->outbox.retry_parked();
+    residents_.for_each_port([&](Port& sender) { any_held_ |= sender.outbox.retry_parked(); });
   }
   if (!std::exchange(any_held_, false) && !periodic) return;
   std::size_t count = 0;
-  for (const auto& sender : residents_) {
-    sender->outbox.prune();
-    count += sender->outbox.listed().size();
-  }
+  residents_.for_each_port([&](Port& sender) {
+    sender.outbox.prune();
+    count += sender.outbox.listed().size();
+  });
   const std::size_t many = context_.tuning.transport.many_channels;
   const std::size_t turns = count > 16 * many ? 16 : count > 8 * many ? 8 : 4;
-  for (const auto& sender : residents_) {
-    Outbox& outbox = sender->outbox;
+  residents_.for_each_port([&](Port& sender) {
+    Outbox& outbox = sender.outbox;
     due_.clear();
     for (const WorkerId receiver : outbox.listed()) {
       const bool has_turn = periodic && ((receiver + reviews_) & (turns - 1)) == 0;
@@ -190,9 +190,9 @@ void Outbound::review(bool periodic) {
         prefetch(&outbox.channel(due_[index + kMostExpected]));
       const WorkerId receiver = due_[index];
       outbox.set_held(receiver, false);
-      outbox.channel(receiver).open() ? review(*sender, receiver) : rest(*sender, receiver);
+      outbox.channel(receiver).open() ? review(sender, receiver) : rest(sender, receiver);
     }
-  }
+  });
 }
 
 }  // namespace hearsay

@@ -15,25 +15,25 @@ constexpr Time kRowOfferedFor = kSecond;
 void OwedRows::tick() {
   if (context_.now < look_at_) return;
   look_at_ = context_.now + kDebtsLookGap;
-  for (const auto& sender : residents_) {
-    for (Outbox::Debt& debt : sender->outbox.debts()) offer(*sender, debt);
-  }
+  residents_.for_each_port([&](Port& sender) {
+    for (Outbox::Debt& debt : sender.outbox.debts()) offer(sender, debt);
+  });
 }
 
 // A message that waits gets the first try, since it can also name what it teaches.
-void OwedRows::offer(Resident& sender, Outbox::Debt& debt) {
+void OwedRows::offer(Port& sender, Outbox::Debt& debt) {
   const bool can_send = roster_.can_be_sent_to(debt.receiver);
   const bool has_waited = std::exchange(debt.has_waited, can_send);
   if (!can_send || (sender.outbox.channel(debt.receiver).head != kNoMessage && !has_waited)) return;
   const MachineId machine = roster_.life(debt.receiver).machine;
   if (!requests_.has_room(kind_, machine, kMostRowsOffered)) return;
-  requests_.open(kind_, {machine, {sender.id, debt.receiver}}, context_.now + kRowOfferedFor);
+  requests_.open(kind_, {machine, key_of(sender, debt.receiver)}, context_.now + kRowOfferedFor);
   debt.has_waited = false;
 }
 
 Requester::Written OwedRows::write(const Request& request, Session& session) {
   const ChannelName name = channel_of(request);
-  Resident* sender = residents_.find(name.sender);
+  Port* sender = residents_.sender_of(name);
   if (sender == nullptr || sender->outbox.state_of(name.receiver).owes_row == 0)
     return Written::finished;
   if (!session.has_room(session.small())) return Written::no_room;
@@ -46,34 +46,25 @@ void Inbound::on_owed_row(Session& session, Lane& lane, Reader& in) {
   const RunHeader run = RunHeader::take(in);
   const Row* row = nullptr;
   if (!in.ok() || !read_knowledge(run, lane, in, row) || !in.ok() || !can_hold(run, row)) return;
-  Resident* receiver = residents_.find(run.name.receiver);
+  Port* receiver = residents_.receiver_of(run.name);
   if (receiver == nullptr || receiver->reception(run.binding) > Reception::stopping) return;
   ++context_.metrics.rows_without_message;
-  holders_.absorb(*receiver);
-  MailboxHeader& header = *receiver->mailbox.header;
-  const auto note_unnamed_rises = [&] {
-    if (header.wants_names.load() == 0) return;
-    header.drops.begin();
-    header.drops.entries_dropped.store(true);
-  };
-  // Before the merge in case this agent dies, and after it in case the worker has just looked.
-  note_unnamed_rises();
-  merge(*receiver, run, row);
-  note_unnamed_rises();
+  holders_.absorb(receiver->resident);
+  merge_unnamed(*receiver, run, row);
   if (!session.has_room(lane)) return;
   put_record(lane.out, Record::row_taken, [&] {
-    lane.out.fixed(run.name);
+    run.name.put(lane.out);
     lane.out.fixed(run.first);
   });
   sessions_.wake(session.peer, context_.now);
 }
 
 void OwedRows::on_taken(MachineId machine, Reader& in) {
-  const auto name = in.fixed<ChannelName>();
+  const ChannelName name = ChannelName::take(in);
   const auto through = in.fixed<Mark>();
-  Resident* sender = residents_.find(name.sender);
+  Port* sender = residents_.sender_of(name);
   if (!in.ok() || sender == nullptr || name.receiver >= context_.columns) return;
-  requests_.close(kind_, machine, {name.sender, name.receiver});
+  requests_.close(kind_, machine, key_of(name));
   sender->outbox.note_row_taken(name.receiver, through);
 }
 

@@ -25,7 +25,7 @@ class OwedRows final : Requester {
   void on_taken(MachineId machine, Reader& in);
 
  private:
-  void offer(Resident& sender, Outbox::Debt& debt);
+  void offer(Port& sender, Outbox::Debt& debt);
   Written write(const Request& request, Session& session) override;
 
   const Context& context_;

@@ -26,17 +26,29 @@ struct Tally {
   static Tally take(Reader& in) { return {in.below(kMostTallied + 1), in.varint()}; }
 };
 
+// Only those have tallies. Leaving the track out keeps the lists within their cache lines.
+class OrdinaryChannel {
+ public:
+  OrdinaryChannel(ChannelName name = {})  // NOLINT(google-explicit-constructor)
+      : sender_(name.sender), receiver_(name.receiver) {}
+  [[nodiscard]] ChannelName name() const { return {sender_, receiver_, Track::ordinary}; }
+
+ private:
+  std::uint16_t sender_;
+  std::uint16_t receiver_;
+};
+
 // At the sender. All before it on its channel had their outcomes when it left, so it is the first
 // `messages` there for as long as `Channel::tallied` has its serial number.
 struct SentRun {
-  ChannelName name;
+  OrdinaryChannel channel;
   std::uint16_t serial = 0;
   std::uint16_t messages = 0;
 };
 
 // At the receiver.
 struct ArrivedRun {
-  ChannelName name;
+  OrdinaryChannel channel;
   std::uint32_t ordinal = 0;  // Of its last letter, as in `Place`.
   std::uint32_t letters = 0;  // 0 unless all of it was queued.
   // Unless it is confirmed by then, it is an exception. In microseconds, modulo 2^32.

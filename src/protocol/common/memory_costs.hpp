@@ -31,6 +31,9 @@ inline constexpr std::size_t kMostMachinesWithOwnHighs = 512;
 inline constexpr std::size_t kWorkerColumnBytes = 112;
 inline constexpr std::size_t kAgentColumnBytes = 512;
 inline constexpr std::size_t kResidentColumnBytes = 14;
+// The same, for each side track.
+inline constexpr std::size_t kWorkerSideColumnBytes = 48;
+inline constexpr std::size_t kResidentSideColumnBytes = 12;
 // The agent's heap for each of a worker's contacts and send blocks, and the worker's for a block.
 inline constexpr std::size_t kResidentContactBytes = 160;
 inline constexpr std::size_t kResidentBlockBytes = 72;
@@ -97,7 +100,8 @@ inline Geometry geometry_for(const Sizing& sizing, std::size_t columns, std::siz
   const std::size_t news_bytes =
       sizing.compact ? sizeof(std::uint32_t)
                      : std::min(columns * kNewsEntryBytes, sizing.max_message_bytes / 10);
-  const std::size_t largest = letter_bytes(sizing.max_message_bytes + news_bytes);
+  const std::size_t largest =
+      letter_bytes(sizing.max_message_bytes + Geometry().label_bytes + news_bytes);
   const std::size_t blocks = send_blocks_for(sizing.max_message_bytes);
   const std::size_t margin = scale == 1 ? blocks * 3 / 16 : blocks / 4;
   return {
@@ -159,13 +163,16 @@ class Costs {
         retired_(retired_workers(fleet)),
         untouched_(untouched_in_view(fleet)),
         machines_(fleet.machines.size()),
-        links_(Topology(fleet, machine).neighbours().size()) {
+        links_(Topology(fleet, machine).neighbours().size()),
+        has_side_tracks_(fixed != nullptr && fixed->has_side_tracks) {
     while (kind == Mailboxes::lean && fixed == nullptr && drop_desk()) {
     }
   }
 
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
+  void add_side_tracks() { has_side_tracks_ = true; }
+  [[nodiscard]] bool has_side_tracks() const { return has_side_tracks_; }
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
   // Each mailbox has a pool of this many contacts, where that takes less than one for every worker.
   void pool_contacts(std::size_t count) { pool_ = std::min(count, kContactSlots); }
@@ -186,17 +193,20 @@ class Costs {
         state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
         mapped_view(geometry, columns) - untouched_ + columns * kWorkerColumnBytes +
         most_blocks * kWorkerBlockBytes +
+        side_tracks(columns, kWorkerSideColumnBytes, 0, kWorkerBlockBytes) +
         (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
   }
   // With each of the four budgets at its least.
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
-    const std::size_t resident = mailbox(geometry, columns) + geometry.read_window_bytes() +
-                                 (geometry.is_compact() ? 0 : kContactEdgeBytes) +
-                                 columns * kResidentColumnBytes +
-                                 contacts(columns) * kResidentContactBytes +
-                                 (folds_contacts(columns) ? pool_ * kWaitingChannelBytes : 0) +
-                                 geometry.send_blocks * kResidentBlockBytes;
+    const std::size_t resident =
+        mailbox(geometry, columns) + geometry.read_window_bytes() +
+        (geometry.is_compact() ? 0 : kContactEdgeBytes) + columns * kResidentColumnBytes +
+        contacts(columns) * kResidentContactBytes +
+        (folds_contacts(columns) ? pool_ * kWaitingChannelBytes : 0) +
+        geometry.send_blocks * kResidentBlockBytes +
+        side_tracks(columns, kResidentSideColumnBytes, kResidentContactBytes + kWaitingChannelBytes,
+                    kResidentBlockBytes);
     std::size_t blocks_owed = 0;
     for (const std::uint32_t extent : extents_) {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
@@ -246,11 +256,15 @@ class Costs {
   }
   // What the view and the mailboxes take for so many more columns, which nobody uses yet.
   [[nodiscard]] std::size_t file_bytes_for(std::size_t more) const {
-    return blocks_for(more) * (sizeof(ColumnGroup) + residents_ * sizeof(IdGroup));
+    return blocks_for(more) * (sizeof(ColumnGroup) + residents_ * group_bytes());
+  }
+  // In a mailbox.
+  [[nodiscard]] std::size_t group_bytes() const {
+    return sizeof(IdGroup) + (has_side_tracks_ ? (kTracks.size() - 1) * sizeof(PeerGroup) : 0);
   }
   [[nodiscard]] bool fits_files_for(const Geometry& geometry, std::size_t columns,
                                     std::size_t more) const {
-    const std::size_t in_worker = blocks_for(more) * (sizeof(ColumnGroup) + sizeof(IdGroup));
+    const std::size_t in_worker = blocks_for(more) * (sizeof(ColumnGroup) + group_bytes());
     return worker(geometry, columns) + in_worker <= settings_.worker_memory &&
            agent(geometry, columns) + file_bytes_for(more) <= settings_.agent_memory;
   }
@@ -259,6 +273,10 @@ class Costs {
   }
   [[nodiscard]] std::size_t peers(std::size_t columns) const {
     return planned_contacts(retired_, columns);
+  }
+  // They fold once half are in use.
+  [[nodiscard]] std::size_t side_contacts(std::size_t columns) const {
+    return std::min<std::size_t>(2 * peers(columns), Geometry().side().contact_slots);
   }
   [[nodiscard]] bool folds_contacts(std::size_t columns) const {
     const std::size_t extra = columns * sizeof(MarksRegister) + pool_ * kWaitingChannelBytes;
@@ -290,6 +308,18 @@ class Costs {
   [[nodiscard]] const Sizing& sizing() const { return sizing_; }
 
  private:
+  // Their shared memory, and a process's heap at these rates.
+  [[nodiscard]] std::size_t side_tracks(std::size_t columns, std::size_t for_id,
+                                        std::size_t for_contact, std::size_t for_block) const {
+    constexpr std::size_t kPageEndsAndObjects = 24 * kKiB;
+    if (!has_side_tracks_) return 0;
+    const Geometry layout{.max_message_bytes =
+                              static_cast<std::uint32_t>(sizing_.max_message_bytes)};
+    const std::size_t pool = side_contacts(columns);
+    return (kTracks.size() - 1) *
+           (Mailbox::side_memory(layout, columns, pool) + columns * for_id + pool * for_contact +
+            layout.side().send_blocks * for_block + kPageEndsAndObjects);
+  }
   [[nodiscard]] std::size_t mailbox(Geometry geometry, std::size_t columns) const {
     geometry.state = {};
     return Mailbox::memory(geometry, columns, contacts(columns)) + state_.mailbox_bytes() +
@@ -308,6 +338,7 @@ class Costs {
   std::size_t untouched_;
   std::size_t machines_;
   std::size_t links_;
+  bool has_side_tracks_;
   std::size_t row_columns_ = 0;
   std::size_t groups_limit_ = kLeastGroupsLimit;
   std::size_t added_to_arena_ = 0;

@@ -130,7 +130,7 @@ std::size_t add_unmapped_rows(MemoryPlan& plan, const Settings& settings, Costs&
 std::uint32_t mapping_limit(const MemoryPlan& plan, const Settings& settings, const Costs& costs,
                             const Geometry& used, std::size_t columns) {
   const std::size_t taken =
-      costs.worker(used, columns) + blocks_for(kColumnsAhead) * sizeof(IdGroup);
+      costs.worker(used, columns) + blocks_for(kColumnsAhead) * costs.group_bytes();
   const std::size_t room =
       costs.mapped_view(used, columns) + room_under(settings.worker_memory, taken);
   if (room >= View::bytes({.matrix_bytes = plan.matrix_bytes}, columns)) return 0;
@@ -192,13 +192,14 @@ constexpr Slack kSlack{.worker = 512 * kKiB, .agent = 2 * kMiB, .is_frugal = tru
 constexpr Slack kCheckedSlack{.worker = 256 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
 
 Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::size_t workers,
-                    Mailboxes kind, const Geometry* fixed) {
+                    Mailboxes kind, const Geometry* fixed, bool with_side_tracks = false) {
   if (workers > kMaxResidents) {
     return fail(Errc::bad_config,
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
   const Settings& settings = fleet.settings;
   Costs costs(fleet, machine, workers, kind, fixed);
+  if (with_side_tracks) costs.add_side_tracks();
   // They may come from any earlier file, so a running machine closes those that it must.
   while (fixed != nullptr && costs.drop_desk()) {
   }
@@ -246,12 +247,19 @@ Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t worke
   return can_publish ? Mailboxes::lean : Mailboxes::bare;
 }
 
-// A machine may have made its mailboxes under any earlier file. These two rules keep what a file
+Result<> check_side_tracks(const Fleet& fleet, MachineId machine, std::size_t workers) {
+  return check_with({}, fleet, machine, workers, Mailboxes::full, nullptr, true);
+}
+
+// A machine may have made its mailboxes under any earlier file. These rules keep what a file
 // would make at least as large as that, so that the file alone shows what the machine needs.
 Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId machine) {
   const std::size_t workers = workers_of(fleet, machine);
   const Mailboxes kind = mailboxes_for(before, machine, workers_of(before, machine));
   if (Result<> fits = check_memory(fleet, machine, workers, kind); !fits) return fits;
+  if (check_side_tracks(before, machine, workers_of(before, machine))) {
+    if (Result<> fits = check_side_tracks(fleet, machine, workers); !fits) return fits;
+  }
   const auto ring = [&](const Fleet& file) {
     return least_geometry({file.settings, kind}, columns_of(fleet)).inbox_bytes;
   };
@@ -265,7 +273,8 @@ Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId mach
   const std::size_t blocks = blocks_for(columns_of(fleet));
   if (blocks <= std::max<std::size_t>(blocks_for(columns_of(before)), 1)) return {};
   const std::size_t workers = workers_of(before, machine);
-  const Costs costs(before, machine, workers, mailboxes_for(before, machine, workers));
+  Costs costs(before, machine, workers, mailboxes_for(before, machine, workers));
+  if (check_side_tracks(before, machine, workers)) costs.add_side_tracks();
   if (fits_block_at(costs, (blocks - 1) * kBlockCells)) return {};
   return fail(Errc::bad_config,
               "the old file's memory bounds have no room for the new worker ids: first give every "
@@ -286,6 +295,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   const bool outgrown = blocks_for(commitments.columns) > blocks_for(columns_of(fleet));
   const std::size_t columns = outgrown ? commitments.columns : columns_of(fleet);
   Costs costs(fleet, machine, workers, kind, fixed);
+  if (fixed == nullptr && check_side_tracks(fleet, machine, workers)) costs.add_side_tracks();
   MemoryPlan plan;
   // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
   do {
@@ -301,7 +311,9 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
                                               costs, columns);
   plan.contacts = costs.contacts(columns);
   plan.folds_contacts = costs.folds_contacts(columns);
+  plan.side_contacts = costs.side_contacts(columns);
   used.state = costs.state().geometry();
+  used.has_side_tracks = costs.has_side_tracks();
   plan.geometry = fixed != nullptr ? *fixed : used;
   used.inbox_bytes = plan.geometry.inbox_bytes;
   used.overflow_bytes = plan.geometry.overflow_bytes;

@@ -51,6 +51,7 @@ struct MemoryPlan {
   std::uint32_t reserved_send_blocks = 0;  // Those of them that are allocated before they are used.
   std::size_t contacts = 0;                // For each mailbox, the empty one included.
   std::size_t most_contacts = 0;   // With those of retired workers, for which send blocks give way.
+  std::size_t side_contacts = 0;   // For each side track's port. Those always fold.
   bool folds_contacts = false;     // There are too few for every worker to have one.
   std::uint32_t matrix_bytes = 0;  // Of the commitments, only the columns affect it.
   std::size_t open_desks = 0;      // Those that were once closed stay so.
@@ -88,6 +89,10 @@ Result<> check_running(const Fleet& fleet, MachineId machine, std::size_t worker
 
 // The kind that the machine would make afresh.
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers);
+
+// Whether it would make those with side tracks, for urgent messages and replies. They then stay,
+// as a kind does. Fails as `check_memory`.
+Result<> check_side_tracks(const Fleet& fleet, MachineId machine, std::size_t workers);
 
 // Whether a machine that runs `before` is sure to have room for `fleet`.
 Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId machine);

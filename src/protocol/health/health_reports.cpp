@@ -116,13 +116,12 @@ std::int32_t HealthReports::growth_of(const Local& local) {
 
 BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) const {
   if (resident.permit().phase != Phase::running) return {};
-  const Time age = resident.inbox.oldest_age();
+  const Time age = resident.oldest_age();
   if (Duration(age) < Backlog::kLeastAge) return {};
   BacklogRecord backlog{.oldest_at = context_.now - age, .growth = growth_of(local)};
   for (std::size_t index = 0; index < context_.columns; ++index) {
     auto sender = static_cast<StoredWorker>(index);
-    auto count =
-        static_cast<std::uint32_t>(std::min(resident.inbox.unread_from(sender), kCountEnd - 1));
+    auto count = static_cast<std::uint32_t>(std::min(resident.unread_from(sender), kCountEnd - 1));
     if (count == 0) continue;
     ++backlog.senders;
     for (std::size_t rank = 0; rank < Backlog::kMostFeeders; ++rank) {

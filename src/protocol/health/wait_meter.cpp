@@ -16,7 +16,7 @@ Time take_microseconds(Reader& in) {
 }  // namespace
 
 void WaitMeter::on_trace(MachineId machine, Reader& in) {
-  WaitSample sample{.name = in.fixed<ChannelName>(),
+  WaitSample sample{.name = ChannelName::take(in),
                     .peer = machine,
                     .starved = machine,
                     .mark = {in.fixed<Incarnation>(), in.varint()},
@@ -27,7 +27,7 @@ void WaitMeter::on_trace(MachineId machine, Reader& in) {
   for (Time& part : sample.parts) part = take_microseconds(in);
   if (machine != context_.self)
     left_at = clocks_.here(machine, routes_.identity(machine).epoch, left_at);
-  const Resident* receiver = residents_.find(sample.name.receiver);
+  const Port* receiver = residents_.receiver_of(sample.name);
   if (!in.ok() || sample.weight == 0 || sample.name.sender >= context_.columns ||
       receiver == nullptr || is_unknown(left_at))
     return;
@@ -58,7 +58,7 @@ void WaitMeter::add_way(WaitSample& sample, Time left_at, bool is_sender_starved
 }
 
 bool WaitMeter::follow(WaitSample& sample) {
-  Resident* receiver = residents_.find(sample.name.receiver);
+  Port* receiver = residents_.receiver_of(sample.name);
   if (receiver == nullptr || !receiver->is_reading() ||
       receiver->permit().incarnation != sample.reader)
     return true;

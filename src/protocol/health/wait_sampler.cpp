@@ -17,12 +17,12 @@ void WaitSampler::set_stride(double stride) {
                  : std::geometric_distribution<std::uint64_t>(1 / std::floor(stride_))(random_);
 }
 
-void WaitSampler::pick(Resident& sender, std::uint64_t taken_since) {
+void WaitSampler::pick(Port& sender, std::uint64_t taken_since) {
   const auto weight = static_cast<std::uint64_t>(stride_);
   set_stride(stride_ * kStrideStep);
   const Envelope* envelope = sender.outbox.taken_before(taken_since);
   if (envelope == nullptr) return;
-  WaitSample sample{.name = {sender.id, envelope->receiver},
+  WaitSample sample{.name = {sender.id, envelope->receiver, sender.track()},
                     .peer = roster_.life(envelope->receiver).machine,
                     .mark = envelope->mark,
                     .weight = weight,
@@ -35,8 +35,8 @@ void WaitSampler::pick(Resident& sender, std::uint64_t taken_since) {
 bool WaitSampler::lacks_room(const Outbox& outbox, const Channel& channel) const {
   if (!channel.granted || channel.cursor == kNoMessage || departures_.has_room(outbox, channel))
     return false;
-  return !channel.in_flight() || channel.room < ungranted_bytes(context_.tuning.transport,
-                                                                context_.plan.geometry.inbox_bytes);
+  return !channel.in_flight() ||
+         channel.room < ungranted_bytes(context_.tuning.transport, outbox.geometry().inbox_bytes);
 }
 
 Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
@@ -55,7 +55,7 @@ Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
 
 void WaitSampler::trace(Session& session) {
   std::erase_if(held_.items, [&](WaitSample& sample) {
-    Resident* sender = sample.peer == session.peer ? residents_.find(sample.name.sender) : nullptr;
+    Port* sender = sample.peer == session.peer ? residents_.sender_of(sample.name) : nullptr;
     if (sender == nullptr) return false;
     const Channel& channel = sender->outbox.channel(sample.name.receiver);
     if (channel.state.left < sample.mark) return false;
@@ -64,7 +64,7 @@ void WaitSampler::trace(Session& session) {
     // In the message's own lane, it comes just when the message does.
     Buffer& out = session.lane(channel.lane).out;
     put_record(out, Record::trace, [&] {
-      out.fixed(sample.name);
+      sample.name.put(out);
       out.fixed(sample.mark.incarnation);
       out.varint(sample.mark.number);
       out.varint(sample.weight);
@@ -81,7 +81,7 @@ void WaitSampler::tick() {
   set_stride(stride_ / kStrideStep);
   stalls_.note_running(context_.now);
   std::erase_if(held_.items, [&](WaitSample& sample) {
-    Resident* sender = residents_.find(sample.name.sender);
+    Port* sender = residents_.sender_of(sample.name);
     if (sender == nullptr) return true;
     const Channel& channel = sender->outbox.channel(sample.name.receiver);
     if (channel.state.left >= sample.mark || channel.head == kNoMessage) return true;  // It failed.

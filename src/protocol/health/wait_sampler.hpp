@@ -22,7 +22,7 @@ class WaitSampler {
         random_(context.self + 1U) {}
 
   // The sender's outbox has just taken this many messages.
-  void note_taken(Resident& sender, std::uint64_t count) {
+  void note_taken(Port& sender, std::uint64_t count) {
     while (count > to_skip_) pick(sender, count -= to_skip_ + 1);
     to_skip_ -= count;
   }
@@ -33,7 +33,7 @@ class WaitSampler {
   void tick();
 
  private:
-  void pick(Resident& sender, std::uint64_t taken_since);
+  void pick(Port& sender, std::uint64_t taken_since);
   void set_stride(double stride);
   [[nodiscard]] bool lacks_room(const Outbox& outbox, const Channel& channel) const;
   [[nodiscard]] Holdup holdup_of(const Outbox& outbox, const Channel& channel,

@@ -32,9 +32,9 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     if (signs.incarnation > life.incarnation) signs.alive_at = life.alive_at;
     signs.phase = life.phase;
     signs.unread = life.unread;
-    resident->outbox.testimony.note_saved(resident->mailbox.header->state.copied.live());
-    signs.heard_before = has_caught_up_ ? resident->outbox.testimony.heard_before() : context_.now;
-    signs.machine_heard_at = resident->outbox.testimony.vouched_until();
+    resident->testimony.note_saved(resident->mailbox.header->state.copied.live());
+    signs.heard_before = has_caught_up_ ? resident->testimony.heard_before() : context_.now;
+    signs.machine_heard_at = resident->testimony.vouched_until();
     // A worker that runs is about to show life again, and must not look silent until then.
     if (life.phase != Phase::running || signs.quiet_for >= kLeastStall)
       signs.alive_at = context_.view.sign_if_sure(resident->id, signs.alive_at);

@@ -13,8 +13,7 @@ constexpr std::size_t kMostFateAsks = 1024;
 // The worker runs meanwhile, so the order of the loads matters. Whatever was dropped by the first,
 // and lies beyond the reading that a later one finds, was never handed over. Every gap before that
 // reading was logged before it, and every rejection before `confirmed` passed it.
-std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled,
-                                 bool has_ended) {
+std::vector<FateRun> fates_after(Port& receiver, WorkerId sender, Mark settled, bool has_ended) {
   const Contact& contact = receiver.mailbox.contact(sender);
   const Mark dropped =
       std::min(std::max(contact.drops.last(), receiver.sweeper.expired_through(sender, settled)),
@@ -64,11 +63,11 @@ std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settl
 void Fates::on_asks(Session& session, Reader& in) {
   Lane& lane = session.small();
   while (!in.empty()) {
-    const auto name = in.fixed<ChannelName>();
+    const ChannelName name = ChannelName::take(in);
     const auto binding = in.fixed<Binding>();
     const auto settled = in.fixed<Mark>();
     const Mark expired = take_mark(in, settled);
-    Resident* receiver = residents_.find(name.receiver);
+    Port* receiver = residents_.receiver_of(name);
     if (!in.ok() || receiver == nullptr || name.sender >= context_.columns ||
         receiver->contacts.is_forgotten(name.sender))
       continue;
@@ -84,7 +83,7 @@ void Fates::on_asks(Session& session, Reader& in) {
     if (accepted.mark <= settled && expired > settled) runs = {{expired, Fate::not_delivered}};
     if (runs.empty()) continue;
     put_record(lane.out, Record::fates, [&] {
-      lane.out.fixed(name);
+      name.put(lane.out);
       lane.out.fixed(binding);
       Mark before = accepted.mark;
       lane.out.fixed(before);
@@ -103,13 +102,13 @@ void Fates::ask(ChannelName name, MachineId machine) {
 
 void Fates::open_ask(ChannelName name, MachineId machine) {
   if (sessions_.has_route(machine) && requests_.has_room(kind_, machine, kMostFateAsks))
-    requests_.open(kind_, {machine, {name.sender, name.receiver}}, context_.now + kSecond);
+    requests_.open(kind_, {machine, key_of(name)}, context_.now + kSecond);
 }
 
 // Nothing waits for the answer, since there may be none yet. A later status prompts another try.
 Requester::Written Fates::write(const Request& request, Session& session) {
   const ChannelName name = channel_of(request);
-  Resident* sender = residents_.find(name.sender);
+  Port* sender = residents_.sender_of(name);
   if (sender == nullptr) return Written::finished;
   const SendState state = sender->outbox.state_of(name.receiver);
   if (state.machine != session.peer) return Written::finished;
@@ -117,7 +116,7 @@ Requester::Written Fates::write(const Request& request, Session& session) {
   const Mark expired = sender->outbox.last_expired(sender->outbox.channel(name.receiver));
   Buffer& out = session.small().out;
   put_record(out, Record::fate_asks, [&] {
-    out.fixed(name);
+    name.put(out);
     out.fixed(state.binding);
     out.fixed(state.settled);
     put_mark(out, std::clamp(expired, state.settled, state.left), state.settled);
@@ -126,7 +125,7 @@ Requester::Written Fates::write(const Request& request, Session& session) {
 }
 
 void Fates::on_fates(MachineId machine, Reader& in) {
-  Answer answer{.name = in.fixed<ChannelName>(), .binding = in.fixed<Binding>()};
+  Answer answer{.name = ChannelName::take(in), .binding = in.fixed<Binding>()};
   answer.accepted = in.fixed<Mark>();
   Mark highest = answer.accepted;
   for (Mark last = answer.accepted; !in.empty() && answer.runs.size() < kMostRuns;) {
@@ -135,7 +134,7 @@ void Fates::on_fates(MachineId machine, Reader& in) {
     if (last > answer.accepted && answer.runs.back().fate != Fate::not_delivered) in.fail();
     highest = std::max(highest, last);
   }
-  Resident* sender = residents_.find(answer.name.sender);
+  Port* sender = residents_.sender_of(answer.name);
   if (!in.ok() || sender == nullptr || answer.name.receiver >= context_.columns) return;
   const SendState& state = sender->outbox.channel(answer.name.receiver).state;
   // Past `left`, a successor of this sender on another machine has overtaken it.
@@ -146,7 +145,7 @@ void Fates::on_fates(MachineId machine, Reader& in) {
   answers_.push_back(std::move(answer));
 }
 
-bool Fates::record(Resident& sender, Answer& answer) {
+bool Fates::record(Port& sender, Answer& answer) {
   const WorkerId receiver = answer.name.receiver;
   Channel& channel = sender.outbox.channel(receiver);
   const SendState& state = channel.state;

@@ -14,8 +14,16 @@
 
 namespace hearsay {
 
+inline Request::Key key_of(ChannelName name) {
+  return {name.sender, name.receiver * kTracks.size() + index_of(name.track)};
+}
+inline Request::Key key_of(const Port& sender, WorkerId receiver) {
+  return key_of(ChannelName{sender.id, receiver, sender.track()});
+}
 inline ChannelName channel_of(const Request& request) {
-  return {static_cast<WorkerId>(request.key.first), static_cast<WorkerId>(request.key.second)};
+  const auto [sender, rest] = request.key;
+  return {static_cast<WorkerId>(sender), static_cast<WorkerId>(rest / kTracks.size()),
+          kTracks[rest % kTracks.size()]};
 }
 
 // The messages since the run before, up to `last`, share a fate.
@@ -27,7 +35,7 @@ struct FateRun {
 // The fates of the messages after `settled`, as far as they are final and a gap is among them.
 // The list ends before a message that was handed over and not confirmed, unless its reader has
 // ended: then that one is `unknown`.
-std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled, bool has_ended);
+std::vector<FateRun> fates_after(Port& receiver, WorkerId sender, Mark settled, bool has_ended);
 
 class Fates final : Requester {
  public:
@@ -50,7 +58,7 @@ class Fates final : Requester {
   template <class OnRecorded>
   void record(OnRecorded on_recorded) {
     std::erase_if(answers_, [&](Answer& answer) {
-      Resident* sender = residents_.find(answer.name.sender);
+      Port* sender = residents_.sender_of(answer.name);
       if (sender == nullptr) return true;
       const bool all = record(*sender, answer);
       on_recorded(*sender, answer.name.receiver, all);
@@ -73,7 +81,7 @@ class Fates final : Requester {
 
   void open_ask(ChannelName name, MachineId machine);
   Written write(const Request& request, Session& session) override;
-  bool record(Resident& sender, Answer& answer);
+  bool record(Port& sender, Answer& answer);
 
   const Context& context_;
   const Residents& residents_;

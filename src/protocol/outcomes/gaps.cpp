@@ -10,7 +10,7 @@ std::uint32_t wrapped_ms(Time time) { return static_cast<std::uint32_t>(time / k
 Gaps::Gaps(Context& context, const Mailbox& mailbox)
     : context_(context),
       mailbox_(mailbox),
-      log_(mailbox.header->drops.log),
+      log_(mailbox.port->drops.log),
       table_(context, mailbox, mailbox.outcomes(Traffic::received)),
       taken_(log_.taken.load()) {}
 

@@ -63,9 +63,11 @@ void Outbox::publish(WorkerId receiver, SendState state) {
   state.is_far_behind = waiting != 0 && waiting >= std::min(kFarBehind, table_.capacity() / 4 * 3);
   mailbox_.contact(receiver).send.store(state);
   if (!std::exchange(settled_some_, false)) return;
-  mailbox_.header->settled.mark(receiver);
-  if (std::exchange(failed_some_, false)) mailbox_.header->failures_settled.fetch_add(1);
+  mailbox_.port->settled.mark(receiver);
   wake_reasons_ |= kOutcomes;
+  if (!std::exchange(failed_some_, false)) return;
+  mailbox_.port->failures_settled.fetch_add(1);
+  if (mailbox_.track == Track::urgent) wake_reasons_ |= kReplies;
 }
 
 // Returns whether the channel's ring had room for any of its ranges.

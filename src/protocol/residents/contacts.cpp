@@ -8,16 +8,16 @@ constexpr std::size_t kStepBeyondPlan = 64;
 }  // namespace
 
 Contacts::Contacts(Context& context, const Mailbox& mailbox)
-    : context_(context), mailbox_(mailbox), version_(mailbox.header->contacts_version.load() + 1) {
+    : context_(context), mailbox_(mailbox), version_(mailbox.port->contacts_version.load() + 1) {
   mailbox_.own_slots = &slots_;
   grow();
   const std::size_t used = std::min<std::size_t>(
-      {mailbox.header->contacts_used.load(), 2 * context.columns + 1, kContactSlots});
+      {mailbox.port->contacts_used.load(), 2 * context.columns + 1, places()});
   // All that was used is allocated already, unless the worker has changed the count.
   owners_.assign(used > 1 && allocate(used) ? used : 1, kNobody);
   if (owners_.size() == 1) return;
   for (const std::span<std::byte> part : mailbox.contact_memory(0, used))
-    mailbox.header->agent_redo.finish(part);
+    mailbox.port->agent_redo.finish(part);
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     const auto worker = static_cast<WorkerId>(index);
     const ContactSlot slot = shown(worker).load();
@@ -29,12 +29,12 @@ Contacts::Contacts(Context& context, const Mailbox& mailbox)
   for (std::size_t slot = 1; slot < owners_.size(); ++slot) {
     if (owners_[slot] == kNobody) draining_.push_back(static_cast<ContactSlot>(slot));
   }
-  mailbox.header->agent_redo.finish(std::as_writable_bytes(std::span(mailbox.marks, marked_)));
-  mailbox.header->contacts_version.store(version_);
+  mailbox.port->agent_redo.finish(std::as_writable_bytes(std::span(mailbox.marks, marked_)));
+  mailbox.port->contacts_version.store(version_);
 }
 
 Result<> Contacts::reserve(std::size_t count, bool folds) {
-  planned_ = std::min({count, context_.tuning.residents.most_contacts, kContactSlots});
+  planned_ = std::min({count, context_.tuning.residents.most_contacts, places()});
   folds_ = folds || planned_ < count;
   return allocate(planned_);
 }
@@ -47,7 +47,7 @@ bool Contacts::allocate_marks() {
 }
 
 Result<> Contacts::allocate(std::size_t count) {
-  count = std::min(count, kContactSlots);
+  count = std::min(count, places());
   if (count <= reserved_) return {};
   for (const std::span<std::byte> part : mailbox_.contact_memory(0, count)) {
     if (Result<> made = context_.host.allocate(part); !made) return made;
@@ -83,7 +83,7 @@ bool Contacts::add(WorkerId worker) {
     }
     owners_.push_back(kNobody);
     free_.push_back(static_cast<ContactSlot>(slot));
-    mailbox_.header->contacts_used.store(slot + 1);
+    mailbox_.port->contacts_used.store(slot + 1);
   }
   const ContactSlot slot = free_.back();
   free_.pop_back();
@@ -99,7 +99,7 @@ bool Contacts::add(WorkerId worker) {
   }
   if (slots_[worker] == kContactFolded) {
     // The worker may be using its own `Redo`.
-    Redo& redo = mailbox_.header->agent_redo;
+    Redo& redo = mailbox_.port->agent_redo;
     mailbox_.marks_of(worker).live().unfold(
         {mailbox_.sendings[slot], mailbox_.arrivals[slot], mailbox_.rarities[slot], redo, redo});
   }
@@ -121,14 +121,14 @@ void Contacts::free_drained() {
   std::ranges::reverse(free_);
   const std::size_t needed = std::max(owners_.size(), planned_);
   if (!folds_ || needed >= reserved_) return;
-  mailbox_.header->contacts_used.store(owners_.size());
+  mailbox_.port->contacts_used.store(owners_.size());
   for (const std::span<std::byte> part : mailbox_.contact_memory(needed, reserved_))
     context_.host.release(part);
   reserved_ = needed;
 }
 
 void Contacts::take_back(bool worker_runs, const std::function<bool(WorkerId, bool)>& release) {
-  MailboxHeader& header = *mailbox_.header;
+  PortHeader& header = *mailbox_.port;
   // Only a running worker can answer. It has then also finished its predecessor's last write.
   if (draining_.empty() ? folds_ && reserved_ > std::max(owners_.size(), planned_)
                         : worker_runs && header.contacts_seen.load() == version_)

@@ -54,11 +54,12 @@ class Contacts {
   bool allocate_marks();
   void free_drained();
   [[nodiscard]] std::size_t most() const {
-    return folds_ ? planned_ : std::clamp(context_.plan.most_contacts, reserved_, kContactSlots);
+    return folds_ ? planned_ : std::clamp(context_.plan.most_contacts, reserved_, places());
   }
+  [[nodiscard]] std::size_t places() const { return mailbox_.geometry.contact_slots; }
   [[nodiscard]] std::size_t in_use() const { return owners_.size() - free_.size(); }
   [[nodiscard]] std::atomic<ContactSlot>& shown(WorkerId worker) const {
-    return mailbox_.groups[worker / kBlockCells].slots[worker % kBlockCells];
+    return mailbox_.peers(worker).slots[worker % kBlockCells];
   }
 
   Context& context_;

@@ -18,9 +18,9 @@ void put_letterhead(const Letterhead& letter, std::byte* place) {
     };
     (copy_words<sizeof fields>(&fields, place + offset(&fields)), ...);
   };
-  put(letter.length, letter.sender, letter.verdict, letter.exact, letter.news_count,
-      letter.has_entries, letter.counted, letter.mark, letter.event, letter.send_count,
-      letter.arrived_at, letter.ordinal, letter.lifetime);
+  put(letter.length, letter.sender, letter.news_count, letter.way, letter.flags, letter.counted,
+      letter.mark, letter.event, letter.send_count, letter.arrived_at, letter.ordinal,
+      letter.lifetime);
 }
 
 }  // namespace
@@ -30,23 +30,28 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Permit& permit)
       tuning_(context.tuning.residents),
       mailbox_(mailbox),
       worker_(permit.worker),
-      state_(mailbox.header->inbox.load()),
-      head_(permit.inbox_start),
+      state_(mailbox.port->inbox.load()),
+      start_(mailbox.port->start.load()),
+      head_(start_.position % (std::uint64_t{1} << 62) / 8 * 8),
       // The last agent may have begun a write that it never recorded.
       has_files_(state_.overflow_tail != 0) {
   const std::uint64_t held = state_.overflow_tail - std::max(state_.written, state_.refilled);
+  const bool spills_without_overflow =
+      mailbox.geometry.overflow_bytes == 0 &&
+      ((state_.overflow_tail | state_.written | state_.refilled) != 0 ||
+       state_.staged != Staged::none);
   if (state_.tail % 8 != 0 || state_.tail < head_ || held > mailbox.geometry.overflow_bytes ||
-      std::max(state_.tail, state_.overflow_tail) >> 62 != 0) {
+      std::max(state_.tail, state_.overflow_tail) >> 62 != 0 || spills_without_overflow) {
     ++context_.metrics.malformed_input;
     state_ = {
-        .tail = head_, .letters = permit.letters_start, .binding = permit.binding, .last = {}};
+        .tail = head_, .letters = start_.letters_before, .binding = permit.binding, .last = {}};
     state_.damaged = 1;
   }
   if (state_.last.binding != 0 && state_.last_sender < context.columns &&
       mailbox.slot(state_.last_sender) != 0) {
     mailbox_.contact(state_.last_sender).accepted.store(state_.last);
   }
-  if (state_.binding != permit.binding) restart(permit);
+  if (state_.binding != permit.binding) restart(permit.binding);
 }
 
 void Inbox::forget_spill() {
@@ -59,31 +64,30 @@ void Inbox::forget_spill() {
 void Inbox::give_up() {
   state_.letters -= std::min(state_.letters, state_.spilled_letters);
   forget_spill();
-  mailbox_.header->inbox.store(state_);
+  mailbox_.port->inbox.store(state_);
   has_discarded_ = true;
 }
 
-void Inbox::restart(const Permit& permit) {
-  head_ = std::max(head_, permit.inbox_start);
-  state_.binding = permit.binding;
+void Inbox::restart(Binding binding) {
+  state_.binding = binding;
   forget_spill();
-  state_.letters = std::max(permit.letters_start,
-                            std::min(state_.letters, mailbox_.header->letters_taken.load()));
-  mailbox_.header->inbox.store(state_);
+  state_.letters = std::max(start_.letters_before,
+                            std::min(state_.letters, mailbox_.port->letters_taken.load()));
+  mailbox_.port->inbox.store(state_);
 }
 
 std::uint64_t Inbox::head() {
-  const std::uint64_t shown = mailbox_.header->inbox_head.load(std::memory_order_acquire);
+  const std::uint64_t shown = mailbox_.port->inbox_head.load(std::memory_order_acquire);
   return head_ = std::clamp(shown / 8 * 8, head_, state_.tail);
 }
 
 std::uint64_t Inbox::letters_left() const {
-  return state_.letters - std::min(state_.letters, mailbox_.header->letters_taken.load());
+  return state_.letters - std::min(state_.letters, mailbox_.port->letters_taken.load());
 }
 
 std::uint64_t Inbox::unread() const {
   const std::uint64_t left = letters_left();
-  return left - std::min(left, mailbox_.header->drops.void_letters.load(std::memory_order_relaxed));
+  return left - std::min(left, mailbox_.port->drops.void_letters.load(std::memory_order_relaxed));
 }
 
 bool Inbox::is_spent() {
@@ -166,7 +170,7 @@ std::uint32_t Inbox::checksum(const Letterhead& letter, std::uint64_t payload_ha
     put_letterhead(letter, place);
     return;
   }
-  if (spilled_bytes() == 0) mailbox_.header->spilled_since.store(letter.arrived_at);
+  if (spilled_bytes() == 0) mailbox_.port->spilled_since.store(letter.arrived_at);
   Letterhead summed = letter;
   summed.checksum = checksum(letter, hash_of(payload), state_.overflow_tail);
   copy_in(state_.overflow_tail, std::as_bytes(std::span(&summed, 1)));
@@ -179,14 +183,14 @@ std::uint32_t Inbox::checksum(const Letterhead& letter, std::uint64_t payload_ha
 void Inbox::stage(const Letterhead& letter, Bytes body) {
   if (state_.staged != Staged::none) {
     state_.staged = Staged::torn;
-    mailbox_.header->inbox.store(state_);
+    mailbox_.port->inbox.store(state_);
   }
   const InboxState before = state_;
   append(letter, body);
   const Staged where = state_.tail != before.tail ? Staged::inbox : Staged::overflow;
   state_ = before;
   state_.staged = where;
-  mailbox_.header->inbox.store(state_);
+  mailbox_.port->inbox.store(state_);
 }
 
 void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
@@ -196,7 +200,7 @@ void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
   state_.last_sender = sender;
   last_arrival_ = context_.now;
   state_.staged = Staged::none;
-  mailbox_.header->inbox.store(state_);
+  mailbox_.port->inbox.store(state_);
   mailbox_.contact(sender).accepted.store(state_.last);
 }
 
@@ -224,7 +228,7 @@ bool Inbox::copy_out(std::uint64_t position, std::span<std::byte> into) const {
 void Inbox::note_damage() {
   state_.damaged = 1;
   // Stored before any letter is voided, so that a new agent voids the rest.
-  mailbox_.header->inbox.store(state_);
+  mailbox_.port->inbox.store(state_);
   give_up_at_ = context_.now + tuning_.damaged_queue_grace;
   ++context_.metrics.spills_damaged;
   context_.warn("the spilled queue of worker " + std::to_string(worker_) +
@@ -242,7 +246,7 @@ bool Inbox::refill_one() {
     note_damage();
     return false;
   }
-  mailbox_.header->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
+  mailbox_.port->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
   if (!ring_has_room(size)) return false;
   const std::uint64_t tail = state_.tail;
   std::byte* place = ring_place(size);
@@ -336,7 +340,7 @@ void Inbox::on_written(SpillEnd end) {
   }
   context_.metrics.spill_bytes_written += count;
   state_.written += count;
-  mailbox_.header->inbox.store(state_);
+  mailbox_.port->inbox.store(state_);
 }
 
 Time Inbox::disk_wait() const {
@@ -357,7 +361,7 @@ bool Inbox::advance(bool keeps_up) {
   if (has_files_) watch_disk();
   if (context_.now >= read_again_at_) read_again();
   const bool has_discarded = std::exchange(has_discarded_, false);
-  if (has_discarded) mailbox_.header->inbox.store(state_);
+  if (has_discarded) mailbox_.port->inbox.store(state_);
   const bool has_refilled = refill(keeps_up);
   if (window_user_ == User::refill && !is_reading() && !can_advance_) window_user_ = User::none;
   // A worker that has stopped receiving waits to hear that nothing is left.
@@ -379,7 +383,7 @@ bool Inbox::refill(bool keeps_up) {
   while (!damaged() && spilled_bytes() != 0 && !can_advance_ && refill_one()) {
     can_advance_ = state_.refilled - before >= kRefillPerTurn;
   }
-  if (state_.refilled != before) mailbox_.header->inbox.store(state_);
+  if (state_.refilled != before) mailbox_.port->inbox.store(state_);
   if (state_.refilled - discarded_ >= tuning_.spill_discard_step) discard_read();
   start_check();
   if (!keeps_up || has_files_) start_write();

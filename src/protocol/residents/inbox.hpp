@@ -10,12 +10,6 @@ namespace hearsay {
 
 class Inbox {
  public:
-  // Where a reader begins.
-  struct Start {
-    std::uint64_t position = 0;
-    std::uint64_t letters_before = 0;
-  };
-
   // Carries on from the state that the mailbox holds.
   Inbox(Context& context, const Mailbox& mailbox, const Permit& permit);
 
@@ -38,8 +32,8 @@ class Inbox {
   void on_written(SpillEnd end);
   void on_read(SpillEnd end);
 
-  // Forgets what has not reached the worker's ring, and starts the queue that the permit names.
-  void restart(const Permit& permit);
+  // Forgets what has not reached the worker's ring, and starts that queue.
+  void restart(Binding binding);
   // Letters were lost. The queue takes no more until it is given up.
   [[nodiscard]] bool damaged() const { return state_.damaged != 0; }
   // It is damaged, and the worker has read its ring or taken too long over that.
@@ -61,8 +55,10 @@ class Inbox {
   // Where the first letter starts that it has neither handed over nor skipped. It may have taken
   // it.
   [[nodiscard]] std::uint64_t undecided();
-  // For the successor of a reader that is gone.
-  [[nodiscard]] Start first_unread();
+  // Says where the next reader begins: after the last one if it `takes_over`, and else at the end.
+  // Returns how many letters it finds.
+  std::uint64_t place_reader(bool takes_over);
+  [[nodiscard]] bool is_at_start() { return undecided() == start_.position; }
   // No letter was queued later.
   [[nodiscard]] Time last_arrival() const { return last_arrival_; }
   // The last message from the sender that the worker has taken, or is taking this moment.
@@ -84,6 +80,7 @@ class Inbox {
   [[nodiscard]] Time oldest_age();
 
  private:
+  [[nodiscard]] QueueStart first_unread();
   std::uint64_t head();
   // Where the worker's next letter starts.
   [[nodiscard]] std::uint64_t taken();
@@ -114,6 +111,7 @@ class Inbox {
   Mailbox mailbox_;
   WorkerId worker_;
   InboxState state_;
+  QueueStart start_;
   std::uint64_t head_;
   Time last_arrival_ = context_.now;
   Time give_up_at_ = 0;

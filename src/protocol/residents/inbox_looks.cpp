@@ -18,17 +18,24 @@ std::uint64_t Inbox::unread_from(WorkerId sender) const {
 }
 
 std::uint64_t Inbox::taken() {
-  return std::clamp(mailbox_.header->inbox_taken.load() / 8 * 8, head(), state_.tail);
+  return std::clamp(mailbox_.port->inbox_taken.load() / 8 * 8, head(), state_.tail);
 }
 
 std::uint64_t Inbox::undecided() {
-  const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
+  const std::uint64_t recorded = mailbox_.port->inbox_read.load() / 8 * 8;
   return std::clamp(recorded, head(), state_.tail);
 }
 
+std::uint64_t Inbox::place_reader(bool takes_over) {
+  start_ = takes_over ? first_unread() : QueueStart{state_.tail, state_.letters};
+  head_ = start_.position;
+  mailbox_.port->start.store(start_);
+  return state_.letters - start_.letters_before;
+}
+
 // The reader may have died between recording a letter and moving its counts past it.
-Inbox::Start Inbox::first_unread() {
-  Start start{undecided(), state_.letters - std::min(state_.letters, state_.spilled_letters)};
+QueueStart Inbox::first_unread() {
+  QueueStart start{undecided(), state_.letters - std::min(state_.letters, state_.spilled_letters)};
   Letterhead letter;
   if (start.position < state_.tail) {
     const std::uint64_t next = look_in_ring(start.position, letter);
@@ -42,7 +49,6 @@ Inbox::Start Inbox::first_unread() {
        at = look_in_ring(at, letter)) {
     --start.letters_before;
   }
-  head_ = start.position;
   return start;
 }
 
@@ -85,13 +91,13 @@ Time Inbox::oldest_age() {
   // Only the worker removes void letters from the ring.
   for (Letterhead letter; void_until_ < state_.tail;) {
     const std::uint64_t next = look_in_ring(void_until_, letter);
-    if (mailbox_.header->drops.any.load() == 0 || letter.sender >= context_.columns ||
+    if (mailbox_.port->drops.any.load() == 0 || letter.sender >= context_.columns ||
         letter.mark > mailbox_.contact(letter.sender).drops.voided.live().mark) {
       return context_.now - letter.arrived_at;
     }
     void_until_ = std::min(next, state_.tail);
   }
-  const Time since = mailbox_.header->spilled_since.load(std::memory_order_relaxed);
+  const Time since = mailbox_.port->spilled_since.load(std::memory_order_relaxed);
   return spilled_bytes() == 0 ? 0 : context_.now - std::clamp<Time>(since, 0, context_.now);
 }
 
@@ -100,8 +106,8 @@ Time Inbox::oldest_age() {
 // before.
 Mark Inbox::handed_over(WorkerId sender) const {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  const std::uint64_t taken = mailbox_.header->inbox_taken.load();
-  const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
+  const std::uint64_t taken = mailbox_.port->inbox_taken.load();
+  const std::uint64_t recorded = mailbox_.port->inbox_read.load() / 8 * 8;
   const Mark read = mailbox_.contact(sender).read.load().mark;
   if (recorded >= taken) return read;
   Letterhead letter;
@@ -152,7 +158,7 @@ void Inbox::end_look() {
 
 void Inbox::discard_first_spilled(const Letterhead& letter) {
   state_.refilled += letter_bytes(letter.length);
-  mailbox_.header->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
+  mailbox_.port->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
   --state_.letters;
   --state_.spilled_letters;
   has_discarded_ = true;

@@ -9,14 +9,14 @@ constexpr std::uint32_t kEnvelopesAhead = 24;
 
 }  // namespace
 
-Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh)
-    : testimony(context, sender),
+Outbox::Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool fresh)
+    : testimony(testimony),
       context_(context),
       contacts_(contacts),
       mailbox_(contacts.mailbox()),
       ring_(fresh ? mailbox_.send_ring() : usable_.submissions()),
-      taken_(mailbox_.header->submitted.load()),
-      releases_(mailbox_.header->releases.load()) {
+      taken_(mailbox_.port->submitted.load()),
+      releases_(mailbox_.port->releases.load()) {
   const Mailbox& mailbox = mailbox_;
   grow();
   next_place_ = taken_ % ring_;
@@ -30,9 +30,9 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
     any_expire_ = any_expire_ || state.settled < state.accepted;
     if (state.owes_row != 0) list_debt(receiver);
     // The last agent may have died before it said so.
-    if (state.settled != Mark{}) mailbox.header->settled.mark(receiver);
+    if (state.settled != Mark{}) mailbox.port->settled.mark(receiver);
   }
-  mailbox.header->failures_settled.fetch_add(1);
+  mailbox.port->failures_settled.fetch_add(1);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> submitted;
   for (std::uint32_t block = 0; usable_.has(block); ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
@@ -42,7 +42,7 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
   for (const auto& [ticket, block] : submitted) enqueue(block);
   // So that the first review takes them up.
   for (const WorkerId receiver : listed_) is_held_[receiver] = true;
-  mailbox_.header->releases.store(++releases_);
+  mailbox_.port->releases.store(++releases_);
   wake_reasons_ = kWakeAll;
 }
 
@@ -123,7 +123,7 @@ bool Outbox::release_channel(WorkerId receiver, bool for_good) {
 }
 
 std::uint64_t Outbox::untaken() const {
-  const std::uint64_t count = mailbox_.header->submitted.load(std::memory_order_acquire) - taken_;
+  const std::uint64_t count = mailbox_.port->submitted.load(std::memory_order_acquire) - taken_;
   return count <= ring_ ? count : 0;
 }
 
@@ -200,7 +200,7 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
       envelope.sent_at, 0, context_.now + context_.fleet.settings.delivery_timeout.count());
   bool sane = envelope.receiver < context_.columns && envelope.mark.incarnation != 0 &&
               envelope.mark.number >> 62 == 0 &&
-              envelope.length <= mailbox_.geometry.max_message_bytes;
+              envelope.length <= mailbox_.geometry.longest_content();
   if (sane && places_[envelope.receiver] == 0 &&
       (is_parked_[envelope.receiver] || !open_channel(envelope.receiver))) {
     message.queued = is_parked_[envelope.receiver] = true;
@@ -316,7 +316,7 @@ void Outbox::commit(WorkerId receiver) {
   channel.tallied = 0;
   HEARSAY_ASSERT(channel.flight_bytes <= channel.bytes &&
                  (channel.count != 0 || channel.bytes == 0));
-  mailbox_.header->releases.store(++releases_, std::memory_order_release);
+  mailbox_.port->releases.store(++releases_, std::memory_order_release);
   wake_reasons_ |= kRoom;
 }
 

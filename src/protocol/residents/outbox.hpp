@@ -111,7 +111,7 @@ class Outbox {
     bool has_waited = false;  // For `OwedRows`.
   };
 
-  Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh);
+  Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool fresh);
 
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
@@ -253,7 +253,9 @@ class Outbox {
     return (blocks_held_ + parked_.size()) * kSendBlockBytes;
   }
 
-  Testimony testimony;
+  [[nodiscard]] const Geometry& geometry() const { return mailbox_.geometry; }
+
+  Testimony& testimony;
 
  private:
   template <class Visit>

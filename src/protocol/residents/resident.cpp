@@ -1,100 +1,32 @@
 #include "protocol/residents/resident.hpp"
 
 namespace hearsay {
-namespace {
-
-constexpr Time kFailuresKeptFor = 2 * kSecond;
-
-}  // namespace
-
 Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch, bool fresh)
     : id(latch.live().worker),
-      contacts(context, memory),
-      mailbox(contacts.mailbox()),
-      row(context, mailbox, fresh),
-      inbox(context, mailbox, latch.live()),
-      sweeper(context, mailbox, inbox),
-      gaps(context, mailbox),
-      outbox(context, id, contacts, fresh),
+      row(context, memory, fresh),
+      testimony(context, id),
       context_(context),
       latch_(latch),
       permit_(latch.live()),
-      request_seen_(permit_.request) {
+      request_seen_(permit_.request),
+      ordinary(context, *this, memory, fresh) {
+  ports_[0] = &ordinary;
+  for (const Track track : memory.geometry.tracks().subspan(1)) {
+    side_ports_.push_back(std::make_unique<Port>(context, *this, memory.on(track), fresh));
+    ports_[index_of(track)] = side_ports_.back().get();
+  }
   grow();
-  outbox.set_abandoned(!permit_.hosted);
   if (fresh) return;
   if (permit_.phase != Phase::running) row.stay_frozen(permit_.incarnation);
   for (std::size_t column = 0; column < context.columns; ++column) absorb_learnt(column);
   // The last agent may have told senders that this holds for good.
   stopping_ = mailbox.header->stopping.load() == permit_.incarnation;
   if (stopping_) mailbox.header->stop_seen.store(permit_.incarnation);
-  if (!has_queue()) inbox.restart(permit_);
 }
 
 void Resident::grow() {
-  contacts.grow();
-  outbox.grow();
-  awaits_status.resize(context_.columns);
+  for (Port* each : ports()) each->grow();
   row.grow();
-}
-
-bool Resident::add_contact(WorkerId sender) {
-  // The id's next owner may be ahead of this machine's record.
-  const auto is_shut_out = [&] {
-    return contacts.is_forgotten(sender) && context_.view.owner(sender).successors_first_moves == 0;
-  };
-  if (contacts.slot(sender) == 0 && (is_shut_out() || !contacts.add(sender))) return false;
-  cover_slots(correspondents_, contacts);
-  return true;
-}
-
-// Whether no letter of that sender is left to be handed over.
-bool Resident::has_passed(const Contact& contact) const {
-  const Accepted accepted = contact.accepted.live();
-  return contact.read.load().mark >= accepted.mark || accepted.binding < permit_.binding ||
-         inbox.letters_left() == 0 || contact.drops.skipped.load().mark >= accepted.mark;
-}
-
-// Whether the worker will write nothing more to the contact until another letter comes, and whoever
-// has failures to learn of from it has had the time.
-bool Resident::is_at_rest(WorkerId worker) {
-  const Contact contact = mailbox.contact(worker);
-  const Reading read = contact.read.load();
-  if (read.reader == permit_.incarnation && contact.confirmed.load() < read.mark) return false;
-  const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
-  // Claims about the sender's earlier incarnations rest on those readings.
-  if (marks.lacks_earlier != 0 && read.reader == permit_.incarnation) return false;
-  const Mark forgotten = contact.drops.forgotten.live();
-  const bool has_new_gap =
-      contact.confirmed.load() < marks.accepted || contact.drops.last() > forgotten;
-  if (!has_new_gap && marks.is_blurred == 0) return true;
-  if (!meet(worker)) return false;
-  Correspondent& other = correspondent(worker);
-  const auto traffic = static_cast<std::uint16_t>((marks.letters + marks.settled.number) | 0x8000);
-  const auto ticks = static_cast<std::uint16_t>(context_.now / kTick);
-  if (std::exchange(other.traffic, traffic) != traffic) other.quiet_since = ticks;
-  return static_cast<std::uint16_t>(ticks - other.quiet_since) * kTick >= kFailuresKeptFor &&
-         contacts.is_crowded();
-}
-
-// Nobody reads the outcomes of a retired worker, so its messages need not have been settled.
-bool Resident::release_contact(WorkerId worker, bool is_retired) {
-  if (!has_passed(mailbox.contact(worker)) || correspondent(worker).owed ||
-      grants.room_of(worker) ||
-      (is_retired ? context_.may_forget && !context_.may_forget(id, worker)
-                  : !is_at_rest(worker)) ||
-      !outbox.release_channel(worker, is_retired)) {
-    return false;
-  }
-  correspondent(worker) = {};
-  awaits_status[worker] = false;
-  gaps.forget(worker);
-  return true;
-}
-
-void Resident::take_back_contacts() {
-  contacts.take_back(permit_.phase == Phase::running,
-                     std::bind_front(&Resident::release_contact, this));
 }
 
 bool Resident::absorb_learnt(std::size_t column) {
@@ -104,7 +36,7 @@ bool Resident::absorb_learnt(std::size_t column) {
 
 void Resident::save_permit() {
   latch_.store(permit_);
-  outbox.set_abandoned(!permit_.hosted);
+  for (Port* each : ports()) each->outbox.set_abandoned(!permit_.hosted);
   wake_for(kWakeAll);
 }
 
@@ -289,9 +221,7 @@ Life Resident::life() const {
           .binding = permit_.binding,
           .alive_at = alive_at_,
           .machine_heard_at = context_.now,
-          .unread = !has_queue() ? 0
-                                 : static_cast<std::uint32_t>(
-                                       std::min<std::uint64_t>(inbox.unread(), 0xffffffff)),
+          .unread = static_cast<std::uint32_t>(std::min<std::uint64_t>(unread(), 0xffffffff)),
           .restarts = permit_.restarts,
           .machine = context_.self,
           .phase = permit_.phase,
@@ -305,7 +235,8 @@ Time Resident::busy_until() const {
 }
 
 void Resident::wake(Time slack) {
-  const std::uint32_t reasons = std::exchange(wake_reasons_, 0) | outbox.take_wake_reasons();
+  std::uint32_t reasons = std::exchange(wake_reasons_, 0);
+  for (Port* each : ports_in_use()) reasons |= each->outbox.take_wake_reasons();
   if (reasons == 0) return;
   MailboxHeader& header = *mailbox.header;
   const std::uint32_t either_way = reasons | reasons << kWakeByBell;

@@ -1,14 +1,7 @@
 // A worker of this machine as its agent sees it, through all of its incarnations.
 #pragma once
 
-#include "protocol/outcomes/gaps.hpp"
-#include "protocol/residents/contacts.hpp"
-#include "protocol/residents/inbox.hpp"
-#include "protocol/residents/outbox.hpp"
-#include "protocol/residents/reception.hpp"
-#include "protocol/residents/room_grants.hpp"
-#include "protocol/residents/sweeper.hpp"
-#include "protocol/residents/worker_row.hpp"
+#include "protocol/residents/port.hpp"
 
 namespace hearsay {
 
@@ -39,6 +32,12 @@ class Resident {
                   });
   }
 
+  // Call before a message raises the row.
+  void freeze_row_if_ended() {
+    if (permit_.phase != Phase::running)
+      row.freeze(permit_.incarnation, ordinary.contacts.owners().size());
+  }
+
   // Ends and starts incarnations and queues. `look_for_death` costs a system call if the worker is
   // idle. Returns whether the permit or the reception changed.
   bool follow_life(bool look_for_death);
@@ -63,10 +62,6 @@ class Resident {
   [[nodiscard]] Reception reception(Binding binding) const;
   [[nodiscard]] bool has_queue() const { return permit_.queue.phase != QueuePhase::ended; }
   [[nodiscard]] bool is_reading() const { return permit_.queue.phase == QueuePhase::read; }
-  // Whether that reading's reader will settle nothing more.
-  [[nodiscard]] bool is_past(const Reading& reading) const {
-    return !is_reading() || reading.reader != permit_.incarnation;
-  }
   [[nodiscard]] Life life() const;
   // Until when the worker has said that it is busy, or 0 if it is not.
   [[nodiscard]] Time busy_until() const;
@@ -79,18 +74,22 @@ class Resident {
   // One that was evicted before it ever started is another machine's to report.
   [[nodiscard]] bool is_reported_here() const { return permit_.hosted || permit_.incarnation != 0; }
 
-  // Makes a contact for a sender if there is none, and says whether there now is.
-  bool meet(WorkerId sender) {
-    const ContactSlot slot = contacts.slot(sender);
-    return (slot != 0 && slot < correspondents_.size()) || add_contact(sender);
+  // Null if the machine has no side tracks.
+  [[nodiscard]] Port* port(Track track) const { return ports_[index_of(track)]; }
+  [[nodiscard]] std::span<Port* const> ports() const {
+    return std::span(ports_).first(mailbox.geometry.tracks().size());
   }
-  // An empty one if there is no contact.
-  [[nodiscard]] Correspondent& correspondent(WorkerId sender) {
-    const ContactSlot slot = contacts.slot(sender);
-    return slot < correspondents_.size() ? correspondents_[slot] : correspondents_[0];
+  // Those that may have any message.
+  [[nodiscard]] std::span<Port* const> ports_in_use() const {
+    return std::span(ports_).first(mailbox.tracks_in_use());
   }
-  // Call each tick.
-  void take_back_contacts();
+  // Of those, the ones whose messages the program receives.
+  [[nodiscard]] std::span<Port* const> queues() const {
+    return std::span(ports_).first(std::min(mailbox.tracks_in_use(), index_of(Track::reply)));
+  }
+  [[nodiscard]] std::uint64_t unread() const;
+  [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
+  [[nodiscard]] Time oldest_age() const;
 
   void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
   // Wakes the worker if it waits for anything that has happened, unless its own timer will within
@@ -98,16 +97,8 @@ class Resident {
   void wake(Time slack = 0);
 
   const WorkerId id;
-  Contacts contacts;
-  const Mailbox mailbox;
   WorkerRow row;
-  Inbox inbox;
-  Sweeper sweeper;
-  Gaps gaps;
-  Outbox outbox;
-  Trail trail;
-  // By sender: it waits for a status, so what the worker does with its messages must prompt one.
-  std::vector<bool> awaits_status;
+  Testimony testimony;
   Time evicted_at = 0;
   // Kept by `SlowMessages`.
   double lately_read = 0;
@@ -116,10 +107,6 @@ class Resident {
   SeenState seen;
 
  private:
-  bool add_contact(WorkerId sender);
-  [[nodiscard]] bool has_passed(const Contact& contact) const;
-  bool is_at_rest(WorkerId worker);
-  bool release_contact(WorkerId worker, bool is_retired);
   bool absorb_learnt(std::size_t column);
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
   void take_number(Incarnation number);
@@ -140,7 +127,8 @@ class Resident {
   Context& context_;
   Latch<Permit>& latch_;
   Permit permit_;
-  std::vector<Correspondent> correspondents_{1};  // By slot.
+  std::array<Port*, kTracks.size()> ports_{};
+  std::vector<std::unique_ptr<Port>> side_ports_;
   Stamp absorbed_;
   bool stopping_ = false;
   std::uint64_t request_seen_;
@@ -149,7 +137,9 @@ class Resident {
   std::uint32_t wake_reasons_ = 0;
 
  public:
-  RoomGrants grants{context_.tuning.transport};
+  // These come last, since they refer to the rest.
+  Port ordinary;
+  const Mailbox& mailbox = ordinary.mailbox;
 };
 
 }  // namespace hearsay

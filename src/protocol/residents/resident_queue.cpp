@@ -14,13 +14,34 @@ constexpr std::uint8_t kMostIdleReaders = 5;
 
 }  // namespace
 
+std::uint64_t Resident::unread() const {
+  std::uint64_t count = 0;
+  for (const Port* each : queues()) count += each->inbox.unread();
+  return has_queue() ? count : 0;
+}
+
+std::uint64_t Resident::unread_from(WorkerId sender) const {
+  std::uint64_t count = 0;
+  for (const Port* each : queues()) count += each->inbox.unread_from(sender);
+  return count;
+}
+
+Time Resident::oldest_age() const {
+  if (!has_queue()) return 0;
+  Time age = 0;
+  for (Port* each : queues()) age = std::max(age, each->inbox.oldest_age());
+  return age;
+}
+
 // The caller saves the permit.
 void Resident::leave_queue() {
   QueueRecord& queue = permit_.queue;
   if (!permit_.hosted) queue.phase = QueuePhase::ended;
   if (queue.phase != QueuePhase::read) return;
   const MailboxHeader& header = *mailbox.header;
-  const bool was_idle = queue.had_letters && inbox.undecided() == permit_.inbox_start;
+  const bool was_idle = queue.had_letters && std::ranges::all_of(queues(), [](Port* each) {
+                          return each->inbox.is_at_start();
+                        });
   queue.idle_readers = was_idle ? std::min<int>(queue.idle_readers + 1, kMostIdleReaders) : 0;
   if (!was_idle) queue.idle_since = context_.now;
   const Settings& settings = context_.fleet.settings;
@@ -40,7 +61,10 @@ void Resident::leave_queue() {
 // The permit comes first: a new agent voids a queue that does not match it.
 void Resident::save_queue() {
   save_permit();
-  if (!has_queue() || inbox.state().binding != permit_.binding) inbox.restart(permit_);
+  for (Port* each : ports()) {
+    if (!has_queue() || each->inbox.state().binding != permit_.binding)
+      each->inbox.restart(permit_.binding);
+  }
 }
 
 void Resident::end_queue() {
@@ -56,16 +80,15 @@ void Resident::take_queue(Role role) {
     mailbox.header->stopping.store(permit_.incarnation);
     mailbox.header->stop_seen.store(permit_.incarnation);
   }
-  const Inbox::Start start =
-      has_queue() ? inbox.first_unread() : Inbox::Start{inbox.state().tail, inbox.state().letters};
-  permit_.inbox_start = start.position;
-  permit_.letters_start = start.letters_before;
+  bool has_letters = false;
+  for (Port* each : ports())
+    has_letters |= each->inbox.place_reader(has_queue()) != 0 && each->track() != Track::reply;
   if (!has_queue()) {
     permit_.binding = permit_.incarnation;
     queue = {.phase = QueuePhase::read};
   }
   if (role != Role::only_sends) queue.phase = QueuePhase::read;
-  queue.had_letters = start.letters_before != inbox.state().letters;
+  queue.had_letters = has_letters;
 }
 
 // No successor can start while the agent is away, so that time does not count.
@@ -76,10 +99,18 @@ Time Resident::grace_over_for() const {
 void Resident::fail_overdue_letters() {
   if (permit_.queue.phase != QueuePhase::kept || awaits_successor()) return;
   const Time cutoff = grace_over_for();
-  if (inbox.unread() == 0 || inbox.last_arrival() <= cutoff) return end_queue();
-  Drops& drops = mailbox.header->drops;
-  if (drops.purges.load() == Purges::Orders{})
-    drops.purge(Purges::order(Purges::kAnySender, cutoff));
+  const auto is_over = [&](const Port* each) {
+    return each->inbox.unread() == 0 || each->inbox.last_arrival() <= cutoff;
+  };
+  // Replies come under the same binding.
+  const bool may_await_replies = permit_.phase == Phase::running && ports_in_use().size() > 1 &&
+                                 mailbox.header->only_sends.load() != 0;
+  if (!may_await_replies && std::ranges::all_of(queues(), is_over)) return end_queue();
+  for (const Port* each : queues()) {
+    Drops& drops = each->mailbox.port->drops;
+    if (each->inbox.unread() != 0 && drops.purges.load() == Purges::Orders{})
+      drops.purge(Purges::order(Purges::kAnySender, cutoff));
+  }
 }
 
 }  // namespace hearsay

@@ -25,27 +25,38 @@ Latch<Permit>* Residents::permit_for(WorkerId worker) const {
   return place;
 }
 
-// All but the send blocks and the contacts, which follow the plan.
+// Of one port: all but the contacts and the ordinary send blocks, which follow the plan.
 Result<> Residents::allocate(const Mailbox& mailbox, bool fresh) const {
   const auto allocate = [&](void* start, void* end) {
     return context_.host.allocate({static_cast<std::byte*>(start), static_cast<std::byte*>(end)});
   };
-  Result<> made = allocate(mailbox.groups, mailbox.groups + blocks_for(context_.columns));
-  if (made && fresh)
-    made = allocate(mailbox.submissions, mailbox.submissions + context_.plan.send_blocks);
-  if (fresh) mailbox.header->send_ring.store(context_.plan.send_blocks);
-  if (made && fresh) made = allocate(mailbox.failures.data(), mailbox.tickets);
-  if (made && fresh) made = allocate(mailbox.inbox, mailbox.contacts);
+  Result<> made = context_.host.allocate(mailbox.group_memory(0, context_.columns));
+  if (!made || !fresh) return made;
+  const bool is_ordinary = mailbox.track == Track::ordinary;
+  const std::uint32_t blocks =
+      is_ordinary ? context_.plan.send_blocks : mailbox.geometry.send_blocks;
+  made = is_ordinary ? allocate(mailbox.failures.data(), mailbox.tickets)
+                     : allocate(mailbox.port, mailbox.inbox);
+  if (made) made = allocate(mailbox.submissions, mailbox.submissions + blocks);
+  if (made) made = allocate(mailbox.inbox, mailbox.contacts);
   for (const std::span<std::byte> empty_contact : mailbox.contact_memory(0, 1)) {
-    if (made && fresh) made = context_.host.allocate(empty_contact);
+    if (made) made = context_.host.allocate(empty_contact);
   }
-  return made;
+  if (!made) return made;
+  mailbox.port->send_ring.store(blocks);
+  if (is_ordinary) return {};
+  mailbox.port->send_reserved.store(blocks);
+  mailbox.port->send_limit.store(blocks);
+  return {};
 }
 
 Result<> Residents::fit_to_plan(Resident& resident) {
   const MemoryPlan& plan = context_.plan;
-  resident.outbox.trim();
-  return resident.contacts.reserve(plan.contacts, plan.folds_contacts).and_then([&] {
+  for (Port* side : resident.ports().subspan(1)) {
+    if (Result<> made = side->contacts.reserve(plan.side_contacts, true); !made) return made;
+  }
+  resident.ordinary.outbox.trim();
+  return resident.ordinary.contacts.reserve(plan.contacts, plan.folds_contacts).and_then([&] {
     return send_limits_.apply(resident, plan.send_blocks, plan.reserved_send_blocks);
   });
 }
@@ -60,7 +71,9 @@ Result<> Residents::admit(WorkerId worker) {
   if (!memory) return give_up(memory.error());
   const Mailbox mailbox(*memory, geometry);
   const bool fresh = mailbox.header->magic.load() != kMailboxMagic;
-  if (Result<> made = allocate(mailbox, fresh); !made) return give_up(made.error());
+  for (const Track track : geometry.tracks()) {
+    if (Result<> made = allocate(mailbox.on(track), fresh); !made) return give_up(made.error());
+  }
   Latch<Permit>* latch = permit_for(worker);
 
   if (fresh) {
@@ -162,8 +175,8 @@ Commitments Residents::commitments() const {
           : planned_contacts(retired_workers(context_.fleet), context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
-    if (resident->contacts.reserved() > in_plan)
-      now.contacts = std::max(now.contacts, resident->contacts.reserved());
+    if (resident->ordinary.contacts.reserved() > in_plan)
+      now.contacts = std::max(now.contacts, resident->ordinary.contacts.reserved());
     now.send_extents.push_back(send_limits_.extent(*resident, context_.plan.send_blocks));
   }
   return now;
@@ -188,7 +201,7 @@ void Residents::release_ahead() {
 Result<> Residents::share_memory() {
   for (const auto& resident : all_) {
     // The last agent died while it made this one, for a file that is no longer in force.
-    if (!belongs(resident->id) && resident->mailbox.header->send_reserved.load() == 0) continue;
+    if (!belongs(resident->id) && resident->mailbox.port->send_reserved.load() == 0) continue;
     if (Result<> applied = fit_to_plan(*resident); !applied) return applied;
   }
   // A worker may have extended its buffer just before it saw the limit.
@@ -220,13 +233,14 @@ Result<> Residents::admit_waiting() {
 std::vector<std::span<std::byte>> Residents::groups_between(std::size_t first,
                                                             std::size_t end) const {
   std::vector<std::span<std::byte>> parts;
-  const auto add = [&](auto* groups) {
-    parts.push_back(
-        std::as_writable_bytes(std::span(groups + blocks_for(first), groups + blocks_for(end))));
-  };
   if (first >= end) return parts;
-  for (const auto& resident : all_) add(resident->mailbox.groups);
-  add(context_.view.groups);
+  for (const auto& resident : all_) {
+    for (const Port* port : resident->ports())
+      parts.push_back(port->mailbox.group_memory(first, end));
+  }
+  ColumnGroup* const groups = context_.view.groups;
+  parts.push_back(
+      std::as_writable_bytes(std::span(groups + blocks_for(first), groups + blocks_for(end))));
   return parts;
 }
 
@@ -241,7 +255,7 @@ Result<> Residents::make_room(std::size_t columns) {
   const MemoryPlan& plan = context_.plan;
   // First, so that each worker gives up send blocks before it can touch the new columns.
   for (const auto& resident : all_) {
-    if (resident->mailbox.header->send_reserved.load() == 0) continue;
+    if (resident->mailbox.port->send_reserved.load() == 0) continue;
     if (Result<> made = send_limits_.apply(*resident, plan.send_blocks, plan.reserved_send_blocks);
         !made) {
       return made;
@@ -277,11 +291,14 @@ void Residents::forget(const Resident& resident) {
 }
 
 void Residents::sweep() {
+  const auto is_busy = [](const Port* port) {
+    return port->outbox.bytes() != 0 || port->outbox.untaken() != 0 || port->inbox.uses_disk();
+  };
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
     // Nobody will read the outcomes, so messages that are in their queues need nothing more.
     const bool needed =
-        resident->permit().hosted || belongs(resident->id) || resident->outbox.bytes() != 0 ||
-        resident->outbox.untaken() != 0 || resident->inbox.uses_disk() ||
+        resident->permit().hosted || belongs(resident->id) ||
+        std::ranges::any_of(resident->ports(), is_busy) ||
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;
     forget(*resident);
@@ -289,11 +306,11 @@ void Residents::sweep() {
     return true;
   });
   tables_.clear();
-  for (const auto& resident : all_) {
-    resident->gaps.trim();
-    resident->take_back_contacts();
-    tables_.insert(tables_.end(), {&resident->gaps.table(), &resident->outbox.table()});
-  }
+  for_each_port([&](Port& port) {
+    port.gaps.trim();
+    port.take_back_contacts();
+    tables_.insert(tables_.end(), {&port.gaps.table(), &port.outbox.table()});
+  });
   OutcomeTable::share_out(tables_);
   if (context_.now >= allocate_ahead_at_) {
     allocate_ahead_at_ =
@@ -303,7 +320,8 @@ void Residents::sweep() {
   // Once all is settled, extents can only move below the limit, where they cost nothing more.
   const auto over_limit = [&](std::uint32_t extent) { return extent > context_.plan.send_blocks; };
   const bool has_more_contacts = std::ranges::any_of(all_, [&](const auto& resident) {
-    return resident->contacts.reserved() > std::max(planned_for_.contacts, context_.plan.contacts);
+    return resident->ordinary.contacts.reserved() >
+           std::max(planned_for_.contacts, context_.plan.contacts);
   });
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);

@@ -1,6 +1,7 @@
 // The machine's residents, including those that have left but still have messages under way.
 #pragma once
 
+#include "protocol/channels/channel_name.hpp"
 #include "protocol/residents/resident.hpp"
 #include "protocol/residents/send_limits.hpp"
 
@@ -25,11 +26,34 @@ class Residents {
   [[nodiscard]] Resident* find(std::size_t worker) const {
     return worker < by_id_.size() ? by_id_[worker] : nullptr;
   }
+  [[nodiscard]] Port* sender_of(ChannelName name) const { return port(name.sender, name.track); }
+  [[nodiscard]] Port* receiver_of(ChannelName name) const {
+    return port(name.receiver, name.track);
+  }
+  // These two go over the ports in use.
+  template <class Visit>
+  void for_each_port(Visit visit) const {
+    for (const auto& resident : all_) {
+      for (Port* each : resident->ports_in_use()) visit(*each);
+    }
+  }
+  template <class Holds>
+  [[nodiscard]] bool any_port(Holds holds) const {
+    return std::ranges::any_of(all_, [&](const auto& resident) {
+      return std::ranges::any_of(resident->ports_in_use(),
+                                 [&](Port* each) { return holds(*each); });
+    });
+  }
   [[nodiscard]] std::size_t size() const { return all_.size(); }
   [[nodiscard]] auto begin() const { return all_.begin(); }
   [[nodiscard]] auto end() const { return all_.end(); }
 
  private:
+  [[nodiscard]] Port* port(std::size_t worker, Track track) const {
+    Resident* resident = find(worker);
+    if (resident == nullptr) return nullptr;
+    return track == Track::ordinary ? &resident->ordinary : resident->port(track);
+  }
   Result<> make_room(std::size_t columns);
   [[nodiscard]] std::vector<std::span<std::byte>> groups_between(std::size_t first,
                                                                  std::size_t end) const;

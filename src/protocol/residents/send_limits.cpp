@@ -5,13 +5,13 @@ namespace hearsay {
 // A worker that has gone cannot lower its extent. The next one reads it only after its permit.
 bool SendLimits::is_abandoned(Resident& resident) const {
   return resident.permit().phase != Phase::running && !host_.is_open(resident.id) &&
-         resident.outbox.untaken() == 0 && resident.outbox.listed().empty();
+         resident.ordinary.outbox.untaken() == 0 && resident.ordinary.outbox.listed().empty();
 }
 
 std::uint32_t SendLimits::extent(Resident& resident, std::uint32_t limit) const {
   const Mailbox& mailbox = resident.mailbox;
   // In this order, since the worker raises its extent before it clears the other.
-  const std::uint32_t growth = mailbox.header->send_growth.load();
+  const std::uint32_t growth = mailbox.port->send_growth.load();
   const std::uint32_t extent =
       std::max(mailbox.send_extent(), std::min(growth, mailbox.geometry.send_blocks));
   return extent > limit && is_abandoned(resident) ? 0 : extent;
@@ -19,7 +19,7 @@ std::uint32_t SendLimits::extent(Resident& resident, std::uint32_t limit) const 
 
 Result<> SendLimits::apply(Resident& resident, std::uint32_t limit, std::uint32_t reserved) {
   const Mailbox& mailbox = resident.mailbox;
-  MailboxHeader& header = *mailbox.header;
+  PortHeader& header = *mailbox.port;
   limit = std::min(limit, mailbox.send_ring());
   reserved = std::min(reserved, limit);
   Blocks& allocated = allocated_[resident.id];

@@ -3,7 +3,7 @@
 namespace hearsay {
 
 Sweeper::Sweeper(const Context& context, const Mailbox& mailbox, Inbox& inbox)
-    : context_(context), mailbox_(mailbox), drops_(mailbox.header->drops), inbox_(inbox) {}
+    : context_(context), mailbox_(mailbox), drops_(mailbox.port->drops), inbox_(inbox) {}
 
 void Sweeper::note_front(const Letterhead& letter, std::uint64_t position) {
   if (letter.lifetime == 0 || inbox_.spilled_bytes() == 0) return;
@@ -172,7 +172,7 @@ bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
     const bool is_void = judge(sweep, letter, nullptr, voided);
     if (!is_void && sweep.open == 0) break;
     if (is_void && sweep.spill_at == inbox_.state().refilled) {
-      if (letter.has_entries != 0) drops_.entries_dropped.store(true);
+      if (letter.flags.has_entries) drops_.entries_dropped.store(true);
       inbox_.discard_first_spilled(letter);
       sweep.freed += letter_bytes(letter.length);
       drops_.void_letters.store(std::max<std::uint64_t>(drops_.void_letters.load(), 2) - 1);

@@ -27,14 +27,11 @@ void WorkerRow::grow() {
 }
 
 // No process has the worker's side of the mailbox, so the agent may write there.
-void WorkerRow::freeze(Incarnation ended) {
+void WorkerRow::freeze(Incarnation ended, std::size_t contacts) {
   if (frozen_) return;
   frozen_ = row_;
-  Redo& redo = mailbox_.header->worker_redo;
-  std::size_t slots = 1;
-  for (std::size_t column = 0; column < context_.columns; ++column)
-    slots = std::max(slots, mailbox_.slot(column) + std::size_t{1});
-  for (const std::span<std::byte> part : mailbox_.contact_memory(0, slots)) redo.finish(part);
+  Redo& redo = mailbox_.port->worker_redo;
+  for (const std::span<std::byte> part : mailbox_.contact_memory(0, contacts)) redo.finish(part);
   redo.finish(std::as_writable_bytes(std::span(mailbox_.groups, row_.blocks())));
   for (std::size_t column = 0; column < context_.columns; ++column) {
     if (const Stamp stamp = row_.get(column); stamp.known()) mailbox_.learnt(column).store(stamp);

@@ -22,7 +22,7 @@ class WorkerRow {
 
   // What arrives after an incarnation has ended is for its successor, and nobody may be told that
   // the ended one knew it. So from `freeze` until `thaw`, it shows only in `latest`.
-  void freeze(Incarnation ended);
+  void freeze(Incarnation ended, std::size_t contacts);
   // For a new agent, in case the last had frozen it.
   void stay_frozen(Incarnation ended);
   void thaw();

@@ -114,8 +114,9 @@ Row Reporter::shareable_row(const RowOwner& owner) const {
   Row row = resident.row.row();
   if (uses_landmarks() && owner.own_event != 0) {
     // The tables lag while previews are made, but others then soon learn whatever has left.
-    const Stamp learnt = resident.trail.is_previewed ? resident.trail.stamp
-                                                     : context_.view.lead(owner.worker).peek().best;
+    const Trail& trail = resident.ordinary.trail;
+    const Stamp learnt =
+        trail.is_previewed ? trail.stamp : context_.view.lead(owner.worker).peek().best;
     row.set(owner.worker, std::min(row.get(owner.worker), learnt));
   }
   return row;

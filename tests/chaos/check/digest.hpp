@@ -76,6 +76,12 @@ class Digester {
     summary_.has_resumed = entry.is_done;
   }
   void on(const DiskLost& entry) { life_.disks_lost.push_back(entry); }
+  void on(const Requested& entry) {
+    if (summary_.sample.has(summary_.worker, entry.peer)) life_.requested.push_back(entry);
+  }
+  void on(const RequestTaken& entry) {
+    if (summary_.sample.has(entry.sender, summary_.worker)) life_.requests_taken.push_back(entry);
+  }
 
   void on_own_outcome(const Told& entry);
   [[nodiscard]] bool has_unsettled() const;

@@ -43,6 +43,10 @@
   X(expired_is_not_received)     \
   X(expiry_keeps_taking_sends)   \
   X(purged_is_not_received)      \
+  X(request_is_taken_once)       \
+  X(request_ends_truly)          \
+  X(calm_means_answered)         \
+  X(wait_is_not_understated)     \
   X(memory_bound)                \
   X(no_crash)                    \
   X(silent_lists_the_silent)     \

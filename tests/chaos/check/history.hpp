@@ -85,6 +85,7 @@ void check_freshness(const History& history, Findings& findings);
 void check_isolation(const History& history, Findings& findings);
 void check_knowledge(const History& history, Findings& findings);
 void check_liveness(const History& history, Findings& findings);
+void check_requests(const History& history, Findings& findings);
 void check_saved_state(const History& history, Findings& findings);
 void check_state(const History& history, Findings& findings);
 

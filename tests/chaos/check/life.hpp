@@ -118,6 +118,8 @@ struct Life {
   std::vector<Published> published;
   std::vector<Copied> copied;
   std::vector<Fetched> fetched;
+  std::vector<Requested> requested;
+  std::vector<RequestTaken> requests_taken;
   Findings findings;  // Of the rules that one journal is enough for.
 
   [[nodiscard]] Stamp last_version() const {

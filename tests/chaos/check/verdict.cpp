@@ -39,6 +39,7 @@ Findings judge(std::span<const Life> lives, const Circumstances& circumstances) 
   check_isolation(history, findings);
   check_knowledge(history, findings);
   check_liveness(history, findings);
+  check_requests(history, findings);
   check_saved_state(history, findings);
   check_state(history, findings);
   findings.expect(total(lives, &LifeSummary::delivered) > 0, Rule::progress,

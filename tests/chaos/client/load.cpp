@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kLargestUsualPayload = 440;
 constexpr std::size_t kLargePayload = 200'000;
+constexpr std::size_t kLargeRequest = 16'000;
 constexpr std::size_t kLargestState = 64 << 10;
 // Above an `event_resolution` of 0, `hold` takes a stamp so far ahead for a published version.
 constexpr std::uint64_t kBoast = 200;
@@ -20,6 +21,8 @@ constexpr unsigned kFlushOneIn = 20;
 constexpr Duration kFlushPatience = 40ms;
 constexpr Duration kExpiryPhase = 500ms;
 constexpr Duration kMeanQuietSpell = 750ms;
+// Longer than several of those in a row.
+constexpr Duration kRequestPatience = 8s;
 // Sends that a pause made later than this are skipped, so that waking is not a flood.
 constexpr Duration kLongestCatchUp = 200ms;
 
@@ -57,6 +60,7 @@ class Load {
         random_(worker.worker().incarnation() + worker.worker().id()) {
     follow_members();
     worker.leave_undismissed(options.undismissed_one_in);
+    if (options.request_one_in != 0) worker.expect_requests();
   }
 
   Result<> run(const Requests& requests) {
@@ -218,7 +222,9 @@ class Load {
                                   ? kLargePayload
                                   : std::uniform_int_distribution(RecordedWorker::kSmallestPayload,
                                                                   kLargestUsualPayload)(random_);
-    return unless_expected(worker_.send(peer, bytes));
+    if (!one_in(options_.request_one_in)) return unless_expected(worker_.send(peer, bytes));
+    worker_.request(peer, std::min(bytes, kLargeRequest), kRequestPatience);
+    return {};
   }
 
   Result<> step(bool sending) {
@@ -237,6 +243,10 @@ class Load {
       std::this_thread::sleep_until(wake);
       next_send_ = quiet_until_;
       return {};
+    }
+    if (options_.request_one_in != 0 && due(next_requests_, 5ms, now)) {
+      worker_.answer_requests(options_.reject_one_in);
+      worker_.take_replies();
     }
     if (sending && options_.rate > 0) {
       if (now >= next_send_) {
@@ -288,6 +298,7 @@ class Load {
   Deadline next_version_;
   Deadline next_phase_;
   Deadline next_busy_;
+  Deadline next_requests_;
   Deadline quiet_until_;
 };
 

@@ -14,6 +14,7 @@ namespace hearsay::chaos {
   X(unsigned, peers, 0, "--peers", "Fixed peers of each worker; 0 draws a receiver each time")     \
   X(unsigned, receivers, 0, "--receivers", "Send only to ids below this; 0 for all")               \
   X(unsigned, large_one_in, 10000, "--large-one-in", "One message in this many is 200 KB")         \
+  X(unsigned, request_one_in, 0, "--request-one-in", "One message in this many is a request")      \
   X(unsigned, tick_one_in, 1000, "--tick-one-in", "One send in this many follows a tick")          \
   X(unsigned, most_ticks, 1, "--most-ticks", "Ticks come in bursts of up to this many")            \
   X(double, quiet_share, 0.05, "--quiet-share", "Of its time a worker neither sends nor reads")    \

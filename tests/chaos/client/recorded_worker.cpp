@@ -97,7 +97,7 @@ void RecordedWorker::choose_probes(std::size_t count) {
 Result<MessageId> RecordedWorker::send(WorkerId peer, std::size_t bytes,
                                        std::optional<Deadline> deadline) {
   const MessageId expected{worker_->id(), peer, worker_->incarnation(), sent_to_[peer] + 1};
-  SendOptions options;
+  SendOptions options{.tag = tag_for(send_count_ + 1)};
   choose_probes(probes_that_fit(bytes));
   if (lifetime_) {
     // The wall clock is read second, so that the recorded time is not the earlier.
@@ -112,7 +112,8 @@ Result<MessageId> RecordedWorker::send(WorkerId peer, std::size_t bytes,
   auto id = deadline ? worker_->send(peer, payload_.bytes(), *deadline, options)
                      : worker_->try_send(peer, payload_.bytes(), options);
   note_if_timed_out(id, deadline);
-  if (!id && id.error().code == Errc::no_room) note(Refused{peer, bytes});
+  if (!id && id.error().code == Errc::no_room)
+    note(Refused{peer, bytes + (options.tag != 0 ? sizeof options.tag : 0)});
   if (id) {
     note_own_event(every_call_is_an_event_);
     note(Sent{started, peer, id->number, lifetime_ ? 1U : 0U});
@@ -128,7 +129,7 @@ Result<Message> RecordedWorker::receive(std::optional<Deadline> deadline) {
   }
   note(Calling{Call::receive});
   const Micros asked = wall_now();
-  auto message = deadline ? worker_->receive(*deadline) : worker_->try_receive();
+  auto message = deadline ? worker_->receive(*deadline, from_) : worker_->try_receive(from_);
   note_if_timed_out(message, deadline);
   if (message) note_message(*message, asked);
   return returned(std::move(message));
@@ -138,7 +139,8 @@ void RecordedWorker::note_message(const Message& message, Micros asked) {
   probes_.assign({{message.sender, message.stamp}});
   const bool intact = read_payload(message.payload, message.id, message.send_count, probes_) &&
                       message.sender == message.id.sender && message.id.receiver == worker_->id() &&
-                      message.stamp.incarnation == message.id.incarnation;
+                      message.stamp.incarnation == message.id.incarnation &&
+                      message.tag == tag_for(message.send_count);
   note(Received{message.sender, position_of(message.id), message.send_count, intact ? 1U : 0U,
                 message.news.exact ? 1U : 0U, adds_up(message.news) ? 1U : 0U});
   unconfirmed_[{message.sender, message.id.incarnation}] = message.id;
@@ -205,6 +207,12 @@ std::vector<Outcome> RecordedWorker::outcomes() {
     has_loss_in_hand_ = worker_->earlier_outcomes_lost();
   note(Calling{Call::outcomes});
   std::vector<Outcome> outcomes = worker_->outcomes();
+  // Those of a predecessor's requests.
+  std::erase_if(outcomes, [&](const Outcome& outcome) {
+    if (outcome.first.track == Track::ordinary) return false;
+    std::ignore = worker_->dismiss(outcome);
+    return true;
+  });
   for (const Outcome& outcome : outcomes) {
     note(told_of(outcome));
     if (outcome.fate != Fate::delivered) failures_in_hand_.push_back(outcome);

@@ -17,6 +17,10 @@ inline Told told_of(const Outcome& outcome) {
           static_cast<Word>(outcome.fate)};
 }
 
+inline std::uint64_t tag_for(std::uint64_t send_count) {
+  return send_count % 4 == 0 ? ~send_count : 0;
+}
+
 // It takes its time, so that a kill often finds it at work. Under `Confirm::one_at_a_time` it
 // confirms a message just before the next receive, and it dismisses a failure just before the next
 // call of `outcomes`. Its `close` does both.
@@ -33,6 +37,11 @@ class RecordedWorker {
   // Without a deadline these do not wait.
   Result<MessageId> send(WorkerId peer, std::size_t bytes, std::optional<Deadline> deadline = {});
   Result<Message> receive(std::optional<Deadline> deadline = {});
+  // From now on `receive` leaves requests to `answer_requests`. None of these waits.
+  void expect_requests() { from_ = From::ordinary; }
+  void request(WorkerId peer, std::size_t bytes, Duration patience);
+  void answer_requests(unsigned reject_one_in);
+  void take_replies();
   // Confirms all that has been received.
   Result<> confirm_all();
   // With `Confirm::individual`: the same in any order, but for one that came since the last time.
@@ -89,6 +98,12 @@ class RecordedWorker {
   [[nodiscard]] Worker& worker() { return *worker_; }
 
  private:
+  struct OpenRequest {
+    MessageId id;
+    std::uint64_t send_count = 0;
+    Micros sent_by = 0;
+  };
+
   RecordedWorker(std::unique_ptr<Journal> journal, std::unique_ptr<Worker> worker,
                  const WorkerOptions& options);
 
@@ -105,6 +120,8 @@ class RecordedWorker {
   void note_if_timed_out(const Result<T>& result, std::optional<Deadline> deadline);
   template <class T>
   Result<T> returned(Result<T> result);
+  template <class Act>
+  auto as_event(Act act);
 
   std::unique_ptr<Journal> journal_;
   std::unique_ptr<Worker> worker_;
@@ -126,6 +143,9 @@ class RecordedWorker {
   std::vector<WorkerId> ids_;  // Theirs, packed, since each send reads a run of them.
   std::unordered_map<WorkerId, std::uint64_t> sent_to_;
   std::uint64_t send_count_ = 0;
+  From from_ = From::any;
+  std::unordered_map<WorkerId, std::uint64_t> requests_to_;
+  std::vector<OpenRequest> open_requests_;
   // The last message received from each incarnation of a sender, until it is confirmed.
   std::map<std::pair<WorkerId, Incarnation>, MessageId> unconfirmed_;
   std::vector<MessageId> each_unconfirmed_;

@@ -310,6 +310,24 @@ struct Purged {
   Word own_through;  // It succeeded, and its messages to itself up to this one were queued. Or 0.
 };
 
+// A request has ended, with a reply if `error` is 0. A reply repeats its request's payload.
+struct Requested {
+  Word peer;
+  Word number;
+  Micros sent_by;
+  Word error;
+  Word is_its_own_reply;
+};
+// It was received by a call that began at `asked`.
+struct RequestTaken {
+  Word sender;
+  Position position;
+  Word intact;
+  Micros asked;
+  Micros waited;
+  Word is_answered;  // Else it is rejected.
+};
+
 // New kinds go last, so that the journals of an earlier release can still be read.
 using Entry =
     std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
@@ -317,6 +335,6 @@ using Entry =
                  Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
                  KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
                  BusyUntil, Purging, Purged, Resuming, DiskLost, Polled, Rejecting, Dismissing,
-                 DismissingLoss, GivingUpQueue>;
+                 DismissingLoss, GivingUpQueue, Requested, RequestTaken>;
 
 }  // namespace hearsay::chaos

@@ -4,12 +4,6 @@
 #include "sim/checks/messages.hpp"
 
 namespace hearsay::sim {
-namespace {
-
-// What placing a time on another machine's clock may cost, while no link is slow.
-constexpr Time kMostEarly = 100 * kMillisecond;
-
-}  // namespace
 
 void Messages::expires(const MessageId& id, Time lifetime) {
   timeline_.trace("{} expires in {:.6f}", label(id), seconds(lifetime));
@@ -37,11 +31,11 @@ Complaint Messages::untaught(const Fleet& fleet) {
     return entry != nullptr && !entry->retired ? lives_.current(worker) : nullptr;
   };
   for (const auto& [ends, way] : channels_) {
-    const auto [from, to] = ends;
+    const auto [from, to, track] = ends;
     const Lifetime* sender = running(from);
     const Lifetime* reader = running(to);
     if (sender == nullptr || reader == nullptr || from == to) continue;
-    if (sender->has_column(to) && sender->mailbox().contact(to).send.load().owes_row != 0)
+    if (sender->has_column(to) && sender->mailbox().on(track).contact(to).send.load().owes_row != 0)
       return fmt::format("{} still owes {} its row", sender->label(), reader->label());
     if (!has_stayed(from) || !has_stayed(to)) continue;
     for (const SentMessage& message : way.sent | std::views::values | std::views::join) {
@@ -66,12 +60,12 @@ void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
   Time& until = purged_before_[{sender, reader.worker}];
   until = std::max(until, before + kMillisecond);
   for (auto& [ends, way] : channels_) {
-    if (ends.second != reader.worker || (sender != Purges::kAnySender && sender != ends.first))
+    if (ends.receiver != reader.worker || (sender != Purges::kAnySender && sender != ends.sender))
       continue;
     if (before < timeline_.now()) continue;
     // The reader's machine may not have heard of a sender that was just added.
-    if (!reader.has_column(ends.first)) continue;
-    const Accepted queued = reader.mailbox().contact(ends.first).accepted.load();
+    if (!reader.has_column(ends.sender)) continue;
+    const Accepted queued = reader.mailbox().on(ends.track).contact(ends.sender).accepted.load();
     if (queued.binding >= reader.queue) way.purged_through[&reader] = queued.mark;
   }
 }

@@ -67,8 +67,7 @@ void Lives::notice_backlog(Lifetime& life) {
   const std::size_t columns = life.computer->view()->column_count();
   for (const WorkerId q : ids_) {
     if (q >= columns) break;
-    note_acceptance(life, q);
-    if (q != life.worker) note_flights(life, q, mailbox.contact(q).send.load());
+    note_traffic(life, mailbox, q);
   }
 }
 
@@ -82,8 +81,8 @@ void Lives::begin(Computer& computer, const Permit& permit) {
       .mailbox_file = computer.mailbox_files.at(permit.worker),
       .geometry = computer.view()->header->geometry,
       .row = PlainRow(lives_.size()),
-      .accepted = std::vector<Mark>(lives_.size()),
-      .released = std::vector<Mark>(lives_.size()),
+      .accepted = std::vector<MarkByTrack>(lives_.size()),
+      .released = std::vector<MarkByTrack>(lives_.size()),
       .permitted_at = timeline_.now(),
       .called_at = timeline_.now(),
   });
@@ -129,30 +128,42 @@ void Lives::note_news(WorkerId q, const Computer& where) {
   while (now - hearing.recent.front().at > kSecond) hearing.recent.pop_front();
 }
 
-void Lives::note_flights(Lifetime& life, WorkerId q, const SendState& sent) {
+// Returns a track on which it has accepted a message from `q` since the last call.
+std::optional<Track> Lives::note_traffic(Lifetime& life, const Mailbox& mailbox, WorkerId q) {
+  std::optional<Track> accepted_on;
+  for (const Track track : std::span(kTracks).first(mailbox.tracks_in_use())) {
+    const Mailbox port = mailbox.on(track);
+    if (note_acceptance(life, port, q)) accepted_on = track;
+    if (q != life.worker) note_flights(life, port, q);
+  }
+  return accepted_on;
+}
+
+void Lives::note_flights(Lifetime& life, const Mailbox& port, WorkerId q) {
+  const SendState sent = port.contact(q).send.load();
+  const Ends ends{life.worker, q, port.track};
   const Time now = timeline_.now();
-  if (std::exchange(life.released[q], sent.accepted) != sent.accepted)
-    releases_[{life.worker, q}].try_emplace(sent.accepted, now);
+  if (std::exchange(life.released[q][index_of(port.track)], sent.accepted) != sent.accepted)
+    releases_[ends].try_emplace(sent.accepted, now);
   if (sent.left <= sent.accepted) return;
   Hearing& hearing = hearings_[life.worker];
   if (now - std::exchange(hearing.in_flight_at, now) > kLongestLull) hearing.flights_began_at = now;
-  departures_[{life.worker, q}].try_emplace(sent.left, now);
+  departures_[ends].try_emplace(sent.left, now);
 }
 
 std::optional<Flight> Lives::flight_of(const MessageId& id) {
-  const std::map<Mark, Time>& left = departures_[{id.sender, id.receiver}];
-  const std::map<Mark, Time>& released = releases_[{id.sender, id.receiver}];
+  const std::map<Mark, Time>& left = departures_[ends_of(id)];
+  const std::map<Mark, Time>& released = releases_[ends_of(id)];
   const auto began = left.lower_bound({id.incarnation, id.number});
   const auto ended = released.lower_bound({id.incarnation, id.number});
   if (began == left.end() || ended == released.end()) return std::nullopt;
   return Flight{began->second, ended->second};
 }
 
-// Returns whether it has accepted a message from `q` since the last call.
-bool Lives::note_acceptance(Lifetime& life, WorkerId q) {
-  const Mark accepted = life.mailbox().contact(q).accepted.load().mark;
+bool Lives::note_acceptance(Lifetime& life, const Mailbox& port, WorkerId q) {
+  const Mark accepted = port.contact(q).accepted.load().mark;
   if (q == life.worker || accepted == Mark{}) return false;
-  if (std::exchange(life.accepted[q], accepted) == accepted) return false;
+  if (std::exchange(life.accepted[q][index_of(port.track)], accepted) == accepted) return false;
   hearings_[q].last_spread_at = timeline_.now();
   return life.permitted_at != timeline_.now();
 }
@@ -167,8 +178,7 @@ void Lives::refresh(Lifetime& life) {
   if (life.endpoint != nullptr) life.row[life.worker] = life.endpoint->knows(life.worker);
   for (const WorkerId q : ids_) {
     if (!life.has_column(q)) break;
-    const bool has_accepted = note_acceptance(life, q);
-    if (q != life.worker) note_flights(life, q, mailbox.contact(q).send.load());
+    const std::optional<Track> accepted_on = note_traffic(life, mailbox, q);
     Stamp stamp = life.row[q];
     if (life.endpoint != nullptr) {
       stamp = life.endpoint->knows(q);
@@ -186,10 +196,10 @@ void Lives::refresh(Lifetime& life) {
     hearings_[q].last_spread_at = timeline_.now();
     if (stamp <= learnings_[q].stamp) continue;
     learnings_[q] = {stamp, timeline_.now(), &life};
-    if (!has_accepted) continue;
+    if (!accepted_on) continue;
     note_news(q, *life.computer);
-    const std::map<Mark, Time>& left = departures_[{q, life.worker}];
-    const auto run = left.lower_bound(life.accepted.at(q));
+    const std::map<Mark, Time>& left = departures_[{q, life.worker, *accepted_on}];
+    const auto run = left.lower_bound(life.accepted.at(q)[index_of(*accepted_on)]);
     learnings_[q].on_its_way = run != left.end() ? timeline_.now() - run->second : 0;
   }
 }

@@ -26,6 +26,18 @@ inline constexpr Time kLongPause = 500 * kMillisecond;
 // Long enough for every machine to list a worker whose state is not heard.
 inline constexpr Time kLongestLull = 1600 * kMillisecond;
 
+// A channel.
+struct Ends {
+  WorkerId sender = 0;
+  WorkerId receiver = 0;
+  Track track = Track::ordinary;
+
+  friend auto operator<=>(const Ends&, const Ends&) = default;
+};
+inline Ends ends_of(const MessageId& id) { return {id.sender, id.receiver, id.track}; }
+
+using MarkByTrack = std::array<Mark, kTracks.size()>;
+
 // One incarnation, from the moment that its agent permits it.
 struct Lifetime {
   WorkerId worker = 0;
@@ -39,9 +51,10 @@ struct Lifetime {
   PlainRow row;
   std::uint64_t letters = 0;  // Ever put in its mailbox.
   std::pair<std::uint32_t, Mark> last_letter;
-  std::vector<Mark> accepted;  // By sender.
-  std::vector<Mark> released;  // By receiver: how far its agent knows its messages to be accepted.
-  Stamp saved;                 // The newest of its versions that it was told is.
+  std::uint64_t side_letters = 0;
+  std::vector<MarkByTrack> accepted;  // By sender.
+  std::vector<MarkByTrack> released;  // By receiver: how far its agent knows them to be accepted.
+  Stamp saved;                        // The newest of its versions that it was told is.
 
   // True times.
   Time permitted_at = 0;
@@ -58,7 +71,7 @@ struct Lifetime {
   bool closed = false;
   bool told_of_lost_outcomes = false;  // And it lived on.
 
-  // For each incarnation of a sender, the highest send count that this one has read.
+  // For each incarnation of a sender, the send count of the last ordinary message that it read.
   std::map<const Lifetime*, std::uint64_t> read;
 
   [[nodiscard]] Mailbox mailbox() const { return {mailbox_file->base(), geometry}; }
@@ -149,8 +162,9 @@ class Lives {
   void notice_save(Lifetime& life);
   void notice_backlog(Lifetime& life);
   void note_news(WorkerId q, const Computer& where);
-  void note_flights(Lifetime& life, WorkerId q, const SendState& sent);
-  bool note_acceptance(Lifetime& life, WorkerId q);
+  std::optional<Track> note_traffic(Lifetime& life, const Mailbox& mailbox, WorkerId q);
+  void note_flights(Lifetime& life, const Mailbox& port, WorkerId q);
+  bool note_acceptance(Lifetime& life, const Mailbox& port, WorkerId q);
   void require_synced(const Computer& computer, const Lifetime& life) const;
 
   Timeline& timeline_;
@@ -163,8 +177,8 @@ class Lives {
   std::vector<Learning> learnings_;
   // For each channel, when the messages up to each mark had first left, and were known to be
   // accepted.
-  std::map<std::pair<WorkerId, WorkerId>, std::map<Mark, Time>> departures_;
-  std::map<std::pair<WorkerId, WorkerId>, std::map<Mark, Time>> releases_;
+  std::map<Ends, std::map<Mark, Time>> departures_;
+  std::map<Ends, std::map<Mark, Time>> releases_;
   Time longest_interval_ = 0;  // Of events, in any view so far.
   std::vector<Hearing> hearings_;
   std::map<std::size_t, std::vector<Lifetime*>> residents_;

@@ -11,6 +11,12 @@ namespace {
 
 constexpr std::size_t kSmallMessage = 200;
 
+std::uint64_t side_letters(const Mailbox& mailbox) {
+  if (mailbox.tracks_in_use() == 1) return 0;
+  return mailbox.on(Track::urgent).port->inbox.load().letters +
+         mailbox.on(Track::reply).port->inbox.load().letters;
+}
+
 }  // namespace
 
 SentMessage* Messages::find(const MessageId& id) {
@@ -23,9 +29,9 @@ SentMessage* Messages::find(const MessageId& id) {
 void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes payload,
                     std::uint64_t events_ago) {
   timeline_.trace("send {}, {} bytes", label(id), payload.size());
-  Channel& way = channels_[{sender.worker, peer}];
+  Channel& way = channels_[{sender.worker, peer, id.track}];
   auto& list = way.sent[sender.incarnation];
-  if (id != MessageId{sender.worker, peer, sender.incarnation, list.size() + 1}) {
+  if (id != MessageId{sender.worker, peer, sender.incarnation, list.size() + 1, id.track}) {
     violate("numbering", "{} follows {} messages", label(id), list.size());
   }
   lives_.refresh(sender);
@@ -44,11 +50,12 @@ void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes 
 }
 
 // Promise 6: however stuck a sender's other channels are, an idle one takes a small message.
-void Messages::refused(const Lifetime& sender, WorkerId peer, std::size_t bytes, Errc reason) {
+void Messages::refused(const Lifetime& sender, WorkerId peer, std::size_t bytes, Errc reason,
+                       Track track) {
   ++tally_.refusals;
   if (reason == Errc::unknown_worker) {
     if (health_.placement(peer).since() >= 0) return;
-  } else if (bytes > kSmallMessage || !channels_[{sender.worker, peer}].idle() ||
+  } else if (bytes > kSmallMessage || !channels_[{sender.worker, peer, track}].idle() ||
              !health_.joined(*sender.computer, *sender.computer, timeline_.now())) {
     return;
   }
@@ -68,25 +75,28 @@ void Messages::notice_arrivals(const Computer& computer) {
   const bool took_row = rows_taken != 0;
   for (Lifetime* life : lives_.residents(computer)) {
     const bool may_have_row = took_row && may_be_owed_row(life->worker);
-    const InboxState state = life->mailbox().header->inbox.load();
+    const InboxState state = life->mailbox().port->inbox.load();
     if (std::max(state.overflow_tail - state.refilled, computer.disk.spill_bytes(life->worker)) >
         computer.fleet.settings.spill_quota) {
       violate("memory", "the queue of {} is over its quota", life->label());
     }
     // Letters that are dropped from the spill leave the count, so it may then hide some arrivals.
-    const bool drops = life->mailbox().header->drops.any.load() != 0;
+    const bool drops = life->mailbox().port->drops.any.load() != 0;
     std::uint64_t before = std::exchange(life->letters, state.letters);
     const std::pair last(state.last_sender, state.last.mark);
     if (std::exchange(life->last_letter, last) != last && drops)
       before = std::min(before, state.letters - std::min<std::uint64_t>(state.letters, 2));
+    const std::uint64_t beside = side_letters(life->mailbox());
+    const bool has_side_letter = std::exchange(life->side_letters, beside) != beside;
     const bool newest = lives_.of(life->worker).back() == life;
     if (state.letters > before && newest && life->permitted_at != timeline_.now()) {
-      arrivals.emplace_back(life, life->row, state.letters - before + (may_have_row ? 1 : 0));
+      arrivals.emplace_back(life, life->row,
+                            state.letters - before + (may_have_row || has_side_letter ? 1 : 0));
     }
     // A queue that is ended forgets the letters of the same step.
     const bool is_open = life->stopped_receiving_at == kEndOfTime && life->endpoint != nullptr &&
                          !life->endpoint->evicted() && state.binding == life->queue;
-    const bool may_learn = state.letters > before || !is_open;
+    const bool may_learn = state.letters > before || has_side_letter || !is_open;
     const PlainRow known = may_learn ? PlainRow{} : life->row;
     lives_.refresh(*life);
     if (may_learn || known == life->row) continue;
@@ -105,7 +115,7 @@ void Messages::notice_arrivals(const Computer& computer) {
 // The sender's row was read between the send and now, and the receiver's just before the merge is
 // at least what it was before this step.
 void Messages::judge_last_arrival(const Lifetime& life, const PlainRow& before, bool alone) {
-  const InboxState state = life.mailbox().header->inbox.load();
+  const InboxState state = life.mailbox().port->inbox.load();
   const auto from = static_cast<WorkerId>(state.last_sender);
   SentMessage* message =
       find({from, life.worker, state.last.mark.incarnation, state.last.mark.number});
@@ -135,7 +145,8 @@ void Messages::received(Lifetime& reader, const Message& message) {
     violate("outcome", "{} was received after it ended as not_delivered", label(id));
   }
   if (message.sender != id.sender || message.stamp != Stamp{id.incarnation, sent->event} ||
-      message.send_count != sent->send_count ||
+      message.send_count != sent->send_count || message.tag != sent->label.tag ||
+      message.is_request != sent->label.is_request ||
       !std::ranges::equal(as_text(message.payload), as_text(sent->payload))) {
     violate("garbled", "{} is not as it was sent", label(id));
   }
@@ -145,11 +156,23 @@ void Messages::received(Lifetime& reader, const Message& message) {
   check_order(way, *sent);
   way.reads.push_back(sent);
   way.unconfirmed.push_back(sent);
-  reader.read[sent->sender] = sent->send_count;
+  if (id.track == Track::ordinary) reader.read[sent->sender] = sent->send_count;
+  tally_.urgent += id.track == Track::urgent ? 1 : 0;
 
+  check_knowledge(reader, *sent);
+  check_news(*sent, message.news);
+  check_waited(*sent, message.waited);
+  sent->row.reset();
+  ++tally_.received;
+  const Time last_read_at = std::exchange(way.read_at, timeline_.now());
+  if (due_reader(*sent) != nullptr) check_wait(*sent, last_read_at);
+}
+
+void Messages::check_knowledge(Lifetime& reader, const SentMessage& message) {
+  const MessageId& id = message.id;
   lives_.refresh(reader);
   for (const WorkerId q : lives_.ids()) {
-    const Stamp known = q == id.sender ? message.stamp : (*sent->row)[q];
+    const Stamp known = q == id.sender ? Stamp{id.incarnation, message.event} : (*message.row)[q];
     // Two incarnations of a worker run at once only across a cut, and each knows only itself.
     if (reader.row[q] >= known || (q == reader.worker && known.incarnation > reader.incarnation)) {
       continue;
@@ -157,11 +180,18 @@ void Messages::received(Lifetime& reader, const Message& message) {
     violate("knowledge", "{} came with w{} at {}, but its sender knew {}", label(id), q,
             reader.row[q], known);
   }
-  check_news(*sent, message.news);
-  sent->row.reset();
-  ++tally_.received;
-  const Time last_read_at = std::exchange(way.read_at, timeline_.now());
-  if (due_reader(*sent) != nullptr) check_wait(*sent, last_read_at);
+}
+
+// Clocks run at different rates, and a way is placed between them by its round trip.
+void Messages::check_waited(const SentMessage& message, Duration waited) {
+  const Time truth = timeline_.now() - message.sent_at;
+  const Time drift = truth / 500 + 2 * kMicrosecond;
+  const bool is_calm = due_reader(message) != nullptr;
+  tally_.waits += is_calm ? 1 : 0;
+  if (waited.count() < truth - drift || (is_calm && waited.count() > truth + drift + kMostEarly)) {
+    violate("waited", "{} took {:.6f} s, and says {:.6f}", label(message.id), seconds(truth),
+            seconds(waited.count()));
+  }
 }
 
 // Promise 6: only its own receiver's troubles may hold a message up. One that follows others is

@@ -23,6 +23,9 @@ struct SentMessage {
   Time expires_at = kEndOfTime;
   std::shared_ptr<const PlainRow> row;  // What the sender knew of others when it sent.
 
+  Label label = {};
+  std::vector<const SentMessage*> replies = {};
+
   std::optional<NewsBounds> news;
   const Lifetime* reader = nullptr;
   bool confirmed = false;
@@ -30,10 +33,16 @@ struct SentMessage {
   std::optional<Fate> outcome;
   const Lifetime* told_to = nullptr;  // It was given the failure, and has not dismissed it.
   bool abandoned = false;             // It had no outcome when an incarnation of its sender closed.
+
+  [[nodiscard]] bool has_outcome_due() const {
+    return !label.is_request && id.track != Track::reply;
+  }
 };
 
 // For the first message of a channel. Enough to lose a relay or two on the way.
 inline constexpr Time kLongestWait = 1500 * kMillisecond;
+// What placing a time on another machine's clock may cost, while no link is slow.
+inline constexpr Time kMostEarly = 100 * kMillisecond;
 // However large its backlog, an outcome may come no later than this after its usual deadline.
 inline constexpr Time kLongestDrain = 40 * kSecond;
 
@@ -45,16 +54,19 @@ class Messages {
   // The payload must stay valid for the whole run.
   void sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes payload,
             std::uint64_t events_ago = 0);
-  // Follows `sent`.
+  // These two follow `sent`.
+  void labelled(const MessageId& id, const Label& label);
   void expires(const MessageId& id, Time lifetime);
   // A purge was ordered of what arrived before that true time.
   void purged(const Lifetime& reader, WorkerId sender, Time before);
-  void refused(const Lifetime& sender, WorkerId peer, std::size_t bytes, Errc reason);
+  void refused(const Lifetime& sender, WorkerId peer, std::size_t bytes, Errc reason,
+               Track track = Track::ordinary);
   // Refreshes the rows of the computer's workers, after a step of its agent.
   void notice_arrivals(const Computer& computer);
   void received(Lifetime& reader, const Message& message);
   void confirmed(const Lifetime& reader, const MessageId& id, Confirm how);
   void rejected(const MessageId& id);
+  void answered(Lifetime& asker, const MessageId& id, const Result<Reply>& result);
   void reported(const Lifetime& life, const std::vector<Outcome>& outcomes);
   // When a sender last read as many runs of one channel's outcomes as its record holds. That
   // excuses nothing, and is long ago, while a running sender waits on a channel that stands still.
@@ -99,7 +111,7 @@ class Messages {
     std::vector<SentMessage*> failures_in_hand;
   };
 
-  Channel& channel(const MessageId& id) { return channels_[{id.sender, id.receiver}]; }
+  Channel& channel(const MessageId& id) { return channels_[ends_of(id)]; }
   SentMessage* find(const MessageId& id);
   void judge_last_arrival(const Lifetime& life, const PlainRow& before, bool alone);
   void check_order(const Channel& channel, const SentMessage& message) const;
@@ -107,6 +119,9 @@ class Messages {
   [[nodiscard]] bool was_dropped(const SentMessage& message, Fate fate);
   [[nodiscard]] bool may_be_owed_row(WorkerId receiver) const;
   void check_wait(const SentMessage& message, Time last_read_at);
+  void check_knowledge(Lifetime& reader, const SentMessage& message);
+  void check_waited(const SentMessage& message, Duration waited);
+  void check_failure(const SentMessage& message, Fate fate);
   void check_news(const SentMessage& sent, const News& news);
   void settle(const Lifetime& told, SentMessage& message, Fate fate);
   [[nodiscard]] const Lifetime* due_reader(const SentMessage& message);
@@ -121,7 +136,7 @@ class Messages {
   Tally& tally_;
   Lives& lives_;
   Health& health_;
-  std::map<std::pair<WorkerId, WorkerId>, Channel> channels_;
+  std::map<Ends, Channel> channels_;
   // By sender, or any, and receiver. An order also covers a channel that is first used just after.
   std::map<std::pair<WorkerId, WorkerId>, Time> purged_before_;
   std::map<WorkerId, Time> first_expiry_;  // By receiver.
@@ -135,7 +150,8 @@ class Messages {
 };
 
 inline std::string label(const MessageId& id) {
-  return fmt::format("w{}/{:x}>w{}#{}", id.sender, id.incarnation, id.receiver, id.number);
+  return fmt::format("w{}/{:x}>w{}{}{}", id.sender, id.incarnation, id.receiver,
+                     std::string_view("#!=")[index_of(id.track)], id.number);
 }
 
 }  // namespace hearsay::sim

@@ -17,6 +17,11 @@ std::size_t bytes_per_round_trip(const Lifetime& sender, const Lifetime& reader)
   return std::min<std::size_t>(lane, reader.geometry.inbox_bytes / 2);
 }
 
+bool is_settled_through(const std::deque<SentMessage>& sent, std::size_t count) {
+  while (count != 0 && !sent[count - 1].has_outcome_due()) --count;
+  return count == 0 || sent[count - 1].outcome;
+}
+
 }  // namespace
 
 // Whether the reader was there for the message, and nothing has happened to either's machine that
@@ -83,10 +88,14 @@ void Messages::settle(const Lifetime& told, SentMessage& message, Fate fate) {
     violate("outcome", "{} ended as delivered, but was never {}", label(message.id),
             message.reader == nullptr ? "received" : "confirmed");
   }
+  senders_[message.sender].failed |= message.has_outcome_due();
+  check_failure(message, fate);
+}
+
+void Messages::check_failure(const SentMessage& message, Fate fate) {
   if (fate == Fate::not_delivered && message.reader != nullptr) {
     violate("outcome", "{} ended as not_delivered, but was received", label(message.id));
   }
-  senders_[message.sender].failed = true;
   // Closing gives up on whatever is under way.
   if ((fate == Fate::unknown && (message.abandoned || message.rejected)) ||
       was_dropped(message, fate))
@@ -102,28 +111,32 @@ void Messages::settle(const Lifetime& told, SentMessage& message, Fate fate) {
 }
 
 void Messages::reported(const Lifetime& life, const std::vector<Outcome>& outcomes) {
-  std::map<WorkerId, std::size_t> runs;
+  std::map<Ends, std::size_t> runs;
   for (const auto& [first, last, fate] : outcomes) {
-    if (++runs[first.receiver] == kOutcomeRuns) full_record_read_at_ = timeline_.now();
+    if (++runs[ends_of(first)] == kOutcomeRuns) full_record_read_at_ = timeline_.now();
     timeline_.trace("{} is told: {} to {} {}", life.label(), label(first), label(last), name(fate));
     channel(first).told_at = timeline_.now();
     const bool own = last.incarnation == life.incarnation;
     const bool sound = own ? first.incarnation == life.incarnation && find(first) != nullptr &&
                                  find(last) != nullptr
                            : fate != Fate::delivered && last.incarnation < life.incarnation;
-    if (!sound || first > last || first.sender != life.worker || first.receiver != last.receiver) {
+    if (!sound || first > last || first.sender != life.worker || ends_of(first) != ends_of(last) ||
+        first.track == Track::reply) {
       violate("outcome", "{} to {} makes no sense as {}", label(first), label(last), name(fate));
     }
-    if (own && first.number > 1 &&
-        !(channel(first).sent[life.incarnation][first.number - 2]).outcome) {
+    if (own && !is_settled_through(channel(first).sent[life.incarnation], first.number - 1))
       violate("no outcome", "the message before {} was skipped", label(first));
-    }
     for (auto& [incarnation, list] : channel(first).sent) {
       if (incarnation < first.incarnation || incarnation > last.incarnation) continue;
       const std::uint64_t from = incarnation == first.incarnation ? first.number : 1;
       for (auto number = std::max<std::uint64_t>(from, 1); number <= list.size(); ++number) {
         SentMessage& message = list[number - 1];
         if (message.id > last) break;
+        if (own && message.label.is_request)
+          violate("outcome", "{} is a request", label(message.id));
+        // A successor cannot tell which were requests, nor whether their results were taken.
+        if (message.label.is_request && message.outcome == fate && message.told_to == nullptr)
+          continue;
         settle(life, message, fate);
         tally_.inherited_failures += own ? 0 : 1;
       }
@@ -138,10 +151,9 @@ void Messages::dismissed(const Lifetime& life, bool only_its_own) {
 }
 
 void Messages::closed(const Lifetime& life) {
-  for (const WorkerId peer : lives_.ids()) {
-    const auto way = channels_.find({life.worker, peer});
-    if (way == channels_.end()) continue;
-    for (auto& [incarnation, list] : way->second.sent) {
+  for (auto& [ends, way] : channels_) {
+    if (ends.sender != life.worker) continue;
+    for (auto& [incarnation, list] : way.sent) {
       for (SentMessage& message : list) message.abandoned |= !message.outcome;
     }
   }
@@ -153,11 +165,10 @@ void Messages::flushed(const Lifetime& life) {
 }
 
 void Messages::require_all_reported(const Lifetime& life) {
-  for (const WorkerId peer : lives_.ids()) {
-    const auto way = channels_.find({life.worker, peer});
-    if (way == channels_.end()) continue;
-    const auto list = way->second.sent.find(life.incarnation);
-    if (list != way->second.sent.end() && !list->second.back().outcome) {
+  for (const auto& [ends, way] : channels_) {
+    if (ends.sender != life.worker) continue;
+    const auto list = way.sent.find(life.incarnation);
+    if (list != way.sent.end() && !is_settled_through(list->second, list->second.size())) {
       violate("no outcome", "closing did not report {}", label(list->second.back().id));
     }
   }
@@ -166,7 +177,7 @@ void Messages::require_all_reported(const Lifetime& life) {
 // A dead sender's successor hears only of failures, or else that the records are gone.
 bool Messages::is_owed(const SentMessage& message, const Fleet& fleet) const {
   const Lifetime& sender = *message.sender;
-  if (message.outcome && message.told_to == nullptr) return false;
+  if (!message.has_outcome_due() || (message.outcome && message.told_to == nullptr)) return false;
   if (sender.ended_at == kEndOfTime) return true;
   if (message.confirmed || fleet.worker(sender.worker)->retired) return false;
   const auto& lives = lives_.of(sender.worker);
@@ -189,7 +200,7 @@ bool Messages::is_owed(const SentMessage& message, const Fleet& fleet) const {
 std::map<MachineId, Time> Messages::backlog_times(Time since) {
   std::map<MachineId, Time> times;
   for (const auto& [ends, way] : channels_) {
-    const Lifetime* reader = lives_.current(ends.second);
+    const Lifetime* reader = lives_.current(ends.receiver);
     for (const auto& [incarnation, list] : way.sent) {
       for (const SentMessage& message : list) {
         const std::optional<Flight> flight = lives_.flight_of(message.id);
@@ -227,7 +238,7 @@ Complaint Messages::overdue(const Fleet& fleet, Time quiet_at, Time late) {
 
 Complaint Messages::first_owed(const Fleet& fleet, const std::set<MachineId>& excused) {
   for (const auto& [ends, way] : channels_) {
-    if (const WorkerEntry* receiver = fleet.worker(ends.second);
+    if (const WorkerEntry* receiver = fleet.worker(ends.receiver);
         receiver != nullptr && excused.contains(receiver->machine) && way.moves(timeline_.now())) {
       continue;
     }

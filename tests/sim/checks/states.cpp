@@ -44,16 +44,21 @@ void States::check_entries(const Lifetime& reader, const Message& message,
   const bool wants_all = wanted.front() == ~std::uint64_t{0};
   const Mailbox mailbox = reader.mailbox();
   if (news.entries_cut) told_of_cuts_.insert(&reader);
+  if (message.id.track != Track::ordinary) {
+    if (wants_all && news.count != 0 && !news.entries_cut)
+      violate("named news", "{} is not told that an urgent message names nobody", reader.label());
+    return;
+  }
   // It was queued for a predecessor that may have wanted other names.
   if (news.entries_cut && news.entries.empty() && reader.queue != reader.incarnation) return;
-  if ((news.entries_cut && mailbox.header->drops.any.load() == 0) ||
+  if ((news.entries_cut && mailbox.port->drops.any.load() == 0 && mailbox.tracks_in_use() == 1) ||
       (news.verdict != News::Verdict::cannot_tell &&
        (wants_all ? news.entries.size() != news.count : news.entries.size() > news.count))) {
     violate("named news", "{} has {} entries for news of {}", reader.label(), news.entries.size(),
             news.count);
   }
   const bool has_seen_all =
-      !told_of_cuts_.contains(&reader) && mailbox.header->inbox.load().binding == reader.queue;
+      !told_of_cuts_.contains(&reader) && mailbox.port->inbox.load().binding == reader.queue;
   for (const auto& [q, before, after] : news.entries) {
     lives_.require_reached(q, before, "news");
     lives_.require_reached(q, after, "news");

@@ -15,7 +15,7 @@ s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
 
 # in protocol/channels/inbound.cpp
 s/\+\+context_\.metrics\.messages_repeated;/& if (PLANTED("repeat_teaches")) merge(receiver, run, row);/
-s/if \(letter\.has_entries != 0\) receiver\.inbox\.stage/if (!PLANTED("never_staged")) &/
+s/if \(letter\.flags\.has_entries\) receiver\.inbox\.stage/if (!PLANTED("never_staged")) &/
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
 s/receiver\.row\.merge\(\*row\)/receiver.row.merge(PLANTED("no_merge") ? receiver.row.row() : *row)/
 s/if \(!is_read\)/if (!is_read \&\& !PLANTED("queued_without_base"))/
@@ -27,7 +27,7 @@ s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 
 # in protocol/channels/inbound_tallies.cpp
 s/contact\.confirmed\.load\(\) != accepted\.mark/(& \&\& !PLANTED("tally_of_queued"))/
-s/return receiver\.mailbox\.header->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
+s/return receiver\.mailbox\.port->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
 
 # in protocol/channels/outbound.cpp
 s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
@@ -60,8 +60,15 @@ s/const bool is_kept = /&!PLANTED("queue_not_kept") \&\& /
 # in protocol/residents/worker_row.cpp
 s/if \(frozen_\) return;/if (frozen_ || PLANTED("ended_reader_learns")) return;/
 
-# in client/endpoint.cpp
-s/if \(before\.reader >= permit_\.binding/& \&\& !PLANTED("heir_confirms_all")/
+# in client/inbox_reader.cpp
+s/if \(before\.reader >= tenancy_\.permit\.binding/& \&\& !PLANTED("heir_confirms_all")/
+s/\.waited = letter\.way/.waited = (PLANTED("wait_without_way") ? ShortSpan(0) : letter.way)/
+
+# in client/open_requests.cpp
+s/failure\.fate == Fate::not_delivered/& || PLANTED("unanswered_as_undelivered")/
+
+# in client/endpoint_requests.cpp
+s/reply->sender, asker,/reply->sender, PLANTED("reply_to_predecessor") ? incarnation() : asker,/
 
 # in client/skipping.cpp
 s/>= letter\.expires_at\(\)/& + (PLANTED("expires_late") \&\& letter.lifetime != 0 ? kSecond : 0)/
@@ -90,7 +97,7 @@ s/^  gains_\.push_back\(gain\);/if (PLANTED("wall_clock_counts")) gain.overlap =
 s/^  tell_wall_lead\(\);/if (!PLANTED("stale_wall_clock")) &/
 
 # in protocol/channels/owed_rows.cpp
-s/merge\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored") \&\& !PLANTED("owed_row_unmerged")) &\nfor (const auto\& one : residents_) if (PLANTED("owed_row_teaches_all")) merge(*one, run, row);/
+s/merge_unnamed\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored") \&\& !PLANTED("owed_row_unmerged")) &\nfor (const auto\& one : residents_) if (PLANTED("owed_row_teaches_all")) merge(one->ordinary, run, row);/
 
 # in client/view_reader.cpp
 s/if \(entry\.is_excused\(\)/& || (PLANTED("minority_omits_unheard") \&\& !pulse.hears_most \&\& cause == Cause::machine_unheard)/

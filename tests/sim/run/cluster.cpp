@@ -9,7 +9,9 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
     : scenario(std::move(plan)),
       site(seed, scenario.network),
       judge(site, scenario.all_ids()),
-      orders{.send_gap = scenario.send_gap, .takes_turns = scenario.takes_turns},
+      orders{.send_gap = scenario.send_gap,
+             .takes_turns = scenario.takes_turns,
+             .uses_side_tracks = scenario.uses_side_tracks},
       fleet(scenario.fleet) {
   site.timeline.tracing = tracing;
   judge.lives.outranked = [this](const Computer& computer, const Lifetime& higher) {

@@ -88,7 +88,12 @@ void Program::purge(WorkerId sender, Time age) {
   if (life_ == nullptr) return;
   // Orders are in whole milliseconds, and one for all that is queued must cover this one.
   const Time ahead = age == 0 ? kMillisecond : -age;
-  if (process_->mailbox().header->drops.purge(Purges::order(sender, computer_.now() + ahead)))
+  const auto purge_on = [&](Track track) {
+    return process_->mailbox().on(track).port->drops.purge(
+        Purges::order(sender, computer_.now() + ahead));
+  };
+  if (purge_on(Track::ordinary) &&
+      (process_->mailbox().tracks_in_use() == 1 || purge_on(Track::urgent)))
     judge_.messages.purged(*life_, sender, timeline_.now() + ahead + age / 5000);
 }
 
@@ -146,6 +151,8 @@ bool Program::open() {
       habits_.send_gap = random_.spread(orders_.send_gap / 2, orders_.send_gap * 8);
     }
     if (random_.one_in(4)) habits_.expiry_rarity = random_.pick<std::uint64_t>({1, 2, 20});
+    habits_.urgent_rarity = random_.pick<std::uint64_t>({1, 3, 20, 100'000});
+    habits_.late_reply_rarity = random_.pick<std::uint64_t>({2, 50});
     if (random_.one_in(3)) habits_.favourite = random_.pick(computer_.in_force().workers).id;
     process_.emplace(computer_, worker_, habits_.confirm,
                      [this] { wake_within(random_.spread(5 * kMicrosecond, 500 * kMicrosecond)); });
@@ -168,6 +175,8 @@ bool Program::open() {
   state_ = State::working;
   unconfirmed_.clear();
   under_way_.clear();
+  to_answer_.clear();
+  open_requests_.clear();
   outcomes_calls_ = 0;
   undismissed_.clear();
   next_send_ = timeline_.now();
@@ -178,6 +187,7 @@ void Program::work() {
   const bool reads = timeline_.now() >= reads_from_;
   const bool takes_outcomes = timeline_.now() >= outcomes_from_;
   if (reads) read_messages();
+  take_replies();
   if (takes_outcomes && !take_outcomes()) return kill(random_.spread(kMillisecond, kSecond));
   if (orders_.asking && random_.one_in(habits_.query_rarity)) {
     judge_.answers.ask_anything({computer_, process_->queries(), life_});
@@ -189,10 +199,12 @@ void Program::work() {
     for (; ticks_due_ != 0; --ticks_due_) endpoint().tick(computer_.now());
     state_habits_->work();
     send_due();
+    answer_requests();
   }
   judge_.lives.refresh(*life_);
   process_->ring_if_needed();
-  const unsigned interest = (reads ? kMessages : 0) | (flood_left_ != 0 ? kRoom : 0);
+  const unsigned interest = (reads ? kMessages : 0) | (flood_left_ != 0 ? kRoom : 0) |
+                            (open_requests_.empty() ? 0 : kReplies);
   if (process_->sleep(interest) != 0) wake_within(random_.spread(kMicrosecond, kMillisecond));
 }
 
@@ -219,7 +231,9 @@ bool Program::take_outcomes() {
   judge_.messages.reported(*life_, outcomes);
   for (const Outcome& outcome : outcomes) {
     const auto found = under_way_.find(outcome.last.receiver);
-    if (found != under_way_.end() && found->second <= outcome.last) under_way_.erase(found);
+    if (found != under_way_.end() && found->second.track == outcome.last.track &&
+        found->second <= outcome.last)
+      under_way_.erase(found);
   }
   const bool bad_news = std::ranges::any_of(
       outcomes, [](const Outcome& outcome) { return outcome.fate != Fate::delivered; });
@@ -229,12 +243,19 @@ bool Program::take_outcomes() {
 void Program::read_messages() {
   for (std::size_t count = 0; count < habits_.batch; ++count) {
     if (habits_.confirm == Confirm::one_at_a_time) confirm_some();
-    const Result<Message> message = endpoint().try_receive(computer_.now());
+    const From from = random_.one_in(8) ? random_.pick({From::ordinary, From::urgent}) : From::any;
+    const Result<Message> message =
+        endpoint().try_receive(computer_.now(), orders_.uses_side_tracks ? from : From::any);
     if (!message) break;
     judge_.messages.received(*life_, *message);
     judge_.states.check_entries(*life_, *message, process_->news_subjects);
     if (orders_.sending) state_habits_->on_message(*message);
     unconfirmed_.push_back(message->id);
+    if (message->is_request) {
+      const bool is_late = random_.one_in(habits_.late_reply_rarity);
+      to_answer_.emplace(timeline_.now() + (is_late ? random_.between(0, 3 * kSecond) : 0),
+                         message->id);
+    }
     if (orders_.sending && (orders_.takes_turns ? message->payload.size() % 2 == 1
                                                 : random_.one_in(habits_.reply_rarity))) {
       send_one(message->sender);
@@ -319,20 +340,54 @@ void Program::say_last_words() {
 
 bool Program::send(WorkerId peer, std::size_t bytes) {
   if (last_words_for_ && last_words_for_->erase(peer) == 0) return true;
-  const Bytes payload = some_noise(random_, bytes);
-  const bool expires =
-      last_words_for_ || (habits_.expiry_rarity != 0 && random_.one_in(habits_.expiry_rarity));
-  const Time lifetime = expires ? random_.spread(100 * kMicrosecond, 5 * kSecond) : 0;
-  const Result<MessageId> id = endpoint().try_send(
-      peer, payload, computer_.now(), expires ? computer_.now() + lifetime : kEndOfTime);
-  if (id) {
-    judge_.messages.sent(*life_, *id, peer, payload);
-    if (orders_.takes_turns) under_way_[peer] = *id;
-    if (expires) judge_.messages.expires(*id, lifetime);
-  } else {
-    judge_.messages.refused(*life_, peer, bytes, id.error().code);
+  Postage postage;
+  if (random_.one_in(4)) postage.label.tag = random_.next();
+  if (orders_.uses_side_tracks && process_->mailbox().geometry.has_side_tracks &&
+      random_.one_in(habits_.urgent_rarity)) {
+    postage.track = Track::urgent;
+    postage.label.is_request = !orders_.takes_turns && random_.one_in(2);
   }
-  return id.has_value();
+  if (last_words_for_ || postage.label.is_request ||
+      (habits_.expiry_rarity != 0 && random_.one_in(habits_.expiry_rarity)))
+    postage.expires_at = computer_.now() + random_.spread(100 * kMicrosecond, 5 * kSecond);
+  return post(peer, bytes, postage);
+}
+
+bool Program::post(WorkerId peer, std::size_t bytes, const Postage& postage) {
+  const auto& [expires_at, track, its_label] = postage;
+  bytes = std::min<std::size_t>(bytes, process_->mailbox().on(track).geometry.max_message_bytes);
+  const Bytes payload = some_noise(random_, bytes);
+  const Result<MessageId> id = endpoint().try_send(peer, payload, computer_.now(), postage);
+  if (!id) {
+    judge_.messages.refused(*life_, peer, its_label.bytes(track).size() + bytes, id.error().code,
+                            track);
+    return false;
+  }
+  judge_.messages.sent(*life_, *id, peer, payload);
+  judge_.messages.labelled(*id, its_label);
+  if (orders_.takes_turns) under_way_[peer] = *id;
+  if (its_label.is_request) open_requests_.push_back(*id);
+  if (expires_at != kEndOfTime) judge_.messages.expires(*id, expires_at - computer_.now());
+  return true;
+}
+
+// Now and then twice.
+void Program::answer_requests() {
+  while (!last_words_for_ && !to_answer_.empty() && to_answer_.begin()->first <= timeline_.now()) {
+    const MessageId request = to_answer_.begin()->second;
+    if (!random_.one_in(20)) to_answer_.erase(to_answer_.begin());
+    post(request.sender, random_.spread(1, random_.one_in(30) ? 1 << 16 : 440) - 1,
+         *endpoint().postage_of_reply(request));
+  }
+}
+
+void Program::take_replies() {
+  std::erase_if(open_requests_, [&](const MessageId& request) {
+    const Result<Reply> result = endpoint().try_take_reply(request, computer_.now());
+    if (!result && result.error().code == Errc::empty) return false;
+    judge_.messages.answered(*life_, request, result);
+    return true;
+  });
 }
 
 void Program::send_to_several(std::size_t bytes) {
@@ -344,7 +399,7 @@ void Program::send_to_several(std::size_t bytes) {
   // The first new event may skip the numbers of published versions.
   const std::uint64_t before =
       std::max(endpoint().knows(worker_).event + 1, endpoint().state().published().event) - 1;
-  endpoint().try_send_to_all(peers, payload, computer_.now(), kEndOfTime, ids);
+  endpoint().try_send_to_all(peers, payload, computer_.now(), {}, ids);
   // Either each is an event, or all share the last.
   std::uint64_t events_left = std::max(endpoint().knows(worker_).event, before) - before;
   for (std::size_t index = 0; index < peers.size(); ++index) {

@@ -13,6 +13,7 @@ struct Orders {
   // Each has at most one request under way to a peer, which answers it. So no later message can
   // free one that hangs.
   bool takes_turns = false;
+  bool uses_side_tracks = false;
   bool sending = true;
   bool asking = true;
 };
@@ -63,6 +64,8 @@ class Program {
     std::size_t batch = 0;  // The most messages read at a time.
     std::optional<WorkerId> favourite;
     std::uint64_t expiry_rarity = 0;  // 0 if none of its messages expires.
+    std::uint64_t urgent_rarity = 0;
+    std::uint64_t late_reply_rarity = 0;
   };
 
   void step();
@@ -77,6 +80,9 @@ class Program {
   void send_due();
   void send_in_turn(WorkerId peer, std::size_t bytes, bool is_request);
   bool send(WorkerId peer, std::size_t bytes);
+  bool post(WorkerId peer, std::size_t bytes, const Postage& postage);
+  void answer_requests();
+  void take_replies();
   void send_to_several(std::size_t bytes);
   void try_to_finish_closing();
   void end(bool closed);
@@ -98,6 +104,8 @@ class Program {
   State state_ = State::working;
   std::vector<MessageId> unconfirmed_;
   std::vector<WorkerId> replies_;
+  std::multimap<Time, MessageId> to_answer_;  // By when.
+  std::vector<MessageId> open_requests_;
   std::map<WorkerId, MessageId> under_way_;  // By peer, while it takes turns.
   Ledger::Target flush_target_;
   WorkerId flood_peer_ = 0;

@@ -140,6 +140,7 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen, bool may_be_li
   if (resolution != 0ms && scenario.tuning.bases.most_workers_without_intervals == 0)
     resolution.reset();
   scenario.is_light = scenario.takes_turns = may_be_light && seed % 5 == 4;
+  scenario.uses_side_tracks = seed % 11 < 5;
   if (Random own(seed); may_be_light && resolution == 100ms && own.one_in(3)) {
     resolution = own.pick<Duration>({1s, 5s, 20s});
     scenario.is_light = true;

@@ -77,8 +77,9 @@ struct Scenario {
   Time fault_gap = 0;
   std::vector<Fault> faults;  // Each as often as its weight.
   bool takes_turns = false;   // As in `Orders`.
-  bool is_light = false;      // That or its resolution gives it fewer messages or events.
-  Time send_gap = 0;          // Of a typical worker.
+  bool uses_side_tracks = false;
+  bool is_light = false;  // That or its resolution gives it fewer messages or events.
+  Time send_gap = 0;      // Of a typical worker.
 
   [[nodiscard]] std::vector<WorkerId> all_ids() const;
   [[nodiscard]] std::string describe() const;

@@ -38,9 +38,11 @@ void require_within_bounds(const Computer& computer) {
     // Only the agent touches the overflow ring and the tables of outcomes, and `used` counts them.
     std::size_t limit = settings.worker_memory + mailbox.geometry.overflow_bytes;
     if (mapped <= limit) continue;
-    if (mailbox.header->fates_logged != 0 || mailbox.header->gaps_logged != 0)
-      limit +=
-          mailbox.tables.size() - std::min(mailbox.tables.size(), file->lacking(mailbox.tables));
+    for (const Track track : mailbox.geometry.tracks()) {
+      const Mailbox part = mailbox.on(track);
+      if (part.port->fates_logged != 0 || part.port->gaps_logged != 0)
+        limit += part.tables.size() - std::min(part.tables.size(), file->lacking(part.tables));
+    }
     if (mapped > limit) {
       violate("memory", "w{} maps more than its bound", worker);
     }

@@ -68,8 +68,8 @@ void Rig::lose_bulletins(const Computer& from, const Computer& to) {
   };
 }
 
-Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload) {
-  Result<MessageId> id = endpoint(from).try_send(to, payload, computer_of(from).now());
+Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload, const Postage& postage) {
+  Result<MessageId> id = endpoint(from).try_send(to, payload, computer_of(from).now(), postage);
   workers[from]->ring_if_needed();
   return id;
 }

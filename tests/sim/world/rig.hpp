@@ -32,7 +32,7 @@ class Rig : public Site {
     return computers[worker % computers.size()];
   }
   [[nodiscard]] Endpoint& endpoint(WorkerId worker) { return workers[worker]->endpoint(); }
-  Result<MessageId> send(WorkerId from, WorkerId to, Bytes payload);
+  Result<MessageId> send(WorkerId from, WorkerId to, Bytes payload, const Postage& postage = {});
   Result<Message> receive(WorkerId worker);
   // Sends a message, and reads the receiver's queue until it comes. Throws if it does not.
   void require_delivery(WorkerId from, WorkerId to);

@@ -1,0 +1,72 @@
+// One worker's channels on one track, both ways, as its agent sees them. A worker's ports share its
+// life and its row, and nothing else: so no message can wait behind one of another track.
+#pragma once
+
+#include "protocol/outcomes/gaps.hpp"
+#include "protocol/residents/contacts.hpp"
+#include "protocol/residents/inbox.hpp"
+#include "protocol/residents/outbox.hpp"
+#include "protocol/residents/reception.hpp"
+#include "protocol/residents/room_grants.hpp"
+#include "protocol/residents/sweeper.hpp"
+#include "protocol/residents/worker_row.hpp"
+
+namespace hearsay {
+
+class Resident;
+
+class Port {
+ public:
+  Port(Context& context, Resident& owner, const Mailbox& memory, bool fresh);
+  void grow();
+
+  [[nodiscard]] Track track() const { return mailbox.track; }
+  [[nodiscard]] const Permit& permit() const { return permit_; }
+  [[nodiscard]] Reception reception(Binding binding) const;
+  [[nodiscard]] bool has_queue() const { return permit_.queue.phase != QueuePhase::ended; }
+  [[nodiscard]] bool is_reading() const { return permit_.queue.phase == QueuePhase::read; }
+  // Whether that reading's reader will settle nothing more.
+  [[nodiscard]] bool is_past(const Reading& reading) const {
+    return !is_reading() || reading.reader != permit_.incarnation;
+  }
+
+  // Makes a contact for a sender if there is none, and says whether there now is.
+  bool meet(WorkerId sender) {
+    const ContactSlot slot = contacts.slot(sender);
+    return (slot != 0 && slot < correspondents_.size()) || add_contact(sender);
+  }
+  // An empty one if there is no contact.
+  [[nodiscard]] Correspondent& correspondent(WorkerId sender) {
+    const ContactSlot slot = contacts.slot(sender);
+    return slot < correspondents_.size() ? correspondents_[slot] : correspondents_[0];
+  }
+  // Call each tick.
+  void take_back_contacts();
+
+ private:
+  bool add_contact(WorkerId sender);
+  [[nodiscard]] bool has_passed(const Contact& contact) const;
+  bool is_at_rest(WorkerId worker);
+  bool release_contact(WorkerId worker, bool is_retired);
+
+  Context& context_;
+  const Permit& permit_;
+  std::vector<Correspondent> correspondents_{1};  // By slot.
+
+ public:
+  Resident& resident;
+  WorkerRow& row;
+  const WorkerId id;
+  Contacts contacts;
+  const Mailbox mailbox;
+  Inbox inbox;
+  Sweeper sweeper;
+  Gaps gaps;
+  Outbox outbox;
+  RoomGrants grants{context_.tuning.transport};
+  Trail trail;
+  // By sender: it waits for a status, so what the worker does with its messages must prompt one.
+  std::vector<bool> awaits_status;
+};
+
+}  // namespace hearsay
