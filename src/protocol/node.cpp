@@ -154,9 +154,9 @@ class RunningNode final : public Node, NetworkUser {
   Handovers handovers_;
   Steward steward_;
   Exchange exchange_;
-  Registrar registrar_{context_, network_.record, exchange_.roster};
+  Registrar registrar_{context_, network_.record, exchange_.roster, exchange_.state.retirements()};
   Doorkeeper doorkeeper_{context_, network_.record, network_.links, exchange_.roster};
-  Janitor janitor_{context_, network_.record, exchange_.roster};
+  Janitor janitor_{context_, network_.record, exchange_.roster, exchange_.state.retirements()};
   std::int32_t pid_;
   Time expected_at_;  // When the last wait was to end.
   Time next_tick_ = 0;

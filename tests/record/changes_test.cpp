@@ -211,11 +211,11 @@ TEST_F(Turnover, ReusesTheIdThatHasRestedLongest) {
 
 TEST_F(Turnover, KeepsWhatStateDependsOn) {
   ASSERT_EQ(reason(first_set()), "");
-  EXPECT_EQ(reason(retiring("w0")), "worker w0 has saved state");
+  EXPECT_EQ(reason(retiring("w0")), "worker w0 may have saved state meanwhile");
   ASSERT_EQ(reason(retirement(3)), "");
   ASSERT_EQ(reason(ChangeWitness{record.seated, 3, false}), "");
   EXPECT_EQ(reason(removal("m3")), "the fleet still counts on machine m3");
-  ASSERT_EQ(reason(RetireWorker{0, w0().revision, true}), "");
+  ASSERT_EQ(reason(RetireWorker{0, w0().revision, w0().set.term}), "");
   EXPECT_EQ(reason(removal("m3")), "");
 }
 

@@ -8,15 +8,19 @@ namespace {
 // At most one in so many goes in each step of `remove_after`.
 constexpr std::size_t kShareAtOnce = 20;
 constexpr std::size_t kLeastWorkersAtOnce = 64;
+constexpr Time kPatience = 2 * kSecond;
+
+RecordService::Done logging(Host& host, std::string news) {
+  return [&host, news = std::move(news)](const ChangeOutcome& outcome) {
+    if (outcome.kind == ChangeOutcome::Kind::made && !news.empty()) host.log(LogLevel::info, news);
+  };
+}
 
 }  // namespace
 
 void Janitor::propose(RecordChange change, std::string news) {
-  record_.propose(std::move(change), context_.now + 2 * kSecond,
-                  [this, news = std::move(news)](const ChangeOutcome& outcome) {
-                    if (outcome.kind == ChangeOutcome::Kind::made && !news.empty())
-                      context_.host.log(LogLevel::info, news);
-                  });
+  record_.propose(std::move(change), context_.now + kPatience,
+                  logging(context_.host, std::move(news)));
 }
 
 bool Janitor::is_outage_wide() const {
@@ -33,16 +37,30 @@ bool Janitor::is_gone(const RecordedWorker& worker) const {
          (worker.set.term == 0 || retention_.is_past(worker.revision, life.alive_at));
 }
 
+// A worker that is back can save before it is heard, so word of its life gets the time to come.
+bool Janitor::has_stopped_saving(WorkerId worker, Stamp newest) {
+  Seen& seen = versions_.try_emplace(worker, Seen{newest, context_.now}).first->second;
+  if (seen.newest != newest) seen = {newest, context_.now};
+  return !newest.known() || context_.now - seen.since >= kHeardWithin;
+}
+
 void Janitor::retire_workers() {
   const FleetRecord& record = record_.current();
   std::size_t left = std::max(kLeastWorkersAtOnce, record.workers.size() / kShareAtOnce);
+  const auto is_still_gone = [this](const RecordedWorker& worker, Stamp newest) {
+    return is_gone(worker) && has_stopped_saving(worker.id, newest);
+  };
   for (const RecordedWorker& worker : record.workers) {
-    if (!is_gone(worker)) continue;
-    const bool has_state = worker.set.term != 0;
-    propose(RetireWorker{worker.id, worker.revision, has_state},
-            fmt::format("removed worker {}, which had been away for {}", worker.name,
-                        has_state ? "state_retention, and its saved state" : "remove_after"));
-    if (--left == 0) break;
+    if (!is_gone(worker)) {
+      versions_.erase(worker.id);
+    } else if (left != 0) {
+      const std::string news = fmt::format(
+          "removed worker {}, which had been away for {}", worker.name,
+          worker.set.term != 0 ? "state_retention, and its saved state" : "remove_after");
+      if (retirements_.begin(worker, context_.now + kPatience, is_still_gone,
+                             logging(context_.host, news)))
+        --left;
+    }
   }
 }
 

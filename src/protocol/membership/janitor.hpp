@@ -9,19 +9,26 @@
 #include "protocol/liveness/roster.hpp"
 #include "protocol/membership/horizon.hpp"
 #include "protocol/record/record_service.hpp"
+#include "protocol/state/retirements.hpp"
 
 namespace hearsay {
 
 class Janitor {
  public:
-  Janitor(Context& context, RecordService& record, const Roster& roster)
-      : context_(context), record_(record), roster_(roster) {}
+  Janitor(Context& context, RecordService& record, const Roster& roster, Retirements& retirements)
+      : context_(context), record_(record), roster_(roster), retirements_(retirements) {}
 
   void tick();
 
  private:
+  struct Seen {
+    Stamp newest;
+    Time since = 0;
+  };
+
   [[nodiscard]] bool is_outage_wide() const;
   [[nodiscard]] bool is_gone(const RecordedWorker& worker) const;
+  bool has_stopped_saving(WorkerId worker, Stamp newest);
   void retire_machines();
   void retire_workers();
   void remove_machines();
@@ -31,10 +38,12 @@ class Janitor {
   Context& context_;
   RecordService& record_;
   const Roster& roster_;
+  Retirements& retirements_;
   Time ticked_at_ = context_.now;
   Horizon absence_;
   Horizon retention_;
   Horizon rest_;
+  std::map<WorkerId, Seen> versions_;  // Of the workers that seem gone.
 };
 
 }  // namespace hearsay

@@ -55,7 +55,7 @@ Registrar::Step Registrar::give_up_id(const RecordedWorker& worker) const {
                             worker.name));
   }
   return add(worker.name).map([&](const auto&) {
-    return std::optional<RecordChange>(RetireWorker{worker.id, worker.revision, false});
+    return std::optional<RecordChange>(RetireWorker{worker.id, worker.revision, 0});
   });
 }
 
@@ -90,7 +90,7 @@ Registrar::Step Registrar::retire(const RecordedWorker* worker, Incarnation inca
   if (worker->machine != context_.self || permit == nullptr ||
       permit->load().incarnation != incarnation)
     return fail(Errc::evicted, "it has moved or started again");
-  return RetireWorker{worker->id, worker->revision, true};
+  return RetireWorker{worker->id, worker->revision, worker->set.term};
 }
 
 Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
@@ -122,15 +122,24 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
   Step step = step_for(form);
   if (!step || !*step) return rule(step.map([](const auto&) {}));
   if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
-  const std::size_t arrives = form.wish != ApplicationForm::Wish::retire ? 1 : 0;
-  arrivals_ += arrives;
-  const bool has_next_step = arrives != 0 && std::holds_alternative<RetireWorker>(**step);
-  record_.propose(std::move(**step), context_.now + ApplicationBoard::kRulingTime,
-                  [=, this, &place](const ChangeOutcome& outcome) {
-                    arrivals_ -= arrives;
-                    if (has_next_step && ruling_on(outcome)) return ask_again(place);
-                    rule(ruling_on(outcome));
-                  });
+  const Time deadline = context_.now + ApplicationBoard::kRulingTime;
+  if (form.wish == ApplicationForm::Wish::retire) {
+    if (!retirements_.begin(
+            *record_.current().workers.find(form.name.text()), deadline,
+            [this, form](const RecordedWorker& worker, Stamp) {
+              return retire(&worker, form.incarnation).has_value();
+            },
+            [rule](const ChangeOutcome& outcome) { rule(ruling_on(outcome)); }))
+      rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
+    return;
+  }
+  ++arrivals_;
+  const bool has_next_step = std::holds_alternative<RetireWorker>(**step);
+  record_.propose(std::move(**step), deadline, [=, this, &place](const ChangeOutcome& outcome) {
+    --arrivals_;
+    if (has_next_step && ruling_on(outcome)) return ask_again(place);
+    rule(ruling_on(outcome));
+  });
 }
 
 void Registrar::update() {

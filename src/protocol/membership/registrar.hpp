@@ -7,13 +7,14 @@
 #include "ipc/applications.hpp"
 #include "protocol/liveness/roster.hpp"
 #include "protocol/record/record_service.hpp"
+#include "protocol/state/retirements.hpp"
 
 namespace hearsay {
 
 class Registrar {
  public:
-  Registrar(Context& context, RecordService& record, const Roster& roster)
-      : context_(context), record_(record), roster_(roster) {}
+  Registrar(Context& context, RecordService& record, const Roster& roster, Retirements& retirements)
+      : context_(context), record_(record), roster_(roster), retirements_(retirements) {}
 
   Result<> open();
   // Call in each turn, before the record's own work.
@@ -35,6 +36,7 @@ class Registrar {
   Context& context_;
   RecordService& record_;
   const Roster& roster_;
+  Retirements& retirements_;
   ApplicationBoard* board_ = nullptr;
   std::uint64_t posted_ = 0;
   std::array<std::uint64_t, std::tuple_size_v<decltype(ApplicationBoard::places)>> taken_{};

@@ -76,6 +76,7 @@ class Taker {
   void machines(MachineList& value) { value = take_machines(in_); }
   void life(MachineLife& value) { value = take_machine_life(in_); }
   void maybe(auto& value, auto walk) {
+    value = std::nullopt;
     if (in_.below(2) != 0) walk(value.emplace());
   }
   template <class T>

@@ -94,11 +94,11 @@ struct ChangeWitness {
   bool sits = false;
 };
 
-// Expects that revision, and unless it `drops_state`, that the worker has no set.
+// Expects that revision, and that the set has that term, if one is given. Its state goes with it.
 struct RetireWorker {
   WorkerId worker = 0;
   EntryNumber revision = 0;
-  bool drops_state = false;
+  std::optional<EntryNumber> term = 0;
 };
 
 // Expects that revision, and the machine to be retired, no witness, and in no set.

@@ -149,7 +149,7 @@ void fields(auto& io, Is<ChangeWitness> auto& change) {
 void fields(auto& io, Is<RetireWorker> auto& change) {
   io.number(change.worker, kMaxWorkers);
   io.number(change.revision);
-  io.flags(change.drops_state);
+  io.maybe(change.term, [&](auto& term) { io.number(term); });
 }
 
 void fields(auto& io, Is<RemoveMachine> auto& change) {

@@ -29,7 +29,8 @@ std::vector<RecordChange> lost_changes(const FleetRecord& old, const FleetRecord
     if (const RecordedWorker* before = recovered.workers.find(worker.id);
         before != nullptr && before->joined && before->reuses < worker.reuses &&
         before->revision <= old.entry) {
-      if (!before->retired) changes.emplace_back(RetireWorker{before->id, before->revision, true});
+      if (!before->retired)
+        changes.emplace_back(RetireWorker{before->id, before->revision, std::nullopt});
       changes.emplace_back(AddWorker{worker});
       continue;
     }

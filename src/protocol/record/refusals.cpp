@@ -150,8 +150,8 @@ Verdict check(const FleetRecord& record, const EditWorker& change) {
 Verdict check(const FleetRecord& record, const RetireWorker& change) {
   if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
   const RecordedWorker& worker = *record.workers.find(change.worker);
-  if (worker.set.term != 0 && !change.drops_state)
-    return refuse(outdated, "worker {} has saved state", worker.name);
+  if (change.term && *change.term != worker.set.term)
+    return refuse(outdated, "worker {} may have saved state meanwhile", worker.name);
   return check_edit(record, record.workers, worker, change.revision);
 }
 

@@ -21,7 +21,8 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       intake_(context, record, placement_, store_, questions_, [this] { answers_.wake_askers(); }),
       answers_(context, sessions, record, store_, publications_, intake_),
       upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
-      dropping_(context, record, placement_, store_) {
+      dropping_(context, record, placement_, store_),
+      retirements_(context, record, questions_) {
   record.listen([this](const RecordNews& news) { follow_record(news); });
 }
 
@@ -95,6 +96,7 @@ void StateService::tick() {
   upkeep_.tick();
   intake_.tick();
   dropping_.tick();
+  retirements_.tick();
   receipts_.wake_askers();
   answers_.wake_askers();
   claims_.tick();

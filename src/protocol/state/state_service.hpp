@@ -4,6 +4,7 @@
 #include "protocol/state/dropping.hpp"
 #include "protocol/state/fetches.hpp"
 #include "protocol/state/receipts.hpp"
+#include "protocol/state/retirements.hpp"
 #include "protocol/state/set_upkeep.hpp"
 #include "protocol/state/state_answers.hpp"
 
@@ -28,6 +29,7 @@ class StateService {
   // Whether a worker has held or published something since `poll`.
   [[nodiscard]] bool is_behind() const { return publications_.is_behind(); }
   BulletinPart& bulletin_part() { return claims_; }
+  Retirements& retirements() { return retirements_; }
   void on_copies_done(const CopyJobEnd& end) { store_.on_job_done(end); }
   // Call before each turn of an agent that is to stop. True once its copies are synced and handed
   // on, or it has waited long enough.
@@ -63,6 +65,7 @@ class StateService {
   StateAnswers answers_;
   SetUpkeep upkeep_;
   Dropping dropping_;
+  Retirements retirements_;
 };
 
 }  // namespace hearsay

@@ -1,0 +1,93 @@
+// A retirement deletes only the state that its proposer knew of.
+#include "ipc/desks.hpp"
+#include "sim/saved_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// The worker's set is machines 7 to 9, and the witnesses are 0 to 4.
+class Retiring : public Saved {
+ protected:
+  static constexpr WorkerId kWorker = 8;
+
+  static Fleet forgetful_fleet() {
+    Fleet fleet = make_fleet(14, 9);
+    for (MachineEntry& machine : fleet.machines) machine.witness = machine.id < 5;
+    fleet.workers[kWorker].joined = true;
+    fleet.settings.state_retention = fleet.settings.remove_after = Duration(5 * kSecond);
+    return fleet;
+  }
+  Retiring() : Saved(forgetful_fleet()) {}
+  void SetUp() override {
+    Saved::SetUp();
+    publish_and_wait(kWorker, "first");
+    ASSERT_EQ(keeping(), (std::set<std::size_t>{7, 8, 9}));
+  }
+
+  Result<> close_and_retire() {
+    const ApplicationForm form{ApplicationForm::Wish::retire,
+                               FixedText<64>(home.fleet.workers[kWorker].name),
+                               rig.endpoint(kWorker).incarnation()};
+    rig.workers[kWorker].reset();
+    const Desks desks{home.state_file->base(), home.view()->header->geometry.state};
+    const auto application = Application::post(desks.header().applications, form, home.now());
+    home.wake_agent();
+    std::optional<Result<>> ruling;
+    rig.run_until([&] { return ruling || (ruling = application->take_ruling()); }, 2 * kSecond);
+    return ruling.value();
+  }
+  bool is_retired() { return rig.computers[0].view()->is_retired(kWorker); }
+  void save_for(Time duration) {
+    for (const Time end = rig.timeline.now() + duration; rig.timeline.now() < end;) {
+      publish_and_wait(kWorker, "later");
+      rig.run_for(500 * kMillisecond);
+    }
+  }
+
+  Computer& home = rig.computers[kWorker];
+};
+
+TEST_F(Retiring, AtACloseDeletesTheState) {
+  EXPECT_TRUE(close_and_retire());
+  EXPECT_TRUE(rig.run_until([&] { return is_retired() && keeping().empty(); }, 20 * kSecond));
+}
+
+TEST_F(Retiring, AfterTheRetentionDoesToo) {
+  rig.workers[kWorker].reset();
+  EXPECT_TRUE(rig.run_until([&] { return is_retired(); }, 10 * kSecond));
+}
+
+TEST_F(Retiring, ThatIsMadeLateTakesNothingThatASuccessorHasSaved) {
+  for (const std::size_t witness : {2, 3, 4}) rig.computers[witness].pause_agent(true);
+  ASSERT_EQ(close_and_retire().error().code, Errc::no_agent);
+  auto successor = std::make_unique<WorkerProcess>(home, kWorker);
+  ASSERT_TRUE(rig.run_until([&] { return successor->try_open(); }, kSecond));
+  rig.workers[kWorker] = std::move(successor);
+  const Stamp second = publish(kWorker, "second");
+  const bool was_saved = is_copied_within(kWorker, 300 * kMillisecond);
+  for (const std::size_t witness : {2, 3, 4}) rig.computers[witness].pause_agent(false);
+  rig.run_for(4 * kSecond);
+  EXPECT_TRUE(is_retired() ? !was_saved : fetch(0, kWorker).stamp == second);
+}
+
+TEST_F(Retiring, SparesAWorkerThatSavesBehindACut) {
+  for (const std::size_t inside : {7, 8, 9}) {
+    for (const Computer& other : rig.computers) {
+      if (other.index() < 7 || other.index() > 9) rig.cut(rig.computers[inside], other);
+    }
+  }
+  save_for(12 * kSecond);
+  EXPECT_FALSE(is_retired());
+}
+
+TEST_F(Retiring, SparesAWorkerThatSavesThoughNobodyHearsOfItsLife) {
+  for (const Computer& other : rig.computers) {
+    if (other.index() != 9 && &other != &home) rig.cut(home, other);
+  }
+  rig.lose_bulletins(home, rig.computers[9]);
+  save_for(12 * kSecond);
+  EXPECT_FALSE(is_retired());
+}
+
+}  // namespace
+}  // namespace hearsay::sim
