@@ -151,7 +151,9 @@ Result<MachineEntry> Joiner::introduce(const SocketAddress& member, const Socket
 Result<Papers> Joiner::keep(Welcome welcome) const {
   Result<Fleet> fleet = parse_fleet(welcome.fleet_file, file_);
   if (!fleet) return fail(Errc::incompatible, fleet.error().detail);
-  const MachineEntry& own = fleet->machines.front();
+  if (fleet->machine(machine_.name) == nullptr)
+    return fail(Errc::incompatible, "the member's answer lacks this machine");
+  const MachineEntry& own = *fleet->machine(machine_.name);
   if (earlier_ && earlier_->id == fleet->id) {
     fleet->settings = earlier_->settings;
     fleet->access = earlier_->access;

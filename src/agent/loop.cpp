@@ -8,6 +8,7 @@
 #include "agent/disposal.hpp"
 #include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
+#include "fleet/create.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
 #include "protocol/record/record_service.hpp"
@@ -164,6 +165,9 @@ Result<> Loop::listen_and_start(Parts& parts) {
   if (!run_lock) return fail(run_lock.error());
   auto options = describe_host(folders_);
   if (!options) return fail(options.error());
+  if (const Fleet& file = parts.loaded.fleet;
+      machine_.id != file.machines.front().id || unlink(mark_of_novelty(file).c_str()) != 0)
+    options->tuning.record.founding_wait = 3 * kSecond;
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);

@@ -1,6 +1,9 @@
 #include "fleet/create.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
@@ -94,7 +97,14 @@ Result<> write_new_fleet(const std::filesystem::path& file, const Fleet& fleet) 
       .and_then([&](const Key& key) {
         return save_keys(fleet.key_file, {&key, 1});
       })
-      .and_then([&] { return save_fleet(fleet, file); });
+      .and_then([&] { return save_fleet(fleet, file); })
+      .map([&] {
+        // It only saves a wait, and any other folder may be meant for another user or host.
+        if (fleet.machines.size() < 3 && fleet.access.agent_user.empty() &&
+            fleet.state_dir.parent_path() == folder_of(file) &&
+            mkdir(fleet.state_dir.c_str(), 0700) == 0)
+          std::ofstream{mark_of_novelty(fleet)};
+      });
 }
 
 Result<Fleet> create_fleet(const std::filesystem::path& file, const FleetPlan& plan) {
@@ -109,6 +119,7 @@ void remove_fleet_data(const Fleet& fleet) {
     std::filesystem::remove_all(fleet.state_dir_of(machine), ignored);
     std::filesystem::remove_all(fleet.run_dir_of(machine), ignored);
   }
+  std::filesystem::remove(mark_of_novelty(fleet), ignored);
   // Only if empty: the two folders may be shared with other things.
   std::filesystem::remove(fleet.state_dir, ignored);
   std::filesystem::remove(fleet.run_dir, ignored);

@@ -152,3 +152,59 @@ def test_a_removed_machine_joins_again_though_all_that_it_knew_have_left(shell):
     start_joiner(shell, "old", address_of(shell, "a")).wait_for("has been removed")
     shell.wait_until_all_heard()
     assert machines(shell, "a") == 2
+
+
+def power_off(shell, name, loses_disk=False):
+    kill(shell, name)
+    shutil.rmtree(Path(shell.fleet()["run_dir"]) / name)
+    if loses_disk:
+        shutil.rmtree(shell.folder / "fleet.state" / name)
+
+
+def first_sure_fetch(shell, line):
+    for _ in range(300):
+        fetch = shell.start(line)
+        if fetch.finish() in (0, 1):
+            return fetch.out.read_text()
+        time.sleep(0.05)
+    return None
+
+
+def test_a_lone_founder_that_lost_its_disk_founds_nothing_beside_its_fleet(shell):
+    found(shell, "--machines 1 --workers 1")
+    join(shell, "a", "b", "c", "d")
+    eventually(lambda: shell.json("status -m d")["metrics"]["record_seated"])
+    shell.run("publish --as w0", stdin=b"precious")
+    power_off(shell, "m0", loses_disk=True)
+    time.sleep(7)  # The others now dial it seldom.
+    shell.start_agents("m0")
+    assert first_sure_fetch(shell, "fetch w0 -m m0") == "precious"
+
+
+def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell):
+    found(shell, "--machines 1 --workers 1")
+    join(shell, "a", "b")
+    shell.run("publish --as w0", stdin=b"precious")
+    power_off(shell, "m0", loses_disk=True)
+    for name in "ab":
+        shell.agents[name].send_signal(signal.SIGSTOP)
+    shell.start_agents("m0")
+    eventually(lambda: shell.json("status -m m0", None).get("metrics", {}).get("record_entry"))
+    for name in "ab":
+        shell.agents[name].send_signal(signal.SIGCONT)
+    shell.agents["m0"].wait_for("another history")
+    assert shell.start("fetch w0 -m m0 --timeout 2s").finish() not in (0, 1)
+
+
+def test_a_fleet_is_founded_again_from_what_fleet_show_printed(shell):
+    found(shell, "--machines 3 --workers 1")
+    join(shell, "a")
+    eventually(lambda: shell.json("status -m a")["metrics"]["record_seated"])
+    shown, address = shell.run("fleet show -m a"), address_of(shell, "a")
+    for name in ("m0", "m1", "m2", "a"):
+        power_off(shell, name, loses_disk=True)
+    (shell.folder / "fleet.toml").write_text(shown)
+    shell.start_agents("m0", "m1", "m2")
+    start_joiner(shell, "a", more=f"--address {address}")
+    shell.wait_until_all_heard()
+    shell.run("publish --as w0", stdin=b"restored")

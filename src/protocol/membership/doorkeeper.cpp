@@ -9,6 +9,14 @@
 namespace hearsay {
 
 Result<std::optional<RecordChange>> Doorkeeper::step_for(const MachineEntry& machine) const {
+  // The first entry may be waiting for a machine of the file.
+  if (const MachineEntry* listed = context_.fleet.machine(machine.name);
+      record_.current().entry == 0 && listed != nullptr && !listed->retired) {
+    if (listed->address == machine.address && listed->id != context_.self) return std::nullopt;
+    return fail(Errc::no_agent,
+                fmt::format("the fleet is not yet founded, and its file has machine {} at {}",
+                            listed->name, listed->address));
+  }
   const RecordedMachine* known = record_.current().machines.find(machine.name);
   // A member that has lost its disk needs no change, and this agent may be waiting for its vote.
   const bool is_member = known != nullptr && !known->removed && !record_.is_catching_up();
@@ -55,18 +63,21 @@ void Doorkeeper::on_enrolment(LinkId link, Reader& in) {
 }
 
 Result<Welcome> Doorkeeper::welcome_for(const std::string& name) const {
-  const RecordedMachine* machine = record_.current().machines.find(name);
-  if (machine == nullptr || machine->removed) return fail(Errc::no_agent, "it was removed again");
-  Fleet file = context_.fleet.with_entries_of({.machines = {machine->as_listed()}});
-  // As one that has joined, it is never taken for the witness of a fleet of one.
-  MachineEntry& own = file.machines.front();
-  own.joined = true;
-  own.witness = own.retired = own.written_off = false;
+  const FleetRecord& record = record_.current();
+  Fleet file = record.entry == 0 ? context_.fleet : context_.fleet.with_entries_of({});
+  if (record.entry != 0) {
+    const RecordedMachine* machine = record.machines.find(name);
+    if (machine == nullptr || machine->removed) return fail(Errc::no_agent, "it was removed again");
+    // As one that has joined, it is never taken for the witness of a fleet of one.
+    MachineEntry& own = file.machines.emplace_back(machine->as_listed());
+    own.joined = true;
+    own.witness = own.retired = own.written_off = false;
+  }
   // A relative path would mean nothing there, and the default is too hard to find without a file.
   if (!file.written.run_dir.starts_with('/') || file.run_dir == default_run_dir(file.id))
     file.run_dir = kJoinersRunDir;
   return Welcome{format_fleet(file, "/"),
-                 std::string(as_text(consensus::encode(record_.current())))};
+                 record.entry != 0 ? std::string(as_text(consensus::encode(record))) : ""};
 }
 
 void Doorkeeper::answer(LinkId link, const Result<Welcome>& welcome) {
@@ -81,7 +92,7 @@ void Doorkeeper::update() {
   constexpr std::size_t kMostAtOnce = 4;
   std::erase_if(welcomed_, [&](LinkId link) { return links_.find(link) == nullptr; });
   // Small records may all go at once.
-  const std::size_t entries = record_.current().workers.size() + record_.current().machines.size();
+  const std::size_t entries = context_.fleet.workers.size() + context_.fleet.machines.size();
   for (; !admitted_.empty() && welcomed_.size() < kMostAtOnce + 8192 / entries;
        admitted_.pop_front()) {
     const auto& [link, name] = admitted_.front();

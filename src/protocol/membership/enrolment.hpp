@@ -10,6 +10,7 @@ void put_enrolment(Buffer& out, const MachineEntry& machine);
 // Fails with `incompatible` or `bad_config`.
 Result<MachineEntry> take_enrolment(Reader& in);
 
+// Until the fleet has a record, it is the member's whole file alone.
 struct Welcome {
   std::string fleet_file;  // The member's settings, and no machine but the new one.
   std::string record;      // A snapshot that has the new machine.

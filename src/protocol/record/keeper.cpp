@@ -41,7 +41,7 @@ RecordService::Question Keeper::ask_if_latest(Time deadline) {
 }
 
 bool Keeper::hears_enough_witnesses() const {
-  return are_enough(current(), expected_voices(current(), world_));
+  return !may_be_a_branch() && are_enough(current(), expected_voices(current(), world_));
 }
 
 bool Keeper::hears_enough_other_witnesses(const MachineList& unfit) const {
@@ -92,8 +92,14 @@ bool Keeper::is_catching_up() const {
   return spreading_.is_behind() || spreading_.has_heard_of_record();
 }
 
+bool Keeper::may_be_a_branch() const {
+  if (current().entry != 0) return current().witnesses.size() < kSetSize && rivals() != 0;
+  return world_.now() - started_at_ < world_.tuning().founding_wait &&
+         founders_for(world_).size() < kSetSize;
+}
+
 bool Keeper::leads() const {
-  if (!is_ready()) return false;
+  if (!is_ready() || may_be_a_branch()) return false;
   if (current().entry != 0) {
     return !docket_.is_empty() &&
            are_enough(current(), expected_voices(current(), world_), docket_.written_off());
@@ -113,7 +119,9 @@ void Keeper::on_word(MachineId from, Word word) {
                        },
                        [&](Vote& vote) { proposer_.on_vote(from, std::move(vote)); },
                        [&](const Outbid& outbid) { proposer_.on_outbid(outbid); },
-                       [&](const Query& query) { acceptor_.on_query(from, query); },
+                       [&](const Query& query) {
+                         if (!may_be_a_branch()) acceptor_.on_query(from, query);
+                       },
                        [&](const Reply& reply) { questions_.on_reply(from, reply); }},
              word);
 }

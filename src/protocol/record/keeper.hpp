@@ -55,6 +55,8 @@ class Keeper final : public RecordService {
 
  private:
   [[nodiscard]] bool is_ready() const { return life().epoch != 0; }
+  // Whether one or two lost disks could have split this history off from a fleet that has grown.
+  [[nodiscard]] bool may_be_a_branch() const;
   [[nodiscard]] bool leads() const;
   void advance(const RecordEntry& entry, Bytes bytes);
   void replace(FleetRecord record);
@@ -77,6 +79,7 @@ class Keeper final : public RecordService {
   Seats seats_{world_, history_.record()};
   std::deque<Listener> listeners_;
   bool is_due_ = true;
+  Time started_at_ = world_.now();
   Time updated_at_ = kLongAgo;
   Time seats_seen_at_ = kLongAgo;
   bool has_chore_ = false;
