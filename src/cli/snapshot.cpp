@@ -30,14 +30,19 @@ std::map<WorkerId, std::string> find_missing(const Names& names, const Options& 
   };
   if (const std::optional<Fleet>& file = names.finder().hints()) {
     for (const WorkerEntry& worker : file->workers) {
-      if (!worker.retired) add(worker.id, worker.name, options.fleet);
+      if (!worker.retired && !worker.joined) add(worker.id, worker.name, options.fleet);
     }
   }
   const View view = names.agent().view.view();
   for (const WorkerId id : view.left_out()) add(id, names.worker(id), "the fleet");
   for (std::size_t index = 0; index < view.column_count(); ++index) {
-    const auto id = static_cast<WorkerId>(index);
-    if (view.life(id).incarnation != 0) add(id, names.worker(id), "another machine");
+    const auto column = static_cast<WorkerId>(index);
+    const Incarnation incarnation = view.life(column).incarnation;
+    const WorkerId id = view.id_at(column, incarnation);
+    const NameTable::Entry* listed = names.agent().names->worker(column);
+    if (incarnation != 0 && !view.is_bygone(column, incarnation) &&
+        (listed == nullptr || listed->public_id() < id))
+      add(id, names.worker(id), "another machine");
   }
   return missing;
 }

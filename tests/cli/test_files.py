@@ -47,7 +47,7 @@ def test_init_reads_a_host_list_saved_on_windows(shell):
 @pytest.mark.parametrize(
     "options, stdin, words",
     [
-        ("--machines 0", b"", "1 to 4096 machines"),
+        ("--machines 0", b"", "1 to 8192 machines"),
         ("--workers -1", b"", "not a whole number"),
         ("--worker a,a", b"", "given twice"),
         ("--worker a/b", b"", "not a valid name"),

@@ -5,6 +5,7 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
 from conftest import eventually
 
 
@@ -170,27 +171,38 @@ def first_sure_fetch(shell, line):
     return None
 
 
-def test_a_lone_founder_that_lost_its_disk_founds_nothing_beside_its_fleet(shell):
+def outgrow_founder_and_lose_its_disk(shell, has_backup):
     found(shell, "--machines 1 --workers 1")
-    join(shell, "a", "b", "c", "d")
-    eventually(lambda: shell.json("status -m d")["metrics"]["record_seated"])
+    shell.run("publish --as w0", stdin=b"old")
+    disk, backup = shell.folder / "fleet.state" / "m0", shell.folder / "backup"
+    shell.agents["m0"].send_signal(signal.SIGSTOP)
+    shutil.copytree(disk, backup)
+    shell.agents["m0"].send_signal(signal.SIGCONT)
+    join(shell, *"abcd")
+    for name in "abcd":
+        eventually(lambda: shell.json(f"status -m {name}")["metrics"]["record_seated"])
     shell.run("publish --as w0", stdin=b"precious")
     power_off(shell, "m0", loses_disk=True)
+    if has_backup:
+        backup.rename(disk)
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_lone_founder_that_lost_its_disk_founds_nothing_beside_its_fleet(shell, has_backup):
+    outgrow_founder_and_lose_its_disk(shell, has_backup)
     time.sleep(7)  # The others now dial it seldom.
     shell.start_agents("m0")
     assert first_sure_fetch(shell, "fetch w0 -m m0") == "precious"
 
 
-def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell):
-    found(shell, "--machines 1 --workers 1")
-    join(shell, "a", "b")
-    shell.run("publish --as w0", stdin=b"precious")
-    power_off(shell, "m0", loses_disk=True)
-    for name in "ab":
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell, has_backup):
+    outgrow_founder_and_lose_its_disk(shell, has_backup)
+    for name in "abcd":
         shell.agents[name].send_signal(signal.SIGSTOP)
     shell.start_agents("m0")
-    eventually(lambda: shell.json("status -m m0", None).get("metrics", {}).get("record_entry"))
-    for name in "ab":
+    first_sure_fetch(shell, "fetch w0 -m m0")
+    for name in "abcd":
         shell.agents[name].send_signal(signal.SIGCONT)
     shell.agents["m0"].wait_for("another history")
     assert shell.start("fetch w0 -m m0 --timeout 2s").finish() not in (0, 1)

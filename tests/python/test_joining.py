@@ -1,4 +1,7 @@
 import asyncio
+import os
+import subprocess
+import time
 
 import pytest
 from conftest import PATIENCE, eventually, take
@@ -52,3 +55,13 @@ def test_a_retirement_that_finds_no_agent_fails(fleet_file):
     worker.retire_at_close()
     with pytest.raises(hearsay.NoAgent, match="cannot retire"):
         worker.close(0)
+
+
+def test_a_snapshot_is_sure_after_a_column_is_reused(fleet, open_worker):
+    deadline = time.monotonic() + PATIENCE
+    while (worker := open_worker("fresh", join=True)).id < 1 << 16:
+        assert time.monotonic() < deadline
+        worker.retire_at_close()
+        worker.close(PATIENCE)
+        time.sleep(2)
+    subprocess.run([os.environ["HEARSAY_PROGRAM"], "snapshot", "-f", fleet], check=True)

@@ -93,9 +93,10 @@ bool Keeper::is_catching_up() const {
 }
 
 bool Keeper::may_be_a_branch() const {
-  if (current().entry != 0) return current().witnesses.size() < kSetSize && rivals() != 0;
-  return world_.now() - started_at_ < world_.tuning().founding_wait &&
-         founders_for(world_).size() < kSetSize;
+  const bool is_early = world_.now() - started_at_ < world_.tuning().founding_wait;
+  if (current().entry == 0) return is_early && founders_for(world_).size() < kSetSize;
+  return current().witnesses.size() < kSetSize &&
+         (rivals() != 0 || (is_early && witnesses_in_doubt() == current().witnesses));
 }
 
 bool Keeper::leads() const {
@@ -190,6 +191,8 @@ void Keeper::take_arrival() {
 std::optional<RecordChange> Keeper::next_chore() {
   const FleetRecord& record = current();
   const RecordedMachine* self = record.machines.find(world_.self());
+  // Its sets must not answer for themselves either.
+  if (is_named() && may_be_a_branch()) file_.begin_new_life();
   if (is_named() && self->disk != file_.disk() &&
       (self->lacks_disk() || record.witnesses.contains(self->id)))
     file_.begin_new_life();
