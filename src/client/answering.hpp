@@ -186,11 +186,17 @@ class Answering : public Interface {
     return ask([&](const ViewReader&, Time) { return view_.view().header->fleet_digest.load(); });
   }
 
-  // The view keeps the count of a stay that a move has ended, since watches go by it.
+  // The view keeps the count and the end of a stay that is over, since watches go by them.
   void forget_earlier_stays(std::span<Presence> answers) {
     for (Presence& one : answers) {
-      if (one.restarts != 0 && directory_->has_moved_since(one.worker, one.incarnation, digest()))
-        one.restarts = 0;
+      // Its new machine speaks for it a second after the old one has stopped, if it is heard.
+      const bool may_run_again = (one.cause == Cause::closed || one.cause == Cause::crashed) &&
+                                 one.report_age >= Duration(2 * kHeardWithin);
+      if ((one.restarts == 0 && !may_run_again) ||
+          !directory_->has_moved_since(one.worker, one.incarnation, digest()))
+        continue;
+      if (may_run_again) one.cause = Cause::machine_unheard;
+      one.restarts = 0;
     }
   }
 

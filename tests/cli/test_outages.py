@@ -66,6 +66,19 @@ def test_a_crash_is_not_put_on_the_machine_that_its_worker_has_moved_to(shell):
         assert re.search(r"m2 \(moved there since\) +crashed", shell.run(command + " -m m0", None))
 
 
+def test_an_end_is_not_held_against_a_worker_that_has_moved_to_an_unheard_machine(shell):
+    shell.boot("--machines 3")
+    shell.listener("w1").kill()
+    eventually(lambda: shell.cause("w1") == "crashed")
+    shell.run("fleet move worker w1 --to m2")
+    until = time.monotonic() + 4
+    while time.monotonic() < until:
+        assert shell.cause("w1") == "crashed"
+    shell.agents["m2"].kill()
+    eventually(lambda: shell.cause("w1") == "machine_unheard")
+    assert "crashed" not in shell.run("silent -m m0", None)
+
+
 def test_history_shows_when_its_own_agent_was_away(shell):
     shell.boot("--machines 3")
     shell.agents["m0"].kill()

@@ -177,6 +177,10 @@ void Roster::judge(WorkerId worker, Time as_of) {
 bool Roster::update(WorkerId worker, Life report) {
   const Life known = context_.view.life(worker);
   const bool is_current = report.progress() >= known.progress();
+  // Its last machine goes on telling of its end, after the next has begun to speak for it.
+  if (report.incarnation != 0 && report.progress() == known.progress() &&
+      report.machine != known.machine && report.machine_heard_at < known.machine_heard_at)
+    return false;
   report.heard_after = std::max(report.heard_after, known.heard_after);
   if (!is_current) {
     // Its machine has rebooted, and does not remember it. Or it has moved there, and the last one
