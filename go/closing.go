@@ -1,6 +1,7 @@
 package hearsay
 
 // #include <hearsay/hearsay.h>
+// #include <stdlib.h>
 import "C"
 
 import (
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"runtime"
 	"time"
+	"unsafe"
 )
 
 // How long Close lets other goroutines settle their messages. One may itself be waiting for Close.
@@ -66,7 +68,10 @@ func (w *Worker) awaitHandlers(ctx context.Context) {
 // ends the incarnation as a crash would. So a program can defer it, and Close on its way out.
 func (w *Worker) Abandon() {
 	w.closing.Store(true)
-	w.handle.destroy(func() { C.hearsay_worker_destroy(w.worker) })
+	w.handle.destroy(func() {
+		C.hearsay_worker_destroy(w.worker)
+		C.free(unsafe.Pointer(w.arrival))
+	})
 	w.poller.close()
 }
 

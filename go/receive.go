@@ -1,6 +1,16 @@
 package hearsay
 
-// #include <hearsay/hearsay.h>
+/*
+#include <hearsay/hearsay.h>
+
+static hearsay_code receive_one(uintptr_t worker, uintptr_t message) {
+  return hearsay_worker_receive((hearsay_worker*)worker, 0, (hearsay_message*)message);
+}
+
+static hearsay_code confirm_one(uintptr_t worker, hearsay_message_id id) {
+  return hearsay_worker_confirm((hearsay_worker*)worker, id);
+}
+*/
 import "C"
 
 import (
@@ -88,7 +98,7 @@ func (w *Worker) attemptReceive(into *Message) error {
 	w.copying.Lock()
 	defer w.copying.Unlock()
 	return w.whileOpen(ErrTimedOut, func() C.hearsay_code {
-		code := C.hearsay_worker_receive(w.worker, 0, w.arrival)
+		code := C.receive_one(w.address(), C.uintptr_t(uintptr(unsafe.Pointer(w.arrival))))
 		if code == C.HEARSAY_OK {
 			into.copyFrom(w.arrival)
 		}
@@ -118,7 +128,7 @@ func newsEntryOf(e *C.hearsay_news_entry) NewsEntry {
 
 // Confirm says that a message's work is done. Nothing else gives its sender Delivered.
 func (w *Worker) Confirm(id MessageID) error {
-	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_confirm(w.worker, id.c()) })
+	return w.handle.call(func() C.hearsay_code { return C.confirm_one(w.address(), id.c()) })
 }
 
 // Reject says that a message's work failed. Its sender gets Unknown, and it is not delivered again.

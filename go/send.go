@@ -4,10 +4,11 @@ package hearsay
 #include <hearsay/hearsay.h>
 
 // A result that C wrote through a pointer would cost an allocation.
-static hearsay_sent send_one(hearsay_worker* worker, hearsay_worker_id peer, const char* payload,
+static hearsay_sent send_one(uintptr_t worker, hearsay_worker_id peer, const char* payload,
                              size_t size, int64_t timeout, int64_t lifetime) {
   hearsay_sent sent = {0};
-  sent.code = hearsay_worker_send_expiring(worker, peer, payload, size, timeout, lifetime, &sent.id);
+  sent.code = hearsay_worker_send_expiring((hearsay_worker*)worker, peer, payload, size, timeout,
+                                           lifetime, &sent.id);
   return sent;
 }
 
@@ -100,7 +101,7 @@ func (w *Worker) attemptSend(peer WorkerID, payload []byte, timeout C.int64_t, g
 	}
 	var sent C.hearsay_sent
 	err = w.whileOpen(ErrTimedOut, func() C.hearsay_code {
-		sent = C.send_one(w.worker, peer.c(), lend[C.char](payload), C.size_t(len(payload)), timeout, options.lifetime())
+		sent = C.send_one(w.address(), peer.c(), lend[C.char](payload), C.size_t(len(payload)), timeout, options.lifetime())
 		return sent.code
 	})
 	return messageIDOf(sent.id), err

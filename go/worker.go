@@ -70,7 +70,7 @@ func Open(ctx context.Context, options Options) (*Worker, error) {
 		maxMessageBytes: int(C.hearsay_worker_max_message_bytes(worker)),
 		senders:         peerLines{lines: map[WorkerID]*countedLine{}},
 		receivers:       newLine(),
-		arrival:         new(C.hearsay_message),
+		arrival:         (*C.hearsay_message)(C.malloc(C.sizeof_hearsay_message)),
 	}
 	// It must not capture w, since a finalizer does not run on a cycle.
 	h := w.handle
@@ -121,6 +121,9 @@ func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error
 	})
 	return worker, err
 }
+
+// address is for the calls that each message makes. To check a pointer, cgo allocates.
+func (w *Worker) address() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer(w.worker))) }
 
 // ID is this worker's own.
 func (w *Worker) ID() WorkerID { return w.id }
