@@ -68,6 +68,8 @@ func (w *Worker) awaitHandlers(ctx context.Context) {
 // ends the incarnation as a crash would. So a program can defer it, and Close on its way out.
 func (w *Worker) Abandon() {
 	w.closing.Store(true)
+	w.copying.Lock()
+	defer w.copying.Unlock()
 	w.handle.destroy(func() {
 		C.hearsay_worker_destroy(w.worker)
 		C.free(unsafe.Pointer(w.arrival))

@@ -97,7 +97,11 @@ func (w *Worker) ReceiveInto(ctx context.Context, message *Message) error {
 func (w *Worker) attemptReceive(into *Message) error {
 	w.copying.Lock()
 	defer w.copying.Unlock()
-	return w.whileOpen(ErrTimedOut, func() C.hearsay_code {
+	// Abandon waits for this lock too, which spares each message the handle's.
+	if w.closing.Load() {
+		return ErrClosed
+	}
+	return check(ErrTimedOut, func() C.hearsay_code {
 		code := C.receive_one(w.address(), C.uintptr_t(uintptr(unsafe.Pointer(w.arrival))))
 		if code == C.HEARSAY_OK {
 			into.copyFrom(w.arrival)
