@@ -187,8 +187,7 @@ class SeatedWorker::Call {
   Call(SeatedWorker& worker, RoughTime) : worker_(worker) {
     worker_.mutex_.lock();
     now = worker_.called_at_;
-    if (worker_.kernel_tick_.has_passed() || worker_.seat_.readiness.in_use() ||
-        worker_.endpoint_.is_near_new_event(view_time())) {
+    if (worker_.kernel_tick_.has_passed() || worker_.endpoint_.is_near_new_event(view_time())) {
       read_clock();
     }
   }
@@ -218,7 +217,9 @@ class SeatedWorker::Call {
     if (worker_.stage_ != Stage::closed) {
       Readiness& readiness = worker_.seat_.readiness;
       if (readiness.in_use() && !worker_.close_called_ && !worker_.evicted_) {
-        readiness.update(worker_.endpoint_, worker_.header(), now, made_progress);
+        // Only a fruitless call needs the exact time, to tell whether a ring may be stray.
+        readiness.update(worker_.endpoint_, worker_.header(), made_progress ? now : os::now(),
+                         made_progress);
       }
       ring = worker_.endpoint_.take_ring();
     }
