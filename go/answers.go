@@ -11,11 +11,22 @@ type Member struct {
 	Name        string
 	Machine     MachineID
 	MachineName string
+	Zone        string
+	Group       string
+	Draining    bool // It has left its group, and not started since. It owns no key.
 }
 
 func membersOf(all *C.hearsay_members) []Member {
 	return list(all.items, all.count, func(m *C.hearsay_member) Member {
-		return Member{WorkerID(m.id), C.GoString(m.name), MachineID(m.machine), C.GoString(m.machine_name)}
+		return Member{
+			ID:          WorkerID(m.id),
+			Name:        C.GoString(m.name),
+			Machine:     MachineID(m.machine),
+			MachineName: C.GoString(m.machine_name),
+			Zone:        C.GoString(m.zone),
+			Group:       C.GoString(m.group),
+			Draining:    bool(m.draining),
+		}
 	})
 }
 

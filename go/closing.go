@@ -64,6 +64,11 @@ func (w *Worker) awaitHandlers(ctx context.Context) {
 	}
 }
 
+// RetireAtClose has [Worker.Close] also remove the worker from the fleet, with its saved state.
+func (w *Worker) RetireAtClose() error {
+	return w.handle.do(func() { C.hearsay_worker_retire_at_close(w.worker) })
+}
+
 // Abandon frees the worker at once, and every call then fails with ErrClosed. Without a Close, it
 // ends the incarnation as a crash would. So a program can defer it, and Close on its way out.
 func (w *Worker) Abandon() {

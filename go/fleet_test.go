@@ -18,6 +18,7 @@ type fleet struct {
 	*testing.T
 	ctx    context.Context
 	file   string
+	run    string
 	agents []*hearsay.Agent
 }
 
@@ -27,6 +28,7 @@ func newFleetFile(t *testing.T, options ...string) *fleet {
 	t.Cleanup(cancel)
 	f := &fleet{T: t, ctx: ctx, file: filepath.Join(t.TempDir(), "fleet.toml")}
 	run := must(os.MkdirTemp("/dev/shm", "hearsay-test-"))
+	f.run = run
 	t.Cleanup(func() { check(os.RemoveAll(run)) })
 	options = append([]string{"init", "-f", f.file, "--machines=2", "--workers=4", "--run-dir", run}, options...)
 	if said, err := exec.Command(os.Getenv("HEARSAY_PROGRAM"), options...).CombinedOutput(); err != nil {
@@ -49,10 +51,14 @@ func (f *fleet) start(machine string) {
 	f.agents = append(f.agents, agent)
 }
 
+func (f *fleet) runFolder(machine string) string { return filepath.Join(f.run, machine) }
+
 func (f *fleet) open(name string) *hearsay.Worker { return f.openWith(hearsay.Options{Name: name}) }
 
 func (f *fleet) openWith(options hearsay.Options) *hearsay.Worker {
-	options.Fleet = f.file
+	if options.Fleet == "" {
+		options.Fleet = f.file
+	}
 	w := must(hearsay.Open(f.ctx, options))
 	f.Cleanup(w.Abandon)
 	check(w.BusyFor(time.Hour))

@@ -80,15 +80,28 @@ func lend[To, From any](items []From) *To {
 	return (*To)(unsafe.Pointer(&items[0]))
 }
 
+// checkText refuses a NUL, at which C would cut the text short, and so name something else.
+func checkText(text string) error {
+	if strings.ContainsRune(text, 0) {
+		return &failure{ErrInvalidArgument, fmt.Sprintf("%q contains a NUL", text)}
+	}
+	return nil
+}
+
+// lendText is for a string that is itself an argument of a call.
+func lendText(text string) (*C.char, error) {
+	return lend[C.char]([]byte(text + "\x00")), checkText(text)
+}
+
 // texts holds the C strings of one call.
 type texts struct {
 	made []*C.char
-	err  error // C would cut a string short at a NUL, and so name something else.
+	err  error
 }
 
 func (t *texts) add(text string) *C.char {
-	if strings.ContainsRune(text, 0) {
-		t.err = &failure{ErrInvalidArgument, fmt.Sprintf("%q contains a NUL", text)}
+	if t.err == nil {
+		t.err = checkText(text)
 	}
 	t.made = append(t.made, C.CString(text))
 	return t.made[len(t.made)-1]

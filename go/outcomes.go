@@ -29,11 +29,15 @@ type Outcome struct {
 // Outcomes gives those not yet reported, each once. Each later incarnation is told of a failure
 // again, until one dismisses it. It works after Close too.
 func (w *Worker) Outcomes() ([]Outcome, error) {
-	return answer(w.handle, func(all *C.hearsay_outcomes) []Outcome {
-		return list(all.items, all.count, func(o *C.hearsay_outcome) Outcome {
-			return Outcome{messageIDOf(o.first), messageIDOf(o.last), Fate(o.fate)}
-		})
-	}, func(all **C.hearsay_outcomes) C.hearsay_code { return C.hearsay_worker_outcomes(w.worker, all) })
+	return answer(w.handle, outcomesOf, func(all **C.hearsay_outcomes) C.hearsay_code {
+		return C.hearsay_worker_outcomes(w.worker, all)
+	})
+}
+
+func outcomesOf(all *C.hearsay_outcomes) []Outcome {
+	return list(all.items, all.count, func(o *C.hearsay_outcome) Outcome {
+		return Outcome{messageIDOf(o.first), messageIDOf(o.last), Fate(o.fate)}
+	})
 }
 
 // Dismiss says that a failure has been acted on. Pass it just as [Worker.Outcomes] gave it.

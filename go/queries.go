@@ -36,7 +36,7 @@ func Observe(ctx context.Context, options ObserverOptions) (*Observer, error) {
 		return nil, text.err
 	}
 	var observer *C.hearsay_observer
-	err := openPatiently(ctx, func() error {
+	err := askPatiently(ctx, func() error {
 		return check(noCode, func() C.hearsay_code { return C.hearsay_observer_open(fleet, machine, 0, &observer) })
 	})
 	if err != nil {
@@ -93,14 +93,12 @@ func (q *Queries) Members() ([]Member, error) {
 
 // Find gives the id of the worker with this name, or fails with ErrUnknownWorker.
 func (q *Queries) Find(name string) (WorkerID, error) {
-	var text texts
-	defer text.free()
-	wanted := text.add(name)
-	if text.err != nil {
-		return 0, text.err
+	wanted, err := lendText(name)
+	if err != nil {
+		return 0, err
 	}
 	var id C.hearsay_worker_id
-	err := q.handle.call(func() C.hearsay_code { return C.hearsay_query_find(q.queries, wanted, &id) })
+	err = q.handle.call(func() C.hearsay_code { return C.hearsay_query_find(q.queries, wanted, &id) })
 	return WorkerID(id), err
 }
 

@@ -85,9 +85,9 @@ func inSlices(ctx context.Context, attempt func(time.Duration) error) error {
 	}
 }
 
-// openPatiently repeats an attempt that does not wait for the agent. At the context's deadline it
+// askPatiently repeats an attempt that does not wait for the agent. At the context's deadline it
 // gives the last attempt's error, which says what was missing.
-func openPatiently(ctx context.Context, attempt func() error) error {
+func askPatiently(ctx context.Context, attempt func() error) error {
 	// A killed process keeps its worker's name until the kernel has taken its memory apart.
 	dying := time.Now().Add(time.Second)
 	for rest := time.Millisecond; ; {

@@ -33,7 +33,10 @@ type Options struct {
 	NewsAboutAll bool
 	// TakeOver states that the worker's old machine is off. If it is not, the worker can be open
 	// on both.
-	TakeOver bool
+	TakeOver   bool
+	Join       bool   // Adds the name to the fleet if it is new, or moves the worker here.
+	FreshQueue bool   // Fails back what an earlier incarnation left unread.
+	Group      string // Puts the worker in this group, where it stays until another is named.
 }
 
 // A Worker is a named member of the fleet that sends and receives messages. It counts as alive
@@ -88,7 +91,7 @@ func Open(ctx context.Context, options Options) (*Worker, error) {
 func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error) {
 	var text texts
 	defer text.free()
-	fleet, name := text.add(o.Fleet), text.add(o.Name)
+	fleet, name, group := text.add(o.Fleet), text.add(o.Name), text.add(o.Group)
 	// The options point to the list, so it must be in C's memory.
 	about := (**C.char)(C.malloc(C.size_t(len(o.NewsAbout)+1) * C.size_t(unsafe.Sizeof(fleet))))
 	defer C.free(unsafe.Pointer(about))
@@ -102,6 +105,12 @@ func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error
 	if o.TakeOver {
 		flags |= C.HEARSAY_TAKE_OVER
 	}
+	if o.Join {
+		flags |= C.HEARSAY_JOIN
+	}
+	if o.FreshQueue {
+		flags |= C.HEARSAY_FRESH_QUEUE
+	}
 	if o.NewsAboutAll {
 		flags |= C.HEARSAY_NEWS_ABOUT_ALL
 	}
@@ -113,8 +122,9 @@ func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error
 		flags:            flags,
 		news_about:       about,
 		news_about_count: C.size_t(len(o.NewsAbout)),
+		group:            group,
 	}
-	err = openPatiently(ctx, func() error {
+	err = askPatiently(ctx, func() error {
 		return check(noCode, func() C.hearsay_code {
 			return C.hearsay_worker_open_with(&options, &worker)
 		})

@@ -18,6 +18,16 @@ struct Member {
   std::string name;
   MachineId machine = 0;
   std::string machine_name;
+  std::string zone = {};   ///< Its machine's, or empty.
+  std::string group = {};  ///< Empty if it is in none.
+  bool draining = false;   ///< It has called `leave_group`, and not started since. It owns no key.
+};
+
+/// The members of a group that a key belongs to.
+struct Owners {
+  std::vector<WorkerId> workers;  ///< The first owner first. Asking for more only adds to the end.
+  /// A hash of the members that were ranked. Wherever it is the same, so are each key's owners.
+  std::uint64_t version = 0;
 };
 
 /// How much of the fleet an answer rests on.

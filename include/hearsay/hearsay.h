@@ -227,9 +227,11 @@ typedef struct hearsay_worker_options {
   int64_t timeout_ns;
   const char* const* news_about;
   size_t news_about_count;
+  const char* group; /* May be null. */
 } hearsay_worker_options;
 hearsay_code hearsay_worker_open_with(const hearsay_worker_options* options,
                                       hearsay_worker** worker);
+hearsay_code hearsay_worker_leave_group(hearsay_worker* worker, int64_t timeout_ns);
 /* Has the close also remove the worker from the fleet, with its saved state. */
 void hearsay_worker_retire_at_close(hearsay_worker* worker);
 /* Flushes and ends the incarnation, and confirms nothing. The handle must still be destroyed. */
@@ -359,12 +361,21 @@ typedef struct hearsay_member {
   const char* name;
   hearsay_machine_id machine;
   const char* machine_name;
+  const char* zone; /* These two are empty if it has none. */
+  const char* group;
+  bool draining;
 } hearsay_member;
 
 typedef struct hearsay_members {
   const hearsay_member* items;
   size_t count;
 } hearsay_members;
+
+typedef struct hearsay_owners {
+  const hearsay_worker_id* workers;
+  size_t count;
+  uint64_t version;
+} hearsay_owners;
 
 typedef struct hearsay_coverage {
   uint32_t machines_heard;
@@ -695,6 +706,11 @@ hearsay_code hearsay_query_known_by(hearsay_queries* queries, const hearsay_work
                                     size_t group_count, hearsay_worker_id q,
                                     const hearsay_known_by** answer);
 hearsay_code hearsay_query_members(hearsay_queries* queries, const hearsay_members** answer);
+/* `members(group)`. */
+hearsay_code hearsay_query_group(hearsay_queries* queries, const char* group,
+                                 const hearsay_members** answer);
+hearsay_code hearsay_query_owners(hearsay_queries* queries, const char* group, const char* key,
+                                  size_t key_size, size_t count, const hearsay_owners** answer);
 hearsay_code hearsay_query_find(hearsay_queries* queries, const char* name, hearsay_worker_id* id);
 hearsay_coverage hearsay_query_coverage(hearsay_queries* queries);
 hearsay_code hearsay_query_health(hearsay_queries* queries, const hearsay_health** answer);

@@ -73,6 +73,14 @@ class Queries {
   /// The workers that are not retired, in order of id. Follows changes to the fleet file, and a
   /// move that has not reached this machine's file once the worker has started there.
   [[nodiscard]] virtual std::vector<Member> members() = 0;
+  /// Those of one group, running or not, and draining ones too.
+  [[nodiscard]] virtual std::vector<Member> members(std::string_view group) = 0;
+  /// The `count` members of a group that own a key, or all of a smaller group. They are in
+  /// different zones as far as there are any. Every machine gives the same answer, once it has
+  /// heard of the same members. One that is silent keeps its keys, and one that is draining has
+  /// none. Fails with `empty` if that leaves nobody, `invalid_argument` or `forked`.
+  [[nodiscard]] virtual Result<Owners> owners(std::string_view group, Bytes key,
+                                              std::size_t count = 1) = 0;
   /// The id of the worker with this name. Fails with `unknown_worker`.
   [[nodiscard]] virtual Result<WorkerId> find(std::string_view name) = 0;
 

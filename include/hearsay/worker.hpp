@@ -121,6 +121,9 @@ struct WorkerOptions {
   /// `open` fails with `name_in_use`. If its machine is unheard, `open` waits for that or for
   /// `take_over`. A change needs most of the witnesses, and a restart in place needs none.
   bool join = false;
+  /// Puts the worker in this group, where it stays until another is named. A change needs most of
+  /// the witnesses.
+  std::string group = {};
 };
 
 struct SendOptions {
@@ -309,6 +312,11 @@ class Worker : public Queries {
   /// with `undelivered` if a message of this incarnation has failed, unless a flush had already
   /// failed for it when this one began.
   [[nodiscard]] virtual Result<> flush(Deadline deadline) = 0;
+  /// Gives this worker's keys to the rest of its group, until it starts again. It still receives,
+  /// so go on reading while the news spreads, and then drain. Fails with `invalid_argument` if it
+  /// is in no group, or with `no_agent` if the change is not certain by the deadline, or 2.5 s
+  /// after.
+  [[nodiscard]] virtual Result<> leave_group(Deadline deadline) = 0;
   /// Has `close` also remove the worker from the fleet, with its saved state. Its id is then void
   /// for good. If the worker had joined by itself, its name may join again as a new worker. `close`
   /// fails with `no_agent` if the removal is not certain by its deadline, or 2.5 s after.

@@ -123,6 +123,7 @@ class AsyncWorker(BaseWorker):
         take_over: bool = False,
         fresh_queue: bool = False,
         join: bool = False,
+        group: str = "",
     ) -> None:
         super().__init__(confirm)
         attempt = opener(
@@ -130,6 +131,7 @@ class AsyncWorker(BaseWorker):
             name,
             confirm,
             news_about,
+            group,
             take_over=take_over,
             fresh_queue=fresh_queue,
             join=join,
@@ -315,6 +317,10 @@ class AsyncWorker(BaseWorker):
             return require_version([one async for one in snapshot][0])
         finally:
             self._fetching.release()
+
+    async def leave_group(self, timeout: float | None = 10) -> None:
+        """Gives its keys to the rest of its group, until it starts again. Raises NoAgent."""
+        await open_in_background(lambda: _native.leave_group(self._live), timeout)
 
     async def close(self, timeout: float | None = 10) -> None:
         """Flushes, and ends the incarnation even if that raises, or it raises Unsettled.

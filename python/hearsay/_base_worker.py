@@ -63,7 +63,7 @@ OPEN_FLAGS = {"take_over": 1, "fresh_queue": 2, "join": 4, "news_about_all": 8}
 
 
 def opener(
-    fleet: Path, name: str, confirm: Confirm, news_about: NewsAbout, **switches: bool
+    fleet: Path, name: str, confirm: Confirm, news_about: NewsAbout, group: str, **switches: bool
 ) -> Callable[[], object]:
     """One attempt to open the worker, which does not wait for an agent to start."""
     switches["news_about_all"] = news_about is True
@@ -74,7 +74,7 @@ def opener(
     flags = sum(OPEN_FLAGS[switch] for switch, value in switches.items() if value)
     mode = list(Confirm).index(Confirm(confirm))
     options = os.fsencode(fleet), os.fsencode(name), mode, packed(news_about), flags
-    return lambda: _native.open_worker(*options)
+    return lambda: _native.open_worker(*options, os.fsencode(group))
 
 
 class Closure:

@@ -16,6 +16,7 @@ from ._values import (
     Health,
     KnownBy,
     Member,
+    Owners,
     Presence,
     Silence,
     Silent,
@@ -160,9 +161,16 @@ class Queries(Handle):
         """
         return Snapshot(self, workers, incarnation, timeout, with_bytes)
 
-    def members(self) -> list[Member]:
-        """The workers that are not retired, in order of id."""
-        return _native.members(self._handle)
+    def members(self, group: str | None = None) -> list[Member]:
+        """The workers that are not retired, or those of one group, in order of id."""
+        if group is None:
+            return _native.members(self._handle)
+        return _native.group_members(self._handle, os.fsencode(group))
+
+    def owners(self, group: str, key: str | bytes, count: int = 1) -> Owners:
+        """The members of the group that own a key. Text counts as UTF-8. Raises Empty."""
+        encoded = key.encode() if isinstance(key, str) else key
+        return _native.owners(self._handle, os.fsencode(group), encoded, count)
 
     def find(self, name: str) -> int:
         """The id of the worker with this name. Raises UnknownWorker."""

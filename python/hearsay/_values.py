@@ -181,6 +181,14 @@ class Member(NamedTuple):
     name: str
     machine: int
     machine_name: str
+    zone: str
+    group: str
+    draining: bool  # It has called `leave_group`, and not started since. It owns no key.
+
+
+class Owners(NamedTuple):
+    workers: list[int]
+    version: int  # Wherever it is the same, so are each key's owners.
 
 
 class Coverage(NamedTuple):

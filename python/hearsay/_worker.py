@@ -65,6 +65,7 @@ class Worker(BaseWorker, BlockingQueries):
         take_over: bool = False,
         fresh_queue: bool = False,
         join: bool = False,
+        group: str = "",
     ) -> None:
         super().__init__(confirm)
         attempt = opener(
@@ -72,6 +73,7 @@ class Worker(BaseWorker, BlockingQueries):
             name,
             confirm,
             news_about,
+            group,
             take_over=take_over,
             fresh_queue=fresh_queue,
             join=join,
@@ -205,6 +207,10 @@ class Worker(BaseWorker, BlockingQueries):
         Raises TimedOut, Undelivered or OutcomesUnread.
         """
         self._run(self._flushing(timeout))
+
+    def leave_group(self, timeout: float | None = 10) -> None:
+        """Gives its keys to the rest of its group, until it starts again. Raises NoAgent."""
+        open_patiently(lambda: _native.leave_group(self._live), timeout)
 
     def close(self, timeout: float | None = 10) -> None:
         """Flushes, and ends the incarnation even if that raises, or it raises Unsettled.

@@ -70,7 +70,7 @@ PyObject* finished(hearsay_code code) {
 }
 
 PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm,
-                      const Payload& news_about, std::uint64_t flags) {
+                      const Payload& news_about, std::uint64_t flags, const char* group) {
   // `confirm` is a place in the order of `hearsay.Confirm`.
   static_assert(HEARSAY_CONFIRM_ONE_AT_A_TIME == 0 && HEARSAY_CONFIRM_MANUAL == 1 &&
                 HEARSAY_CONFIRM_INDIVIDUAL == 2);
@@ -89,7 +89,8 @@ PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm
                                        .confirm = static_cast<hearsay_confirm>(confirm),
                                        .flags = static_cast<unsigned>(flags),
                                        .news_about = names.data(),
-                                       .news_about_count = names.size()};
+                                       .news_about_count = names.size(),
+                                       .group = group};
   const auto code = without_gil([&] { return hearsay_worker_open_with(&options, &worker); });
   return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
 }
@@ -248,6 +249,23 @@ PyObject* known_by(hearsay_queries* queries, const WorkerIds& group, hearsay_wor
   return result(hearsay_query_known_by(queries, group.data(), group.size(), q, &answer), answer);
 }
 
+PyObject* group_members(hearsay_queries* queries, const char* group) {
+  const hearsay_members* answer = nullptr;
+  return result(hearsay_query_group(queries, group, &answer), answer);
+}
+
+PyObject* owners(hearsay_queries* queries, const char* group, const Payload& key,
+                 std::uint64_t count) {
+  const hearsay_owners* answer = nullptr;
+  return result(hearsay_query_owners(queries, group, static_cast<const char*>(key.view.buf),
+                                     key.view.len, count, &answer),
+                answer);
+}
+
+PyObject* leave_group(hearsay_worker* worker) {
+  return finished(without_gil([&] { return hearsay_worker_leave_group(worker, 0); }));
+}
+
 PyObject* find(hearsay_queries* queries, const char* name) {
   hearsay_worker_id id = 0;
   return result(hearsay_query_find(queries, name, &id), id);
@@ -356,6 +374,9 @@ PyMethodDef functions[] = {
     exported<kPlain<hearsay_query_presence>>("presence"),
     exported<known_by>("known_by"),
     exported<kAsk<hearsay_query_members>>("members"),
+    exported<group_members>("group_members"),
+    exported<owners>("owners"),
+    exported<leave_group>("leave_group"),
     exported<find>("find"),
     exported<kPlain<hearsay_query_coverage>>("coverage"),
     exported<kAsk<hearsay_query_status>>("status"),

@@ -111,7 +111,8 @@ PyObject* part(const hearsay_news_entry& entry) {
 }
 
 PyObject* part(const hearsay_member& member) {
-  return record<"Member">(member.id, text(member.name), member.machine, text(member.machine_name));
+  return record<"Member">(member.id, text(member.name), member.machine, text(member.machine_name),
+                          text(member.zone), text(member.group), member.draining);
 }
 
 PyObject* part(const hearsay_link_status& link) {
@@ -343,6 +344,10 @@ PyObject* to_python(const hearsay_stats& stats) {
 }
 
 PyObject* to_python(const hearsay_members& members) { return list(members.items, members.count)(); }
+
+PyObject* to_python(const hearsay_owners& owners) {
+  return record<"Owners">(list(owners.workers, owners.count), owners.version);
+}
 
 PyObject* to_python(const hearsay_coverage& coverage) {
   return record<"Coverage">(coverage.machines_heard, coverage.machines,

@@ -15,6 +15,7 @@ PyObject* to_seconds(std::int64_t nanoseconds);
 PyObject* to_python(const hearsay_outcomes& outcomes);
 PyObject* to_python(const hearsay_stats& stats);
 PyObject* to_python(const hearsay_members& members);
+PyObject* to_python(const hearsay_owners& owners);
 PyObject* to_python(const hearsay_coverage& coverage);
 PyObject* to_python(const hearsay_claim& claim);
 PyObject* to_python(const hearsay_freshest& freshest);

@@ -90,18 +90,6 @@ hearsay_code hearsay_query_known_by(hearsay_queries* queries, const hearsay_work
   });
 }
 
-hearsay_code hearsay_query_members(hearsay_queries* queries, const hearsay_members** answer) {
-  return guard([&] {
-    Answer memory;
-    const auto members = object(queries)->members();
-    const auto* items = memory.list(members, [&](const Member& member) {
-      return hearsay_member{member.id, memory.text(member.name), member.machine,
-                            memory.text(member.machine_name)};
-    });
-    *answer = memory.release(hearsay_members{items, members.size()});
-  });
-}
-
 hearsay_code hearsay_query_find(hearsay_queries* queries, const char* name, hearsay_worker_id* id) {
   return guard([&]() -> Result<WorkerId> {
     if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");

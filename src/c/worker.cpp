@@ -44,7 +44,8 @@ Result<WorkerOptions> options_of(const hearsay_worker_options& given) {
                        .news_about_all = has(HEARSAY_NEWS_ABOUT_ALL),
                        .take_over = has(HEARSAY_TAKE_OVER),
                        .fresh_queue = has(HEARSAY_FRESH_QUEUE),
-                       .join = has(HEARSAY_JOIN)};
+                       .join = has(HEARSAY_JOIN),
+                       .group = given.group != nullptr ? given.group : ""};
 }
 
 }  // namespace
@@ -72,6 +73,10 @@ hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_co
                                  int64_t timeout_ns, hearsay_worker** worker) {
   const char* const nobody = nullptr;
   return hearsay_worker_open_with_news(fleet, name, confirm, timeout_ns, &nobody, 0, worker);
+}
+
+hearsay_code hearsay_worker_leave_group(hearsay_worker* worker, int64_t timeout_ns) {
+  return guard([&] { return object(worker)->leave_group(deadline(timeout_ns)); });
 }
 
 void hearsay_worker_retire_at_close(hearsay_worker* worker) { object(worker)->retire_at_close(); }

@@ -19,6 +19,7 @@ void add_status(CLI::App& app);
 void add_send(CLI::App& app);
 void add_receive(CLI::App& app);
 void add_queries(CLI::App& app);
+void add_groups(CLI::App& app);
 void add_state(CLI::App& app);
 void add_snapshot(CLI::App& app);
 void add_restore(CLI::App& app);

@@ -10,6 +10,7 @@ namespace {
 
 Exit exit_for(Errc code) {
   switch (code) {
+    case Errc::empty:
     case Errc::undelivered:
       return Exit::no;
     case Errc::too_large:

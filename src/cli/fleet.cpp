@@ -29,6 +29,7 @@ struct Options {
   std::optional<std::string> previous;
   bool with_workers = false;
   bool optional = false;
+  std::string group;
   bool force = false;
   bool json = false;
 };
@@ -122,7 +123,8 @@ std::size_t workers_on(const Fleet& fleet, const MachineEntry& machine) {
 std::string add_workers(Fleet& fleet, const Options& options) {
   const MachineId home = active_machine(fleet, options.machine).id;
   for (const std::string& name : options.names)
-    append(fleet.workers, {.name = name, .machine = home, .optional = options.optional});
+    append(fleet.workers,
+           {.name = name, .machine = home, .optional = options.optional, .group = GroupName(options.group)});
   return fmt::format("Added {} on {}.", fmt::join(options.names, ", "), options.machine);
 }
 
@@ -131,6 +133,16 @@ std::string retire_workers(Fleet& fleet, const Options& options) {
     editable(fleet.workers, active_worker(fleet, name)).retired = true;
   }
   return fmt::format("Retired {}.", fmt::join(options.names, ", "));
+}
+
+std::string group_workers(Fleet& fleet, const Options& options) {
+  for (const std::string& name : options.names) {
+    WorkerEntry& worker = editable(fleet.workers, active_worker(fleet, name));
+    worker.group = GroupName(options.group);
+    ++worker.edits;
+  }
+  return fmt::format("Put {} in {}.", fmt::join(options.names, ", "),
+                     options.group.empty() ? "no group" : "group " + options.group);
 }
 
 template <bool Optional>
@@ -389,6 +401,7 @@ void add_fleet(CLI::App& app) {
   const auto added = for_workers(add_command(add, "worker", "Add workers", edit<add_workers>));
   with_home(added, "--on");
   added.app.add_flag("--optional", added.options.optional, kOptionalHelp);
+  added.app.add_option("--group", added.options.group, "Put them in this group");
   const auto host = with_address(add_command(add, "machine", "Add a machine", edit<add_machine>));
   host.app.add_flag("--short-lived", host.options.entry.short_lived, kShortLivedHelp);
   for_machine(add_command(add, "witness", "Make a machine a witness", edit<set_witness<true>>));
@@ -412,10 +425,15 @@ void add_fleet(CLI::App& app) {
                      "State that their old machine is off, so that they need not wait for it");
   with_address(add_command(move, "machine", "Give a machine a new address", edit<move_machine>));
 
-  CLI::App& mark = add_verb(fleet, "mark", "Mark workers as optional, or a machine as short-lived");
+  CLI::App& mark =
+      add_verb(fleet, "mark", "Mark workers as optional or grouped, or a machine as short-lived");
   for_workers(add_command(mark, "optional", kOptionalHelp, edit<mark_workers<true>>));
   for_workers(add_command(mark, "required", "They are silent whenever they do not run",
                           edit<mark_workers<false>>));
+  const auto grouped =
+      for_workers(add_command(mark, "grouped", "They are in a group", edit<group_workers>));
+  grouped.app.add_option("--in", grouped.options.group, "The group")->required();
+  for_workers(add_command(mark, "ungrouped", "They are in no group", edit<group_workers>));
   for_machine(add_command(mark, "short-lived", kShortLivedHelp, edit<mark_machine<true>>));
   for_machine(add_command(mark, "lasting", "It keeps copies for short-lived machines",
                           edit<mark_machine<false>>));

@@ -27,6 +27,7 @@ void add_commands(CLI::App& app) {
   add_request(app);
   add_purge(app);
   add_queries(app);
+  add_groups(app);
   add_state(app);
   add_snapshot(app);
   add_restore(app);

@@ -189,14 +189,33 @@ Result<LocalAgent> join(const Finder& finder, const WorkerOptions& options, Time
   if (!ready) return fail(ready.error());
   // Word that it has closed or died elsewhere may be on its way.
   ready = os::retry_until(std::min(deadline, os::now() + os::kDyingTime), Errc::name_in_use, [&] {
-    return apply(view,
-                 {options.take_over ? Wish::take_over : Wish::join, FixedText<64>(options.name)});
+    return apply(view, {options.take_over ? Wish::take_over : Wish::join,
+                        FixedText<64>(options.name), 0, FixedText<64>(options.group)});
   });
   if (ready) ready = home->follow_names();
   if (!ready) return fail(ready.error());
   if (lives_at(*home, options.name)) return home;
   return view.site().no_agent(
       fmt::format("has not taken up worker {}: its log may say why", options.name));
+}
+
+Result<> enter_group(const LocalAgent& home, const WorkerOptions& options, Time deadline) {
+  if (options.group.empty() ||
+      home.names->group_of(*home.names->worker(options.name)) == options.group)
+    return {};
+  if (Result<> serving = check_serving(home.view.view(), home.view.site(), home.names); !serving)
+    return serving;
+  // The agent may have yet to notice that the last incarnation has ended.
+  return os::retry_until(std::min(deadline, os::now() + os::kDyingTime), Errc::name_in_use, [&] {
+    return apply(home.view, {ApplicationForm::Wish::enter_group, FixedText<64>(options.name), 0,
+                             FixedText<64>(options.group)});
+  });
+}
+
+Result<> check_new_names(const WorkerOptions& options) {
+  Result<> valid = options.join ? check_name(options.name) : Result<>();
+  if (valid && !options.group.empty()) valid = check_name(options.group);
+  return valid ? valid : fail(Errc::invalid_argument, valid.error().detail);
 }
 
 }  // namespace
@@ -212,8 +231,7 @@ Result<WorkerId> join_ahead(const WorkerOptions& options) {
 }
 
 Result<Admission> admit(const WorkerOptions& options, Role role) {
-  if (const Result<> valid = options.join ? check_name(options.name) : Result<>(); !valid)
-    return fail(Errc::invalid_argument, valid.error().detail);
+  if (const Result<> valid = check_new_names(options); !valid) return fail(valid.error());
   const auto finder = Finder::at(options.fleet);
   if (!finder) return fail(finder.error());
   const Time deadline = os::time_after(options.timeout);
@@ -222,7 +240,9 @@ Result<Admission> admit(const WorkerOptions& options, Role role) {
                                          ? join(*finder, options, deadline)
                                          : finder->home_of(options.name, options.news_about);
     return found.and_then([&](const LocalAgent& home) {
-      return attempt(home, identify(home, options, role), deadline);
+      return enter_group(home, options, deadline).and_then([&] {
+        return attempt(home, identify(home, options, role), deadline);
+      });
     });
   });
 }

@@ -126,16 +126,21 @@ class Answering : public Interface {
     return make_snapshot({[this] { return handle().check_in(); }, note_fetched}, options, deadline);
   }
 
-  std::vector<Member> members() final {
-    std::vector<Member> all = members_from(0, SIZE_MAX);
-    if (!std::ranges::is_sorted(all, {}, &Member::id)) std::ranges::sort(all, {}, &Member::id);
-    return all;
+  std::vector<Member> members() final { return by_id(members_from(0, SIZE_MAX)); }
+  std::vector<Member> members(std::string_view group) final {
+    return by_id(members_from(0, SIZE_MAX, group));
+  }
+  Result<Owners> owners(std::string_view group, Bytes key, std::size_t count) final {
+    if (origin_.forked()) return fail(Errc::forked);
+    return directory().owners(group, key, count);
   }
   // In order of column, from that id's.
-  std::vector<Member> members_from(WorkerId first, std::size_t most) {
+  std::vector<Member> members_from(WorkerId first, std::size_t most,
+                                   std::optional<std::string_view> group = {}) {
     if (origin_.forked()) return {};
     const Directory& names = directory();
-    return ask([&](const ViewReader& reader, Time) { return names.members(reader, first, most); });
+    return ask(
+        [&](const ViewReader& reader, Time) { return names.members(reader, first, most, group); });
   }
   Result<WorkerId> find(std::string_view name) final {
     if (origin_.forked()) return fail(Errc::forked);
@@ -181,6 +186,11 @@ class Answering : public Interface {
 
  private:
   Handle& handle() { return static_cast<Handle&>(*this); }
+
+  static std::vector<Member> by_id(std::vector<Member> all) {
+    if (!std::ranges::is_sorted(all, {}, &Member::id)) std::ranges::sort(all, {}, &Member::id);
+    return all;
+  }
 
   std::uint64_t digest() {
     return ask([&](const ViewReader&, Time) { return view_.view().header->fleet_digest.load(); });

@@ -7,6 +7,16 @@
 #include "os/futex.hpp"
 
 namespace hearsay {
+namespace {
+
+std::string wish_in_words(const ApplicationForm& form, const std::string& machine) {
+  using enum ApplicationForm::Wish;
+  if (form.wish == enter_group) return "enter group " + form.group.text();
+  if (form.wish == leave_group) return "leave its group";
+  return (form.wish == retire ? "retire from machine " : "join machine ") + machine;
+}
+
+}  // namespace
 
 Result<> Applicant::await_ruling(bool waits) {
   // The agent wakes the desks without raising their futex, so a wake-up can be missed.
@@ -34,10 +44,9 @@ Result<> Applicant::await_ruling(bool waits) {
 
 Result<> Applicant::proceed(bool waits) {
   return await_ruling(waits).map_error([&](const Error& error) {
-    const bool retires = form_.wish == ApplicationForm::Wish::retire;
-    return Error{error.code, fmt::format("worker {} cannot {} machine {}: {}", form_.name.text(),
-                                         retires ? "retire from" : "join",
-                                         view_.site().machine_name, error.message())};
+    return Error{error.code,
+                 fmt::format("worker {} cannot {}: {}", form_.name.text(),
+                             wish_in_words(form_, view_.site().machine_name), error.message())};
   });
 }
 

@@ -127,14 +127,19 @@ Result<> SeatedWorker::last_flush(Call& call, Deadline deadline) {
 
 void SeatedWorker::retire_at_close() { retires_ = true; }
 
-Result<> SeatedWorker::retire(Call& call, Deadline deadline) {
+Result<> SeatedWorker::leave_group(Deadline deadline) {
+  return while_open(
+      [&](Call& call) { return apply_for(call, ApplicationForm::Wish::leave_group, deadline); });
+}
+
+Result<> SeatedWorker::apply_for(Call& call, ApplicationForm::Wish wish, Deadline deadline) {
   MappedView view = view_;
   call.leave();
   // Also if the thread is cancelled.
   const std::unique_ptr<Call, void (*)(Call*)> entering(&call, [](Call* left) { left->enter(); });
   return os::retry_until(os::to_time(deadline), Errc::no_agent, [&]() -> Result<> {
     if (view.removed(os::now())) return fail(Errc::evicted);
-    return apply(view, {ApplicationForm::Wish::retire, FixedText<64>(name_), incarnation()});
+    return apply(view, {wish, FixedText<64>(name_), incarnation()});
   });
 }
 
@@ -201,7 +206,7 @@ Result<> SeatedWorker::close(Deadline deadline) {
     const auto obstacle = call.obstacle(stage_);
     result = end_incarnation(call, obstacle, deadline);
     if (retires_ && !obstacle) {
-      if (Result<> retired = retire(call, deadline); !retired && result)
+      if (Result<> retired = apply_for(call, ApplicationForm::Wish::retire, deadline); !retired && result)
         result = std::move(retired);
     }
   }

@@ -1,7 +1,10 @@
 #include "client/directory.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "fleet/text.hpp"
 #include "ipc/incarnation.hpp"
 
 namespace hearsay {
@@ -9,25 +12,44 @@ namespace hearsay {
 void Directory::follow(std::uint64_t digest) {
   const std::lock_guard lock(mutex_);
   if (names_.digest() == digest) return;
-  if (auto newer = MappedNames::open(site_, digest)) names_ = std::move(*newer);
+  if (auto newer = MappedNames::open(site_, digest)) {
+    names_ = std::move(*newer);
+    groups_.clear();
+  }
 }
 
-std::vector<Member> Directory::members(const ViewReader& reader, WorkerId first,
-                                       std::size_t most) const {
+std::vector<Member> Directory::members(const ViewReader& reader, WorkerId first, std::size_t most,
+                                       std::optional<std::string_view> group) const {
   const std::lock_guard lock(mutex_);
   const auto all = names_->workers();
   const std::span rest(std::ranges::lower_bound(all, column_of(first), {}, &NameTable::Entry::id),
                        all.end());
   std::vector<Member> members;
-  members.reserve(std::min(most, rest.size()));
+  if (!group) members.reserve(std::min(most, rest.size()));
   for (const NameTable::Entry& worker : rest) {
     if (members.size() == most) break;
-    if (worker.retired()) continue;
+    if (worker.retired() || (group && names_->group_of(worker) != *group)) continue;
     const MachineId machine = reader.home_of(worker.id, worker.machine, worker.moves);
     members.push_back({worker.public_id(), std::string(names_->name_of(worker)), machine,
-                       names_.machine_name(machine)});
+                       names_.machine_name(machine), std::string(names_->zone_of(machine)),
+                       std::string(names_->group_of(worker)),
+                       worker.has(NameTable::Entry::kDraining)});
   }
   return members;
+}
+
+Result<Owners> Directory::owners(std::string_view group, Bytes key, std::size_t count) const {
+  if (group.empty()) return fail(Errc::invalid_argument, "the group's name is empty");
+  const std::lock_guard lock(mutex_);
+  auto found = groups_.find(group);
+  if (found == groups_.end()) {
+    KeyOwners owners(*names_, group);
+    if (owners.empty())
+      return fail(Errc::empty,
+                  fmt::format("group {} has no member that is not draining", quote(group)));
+    found = groups_.emplace(group, std::move(owners)).first;
+  }
+  return found->second.of(key, count);
 }
 
 Result<WorkerId> Directory::find(std::string_view name) const {

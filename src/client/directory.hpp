@@ -4,6 +4,7 @@
 #include <hearsay/answers.hpp>
 #include <mutex>
 
+#include "client/groups.hpp"
 #include "client/mapped_names.hpp"
 #include "client/view_reader.hpp"
 
@@ -20,7 +21,9 @@ class Directory {
 
   // In order of id. One that has started after a move that the agent lacks is where it started.
   [[nodiscard]] std::vector<Member> members(const ViewReader& reader, WorkerId first,
-                                            std::size_t most) const;
+                                            std::size_t most,
+                                            std::optional<std::string_view> group = {}) const;
+  [[nodiscard]] Result<Owners> owners(std::string_view group, Bytes key, std::size_t count) const;
   [[nodiscard]] Result<WorkerId> find(std::string_view name) const;
   // Whether the worker has been moved since that incarnation started. `digest` is for `follow`.
   bool has_moved_since(WorkerId id, Incarnation incarnation, std::uint64_t digest);
@@ -34,6 +37,8 @@ class Directory {
   const Site site_;
   mutable std::mutex mutex_;
   MappedNames names_;
+  // By those names, each group that has members and has been asked about.
+  mutable std::map<std::string, KeyOwners, std::less<>> groups_;
 };
 
 }  // namespace hearsay

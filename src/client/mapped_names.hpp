@@ -13,6 +13,7 @@ class MappedNames {
   static Result<MappedNames> open(const Site& site, std::uint64_t digest);
 
   [[nodiscard]] const NameTable* operator->() const { return &table_; }
+  [[nodiscard]] const NameTable& operator*() const { return table_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
   // "#<id>" if there is none.
   [[nodiscard]] std::string machine_name(MachineId id) const;

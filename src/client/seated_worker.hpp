@@ -71,6 +71,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> flush(Deadline deadline) override;
   Result<> flush_first(std::uint64_t count, Deadline deadline) override;
   void begin_close() override;
+  Result<> leave_group(Deadline deadline) override;
   void retire_at_close() override;
   Result<> try_retire() override;
   Result<> close(Deadline deadline) override;
@@ -117,7 +118,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Time start_spinning(Time now);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
   Result<> last_flush(Call& call, Deadline deadline);
-  Result<> retire(Call& call, Deadline deadline);
+  Result<> apply_for(Call& call, ApplicationForm::Wish wish, Deadline deadline);
   void enter_stage(Stage stage);
   void stop_reading();
   Result<> end_incarnation(Call& call, std::optional<Errc> obstacle, Deadline deadline);

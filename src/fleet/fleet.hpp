@@ -8,6 +8,8 @@
 
 #include "base/worker_ids.hpp"
 
+#include "fleet/group_name.hpp"
+
 namespace hearsay {
 
 // Ids index arrays, so they are kept small. Workers' ids fill whole blocks of a row, and leave the
@@ -81,7 +83,9 @@ struct WorkerEntry {
   bool retired = false;
   bool optional = false;    // It is not silent before it starts, or after it closes.
   bool takes_over = false;  // Only in a file: its last move need not wait for its old machine.
-  std::uint32_t edits = 0;  // Of `optional`, as for a machine.
+  std::uint32_t edits = 0;  // Of `optional` and `group`, as for a machine.
+  GroupName group = {};
+  Incarnation drainer = 0;  // Never in a file: the incarnation that has left the group, or 0.
 
   [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(id, reuses); }
 

@@ -269,8 +269,9 @@ std::vector<MachineEntry> read_machines(const Section& top) {
 using MachinesByName = std::unordered_map<std::string_view, const MachineEntry*>;
 
 WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
-  static constexpr auto kKeys = std::to_array<std::string_view>(
-      {"id", "machine", "moves", "take_over", "optional", "edits", "retired", "joined", "reuses"});
+  static constexpr auto kKeys =
+      std::to_array<std::string_view>({"id", "machine", "moves", "take_over", "optional", "group",
+                                       "edits", "retired", "joined", "reuses"});
   entry.allow_only(kKeys);
   const std::string_view home_name = entry.text("machine");
   const auto home = machines.find(home_name);
@@ -287,6 +288,10 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
       .optional = entry.flag("optional"),
       .edits = entry.count("edits", INT32_MAX),
   };
+  if (entry.has("group")) {
+    entry.check("group", check_name(entry.text("group")));
+    worker.group = GroupName(entry.text("group"));
+  }
   // It names its move, so that it cannot be left standing for the next.
   worker.takes_over =
       entry.has("take_over") && entry.count("take_over", worker.moves) == worker.moves;

@@ -55,10 +55,12 @@ std::string NameTable::format(const Fleet& fleet) {
                                  {one.removed, Entry::kRemoved}})});
   }
   for (const WorkerEntry& one : fleet.workers) {
-    entries.push_back({add_text(one.name), column_of(one.id), one.machine,
-                       static_cast<std::uint16_t>(one.moves), one.reuses, one.edits,
+    entries.push_back({add_text(one.group.empty() ? one.name : one.name + '\n' + std::string(one.group.text())),
+                       column_of(one.id), one.machine, static_cast<std::uint16_t>(one.moves),
+                       one.reuses, one.edits,
                        flags_of({{one.retired, Entry::kRetired},
                                  {one.optional, Entry::kOptional},
+                                 {one.drainer != 0, Entry::kDraining},
                                  {one.joined, Entry::kJoined}})});
   }
   std::vector<std::uint16_t> by_name(fleet.workers.size());
@@ -90,6 +92,19 @@ std::string_view NameTable::read(Text text) const {
 
 std::string_view NameTable::name_of(const Entry& entry) const {
   std::string_view lines = read(entry.text);
+  return take_until(lines, '\n');
+}
+
+std::string_view NameTable::group_of(const Entry& worker) const {
+  std::string_view lines = read(worker.text);
+  take_until(lines, '\n');
+  return take_until(lines, '\n');
+}
+
+std::string_view NameTable::zone_of(MachineId id) const {
+  const Entry* entry = machine(id);
+  std::string_view lines = entry != nullptr ? read(entry->text) : "";
+  for (int skipped = 0; skipped < 4; ++skipped) take_until(lines, '\n');
   return take_until(lines, '\n');
 }
 
@@ -134,7 +149,8 @@ Fleet NameTable::fleet() const {
                              .moves = entry.moves,
                              .retired = entry.retired(),
                              .optional = entry.has(Entry::kOptional),
-                             .edits = entry.edits});
+                             .edits = entry.edits,
+                             .group = GroupName(group_of(entry))});
   }
   return fleet;
 }

@@ -29,9 +29,12 @@ class NameTable {
       kShortLived = 16,
       kJoined = 32,
       kRemoved = 64,
+      kDraining = 128,
     };
 
-    Text text;  // Its name. A machine has further lines: address, listen, metrics and zone.
+    // Its name, and further lines: a machine's address, listen, metrics and zone, or a worker's
+    // group.
+    Text text;
     std::uint16_t id = 0;
     MachineId machine = 0;
     std::uint16_t moves = 0;
@@ -52,13 +55,16 @@ class NameTable {
   [[nodiscard]] std::span<const Entry> machines() const { return machines_; }
   [[nodiscard]] std::span<const Entry> workers() const { return workers_; }
   [[nodiscard]] std::string_view name_of(const Entry& entry) const;
+  // These two are empty if there is none.
+  [[nodiscard]] std::string_view group_of(const Entry& worker) const;
+  [[nodiscard]] std::string_view zone_of(MachineId id) const;
 
   // Null if there is none. Retired entries are found too.
   [[nodiscard]] const Entry* machine(MachineId id) const;
   [[nodiscard]] const Entry* worker(WorkerId id) const;
   [[nodiscard]] const Entry* worker(std::string_view name) const;
 
-  // A copy of all of it. It has no paths, settings or `access`.
+  // A copy of all of it. It has no paths, settings, `access` or drainers.
   [[nodiscard]] Fleet fleet() const;
 
  private:

@@ -56,6 +56,7 @@ std::string format_entry(const Fleet& fleet, const WorkerEntry& worker) {
   if (worker.moves != 0) line += ", moves = " + std::to_string(worker.moves);
   if (worker.takes_over) line += ", take_over = " + std::to_string(worker.moves);
   if (worker.optional) line += ", optional = true";
+  if (!worker.group.empty()) line += ", group = " + toml_string(std::string(worker.group.text()));
   if (worker.edits != 0) line += ", edits = " + std::to_string(worker.edits);
   if (worker.retired) line += ", retired = true";
   return line + format_origin(worker) + " }";

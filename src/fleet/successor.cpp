@@ -90,6 +90,7 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
   }
   if (listed.edits >= in_force.edits) {
     later.optional = listed.optional;
+    later.group = listed.group;
     later.edits = listed.edits;
   }
   later.retired = listed.retired;

@@ -1,4 +1,5 @@
-// How a process asks its agent to bring a worker to this machine, or to retire one.
+// How a process asks its agent to bring a worker to this machine, to change its group, or to retire
+// it.
 //
 // It leases a place, fills in the form, and waits for the ruling. Asking twice does no harm, so a
 // process that gets no ruling asks again. A lease runs out by itself, and a form is named by its
@@ -27,11 +28,12 @@ struct FixedText {
 };
 
 struct ApplicationForm {
-  enum class Wish : std::uint64_t { join, take_over, retire };
+  enum class Wish : std::uint64_t { join, take_over, retire, enter_group, leave_group };
 
   Wish wish = Wish::join;
   FixedText<64> name;
-  Incarnation incarnation = 0;  // The one that retires.
+  Incarnation incarnation = 0;  // The one that retires, or leaves its group.
+  FixedText<64> group = {};     // The one to enter, also for a name that is new.
   Time until = 0;               // Of its lease, which no other form in that place has had.
 
   [[nodiscard]] std::uint64_t checksum() const {
@@ -41,7 +43,7 @@ struct ApplicationForm {
     return sum;
   }
 };
-static_assert(sizeof(ApplicationForm) == 88);
+static_assert(sizeof(ApplicationForm) == 152);
 
 struct ApplicationPlace {
   // Client.
@@ -53,7 +55,7 @@ struct ApplicationPlace {
   Errc refusal;  // 0 for none.
   FixedText<207> reason;
 };
-static_assert(sizeof(ApplicationPlace) == 320);
+static_assert(sizeof(ApplicationPlace) == 384);
 
 struct ApplicationBoard {
   // The agent rules within the first, if it runs.

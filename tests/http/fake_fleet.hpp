@@ -139,6 +139,11 @@ class FakeFleet final : public Queries {
     return all;
   }
 
+  std::vector<Member> members(std::string_view /*group*/) override { return {}; }
+  Result<Owners> owners(std::string_view /*group*/, Bytes /*key*/, std::size_t /*count*/) override {
+    return tl::unexpected(Error{Errc::empty});
+  }
+
   Result<WorkerId> find(std::string_view name) override {
     for (WorkerId id = 0; id < workers(); ++id) {
       if (name_of(id) == name) return id;

@@ -144,6 +144,8 @@ inline std::size_t long_name_bytes(const Fleet& fleet) {
   for (const WorkerEntry& worker : fleet.workers) {
     if (worker.name.size() > std::string().capacity())
       bytes += 5 * (worker.name.size() + kAllocatorBytes);
+    if (!worker.group.empty())
+      bytes += 5 * (std::max<std::size_t>(worker.group.text().size(), 15) + kAllocatorBytes);
   }
   return bytes;
 }

@@ -30,9 +30,13 @@ Result<> Registrar::check_room() const {
                        context_.plan.geometry);
 }
 
-Registrar::Step Registrar::add(const std::string& name) const {
+Registrar::Step Registrar::add(const ApplicationForm& form) const {
   const FleetRecord& record = record_.current();
-  AddWorker addition{{.joined = true, .name = name, .machine = context_.self}, true};
+  AddWorker addition{{.joined = true,
+                      .name = form.name.text(),
+                      .machine = context_.self,
+                      .group = GroupName(form.group.text())},
+                     true};
   const ViewHeader& view = *context_.view.header;
   for (const Latch<Permit>& permit : std::span(view.permits).first(view.residents.load())) {
     const RecordedWorker* last = record.workers.find(WorkerId{permit.load().worker});
@@ -54,7 +58,7 @@ Registrar::Step Registrar::give_up_id(const RecordedWorker& worker) const {
                             "worker {}`, join, and publish that state",
                             worker.name));
   }
-  return add(worker.name).map([&](const auto&) {
+  return add({.name = FixedText<64>(worker.name)}).map([&](const auto&) {
     return std::optional<RecordChange>(RetireWorker{worker.id, worker.revision, 0});
   });
 }
@@ -84,13 +88,63 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) c
   return check_room().map([&] { return std::optional<RecordChange>(std::move(edit)); });
 }
 
+Result<> Registrar::check_is_current(const RecordedWorker* worker, Incarnation incarnation) const {
+  const bool is_here = worker != nullptr && !worker->retired && worker->machine == context_.self;
+  const Latch<Permit>* permit = is_here ? context_.view.permit(worker->id) : nullptr;
+  if (permit != nullptr && permit->load().incarnation == incarnation) return {};
+  return fail(Errc::evicted, "it has moved, retired or started again");
+}
+
 Registrar::Step Registrar::retire(const RecordedWorker* worker, Incarnation incarnation) const {
   if (worker == nullptr || worker->retired) return std::nullopt;
-  const Latch<Permit>* permit = context_.view.permit(worker->id);
-  if (worker->machine != context_.self || permit == nullptr ||
-      permit->load().incarnation != incarnation)
-    return fail(Errc::evicted, "it has moved or started again");
+  if (const Result<> current = check_is_current(worker, incarnation); !current)
+    return fail(current.error());
   return RetireWorker{worker->id, worker->revision, worker->set.term};
+}
+
+// This comes before the open. If that is bound to fail, the worker must stay as it is.
+Registrar::Step Registrar::enter_group(const RecordedWorker* worker,
+                                       const std::string& group) const {
+  if (worker == nullptr || worker->retired || worker->machine != context_.self)
+    return fail(Errc::no_agent, "it is not on this machine");
+  if (worker->group.text() == group) return std::nullopt;
+  const Latch<Permit>* permit = context_.view.permit(worker->id);
+  if (permit != nullptr && permit->load().phase == Phase::running)
+    return fail(Errc::name_in_use, "it is already running");
+  EditWorker edit{worker->revision, worker->as_listed()};
+  edit.worker.group = GroupName(group);
+  ++edit.worker.edits;
+  return edit;
+}
+
+Registrar::Step Registrar::leave_group(const RecordedWorker* worker,
+                                       Incarnation incarnation) const {
+  if (const Result<> current = check_is_current(worker, incarnation); !current)
+    return fail(current.error());
+  if (worker->group.empty()) return fail(Errc::invalid_argument, "it is in none");
+  if (worker->drainer == incarnation) return std::nullopt;
+  EditWorker edit{worker->revision, worker->as_listed()};
+  edit.worker.drainer = incarnation;
+  return edit;
+}
+
+// A worker is back in its group once it has started again. Its `open` does not ask for that: a
+// restart must need no witnesses, and a leave that timed out may be decided after the restart.
+void Registrar::end_drains() {
+  if (returns_ != 0 || !check_can_propose(record_) || !record_.hears_enough_witnesses()) return;
+  const ViewHeader& view = *context_.view.header;
+  for (const Latch<Permit>& latch : std::span(view.permits).first(view.residents.load())) {
+    const Permit permit = latch.load();
+    const RecordedWorker* worker = record_.current().workers.find(WorkerId{permit.worker});
+    if (permit.phase != Phase::running || worker == nullptr || worker->retired ||
+        worker->drainer == 0 || worker->drainer >= permit.incarnation)
+      continue;
+    EditWorker edit{worker->revision, worker->as_listed()};
+    edit.worker.drainer = 0;
+    ++returns_;
+    record_.propose(std::move(edit), context_.now + ApplicationBoard::kRulingTime,
+                    [this](const ChangeOutcome&) { --returns_; });
+  }
 }
 
 Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
@@ -99,10 +153,12 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
   if (form.wish == Wish::retire) return retire(worker, form.incarnation);
+  if (form.wish == Wish::leave_group) return leave_group(worker, form.incarnation);
+  if (form.wish == Wish::enter_group) return enter_group(worker, form.group.text());
   const RecordedMachine* self = record_.current().machines.find(context_.self);
   if (self == nullptr) return fail(Errc::no_agent, "the fleet has not yet taken up this machine");
   if (self->retired) return fail(Errc::evicted, "this machine is leaving the fleet");
-  if (worker == nullptr || (worker->retired && worker->joined)) return add(name);
+  if (worker == nullptr || (worker->retired && worker->joined)) return add(form);
   if (worker->retired)
     return fail(Errc::unknown_worker, "it is retired, and a fleet file's names are not reused");
   if (worker->machine == context_.self) return std::nullopt;
@@ -133,10 +189,11 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
       rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
     return;
   }
-  ++arrivals_;
+  const std::size_t arrives = form.wish <= ApplicationForm::Wish::take_over ? 1 : 0;
+  arrivals_ += arrives;
   const bool has_next_step = std::holds_alternative<RetireWorker>(**step);
   record_.propose(std::move(**step), deadline, [=, this, &place](const ChangeOutcome& outcome) {
-    --arrivals_;
+    arrivals_ -= arrives;
     if (has_next_step && ruling_on(outcome)) return ask_again(place);
     rule(ruling_on(outcome));
   });
@@ -146,6 +203,7 @@ void Registrar::update() {
   if (context_.now - sampled_at_ >= kSecond / 3) {
     sampled_at_ = context_.now;
     old_entry_ = std::exchange(sampled_entry_, record_.current().entry);
+    end_drains();
   }
   if (const std::uint64_t posted = board_->posted.load(); std::exchange(posted_, posted) == posted)
     return;

@@ -27,10 +27,15 @@ class Registrar {
   void take_up(ApplicationPlace& place, const ApplicationForm& form);
   void ask_again(const ApplicationPlace& place);
   [[nodiscard]] Step step_for(const ApplicationForm& form) const;
-  [[nodiscard]] Step add(const std::string& name) const;
+  [[nodiscard]] Step add(const ApplicationForm& form) const;
   [[nodiscard]] Step give_up_id(const RecordedWorker& worker) const;
   [[nodiscard]] Step move(const RecordedWorker& worker, bool takes_over) const;
   [[nodiscard]] Step retire(const RecordedWorker* worker, Incarnation incarnation) const;
+  [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
+  [[nodiscard]] Step leave_group(const RecordedWorker* worker, Incarnation incarnation) const;
+  [[nodiscard]] Result<> check_is_current(const RecordedWorker* worker,
+                                          Incarnation incarnation) const;
+  void end_drains();
   [[nodiscard]] Result<> check_room() const;
 
   Context& context_;
@@ -41,6 +46,7 @@ class Registrar {
   std::uint64_t posted_ = 0;
   std::array<std::uint64_t, std::tuple_size_v<decltype(ApplicationBoard::places)>> taken_{};
   std::size_t arrivals_ = 0;  // Those that are proposed.
+  std::size_t returns_ = 0;   // Likewise, the ends of drains.
   // A worker that was placed by the first of these entries has had the time to start.
   EntryNumber old_entry_ = 0;
   EntryNumber sampled_entry_ = 0;

@@ -32,6 +32,7 @@ class Putter {
     out_.varint(bits);
   }
   void text(std::string_view value) { out_.sized(as_bytes(value)); }
+  void text(const GroupName& value) { text(value.text()); }
   void blob(Bytes value) { out_.sized(value); }
   void machines(const MachineList& value) { put_machines(out_, value); }
   void life(const MachineLife& value) { put_machine_life(out_, value); }
@@ -72,6 +73,11 @@ class Taker {
     ((values = (bits & 1) != 0, bits >>= 1), ...);
   }
   void text(std::string& value) { value = as_text(in_.take(in_.below(kLongestText + 1))); }
+  void text(GroupName& value) {
+    std::string name;
+    text(name);
+    value = GroupName(name.substr(0, name.find('\0')));
+  }
   void blob(Blob& value) { value = blob_of(in_.sized()); }
   void machines(MachineList& value) { value = take_machines(in_); }
   void life(MachineLife& value) { value = take_machine_life(in_); }

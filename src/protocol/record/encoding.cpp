@@ -27,6 +27,8 @@ void fields(auto& io, Is<WorkerEntry> auto& worker) {
   io.number(worker.edits, std::uint64_t{1} << 32);
   io.flags(worker.retired, worker.optional, worker.joined);
   io.number(worker.reuses, 1 << 16);
+  io.text(worker.group);
+  io.number(worker.drainer, UINT64_MAX);
 }
 
 template <class Base, class Derived>

@@ -69,6 +69,8 @@ Verdict check_fields(const MachineEntry& machine) {
 }
 
 Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
+  if (const Result<> named = worker.group.empty() ? Result<>() : check_name(worker.group.text()); !named)
+    return ChangeRefusal{invalid, named.error().detail};
   if (worker.moves > kMaxMoves)
     return refuse(full, "worker {} cannot move more than {} times", worker.name, kMaxMoves);
   if (worker.retired) return check_known(record.machines, worker.machine);
