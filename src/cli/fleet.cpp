@@ -123,8 +123,10 @@ std::size_t workers_on(const Fleet& fleet, const MachineEntry& machine) {
 std::string add_workers(Fleet& fleet, const Options& options) {
   const MachineId home = active_machine(fleet, options.machine).id;
   for (const std::string& name : options.names)
-    append(fleet.workers,
-           {.name = name, .machine = home, .optional = options.optional, .group = GroupName(options.group)});
+    append(fleet.workers, {.name = name,
+                           .machine = home,
+                           .optional = options.optional,
+                           .group = GroupName(options.group)});
   return fmt::format("Added {} on {}.", fmt::join(options.names, ", "), options.machine);
 }
 

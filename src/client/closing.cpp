@@ -206,7 +206,8 @@ Result<> SeatedWorker::close(Deadline deadline) {
     const auto obstacle = call.obstacle(stage_);
     result = end_incarnation(call, obstacle, deadline);
     if (retires_ && !obstacle) {
-      if (Result<> retired = apply_for(call, ApplicationForm::Wish::retire, deadline); !retired && result)
+      if (Result<> retired = apply_for(call, ApplicationForm::Wish::retire, deadline);
+          !retired && result)
         result = std::move(retired);
     }
   }

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/worker_ids.hpp"
-
 #include "fleet/group_name.hpp"
 
 namespace hearsay {

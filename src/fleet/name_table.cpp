@@ -55,13 +55,14 @@ std::string NameTable::format(const Fleet& fleet) {
                                  {one.removed, Entry::kRemoved}})});
   }
   for (const WorkerEntry& one : fleet.workers) {
-    entries.push_back({add_text(one.group.empty() ? one.name : one.name + '\n' + std::string(one.group.text())),
-                       column_of(one.id), one.machine, static_cast<std::uint16_t>(one.moves),
-                       one.reuses, one.edits,
-                       flags_of({{one.retired, Entry::kRetired},
-                                 {one.optional, Entry::kOptional},
-                                 {one.drainer != 0, Entry::kDraining},
-                                 {one.joined, Entry::kJoined}})});
+    entries.push_back(
+        {add_text(one.group.empty() ? one.name : one.name + '\n' + std::string(one.group.text())),
+         column_of(one.id), one.machine, static_cast<std::uint16_t>(one.moves), one.reuses,
+         one.edits,
+         flags_of({{one.retired, Entry::kRetired},
+                   {one.optional, Entry::kOptional},
+                   {one.drainer != 0, Entry::kDraining},
+                   {one.joined, Entry::kJoined}})});
   }
   std::vector<std::uint16_t> by_name(fleet.workers.size());
   std::iota(by_name.begin(), by_name.end(), 0);

@@ -53,7 +53,7 @@ def test_owners_are_ranked_as_defined(shell):
 def test_a_file_changes_groups(shell):
     shell.boot("--machines 1 --workers 3")
     shell.run("members agg", 1)
-    assert "no member" in shell.run("owners agg key", 7)
+    assert "no member" in shell.run("owners agg key", 1)
     assert "not a valid name" in shell.run("fleet mark grouped w0 --in 'a b'", None)
     shell.run("fleet mark grouped w0 w2 --in agg")
     eventually(lambda: members(shell, "agg") == ["w0", "w2"])

@@ -79,7 +79,9 @@ TEST(Groups, OutlastTheAgentAndAnOlderFileAndARestartNeedsNoWitnesses) {
   must(worker->leave_group(patiently()));
   fleet.stop(0);
   fleet.start(0);
-  fleet.edit([](Fleet& next) { next.workers.push_back({.id = 1, .name = "w1", .group = "agg"}); });
+  fleet.edit([](Fleet& next) {
+    next.workers.push_back({.id = 1, .name = "w1", .group = GroupName("agg")});
+  });
   ASSERT_TRUE(eventually([&] { return worker->members("agg").size() == 2; }));
   EXPECT_TRUE(worker->members("agg").at(0).draining);
 

@@ -69,7 +69,8 @@ Verdict check_fields(const MachineEntry& machine) {
 }
 
 Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
-  if (const Result<> named = worker.group.empty() ? Result<>() : check_name(worker.group.text()); !named)
+  if (const Result<> named = worker.group.empty() ? Result<>() : check_name(worker.group.text());
+      !named)
     return ChangeRefusal{invalid, named.error().detail};
   if (worker.moves > kMaxMoves)
     return refuse(full, "worker {} cannot move more than {} times", worker.name, kMaxMoves);

@@ -5,7 +5,7 @@ namespace {
 
 // Without these limits, a big cut would turn the grid back into a mesh.
 constexpr std::size_t kMostReaching = 4;
-constexpr Time kDialGap = kSecond;
+constexpr Time kSearchDialGap = kSecond;
 constexpr std::size_t kRoundDials = 24;  // For a whole group.
 constexpr Time kRoundGap = 250 * kMillisecond;
 
@@ -19,7 +19,7 @@ void Search::tick() {
     survey();
     dial_one();
   }
-  next_dial_at_ = context_.now + context_.jitter(kDialGap);
+  next_dial_at_ = context_.now + context_.jitter(kSearchDialGap);
 }
 
 void Search::survey() {
