@@ -61,7 +61,6 @@ void add_session(const Session& session, Clocks& clocks, Totals& totals) {
   DifferenceWriter unshared(bases);
   DifferenceWriter writer(bases);
   DifferenceReader reader(bases);
-  CodedRow coded;
   Row scratch(pool);
   Row last(pool);
   for (std::size_t i = 0; i < session.size(); ++i) {
@@ -70,7 +69,7 @@ void add_session(const Session& session, Clocks& clocks, Totals& totals) {
     Buffer alone;
     unshared.write_next_row(row, alone);
     Buffer out;
-    writer.write_row(row, i + 1, coded, out);
+    writer.write_row(row, out);
     Reader in(out.bytes());
     const Row* read = reader.read_row(in, row.blocks(), scratch);
     if (read == nullptr || *read != row) throw std::logic_error("a row arrived changed");

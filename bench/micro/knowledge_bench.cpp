@@ -19,7 +19,8 @@ constexpr std::size_t kWarmRounds = 12;
 
 // A machine whose streams all carry the same rows.
 struct Sender {
-  Sender(const Session& session, Clocks& clocks, HighsPool& pool) {
+  Sender(const Session& session, Clocks& clocks, Bases& bases) : tracked(bases) {
+    HighsPool& pool = bases.pool();
     for (const Message& message : session) {
       rows.push_back(clocks.row(message.heard, pool));
       cuts.emplace_back();
@@ -27,7 +28,7 @@ struct Sender {
     }
   }
 
-  CodedRow coded;
+  TrackedRow tracked;
   std::vector<Row> rows;
   std::vector<std::vector<Row>> cuts;  // Before each row.
 };
@@ -36,8 +37,7 @@ struct Sender {
 class Streams {
  public:
   explicit Streams(const benchmark::State& state)
-      : order_(static_cast<std::size_t>(state.range(1))),
-        readers_(order_.size(), DifferenceReader(bases_)) {
+      : order_(static_cast<std::size_t>(state.range(1))) {
     static std::map<double, std::vector<Session>> simulated;
     const auto resolution_ms = static_cast<double>(state.range(0));
     std::vector<Session>& sessions = simulated[resolution_ms];
@@ -46,8 +46,12 @@ class Streams {
           {.resolution_ms = resolution_ms, .sessions = kSessions, .rows_per_session = kRounds});
     }
     Clocks clocks(resolution_ms, 1);
-    for (const Session& session : sessions) senders_.emplace_back(session, clocks, pool_);
-    writers_.assign(order_.size(), DifferenceWriter(bases_));
+    for (const Session& session : sessions) senders_.emplace_back(session, clocks, bases_);
+    while (receivers_.size() < kSessions) receivers_.emplace_back(bases_);
+    while (writers_.size() < order_.size()) {
+      writers_.emplace_back(bases_);
+      readers_.emplace_back(bases_);
+    }
     std::iota(order_.begin(), order_.end(), 0);
     std::ranges::shuffle(order_, std::mt19937(1));
     while (round_ < kWarmRounds) {
@@ -62,18 +66,18 @@ class Streams {
     wire_.clear();
     const std::size_t index = round_++ % kRounds;
     for (const Row& known : senders_.front().cuts[index]) cuts_.add(known);
-    for (const std::size_t stream : order_) {
-      Sender& sender = senders_[stream % kSessions];
-      writers_[stream].write_row(sender.rows[index], round_, sender.coded, wire_);
-    }
+    for (Sender& sender : senders_) sender.tracked.assign(sender.rows[index]);
+    for (const std::size_t stream : order_)
+      writers_[stream].write_row(senders_[stream % kSessions].tracked, wire_);
   }
 
   void read(bool and_merge = false) {
     Reader in(wire_.bytes());
     for (const std::size_t stream : order_) {
-      const Row* row = readers_[stream].read_row(in, blocks_for(kWorkers), scratch_);
-      if (row == nullptr) throw std::logic_error("a difference was refused");
-      if (and_merge) receivers_[stream % kSessions].merge(*row, raised_);
+      const std::optional<CodedRow> row = readers_[stream].read_row(in, blocks_for(kWorkers));
+      if (!row) throw std::logic_error("a difference was refused");
+      and_merge ? receivers_[stream % kSessions].merge(*row, raised_)
+                : benchmark::DoNotOptimize(row->decode(scratch_));
     }
   }
 
@@ -85,7 +89,7 @@ class Streams {
   std::vector<std::size_t> order_;
   std::vector<DifferenceWriter> writers_;
   std::vector<DifferenceReader> readers_;
-  std::vector<Row> receivers_{kSessions, Row(pool_)};
+  std::vector<TrackedRow> receivers_;
   Row scratch_{pool_};
   Raised raised_;
   Buffer wire_;
@@ -172,8 +176,12 @@ void write_read_and_merge_partial_rows(benchmark::State& state) {
       row.set_highs(block, highs);
     }
   }
-  std::vector<DifferenceWriter> writers(kStreams, DifferenceWriter(bases));
-  std::vector<DifferenceReader> readers(kStreams, DifferenceReader(reader_bases));
+  std::vector<DifferenceWriter> writers;
+  std::vector<DifferenceReader> readers;
+  while (writers.size() < kStreams) {
+    writers.emplace_back(bases);
+    readers.emplace_back(reader_bases);
+  }
   Row scratch(reader_pool);
   Row last(reader_pool);
   Raised raised;

@@ -59,8 +59,8 @@ class Cuts {
   explicit Cuts(Bases& bases) : bases_(bases), cutter_(bases) {}
 
   void add(const Row& row) {
-    if (cutter_.wants_cut(std::array{&row}, ++intervals_ * kSecond, kSecond, kSecond))
-      bases_.keep(cutter_.cut(intervals_));
+    if (!cutter_.wants_cut(std::array{&row}, ++intervals_ * kSecond, kSecond, kSecond)) return;
+    if (const BaseRef base = cutter_.cut(intervals_)) bases_.keep(base);
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "client/versions.hpp"
+#include "knowledge/turns.hpp"
 
 namespace hearsay {
 
@@ -107,10 +108,11 @@ Stamp Endpoint::begin_event(std::uint64_t number, Time now) {
   show_life(now);
   stamp_.event = number;
   mailbox_.header->stamp.store(stamp_);
-  // Intervals start on the fleet's clock, so that all counters tend to move together.
+  // Intervals start on the fleet's clock, so that a block's counters move together.
   const Time resolution = view_.header->event_resolution.load(std::memory_order_relaxed);
   const Time shift = view_.header->clock_shift.load(std::memory_order_relaxed);
-  interval_ends_ = resolution <= 0 ? 0 : next_multiple(now, resolution, shift);
+  const Time lead = lead_of_turn(id() / kBlockCells, blocks_for(view_.column_count()), resolution);
+  interval_ends_ = resolution <= 0 ? 0 : next_multiple(now, resolution, shift + lead);
   return stamp_;
 }
 

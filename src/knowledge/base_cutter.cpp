@@ -1,82 +1,82 @@
 #include "knowledge/base_cutter.hpp"
 
-#include "knowledge/difference.hpp"
-#include "knowledge/difference_rows.hpp"
+#include "knowledge/turns.hpp"
 
 namespace hearsay {
 namespace {
 
-// By then an interval's news has spread as far as it will.
-constexpr Time kLongestSpreading = 250 * kMillisecond;
-// A few cells cost each message a few bytes, so they are worth a base only this often.
+// By then a turn's news has spread as far as it will.
+constexpr Time kLongestSpreading = 600 * kMillisecond;
+// Fewer cells than this cost each message a few bytes, so they are worth a base only this often.
+constexpr int kSmallNews = 16;
 constexpr Time kSmallNewsGap = 100 * kMillisecond;
 // Such a base is replaced even by one that knows less, since its cutters may have gone.
 constexpr Time kOutdated = 2 * kSecond;
 
 }  // namespace
 
-BaseCutter::Moves BaseCutter::moves_since(const Base& base) {
-  Moves moves;
-  Row row = known_;
-  row.merge(base.row(), raised_);
-  moves.fell = raised_.count;
-  row = base.row();
-  row.merge(known_, raised_);
-  moves.rose = raised_.count;
-  for (std::size_t block = 0; block < base.blocks(); ++block) {
-    const std::uint64_t moving = ~base.still()[block];
-    moves.moving += std::popcount(moving);
-    if (block < raised_.masks.size()) moves.stepped += std::popcount(moving & raised_.masks[block]);
-  }
-  return moves;
-}
-
-// After a loss of machines many cells never step, and each difference lists them until the next
-// cut.
-bool BaseCutter::has_spread(const Moves& moves) {
-  const std::size_t before = std::exchange(stepped_, moves.stepped);
-  const bool has_levelled = moves.stepped * 4 >= moves.moving && moves.stepped >= before &&
-                            (moves.stepped - before) * 64 < moves.moving;
-  return has_levelled || moves.stepped * 16 >= moves.moving * 15;
-}
-
-// Under sparse traffic no two rows are alike, and no base would be used.
-bool BaseCutter::suits(const Row& row) {
-  Buffer bytes;
-  return write_near_row(row, *cut(0), bases_.most_bytes_on_base(row), bases_.spare(), bytes);
+// After a loss of machines many cells never step, so it is enough that no more do.
+void BaseCutter::Turn::follow(int stepped, int moving, bool is_overdue) {
+  const bool has_levelled = most_stepped * 4 >= moving && stepped <= most_stepped;
+  if (stage == Stage::spreading && (stepped == moving || has_levelled || is_overdue))
+    stage = Stage::spread;
+  if (stage == Stage::spread && 2 * stepped <= most_stepped) stage = Stage::in_base;
+  most_stepped = std::max(most_stepped, stepped);
 }
 
 bool BaseCutter::wants_cut(std::span<const Row* const> rows, Time now, Time period, Time interval) {
-  const Base* base = bases_.highest().get();
-  now_ = now;
-  const Time phase = now % interval;
-  if (std::exchange(interval_began_, now - phase) != now - phase && base != nullptr)
-    before_last_ = std::exchange(last_, base->row());
   if (rows.empty()) return false;
-
-  known_ = *rows.front();
+  now_ = now;
+  first_ = rows.front();
+  known_ = *first_;
   for (const Row* row : rows.subspan(1)) known_.merge(*row, raised_);
-  if (base == nullptr) return suits(*rows.front());
-  const Moves moves = moves_since(*base);
+  turns_.resize(known_.blocks());
+  const Base* base = bases_.highest().get();
+  if (base == nullptr) return true;
+
+  int rose = 0;
+  int fell = 0;
+  int listed = 0;
+  for (std::size_t block = 0; block < turns_.size(); ++block) {
+    Turn& turn = turns_[block];
+    const Time age = (now + lead_of_turn(block, turns_.size(), interval)) % interval;
+    if (turn.began != now - age) turn = {now - age, Turn::Stage::spreading};
+    std::uint64_t lower = 0;
+    const Misses misses = base->misses(known_, block, lower);
+    if (misses.all() == 0 && turn.stage == Turn::Stage::in_base) continue;
+    const std::uint64_t risen = misses.all() & ~lower;
+    const std::uint64_t moving = base->moving(block);
+    turn.follow(std::popcount(risen & moving), std::popcount(moving),
+                age >= std::min(interval - period, kLongestSpreading));
+    if (turn.stage == Turn::Stage::spreading) continue;
+    rose += std::popcount(risen);
+    fell += std::popcount(lower);
+    listed += std::min(std::popcount(misses.all()),
+                       std::popcount((misses.all() | moving) ^ (misses.above & moving)));
+  }
   const Time age = std::abs(now - base->cut_at);
-  const bool is_settled = has_spread(moves) || base->cut_at >= interval_began_ ||
-                          phase >= std::min(interval - period, kLongestSpreading);
-  const bool has_news = moves.rose > moves.fell || (moves.fell != 0 && age > kOutdated);
-  const bool is_due = moves.rose + moves.fell >= known_.blocks() / 4 || age >= kSmallNewsGap;
-  return is_settled && has_news && is_due && suits(*rows.front());
+  const bool has_news = rose > fell || (fell != 0 && age > kOutdated);
+  return has_news && (listed >= kSmallNews || age >= std::min(kSmallNewsGap, interval / 2));
 }
 
 std::shared_ptr<Base> BaseCutter::cut(std::uint64_t random) {
   std::shared_ptr<Base> base = bases_.successor(random);
   base->cut_at = now_;
-  Buffer unused;
-  write_adopted_row(known_, *base, unused);
-  before_last_.resize(known_.blocks());
-  std::vector<std::uint64_t> still(known_.blocks());
-  kernels::differing(known_.lows(), before_last_.lows(), still);
-  for (std::uint64_t& cells : still) cells = ~cells;
-  base->set_still(still);
-  return base;
+  base->resize(known_.blocks());
+  for (std::size_t block = 0; block < turns_.size(); ++block) {
+    const Turn::Stage stage = turns_[block].stage;
+    if (stage == Turn::Stage::spreading) continue;
+    std::uint64_t lower = 0;
+    const std::uint64_t unlike = base->misses(known_, block, lower).all();
+    base->take_block(known_, block);
+    // A cell that has missed its turn is still, until it next rises.
+    base->set_moving(block,
+                     (unlike & ~lower) | (stage == Turn::Stage::spread ? 0 : base->moving(block)));
+  }
+  const bool suits =
+      !bases_.streams_keep_rows() ||
+      write_near_row(*first_, *base, bases_.most_bytes_on_base(*first_), bases_.spare_bytes());
+  return suits ? base : nullptr;
 }
 
 }  // namespace hearsay

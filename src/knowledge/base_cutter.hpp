@@ -1,8 +1,8 @@
 // Judges whether what a machine's workers know would make a better base than the fleet's.
 //
-// With aligned intervals a row is settled for most of each: every busy worker is the same number of
-// steps ahead of the base, which costs nothing. While the news of a new interval spreads it is
-// mixed, and a base that was cut then would be paid for twice, going in and coming out.
+// For most of an interval a block is settled, and alike in all rows. While the news of its turn
+// spreads it is mixed. A base that took it then would be paid for twice, going in and coming out,
+// so it keeps such a block as it was.
 #pragma once
 
 #include "knowledge/bases.hpp"
@@ -11,36 +11,33 @@ namespace hearsay {
 
 class BaseCutter {
  public:
-  explicit BaseCutter(Bases& bases)
-      : bases_(bases), known_(bases.pool()), last_(bases.pool()), before_last_(bases.pool()) {}
+  explicit BaseCutter(Bases& bases) : bases_(bases), known_(bases.pool()) {}
 
   // Call it every `period`, with the rows of a few workers that have sent since the last call.
   // `now` is on the fleet's clock, and `interval` is that of events.
   [[nodiscard]] bool wants_cut(std::span<const Row* const> rows, Time now, Time period,
                                Time interval);
-  // The successor of the highest base, made from those rows.
+  // The successor of the highest base, made from those rows. Null if even the first of them would
+  // not use it, as under sparse traffic, where no two rows are alike.
   [[nodiscard]] std::shared_ptr<Base> cut(std::uint64_t random);
 
  private:
-  struct Moves {
-    std::size_t rose = 0;
-    std::size_t fell = 0;
-    std::size_t moving = 0;   // The cells that the base does not take to be still,
-    std::size_t stepped = 0;  // and those of them that rose.
-  };
+  // A block's latest turn.
+  struct Turn {
+    enum class Stage : std::uint8_t { spreading, spread, in_base };
 
-  [[nodiscard]] Moves moves_since(const Base& base);
-  [[nodiscard]] bool has_spread(const Moves& moves);
-  [[nodiscard]] bool suits(const Row& row);
+    Time began = -1;
+    Stage stage = Stage::spread;
+    int most_stepped = 0;  // Of the cells that the base takes to be moving.
+
+    void follow(int stepped, int moving, bool is_overdue);
+  };
 
   Bases& bases_;
   Row known_;
-  // The bases' rows as the last two intervals ended. A cell is still once it has missed two.
-  Row last_;
-  Row before_last_;
-  std::size_t stepped_ = 0;  // At the last call.
+  const Row* first_ = nullptr;
+  std::vector<Turn> turns_;
   Time now_ = 0;
-  Time interval_began_ = 0;
   Raised raised_;
 };
 

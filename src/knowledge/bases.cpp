@@ -1,45 +1,55 @@
 #include "knowledge/bases.hpp"
 
-#include "knowledge/difference_rows.hpp"
-#include "knowledge/difference_sets.hpp"
-
 namespace hearsay {
 namespace {
 
-std::vector<std::uint64_t> flipped(ConstMasks cells, ConstMasks which) {
-  std::vector<std::uint64_t> result(cells.size());
-  std::ranges::transform(cells, which, result.begin(), std::bit_xor());
-  return result;
+BlockSet unlike_blocks(const Reference& one, const Reference& other) {
+  BlockSet unlike;
+  for (std::size_t block = 0; block < std::max(one.blocks(), other.blocks()); ++block) {
+    if (one.highs(block) != other.highs(block) || one.lows(block).cells != other.lows(block).cells)
+      unlike.set(block, true);
+  }
+  return unlike;
 }
 
 }  // namespace
 
-void write_base_row(const Base& base, const Base* from, Reference& spare, Buffer& out) {
-  if (from != nullptr) {
-    spare = static_cast<const Reference&>(*from);
-  } else {
-    spare.resize(0);
+void write_base_row(const Base& base, const Base* from, Bases& bases, Buffer& out) {
+  Reference made = from != nullptr ? *from : bases.nothing();
+  Buffer& body = bases.spare_bytes();
+  write_adopted_row(base.row(), made, body);
+  out.sized(body.bytes());
+  std::size_t next = 0;
+  for (std::size_t block = 0; block < base.blocks(); ++block) {
+    const std::uint64_t wrong = made.moving(block) ^ base.moving(block);
+    if (wrong == 0) continue;
+    const std::size_t count = std::min<std::size_t>(std::popcount(wrong), sizeof wrong);
+    out.varint((block - std::exchange(next, block + 1)) * sizeof wrong + count % sizeof wrong);
+    if (count == sizeof wrong) {
+      out.fixed(wrong);
+    } else {
+      for_each_bit(wrong, [&](std::size_t cell) { out.byte(cell); });
+    }
   }
-  write_adopted_row(base.row(), spare, out);
-  const std::vector<std::uint64_t> wrong = flipped(spare.still(), base.still());
-  const std::size_t count = count_columns(wrong);
-  out.byte(count != 0 ? 1 : 0);
-  if (count != 0) write_set(wrong, count, out);
 }
 
-void read_base_row(Reader& in, std::size_t max_blocks, Base& base, Row& scratch) {
-  const unsigned flags = in.byte();
-  if (read_adopted_row(in, flags, max_blocks, base, scratch) == nullptr) return;
-  std::vector<std::uint64_t> wrong(base.blocks());
-  if (in.below(2) != 0) read_set(in, wrong);
-  base.set_still(flipped(base.still(), wrong));
+void read_base_row(Reader& in, std::size_t max_blocks, Base& base) {
+  CodedRow(in.sized(), in, base, max_blocks).store_in(base);
+  for (std::size_t block = 0; !in.empty(); ++block) {
+    std::uint64_t wrong = 0;
+    const std::uint64_t head = in.below(base.blocks() * sizeof wrong);
+    block += head / sizeof wrong;
+    if (head % sizeof wrong == 0) wrong = in.fixed<std::uint64_t>();
+    for (const std::byte cell : in.take(head % sizeof wrong))
+      wrong |= bit_of(std::to_integer<std::size_t>(cell));
+    if (block >= base.blocks()) return in.fail();
+    base.set_moving(block, base.moving(block) ^ wrong);
+  }
 }
 
-const BaseRef* Bases::find(std::uint64_t id) const {
-  for (const BaseRef& base : kept_) {
-    if (base->rank.id == id) return &base;
-  }
-  return nullptr;
+const Bases::Kept* Bases::find(std::uint64_t id) const {
+  const auto found = std::ranges::find(kept_, id, &Kept::id);
+  return found != kept_.end() ? &*found : nullptr;
 }
 
 std::shared_ptr<Base> Bases::successor(std::uint64_t random) const {
@@ -50,21 +60,32 @@ std::shared_ptr<Base> Bases::successor(std::uint64_t random) const {
 
 bool Bases::keep(const BaseRef& base, std::size_t most) {
   if (base->rank <= dropped_ || find(base->rank.id) != nullptr) return false;
-  const auto rank_of = [](const BaseRef& one) { return one->rank; };
-  kept_.insert(std::ranges::upper_bound(kept_, base->rank, std::greater(), rank_of), base);
-  highest_ = kept_.front();
-  most = std::min(most, most_kept_);
+  Kept fresh{base->rank.id, base, unlike_blocks(*base, highest_ ? *highest_ : nothing())};
+  if (!highest_ || base->rank > highest_->rank) {
+    for (Kept& kept : kept_) kept.outdated |= fresh.outdated;
+    fresh.outdated = {};
+    highest_ = base;
+    highest_id_ = fresh.id;
+  }
+  const auto rank_of = [](const Kept& one) { return one.base->rank; };
+  const auto place =
+      kept_.insert(std::ranges::upper_bound(kept_, base->rank, std::greater(), rank_of), fresh);
   // While workers start, bases keep highs alive that no row needs any more.
+  for (auto kept = std::max(place, kept_.begin() + 1); kept < kept_.end() && kept - place < 2;
+       ++kept) {
+    const Row& row = kept->base->row();
+    kept->bytes = Reference::bytes_for(row.blocks()) +
+                  sizeof(Highs) * row.blocks_with_other_highs(kept[-1].base->row());
+  }
+  most = std::min(most, most_kept_);
   const std::size_t room = most * Reference::bytes_for(highest_->blocks());
   std::size_t held = 0;
   std::size_t count = 1;
   for (; count < std::min(kept_.size(), most); ++count) {
-    const Row& row = kept_[count]->row();
-    held += Reference::bytes_for(row.blocks()) +
-            sizeof(Highs) * row.blocks_with_other_highs(kept_[count - 1]->row());
+    held += kept_[count].bytes;
     if (held > room) break;
   }
-  if (count < kept_.size()) dropped_ = kept_[count]->rank;
+  if (count < kept_.size()) dropped_ = kept_[count].base->rank;
   kept_.resize(count);
   return true;
 }

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "base/time.hpp"
-#include "knowledge/difference_reference.hpp"
+#include "knowledge/difference_rows.hpp"
 
 namespace hearsay {
 
@@ -36,10 +36,12 @@ struct Base : Reference {
 };
 using BaseRef = std::shared_ptr<const Base>;
 
+class Bases;
+
 // The bytes that make one base's row of another's, which is null for the first of a stream.
-void write_base_row(const Base& base, const Base* from, Reference& spare, Buffer& out);
-// `base` must start as a copy of that other base, or empty.
-void read_base_row(Reader& in, std::size_t max_blocks, Base& base, Row& scratch);
+void write_base_row(const Base& base, const Base* from, Bases& bases, Buffer& out);
+// `base` must start as a copy of that other base, or empty. Reads to the end of `in`.
+void read_base_row(Reader& in, std::size_t max_blocks, Base& base);
 
 // The highest bases that an agent has. It must outlive its streams. For one thread.
 class Bases {
@@ -49,11 +51,19 @@ class Bases {
   // Streams keep rows only while one for each machine makes at most so many blocks.
   static constexpr std::size_t kMostStreamBlocks = 32 << 10;
 
+  struct Kept {
+    std::uint64_t id = 0;
+    BaseRef base;
+    BlockSet outdated;      // At least the blocks in which the highest base is unlike it.
+    std::size_t bytes = 0;  // With the highs that the next higher base does not have.
+  };
+
   explicit Bases(HighsPool& pool, std::size_t kept = kKept)
-      : pool_(pool), most_kept_(kept), nothing_(pool), spare_(pool) {}
+      : pool_(pool), most_kept_(kept), nothing_(pool) {}
 
   // Null until there is one.
   [[nodiscard]] const BaseRef& highest() const { return highest_; }
+  [[nodiscard]] std::uint64_t highest_id() const { return highest_id_; }
   // What writers code against, or null if each is to follow its own last row.
   [[nodiscard]] const Base* current() const { return in_use_ ? highest_.get() : nullptr; }
   void set_in_use(bool in_use) { in_use_ = in_use; }
@@ -68,7 +78,7 @@ class Bases {
   }
 
   // Null if it never came, or has been dropped.
-  [[nodiscard]] const BaseRef* find(std::uint64_t id) const;
+  [[nodiscard]] const Kept* find(std::uint64_t id) const;
   // A copy of the highest base, or an empty one, that ranks above all. It is yet to be kept.
   [[nodiscard]] std::shared_ptr<Base> successor(std::uint64_t random) const;
   // False if it is kept already, or ranks below one that was dropped. So each is new only once.
@@ -82,20 +92,22 @@ class Bases {
   [[nodiscard]] HighsPool& pool() const { return pool_; }
   [[nodiscard]] const Row& empty_row() const { return nothing_.row(); }
   [[nodiscard]] const Reference& nothing() const { return nothing_; }
-  // Working memory that stays in the cache.
-  [[nodiscard]] Reference& spare() { return spare_; }
-  [[nodiscard]] Buffer& spare_bytes() { return spare_bytes_; }
+  // Working memory that stays in the cache. Each call empties it.
+  [[nodiscard]] Buffer& spare_bytes() {
+    spare_bytes_.clear();
+    return spare_bytes_;
+  }
 
  private:
   HighsPool& pool_;
   std::size_t most_kept_;
-  std::vector<BaseRef> kept_;  // The highest first.
+  std::vector<Kept> kept_;  // The highest first.
   BaseRef highest_;
+  std::uint64_t highest_id_ = 0;
   BaseRank dropped_;
   bool in_use_ = true;
   bool streams_keep_rows_ = true;
   Reference nothing_;
-  Reference spare_;
   Buffer spare_bytes_;
 };
 

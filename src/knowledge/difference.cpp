@@ -1,180 +1,118 @@
 #include "knowledge/difference.hpp"
 
-#include "knowledge/difference_rows.hpp"
-
 namespace hearsay {
 namespace {
 
-bool has_few_other_highs(const Row& row, const Row& base) {
-  const std::size_t shared = std::min(row.blocks(), base.blocks());
-  std::size_t cells = (std::max(row.blocks(), base.blocks()) - shared) * kBlockCells;
-  const std::size_t most = kBlockCells + shared * kBlockCells / 16;
-  for (std::size_t block = 0; block < shared && cells <= most; ++block) {
-    if (row.highs(block) != base.highs(block))
-      cells += std::popcount(kernels::differing(*row.highs(block), *base.highs(block)));
-  }
-  return cells <= most;
-}
+// The flags of a difference: what it is made from, and two more.
+enum MadeFrom : std::uint8_t { kOwn, kNothing, kSameBase, kOtherBase, kMadeFromLimit };
+constexpr unsigned kOnlyCells = 4;
+constexpr unsigned kForgetOwn = 8;
 
 }  // namespace
 
-void write_list(const Row& row, std::span<const WorkerId> columns, CellList list, Buffer& out) {
-  out.byte(kOnlyCells);
-  out.varint(columns.size());
-  for (const WorkerId column : columns) list.write({column, row.get(column)}, out);
-  list.finish();
+Reference& DifferenceStream::own() {
+  if (!own_) own_ = std::make_unique<Reference>(bases_->pool());
+  return *own_;
 }
 
-bool write_near_row(const Row& row, const Base& base, std::size_t most_bytes, Reference& spare,
-                    Buffer& out) {
-  if (!has_few_other_highs(row, base.row())) return false;
-  const std::size_t start = out.size();
-  write_kept_row(row, base, spare, out);
-  if (out.size() - start <= most_bytes) return true;
-  out.truncate(start);
-  return false;
-}
-
-bool CodedRow::update(const Row& row, std::uint64_t version, Bases& bases) {
-  const Base* base = bases.current();
-  if (base == nullptr) return false;
-  // A row that is far from a base seldom comes nearer, and each try is a pass over it.
-  if (base_ == base->rank.id && (version_ == version || bytes_.empty())) return !bytes_.empty();
-  base_ = base->rank.id;
-  version_ = version;
-  Buffer& out = bases.spare_bytes();
-  out.clear();
-  const bool is_near =
-      write_near_row(row, *base, bases.most_bytes_on_base(row), bases.spare(), out);
-  other_highs_ = row.blocks_with_other_highs(base->row());
-  bytes_.reserve(row.blocks() * kBlockCells / 2);
-  bytes_.assign(out.bytes().begin(), out.bytes().end());
-  return is_near;
-}
-
-void DifferenceWriter::write_count(Buffer& out) {
-  out.varint(written_++);
-  if (bases_->streams_keep_rows() || own_.blocks() == 0) return;
-  out.byte(kForget);
-  own_ = Reference(bases_->pool());
+void DifferenceWriter::write(unsigned flags, Bytes body, Buffer& out) {
+  if (own_ && !bases_->streams_keep_rows()) {
+    own_.reset();
+    flags |= kForgetOwn;
+  }
+  const std::uint64_t base = bases_->highest_id();
+  const bool names_base =
+      flags % kMadeFromLimit == kSameBase && std::exchange(last_base_, base) != base;
+  out.byte(count_++);
+  out.byte(names_base ? flags | kOtherBase : flags);
+  if (names_base) out.fixed(base);
+  out.sized(body);
 }
 
 void DifferenceWriter::write_next_row(const Row& row, Buffer& out) {
+  Buffer& body = bases_->spare_bytes();
   if (bases_->streams_keep_rows()) {
-    write_count(out);
-    return write_adopted_row(row, own_, out);
+    write_adopted_row(row, own(), body);
+    return write(kOwn, body.bytes(), out);
   }
-  Buffer& whole = bases_->spare_bytes();
-  whole.clear();
-  write_kept_row(row, bases_->nothing(), bases_->spare(), whole);
-  write_on_base(nullptr, whole.bytes(), out);
-}
-
-void DifferenceWriter::write_on_base(const Base* base, Bytes difference, Buffer& out) {
-  write_count(out);
-  if (base == nullptr) {
-    out.byte(kNoBase);
-  } else if (std::exchange(last_base_, base->rank.id) == base->rank.id) {
-    out.byte(kSameBase);
-  } else {
-    out.byte(kOtherBase);
-    out.fixed(last_base_);
+  BlockWriter writer(row, bases_->nothing(), body);
+  for (std::size_t block = 0; block < row.blocks(); ++block) {
+    if (const Misses misses = bases_->nothing().misses(row, block); misses.all() != 0)
+      writer.put(block, misses);
   }
-  out.varint(difference.size());
-  out.append(difference);
+  writer.finish();
+  write(kNothing, body.bytes(), out);
 }
 
 void DifferenceWriter::write_row(const Row& row, Buffer& out) {
-  CodedRow coded;
-  write_row(row, 0, coded, out);
+  const Base* base = bases_->current();
+  Buffer& body = bases_->spare_bytes();
+  if (base == nullptr || !write_near_row(row, *base, bases_->most_bytes_on_base(row), body))
+    return write_next_row(row, out);
+  write(kSameBase, body.bytes(), out);
 }
 
-void DifferenceWriter::write_row(const Row& row, std::uint64_t version, CodedRow& coded,
-                                 Buffer& out) {
-  if (!coded.update(row, version, *bases_)) return write_next_row(row, out);
-  write_on_base(bases_->current(), coded.bytes(), out);
+void DifferenceWriter::write_row(TrackedRow& row, Buffer& out) {
+  const Bytes body = row.on_base();
+  body.empty() ? write_next_row(row.row(), out) : write(kSameBase, body, out);
 }
 
 void DifferenceWriter::write_cells(const Row& row, std::span<const WorkerId> columns,
                                    bool may_use_base, Buffer& out) {
-  const Base* base = may_use_base ? bases_->current() : nullptr;
-  if (base == nullptr && bases_->streams_keep_rows()) {
-    write_count(out);
-    return write_list(row, columns, {own_, &own_}, out);
-  }
-  Buffer& list = bases_->spare_bytes();
-  list.clear();
-  write_list(row, columns, {base != nullptr ? *base : bases_->nothing(), nullptr}, list);
-  write_on_base(base, list.bytes(), out);
+  const auto write_list = [&](MadeFrom from, CellList list) {
+    Buffer& body = bases_->spare_bytes();
+    list.write_all(row, columns, body);
+    write(from | kOnlyCells, body.bytes(), out);
+  };
+  if (const Base* base = may_use_base ? bases_->current() : nullptr)
+    return write_list(kSameBase, {*base, nullptr});
+  if (bases_->streams_keep_rows()) return write_list(kOwn, {own(), &own()});
+  write_list(kNothing, {bases_->nothing(), nullptr});
 }
 
-DifferenceReader::Head DifferenceReader::read_head(Reader& in) {
-  if (in.varint() != read_) in.fail();
-  if (!in.ok()) return {};
-  ++read_;
-  unsigned flags = in.byte();
-  if (flags == kForget) {
-    own_ = Reference(bases_->pool());
-    flags = in.byte();
-  }
-  if (flags != kSameBase && flags != kOtherBase && flags != kNoBase) return {.flags = flags};
-  if (flags == kOtherBase) last_base_ = in.fixed<std::uint64_t>();
-  const Bytes difference = in.take(in.varint());
-  if (difference.empty() || (last_base_ == 0 && flags != kNoBase)) in.fail();
-  if (!in.ok()) return {};
-  return {std::to_integer<unsigned>(difference.front()), true, flags != kNoBase ? last_base_ : 0,
-          difference};
-}
-
-const Reference* DifferenceReader::reference_of(const Head& head) const {
-  if (head.base == 0) return &bases_->nothing();
-  const BaseRef* base = bases_->find(head.base);
-  return base != nullptr ? base->get() : nullptr;
-}
-
-const Row* DifferenceReader::read_row(Reader& in, std::size_t max_blocks, Row& scratch,
-                                      RowName& name) {
-  const Head head = read_head(in);
+const Reference* DifferenceReader::read_head(Reader& in, bool has_cells, Bytes& body) {
+  if (in.byte() != count_) in.fail();
+  const unsigned flags = in.byte();
+  if (flags >= 2 * kForgetOwn || ((flags & kOnlyCells) != 0) != has_cells) in.fail();
   if (!in.ok()) return nullptr;
-  if (head.base != 0 && name.base == last_base_ &&
-      std::ranges::equal(head.on_base, Bytes(name.bytes).first(name.length))) {
-    return &bases_->empty_row();
+  ++count_;
+  if ((flags & kForgetOwn) != 0) own_.reset();
+  const unsigned from = flags % kMadeFromLimit;
+  if (from == kOtherBase) last_base_ = in.fixed<std::uint64_t>();
+  body = in.sized();
+  if (from >= kSameBase && last_base_ == 0) in.fail();
+  if (!in.ok()) return nullptr;
+  if (from < kSameBase) return from == kOwn ? &own() : &bases_->nothing();
+  const Bases::Kept* kept = bases_->find(last_base_);
+  return kept != nullptr ? kept->base.get() : nullptr;
+}
+
+std::optional<CodedRow> DifferenceReader::read_row(Reader& in, std::size_t max_blocks) {
+  Bytes body;
+  const Reference* reference = read_head(in, false, body);
+  if (reference == nullptr) return std::nullopt;
+  CodedRow row(body, in, *reference, max_blocks);
+  if (reference == own_.get()) {
+    row.store_in(*own_);
+    row = CodedRow(own_->row());
+  } else if (reference != &bases_->nothing()) {
+    row.outdated = &bases_->find(last_base_)->outdated;
   }
-  name.base = 0;
-  if (!head.is_on_base) return read_adopted_row(in, head.flags, max_blocks, own_, scratch);
-  const Reference* base = reference_of(head);
-  if (base == nullptr) return nullptr;
-  Reader body(head.on_base.subspan(1));
-  const Row* row = read_kept_row(body, head.flags, max_blocks, *base, bases_->spare(), scratch);
-  if (row == nullptr || !body.empty()) {
-    in.fail();
-    return nullptr;
-  }
-  if (head.on_base.size() <= name.bytes.size()) {
-    name.base = head.base;
-    name.length = static_cast<std::uint8_t>(head.on_base.size());
-    copy_bytes(head.on_base, name.bytes.data());
-  }
-  return row;
+  return in.ok() ? std::optional(row) : std::nullopt;
 }
 
 bool DifferenceReader::read_cells(Reader& in, std::size_t max_blocks, std::vector<Cell>& cells) {
   cells.clear();
-  const Head head = read_head(in);
-  if (head.flags != kOnlyCells) in.fail();
-  if (!in.ok()) return false;
-  const auto add = [&](Cell cell) { cells.push_back(cell); };
-  if (head.is_on_base) {
-    const Reference* base = reference_of(head);
-    if (base == nullptr) return false;
-    Reader body(head.on_base.subspan(1));
-    CellList(*base, nullptr).read_all(body, max_blocks, add);
-    if (!body.ok() || !body.empty()) in.fail();
-  } else {
-    CellList(own_, &own_).read_all(in, max_blocks, add);
-  }
-  if (!in.ok()) cells.clear();
-  return in.ok();
+  Bytes body;
+  const Reference* reference = read_head(in, true, body);
+  if (reference == nullptr) return false;
+  Reader list(body);
+  CellList(*reference, reference == own_.get() ? own_.get() : nullptr)
+      .read_all(list, max_blocks, [&](Cell cell) { cells.push_back(cell); });
+  if (list.ok()) return true;
+  in.fail();
+  cells.clear();
+  return false;
 }
 
 }  // namespace hearsay

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/bytes.hpp"
-#include "knowledge/kernels.hpp"
 #include "knowledge/row.hpp"
 
 namespace hearsay {
@@ -14,91 +13,108 @@ struct Cell {
   Stamp stamp;
 };
 
-// A row, and which of its cells have not been moving: quiet workers then cost nothing.
+// The cells in which a block of a row differs from a reference's. None is in two of these.
+struct Misses {
+  std::uint64_t above = 0;  // By one event.
+  std::uint64_t below = 0;
+  std::uint64_t far = 0;    // By more, with the same high half.
+  std::uint64_t whole = 0;  // With another high half.
+
+  [[nodiscard]] std::uint64_t all() const { return above | below | far | whole; }
+};
+
+// A row, and which of its cells are not expected to step: quiet workers then cost nothing. Past its
+// end, every cell is unknown and still.
 class Reference {
  public:
   explicit Reference(HighsPool& pool) : row_(pool) {}
 
   [[nodiscard]] const Row& row() const { return row_; }
-  [[nodiscard]] std::size_t blocks() const { return row_.blocks(); }
+  [[nodiscard]] std::size_t blocks() const { return cells_.size(); }
   void resize(std::size_t block_count);
-  // Starts loading the cells into the cache, where they seldom still are.
-  void prefetch() const;
 
-  [[nodiscard]] kernels::Prediction prediction(std::uint16_t step) const {
-    return {row_.lows(), still_, step};
+  [[nodiscard]] const Lows& lows(std::size_t block) const {
+    return block < blocks() ? row_.lows(block) : kNoLows;
   }
-  // The step that the cells that are not still have typically made, from a sample of them.
-  [[nodiscard]] std::uint16_t typical_step(const Row& row) const;
-  // Once most workers have gone quiet the typical step is always 0. A writer then announces a step
-  // all the same, or the reference would never learn who they are.
-  [[nodiscard]] bool is_step_overdue() const { return ahead_since_step_ > blocks() * kBlockCells; }
-  void count_ahead(std::size_t cells) { ahead_since_step_ += cells; }
-  // Whether a row with the same highs has an event in a cell of incarnation 0.
-  [[nodiscard]] bool moves_unknown(const Row& row) const;
-  // Does what storing a list of the cells would, if they are all those whose highs differ. It takes
-  // the row's own blocks of highs, which saves making and hashing them.
-  void take_cells(const Row& row, ConstMasks cells);
-  // Takes the lows of a row with the same highs, which differ from ours in the cells that `moved`.
-  void adopt(const Row& row, ConstMasks moved, bool stepped);
+  [[nodiscard]] const HighsRef& highs(std::size_t block) const {
+    return block < blocks() ? row_.highs(block) : row_.pool().zero();
+  }
+  [[nodiscard]] std::uint64_t known(std::size_t block) const {
+    return block < blocks() ? cells_[block].known : 0;
+  }
+  // The known cells that are not still.
+  [[nodiscard]] std::uint64_t moving(std::size_t block) const {
+    return block < blocks() ? cells_[block].moving : 0;
+  }
+  void set_moving(std::size_t block, std::uint64_t cells) {
+    cells_[block].moving = cells & cells_[block].known;
+  }
 
-  [[nodiscard]] ConstMasks still() const { return still_; }
-  // Makes these the still cells, and forgets all else about how cells have moved.
-  void set_still(ConstMasks cells);
-  // For references of one pool, after `set_still`.
-  bool operator==(const Reference& other) const;
+  // `lower` gets those of the misses in which the row is behind.
+  [[nodiscard]] Misses misses(const Row& row, std::size_t block, std::uint64_t& lower) const;
+  [[nodiscard]] Misses misses(const Row& row, std::size_t block) const {
+    std::uint64_t lower = 0;
+    return misses(row, block, lower);
+  }
+
+  // In each of these, a cell that gets another high half is no longer still.
+  void take_block(const Row& row, std::size_t block);
+  void take_block(std::size_t block, const Lows& lows, std::uint64_t whole, const Stamps& stamps);
+  void take_cell(Cell cell);
+
+  // For references of one pool.
+  bool operator==(const Reference& other) const {
+    return cells_ == other.cells_ && row_ == other.row_;
+  }
 
   // The memory of a reference of this many blocks, without its shared highs.
   static constexpr std::size_t bytes_for(std::size_t block_count) {
-    return Row::bytes_for(block_count) + 3 * block_count * sizeof(std::uint64_t);
+    return Row::bytes_for(block_count) + block_count * sizeof(Cells);
   }
 
  private:
-  friend class CellList;
+  static constexpr Lows kNoLows{};
+
+  struct Cells {
+    std::uint64_t known = 0;
+    std::uint64_t moving = 0;
+    bool operator==(const Cells&) const = default;
+  };
+
+  void note_highs(std::size_t block, const HighsRef& before);
 
   Row row_;
-  std::vector<std::uint64_t> unknown_;
-  // A cell is idle once it has missed a step that the others made, and still once it has missed
-  // two. One miss is not enough, as news of a busy worker can just be late.
-  std::vector<std::uint64_t> idle_;
-  std::vector<std::uint64_t> still_;
-  std::size_t ahead_since_step_ = 0;
+  std::vector<Cells> cells_;
 };
 
 // Whole cells on the wire. Each is coded against the reference and the cell before it.
 class CellList {
  public:
-  // `store_in` is null, or the same reference, which must then not be used until `finish`.
+  // `store_in` is null, or the same reference.
   CellList(const Reference& reference, Reference* store_in)
       : reference_(reference), store_in_(store_in) {}
 
-  void write(Cell cell, Buffer& out);
-  void finish();
-  // Reads a count and that many cells, and finishes. Fails the reader on a column past
-  // `max_blocks`, and on an event without an incarnation.
-  template <class Visit>
-  void read_all(Reader& in, std::size_t max_blocks, Visit&& visit) {
-    for (std::uint64_t count = in.varint(); count != 0 && in.ok(); --count) {
-      visit(read(in, max_blocks));
+  void write_all(const Row& row, std::span<const WorkerId> columns, Buffer& out);
+  // Reads to the end of `in`. Fails it on a column past `max_blocks`, and on an event without an
+  // incarnation.
+  void read_all(Reader& in, std::size_t max_blocks, auto&& visit) {
+    while (!in.empty()) {
+      if (const Cell cell = read(in, max_blocks); in.ok()) visit(cell);
     }
-    finish();
   }
 
  private:
   // Where a cell's incarnation comes from.
   enum Source : std::uint8_t { kReference, kLastCell, kAfterLastCell, kStepFromLastCell, kSources };
 
+  void write(Cell cell, Buffer& out);
   Cell read(Reader& in, std::size_t max_blocks);
-  [[nodiscard]] Stamp stored(std::size_t column) const;
-  void store(Cell cell, Stamp old);
+  void store(Cell cell);
 
   const Reference& reference_;
   Reference* store_in_;
   std::size_t next_column_ = 0;
   Stamp last_;
-  // Changes to one block's highs are gathered here, since sharing them costs a hash of the block.
-  std::size_t open_block_ = 0;
-  std::optional<Highs> open_highs_;
 };
 
 }  // namespace hearsay

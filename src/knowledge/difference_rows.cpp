@@ -1,249 +1,242 @@
 #include "knowledge/difference_rows.hpp"
 
-#include "knowledge/difference_sets.hpp"
 #include "knowledge/kernels.hpp"
 
 namespace hearsay {
 namespace {
 
-using kernels::kAbove;
-using kernels::kBelow;
-using kernels::kFar;
-using kernels::kMissKinds;
+// An entry's first byte: | blocks skipped: 3 bits | cells listed: 3 bits | form: 2 bits |
+// The form says which cells are one above the reference, before those that are listed.
+enum Form : std::uint8_t { kNone, kMoving, kBitmap, kPlanes };
+constexpr unsigned kListedShift = 2;
+constexpr unsigned kSkipShift = 5;
+constexpr unsigned kLongList = 6;   // A byte has the count.
+constexpr unsigned kManyWhole = 7;  // So it does here, and a bitmap has the whole cells.
+constexpr unsigned kLongSkip = 7;   // A varint has the rest.
+// A listed cell's byte: | kind: 2 bits | cell: 6 bits |
+enum CellKind : std::uint8_t { kFlipped, kBelow, kFar, kWhole, kCellKinds };
 
-// The byte that says which parts a row's difference has. Bits 0 to 2 are the sets of misses.
-constexpr unsigned set_flag(std::size_t miss_kind) { return 1U << miss_kind; }
-constexpr unsigned kSets = set_flag(kMissKinds) - 1;
-constexpr unsigned kPlanes = 1U << 3;
-constexpr unsigned kStep = 1U << 4;
-constexpr unsigned kUnused = 1U << 5;
-constexpr unsigned kCells = 1U << 6;
-constexpr unsigned kLength = 1U << 7;
-constexpr unsigned kLows = kSets | kPlanes | kStep;
-
+constexpr unsigned kBitmapBytes = kernels::kPlaneBytes;
 constexpr std::uint64_t kWidths = kernels::kMaxWidth + 1;
 
-// Working memory that all of a thread's streams share, so that it stays in the cache.
-struct Workspace {
-  std::vector<Lows> residuals;
-  std::vector<kernels::Range> ranges;
-  std::vector<std::uint64_t> words;
-  kernels::MissMasks misses;
-  Masks moved;
+unsigned count_of(std::uint64_t cells) { return cells == 0 ? 0 : count_cells(cells); }
 
-  static Workspace& for_blocks(std::size_t blocks) {
-    thread_local Workspace space;
-    if (space.residuals.size() != blocks) space.resize(blocks);
-    return space;
-  }
-
-  void resize(std::size_t blocks) {
-    residuals.resize(blocks);
-    ranges.resize(blocks);
-    words.resize((kMissKinds + 1) * blocks);
-    for (std::size_t kind = 0; kind < kMissKinds; ++kind) {
-      misses[kind] = Masks(words).subspan(kind * blocks, blocks);
-    }
-    moved = Masks(words).last(blocks);
-  }
-};
-
-void write_low(std::uint16_t low, Buffer& out) {
-  out.varint(zigzag(static_cast<std::int16_t>(low)));
+// What a whole cell most likely has. The event is for a cell that is found to have that
+// incarnation.
+Incarnation likely_incarnation(Stamp old, Stamp last) {
+  return old.known() ? old.incarnation : last.incarnation;
 }
-
-std::uint16_t read_low(Reader& in) {
-  return static_cast<std::uint16_t>(unzigzag(in.below(kLowMask + 1)));
-}
-
-unsigned write_sets(const Workspace& space, const kernels::MissCounts& counts, Buffer& out) {
-  unsigned flags = 0;
-  for (std::size_t kind = 0; kind < kMissKinds; ++kind) {
-    if (counts[kind] == 0) continue;
-    flags |= set_flag(kind);
-    write_set(space.misses[kind], counts[kind], out);
-  }
-  if (counts[kFar] == 0) return flags;
-  for_each_column(space.misses[kFar], [&](std::size_t column) {
-    write_low(space.residuals[column / kBlockCells].cells[column % kBlockCells], out);
-  });
-  return flags;
-}
-
-void read_far_misses(Reader& in, ConstMasks far, Row& row) {
-  for_each_column(far, [&](std::size_t column) {
-    row.lows(column / kBlockCells).cells[column % kBlockCells] += read_low(in);
-  });
-}
-
-// Leaves the ranges in the workspace if it says yes.
-bool planes_are_shorter(Workspace& space, const kernels::MissCounts& counts) {
-  const std::size_t blocks = space.residuals.size();
-  std::size_t set_bytes = counts[kFar];
-  for (const std::size_t count : counts) set_bytes += estimate_set_bytes(blocks, count);
-  if (set_bytes <= blocks * (1 + kernels::kPlaneBytes)) return false;
-
-  kernels::ranges(space.residuals, space.ranges);
-  std::size_t plane_bytes = 0;
-  for (const kernels::Range range : space.ranges) {
-    plane_bytes += 1 + range.width * kernels::kPlaneBytes;
-  }
-  // Sets take a second byte for each miss that is very far, which the estimate leaves out.
-  const bool mostly_far = counts[kFar] * 4 > blocks * kBlockCells * 3;
-  return mostly_far || plane_bytes < set_bytes;
-}
-
-void write_planes(const Workspace& space, Buffer& out) {
-  std::int16_t last_least = 0;
-  for (std::size_t block = 0; block < space.ranges.size(); ++block) {
-    const kernels::Range range = space.ranges[block];
-    out.varint(zigzag(range.least - last_least) * kWidths + range.width);
-    last_least = range.least;
-    const std::size_t bytes = range.width * kernels::kPlaneBytes;
-    kernels::pack_planes(space.residuals[block], range, out.prepare(bytes));
-    out.commit(bytes);
-  }
-}
-
-void read_planes(Reader& in, Row& row) {
-  kernels::Range range;
-  for (Lows& lows : row.lows()) {
-    const std::uint64_t head = in.varint();
-    range.least = static_cast<std::int16_t>(range.least + unzigzag(head / kWidths));
-    range.width = static_cast<std::uint8_t>(head % kWidths);
-    const Bytes planes = in.take(range.width * kernels::kPlaneBytes);
-    if (!in.ok()) return;
-    kernels::add_planes(planes.data(), range, lows);
-  }
-}
-
-// Afterwards the reference has the row's length and highs, so that only lows are left to code.
-unsigned write_highs(const Row& row, Reference& reference, Buffer& out) {
-  unsigned flags = 0;
-  if (row.blocks() != reference.blocks()) {
-    flags |= kLength;
-    out.varint(row.blocks());
-    reference.resize(row.blocks());
-  }
-  const Masks changed = Workspace::for_blocks(row.blocks()).moved;
-  std::size_t count = 0;
-  for (std::size_t block = 0; block < row.blocks(); ++block) {
-    changed[block] = 0;
-    const HighsRef& old = reference.row().highs(block);
-    if (row.highs(block) == old) continue;
-    changed[block] = kernels::differing(*row.highs(block), *old);
-    count += static_cast<std::size_t>(std::popcount(changed[block]));
-  }
-  if (count == 0) return flags;
-  out.varint(count);
-  CellList list(reference, nullptr);
-  for_each_column(changed, [&](std::size_t column) {
-    list.write({static_cast<WorkerId>(column), row.get(column)}, out);
-  });
-  reference.take_cells(row, changed);
-  return flags | kCells;
-}
-
-void read_highs(Reader& in, unsigned flags, std::size_t max_blocks, Reference& reference) {
-  const std::size_t blocks = (flags & kLength) != 0 ? in.varint() : reference.blocks();
-  if (blocks > max_blocks) in.fail();
-  if (!in.ok()) return;
-  if (blocks != reference.blocks()) reference.resize(blocks);
-  if ((flags & kCells) != 0) CellList(reference, &reference).read_all(in, blocks, [](Cell) {});
-}
-
-struct WrittenLows {
-  unsigned flags = 0;
-  std::size_t ahead = 0;  // How many cells moved further than predicted.
-};
-
-WrittenLows write_lows(const Row& row, const Reference& reference, Buffer& out) {
-  unsigned flags = 0;
-  const std::uint16_t step = reference.typical_step(row);
-  if (step != 0 || reference.is_step_overdue()) {
-    flags |= kStep;
-    write_low(step, out);
-  }
-  Workspace& space = Workspace::for_blocks(row.blocks());
-  const kernels::MissCounts counts =
-      kernels::subtract(row.lows(), reference.prediction(step), space.residuals, space.misses);
-  if (planes_are_shorter(space, counts)) {
-    flags |= kPlanes;
-    write_planes(space, out);
-  } else {
-    flags |= write_sets(space, counts, out);
-  }
-  return {flags, counts[kAbove] + counts[kFar]};
-}
-
-// Leaves the row in `scratch`.
-bool read_lows(Reader& in, unsigned flags, const Reference& reference, Row& scratch) {
-  if ((flags & kPlanes) != 0 && (flags & kSets) != 0) in.fail();
-  if (!in.ok()) return false;
-  const std::uint16_t step = (flags & kStep) != 0 ? read_low(in) : 0;
-  Workspace& space = Workspace::for_blocks(reference.blocks());
-  std::ranges::fill(space.words, 0);
-  for (std::size_t kind = 0; kind < kMissKinds; ++kind) {
-    if ((flags & set_flag(kind)) != 0) read_set(in, space.misses[kind]);
-  }
-  scratch.share_highs(reference.row());
-  kernels::predict(reference.prediction(step), space.misses[kAbove], space.misses[kBelow],
-                   scratch.lows());
-  if ((flags & set_flag(kFar)) != 0) read_far_misses(in, space.misses[kFar], scratch);
-  if ((flags & kPlanes) != 0) read_planes(in, scratch);
-  if (reference.moves_unknown(scratch)) in.fail();
-  return in.ok();
-}
-
-void adopt(const Row& row, unsigned flags, Reference& reference) {
-  const Masks moved = Workspace::for_blocks(row.blocks()).moved;
-  kernels::differing(row.lows(), reference.row().lows(), moved);
-  reference.adopt(row, moved, (flags & kStep) != 0);
+std::uint64_t likely_event(Stamp old, Stamp last, Incarnation incarnation) {
+  if (!old.known()) return last.event;
+  return incarnation == old.incarnation ? old.event : 0;
 }
 
 }  // namespace
 
-void write_adopted_row(const Row& row, Reference& reference, Buffer& out) {
-  reference.prefetch();
-  const std::size_t flags_offset = out.size();
-  out.byte(0);
-  const unsigned flags = write_highs(row, reference, out);
-  const WrittenLows lows = write_lows(row, reference, out);
-  out.patch(flags_offset, static_cast<std::uint8_t>(flags | lows.flags));
-  reference.count_ahead(lows.ahead);
-  if (lows.flags != 0) adopt(row, lows.flags, reference);
+BlockWriter::BlockWriter(const Row& row, const Reference& reference, Buffer& out)
+    : row_(row), reference_(reference), out_(out) {
+  out.varint(row.blocks() == reference.blocks() ? 0 : row.blocks() + 1);
 }
 
-void write_kept_row(const Row& row, const Reference& reference, Reference& spare, Buffer& out) {
-  const std::size_t flags_offset = out.size();
-  out.byte(0);
-  const bool same_highs = row.blocks_with_other_highs(reference.row()) == 0;
-  unsigned flags = same_highs ? 0 : write_highs(row, spare = reference, out);
-  flags |= write_lows(row, same_highs ? reference : spare, out).flags;
-  out.patch(flags_offset, static_cast<std::uint8_t>(flags));
+void BlockWriter::put_head(std::size_t block, unsigned form, unsigned listed, std::uint64_t whole) {
+  const std::size_t skipped = block - std::exchange(next_block_, block + 1);
+  const unsigned count = whole != 0 ? kManyWhole : std::min(listed, kLongList);
+  out_.byte(std::min<unsigned>(skipped, kLongSkip) << kSkipShift | count << kListedShift | form);
+  if (skipped >= kLongSkip) out_.varint(skipped - kLongSkip);
+  if (count >= kLongList) out_.byte(listed);
+  if (whole != 0) out_.fixed(whole);
 }
 
-const Row* read_adopted_row(Reader& in, unsigned flags, std::size_t max_blocks,
-                            Reference& reference, Row& scratch) {
-  if ((flags & kUnused) != 0) in.fail();
-  reference.prefetch();
-  read_highs(in, flags, max_blocks, reference);
-  if ((flags & kLows) == 0) return in.ok() ? &reference.row() : nullptr;
-  if (!read_lows(in, flags, reference, scratch)) return nullptr;
-  adopt(scratch, flags, reference);
-  return &scratch;
-}
-
-const Row* read_kept_row(Reader& in, unsigned flags, std::size_t max_blocks,
-                         const Reference& reference, Reference& spare, Row& scratch) {
-  if ((flags & kUnused) != 0) in.fail();
-  if ((flags & (kLength | kCells)) != 0) {
-    read_highs(in, flags, max_blocks, spare = reference);
-    return read_lows(in, flags, spare, scratch) ? &scratch : nullptr;
+// An entry that would change nothing stands for a run.
+void BlockWriter::start_run(std::size_t block) {
+  if (const std::size_t length = run_end_ - run_start_; length != 0) {
+    put_head(run_start_, length == 1 ? kMoving : kNone, 0, 0);
+    if (length != 1) out_.varint(length - 1);
+    next_block_ = run_end_;
   }
-  if (reference.blocks() > max_blocks) in.fail();
-  if ((flags & kLows) == 0) return in.ok() ? &reference.row() : nullptr;
-  return read_lows(in, flags, reference, scratch) ? &scratch : nullptr;
+  run_start_ = run_end_ = block;
+}
+
+void BlockWriter::put_entry(std::size_t block, Misses misses) {
+  start_run(0);
+  const std::uint64_t unlike_moving =
+      (misses.above ^ reference_.moving(block)) & ~(misses.all() ^ misses.above);
+  const unsigned from_none = count_of(misses.above);
+  const unsigned from_moving = count_of(unlike_moving);
+  Form form = from_none <= from_moving ? kNone : kMoving;
+  unsigned flips = std::min(from_none, from_moving);
+  std::array<std::uint64_t, kCellKinds> listed{form == kNone ? misses.above : unlike_moving,
+                                               misses.below, misses.far, misses.whole};
+  if (flips >= kBitmapBytes) form = kBitmap;
+  unsigned others = count_of(misses.below | misses.far);
+
+  const Lows& ours = row_.lows(block);
+  const Lows& theirs = reference_.lows(block);
+  kernels::Range range;
+  if (const unsigned bytes = std::min(flips, kBitmapBytes) + others + count_of(misses.far);
+      bytes > kBitmapBytes + 2) {
+    range = kernels::range_between(theirs, ours, misses.whole);
+    if (range.width * kBitmapBytes + 2 < bytes) form = kPlanes;
+  }
+  if (form >= kBitmap) listed[kFlipped] = flips = 0;
+  if (form == kPlanes) listed[kBelow] = listed[kFar] = others = 0;
+  if (count_of(misses.whole) > kBitmapBytes) listed[kWhole] = 0;
+
+  put_head(block, form, flips + others + count_of(listed[kWhole]), misses.whole ^ listed[kWhole]);
+  for (unsigned kind = 0; kind < kCellKinds; ++kind)
+    for_each_bit(listed[kind], [&](std::size_t cell) { out_.byte(kind * kBlockCells + cell); });
+  if (form == kBitmap) out_.fixed(misses.above);
+  if (form == kPlanes) {
+    out_.varint(zigzag(range.least) * kWidths + range.width);
+    const std::size_t bytes = range.width * kernels::kPlaneBytes;
+    kernels::pack_planes(theirs, ours, range, out_.prepare(bytes));
+    out_.commit(bytes);
+  }
+  for_each_bit(listed[kFar], [&](std::size_t cell) {
+    out_.varint(zigzag(static_cast<std::int16_t>(ours.cells[cell] - theirs.cells[cell])));
+  });
+  if (misses.whole != 0) put_stamps(block, misses.whole);
+}
+
+void BlockWriter::put_stamps(std::size_t block, std::uint64_t cells) {
+  for_each_bit(cells, [&](std::size_t cell) {
+    const Stamp old = reference_.row().get(block * kBlockCells + cell);
+    const Stamp stamp = row_.get(block * kBlockCells + cell);
+    out_.step(likely_incarnation(old, last_), stamp.incarnation);
+    out_.step(likely_event(old, last_, stamp.incarnation), stamp.event);
+    last_ = stamp;
+  });
+}
+
+void write_adopted_row(const Row& row, Reference& reference, Buffer& out) {
+  BlockWriter writer(row, reference, out);
+  if (reference.blocks() != row.blocks()) reference.resize(row.blocks());
+  for (std::size_t block = 0; block < row.blocks(); ++block) {
+    const Misses misses = reference.misses(row, block);
+    if (misses.all() == 0) continue;
+    writer.put(block, misses);
+    reference.take_block(row, block);
+  }
+  writer.finish();
+}
+
+bool write_near_row(const Row& row, const Reference& reference, std::size_t most_bytes,
+                    Buffer& out) {
+  const std::size_t start = out.size();
+  std::size_t whole = 0;
+  const auto is_near = [&] {
+    return out.size() - start <= most_bytes && are_few_whole_cells(whole, row.blocks());
+  };
+  BlockWriter writer(row, reference, out);
+  for (std::size_t block = 0; block < row.blocks() && is_near(); ++block) {
+    const Misses misses = reference.misses(row, block);
+    whole += count_of(misses.whole);
+    if (misses.all() != 0) writer.put(block, misses);
+  }
+  writer.finish();
+  if (is_near()) return true;
+  out.truncate(start);
+  return false;
+}
+
+CodedRow::CodedRow(Bytes body, Reader& in, const Reference& from, std::size_t max_blocks)
+    : unlisted(&from.row()), reference(&from), source(&in) {
+  Reader head(body);
+  const std::uint64_t length = head.varint();
+  const std::uint64_t wanted = length == 0 ? from.blocks() : length - 1;
+  if (!head.ok() || wanted > std::min(max_blocks, BlockSet::kLimit)) {
+    in.fail();
+    return;
+  }
+  blocks = wanted;
+  entries = head.rest();
+}
+
+const Row* CodedRow::decode(Row& scratch) const {
+  if (source != nullptr && !source->ok()) return nullptr;
+  if (entries.empty() && blocks == unlisted->blocks()) return unlisted;
+  scratch = *unlisted;
+  scratch.resize(blocks);
+  for (BlockReader reader(*this); reader.next();) {
+    scratch.lows(reader.block()) = reader.lows();
+    scratch.set_cells(reader.block(), reader.misses().whole, reader.stamps());
+  }
+  return source->ok() ? &scratch : nullptr;
+}
+
+void CodedRow::store_in(Reference& same) const {
+  if (same.blocks() != blocks) same.resize(blocks);
+  for (BlockReader reader(*this); reader.next();)
+    same.take_block(reader.block(), reader.lows(), reader.misses().whole, reader.stamps());
+}
+
+bool BlockReader::read_entry() {
+  const unsigned head = in_.byte();
+  const unsigned form = head % (1U << kListedShift);
+  const unsigned count = head % (1U << kSkipShift) >> kListedShift;
+  const unsigned skipped = head >> kSkipShift;
+  block_ += 1 + skipped + (skipped == kLongSkip ? in_.below(row_.blocks) : 0);
+  if (form == kNone && count == 0) {
+    run_left_ = in_.below(row_.blocks);
+    misses_ = {.above = row_.reference->moving(block_)};
+  } else {
+    const std::size_t listed = count >= kLongList ? in_.byte() : count;
+    misses_ = {.whole = count == kManyWhole ? in_.fixed<std::uint64_t>() : 0};
+    read_cells(form, listed);
+    if (misses_.whole != 0) read_stamps();
+  }
+  if (in_.ok() && block_ + run_left_ < row_.blocks) return true;
+  row_.source->fail();
+  in_.fail();
+  run_left_ = 0;
+  return false;
+}
+
+void BlockReader::read_cells(unsigned form, std::size_t listed) {
+  const Reference& reference = *row_.reference;
+  std::array<std::uint64_t, kCellKinds> cells{};
+  for (const std::byte byte : in_.take(listed))
+    cells[std::to_integer<unsigned>(byte) / kBlockCells] |= bit_of(std::to_integer<unsigned>(byte));
+  misses_.whole |= cells[kWhole];
+  std::uint64_t moved = 0;
+  if (form == kPlanes) {
+    const std::uint64_t head = in_.varint();
+    const kernels::Range range{static_cast<std::int16_t>(unzigzag(head / kWidths)),
+                               static_cast<std::uint8_t>(head % kWidths)};
+    const Bytes planes = in_.take(range.width * kernels::kPlaneBytes);
+    if (!in_.ok()) return;
+    moved = kernels::add_planes(reference.lows(block_), planes.data(), range, lows_);
+    misses_.far = ~misses_.whole;
+  } else {
+    const std::uint64_t above = form == kBitmap   ? in_.fixed<std::uint64_t>()
+                                : form == kMoving ? reference.moving(block_)
+                                                  : 0;
+    misses_.below = cells[kBelow];
+    misses_.far = cells[kFar];
+    misses_.above = (above ^ cells[kFlipped]) & ~misses_.all();
+    moved = misses_.all();
+    if (misses_.far != 0)
+      kernels::step(reference.lows(block_), misses_.above, misses_.below, lows_);
+    for_each_bit(misses_.far, [&](std::size_t cell) {
+      lows_.cells[cell] += static_cast<std::uint16_t>(unzigzag(in_.below(kLowMask + 1)));
+    });
+  }
+  if ((moved & ~misses_.whole & ~reference.known(block_)) != 0) in_.fail();
+}
+
+void BlockReader::read_stamps() {
+  for_each_bit(misses_.whole, [&](std::size_t cell) {
+    const Stamp old = row_.unlisted->get(block_ * kBlockCells + cell);
+    const Incarnation incarnation = in_.step(likely_incarnation(old, last_));
+    stamps_[cell] = last_ = {incarnation, in_.step(likely_event(old, last_, incarnation))};
+    if (incarnation == 0 && last_.event != 0) in_.fail();
+  });
+}
+
+const Lows& BlockReader::lows() {
+  if (misses_.far == 0)
+    kernels::step(row_.reference->lows(block_), misses_.above, misses_.below, lows_);
+  return lows_;
 }
 
 }  // namespace hearsay

@@ -52,14 +52,6 @@ HWY_INLINE Vector where(std::uint64_t mask, std::size_t first_cell, Vector value
   return hn::IfThenElseZero(hn::LoadMaskBits(Tag(), bytes), value);
 }
 
-HWY_INLINE std::uint64_t cells_equal_to(const Lows& lows, std::uint16_t value) {
-  std::uint64_t bits = 0;
-  for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
-    bits |= to_bits(Tag(), hn::Eq(load(lows, cell), hn::Set(Tag(), value)), cell);
-  }
-  return bits;
-}
-
 HWY_INLINE Vector excess(const Lows& a, const Lows& over, std::size_t cell) {
   return hn::SaturatedSub(load(a, cell), load(over, cell));
 }
@@ -96,16 +88,6 @@ bool covers_lows(std::span<const Lows> ours, std::span<const Lows> theirs) {
   return true;
 }
 
-void differing_lows(std::span<const Lows> a, std::span<const Lows> b, Masks unlike) {
-  for (std::size_t block = 0; block < a.size(); ++block) {
-    std::uint64_t equal = 0;
-    for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
-      equal |= to_bits(Tag(), hn::Eq(load(a[block], cell), load(b[block], cell)), cell);
-    }
-    unlike[block] = ~equal;
-  }
-}
-
 std::uint64_t differing_highs(const Highs& a, const Highs& b) {
   const hn::ScalableTag<std::uint64_t> tag;
   std::uint64_t equal = 0;
@@ -119,105 +101,79 @@ std::uint64_t differing_highs(const Highs& a, const Highs& b) {
   return ~equal;
 }
 
-HWY_INLINE Vector predicted(const Lows& reference, std::uint64_t still, Vector step,
-                            std::size_t cell) {
-  return hn::Add(load(reference, cell),
-                 !kMasksAreFree && still == 0 ? step : where(~still, cell, step));
-}
-
-// With no step the mask makes no difference, and is left unread.
-HWY_INLINE std::uint64_t still_cells(const Prediction& prediction, std::size_t block) {
-  return prediction.step == 0 ? 0 : prediction.still[block];
-}
-
-MissCounts subtract_lows(std::span<const Lows> row, const Prediction& shared_prediction,
-                         std::span<Lows> residuals, const MissMasks& shared_misses) {
-  // Copies stay in registers, since vector stores cannot alias them.
-  const Prediction prediction = shared_prediction;
-  const MissMasks misses = shared_misses;
-  const Vector step = hn::Set(Tag(), prediction.step);
-  for (const Masks masks : misses) std::ranges::fill(masks, 0);
-  MissCounts counts{};
-  for (std::size_t block = 0; block < row.size(); ++block) {
-    const std::uint64_t still = still_cells(prediction, block);
-    Vector any = hn::Zero(Tag());
-    for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
-      const Vector residual = hn::Sub(load(row[block], cell),
-                                      predicted(prediction.reference[block], still, step, cell));
-      store(residual, residuals[block], cell);
-      any = hn::Or(any, residual);
-    }
-    if (is_zero(any)) continue;
-    const std::uint64_t above = cells_equal_to(residuals[block], 1);
-    const std::uint64_t below = cells_equal_to(residuals[block], 0xffff);
-    const std::uint64_t far = ~(above | below | cells_equal_to(residuals[block], 0));
-    const std::array<std::uint64_t, kMissKinds> found{above, below, far};
-    for (std::size_t kind = 0; kind < kMissKinds; ++kind) {
-      misses[kind][block] = found[kind];
-      counts[kind] += hwy::PopCount(found[kind]);
-    }
-  }
-  return counts;
-}
-
-void predict_lows(const Prediction& shared_prediction, ConstMasks above, ConstMasks below,
-                  std::span<Lows> row) {
-  const Prediction prediction = shared_prediction;
-  const Vector step = hn::Set(Tag(), prediction.step);
+Steps find_steps(const Lows& from, const Lows& to) {
   const Vector one = hn::Set(Tag(), 1);
-  for (std::size_t block = 0; block < row.size(); ++block) {
-    const std::uint64_t still = still_cells(prediction, block);
-    const std::uint64_t up = above[block];
-    const std::uint64_t down = below[block];
-    for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
-      Vector value = predicted(prediction.reference[block], still, step, cell);
-      if (kMasksAreFree || (up | down) != 0) {
-        value = hn::Sub(hn::Add(value, where(up, cell, one)), where(down, cell, one));
-      }
-      store(value, row[block], cell);
-    }
+  const Vector zero = hn::Zero(Tag());
+  Steps steps;
+  std::uint64_t not_up = 0;
+  std::uint64_t not_down = 0;
+  for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
+    const Vector up = excess(to, from, cell);
+    const Vector down = excess(from, to, cell);
+    steps.above |= to_bits(Tag(), hn::Eq(up, one), cell);
+    steps.below |= to_bits(Tag(), hn::Eq(down, one), cell);
+    not_up |= to_bits(Tag(), hn::Eq(up, zero), cell);
+    not_down |= to_bits(Tag(), hn::Eq(down, zero), cell);
+  }
+  steps.far = ~((not_up & not_down) | steps.above | steps.below);
+  steps.lower = ~not_down;
+  return steps;
+}
+
+void take_steps(const Lows& from, std::uint64_t above, std::uint64_t below, Lows& to) {
+  const Vector one = hn::Set(Tag(), 1);
+  for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
+    const Vector raised = hn::SaturatedAdd(load(from, cell), where(above, cell, one));
+    store(hn::SaturatedSub(raised, where(below, cell, one)), to, cell);
   }
 }
 
-void block_ranges(std::span<const Lows> lows, std::span<Range> found) {
+HWY_INLINE Vector distance(const Lows& from, const Lows& to, std::size_t cell) {
+  return hn::Sub(load(to, cell), load(from, cell));
+}
+
+Range find_range(const Lows& from, const Lows& to, std::uint64_t ignored) {
   const hn::RebindToSigned<Tag> tag;
-  for (std::size_t block = 0; block < lows.size(); ++block) {
-    auto least = hn::BitCast(tag, load(lows[block], 0));
-    auto most = least;
-    for (std::size_t cell = hn::Lanes(tag); cell < kBlockCells; cell += hn::Lanes(tag)) {
-      least = hn::Min(least, hn::BitCast(tag, load(lows[block], cell)));
-      most = hn::Max(most, hn::BitCast(tag, load(lows[block], cell)));
-    }
-    const std::int16_t low = hn::GetLane(hn::MinOfLanes(tag, least));
-    const auto spread = static_cast<std::uint16_t>(hn::GetLane(hn::MaxOfLanes(tag, most)) - low);
-    found[block] = {low, static_cast<std::uint8_t>(std::bit_width(spread))};
+  auto least = hn::Set(tag, INT16_MAX);
+  auto most = hn::Set(tag, INT16_MIN);
+  for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(tag)) {
+    const auto value = hn::BitCast(tag, where(~ignored, cell, distance(from, to, cell)));
+    least = hn::Min(least, value);
+    most = hn::Max(most, value);
   }
+  const std::int16_t low = hn::GetLane(hn::MinOfLanes(tag, least));
+  const auto spread = static_cast<std::uint16_t>(hn::GetLane(hn::MaxOfLanes(tag, most)) - low);
+  return {low, static_cast<std::uint8_t>(std::bit_width(spread))};
 }
 
-void pack_block(const Lows& lows, Range range, std::byte* planes) {
+void pack_block(const Lows& from, const Lows& to, Range range, std::byte* planes) {
   const Vector least = hn::Set(Tag(), static_cast<std::uint16_t>(range.least));
+  Lows numbers;
+  for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag()))
+    store(hn::Sub(distance(from, to, cell), least), numbers, cell);
   Vector bit = hn::Set(Tag(), 1);
   for (std::size_t plane = 0; plane < range.width; ++plane, bit = hn::Add(bit, bit)) {
     std::uint64_t bits = 0;
-    for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
-      bits |= to_bits(Tag(), hn::TestBit(hn::Sub(load(lows, cell), least), bit), cell);
-    }
+    for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag()))
+      bits |= to_bits(Tag(), hn::TestBit(load(numbers, cell), bit), cell);
     std::memcpy(planes + plane * kPlaneBytes, &bits, kPlaneBytes);
   }
 }
 
-void add_block(const std::byte* planes, Range range, Lows& lows) {
-  const Vector least = hn::Set(Tag(), static_cast<std::uint16_t>(range.least));
+std::uint64_t add_block(const Lows& from, const std::byte* planes, Range range, Lows& to) {
+  std::uint64_t unmoved = 0;
   for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
-    Vector value = hn::Add(load(lows, cell), least);
+    Vector sum = hn::Set(Tag(), static_cast<std::uint16_t>(range.least));
     Vector bit = hn::Set(Tag(), 1);
     for (std::size_t plane = 0; plane < range.width; ++plane, bit = hn::Add(bit, bit)) {
       std::uint64_t bits = 0;
       std::memcpy(&bits, planes + plane * kPlaneBytes, kPlaneBytes);
-      value = hn::Add(value, where(bits, cell, bit));
+      sum = hn::Add(sum, where(bits, cell, bit));
     }
-    store(value, lows, cell);
+    unmoved |= to_bits(Tag(), hn::Eq(sum, hn::Zero(Tag())), cell);
+    store(hn::Add(load(from, cell), sum), to, cell);
   }
+  return ~unmoved;
 }
 
 }  // namespace hearsay::kernels::HWY_NAMESPACE
@@ -228,11 +184,10 @@ namespace hearsay::kernels {
 
 HWY_EXPORT(raise_lows);
 HWY_EXPORT(covers_lows);
-HWY_EXPORT(differing_lows);
 HWY_EXPORT(differing_highs);
-HWY_EXPORT(subtract_lows);
-HWY_EXPORT(predict_lows);
-HWY_EXPORT(block_ranges);
+HWY_EXPORT(find_steps);
+HWY_EXPORT(take_steps);
+HWY_EXPORT(find_range);
 HWY_EXPORT(pack_block);
 HWY_EXPORT(add_block);
 
@@ -244,34 +199,28 @@ bool covers(std::span<const Lows> ours, std::span<const Lows> theirs) {
   return HWY_DYNAMIC_DISPATCH(covers_lows)(ours, theirs);
 }
 
-void differing(std::span<const Lows> a, std::span<const Lows> b, Masks unlike) {
-  HWY_DYNAMIC_DISPATCH(differing_lows)(a, b, unlike);
-}
-
 std::uint64_t differing(const Highs& a, const Highs& b) {
   return HWY_DYNAMIC_DISPATCH(differing_highs)(a, b);
 }
 
-MissCounts subtract(std::span<const Lows> row, const Prediction& prediction,
-                    std::span<Lows> residuals, const MissMasks& misses) {
-  return HWY_DYNAMIC_DISPATCH(subtract_lows)(row, prediction, residuals, misses);
+Steps steps_between(const Lows& from, const Lows& to) {
+  return HWY_DYNAMIC_DISPATCH(find_steps)(from, to);
 }
 
-void predict(const Prediction& prediction, ConstMasks above, ConstMasks below,
-             std::span<Lows> row) {
-  HWY_DYNAMIC_DISPATCH(predict_lows)(prediction, above, below, row);
+void step(const Lows& from, std::uint64_t above, std::uint64_t below, Lows& to) {
+  HWY_DYNAMIC_DISPATCH(take_steps)(from, above, below, to);
 }
 
-void ranges(std::span<const Lows> lows, std::span<Range> found) {
-  HWY_DYNAMIC_DISPATCH(block_ranges)(lows, found);
+Range range_between(const Lows& from, const Lows& to, std::uint64_t ignored) {
+  return HWY_DYNAMIC_DISPATCH(find_range)(from, to, ignored);
 }
 
-void pack_planes(const Lows& lows, Range range, std::byte* planes) {
-  HWY_DYNAMIC_DISPATCH(pack_block)(lows, range, planes);
+void pack_planes(const Lows& from, const Lows& to, Range range, std::byte* planes) {
+  HWY_DYNAMIC_DISPATCH(pack_block)(from, to, range, planes);
 }
 
-void add_planes(const std::byte* planes, Range range, Lows& lows) {
-  HWY_DYNAMIC_DISPATCH(add_block)(planes, range, lows);
+std::uint64_t add_planes(const Lows& from, const std::byte* planes, Range range, Lows& to) {
+  return HWY_DYNAMIC_DISPATCH(add_block)(from, planes, range, to);
 }
 
 }  // namespace hearsay::kernels

@@ -11,6 +11,8 @@ class MachineRow {
   explicit MachineRow(HighsPool& highs) : row(highs) {}
 
   void merge(const Row& other);
+  // At least the blocks that have risen after that version.
+  [[nodiscard]] BlockSet risen_since(std::uint64_t earlier) const;
 
   // For a link that keeps no reference of its own. Appends at least the cells that have risen after
   // that version, which is 0 for all. `base` is the last that the link has carried, or null.
@@ -23,6 +25,9 @@ class MachineRow {
 
  private:
   void note_risen(std::size_t column);
+  [[nodiscard]] bool is_after(std::uint32_t risen, std::uint64_t earlier) const {
+    return static_cast<std::uint32_t>(version - risen) < version - earlier;
+  }
 
   Raised raised_;
   // The low half of the version in which each cell, and any cell of each block, last rose. One that

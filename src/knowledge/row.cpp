@@ -45,9 +45,25 @@ void Row::set(std::size_t column, Stamp stamp) {
   set_highs(block, highs);
 }
 
-void Row::share_highs(const Row& other) {
-  resize(other.blocks());
-  std::ranges::copy(other.highs_, highs_.begin());
+void Row::set_cells(std::size_t block, std::uint64_t cells, const Stamps& stamps) {
+  bool has_other_highs = false;
+  for_each_bit(cells, [&](std::size_t cell) {
+    lows_[block].cells[cell] = static_cast<std::uint16_t>(stamps[cell].event);
+    has_other_highs |= highs_[block]->cells[cell] != high_half(stamps[cell]);
+  });
+  if (!has_other_highs) return;
+  Highs highs = *highs_[block];
+  for_each_bit(cells, [&](std::size_t cell) { highs.cells[cell] = high_half(stamps[cell]); });
+  set_highs(block, highs);
+}
+
+std::uint64_t Row::raise_cells(std::size_t block, std::uint64_t cells, const Stamps& stamps) {
+  std::uint64_t rising = 0;
+  for_each_bit(cells, [&](std::size_t cell) {
+    if (stamps[cell] > get(block * kBlockCells + cell)) rising |= bit_of(cell);
+  });
+  if (rising != 0) set_cells(block, rising, stamps);
+  return rising;
 }
 
 std::size_t Row::blocks_with_other_highs(const Row& other) const {
@@ -60,16 +76,18 @@ std::size_t Row::blocks_with_other_highs(const Row& other) const {
 
 void Row::merge(const Row& other, Raised& raised) {
   grow(other.blocks());
-  raised.masks.resize(other.blocks());
-  raised.count = 0;
+  raised.clear(blocks());
   for (std::size_t block = 0; block < other.blocks();) {
-    if (const std::size_t run = end_of_shared_highs(other, block) - block; run != 0) {
+    const std::size_t end = end_of_shared_highs(other, block);
+    if (const std::size_t run = end - block; run != 0) {
       raised.count += kernels::raise(lows().subspan(block, run), other.lows().subspan(block, run),
                                      Masks(raised.masks).subspan(block, run));
-      block += run;
+      for (; block < end; ++block) {
+        if (raised.masks[block] != 0) raised.blocks.push_back(static_cast<std::uint16_t>(block));
+      }
     } else {
-      raised.masks[block] = merge_cells(other, block);
-      raised.count += static_cast<std::size_t>(std::popcount(raised.masks[block]));
+      raised.add(block, merge_block(block, other.lows_[block], other.highs_[block], 0));
+      if (pool_ != other.pool_) set_highs(block, *highs_[block]);
       ++block;
     }
   }
@@ -95,29 +113,33 @@ std::size_t Row::end_of_shared_highs(const Row& other, std::size_t block) const 
   return block;
 }
 
-std::uint64_t Row::merge_cells(const Row& other, std::size_t block) {
-  const Highs& ours = *highs_[block];
-  const Highs& theirs = *other.highs_[block];
-  const std::uint64_t unlike = kernels::differing(ours, theirs);
-  const Lows before = lows_[block];
+std::uint64_t Row::merge_block(std::size_t block, const Lows& lows, const HighsRef& highs,
+                               std::uint64_t ignored) {
   std::uint64_t raised = 0;
-  kernels::raise({&lows_[block], 1}, {&other.lows_[block], 1}, {&raised, 1});
-
-  // Where the highs differ, they decide, whatever the lows said.
+  if (highs == highs_[block] && ignored == 0) {
+    kernels::raise({&lows_[block], 1}, {&lows, 1}, {&raised, 1});
+    return raised;
+  }
+  // Where the highs differ, they decide, whatever the lows say.
+  const Highs& ours = *highs_[block];
+  const std::uint64_t unlike = highs != highs_[block] ? kernels::differing(ours, *highs) : 0;
+  Lows comparable = lows;
   std::uint64_t taken = 0;
-  for_each_bit(unlike, [&](std::size_t cell) {
-    const bool take = theirs.cells[cell] > ours.cells[cell];
-    lows_[block].cells[cell] = (take ? other.lows_[block] : before).cells[cell];
-    if (take) taken |= bit_of(cell);
+  for_each_bit(unlike | ignored, [&](std::size_t cell) { comparable.cells[cell] = 0; });
+  kernels::raise({&lows_[block], 1}, {&comparable, 1}, {&raised, 1});
+  for_each_bit(unlike & ~ignored, [&](std::size_t cell) {
+    if (highs->cells[cell] < ours.cells[cell]) return;
+    lows_[block].cells[cell] = lows.cells[cell];
+    taken |= bit_of(cell);
   });
-  if (taken == unlike && pool_ == other.pool_) {
-    highs_[block] = other.highs_[block];
+  if (taken != 0 && taken == unlike) {
+    highs_[block] = highs;
   } else if (taken != 0) {
     Highs mixed = ours;
-    for_each_bit(taken, [&](std::size_t cell) { mixed.cells[cell] = theirs.cells[cell]; });
+    for_each_bit(taken, [&](std::size_t cell) { mixed.cells[cell] = highs->cells[cell]; });
     set_highs(block, mixed);
   }
-  return (raised & ~unlike) | taken;
+  return raised | taken;
 }
 
 bool Row::covers_cells(const Row& other, std::size_t block) const {

@@ -10,6 +10,7 @@
 #include <hearsay/types.hpp>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "knowledge/interned.hpp"
@@ -29,9 +30,11 @@ struct alignas(64) Lows {
 
 constexpr Stamp high_half(Stamp stamp) { return {stamp.incarnation, stamp.event & ~kLowMask}; }
 
+using Stamps = std::array<Stamp, kBlockCells>;
+
 // Stamps with the low 16 bits of the event cleared.
 struct Highs {
-  std::array<Stamp, kBlockCells> cells{};
+  Stamps cells{};
 
   bool operator==(const Highs& other) const;
 };
@@ -74,17 +77,39 @@ void for_each_column(ConstMasks masks, Visit&& visit) {
   }
 }
 
+// `std::popcount` is a call where the build cannot count on the instruction.
+constexpr unsigned count_cells(std::uint64_t mask) {
+  mask -= mask >> 1 & 0x5555'5555'5555'5555;
+  mask = (mask & 0x3333'3333'3333'3333) + (mask >> 2 & 0x3333'3333'3333'3333);
+  return ((mask + (mask >> 4)) & 0x0f0f'0f0f'0f0f'0f0f) * 0x0101'0101'0101'0101 >> 56;
+}
+
 inline std::size_t count_columns(ConstMasks masks) {
   std::size_t count = 0;
-  for (const std::uint64_t mask : masks) count += static_cast<std::size_t>(std::popcount(mask));
+  for (const std::uint64_t mask : masks) count += count_cells(mask);
   return count;
 }
 
 // Which cells a merge raised.
 struct Raised {
-  std::vector<std::uint64_t> masks;  // One for each block of the row that was merged in.
+  std::vector<std::uint64_t> masks;   // One for each block of the row.
+  std::vector<std::uint16_t> blocks;  // Those whose mask is not 0, in any order.
   std::size_t count = 0;
 
+  void clear(std::size_t block_count) {
+    for (const std::size_t block : blocks) masks[block] = 0;
+    masks.resize(block_count);
+    blocks.clear();
+    blocks.reserve(block_count);
+    count = 0;
+  }
+  // Once for each block at most.
+  void add(std::size_t block, std::uint64_t cells) {
+    if (cells == 0) return;
+    masks[block] = cells;
+    blocks.push_back(static_cast<std::uint16_t>(block));
+    count += count_cells(cells);
+  }
   [[nodiscard]] bool has(std::size_t column) const {
     const std::size_t block = column / kBlockCells;
     return block < masks.size() && ((masks[block] >> (column % kBlockCells)) & 1) != 0;
@@ -118,8 +143,15 @@ class Row {
     return true;
   }
 
+  // The same for some cells of a block that it has. The second returns those that rose.
+  void set_cells(std::size_t block, std::uint64_t cells, const Stamps& stamps);
+  std::uint64_t raise_cells(std::size_t block, std::uint64_t cells, const Stamps& stamps);
+
   // Takes the cell-wise maximum.
   void merge(const Row& other, Raised& raised);
+  // The same for a block that it has, but for some cells. Returns those that rose.
+  std::uint64_t merge_block(std::size_t block, const Lows& lows, const HighsRef& highs,
+                            std::uint64_t ignored);
   // Whether every cell is at least the other row's.
   [[nodiscard]] bool covers(const Row& other) const;
   friend bool operator==(const Row& a, const Row& b) { return a.covers(b) && b.covers(a); }
@@ -130,8 +162,12 @@ class Row {
   [[nodiscard]] std::span<Lows> lows() { return lows_; }
   [[nodiscard]] const HighsRef& highs(std::size_t block) const { return highs_[block]; }
   void set_highs(std::size_t block, const Highs& highs) { highs_[block] = pool_->intern(highs); }
-  // Takes the other row's length and highs. The caller then writes all the lows.
-  void share_highs(const Row& other);
+  // From a row of the same pool.
+  void take_block(const Row& other, std::size_t block) {
+    lows_[block] = other.lows_[block];
+    highs_[block] = other.highs_[block];
+  }
+  [[nodiscard]] HighsPool& pool() const { return *pool_; }
   // A block that only one of the rows has counts too.
   [[nodiscard]] std::size_t blocks_with_other_highs(const Row& other) const;
 
@@ -142,7 +178,6 @@ class Row {
 
  private:
   [[nodiscard]] std::size_t end_of_shared_highs(const Row& other, std::size_t block) const;
-  std::uint64_t merge_cells(const Row& other, std::size_t block);
   [[nodiscard]] bool covers_cells(const Row& other, std::size_t block) const;
 
   HighsPool* pool_;

@@ -243,7 +243,7 @@ TEST_F(ScriptedPeer, SlicesMakeUpSegmentsAndNothingElse) {
 TEST_F(ScriptedPeer, AMachineRowStandsInForADifference) {
   join();
   DifferenceWriter link(bases);
-  say(record(7, difference(link, 1, {kRemote, 11})));
+  say(record(7, U8{1}, difference(link, 1, {kRemote, 11})));
   say_in_session(run(1, 4 | 3, step(0, 11), step(0, 1), kSentThen, Var{0}), 2);
   EXPECT_FALSE(host.worker->try_receive(host.now).value().news.exact);
   EXPECT_EQ(host.worker->knows(1), (Stamp{kRemote, 11}));

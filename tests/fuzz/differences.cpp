@@ -44,13 +44,12 @@ void write_honestly(DifferenceWriter& writer, Row& row, Reader& script, Buffer& 
 // Keeps the base as a neighbour would read it.
 void hand_on(const Base& base, Bases& bases, Reader& script, bool edited) {
   Buffer bytes;
-  write_base_row(base, bases.highest().get(), bases.spare(), bytes);
+  write_base_row(base, bases.highest().get(), bases, bytes);
   if (edited) scribble({bytes.data(), bytes.size()}, script);
   const std::vector<std::byte> exact(bytes.bytes().begin(), bytes.bytes().end());
   Reader in(exact);
   const std::shared_ptr<Base> copy = bases.successor(base.rank.id);
-  Row scratch(bases.pool());
-  read_base_row(in, kMaxBlocks, *copy, scratch);
+  read_base_row(in, kMaxBlocks, *copy);
   if (!edited && !(in.ok() && *copy == base)) sim::violate("garbled", "a base arrived changed");
   if (in.ok()) bases.keep(copy);
 }
@@ -67,13 +66,16 @@ void differences(Bytes input) {
   Time now = 0;
   Row honest(pool);
   Row scratch(pool);
+  TrackedRow receiver(bases);
+  Raised raised;
   std::vector<Cell> cells;
   for (Reader script(input); !script.empty();) {
     const std::uint8_t how = script.byte();
     const bool may_cut = how / 4 % 8 < 3;
     if (may_cut) now += kSecond;
-    if (may_cut && cutter.wants_cut(std::array<const Row*, 1>{&honest}, now, 1, 1))
-      hand_on(*cutter.cut(now), bases, script, how / 4 % 8 == 2);
+    if (may_cut && cutter.wants_cut(std::array<const Row*, 1>{&honest}, now, 1, 1)) {
+      if (const BaseRef base = cutter.cut(now)) hand_on(*base, bases, script, how / 4 % 8 == 2);
+    }
     bases.set_in_use(how / 4 % 8 != 3);
     Buffer bytes;
     if (how % 4 < 2) {
@@ -92,7 +94,10 @@ void differences(Bytes input) {
           sim::violate("memory", "a cell is too far out");
       }
     } else {
-      const Row* row = reader.read_row(in, kMaxBlocks, scratch);
+      const std::optional<CodedRow> coded = reader.read_row(in, kMaxBlocks);
+      if (!coded) return;
+      receiver.merge(*coded, raised);
+      const Row* row = coded->decode(scratch);
       if (row == nullptr) return;
       relay.pass_on(*row);
     }

@@ -28,9 +28,10 @@ void expect_none_unless_highs_change(bool with_base) {
   if (with_base) stream.from->force_base(plain);
   stream.to->take_base(stream.from);
   stream.from->bases.spare_bytes().prepare(64 << 10);
-  CodedRow coded;
-  std::uint64_t version = 0;
-  Row receiver(stream.to->pool);
+  TrackedRow sender(stream.from->bases);
+  sender.assign(to_row(changed(plain, {{Change::kScatter, 0, 3}}), stream.from->pool));
+  sender.on_base();
+  TrackedRow receiver(stream.to->bases);
   Row copy(stream.to->pool);
   Raised raised;
   Buffer wire;
@@ -40,9 +41,11 @@ void expect_none_unless_highs_change(bool with_base) {
     const Row row = to_row(plain, stream.from->pool);
     const std::size_t before = allocations;
     wire.clear();
-    stream.writer.write_row(row, ++version, coded, wire);
-    receiver.merge(*stream.read_row(wire.bytes()), raised);
-    copy = receiver;
+    sender.assign(row);
+    stream.writer.write_row(sender, wire);
+    Reader in(wire.bytes());
+    receiver.merge(stream.reader.read_row(in, Stream::kMaxBlocks).value(), raised);
+    copy = receiver.row();
     return allocations - before;
   };
   EXPECT_GT(allocations_for({}), 0U);

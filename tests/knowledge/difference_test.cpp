@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "knowledge/machine_row.hpp"
 #include "stream.hpp"
 
@@ -23,7 +25,7 @@ int pick_below(int limit) { return *rc::gen::resize(rc::kNominalSize, rc::gen::i
 void maybe_change_base(Agent& agent, const PlainRow& plain) {
   const int action = pick_below(8);
   if (action < 2) agent.force_base(plain);
-  if (action == 2) agent.offer_next(plain);
+  if (action == 2) agent.offer(plain);
   agent.bases.set_in_use(action != 3);
   agent.bases.let_streams_keep_rows(pick_below(4) != 0);
 }
@@ -34,21 +36,24 @@ TEST_P(Differences, CarryAnyHistoryOfRowsAndCells) {
   EXPECT_TRUE(rc::check([](const std::vector<Change>& changes) {
     const auto reader = std::make_shared<Agent>();
     const std::array writers{std::make_shared<Agent>(), std::make_shared<Agent>()};
-    std::array<CodedRow, 2> coded;
+    std::array tracked{TrackedRow(writers[0]->bases), TrackedRow(writers[1]->bases)};
     std::vector<Stream> streams;
     for (std::size_t i = 0; i < 6; ++i) streams.push_back({writers[i % 2], reader});
     PlainRow plain = known_row(300);
-    std::uint64_t version = 0;
     for (const Change& change : changes) {
       change.apply(plain);
-      ++version;
+      for (const int one : {0, 1}) {
+        Row row = to_row(plain, writers[one]->pool);
+        row.grow(tracked[one].row().blocks());
+        tracked[one].assign(row);
+      }
       for (std::size_t i = 0; i < streams.size(); ++i) {
         Stream& stream = streams[i];
         if (i < 3) maybe_change_base(*stream.from, plain);
         const int action = pick_below(5);
         if (action == 0) stream.carry(plain);
         if (action == 1) carry_cells(stream, plain);
-        if (action > 2) stream.deliver(stream.write(plain, version, coded[i % 2]), plain);
+        if (action > 2) stream.deliver(stream.write(tracked[i % 2]), plain);
       }
     }
   }));
@@ -65,11 +70,55 @@ ByteString damaged(ByteString bytes, std::mt19937& random) {
 }
 
 bool names_a_base(const ByteString& bytes) {
-  Reader in(bytes);
-  in.varint();
-  unsigned form = in.byte();
-  if (form == kForget) form = in.byte();
-  return form == kOtherBase || form == kSameBase;
+  return (std::to_integer<unsigned>(bytes[1]) & 2) != 0;
+}
+
+DifferenceReader reader_after(Stream& stream, const std::vector<ByteString>& history) {
+  DifferenceReader reader(stream.to->bases);
+  for (const ByteString& bytes : history) {
+    Reader in(bytes);
+    reader.read_row(in, Stream::kMaxBlocks);
+  }
+  return reader;
+}
+
+// Rows arrive late, on bases that others have replaced.
+TEST_P(Differences, AMergeRaisesJustWhatThePlainOneDoes) {
+  EXPECT_TRUE(rc::check([](const std::vector<Change>& changes) {
+    const auto agent = std::make_shared<Agent>();
+    Stream stream{.from = agent, .to = agent, .hands_bases_on = false};
+    Stream onward{.from = agent, .to = agent, .hands_bases_on = false};
+    TrackedRow receiver(agent->bases);
+    PlainRow expected(Change::kMaxColumns);
+    PlainRow common = known_row(300);
+    std::deque<std::pair<ByteString, PlainRow>> under_way;
+    Raised raised;
+    for (Change change : changes) {
+      if (pick_below(4) != 0) change.kind = pick_below(4) != 0 ? Change::kTick : Change::kLag;
+      const PlainRow sent = changed(common, {change});
+      under_way.emplace_back(stream.write(sent), sent);
+      if (pick_below(3) == 0) agent->force_base(common = sent);
+      for (int count = pick_below(3); count > 0 && !under_way.empty(); --count) {
+        const auto [bytes, plain] = under_way.front();
+        under_way.pop_front();
+        Reader in(bytes);
+        const std::optional<CodedRow> row = stream.reader.read_row(in, Stream::kMaxBlocks);
+        if (!row) continue;
+        receiver.merge(*row, raised);
+        std::size_t rises = 0;
+        bool are_right = in.ok();
+        for (std::size_t column = 0; column < expected.size(); ++column) {
+          are_right &= raised.has(column) == (cell_of(plain, column) > expected[column]);
+          rises += raised.has(column);
+          expected[column] = std::max(expected[column], cell_of(plain, column));
+        }
+        RC_ASSERT(are_right && raised.count == rises);
+        if (Stamp& own = expected[70]; own.known() && own.event != ~0ULL && pick_below(4) == 0)
+          RC_ASSERT(receiver.raise(70, {own.incarnation, ++own.event}));
+        onward.deliver(onward.write(receiver), expected);
+      }
+    }
+  }));
 }
 
 TEST_P(Differences, DamagedBytesGiveAValidRowOrNone) {
@@ -77,13 +126,14 @@ TEST_P(Differences, DamagedBytesGiveAValidRowOrNone) {
   EXPECT_TRUE(rc::check([](const std::vector<Change>& changes, std::uint32_t seed) {
     std::mt19937 random(seed);
     Stream stream;
+    std::vector<ByteString> history;
     PlainRow plain = known_row(300);
     for (const Change& change : changes) {
       change.apply(plain);
       maybe_change_base(*stream.from, plain);
       const ByteString bytes = stream.write(plain);
       for (int attempt = 0; attempt < 10; ++attempt) {
-        DifferenceReader victim = stream.reader;
+        DifferenceReader victim = reader_after(stream, history);
         const ByteString bad = damaged(bytes, random);
         Reader in(bad);
         const Row* row = victim.read_row(in, kLimit, stream.scratch);
@@ -98,7 +148,7 @@ TEST_P(Differences, DamagedBytesGiveAValidRowOrNone) {
         }
         RC_ASSERT(valid);
       }
-      stream.deliver(bytes, plain);
+      stream.deliver(history.emplace_back(bytes), plain);
     }
   }));
 }
@@ -108,11 +158,11 @@ TEST(Difference, EveryTruncationIsRefused) {
     Stream stream;
     const PlainRow plain = known_row(130);
     maybe_change_base(*stream.from, plain);
-    stream.carry(plain);
+    const std::vector<ByteString> history{stream.write(plain)};
     maybe_change_base(*stream.from, changed(plain, {first}));
     const ByteString bytes = stream.write(changed(plain, {first, second}));
     for (auto end = bytes.begin(); end != bytes.end(); ++end) {
-      DifferenceReader victim = stream.reader;
+      DifferenceReader victim = reader_after(stream, history);
       const ByteString cut(bytes.begin(), end);
       Reader in(cut);
       RC_ASSERT(victim.read_row(in, Stream::kMaxBlocks, stream.scratch) == nullptr);
@@ -166,27 +216,6 @@ TEST_P(Refusals, AnEventWithoutAnIncarnationIsRefused) {
     Stream cells;
     EXPECT_FALSE(cells.read_cells(cells.write(plain, {1})));
   }
-}
-
-TEST(Difference, OnlyTheNamedRowIsSkipped) {
-  Stream stream;
-  Stream other{stream.from, stream.to};
-  RowName name;
-  const auto is_skipped = [&](Stream& on, const PlainRow& plain) {
-    const ByteString bytes = on.write(plain);
-    Reader in(bytes);
-    const Row* row = on.reader.read_row(in, Stream::kMaxBlocks, on.scratch, name);
-    EXPECT_TRUE(row != nullptr && in.empty() && (row->blocks() == 0 || same_cells(*row, plain)));
-    return row != nullptr && row->blocks() == 0;
-  };
-  stream.from->force_base({{1, 1}, {1, 1}});
-  EXPECT_FALSE(is_skipped(stream, {{1, 2}, {1, 1}}));
-  EXPECT_TRUE(is_skipped(other, {{1, 2}, {1, 1}}));
-  EXPECT_FALSE(is_skipped(other, {{1, 1}, {1, 2}}));
-  // The same bytes, from another base.
-  stream.from->force_base({{2, 1}, {2, 1}});
-  EXPECT_FALSE(is_skipped(stream, {{2, 1}, {2, 2}}));
-  EXPECT_TRUE(is_skipped(stream, {{2, 1}, {2, 2}}));
 }
 
 TEST(Difference, OneFromABaseThatIsNotHereIsPassedOverAndTheStreamGoesOn) {

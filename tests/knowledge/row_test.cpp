@@ -23,7 +23,7 @@ TEST_P(Rows, MergeIsTheCellWiseMaximum) {
     HighsPool other_pool;
     Row row = to_row(ours, pool);
     const Row other = to_row(theirs, one_pool ? pool : other_pool);
-    Raised raised{.masks = std::vector<std::uint64_t>(9, ~0ULL), .count = 5};
+    Raised raised{.masks = {0, 7, 0, 0, 0, 0, 0, 0, 3}, .blocks = {8, 1}, .count = 5};
     row.merge(other, raised);
 
     ours.resize(Change::kMaxColumns);
@@ -35,7 +35,9 @@ TEST_P(Rows, MergeIsTheCellWiseMaximum) {
       if (rises) ours[column] = theirs[column];
     }
     RC_ASSERT(raised.count == count);
-    RC_ASSERT(raised.masks.size() == other.blocks());
+    RC_ASSERT(raised.masks.size() == row.blocks());
+    for (const std::size_t block : raised.blocks) count -= count_cells(raised.masks[block]);
+    RC_ASSERT(count == 0U);
     RC_ASSERT(same_cells(row, ours));
     RC_ASSERT(same_cells(other, theirs));
     RC_ASSERT(row.covers(other));

@@ -14,35 +14,34 @@ using ByteString = std::vector<std::byte>;
 
 // What the streams of one agent share.
 struct Agent {
-  static constexpr Time kInterval = 100 * kMillisecond;
-  static constexpr Time kPeriod = kInterval / 4;
+  static constexpr Time kInterval = 1600 * kMillisecond;
+  static constexpr Time kPeriod = 25 * kMillisecond;
   static constexpr std::size_t kMaxBlocks = 64;
 
   HighsPool pool;
   Bases bases{pool};
   BaseCutter cutter{bases};
-  Reference trend{pool};
   Time now = 0;
   std::size_t bytes_taken = 0;  // By the last base that it took.
 
-  // Lets the cutter see the row in the next interval, after so many periods of it.
-  bool offer_next(const PlainRow& plain, Time periods = 3) {
-    now = next_multiple(now, kInterval) + (periods - 1) * kPeriod;
-    return offer(plain);
-  }
-  // The same, one period on. Says whether it cut a base.
+  // Lets the cutter see the row, one period on. Says whether it cut a base.
   bool offer(const PlainRow& plain) {
     const Row row = to_row(plain, pool);
-    return cutter.wants_cut(std::array{&row}, now += kPeriod, kPeriod, kInterval) &&
-           bases.keep(cutter.cut(next_id()));
+    if (!cutter.wants_cut(std::array{&row}, now += kPeriod, kPeriod, kInterval)) return false;
+    const BaseRef base = cutter.cut(next_id());
+    return base && bases.keep(base);
   }
-  // Makes the row the highest base, whether or not the cutter would.
+  // Makes the row the highest base, whether or not the cutter would. Cells that the last had alike
+  // are still.
   void force_base(const PlainRow& plain) {
-    Buffer unused;
-    write_adopted_row(to_row(plain, pool), trend, unused);
+    const Row row = to_row(plain, pool);
     const std::shared_ptr<Base> base = bases.successor(next_id());
-    static_cast<Reference&>(*base) = trend;
-    base->set_still(trend.still());
+    base->resize(row.blocks());
+    for (std::size_t block = 0; block < row.blocks(); ++block) {
+      const std::uint64_t moved = base->misses(row, block).all();
+      base->take_block(row, block);
+      base->set_moving(block, moved);
+    }
     bases.keep(base);
   }
   // Takes the other's highest base as a link would bring it. False if it is refused.
@@ -51,12 +50,11 @@ struct Agent {
     auto& [sent, read] = links_[other];
     if (!theirs || (sent == theirs && bases.find(sent->rank.id) != nullptr)) return true;
     Buffer bytes;
-    write_base_row(*theirs, std::exchange(sent, theirs).get(), other->bases.spare(), bytes);
+    write_base_row(*theirs, std::exchange(sent, theirs).get(), other->bases, bytes);
     bytes_taken = bytes.size();
     const auto base = read ? std::make_shared<Base>(*read) : std::make_shared<Base>(pool);
     Reader in(bytes.bytes());
-    Row scratch(pool);
-    read_base_row(in, kMaxBlocks, *base, scratch);
+    read_base_row(in, kMaxBlocks, *base);
     if (!in.ok() || !in.empty()) return false;
     // It ranks as the newest here, so that it is kept whichever agent cut it.
     base->rank = bases.successor(theirs->rank.id)->rank;
@@ -89,10 +87,10 @@ struct Stream {
     writer.write_row(to_row(plain, from->pool), out);
     return {out.bytes().begin(), out.bytes().end()};
   }
-  ByteString write(const PlainRow& plain, std::uint64_t version, CodedRow& coded) {
+  ByteString write(TrackedRow& row) {
     if (hands_bases_on) to->take_base(from);
     Buffer out;
-    writer.write_row(to_row(plain, from->pool), version, coded, out);
+    writer.write_row(row, out);
     return {out.bytes().begin(), out.bytes().end()};
   }
   ByteString write(const PlainRow& plain, const std::vector<WorkerId>& columns) {

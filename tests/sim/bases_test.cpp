@@ -69,18 +69,36 @@ TEST(Resolution, DoublesEverywhereUpToItsLimitAndComesBack) {
   Busy fleet(kNoBudget);
   EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
   std::set<Time> seen;
-  for (int step = 0; step < 30; ++step) {
+  for (int step = 0; step < 50; ++step) {
     fleet.run(100 * kMillisecond);
     seen.merge(fleet.resolutions());
   }
-  EXPECT_EQ(seen, (std::set{kShortest, 2 * kShortest, 4 * kShortest}));
-  EXPECT_EQ(fleet.resolutions(), std::set{4 * kShortest});
+  EXPECT_EQ(seen,
+            (std::set{kShortest, 2 * kShortest, 4 * kShortest, 8 * kShortest, 16 * kShortest}));
+  EXPECT_EQ(fleet.resolutions(), std::set{16 * kShortest});
 
   const std::uint64_t before = fleet.rig.endpoint(7).knows(7).event;
-  EXPECT_EQ(fleet.exact_share(4 * kSecond), 1);
-  EXPECT_EQ(fleet.rig.endpoint(7).knows(7).event - before, 10U);
-  fleet.rig.run_for(8 * kSecond);
+  EXPECT_EQ(fleet.exact_share(48 * kShortest), 1);
+  EXPECT_EQ(fleet.rig.endpoint(7).knows(7).event - before, 3U);
+  fleet.rig.run_for(16 * kSecond);
   EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
+}
+
+TEST(Resolution, BlocksOfIdsBeginTheirIntervalsInTurn) {
+  Busy fleet({}, Duration(kSecond));
+  fleet.run(kSecond);
+  std::map<WorkerId, int> stepped_in;
+  const std::array<WorkerId, 6> watched{0, 63, 64, 128, 192, 256};
+  for (int step = 0; step < 20; ++step) {
+    std::map<WorkerId, Stamp> before;
+    for (const WorkerId id : watched) before[id] = fleet.rig.endpoint(id).knows(id);
+    fleet.run(50 * kMillisecond);
+    for (const WorkerId id : watched) {
+      if (fleet.rig.endpoint(id).knows(id) != before[id]) stepped_in[id] = step;
+    }
+  }
+  for (const WorkerId id : watched)
+    EXPECT_NEAR((stepped_in.at(id) - stepped_in.at(0) + 21) % 20 - 1, 4 * (id / 64), 1) << id;
 }
 
 TEST(Resolution, ThatTheFleetFileFixesNeverChanges) {

@@ -74,16 +74,21 @@ TEST_F(Valves, FewRowsGoOnABaseThatLacksManyStarts) {
   for (std::size_t column = 0; column < kColumns; column += kBlockCells / 2)
     ahead.set(column, {1 << 30, 1});
   const auto count_admitted = [&](const Row& row) {
-    CodedRow coded;
+    TrackedRow tracked(context->bases);
+    tracked.assign(row);
     int admitted = 0;
     for (int round = 0; round < 10'000; ++round, context->now += 100 * kMicrosecond)
-      admitted += valve.admits_on_base(row, 1, coded) ? 1 : 0;
+      admitted += valve.admits_on_base(tracked) ? 1 : 0;
     return admitted;
   };
   const int admitted = count_admitted(ahead);
   EXPECT_GT(admitted, 500);
   EXPECT_LT(admitted, 1500);
   EXPECT_EQ(count_admitted(settled), 10'000);
+  ahead = settled;
+  for (std::size_t column = 0; column < kColumns; column += 4 * kBlockCells)
+    ahead.set(column, {1 << 30, 1});
+  EXPECT_EQ(count_admitted(ahead), 10'000);
 }
 
 TEST_F(Valves, SparseTrafficStaysExactAllTheSame) {

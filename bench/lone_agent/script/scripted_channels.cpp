@@ -12,8 +12,8 @@ constexpr std::size_t kMostSharingARow = 8;
 }  // namespace
 
 Knowledge ScriptedChannels::choose_knowledge(const Lane& lane) {
-  const bool is_exact = valve_.is_open() && (valve_.admits_on_base(row_, row_version_, coded_) ||
-                                             valve_.admits_without_base(row_, lane.writer));
+  const bool is_exact = valve_.is_open() && (valve_.admits_on_base(row_) ||
+                                             valve_.admits_without_base(row_.row(), lane.writer));
   return is_exact ? Knowledge::row : Knowledge::machine_row;
 }
 
@@ -24,7 +24,7 @@ void ScriptedChannels::send(WorkerId sender, WorkerId receiver) {
   Mark& mark = pair_of(sender, receiver).sent;
   mark = {life.incarnation, mark.incarnation == life.incarnation ? mark.number + 1 : 1};
   const MessageId id{sender, receiver, mark.incarnation, mark.number};
-  Stamp quoted = row_.get(letters_.quoted(id));
+  Stamp quoted = row_.row().get(letters_.quoted(id));
   if (cast_.errs(Fault::overstate)) quoted.incarnation = ~Incarnation{0};
   Bytes payload = letters_.write(id, quoted, cast_.random);
   if (cast_.errs(Fault::garble)) payload = payload.subspan(1);
@@ -45,10 +45,9 @@ void ScriptedChannels::send(WorkerId sender, WorkerId receiver) {
   put_record(lane.out, Record::run, [&] {
     run.put(lane.out);
     const std::size_t before = lane.out.size();
-    is_exact ? lane.writer.write_row(row_, row_version_, coded_, lane.out)
-             : context_.machine_row.merge(row_);
+    is_exact ? lane.writer.write_row(row_, lane.out) : context_.machine_row.merge(row_.row());
     knowledge_bytes = lane.out.size() - before;
-    const MessageHead head{.event = row_.get(sender).event,
+    const MessageHead head{.event = row_.row().get(sender).event,
                            .send_count = cast_.send_count(sender),
                            .sent = MessageHead::in_units(context_.now),
                            .length = payload.size()};
@@ -77,7 +76,6 @@ void ScriptedChannels::update() {
     if (!knowledge_.is_busy(sender)) continue;
     if (count++ % kMostSharingARow == 0 || os::now() - began < kTimeForRows) {
       knowledge_.draw_arriving_row(row_);
-      ++row_version_;
     }
     send(sender, options.real_worker(cast_.random.below(options.workers_each)));
   }

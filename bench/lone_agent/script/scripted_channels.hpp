@@ -68,9 +68,7 @@ class ScriptedChannels {
   std::deque<std::pair<Time, MachineId>> owed_;
   std::vector<Stamp> newest_;  // Of each real worker.
   Time send_at_ = 0;
-  Row row_{context_.highs};
-  std::uint64_t row_version_ = 0;
-  CodedRow coded_;
+  TrackedRow row_{context_.bases};
   std::vector<Cell> cells_;
 };
 

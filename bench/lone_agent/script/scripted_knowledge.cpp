@@ -51,16 +51,18 @@ void ScriptedKnowledge::note_end(WorkerId worker) {
   busy_[worker / kBlockCells] &= ~bit_of(worker);
 }
 
-// Waves go first, here and in `draw_row`, since a start replaces the cell of the life before.
+// Waves go first, here and in `add_news`, since a start replaces the cell of the life before.
 void ScriptedKnowledge::settle() {
   const Time known_to_all = cast_.context.now - epidemic_.length();
   for (; !waves_.empty() && waves_.front().began <= known_to_all; waves_.pop_front()) {
     add_one(common_.lows(waves_.front().block), waves_.front().workers);
+    unsettled_.set(waves_.front().block, true);
     ++common_version_;
   }
   for (; !rumours_.empty() && rumours_.front().began <= known_to_all; rumours_.pop_front()) {
     const auto [id, stamp] = rumours_.front().cell;
     common_.raise(id, stamp);
+    unsettled_.set(id / kBlockCells, true);
     ++common_version_;
     if (cast_.workers[id].runs() && cast_.workers[id].stamp() == stamp)
       busy_[id / kBlockCells] |= bit_of(id);
@@ -87,15 +89,34 @@ bool ScriptedKnowledge::update() {
   settle();
   draw_ticks();
   const Context& context = cast_.context;
-  if (context.now < next_interval_) return false;
-  next_interval_ = context.next_aligned(resolution_.interval());
-  if (!cast_.is_loaded) return false;
-  for (std::size_t block = 0; block < busy_.size(); ++block) begin_wave(block, busy_[block]);
-  return true;
+  const Time interval = resolution_.interval();
+  const auto turns_by = [&](Time instant) {
+    return instant / interval * std::ssize(busy_) +
+           instant % interval * std::ssize(busy_) / interval;
+  };
+  bool has_begun = false;
+  for (Time turn = turns_by(std::exchange(updated_at_, context.fleet_time()));
+       cast_.is_loaded && turn < turns_by(updated_at_);) {
+    const auto block = static_cast<std::size_t>(++turn) % busy_.size();
+    begin_wave(block, busy_[block]);
+    has_begun |= block == 0;
+  }
+  return has_begun;
 }
 
-void ScriptedKnowledge::draw_row(Row& row, Time as_of) {
-  row = common_;
+void ScriptedKnowledge::draw_arriving_row(TrackedRow& row) {
+  BlockSet changed = std::exchange(unsettled_, {});
+  for (const Wave& wave : waves_) unsettled_.set(wave.block, true);
+  for (const Rumour& rumour : rumours_) unsettled_.set(rumour.cell.column / kBlockCells, true);
+  changed |= unsettled_;
+  arriving_.grow(common_.blocks());
+  changed.for_each(common_.blocks(),
+                   [&](std::size_t block) { arriving_.take_block(common_, block); });
+  add_news(arriving_, cast_.context.now - epidemic_.draw_wait(cast_.random));
+  row.assign(arriving_, changed);
+}
+
+void ScriptedKnowledge::add_news(Row& row, Time as_of) {
   const std::size_t first = cast_.random.next() >> 32;
   for (const Wave& wave : waves_) {
     const std::uint64_t known = epidemic_.known(first + wave.block, as_of - wave.began);
@@ -114,7 +135,7 @@ void ScriptedKnowledge::tick() {
   resolution_.tick();
   std::vector<const Row*> rows;
   for (Row& row : std::span(sampled_).first(cast_.is_loaded ? kRowsInABase : 0)) {
-    draw_row(row, context.now);
+    add_news(row = common_, context.now);
     rows.push_back(&row);
   }
   const bool is_wanted = cutter_.wants_cut(rows, context.now, kTick, resolution_.interval()) &&
@@ -122,9 +143,9 @@ void ScriptedKnowledge::tick() {
   const BaseRef& highest = context.bases.highest();
   const Coarseness present = highest ? highest->coarseness : Coarseness{};
   const Coarseness proposed = resolution_.propose(present);
-  if (!is_wanted && proposed == present) return;
-  const auto base =
-      is_wanted ? cutter_.cut(context.random()) : context.bases.successor(context.random());
+  std::shared_ptr<Base> base = is_wanted ? cutter_.cut(context.random()) : nullptr;
+  if (!base && proposed == present) return;
+  if (!base) base = context.bases.successor(context.random());
   base->coarseness = proposed;
   next_base_ = neighbours_.hand_round(base);
 }

@@ -13,7 +13,7 @@ class ScriptedKnowledge {
  public:
   ScriptedKnowledge(Cast& cast, Neighbours& neighbours);
 
-  // Returns whether an interval has begun, and so every busy worker has had an event.
+  // Returns whether the first block has begun an interval.
   bool update();
   void tick();
 
@@ -26,9 +26,8 @@ class ScriptedKnowledge {
   }
 
   // The row that a message brings which arrives now.
-  void draw_arriving_row(Row& row) {
-    draw_row(row, cast_.context.now - epidemic_.draw_wait(cast_.random));
-  }
+  // Pass the same one each time.
+  void draw_arriving_row(TrackedRow& row);
   // What every worker knows. Its version rises when it changes.
   [[nodiscard]] const Row& common() const { return common_; }
   [[nodiscard]] std::uint64_t common_version() const { return common_version_; }
@@ -45,7 +44,7 @@ class ScriptedKnowledge {
     Time began = 0;
     Cell cell;
   };
-  void draw_row(Row& row, Time as_of);
+  void add_news(Row& row, Time as_of);
   void settle();
   void begin_wave(std::size_t block, std::uint64_t workers);
   void draw_ticks();
@@ -56,13 +55,15 @@ class ScriptedKnowledge {
   Resolution resolution_{cast_.context};
   BaseCutter cutter_{cast_.context.bases};
   Row common_{cast_.context.highs};
+  Row arriving_{cast_.context.highs};
+  BlockSet unsettled_ = BlockSet::all();  // Where that may be unlike the common row.
   std::uint64_t common_version_ = 0;
   std::vector<std::uint64_t> busy_;
   std::vector<std::uint64_t> quiet_ = busy_;
   Time next_tick_ = 0;
   std::deque<Wave> waves_;  // These two are still spreading.
   std::deque<Rumour> rumours_;
-  Time next_interval_ = 0;
+  Time updated_at_ = cast_.context.fleet_time();
   Time next_base_ = 0;
   std::vector<Row> sampled_;
 };

@@ -14,7 +14,7 @@ void BaseFlood::put(Link& link, const BaseRef& base) {
   const std::pair between(from ? from->rank.id : 0, base->rank.id);
   if (std::exchange(coded_between_, between) != between) {
     coded_.clear();
-    write_base_row(*base, from.get(), context_.bases.spare(), coded_);
+    write_base_row(*base, from.get(), context_.bases, coded_);
   }
   const std::size_t size = put_record(link.control, Record::base, [&] {
     link.control.fixed(base->rank.id);
@@ -50,8 +50,8 @@ void BaseFlood::hand_round(const BaseRef& base) {
 void BaseFlood::on_base(Link& link, Reader& in) {
   const auto id = in.fixed<std::uint64_t>();
   if (id == 0) return in.fail();
-  if (const BaseRef* known = context_.bases.find(id)) {
-    link.base_read = *known;
+  if (const Bases::Kept* known = context_.bases.find(id)) {
+    link.base_read = known->base;
     return;
   }
   const auto base = link.base_read ? std::make_shared<Base>(*link.base_read)
@@ -59,7 +59,7 @@ void BaseFlood::on_base(Link& link, Reader& in) {
   base->rank = {in.varint(), id};
   base->cut_at = take_time(in);
   base->coarseness = {in.byte(), take_time(in)};
-  read_base_row(in, context_.max_blocks(), *base, context_.scratch_row);
+  read_base_row(in, context_.max_blocks(), *base);
   if (!in.ok()) return;
   link.base_read = base;
   hand_round(base);

@@ -60,8 +60,9 @@ void BaseTurns::tick() {
 
   const Coarseness present = highest != nullptr ? highest->coarseness : Coarseness{};
   const Coarseness proposed = resolution_.propose(present);
-  if (!wanted && proposed == present) return;
-  const auto base = wanted ? cutter_.cut(context_.random()) : bases.successor(context_.random());
+  std::shared_ptr<Base> base = wanted ? cutter_.cut(context_.random()) : nullptr;
+  if (!base && proposed == present) return;
+  if (!base) base = bases.successor(context_.random());
   base->coarseness = proposed;
   ++context_.metrics.bases_cut;
   flood_.hand_round(base);

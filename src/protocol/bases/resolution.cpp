@@ -5,6 +5,7 @@ namespace {
 
 // Halving the intervals doubles the load, which should then still be well within the budget.
 constexpr double kLoadThatNeedsThem = 0.375;
+constexpr double kLoadThatRisksExactness = 2.5;
 
 }  // namespace
 
@@ -35,7 +36,7 @@ void Resolution::tick() {
   publish();
   if (context_.now < counting_until_) return;
   const BaseTuning& tuning = context_.tuning.bases;
-  const Time span = tuning.shortest_interval << tuning.most_doublings;
+  const Time span = std::max(interval_, tuning.shortest_interval << tuning.ready_doublings);
   const Count count = std::exchange(counted_, {});
   const double budget = tuning.budget_bytes_per_message * static_cast<double>(count.messages) +
                         tuning.budget_bytes_per_second * seconds_in(span);
@@ -48,10 +49,15 @@ Coarseness Resolution::propose(Coarseness present) const {
   if (fixed_ || !load_) return present;
   const Time now = context_.fleet_time();
   const unsigned doublings = std::min(present.doublings, tuning.most_doublings);
-  if (*load_ > 1 && doublings < tuning.most_doublings) return {doublings + 1, now};
+  const auto load_for = [&](unsigned wanted) {
+    return wanted <= tuning.ready_doublings       ? *load_
+           : wanted == tuning.ready_doublings + 1 ? *load_ / kLoadThatRisksExactness
+                                                  : *load_ / (kLoadThatRisksExactness / 2);
+  };
+  if (load_for(doublings + 1) > 1 && doublings < tuning.most_doublings) return {doublings + 1, now};
   if (doublings == 0) return present;
   const Time unneeded_for = std::abs(now - present.needed_at);
-  if (*load_ > kLoadThatNeedsThem)
+  if (load_for(doublings) > kLoadThatNeedsThem)
     return unneeded_for > tuning.hold_down / 3 ? Coarseness{doublings, now} : present;
   return unneeded_for > tuning.hold_down ? Coarseness{doublings - 1, now} : present;
 }

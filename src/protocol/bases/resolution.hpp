@@ -2,8 +2,8 @@
 //
 // Longer waits make larger differences, which take CPU, which makes waits longer. So unless the
 // fleet file fixes the length, it doubles while differences exceed their budget. Rows are cheap
-// only while all workers step together, so the length in force is the one that the highest base
-// carries.
+// only while all workers keep to one schedule, so the length in force is the one that the highest
+// base carries.
 #pragma once
 
 #include "protocol/common/context.hpp"
@@ -38,7 +38,7 @@ class Resolution {
   Context& context_;
   std::optional<Time> fixed_;
   Time interval_ = 0;
-  // Bytes come in a burst at the start of each interval, so they are counted over whole ones.
+  // Some blocks may be far busier than others, so bytes are counted over whole intervals.
   Count counted_;
   Time counting_until_ = 0;
   bool counts_ = false;  // The length has not changed since the count began.

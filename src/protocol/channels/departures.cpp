@@ -65,9 +65,8 @@ Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane,
   row.was_sent = true;
   if (row.changes_since(channel.row_version, changed_)) return Knowledge::cells;
   if (session.hops == 0) return Knowledge::row;
-  const bool exact = valve_.is_open() &&
-                     ((!resent && valve_.admits_on_base(row.row(), row.version(), row.coded())) ||
-                      valve_.admits_without_base(row.row(), lane.writer));
+  const bool exact = valve_.is_open() && ((!resent && valve_.admits_on_base(row.tracked())) ||
+                                          valve_.admits_without_base(row.row(), lane.writer));
   return exact ? Knowledge::row : Knowledge::machine_row;
 }
 

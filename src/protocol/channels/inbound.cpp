@@ -272,7 +272,7 @@ void Inbound::grant_room(Port& receiver) {
 
 // Every difference is read, wanted or not, since the next is a difference from it. Returns false
 // if that failed `in`, or if its base is not here.
-bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row) {
+bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const CodedRow*& row) {
   cells_.clear();
   if (run.knowledge == Knowledge::cells) {
     // The writer lists few cells, so the reader need be shown few bytes.
@@ -283,36 +283,38 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
     if (!few.ok()) in.fail();
     return is_read;
   }
-  if (run.knowledge == Knowledge::machine_row) row = &context_.machine_row.row;
-  if (run.knowledge != Knowledge::row) return true;
-  const Port* receiver = residents_.receiver_of(run.name);
-  row_name_ = receiver != nullptr ? receiver->row.merged : RowName{};
-  row = lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row, row_name_);
+  if (run.knowledge == Knowledge::unchanged) return true;
+  coded_row_ = run.knowledge == Knowledge::row ? lane.reader.read_row(in, context_.max_blocks())
+                                               : CodedRow(context_.machine_row.row);
+  row = coded_row_ ? &*coded_row_ : nullptr;
   return row != nullptr;
 }
 
 // A message is never queued without all that its sender knew.
-bool Inbound::can_hold(const RunHeader& run, const Row*& row) {
+bool Inbound::can_hold(const RunHeader& run, const CodedRow*& row) {
   // A row is as long as its machine's fleet, even if it knows nothing of the last workers.
-  if (row != nullptr && !context_.grow_to_hold(*row)) {
-    fitted_row_ = *row;
+  if (row != nullptr && row->blocks != 0 && !context_.grow_to_hold(row->blocks * kBlockCells - 1)) {
+    const Row* whole = row->decode(context_.scratch_row);
+    if (whole == nullptr) return false;
+    fitted_row_ = *whole;
     fitted_row_.resize(blocks_for(context_.columns));
-    if (!fitted_row_.covers(*row)) return false;
-    row = &fitted_row_;
+    if (!fitted_row_.covers(*whole)) return false;
+    row = &coded_row_.emplace(fitted_row_);
   }
   const auto fits = [&](const Cell& cell) { return context_.grow_to_hold(cell.column); };
   return context_.grow_to_hold(run.name.sender) && std::ranges::all_of(cells_, fits);
 }
 
-News Inbound::merge(Port& receiver, const RunHeader& run, const Row* row) {
+News Inbound::merge(Port& receiver, const RunHeader& run, const CodedRow* row) {
   const auto is_party = [&](std::size_t column) {
     return column == run.name.sender || column == receiver.id;
   };
   receiver.resident.freeze_row_if_ended();
   std::size_t count = 0;
   if (row != nullptr) {
-    const Raised& raised = receiver.row.merge(*row);
-    if (run.knowledge == Knowledge::row && row_name_.base != 0) receiver.row.merged = row_name_;
+    const Raised& raised = run.knowledge == Knowledge::machine_row
+                               ? receiver.row.merge_machine_row()
+                               : receiver.row.merge(*row);
     holders_.touch(raised);
     count = raised.count - raised.has(run.name.sender) -
             (receiver.id != run.name.sender && raised.has(receiver.id));
@@ -332,7 +334,7 @@ News Inbound::merge(Port& receiver, const RunHeader& run, const Row* row) {
 }
 
 // For knowledge that comes with no ordinary letter. The next one says that rises went unnamed.
-News Inbound::merge_unnamed(Port& receiver, const RunHeader& run, const Row* row) {
+News Inbound::merge_unnamed(Port& receiver, const RunHeader& run, const CodedRow* row) {
   const Mailbox& mailbox = receiver.resident.mailbox;
   const auto note_unnamed_rises = [&] {
     if (mailbox.header->wants_names.load() == 0) return;
@@ -348,7 +350,7 @@ News Inbound::merge_unnamed(Port& receiver, const RunHeader& run, const Row* row
 
 // Merges the run's knowledge for its first new letter, and gives that letter the verdict.
 void Inbound::merge_for(Letterhead& letter, Bytes body, Port& receiver, const RunHeader& run,
-                        const Row* row) {
+                        const CodedRow* row) {
   const bool names_earlier_rises = receiver.inbox.state().staged != Staged::none;
   if (letter.flags.has_entries) receiver.inbox.stage(letter, body);
   const News news = receiver.track() == Track::ordinary ? merge(receiver, run, row)
@@ -360,8 +362,8 @@ void Inbound::merge_for(Letterhead& letter, Bytes body, Port& receiver, const Ru
 }
 
 // Returns how many letters the run made, or 0 unless every message made one.
-std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const Row* row, Session& session,
-                             Reader& in) {
+std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRow* row,
+                             Session& session, Reader& in) {
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
@@ -372,7 +374,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const Row* ro
     return 0;
   }
   holders_.absorb(receiver.resident);
-  named_.list(receiver, sender, row, cells_);
+  named_.list(receiver, sender, row, cells_, context_.scratch_row);
   RoomGrants& grants = receiver.grants;
   // What comes again has had its turn, even if its grant has lapsed on the way.
   const bool had_turn = run.resent && run.request;
@@ -413,6 +415,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const Row* ro
     letter.length = static_cast<std::uint32_t>(payload.size());
     letter.ordinal = static_cast<std::uint32_t>(accepted.letters + queued + 1);
     if (queued == 0) merge_for(letter, payload, receiver, run, row);
+    if (!in.ok()) break;
     if (letter.lifetime != 0) receiver.sweeper.note_expiring(letter);
     receiver.inbox.append(letter, payload);
     letter.flags.verdict = News::Verdict::nothing_newer;
@@ -444,7 +447,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const Row* ro
 void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   if (!expected_.empty()) load_expected();
   const RunHeader run = RunHeader::take(in);
-  const Row* row = nullptr;
+  const CodedRow* row = nullptr;
   if (!in.ok() || (run.request && !can_ever_fit(*run.request, run.name.track))) return in.fail();
   const bool is_read = read_knowledge(run, lane, in, row);
   if (!in.ok()) return;

@@ -70,18 +70,18 @@ class Inbound {
     return machine == context_.self ? 0 : status_delay.get(context_.now);
   }
   void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
-  void on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in);
+  void on_tallied_run(const RunHeader& run, const CodedRow* row, Session& session, Reader& in);
   [[nodiscard]] Port* receiver_if_last(const ArrivedRun& run) const;
   void hand_over(Port& receiver, WorkerId sender, MachineId machine);
   void put_tally(Session& session, Owed& owed);
   void follow(Port& receiver, WorkerId sender, MachineId machine, Binding binding);
-  bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
-  bool can_hold(const RunHeader& run, const Row*& row);
-  News merge(Port& receiver, const RunHeader& run, const Row* row);
-  News merge_unnamed(Port& receiver, const RunHeader& run, const Row* row);
+  bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const CodedRow*& row);
+  bool can_hold(const RunHeader& run, const CodedRow*& row);
+  News merge(Port& receiver, const RunHeader& run, const CodedRow* row);
+  News merge_unnamed(Port& receiver, const RunHeader& run, const CodedRow* row);
   void merge_for(Letterhead& letter, Bytes body, Port& receiver, const RunHeader& run,
-                 const Row* row);
-  std::uint32_t queue(Port& receiver, const RunHeader& run, const Row* row, Session& session,
+                 const CodedRow* row);
+  std::uint32_t queue(Port& receiver, const RunHeader& run, const CodedRow* row, Session& session,
                       Reader& in);
   [[nodiscard]] bool can_ever_fit(RoomRequest request, Track track) const;
   [[nodiscard]] Port* addressee(ChannelName name, Binding binding) const;
@@ -103,7 +103,7 @@ class Inbound {
   std::vector<MachineId> expected_fills_;
   std::vector<Cell> cells_;
   NamedNews named_;
-  RowName row_name_;
+  std::optional<CodedRow> coded_row_;  // Of the run in hand.
   Row fitted_row_{context_.highs};
   std::vector<WorkerId> senders_;
   bool heard_ = false;

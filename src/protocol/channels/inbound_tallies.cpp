@@ -50,7 +50,8 @@ bool Inbound::hurry() {
   return owes;
 }
 
-void Inbound::on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in) {
+void Inbound::on_tallied_run(const RunHeader& run, const CodedRow* row, Session& session,
+                             Reader& in) {
   ArrivedRun arrived{.channel = run.name};
   const Binding binding = run.binding;
   Port* receiver = addressee(run.name, binding);

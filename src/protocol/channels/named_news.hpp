@@ -12,13 +12,14 @@ namespace hearsay {
 class NamedNews {
  public:
   // `row` may be null. Call it after the receiver's own events have been absorbed.
-  void list(const Port& receiver, WorkerId sender, const Row* row, std::span<const Cell> cells) {
+  void list(const Port& receiver, WorkerId sender, const CodedRow* row, std::span<const Cell> cells,
+            Row& scratch) {
     entries_.clear();
     is_cut_ = false;
     if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) == 0 ||
         receiver.track() != Track::ordinary)
       return;
-    compare(receiver, sender, row, cells);
+    compare(receiver, sender, row != nullptr ? row->decode(scratch) : nullptr, cells);
     if (receiver.inbox.state().staged != Staged::none) add_unnamed(receiver, sender);
   }
   [[nodiscard]] bool empty() const { return entries_.empty() && !is_cut_; }

@@ -44,7 +44,7 @@ Requester::Written OwedRows::write(const Request& request, Session& session) {
 // The receiving end. With no answer, the sender offers it again.
 void Inbound::on_owed_row(Session& session, Lane& lane, Reader& in) {
   const RunHeader run = RunHeader::take(in);
-  const Row* row = nullptr;
+  const CodedRow* row = nullptr;
   if (!in.ok() || !read_knowledge(run, lane, in, row) || !in.ok() || !can_hold(run, row)) return;
   Port* receiver = residents_.receiver_of(run.name);
   if (receiver == nullptr || receiver->reception(run.binding) > Reception::stopping) return;

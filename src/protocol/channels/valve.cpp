@@ -32,17 +32,14 @@ void Valve::spend_on_new_highs() {
 }
 
 // A base is never told anything, so each message pays again for all the starts that it lacks.
-bool Valve::admits_on_base(const Row& row, std::uint64_t version, CodedRow& coded) {
-  const Base* base = context_.bases.current();
-  if (base == nullptr) return false;
+bool Valve::admits_on_base(TrackedRow& row) {
+  if (context_.bases.current() == nullptr) return false;
   spend_on_new_highs();
-  if (!cells_.is_ample() && !cells_.allows(context_.now) &&
-      row.blocks_with_other_highs(base->row()) > kFreeBlocks) {
-    return false;
-  }
-  if (!coded.update(row, version, context_.bases)) return false;
-  if (coded.blocks_with_other_highs() > kFreeBlocks)
-    spend_cells(coded.blocks_with_other_highs() * kCellsForABlock);
+  // A fleet that never stops deploying always has starts spreading in some of its blocks.
+  const std::size_t blocks = row.blocks_with_other_highs();
+  if (blocks <= kFreeBlocks + row.row().blocks() / 4) return !row.on_base().empty();
+  if (!cells_.allows(context_.now) || row.on_base().empty()) return false;
+  spend_cells(blocks * kCellsForABlock);
   return true;
 }
 

@@ -14,9 +14,9 @@ class Valve {
 
   // Whether exact rows are within their budget of bytes.
   [[nodiscard]] bool is_open();
-  // Whether this one may also go against the current base, which leaves it in `coded`, or against
-  // its stream's own reference. If so, it must be written.
-  [[nodiscard]] bool admits_on_base(const Row& row, std::uint64_t version, CodedRow& coded);
+  // Whether this one may also go against the current base, or without one.
+  // If so, it must be written.
+  [[nodiscard]] bool admits_on_base(TrackedRow& row);
   [[nodiscard]] bool admits_without_base(const Row& row, const DifferenceWriter& writer);
   // Exact knowledge, of a row or of some cells, took these bytes.
   void spend(std::size_t bytes);

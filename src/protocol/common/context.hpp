@@ -44,6 +44,7 @@ struct Context : MachineContext {
   Bases bases{highs, tuning.bases.kept};
   MachineRow machine_row{highs};
   Row scratch_row{highs};
+  Raised raised;  // By the last merge into a worker's row.
 
   [[nodiscard]] Time hidden_time() const { return view.time_at(0); }
 

@@ -14,10 +14,9 @@ class WorkerRow {
   void grow();
   // The worker can read the result before either returns.
   bool raise(WorkerId column, Stamp stamp);
-  // Returns the cells that rose, which stay valid until the next call.
-  const Raised& merge(const Row& other);
-  // A row that was merged lately, and that need not be again. It starts with no name.
-  RowName merged;
+  // Returns the cells that rose, which stay valid until any worker's next merge.
+  const Raised& merge(const CodedRow& other);
+  const Raised& merge_machine_row();
   bool was_sent = false;  // Some change of it has left since the last tick.
 
   // What arrives after an incarnation has ended is for its successor, and nobody may be told that
@@ -26,10 +25,10 @@ class WorkerRow {
   // For a new agent, in case the last had frozen it.
   void stay_frozen(Incarnation ended);
   void thaw();
-  [[nodiscard]] bool is_frozen() const { return frozen_.has_value(); }
+  [[nodiscard]] bool is_frozen() const { return frozen_ != nullptr; }
 
-  [[nodiscard]] const Row& row() const { return frozen_ ? *frozen_ : row_; }
-  [[nodiscard]] const Row& latest() const { return row_; }
+  [[nodiscard]] const Row& row() const { return (frozen_ ? *frozen_ : row_).row(); }
+  [[nodiscard]] const Row& latest() const { return row_.row(); }
   // Counts the cells raised. A channel keeps the count at its last send, which is all it takes to
   // tell what changed since. Never 0.
   [[nodiscard]] std::uint64_t version() const { return version_; }
@@ -38,10 +37,9 @@ class WorkerRow {
   }
   // The columns raised since that version, or false if there are too many to list.
   bool changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const;
-  [[nodiscard]] CodedRow& coded() { return coded_; }
+  [[nodiscard]] TrackedRow& tracked() { return frozen_ ? *frozen_ : row_; }
   void write(DifferenceWriter& writer, bool may_use_base, Buffer& out) {
-    may_use_base ? writer.write_row(row(), version_, coded_, out)
-                 : writer.write_next_row(row(), out);
+    may_use_base ? writer.write_row(tracked(), out) : writer.write_next_row(row(), out);
   }
 
  private:
@@ -55,16 +53,16 @@ class WorkerRow {
 
   void note_superseded(std::size_t block) const;
   void publish(std::size_t block);
+  const Raised& publish_raised();
 
   Context& context_;
   Mailbox mailbox_;
-  Row row_;
-  std::optional<Row> frozen_;
-  Raised raised_;
+  TrackedRow row_;
+  std::unique_ptr<TrackedRow> frozen_;
+  std::uint64_t machine_row_merged_ = 0;  // Its version.
   std::vector<Published> published_;
   std::uint64_t version_ = kLogLength + 1;
   std::array<StoredWorker, kLogLength> log_{};
-  CodedRow coded_;
 };
 
 }  // namespace hearsay

@@ -23,12 +23,11 @@ void RowReports::start_head(Form form, std::span<const RowOwner> owners) {
 std::size_t RowReports::pass_on(Form form, MachineId origin, Bytes head, const Row* row,
                                 const Link* from) {
   std::size_t least = 0;
-  ++rows_passed_;
   const Audience audience = form == Form::preview ? Audience::rows : Audience::all;
   subscriptions_.for_each_subscriber(audience, origin, from, [&](Link& link) {
     const std::size_t size = put_record(link.control, Record::row_report, [&] {
       link.control.append(head);
-      if (row != nullptr) link.report_writer.write_row(*row, rows_passed_, coded_, link.control);
+      if (row != nullptr) link.report_writer.write_row(*row, link.control);
     });
     context_.count_knowledge(&Metrics::other_row_bytes, size);
     least = least == 0 ? size : std::min(least, size);

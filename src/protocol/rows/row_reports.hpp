@@ -68,8 +68,6 @@ class RowReports {
   WorkerId last_missed_ = 0;
   std::vector<RowOwner> owners_;
   Buffer head_;
-  CodedRow coded_;
-  std::uint64_t rows_passed_ = 0;
 };
 
 }  // namespace hearsay

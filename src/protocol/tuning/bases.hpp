@@ -21,10 +21,13 @@ struct BaseTuning {
   // Up to here a difference is a few hundred bytes even if every send is an event.
   std::size_t most_workers_without_intervals = 256;
   Time shortest_interval = 100 * kMillisecond;
-  unsigned most_doublings = 2;
+  unsigned most_doublings = 4;
   // Intervals double while a machine's differences take more than the sum of these two.
-  double budget_bytes_per_message = 48;
-  double budget_bytes_per_second = 64'000;
+  double budget_bytes_per_message = 80;
+  double budget_bytes_per_second = 128'000;
+  // Past so many doublings both are larger. Only a fleet that would soon lose exactness
+  // should have events so long.
+  unsigned ready_doublings = 2;
   // They halve once no machine has needed them for this long.
   Time hold_down = 3 * kSecond;
 };

@@ -60,6 +60,7 @@ hearsay_expect_caught(owed_row_unmerged untaught --machines 2 --faults isolate l
 hearsay_expect_caught(no_merge knowledge)
 hearsay_expect_caught(stale_coded_row knowledge)
 hearsay_expect_caught(skip_from_any_base knowledge)
+hearsay_expect_caught(never_behind_base knowledge)
 hearsay_expect_caught(queued_without_base knowledge)
 hearsay_expect_caught(scarce,no_machine_row knowledge)
 hearsay_expect_caught(news_of_sender news)

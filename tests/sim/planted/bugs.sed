@@ -2,9 +2,12 @@
 # rewrite a copy of that file of src/.
 
 # in knowledge/difference.cpp
-s/if \(in\.varint\(\) != read_\)/if (in.varint() != read_ \&\& !PLANTED("no_reference_check"))/
-s/version_ == version \|\| bytes_/PLANTED("stale_coded_row") || &/
-s/name\.base == last_base_/(& || PLANTED("skip_from_any_base"))/
+s/if \(in\.byte\(\) != count_/& \&\& !PLANTED("no_reference_check")/
+
+# in knowledge/tracked_row.cpp
+s/^  is_coded_ = false;/if (!PLANTED("stale_coded_row")) &/
+s/doubtful \|= other/if (other.outdated == nullptr || !PLANTED("skip_from_any_base")) &/
+s/BlockSet doubtful = /&PLANTED("never_behind_base") ? BlockSet() : /
 
 # in protocol/sessions/receive_stream.cpp
 s/timestamp_ = piece\.timestamp;/if (PLANTED("no_offset_check") \&\& held_.empty() \&\& piece.offset > received_) start_ = received_ = piece.offset;\n&/
@@ -17,7 +20,7 @@ s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
 s/\+\+context_\.metrics\.messages_repeated;/& if (PLANTED("repeat_teaches")) merge(receiver, run, row);/
 s/if \(letter\.flags\.has_entries\) receiver\.inbox\.stage/if (!PLANTED("never_staged")) &/
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
-s/receiver\.row\.merge\(\*row\)/receiver.row.merge(PLANTED("no_merge") ? receiver.row.row() : *row)/
+s/receiver\.row\.merge\(\*row\)/receiver.row.merge(PLANTED("no_merge") ? CodedRow(receiver.row.row()) : *row)/
 s/if \(!is_read\)/if (!is_read \&\& !PLANTED("queued_without_base"))/
 s/\(!run\.leads/& \&\& !PLANTED("no_order_check")/
 s/binding != receiver->permit\(\)\.binding/(& \&\& !PLANTED("any_incarnation"))/
@@ -120,7 +123,7 @@ s/if \(!is_overdue\(candidate\)/& || PLANTED("no_runners_up")/
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
 # in protocol/rows/reporter.cpp
-s/if \(resident->permit\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge((*residents_.begin())->row.row());/
+s/if \(resident->permit\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge(CodedRow((*residents_.begin())->row.row()));/
 
 # in protocol/liveness/roster.cpp
 s/signs\.alive_at = started \? .*/&\nif (PLANTED("news_revives") \&\& report.machine_heard_at - signs.alive_at > 3 * kSecond \/ 2) signs.alive_at = report.machine_heard_at;/

@@ -1,0 +1,34 @@
+# Events take turns
+
+## The problem
+
+With 8,000 ids and 64 workers a machine, differences and merges took 5.6 of the agent's 30 µs a message, and 9% of messages lost exactness. All of an interval's news spread at once. Every message of that burst made several passes over whole rows,
+and [longer intervals](bases-and-resolution.md#not-built) alone would have left each burst as high.
+
+## The design
+
+Each block of 64 ids begins its intervals at its own phase. A row keeps masks of how each block differs from the highest base, so coding it and merging another visit only the blocks that differ. A base takes each block once its news has spread.
+
+A trial had coded a row as a watermark in the order of turns. Entries for each block, with runs, do the same for steady workers and need no second form for ticks and restarts.
+
+## What each change gains
+
+`hearsay-lone-agent`, old and new side by side on one loaded host, one run each. Every message was exact in both, since the script has no feedback.
+
+| Machines x workers | Resolution, ms | µs a message | Of them in `knowledge` and `residents` | Bytes of a difference |
+|---|---|---|---|---|
+| 500 x 8 | 400 | 12.7 to 13.3 | 1.6 to 1.8 | 28 to 39 |
+| 1,000 x 8 | 400 | 19.0 to 17.3 | 2.6 to 2.4 | 57 to 82 |
+| The same, 0.3% restarting each second | 400 | 18.8 to 18.1 | 2.7 to 2.5 | 77 to 94 |
+| The same, each ticking once a second | 400 to 1,600 | 21.3 to 21.3 | 5.4 to 5.5 | 190 to 183 |
+| 125 x 64 | 400 to 1,600 | 27.5 to 21.7 | 8.0 to 4.7 | 177 to 64 |
+| 5,000 x 8, against an earlier run | 400 to 1,600 | | `knowledge` alone: 4.4 to 1.6 | 299 to 102 |
+
+So **turns and blocks by themselves gain no mean CPU at these sizes, and cost 40% more bytes**: each entry has a byte of its own, and a listed cell takes a byte where the old gap code took five to eight bits.
+They remove the bursts. The mean gain is from the longer intervals.
+
+## Wrong guesses
+
+- **That the budget could stay at 48 bytes.** In `whole_job`, 1,600 workers at 250 messages a second then went from 200 ms to 400, and at 30 a second from 400 to 800. The budget rose with the format, to 80.
+- **That twice the budget was reason enough to pass 400 ms.** 1,000 x 8 with restarts went to 800 ms, though it was exact. The step past 400 now waits until differences take two thirds of what exactness allows.
+- **That 1.6 s would help a fleet that ticks.** Ticks keep no turn, so every block always differs. Such a fleet gets coarser events and the same cost.
