@@ -196,6 +196,19 @@ TEST_F(NamedSets, ASlowMemberIsReplacedAndNamedAndUsedAgainOnceItIsQuick) {
   EXPECT_TRUE(rig.run_until([&] { return members_of(q).contains(slow); }, 140 * kSecond, kSecond));
 }
 
+TEST_F(NamedSets, TwoSlowMembersAreReplacedAndNamed) {
+  const WorkerId q = a_plain_worker();
+  const CopySet set = set_of(q);
+  for (const MachineId slow : set.members().subspan(1)) throttle(slow, 10'000);
+  bool are_named = false;
+  for (int count = 0; count < 20; ++count, rig.run_for(kSecond)) {
+    publish(q, text_of(count, kLargest));
+    ASSERT_TRUE(is_copied_within(q, 3 * kSecond)) << count;
+    are_named |= std::ranges::is_permutation(impasse_of(q).machines(), set.members().subspan(1));
+  }
+  EXPECT_TRUE(are_named);
+}
+
 TEST_F(NamedSets, AMemberThatRestartsItsAgentKeepsItsPlace) {
   const WorkerId q = a_plain_worker();
   const CopySet before = set_of(q);

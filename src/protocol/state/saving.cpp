@@ -130,6 +130,18 @@ bool Saving::is_overdue(WorkerId subject) const {
   });
 }
 
+bool Saving::are_all_late(WorkerId subject) const {
+  if (!is_waiting(subject)) return false;
+  const Term& term = terms_.at(subject);
+  const auto others = term.set.size - std::ranges::count(term.set.members(), context_.self);
+  const auto is_late = [&](const Transfer& one) {
+    return one.lacks_since < context_.now - tuning_.slow_after;
+  };
+  return std::ranges::any_of(term.transfers, [&](const auto& entry) {
+    return others != 0 && std::ranges::count_if(entry.second, is_late) == others;
+  });
+}
+
 bool Saving::is_any_under_way() const {
   for (const WorkerId subject : waiting_) {
     const Term& term = terms_.at(subject);

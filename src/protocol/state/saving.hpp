@@ -37,6 +37,8 @@ class Saving {
   [[nodiscard]] bool is_waiting(WorkerId subject) const { return waiting_.contains(subject); }
   // The same, but not counting a busy publisher's newest version, which is always on its way.
   [[nodiscard]] bool is_overdue(WorkerId subject) const;
+  // Whether every other member is late with one, which may be this machine's own fault.
+  [[nodiscard]] bool are_all_late(WorkerId subject) const;
   // Whether some member that has a route may yet take a version that it lacks.
   [[nodiscard]] bool is_any_under_way() const;
   // Whether a member has shown that nothing more can be saved in the present term.

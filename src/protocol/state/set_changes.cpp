@@ -79,6 +79,7 @@ void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer*
       change.have_goals_risen |= change.goals.add({one.stamp, one.length, machine});
   }
   if (change.ready.size() < change.plan.members.count) return;
+  if (change.plan.is_trial) return end_trial(change);
   if (std::exchange(change.plan.rehearses, false)) return read(change);
   if (change.have_goals_risen && !std::exchange(change.has_copied_before, true))
     return copy(change);
@@ -104,9 +105,17 @@ void SetChanges::propose(Change& change) {
                   });
 }
 
+void SetChanges::end_trial(Change& change) {
+  for (const MachineId member : change.reading.set().members()) {
+    if (member != context_.self)
+      placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
+  }
+  end(change, End::outrun);
+}
+
 void SetChanges::time_out(Change& change) {
   for (const MachineId member : change.plan.members.span()) {
-    if (change.step == Step::copying &&
+    if (change.step == Step::copying && !change.plan.is_trial &&
         std::ranges::count(change.ready, member, &AdmittedMachine::id) == 0)
       placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
   }

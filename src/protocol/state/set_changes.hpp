@@ -19,12 +19,15 @@ class SetChanges {
     Placement::Machines members{};
     // The set still saves, so the copying is first tried without a seal.
     bool rehearses = false;
+    // Only the rehearsal is wanted, to learn whether these are quicker than the present members.
+    bool is_trial = false;
     Time patience = 0;  // For each step.
   };
   enum class End : std::uint8_t {
     superseded,   // The term is over, by this change or another.
     passed_over,  // One of the new members would not do.
     timed_out,
+    outrun,  // By a trial, so the present members are passed over.
     unreadable,
     failed,
   };
@@ -68,6 +71,7 @@ class SetChanges {
   void propose(Change& change);
   void on_read(Change& change, MachineId machine, const StateAnswer* answer);
   void on_copied(Change& change, MachineId machine, const StateAnswer* answer);
+  void end_trial(Change& change);
   void time_out(Change& change);
   void end(Change& change, End how);
 

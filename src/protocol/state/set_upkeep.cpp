@@ -168,6 +168,8 @@ void SetUpkeep::review(WorkerId subject) {
     care.hold_down = context_.jitter(tuning_.change_hold_down);
   }
   care.impasse = care.need != Need::none ? impasse_of(*worker, best) : Impasse{};
+  if (care.need != Need::repair && context_.now >= trial_at_ && saving_.are_all_late(subject))
+    return try_others(*worker);
   if (care.need == Need::none || care.impasse || context_.now < care.retry_at ||
       !is_turn(*worker, care) || !changes_.has_room_for(worker->set) || record_.has_regressed()) {
     return;
@@ -178,6 +180,24 @@ void SetUpkeep::review(WorkerId subject) {
                   .patience = tuning_.slow_after << care.timeouts});
 }
 
+// Only another machine can show whether the members are slow, or this machine's link is.
+void SetUpkeep::try_others(const RecordedWorker& worker) {
+  const auto [least, most] = tuning_.slow_rest;
+  const bool is_relapse = context_.now - trial_at_ < most;
+  trial_rest_ = is_relapse ? std::clamp(4 * trial_rest_, least, most) : least;
+  trial_at_ = context_.now + trial_rest_;
+  const Placement::Machines others = placement_.around(worker.machine, [&](MachineId one) {
+    return one != context_.self && !is_among(worker.set.members(), one) &&
+           is_usable(worker, one, false);
+  });
+  if (others.count < kSetSize - 1 || !changes_.has_room_for(worker.set)) return;
+  changes_.begin({.subject = worker.id,
+                  .members = {1, others.items},
+                  .rehearses = true,
+                  .is_trial = true,
+                  .patience = tuning_.slow_after / 2});
+}
+
 void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& reading) {
   using enum SetChanges::End;
   constexpr std::uint8_t kMostDoublings = 7;
@@ -185,9 +205,11 @@ void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& 
   for (const auto& [other, care] : cares_) {
     if (care.need != Need::none) look_at(other);
   }
+  if (how == outrun) trial_at_ = trial_rest_ = 0;
   const auto found = cares_.find(subject);
   if (found == cares_.end() || how == superseded) return;
   Care& care = found->second;
+  if (care.need == Need::none) return;
   care.unreadable = {};
   if (how == unreadable) {
     care.unreadable = Impasse::of(

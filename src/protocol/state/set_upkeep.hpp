@@ -61,6 +61,7 @@ class SetUpkeep {
                                    const Placement::Machines& best) const;
   [[nodiscard]] bool is_sound(const RecordedWorker& worker) const;
   void review(WorkerId subject);
+  void try_others(const RecordedWorker& worker);
   void on_end(WorkerId subject, SetChanges::End how, const SetReading& reading);
   [[nodiscard]] Impasse why_unsaved(const Resident& resident) const;
   void tell_operator(Impasse impasse);
@@ -80,6 +81,8 @@ class SetUpkeep {
   std::set<WorkerId> due_;
   Time review_at_ = 0;
   Time count_at_ = 0;
+  Time trial_at_ = 0;
+  Time trial_rest_ = 0;  // It grows while trials show nothing.
   Time warn_at_ = 0;
 };
 
