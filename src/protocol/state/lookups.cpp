@@ -104,6 +104,7 @@ std::optional<Impasse> Lookups::judge(Lookup& lookup) {
   const bool awaits_more = questions_.awaits_any(
       round.question, [&](MachineId one) { return placement_.has_route(one); });
   if (awaits_more && waited < tuning_.straggler_timeout / 2) return std::nullopt;
+  if (!lookup.user->must_be_sure()) return Impasse{};
   const bool has_record = record_.current().entry != 0;
   if (round.confirm_by == 0) round.confirm_by = context_.now + tuning_.answer_timeout;
   // Only now: members that a later set has replaced may have dropped their copies.

@@ -26,6 +26,8 @@ class LookupUser {
   virtual ~LookupUser() = default;
   // The best version so far, if it is no longer than was asked for. Valid during the call.
   virtual void on_bytes(std::uint64_t /*number*/, Bytes /*bytes*/) {}
+  // Otherwise the witnesses are not asked, and a result with no `impasse` may yet be out of date.
+  [[nodiscard]] virtual bool must_be_sure() const { return true; }
   virtual void on_found(std::uint64_t number, const Found& found) = 0;
 };
 

@@ -21,12 +21,17 @@ Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
   const RecordedWorker* worker = record.workers.find(resident.id);
   if (worker != nullptr && worker->retired) return {};
   const auto care = cares_.find(resident.id);
+  // Its stay here is over, and nothing that the operator does can save more of it.
+  if (worker != nullptr && (worker->retired || worker->moves > resident.permit().moves)) return {};
   if (worker == nullptr || care == cares_.end() || worker->machine != context_.self ||
       worker->moves != resident.permit().moves) {
     return record_.hears_enough_witnesses()
                ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
                : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
   }
+  // A machine with another history of the record is of no use until a recovery.
+  if (context_.metrics.record_rivals != 0 && !is_sound(*worker))
+    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
   std::vector<MachineId> slow = placement_.slow_machines();
   if (slow.empty()) return {};
@@ -39,6 +44,8 @@ Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
 void SetUpkeep::tell_operator(Impasse impasse) {
   if (context_.view.header->dealings.impasse.exchange(impasse) != impasse || warn_at_ == 0)
     warn_at_ = context_.now + tuning_.answer_timeout;
+  // What it knows just after a pause may be long out of date.
+  warn_at_ = std::max(warn_at_, context_.awake_since + tuning_.answer_timeout);
   if (!impasse || context_.now < warn_at_) return;
   warn_at_ = context_.now + 60 * kSecond;
   context_.warn("some published state cannot be saved or repaired, since " +

@@ -30,6 +30,7 @@ class Vetting final : LookupUser {
   std::span<const Result> take_results() { return taken_ = std::exchange(results_, {}); }
 
  private:
+  [[nodiscard]] bool must_be_sure() const override { return false; }
   void on_found(std::uint64_t number, const Found& found) override;
 
   const Context& context_;
