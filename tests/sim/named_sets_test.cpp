@@ -264,6 +264,24 @@ TEST_F(NamedSets, AChangeWhoseAgentDiesHalfwayStopsNoSave) {
   }
 }
 
+using SlowSource = SavedAmong<7, 5, 56>;
+
+// Two machines die. Their heir first asks the slow m5 for its sets' versions, and then another.
+TEST_F(SlowSource, KeepsNoOtherSetFromTheMachineThatCopiesFromIt) {
+  const std::vector<std::size_t> keepers = keepers_of(5);
+  WorkerId healthy = 0;
+  while (keepers_of(healthy)[1] != 5) ++healthy;
+  for (WorkerId q = 5; q < 56; q += 7) publish_and_wait(q, "small");
+  for (const std::size_t gone : {keepers[1], keepers[2]}) rig.computers[gone].kill_agent();
+  rig.run_for(100 * kMillisecond);
+  for (const Computer& other : rig.computers)
+    rig.network.path(rig.computers[5].station, other.station).throttle = 20'000;
+  for (WorkerId q = 5; q < 56; q += 7) publish(q, text_of(q, kLargest));
+  rig.run_for(600 * kMillisecond);
+  publish(healthy, "next");
+  EXPECT_TRUE(is_copied_within(healthy, 700 * kMillisecond)) << "it is held up";
+}
+
 // Two of three machines decide an entry. The parameter varies which of the third's syncs is first.
 class SetsOfThree : public SavedAmong<3>, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(AnyOrder, SetsOfThree, testing::Range(0, 6));

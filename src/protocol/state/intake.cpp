@@ -7,14 +7,22 @@ void Intake::pull(WorkerId subject, const Sighting& goal) {
   const std::uint64_t number = questions_.begin(
       {.subject = subject, .incarnation = goal.stamp.incarnation},
       [=, this](MachineId, const StateAnswer* answer) { on_pulled(subject, term, goal, answer); });
-  pulls_[{{subject, goal.stamp.incarnation}, goal.machine}] = number;
+  pulls_[{{subject, goal.stamp.incarnation}, goal.machine}] = {
+      number, context_.now + context_.tuning.state.straggler_timeout};
   questions_.ask(number, goal.machine, context_.plan.geometry.state.max_state_bytes);
+}
+
+bool Intake::may_pull_from(MachineId machine) const {
+  const auto is_in_the_way = [&](const auto& one) {
+    return one.first.second == machine || context_.now <= one.second.due_by;
+  };
+  return std::cmp_less(std::ranges::count_if(pulls_, is_in_the_way), kMostPulls);
 }
 
 void Intake::on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
                        const StateAnswer* answer) {
   const Source source{{subject, goal.stamp.incarnation}, goal.machine};
-  questions_.end(pulls_.extract(source).mapped());
+  questions_.end(pulls_.extract(source).mapped().question);
   if (answer == nullptr || answer->stamp < goal.stamp ||
       store_.put(subject, answer->stamp, answer->is_event, answer->bytes, Store::Source::peer) !=
           Store::Verdict::kept) {
@@ -39,8 +47,10 @@ std::optional<Compliance> Intake::pursue(WorkerId subject, const Sighting& goal,
       !placement_.may_answer(goal.machine, context_.now)) {
     return Compliance::outdated;
   }
-  const bool is_pulled = pulls_.contains({key, goal.machine});
-  if (!is_pulled && pulls_.size() >= kMostPulls) return std::nullopt;
+  const auto pulled = pulls_.find({key, goal.machine});
+  const bool is_pulled = pulled != pulls_.end();
+  if (is_pulled ? context_.now > pulled->second.due_by : !may_pull_from(goal.machine))
+    return std::nullopt;
   // Asking also keeps the room for one that is on its way.
   const Store::Verdict room =
       store_.ask_room(subject, goal.stamp, goal.length, Store::Source::peer);

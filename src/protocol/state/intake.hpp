@@ -38,6 +38,13 @@ class Intake {
   void drop_unsaved_and_missing(const StateQuestion& question);
 
   using Source = std::pair<Store::Key, MachineId>;
+  struct Pull {
+    std::uint64_t question = 0;
+    // Until then it has a claim to room, and a turn. A slow source must not keep those from others.
+    Time due_by = 0;
+  };
+
+  [[nodiscard]] bool may_pull_from(MachineId machine) const;
 
   Context& context_;
   RecordService& record_;
@@ -45,7 +52,7 @@ class Intake {
   Store& store_;
   StateQuestions& questions_;
   std::function<void()> on_progress_;
-  std::map<Source, std::uint64_t> pulls_;  // The numbers of their questions.
+  std::map<Source, Pull> pulls_;
   std::map<Source, Time> failed_at_;
   // The term in which a pull began that ended after this machine had promised, or after that term.
   std::map<WorkerId, EntryNumber> late_pulls_;

@@ -80,7 +80,11 @@ void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer*
   }
   if (change.ready.size() < change.plan.members.count) return;
   if (change.plan.is_trial) return end_trial(change);
-  if (std::exchange(change.plan.rehearses, false)) return read(change);
+  if (std::exchange(change.plan.rehearses, false)) {
+    // From the seal on, saves wait.
+    change.plan.patience = context_.tuning.state.slow_after;
+    return read(change);
+  }
   if (change.have_goals_risen && !std::exchange(change.has_copied_before, true))
     return copy(change);
   propose(change);

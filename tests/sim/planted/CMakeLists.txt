@@ -163,6 +163,7 @@ hearsay_expect_test_fails(owed_row_ignored owed_row_ignored ExpiredUnsent.Teache
 # Random runs seldom take a whole set away, and leave the witnesses.
 hearsay_expect_test_fails(no_seal no_seal *MissTheirReplacement* "is denied")
 hearsay_expect_test_fails(write_off_settles_all write_off_settles_all *ForOneMemberAlone "is denied")
+hearsay_expect_test_fails(slow_source_keeps_turn slow_source_keeps_turn SlowSource.* "held up")
 hearsay_expect_test_fails(textbook_rows no_merge Textbook.AFew* Falsifiable)
 hearsay_expect_test_fails(textbook_news news_of_sender Textbook.AFew* "news.count == ")
 hearsay_expect_test_fails(textbook_entries entries_from_nothing Textbook.AFew* "named == wanted")
@@ -172,7 +173,8 @@ set_tests_properties(NamedNews.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarc
 hearsay_expect_test_fails(fuzzed_spill no_spill_checksum *SeededInputs/4 "is wrong or out of order")
 
 foreach(bug disks_are_trusted all_but_one life_outlasts_disk)
-  hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.* "forked record|stale record")
+  hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.*
+    "forked record|stale record|unsynced entry")
 endforeach()
 foreach(bug reply_hides_value any_reply_will_do)
   hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.* "stale record")

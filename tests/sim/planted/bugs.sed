@@ -183,6 +183,9 @@ s/resident\.dispute\(is_home/& \&\& !PLANTED("files_hold_no_start")/
 # in protocol/state/state_answers.cpp
 s/store_\.marks\(\)\.seal\(question\.subject, question\.term\)/(PLANTED("no_seal") ? void() : &)/
 
+# in protocol/state/intake.cpp
+s/context_\.now \+ context_\.tuning\.state\.straggler_timeout/PLANTED("slow_source_keeps_turn") ? kEndOfTime : &/
+
 # in protocol/state/set_reading.cpp
 s/if \((stock\.standing == Standing::doubtful \|\| .*life\))\)/if ((\1) \&\& !PLANTED("sure_at_once"))/
 s/entry->written_off\) std::erase\(unheard_, machine\)/entry->written_off) PLANTED("write_off_settles_all") ? unheard_.clear() : void(std::erase(unheard_, machine))/
