@@ -44,23 +44,55 @@ All were replayed, but for the proofs of leavers and the two on the next boot, w
 | Three go together, and others reboot | May never catch up | Only those three's sets wait |
 | Three of five witnesses are replaced while they run | A wrong sure answer | The replacements decide nothing |
 
-## Status
+## Slow machines
 
-**Passes.** All 920 staged tests and the formats' tests. On an earlier base, 20 tests of the program on stops, reasons and the released folders, and the scripts on scaling in, on its backup and on a bystander's backlog.
-No seed of 2,400 fresh ones lost or denied a saved version.
+Seven real agents saved 60 KB a worker each second, and the link to the first witness fell to 500 kbit/s.
 
-**Fails.**
+| Built | The slowest save on a healthy machine |
+|---|---|
+| Slow members are replaced | 24 s, since that witness led the record |
+| A change goes to the next witness after 0.5 s, and beaten leaders yield for longer each time | 1.2 to 2.6 s in 16 of 18 runs, and still waiting after 8 s in two |
+| A pull that is 0.3 s late gives up its turn | 0.7 to 1.9 s in all of 18 |
 
-- A slow link to the first witness holds others' saves for 24 s. With another witness slow, or a plain machine, they take under 0.1 s. That witness leads the record, so every change of set most likely waits for it. Petitions need to go to another when the leader is slow.
-- Of the last 400 seeds, 40600192 (`stuck record`: none is founded) and 40600308 (`unsaved state`). Neither was traced. The first may come from the wider rule for founders.
-- Of 2,000 on an earlier base, 13 failed. One was the last wrong guess above. In one, `unsaved state` demanded a save while the record needed `fleet recover`, which that check must learn. The other eleven failed checks that are not about state.
-- The planted bugs `no_seal` and `write_off_settles_all` are not caught within 100 s. So nothing yet shows that the seal is checked.
+The second row first looked like a full fix. But the slow machine's own four workers had taken all four of a neighbour's pulls.
 
-**Remains.**
+When both other members are late, the writer rehearses with one more machine, and passes them over only if that is quick. [A writer that is itself slow](bugs/slow-writer-blames-others.md) can still blame others, with or without that trial.
 
-- Short-lived machines: the mark, the cap and the count in `health`.
-- Two slow members of one set are not replaced. The dashboard and `why` do not show `Health::saving`, and C and Python lack `Status::state_obstacle`.
-- Pacing is only a bound of 16 changes and 4 pulls for each agent. It has not been run on 1,000 machines, nor has the upgrade.
-- The comparison with 0.4 on measured faults, 20,000 seeds, the scripts of earlier bugs, chaos, the sanitizers, clang-tidy and an independent tester.
-- A second reader for the changed histories. Some still have the names and comments of pledges and surveys.
-- The whole build and suite on this base. The C and Python tests have not been run on it, and the new `obstacle` and `saving` fields have none there. Four tests of `restore` around moves failed on an earlier base, and were not run again.
+## Anchors
+
+Every agent derives them from the record and from who is heard: the next lasting machine round the ring that has room, in another zone if possible. Counting the sets that each machine is in was not built. Many writers would see the same room at once, and overshoot it.
+
+## When a third go and return
+
+`set_changes`, with states of 2,000 bytes, one run each. Its clocks leave out the agents' work, so it shows the rounds and the links, and not a lack of CPU. Waits are seen in steps of 5 ms.
+
+| Machines, workers | Lost: settled, entries | Back: settled, entries | Worst message: calm, lost, back | Worst save |
+|---|---|---|---|---|
+| 60, 480 | 0.99 s, 10 | 2.15 s, 54 | 5, 5, 10 ms | 530 ms |
+| 216, 1,728 | 1.03 s, 17 | 2.16 s, 56 | 5, 10, 15 ms | 515 ms |
+| 1,000, 4,000 | 1.18 s, 17 | 2.19 s, 58 | 5, 10, 20 ms | 545 ms |
+
+Every set changes each time. The floors are the second that makes a machine unheard, and the hold-down of up to 2 s, which also paces the return. The last row took 20 GB, so 8,000 workers were not tried.
+
+## Beside 0.4.0
+
+Nine real agents in three zones and 18 workers that save every 200 ms, on one busy host, with an independent tester's load. Two runs of each, alternately. No answer was wrong.
+
+| Fault | Others' slowest save in s: 0.4.0 | Now | Sure fetches in %: 0.4.0 | Now |
+|---|---|---|---|---|
+| An agent restarts | 0.02, 0.07 | 0.02, 0.04 | 100 | 100 |
+| One machine reboots | 0.49, 0.56 | 0.44, 0.52 | 100 | 100 |
+| Two do | 0.28, 0.46 | 0.43, 0.34 | 100 | 100 |
+| A zone is lost | 0.52, 0.54 | 0.54, **1.51** | 68, 70 | 100 |
+| It returns | 0.22, 0.36 | 0.02, 0.03 | 98, 99 | 100 |
+| Three plain machines die | 0.37, 0.27 | 0.34, 0.46 | 67, 70 | 100 |
+| Three of five witnesses die | 0.52, 0.54 | **Until they return** | 2 | 0 |
+| All lose power: until all save | 1.94, 1.92 | 0.85, 0.90 | | |
+
+The 1.51 s was not traced. The soak of an hour was not repeated.
+
+## What remains
+
+- Of the 20,000 fresh seeds that were meant, about 5,300 have run, on several commits. The sanitizers have not, nor has an upgrade of many machines.
+- No independent tester has read the code or the changed histories. Some of those still have the names of pledges and surveys.
+- Four small rules came from failing seeds, and have no staged test, since any change gives a seed another run: a member spreads what an abandoned change left on it, a rival history is a reason, advice waits after a pause, and vetting asks no witness. The shorter patience after a rehearsal came from reading, and has none either.

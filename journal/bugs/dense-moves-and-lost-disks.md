@@ -1,10 +1,10 @@
 # Under dense moves, cuts and old disks, a moved worker's state can stay out of reach
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), with the simulator
 - Promises: N1
-- Test: none
+- Test: the simulator, with those options
 - Cost: none
 
 ## How it showed
@@ -18,4 +18,8 @@ Five of those runs failed, where version 0.4.0 failed none of 300. In two, an ol
 
 ## Cause
 
-The falling numbers had [the cause of another bug](old-disks-undo-a-move.md), and are fixed with it. The fetches are not traced.
+The falling numbers had [the cause of another bug](old-disks-undo-a-move.md), and are fixed with it. The fetches were not traced.
+
+## Fix
+
+[Named sets](../named-sets.md) replaced the protocol of those fetches. All 400 runs pass.

@@ -1,10 +1,10 @@
 # In a fleet that grew from three machines to seven, two machines down make every fetch out of reach
 
 - Rank: 3
-- State: given up
+- State: fixed
 - Found by: an independent tester (a model), fixes to saved state
 - Promises: S9
-- Test: tests/bugs/grown-fleet-unsure-with-two-down.sh, expected to fail; `test_growing_a_fleet_names_each_witness_that_it_needs` in tests/cli/test_files.py; `LookalikesOfThree.OnceGrownToSevenAnyTwoMayBeDown`
+- Test: `test_growing_a_fleet_names_each_witness_that_it_needs` in tests/cli/test_files.py; `LookalikesOfThree.OnceGrownToSevenAnyTwoMayBeDown`
 - Cost: none
 
 ## How it showed
@@ -17,7 +17,9 @@ It still had three witnesses. Two of them that are cut off can start added machi
 
 ## Fix
 
-Not fixed for a fleet that keeps three witnesses. Each edit of its machines, and `fleet check`, now says how many it lacks and gives the next command, and the manual has that step. A fleet that follows it saves and is sure with each of the 21 pairs down.
+The fleet record now seats five witnesses by itself, and [named sets](../named-sets.md) go by those. The script held, and is gone. What follows is from before that.
+
+It was not fixed for a fleet that keeps three witnesses. Each edit of its machines, and `fleet check`, now says how many it lacks and gives the next command, and the manual has that step. A fleet that follows it saves and is sure with each of the 21 pairs down.
 
 **The attempt.** Readers also took five answers, all with one file and no word of other machines, in place of [most witnesses](../rules/witnesses-join-files.md). Writers called nothing saved while five machines, in order of id, were out of reach before the third that was in reach. Ids only grow, so that covers every earlier file with no memory of it. Both halves were built and run on tests/sim/lookalikes_test.cpp.
 
