@@ -24,7 +24,6 @@ from . import _native
 from ._base_worker import (
     ARRIVALS,
     NO_MESSAGE_IN_TIME,
-    UNCOPIED,
     BaseWorker,
     NewsAbout,
     Steps,
@@ -300,9 +299,9 @@ class AsyncWorker(BaseWorker):
 
     async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""
-        waits = slices(timeout, UNCOPIED, POLL_SLICE)
-        while not _native.wait_for_copies(self._live, *version, 0):
-            await asyncio.sleep(next(waits))
+        deadline = Deadline(timeout)
+        while not self._is_saved_within(0, version, deadline):
+            await asyncio.sleep(deadline.slice(POLL_SLICE))
 
     async def fetch(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> State:
         """The newest state of q in reach. Raises Empty, OutOfReach or TimedOut."""

@@ -24,7 +24,6 @@ if TYPE_CHECKING:
 
 NO_MESSAGE_IN_TIME = "no message came in time"
 UNFLUSHED = "some messages had no outcome in time"
-UNCOPIED = "the state did not have all of its copies in time"
 
 # The interest in a flush that can finish.
 FLUSH = 8
@@ -256,6 +255,16 @@ class BaseWorker(Queries):
     def hold(self, q: int, stamp: Stamp | None) -> None:
         """Says that this worker keeps q's state as of that stamp. None lets go."""
         _native.hold(self._live, q, *(Stamp() if stamp is None else stamp))
+
+    def _is_saved_within(self, wait: float, version: Stamp, deadline: Deadline) -> bool:
+        """Past the deadline it raises the library's TimedOut, which says what is in the way."""
+        try:
+            _native.wait_for_copies(self._live, *version, wait)
+        except TimedOut:
+            if deadline.left() <= 0:
+                raise
+            return False
+        return True
 
     def publish(self, state: ReadableBuffer) -> Stamp:
         """Has agents keep this as the worker's state, and returns the version's stamp at once."""

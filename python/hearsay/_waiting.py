@@ -34,6 +34,9 @@ class Deadline:
     def left(self) -> float:
         return self._end - time.monotonic()
 
+    def slice(self, longest: float) -> float:
+        return max(0.0, min(longest, self.left()))
+
 
 def left_of(deadline: Deadline | None) -> float | None:
     return None if deadline is None else deadline.left()
@@ -53,7 +56,7 @@ def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Itera
     """Cuts a timeout into at least one short wait, and then raises TimedOut."""
     deadline = Deadline(timeout)
     while True:
-        yield max(0.0, min(longest, deadline.left()))
+        yield deadline.slice(longest)
         if deadline.left() <= 0:
             raise TimedOut(failure)
 

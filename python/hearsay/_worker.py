@@ -11,7 +11,6 @@ from . import _native
 from ._base_worker import (
     ARRIVALS,
     NO_MESSAGE_IN_TIME,
-    UNCOPIED,
     BaseWorker,
     Closure,
     NewsAbout,
@@ -229,11 +228,10 @@ class Worker(BaseWorker, BlockingQueries):
     def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""
         polls = shares_its_thread()
-        for wait in slices(timeout, UNCOPIED, POLL_SLICE if polls else SLICE):
-            if _native.wait_for_copies(self._live, *version, 0 if polls else wait):
-                return
+        deadline = Deadline(timeout)
+        while not self._is_saved_within(0 if polls else deadline.slice(SLICE), version, deadline):
             if polls:
-                pause(wait)
+                pause(deadline.slice(POLL_SLICE))
 
     def fileno(self, interest: Interest | None = None) -> int:
         """A level-triggered descriptor for `select`, readable for the interest last given."""

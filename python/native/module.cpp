@@ -297,7 +297,7 @@ PyObject* wait_for_copies(hearsay_worker* worker, std::uint64_t incarnation, std
   const auto wait = [&] {
     return hearsay_worker_wait_for_copies(worker, {incarnation, event}, timeout.ns);
   };
-  return finished(timeout.ns == 0 ? wait() : without_gil(wait));
+  return result(timeout.ns == 0 ? wait() : without_gil(wait));
 }
 
 PyObject* open_snapshot(hearsay_queries* queries, const WorkerIds& workers,

@@ -27,9 +27,11 @@ def test_a_save_and_a_fetch_say_which_machine_they_wait_for(fleet_file):
             w0.wait_for_copies(w0.publish(b"saved"), PATIENCE)
             assert w0.fetch(w0.id, PATIENCE).obstacle == obstacles.NONE
         with w0:
-            w0.publish(b"unsaved")
+            unsaved = w0.publish(b"unsaved")
             why = (obstacles.TOO_FEW_WITNESSES, [1])
             eventually(lambda: w0.health().saving == [(w0.id, *why)])
+            with pytest.raises(hearsay.TimedOut, match="too few witnesses.*m1"):
+                w0.wait_for_copies(unsaved, 0.25)
             status = w0.status()
             assert (status.state_obstacle, status.state_awaited) == why
             state = w0.fetch(w0.id, PATIENCE)
