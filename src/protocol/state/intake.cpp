@@ -27,7 +27,7 @@ void Intake::on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
       store_.put(subject, answer->stamp, answer->is_event, answer->bytes, Store::Source::peer) !=
           Store::Verdict::kept) {
     failed_at_[source] = context_.now;
-  } else if (store_.marks().is_promised_beyond(subject, term) ||
+  } else if (store_.marks().is_promised_beyond(subject, placement_.marked_term(subject)) ||
              placement_.set_of(subject).term != term) {
     late_pulls_[subject] = term;
   }
@@ -74,7 +74,8 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   const WorkerId subject = question.subject;
   if (!store_.takes_copies() || subject >= context_.columns) return Compliance::unable;
   const EntryNumber term = placement_.set_of(subject).term;
-  if (term > question.term || store_.marks().of(subject).term > question.term)
+  const EntryNumber marked_term = std::max(question.term, placement_.marked_term(subject));
+  if (term > question.term || store_.marks().of(subject).term > marked_term)
     return Compliance::outdated;
   if (term < question.term || !record_.is_named() || !store_.is_open() ||
       !store_.knows_owner(subject, term)) {
@@ -85,7 +86,7 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   // This machine has lost part of what it promised, and may already be in the next set. If so, the
   // goals may have been read from members that had dropped their copies.
   const bool has_lost = store_.marks().of(subject).is_whole == 0 || store_.misses_any(subject);
-  if (is_binding && has_lost && store_.marks().is_promised_beyond(subject, term)) {
+  if (is_binding && has_lost && store_.marks().is_promised_beyond(subject, marked_term)) {
     const Time deadline = came_at + context_.tuning.state.answer_timeout;
     if (confirmation == 0) confirmation = record_.ask_if_latest(deadline);
     if (!record_.is_confirmed(confirmation))
@@ -100,7 +101,7 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   }
   if (!has_all) return std::nullopt;
   if (is_binding && has_surplus(subject)) late_pulls_.erase(subject);
-  if (is_binding) store_.marks().promise(subject, question.term);
+  if (is_binding) store_.marks().promise(subject, marked_term);
   return Compliance::done;
 }
 

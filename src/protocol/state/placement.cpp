@@ -74,6 +74,12 @@ CopySet Placement::set_of(WorkerId subject) const {
   return worker != nullptr ? worker->set : CopySet{};
 }
 
+EntryNumber Placement::marked_term(WorkerId subject) const {
+  const RecordedWorker* worker = record().workers.find(subject);
+  if (worker == nullptr) return 0;
+  return worker->set.term != 0 ? worker->set.term : worker->revision;
+}
+
 bool Placement::is_named(const CopySet& set, MachineId machine) const {
   const RecordedMachine* entry = record().machines.find(machine);
   return entry != nullptr && entry->admitted != 0 && entry->admitted < set.term &&

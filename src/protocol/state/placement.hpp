@@ -36,6 +36,8 @@ class Placement {
 
   [[nodiscard]] const FleetRecord& record() const { return record_.current(); }
   [[nodiscard]] CopySet set_of(WorkerId subject) const;
+  // What marks go by. Before a first set it is above the terms of whoever had the id earlier.
+  [[nodiscard]] EntryNumber marked_term(WorkerId subject) const;
   // Whether the machine's recorded life is the one that the set counts on.
   [[nodiscard]] bool is_named(const CopySet& set, MachineId machine) const;
   // Whether the set's writer is still the worker's machine, in the same stay and life.

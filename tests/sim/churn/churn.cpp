@@ -30,6 +30,7 @@ class Churn {
   void check_removals();
   Complaint unsettled();
   void require_delivery();
+  void require_saves();
 
   Estate estate_;
   Random& random_ = estate_.site.timeline.random;
@@ -211,6 +212,15 @@ void Churn::require_delivery() {
   }
 }
 
+void Churn::require_saves() {
+  const Time asked_at = timeline.now();
+  for (const Tenant& tenant : tenants_) {
+    const auto has_saved = [&] { return !tenant.is_open() || tenant.unsaved_since() > asked_at; };
+    if (!timeline.run_until(has_saved, asked_at + 3 * kSecond - timeline.now(), 100 * kMillisecond))
+      violate("unsaved state", "{} cannot save", tenant.name());
+  }
+}
+
 void Churn::run() {
   estate_.before_power_loss = [this](const Computer& computer) {
     for (Tenant& tenant : tenants_) {
@@ -235,6 +245,7 @@ void Churn::run() {
   timeline.run_for(estate_.settings.delivery_timeout.count() + 2 * kSecond);
   check_removals();
   require_delivery();
+  require_saves();
 }
 
 }  // namespace

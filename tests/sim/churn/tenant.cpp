@@ -166,9 +166,11 @@ void Tenant::work() {
   fetch(other);
   if (unsaved_.known() && endpoint().state().is_copied(unsaved_))
     annals_.saved(opens_as_, std::exchange(unsaved_, {}));
-  if (publishes_ && !unsaved_.known() && random_.one_in(30))
+  if (publishes_ && !unsaved_.known() && random_.one_in(30)) {
     unsaved_ =
         endpoint().publish(std::as_bytes(std::span(&opens_as_, 1)), computer_->now()).value();
+    published_at_ = now;
+  }
   process_->ring_if_needed();
 }
 

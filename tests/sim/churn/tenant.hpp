@@ -34,6 +34,7 @@ class Tenant {
   [[nodiscard]] bool is_open() const { return stage_ == Stage::open && !endpoint().evicted(); }
   [[nodiscard]] bool is_over() const { return stage_ >= Stage::retiring; }
   [[nodiscard]] std::string describe() const;
+  [[nodiscard]] Time unsaved_since() const { return unsaved_.known() ? published_at_ : kEndOfTime; }
   // As of its last opening.
   [[nodiscard]] std::optional<WorkerId> id() const { return id_; }
 
@@ -68,6 +69,7 @@ class Tenant {
   std::unique_ptr<WorkerProcess> process_;
   WorkerId opens_as_ = 0;
   Stamp unsaved_;
+  Time published_at_ = 0;
   std::optional<FetchProcess> fetch_;
   WorkerId fetched_ = 0;
   Stamp least_fetched_;
