@@ -87,6 +87,14 @@ TEST_P(Founding, ANameThatTwoFilesAddOpensOnOneMachine) {
   EXPECT_FALSE(opens(one));
 }
 
+TEST(FirstStart, TwoFilesThatEachMarkTheOtherMachineStillFoundTheRecord) {
+  Rig rig(with_witnesses(make_fleet(2, 2), {0}));
+  rig.computers[0].install(with_witnesses(make_fleet(2, 2), {1}));
+  ASSERT_TRUE(rig.boot());
+  EXPECT_TRUE(
+      rig.run_until([&] { return rig.computers[1].agent()->record().is_named(); }, 5 * kSecond));
+}
+
 TEST(FirstStart, AWorkerThatHadMovedBeforeOpensWithoutTheLastWitness) {
   Rig rig(with_move(make_fleet(6, 6), 0, 5));
   for (const std::size_t machine : {1, 2, 3, 5}) ASSERT_TRUE(rig.computers[machine].start_agent());

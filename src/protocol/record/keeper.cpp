@@ -106,7 +106,10 @@ bool Keeper::leads() const {
            are_enough(current(), expected_voices(current(), world_), docket_.written_off());
   }
   const auto first = std::ranges::find(world_.file().machines, true, &MachineEntry::witness);
-  return first != world_.file().machines.end() && first->id == world_.self() && !is_catching_up() &&
+  if (first == world_.file().machines.end() || is_catching_up()) return false;
+  // Files may disagree on the first witness, so that none would lead.
+  return (first->id == world_.self() ||
+          (world_.self() < first->id && *founders_for(world_).begin() == world_.self())) &&
          witnesses_in_doubt().empty();
 }
 
