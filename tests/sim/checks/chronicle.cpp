@@ -61,6 +61,16 @@ void Chronicle::require_synced(const FleetRecord& record, const Known& before) {
   }
 }
 
+void Chronicle::trace_changes(const FleetRecord& record) const {
+  for (const RecordedMachine& machine : record.machines) {
+    if (machine.admitted == record.entry) timeline_.trace("it admits m{}", machine.id);
+  }
+  for (const RecordedWorker& worker : record.workers) {
+    if (worker.set.term == record.entry)
+      timeline_.trace("it gives w{} the set {}", worker.id, fmt::join(worker.set.members(), " "));
+  }
+}
+
 void Chronicle::notice(const FleetRecord& record) {
   if (record.entry == 0) return;
   const std::size_t all = record.witnesses.size();
@@ -76,6 +86,7 @@ void Chronicle::notice(const FleetRecord& record) {
       violate("garbled record", "a snapshot at entry {} gives another record", record.entry);
     timeline_.trace("entry {} is decided, and leaves the witnesses {}", record.entry,
                     fmt::join(record.witnesses, " "));
+    if (timeline_.tracing) trace_changes(record);
   }
   if (!binds()) return;
   if (known->second.mark != seen.mark)

@@ -49,6 +49,7 @@ class Chronicle {
   };
 
   [[nodiscard]] MachineList lost();
+  void trace_changes(const FleetRecord& record) const;
   void require_synced(const FleetRecord& record, const Known& before);
 
   const Timeline& timeline_;

@@ -17,8 +17,8 @@ Judge::Judge(Site& site, std::vector<WorkerId> ids)
 void Judge::watch(Computer& computer) {
   records.watch(computer);
   computer.on_step = [this, &computer] { after_step(computer); };
-  computer.on_heard = [this, &computer](const Voice& voice) {
-    pauses_.note_heard(computer, voice);
+  computer.on_heard = [this, &computer](const Voice& voice, std::size_t bytes) {
+    pauses_.note_heard(computer, voice, bytes);
   };
   computer.on_metrics = [this](const Metrics& metrics) { tally.add(metrics); };
   health.survey();

@@ -1,6 +1,7 @@
 #include "sim/checks/lives.hpp"
 
 #include "protocol/epochs/floors.hpp"
+#include "protocol/record/fleet_record.hpp"
 
 namespace hearsay::sim {
 
@@ -110,13 +111,16 @@ void Lives::require_synced(const Computer& computer, const Lifetime& life) const
 
 void Lives::drop_ended_permits(const Computer& computer) {
   const std::optional<View> view = computer.view();
-  std::erase_if(residents_[computer.index()], [&](const Lifetime* life) {
+  std::erase_if(residents_[computer.index()], [&](Lifetime* life) {
     const auto file = computer.mailbox_files.find(life->worker);
     if (!view || file == computer.mailbox_files.end() || file->second != life->mailbox_file) {
       return true;
     }
     const Permit permit = view->permit(life->worker)->load();
-    return permit.incarnation != life->incarnation || permit.phase != Phase::running;
+    if (permit.incarnation == life->incarnation && permit.phase == Phase::running) return false;
+    life->is_forgotten = computer.in_force().worker(life->worker) == nullptr &&
+                         view->header->record.load().entry > kLineageSpan;
+    return true;
   });
 }
 

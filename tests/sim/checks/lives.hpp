@@ -69,6 +69,7 @@ struct Lifetime {
   Time stopped_reading_at = kEndOfTime;
   bool wanted_fresh_queue = false;
   bool closed = false;
+  bool is_forgotten = false;           // A recovery of the record left its worker out while it ran.
   bool told_of_lost_outcomes = false;  // And it lived on.
 
   // For each incarnation of a sender, the send count of the last ordinary message that it read.

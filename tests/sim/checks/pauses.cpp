@@ -7,10 +7,12 @@ namespace {
 constexpr Time kLeastGain = 50 * kMillisecond;
 // An agent errs on the long side, by as much as it was unsure of the replaced boot's clock.
 constexpr Time kOvershoot = kSecond;
+// Less, on a new link, may not yet show whose it is.
+constexpr std::size_t kGreetingBytes = 256;
 
 }  // namespace
 
-void Pauses::note_heard(const Computer& listener, const Voice& voice) {
+void Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_t bytes) {
   const Time now = timeline_.now();
   auto& [boots, lookalikes, made_up, gains] = listeners_[listener.view_file];
   const auto known = boots.find(voice.boot);
@@ -19,8 +21,12 @@ void Pauses::note_heard(const Computer& listener, const Voice& voice) {
   const bool was_met_earlier = is_known && known->second.heard_by == listener.agent_started_at &&
                                known->second.voice.greeted_wall == voice.greeted_wall;
   std::erase_if(lookalikes, [&](const Lookalike& one) { return one.replaced == voice.boot; });
+  for (Gain& one : gains) {
+    if (one.replaced == voice.boot && one.heard_by == listener.agent_started_at)
+      one.heard_since += bytes;
+  }
   std::erase_if(gains, [&](const Gain& one) {
-    return one.replaced == voice.boot && one.heard_by == listener.agent_started_at;
+    return one.replaced == voice.boot && one.heard_since > (was_met_earlier ? 0 : kGreetingBytes);
   });
   // A new agent remembers only one boot of each neighbour.
   for (const auto& [boot, other] : boots) {

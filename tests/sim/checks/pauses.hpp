@@ -12,7 +12,7 @@ class Pauses {
  public:
   explicit Pauses(const Timeline& timeline) : timeline_(timeline) {}
 
-  void note_heard(const Computer& listener, const Voice& voice);
+  void note_heard(const Computer& listener, const Voice& voice, std::size_t bytes);
   // After a step of its agent. Returns whether that has made up for a pause.
   bool check(const Computer& computer);
 
@@ -33,6 +33,7 @@ class Pauses {
     std::uint64_t replaced = 0;
     Time at = 0;  // By the listener's clock.
     Time heard_by = 0;
+    std::size_t heard_since = 0;  // Bytes of the replaced boot.
   };
   struct Listener {
     std::map<std::uint64_t, Acquaintance> boots;

@@ -10,16 +10,20 @@ void Records::watch(const Computer& computer) {
   watched_.resize(computer.index() + 1);
 }
 
+void Records::note_write_offs() {
+  for (const Computer& computer : site_.computers) {
+    for (const MachineEntry& machine : computer.fleet.machines) {
+      if (machine.written_off) chronicle_->write_off(machine.id);
+    }
+  }
+}
+
 void Records::after_step(const Computer& computer) {
   const RecordService& service = computer.agent()->record();
   Watched& watched = watched_[computer.index()];
   if (watched.agent_started_at != computer.agent_started_at) watched = {computer.agent_started_at};
   if (std::exchange(watched.mark, service.current().mark) != service.current().mark) {
-    for (const Computer& any : site_.computers) {
-      for (const MachineEntry& machine : any.fleet.machines) {
-        if (machine.written_off) chronicle_->write_off(machine.id);
-      }
-    }
+    note_write_offs();
     chronicle_->notice(service.current());
   }
   if (watched.asked && chronicle_->notice_answer(service, *watched.asked)) watched.asked.reset();
@@ -77,15 +81,8 @@ Complaint Records::unsettled() const {
 }
 
 bool Records::may_need_recovery() {
-  const auto runs = [&](MachineId witness) {
-    return std::ranges::any_of(site_.computers, [&](const Computer& computer) {
-      return computer.machine() == witness && computer.station.powered;
-    });
-  };
-  const Computer* leading = furthest();
-  return !chronicle_->binds() ||
-         (leading != nullptr &&
-          !std::ranges::all_of(leading->agent()->record().current().witnesses, runs));
+  note_write_offs();
+  return !chronicle_->binds();
 }
 
 void Records::recover() {

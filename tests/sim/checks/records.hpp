@@ -18,7 +18,7 @@ class Records {
   [[nodiscard]] const FleetRecord* latest() const;
   // For a healed fleet: describes an agent that is behind another, or whose life is not admitted.
   [[nodiscard]] Complaint unsettled() const;
-  // Whether too many disks were lost, or too many witnesses are gone, for the record to go on.
+  // Whether more disks were lost or written off than the record survives.
   [[nodiscard]] bool may_need_recovery();
   // As the operator would, on a machine with the latest record.
   void recover();
@@ -30,6 +30,7 @@ class Records {
     std::optional<Chronicle::Asked> asked = {};
   };
 
+  void note_write_offs();
   [[nodiscard]] Computer* furthest() const;
 
   Site& site_;

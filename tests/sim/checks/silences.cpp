@@ -277,6 +277,8 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
   if (const Latch<Permit>* permit = home != nullptr ? home->view()->permit(flag.worker) : nullptr;
       permit != nullptr && permit->load().is_held) {
     home = find_heard(permit->load().held_by);
+    // After a boot, that one has nothing to report.
+    if (home != nullptr && home->view()->permit(flag.worker) == nullptr) home = nullptr;
   }
   // Word of an incarnation can overtake its own machine's report.
   const bool is_new = named != nullptr && timeline_.now() - named->opened_at < kSilence;

@@ -16,6 +16,8 @@ class Faults {
   [[nodiscard]] bool is_write_off_due() const;
   // After the heal: gives agents the time to ask for write-offs, and to act on them.
   void await_write_offs();
+  // Does what the manual says of a stuck record. False if the faults give no cause for that.
+  bool rescue_record();
 
  private:
 #define HEARSAY_DECLARE(name, weight) void name();
@@ -53,6 +55,8 @@ class Faults {
   void scrap_by(Computer& computer, Time retired_at, Time deadline,
                 const std::function<void()>& then);
   [[nodiscard]] bool may_be_missed(const Gone& gone) const;
+  // Says whether it `is_meant` for any that is gone.
+  bool write_off(const std::function<bool(MachineId)>& is_meant);
   void read_log(std::string_view line);
   void freeze_agent(Computer& computer, Time duration);
   // Sends the changed fleet file to every computer, each at its own time. Calls `then` after the
@@ -74,6 +78,8 @@ class Faults {
   Time healed_at_ = 0;
   std::map<MachineId, Gone> gone_;
   Time written_off_at_ = kLongAgo;
+  bool is_recovery_advised_ = false;
+  bool has_recovered_ = false;
   std::map<std::uint64_t, std::function<void()>> undos_;
   std::uint64_t undo_count_ = 0;
   std::size_t last_struck_ = 0;

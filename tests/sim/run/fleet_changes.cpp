@@ -9,7 +9,7 @@
 namespace hearsay::sim {
 namespace {
 
-// An agent advises a write-off after surveys that have failed for up to 6.3 s since its start.
+// An agent advises a write-off once it has listened for a second, and then waited for four.
 constexpr Time kAdviceDue = 8 * kSecond;
 constexpr Time kLookEvery = 20 * kMillisecond;
 
@@ -323,23 +323,45 @@ bool Faults::may_be_missed(const Gone& gone) const {
   return cluster_.judge.states.disks_lost_since(gone.retired_at) >= gone.disks_that_know;
 }
 
-// Agents advise starting the machines that they miss, or else writing them off.
-void Faults::read_log(std::string_view line) {
-  if (line.find("hearsay fleet write-off") == std::string_view::npos) return;
-  const auto is_named = [&](const auto& entry) {
-    const std::string& name = cluster_.fleet.machines[entry.first].name;
-    return line.find(name + ",") != std::string_view::npos ||
-           line.find(name + ")") != std::string_view::npos;
-  };
-  for (const auto& [machine, gone] : gone_ | std::views::filter(is_named)) {
+bool Faults::write_off(const std::function<bool(MachineId)>& is_meant) {
+  const auto is_missed = [&](const auto& entry) { return is_meant(entry.first); };
+  for (const auto& [machine, gone] : gone_ | std::views::filter(is_missed)) {
     if (!may_be_missed(gone))
       violate("lost state", "m{} is missed, though it was safe to stop", machine);
     timeline_.trace("m{} is written off", machine);
     cluster_.fleet.machines[machine].written_off = true;
   }
-  if (std::erase_if(gone_, is_named) == 0) return;
+  if (std::erase_if(gone_, is_missed) == 0) return false;
   written_off_at_ = timeline_.now();
   publish([] {});
+  return true;
+}
+
+// Agents advise starting the machines that they miss, or else writing them off.
+void Faults::read_log(std::string_view line) {
+  const auto has = [&](std::string_view text) { return line.find(text) != std::string_view::npos; };
+  is_recovery_advised_ |= has("with another history") || has("the fleet record cannot change");
+  if (!has("hearsay fleet write-off")) return;
+  write_off([&](MachineId machine) {
+    const std::string& name = cluster_.fleet.machines[machine].name;
+    return has(name + ",") || has(name + ")");
+  });
+}
+
+bool Faults::rescue_record() {
+  Records& records = cluster_.judge.records;
+  const FleetRecord* record = records.latest();
+  if (record == nullptr) return false;
+  write_off([&](MachineId one) { return record->witnesses.contains(one); });
+  if (timeline_.now() < written_off_at_ + kRecovery) return true;
+  const auto gone = std::ranges::count_if(
+      record->witnesses, [&](MachineId one) { return cluster_.fleet.machines[one].written_off; });
+  is_recovery_advised_ |= 2 * gone > std::ssize(record->witnesses);
+  if (!is_recovery_advised_ || !records.may_need_recovery() || std::exchange(has_recovered_, true))
+    return false;
+  ++cluster_.judge.tally.recoveries;
+  records.recover();
+  return true;
 }
 
 bool Faults::is_write_off_due() const {

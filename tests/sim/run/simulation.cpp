@@ -15,13 +15,15 @@ void demand(Timeline& timeline, std::string_view check, Time limit,
   violate(check, "{}", *complaint());
 }
 
-void settle_record(Timeline& timeline, Records& records) {
-  const auto unsettled = [&] { return records.unsettled(); };
-  if (timeline.run_until([&] { return !unsettled(); }, kRecovery, kStride)) return;
-  if (!records.may_need_recovery()) violate("stuck record", "{}", *unsettled());
-  records.recover();
-  demand(timeline, "stuck record", kRecovery, unsettled);
-  timeline.run_for(kRecovery);
+// The same, but the operator may come to the record's help. Returns whether it took that.
+bool demand_or_rescue(Timeline& timeline, Faults& faults, std::string_view check,
+                      const std::function<Complaint()>& complaint) {
+  bool is_rescued = false;
+  while (!timeline.run_until([&] { return !complaint(); }, kRecovery, kStride)) {
+    is_rescued = faults.rescue_record();
+    if (!is_rescued) violate(check, "{}", *complaint());
+  }
+  return is_rescued;
 }
 
 void run(Cluster& cluster, Faults& faults) {
@@ -48,20 +50,16 @@ void run(Cluster& cluster, Faults& faults) {
 
   // A superseded copy of a machine learns of it only now, and then starts afresh.
   const auto recover = [&] {
-    const auto is_whole = [&] { return !cluster.laggard(Cluster::Excuse::memory); };
-    if (!timeline.run_until(is_whole, kRecovery, kStride)) {
-      if (!judge.records.may_need_recovery()) violate("no progress", "{}", *laggard());
-      judge.records.recover();
-    }
-    demand(timeline, "no progress", kRecovery,
-           [&] { return cluster.laggard(Cluster::Excuse::memory); });
+    demand_or_rescue(timeline, faults, "no progress",
+                     [&] { return cluster.laggard(Cluster::Excuse::memory); });
     // On a full machine, a new worker waits until the mailbox of one that has left is removed.
     demand(timeline, "no progress", 2 * timeout + kSecond, laggard);
   };
   recover();
   timeline.run_for(kRecovery);
   recover();
-  settle_record(timeline, judge.records);
+  if (demand_or_rescue(timeline, faults, "stuck record", [&] { return judge.records.unsettled(); }))
+    timeline.run_for(kRecovery);
   for (Program& program : cluster.programs) {
     if (!program.working()) continue;
     const auto& peers = program.computer().in_force().workers;

@@ -143,7 +143,7 @@ bool AgentProcess::read_links(Time now) {
     if (!network.is_open(link)) continue;
     network.read(link, input_);
     if (input_.connected) in_node([&] { node_->on_connected(link, now); });
-    if (!input_.bytes.empty()) computer_.on_heard(input_.voice);
+    if (!input_.bytes.empty()) computer_.on_heard(input_.voice, input_.bytes.size());
     for (Bytes rest = input_.bytes; !rest.empty() && network.is_open(link);) {
       const bool split = timeline_.random.one_in(8);
       const Bytes piece = split ? rest.first(timeline_.random.spread(1, rest.size())) : rest;

@@ -92,7 +92,7 @@ class Computer {
   std::function<void(std::optional<Error>)> on_exit = [](const std::optional<Error>&) {};
   std::function<void(std::string_view)> on_log = [](std::string_view) {};
   // Before its agent is handed bytes.
-  std::function<void(const Voice&)> on_heard = [](const Voice&) {};
+  std::function<void(const Voice&, std::size_t bytes)> on_heard = [](const Voice&, std::size_t) {};
   // Each agent's figures, just before it ends.
   std::function<void(const Metrics&)> on_metrics = [](const Metrics&) {};
 
