@@ -21,14 +21,7 @@ from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._base_worker import (
-    ARRIVALS,
-    NO_MESSAGE_IN_TIME,
-    BaseWorker,
-    NewsAbout,
-    Steps,
-    opener,
-)
+from ._base_worker import ARRIVALS, NO_MESSAGE_IN_TIME, BaseWorker, NewsAbout, Steps, opener
 from ._errors import Closed, Empty, Error, TimedOut
 from ._fanout import Fanout
 from ._lines import Lines, Ticket

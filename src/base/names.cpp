@@ -106,8 +106,7 @@ std::string_view explain(StateObstacle obstacle) {
        "too few machines can take a copy: start them or mend their disks, or retire those "
        "that are gone for good",
        "the fleet record does not have this worker on this machine: see the agent's log",
-       "a machine takes seconds over a copy, so any other is used first: check its link "
-       "and its disk"});
+       "a machine takes seconds over a copy: check its link and its disk"});
 }
 
 std::uint64_t Status::metric(std::string_view name) const {

@@ -220,6 +220,16 @@ TEST_F(NamedSets, AMemberThatRestartsItsAgentKeepsItsPlace) {
   EXPECT_EQ(set_of(q), before);
 }
 
+TEST_F(NamedSets, AMachineThatAWorkerHasLeftSeesNoObstacle) {
+  const WorkerId q = a_plain_worker();
+  // It stays in the set, and so keeps a copy.
+  WorkerId home = 0;
+  while (home == q || !members_of(home).contains(q)) ++home;
+  install(with_move(three_zones(), q, home));
+  const auto& impasse = rig.computers[q].view()->header->dealings.impasse;
+  EXPECT_FALSE(rig.run_until([&] { return impasse.load() != Impasse{}; }, 8 * kSecond));
+}
+
 // The three originals hear only each other, and two of them have clones.
 TEST_F(NamedSets, ASetThatClonesHaveReplacedSavesAndVouchesNoMore) {
   const WorkerId q = a_plain_worker();
@@ -280,6 +290,31 @@ TEST_F(SlowSource, KeepsNoOtherSetFromTheMachineThatCopiesFromIt) {
   rig.run_for(600 * kMillisecond);
   publish(healthy, "next");
   EXPECT_TRUE(is_copied_within(healthy, 700 * kMillisecond)) << "it is held up";
+}
+
+// The parameter is the bytes a second of m5's own link, which its four workers share.
+class SlowWriter : public SavedAmong<9, 5, 36>, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(At, SlowWriter, testing::Values(30'000, 62'500, 150'000, 400'000));
+
+TEST_P(SlowWriter, NamesItselfAndNoOther) {
+  const std::vector<std::size_t> keepers = keepers_of(5);
+  for (WorkerId q = 5; q < 36; q += 9) publish_and_wait(q, text_of(q, kLargest));
+  rig.network.divide([](const Station& one) { return one.machine == 5; },
+                     Bottleneck(GetParam(), 100 * kMillisecond));
+  const auto passed_over = std::make_shared<int>();
+  rig.computers[5].on_log = [passed_over](std::string_view line) {
+    *passed_over += line.find("is slow to keep") != std::string_view::npos ? 1 : 0;
+  };
+  Machines named;
+  for (int second = 0; second < 60; ++second, rig.run_for(kSecond)) {
+    for (WorkerId q = 5; q < 36; q += 9) publish(q, text_of(second, kLargest));
+    if (second == 30) rig.computers[keepers[1]].kill_agent();
+    const Impasse impasse = rig.endpoint(5).state().impasse();
+    if (impasse.obstacle != StateObstacle::slow_machine) continue;
+    for (const MachineId machine : impasse.machines()) named.insert(machine);
+  }
+  EXPECT_EQ(named, Machines{5});
+  EXPECT_LE(*passed_over, 2) << "a trial can win by luck, but seldom";
 }
 
 // Two of three machines decide an entry. The parameter varies which of the third's syncs is first.

@@ -11,7 +11,7 @@ constexpr Time kRecountGap = 400 * kMillisecond;
 constexpr double kBulletinCost = 4;
 // A claim that has not been vetted by then is told as it is, well before the feed would be behind.
 constexpr Time kLongestVetting = 300 * kMillisecond;
-// One that stays in doubt is looked up less and less often, since that can take a survey.
+// One that stays in doubt is looked up less and less often, since that asks its whole set.
 constexpr Time kFirstRetryGap = 500 * kMillisecond;
 constexpr Time kLastVetting = 24 * 3600 * kSecond;
 

@@ -42,7 +42,10 @@ Stamp Saving::send_what_is_due(Store::Key key, Term& term) {
     }
     saved = std::min(saved, transfer.held);
     if (transfer.held >= version.stamp || member == context_.self || term.is_over) continue;
-    transfer.lacks_since = std::min(transfer.lacks_since, context_.now);
+    // An absence says nothing of speed.
+    if (transfer.lacks_since == kEndOfTime || !placement_.has_route(member))
+      transfer.lacks_since = context_.now;
+    note_wait(member, transfer);
     const Send next = std::max(transfer.queued, next_for(transfer));
     if (next == Send::nothing) continue;
     if (std::exchange(transfer.queued, next) == Send::nothing) queues_[member].push_back(key);
@@ -100,22 +103,33 @@ void Saving::on_published(Store::Key key) {
   review(key.first);
 }
 
-// Only beside another member that is much quicker, since the delay could be this machine's own.
-void Saving::look_for_slow_member(WorkerId subject, const Term& term) {
+void Saving::note_wait(MachineId machine, const Transfer& transfer) {
+  if (transfer.lacks_since > context_.now) return;
+  const Time wait = context_.now - std::max(transfer.lacks_since, context_.awake_since);
+  Pace& pace = paces_[machine];
+  if (wait >= pace.wait || context_.now > pace.stands_until)
+    pace = {wait, context_.now + kMuchSlower * wait};
+}
+
+Time Saving::pace(WorkerId subject) const {
+  Time least = kEndOfTime;
+  const CopySet set = placement_.set_of(subject);
+  for (const MachineId member : set.members()) {
+    if (const auto found = paces_.find(member); found != paces_.end())
+      least = std::min(least, found->second.wait);
+  }
+  return least != kEndOfTime ? least : 0;
+}
+
+void Saving::pass_over_late_members(WorkerId subject, Time patience) {
+  if (!is_waiting(subject) || is_term_over(subject)) return;
+  const Term& term = terms_.at(subject);
+  const Time due = context_.now - patience;
   for (const auto& [incarnation, transfers] : term.transfers) {
-    std::array<Time, kSetSize> delays{};
-    Time least = kEndOfTime;
-    for (std::size_t place = 0; place < term.set.size; ++place) {
-      if (term.set.places[place] == context_.self) continue;
-      delays[place] = context_.now - std::min(context_.now, transfers[place].lacks_since);
-      least = std::min(least, std::max(delays[place], transfers[place].last_took));
-    }
     for (std::size_t place = 0; place < term.set.size; ++place) {
       const MachineId member = term.set.places[place];
-      if (delays[place] < tuning_.slow_after || delays[place] / 4 < least ||
-          transfers[place].is_refused || !placement_.has_route(member))
-        continue;
-      placement_.pass_over(member, subject, Placement::Fault::is_slow);
+      if (transfers[place].lacks_since <= due && !transfers[place].is_refused)
+        placement_.pass_over(member, subject, Placement::Fault::is_slow);
     }
   }
 }
@@ -127,18 +141,6 @@ bool Saving::is_overdue(WorkerId subject) const {
   };
   return std::ranges::any_of(terms_.at(subject).transfers, [&](const auto& entry) {
     return std::ranges::any_of(entry.second, is_late);
-  });
-}
-
-bool Saving::are_all_late(WorkerId subject) const {
-  if (!is_waiting(subject)) return false;
-  const Term& term = terms_.at(subject);
-  const auto others = term.set.size - std::ranges::count(term.set.members(), context_.self);
-  const auto is_late = [&](const Transfer& one) {
-    return one.lacks_since < context_.now - tuning_.slow_after;
-  };
-  return std::ranges::any_of(term.transfers, [&](const auto& entry) {
-    return others != 0 && std::ranges::count_if(entry.second, is_late) == others;
   });
 }
 
@@ -160,7 +162,7 @@ void Saving::tick() {
   for (const WorkerId subject : std::exchange(waiting_, {})) {
     review(subject);
     if (!is_waiting(subject)) continue;
-    if (const Term& term = terms_.at(subject); !term.is_over) look_for_slow_member(subject, term);
+    pass_over_late_members(subject, patience(subject));
     on_trouble_(subject);
   }
 }
@@ -220,7 +222,7 @@ void Saving::on_receipt(MachineId machine, Reader& in) {
     transfer->is_known = true;
     if (receipt.has_any && stamp > transfer->held) {
       transfer->held = stamp;
-      transfer->last_took = context_.now - std::min(context_.now, transfer->lacks_since);
+      note_wait(machine, *transfer);
       transfer->lacks_since = kEndOfTime;
     }
   }

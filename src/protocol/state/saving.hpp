@@ -32,13 +32,20 @@ class Saving {
   // Call when the worker's set has changed, or its versions in the store.
   void review(WorkerId subject);
   void tick();
+  void pass_over_late_members(WorkerId subject, Time patience);
 
   // Whether some version lacks a receipt.
   [[nodiscard]] bool is_waiting(WorkerId subject) const { return waiting_.contains(subject); }
   // The same, but not counting a busy publisher's newest version, which is always on its way.
   [[nodiscard]] bool is_overdue(WorkerId subject) const;
-  // Whether every other member is late with one, which may be this machine's own fault.
-  [[nodiscard]] bool are_all_late(WorkerId subject) const;
+  // Whether every other member is late, which may be this machine's own fault.
+  [[nodiscard]] bool are_all_late(WorkerId subject) const {
+    return is_overdue(subject) && pace(subject) > tuning_.slow_after;
+  }
+  // After this, a machine is so much slower than the quickest member that the fault is its own.
+  [[nodiscard]] Time patience(WorkerId subject) const {
+    return std::max(tuning_.slow_after, kMuchSlower * pace(subject));
+  }
   // Whether some member that has a route may yet take a version that it lacks.
   [[nodiscard]] bool is_any_under_way() const;
   // Whether a member has shown that nothing more can be saved in the present term.
@@ -53,6 +60,8 @@ class Saving {
   void on_reset(MachineId machine);
 
  private:
+  static constexpr Time kMuchSlower = 4;
+
   enum class Send : std::uint8_t { nothing, offer, copy };
   // What has passed between this agent and one member about one incarnation's state.
   struct Transfer {
@@ -64,7 +73,6 @@ class Saving {
     Stamp held;
     Time sent_at = kLongAgo;
     Time lacks_since = kEndOfTime;  // Or since its last step forward.
-    Time last_took = 0;             // For that step.
   };
   using Transfers = std::array<Transfer, kSetSize>;  // By place in the set.
   // Receipts count only in the term that they were given in.
@@ -74,13 +82,21 @@ class Saving {
     std::map<Incarnation, Transfers> transfers = {};
   };
 
+  // A machine's longest recent wait, over all workers, since they share this machine's link.
+  struct Pace {
+    Time wait = 0;
+    Time stands_until = kLongAgo;  // Then a shorter one may replace it.
+  };
+
   // Null unless this machine is the writer.
   Term* follow_term(WorkerId subject);
   Transfer* find(Store::Key key, MachineId machine);
   [[nodiscard]] Send next_for(const Transfer& transfer) const;
   Stamp send_what_is_due(Store::Key key, Term& term);
   void tell_publisher(WorkerId subject, const CopySet& set, Stamp saved);
-  void look_for_slow_member(WorkerId subject, const Term& term);
+  void note_wait(MachineId machine, const Transfer& transfer);
+  // Of the quickest other member.
+  [[nodiscard]] Time pace(WorkerId subject) const;
   bool put_queued(Session& session, Store::Key key, Transfer& transfer);
 
   Context& context_;
@@ -92,6 +108,7 @@ class Saving {
   std::function<void(WorkerId)> on_trouble_;
   std::map<WorkerId, Term> terms_;
   std::set<WorkerId> waiting_;
+  std::map<MachineId, Pace> paces_;
   std::map<MachineId, std::vector<Store::Key>> queues_;
 };
 

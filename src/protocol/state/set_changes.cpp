@@ -110,16 +110,14 @@ void SetChanges::propose(Change& change) {
 }
 
 void SetChanges::end_trial(Change& change) {
-  for (const MachineId member : change.reading.set().members()) {
-    if (member != context_.self)
-      placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
-  }
+  saving_.pass_over_late_members(change.plan.subject, context_.tuning.state.slow_after);
   end(change, End::outrun);
 }
 
 void SetChanges::time_out(Change& change) {
+  if (change.plan.is_trial) return end(change, End::no_quicker);
   for (const MachineId member : change.plan.members.span()) {
-    if (change.step == Step::copying && !change.plan.is_trial &&
+    if (change.step == Step::copying &&
         std::ranges::count(change.ready, member, &AdmittedMachine::id) == 0)
       placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
   }
@@ -131,8 +129,9 @@ void SetChanges::review() {
     Change& change = (next++)->second;
     if (placement_.set_of(change.plan.subject).term != change.reading.set().term) {
       end(change, End::superseded);
-    } else if (change.step != Step::proposing &&
-               context_.now - change.step_began_at > change.plan.patience) {
+    } else if (const Time waited = context_.now - change.step_began_at;
+               change.step != Step::proposing && waited > change.plan.patience &&
+               (change.plan.is_trial || waited > saving_.patience(change.plan.subject))) {
       time_out(change);
     }
   }

@@ -9,6 +9,7 @@
 
 #include "protocol/common/state_plan.hpp"
 #include "protocol/state/questions.hpp"
+#include "protocol/state/saving.hpp"
 
 namespace hearsay {
 
@@ -21,24 +22,26 @@ class SetChanges {
     bool rehearses = false;
     // Only the rehearsal is wanted, to learn whether these are quicker than the present members.
     bool is_trial = false;
-    Time patience = 0;  // For each step.
+    Time patience = 0;  // For each step, unless saves take as long.
   };
   enum class End : std::uint8_t {
     superseded,   // The term is over, by this change or another.
     passed_over,  // One of the new members would not do.
     timed_out,
-    outrun,  // By a trial, so the present members are passed over.
+    outrun,      // By a trial, so the late members are passed over.
+    no_quicker,  // A trial timed out.
     unreadable,
     failed,
   };
   using OnEnd = std::function<void(WorkerId, End, const SetReading&)>;
 
   SetChanges(Context& context, RecordService& record, Placement& placement,
-             StateQuestions& questions, OnEnd on_end)
+             StateQuestions& questions, Saving& saving, OnEnd on_end)
       : context_(context),
         record_(record),
         placement_(placement),
         questions_(questions),
+        saving_(saving),
         on_end_(std::move(on_end)) {}
 
   [[nodiscard]] bool has_room_for(const CopySet& set) const {
@@ -79,6 +82,7 @@ class SetChanges {
   RecordService& record_;
   Placement& placement_;
   StateQuestions& questions_;
+  Saving& saving_;
   OnEnd on_end_;
   std::map<WorkerId, Change> changes_;
 };

@@ -20,7 +20,8 @@ SetUpkeep::SetUpkeep(Context& context, RecordService& record, Residents& residen
       placement_(placement),
       saving_(saving),
       intake_(intake),
-      changes_(context, record, placement, questions, std::bind_front(&SetUpkeep::on_end, this)) {}
+      changes_(context, record, placement, questions, saving,
+               std::bind_front(&SetUpkeep::on_end, this)) {}
 
 void SetUpkeep::follow_record(const RecordNews& news) {
   changes_.review();
@@ -168,7 +169,7 @@ void SetUpkeep::review(WorkerId subject) {
     care.hold_down = context_.jitter(tuning_.change_hold_down);
   }
   care.impasse = care.need != Need::none ? impasse_of(*worker, best) : Impasse{};
-  if (care.need != Need::repair && context_.now >= trial_at_ && saving_.are_all_late(subject))
+  if (care.need != Need::repair && context_.now >= trial_at_ && saving_.is_overdue(subject))
     return try_others(*worker);
   if (care.need == Need::none || care.impasse || context_.now < care.retry_at ||
       !is_turn(*worker, care) || !changes_.has_room_for(worker->set) || record_.has_regressed()) {
@@ -206,6 +207,7 @@ void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& 
     if (care.need != Need::none) look_at(other);
   }
   if (how == outrun) trial_at_ = trial_rest_ = 0;
+  if (how == outrun || how == no_quicker) has_trial_failed_ = how == no_quicker;
   const auto found = cares_.find(subject);
   if (found == cares_.end() || how == superseded) return;
   Care& care = found->second;

@@ -63,6 +63,7 @@ class SetUpkeep {
   void review(WorkerId subject);
   void try_others(const RecordedWorker& worker);
   void on_end(WorkerId subject, SetChanges::End how, const SetReading& reading);
+  [[nodiscard]] bool may_record_be_stuck() const;
   [[nodiscard]] Impasse why_unsaved(const Resident& resident) const;
   void tell_operator(Impasse impasse);
   void report();
@@ -83,6 +84,7 @@ class SetUpkeep {
   Time count_at_ = 0;
   Time trial_at_ = 0;
   Time trial_rest_ = 0;  // It grows while trials show nothing.
+  bool has_trial_failed_ = false;
   Time warn_at_ = 0;
 };
 

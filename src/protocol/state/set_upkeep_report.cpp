@@ -14,25 +14,36 @@ bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
          });
 }
 
+// Witnesses that are heard can still be of no use, with empty disks or another history.
+bool SetUpkeep::may_record_be_stuck() const {
+  const FleetRecord& record = record_.current();
+  const auto in_doubt = std::ranges::count_if(record_.witnesses_in_doubt(), [&](MachineId one) {
+    return !record.machines.find(one)->written_off;
+  });
+  return context_.metrics.record_rivals != 0 || 2 * in_doubt > std::ssize(record.witnesses);
+}
+
 Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
   const FleetRecord& record = record_.current();
-  if (store_.find(resident.id, 0) == nullptr) return {};
+  if (!resident.permit().hosted || store_.find(resident.id, 0) == nullptr) return {};
   if (record.entry == 0) return Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
   const RecordedWorker* worker = record.workers.find(resident.id);
-  if (worker != nullptr && worker->retired) return {};
   const auto care = cares_.find(resident.id);
-  // Its stay here is over, and nothing that the operator does can save more of it.
-  if (worker != nullptr && (worker->retired || worker->moves > resident.permit().moves)) return {};
   if (worker == nullptr || care == cares_.end() || worker->machine != context_.self ||
       worker->moves != resident.permit().moves) {
     return record_.hears_enough_witnesses()
                ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
                : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
   }
-  // A machine with another history of the record is of no use until a recovery.
-  if (context_.metrics.record_rivals != 0 && !is_sound(*worker))
+  if (!is_sound(*worker) && may_record_be_stuck())
     return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
+  if (saving_.are_all_late(resident.id)) {
+    const std::array self{context_.self};
+    return Impasse::of(StateObstacle::slow_machine, has_trial_failed_
+                                                        ? std::span<const MachineId>(self)
+                                                        : worker->set.members());
+  }
   std::vector<MachineId> slow = placement_.slow_machines();
   if (slow.empty()) return {};
   const Placement::Machines usual =

@@ -356,10 +356,9 @@ bool Faults::rescue_record() {
   if (timeline_.now() < written_off_at_ + kRecovery) return true;
   const auto gone = std::ranges::count_if(
       record->witnesses, [&](MachineId one) { return cluster_.fleet.machines[one].written_off; });
-  is_recovery_advised_ |= 2 * gone > std::ssize(record->witnesses);
+  is_recovery_advised_ |= 2 * gone >= std::ssize(record->witnesses);
   if (!is_recovery_advised_ || !records.may_need_recovery() || std::exchange(has_recovered_, true))
     return false;
-  ++cluster_.judge.tally.recoveries;
   records.recover();
   return true;
 }
