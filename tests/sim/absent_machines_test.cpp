@@ -114,7 +114,15 @@ TEST_F(Absent, TheyAreUsedAgainOnceTheyAreBack) {
   mend_between({4, 5}, {0, 1, 2, 3});
   rig.run_for(3 * kSecond);
   for (const std::size_t machine : {2, 3}) cut_power(machine);
-  for (const WorkerId q : {0, 4}) publish_and_wait(q, "with one of them at least");
+  std::set<MachineId> keepers_for_others;
+  for (const WorkerId q : {0, 1, 4, 5}) {
+    publish_and_wait(q, "with the last four");
+    const State state = fetch(0, q);
+    for (const MachineId machine : state.kept_on) {
+      if (machine != q) keepers_for_others.insert(machine);
+    }
+  }
+  EXPECT_TRUE(keepers_for_others.contains(4) && keepers_for_others.contains(5));
 }
 
 // To the rest, this looks just like a power loss of m0.
@@ -154,7 +162,7 @@ TEST_F(Absent, AMinorityMakesNoSetSoTheRestKnowThatItSavedNothing) {
 }
 
 // m1, m3 and m4 are a majority of the witnesses.
-TEST_F(Absent, APledgeDoesNotReachOverABootThatTheRestCannotHaveSeen) {
+TEST_F(Absent, AWitnessThatBootsBehindACutMakesNoMajorityThere) {
   cut_between({3, 4}, {0, 1, 2, 5});
   rig.run_for(5 * kSecond);
   cut_power(1);
@@ -279,8 +287,8 @@ TEST_P(Newcomer, TheOriginalIsNotTakenInByMachinesThatHaveRestarted) {
 class NewcomerAmongFew : public Newcomer {};
 INSTANTIATE_TEST_SUITE_P(Of, NewcomerAmongFew, testing::Values(5, 6));
 
-// That machine has pledged, so its successor can catch up without meeting the clone's side.
-TEST_P(NewcomerAmongFew, TheOriginalIsNotTakenInByAMachineThatHasCaughtUpByAPledge) {
+// One machine visits the clone's side, and returns to the rest with an empty disk.
+TEST_P(NewcomerAmongFew, TheOriginalIsNotTakenInByAMachineThatHasForgottenTheClone) {
   publish_and_wait(0, "old");
   Computer& clone = start_clone();
   const auto worker = publish_on(clone, 0);
@@ -385,8 +393,8 @@ TEST_F(FourMachines, OneThatRebootsWhileAnotherIsAwayWasWarnedAndAwaitsIt) {
   publish_and_wait(0, "again");
 }
 
-// m2 shuns m3, and only m1 is left to hold that pledge, whose boot m2 cannot yet take notice of.
-TEST_F(FourMachines, ThoseLeftAfterARetirementSaveAgainThoughTheyHadPledged) {
+// Only m2 has not booted.
+TEST_F(FourMachines, ThoseLeftAfterARetirementSaveAgainOnceItIsWrittenOff) {
   cut_power(3);
   rig.run_for(3 * kSecond);
   for (const std::size_t machine : {0, 1}) cut_power(machine);

@@ -7,17 +7,19 @@ namespace {
 
 using LookalikesOfFourWithThreeWitnesses = Lookalikes<4, 3>;
 
-// m0's clone tries to save beyond the cut, and the near side changes the file.
+// m0's clone saves beyond the cut if most witnesses are there, and the near side changes the file.
 template <std::size_t MachineCount, std::size_t WitnessCount>
 class ClonedBeyondACut : public Lookalikes<MachineCount, WitnessCount> {
  protected:
+  static constexpr bool kCloneSaves = 2 * (MachineCount / 2) < WitnessCount;
+
   void SetUp() override {
     Lookalikes<MachineCount, WitnessCount>::SetUp();
     for (std::size_t machine = 0; machine < MachineCount; ++machine)
       (machine < MachineCount / 2 ? near : far).insert(machine);
     this->part(near, far);
     const std::size_t clone = this->start_beyond(near, 0, file);
-    saved = std::max(this->first, this->save_on(clone));
+    saved = this->save_if(kCloneSaves, clone);
     far.insert(clone);
   }
   void add_machine(bool is_witness) {
@@ -26,10 +28,25 @@ class ClonedBeyondACut : public Lookalikes<MachineCount, WitnessCount> {
     near.insert(this->start_beyond(far, file.machines.back().id, file));
     expect_file_denies_nothing();
   }
+  void retire_and_write_off_one() {
+    file = with_retirements(file, {3}, 0);
+    expect_file_denies_nothing();
+    file.machines[3].written_off = true;
+    expect_file_denies_nothing();
+  }
+  void swap_machines() {
+    file = with_retirements(file, {3, 5, 6}, 0);
+    expect_file_denies_nothing();
+    for (const bool is_witness : {false, true}) add_machine(is_witness);
+  }
   void expect_file_denies_nothing() {
     this->give(file, near);
     this->rig.run_for(8 * kSecond);
-    for (const std::size_t asker : near) this->expect_not_denied(asker, 0, saved);
+    for (const std::size_t asker : near) {
+      // An added machine answers nothing until most witnesses know of it.
+      if (asker < MachineCount || !kCloneSaves || this->rig.computers[asker].serving())
+        this->expect_not_denied(asker, 0, saved);
+    }
   }
 
   Fleet file = ClonedBeyondACut::first_file();
@@ -38,20 +55,16 @@ class ClonedBeyondACut : public Lookalikes<MachineCount, WitnessCount> {
   Stamp saved;
 };
 using ClonedAmongFour = ClonedBeyondACut<4, 4>;
+using ClonedAmongFive = ClonedBeyondACut<5, 5>;
 using ClonedAmongSeven = ClonedBeyondACut<7, 5>;
+using ClonedAmongSevenWitnesses = ClonedBeyondACut<7, 7>;
 
 TEST_F(ClonedAmongFour, HalfGainsNoMajorityByARetirementOrOneWriteOff) {
-  file = with_retirements(file, {3}, 0);
-  expect_file_denies_nothing();
-  file.machines[3].written_off = true;
-  expect_file_denies_nothing();
+  retire_and_write_off_one();
 }
-
-TEST_F(ClonedAmongSeven, ThreeGainNoMajorityBySwappingMachines) {
-  file = with_retirements(file, {3, 5, 6}, 0);
-  expect_file_denies_nothing();
-  for (const bool is_witness : {false, true}) add_machine(is_witness);
-}
+TEST_F(ClonedAmongFive, TwoGainNoMajorityByARetirementOrOneWriteOff) { retire_and_write_off_one(); }
+TEST_F(ClonedAmongSeven, ThreeGainNoMajorityBySwappingMachines) { swap_machines(); }
+TEST_F(ClonedAmongSevenWitnesses, ThreeGainNoMajorityBySwappingMachines) { swap_machines(); }
 
 TEST_F(LookalikesWithFourWitnesses, HalvesThatEachRetireAWitnessSplitNoFleet) {
   const Machines near{2, 3};
@@ -73,7 +86,7 @@ TEST_F(LookalikesOfFourWithThreeWitnesses, ClonesThatStartAsACutBeginsGiveNobody
   const std::size_t other = start_beyond({2, 3, clone}, 3, first_file());
   give(file, {2, 3, clone});
   give(first_file(), {0, 1, other});
-  const Stamp saved = std::max(first, save_on(0));
+  const Stamp saved = save_if(false, 0);
   for (int count = 0; count < 5; ++count, rig.run_for(kSecond))
     for (const std::size_t asker : {2UL, 3UL, clone}) expect_not_denied(asker, 0, saved);
 }
@@ -83,7 +96,15 @@ TEST_F(LookalikesOfSeven, FourWithTheOriginalsOfTwoClonesVouchForNothing) {
   const Machines far{0, 1, 3, 4};
   part({2, 5, 6}, far);
   start_beyond(far, 1, first_file());
-  const Stamp saved = std::max(first, save_on(start_beyond(far, 0, first_file())));
+  const Stamp saved = save_if(false, start_beyond(far, 0, first_file()));
+  for (const std::size_t asker : far) expect_not_denied(asker, 0, saved);
+}
+
+TEST_F(LookalikesOfSeven, FourWithTheOriginalsDenyNothingThatTwoClonesSave) {
+  const Machines far{0, 1, 5, 6};
+  part({2, 3, 4}, far);
+  start_beyond(far, 1, first_file());
+  const Stamp saved = save_if(true, start_beyond(far, 0, first_file()));
   for (const std::size_t asker : far) expect_not_denied(asker, 0, saved);
 }
 
@@ -117,11 +138,15 @@ TEST_F(LookalikesOfFive, ThreeMachinesAreAddedWhileOneIsDown) {
 }
 
 // Its clone saves with machines that it never knew of, and one of those returns with an empty disk.
-// The parameter says whether it gets the file only once it has heard that one.
-class MissedGrowth : public LookalikesOfFive, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(EarlyOrLate, MissedGrowth, testing::Bool());
+// The parameters say whether it gets the file only once it has heard that one, and whether the
+// clone has most of the witnesses.
+class MissedGrowth : public LookalikesOfFive,
+                     public testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(EarlyOrLate, MissedGrowth,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(MissedGrowth, HidesNoClone) {
+  const auto [is_late, has_witnesses] = GetParam();
   rig.run_for(3 * kSecond);
   rig.computers[0].kill_agent();
   rig.run_for(2 * kSecond);
@@ -130,18 +155,20 @@ TEST_P(MissedGrowth, HidesNoClone) {
   rig.run_for(7 * kSecond);
   ASSERT_TRUE(rig.computers[0].start_agent());
   rig.run_for(5 * kSecond);
-  Machines near{0, 1, 2};
-  part(near, {3, 4});
+  Machines near{0, 1};
+  Machines far{3, 4};
+  (has_witnesses ? far : near).insert(2);
+  part(near, far);
   rig.run_for(2 * kSecond);
-  if (!GetParam()) give(file, {0});
-  Machines far{3, 4, start_beyond(near, 5, file), start_beyond(near, 6, file)};
+  if (!is_late) give(file, {0});
+  for (const std::size_t machine : {5, 6}) far.insert(start_beyond(near, machine, file));
   const std::size_t clone = start_beyond(near, 0, file);
   far.insert(clone);
-  const Stamp saved = std::max(first, save_on(clone));
+  const Stamp saved = save_if(has_witnesses, clone);
   rig.run_for(kSecond);
   power_off(far);
   for (const std::size_t machine : {5, 7}) near.insert(start_beyond(far, machine, file));
-  if (GetParam()) {
+  if (is_late) {
     rig.run_for(4 * kSecond);
     give(file, {0});
   }

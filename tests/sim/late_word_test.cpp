@@ -36,7 +36,6 @@ TEST_F(LateWordOfSix, RetiredMachinesAreNoKeepersHoweverFewAreLeft) {
   give_and_wait(file, rest);
   give_and_wait(with_retirements(file, {1, 2, 3, 4}, 5), rest);
   ASSERT_TRUE(is_safe_to_stop(1) && is_safe_to_stop(2));
-  // After a pause they begin no survey, which would tell m0 that they are accounted for.
   for (const std::size_t machine : {1, 2}) rig.computers[machine].pause_agent(true);
   part({1, 2}, {3, 4, 5, 6, 7});
   rig.run_for(3 * kSecond);
@@ -108,7 +107,7 @@ TEST_F(LateWordOfEight, AKeeperDoesNotPassForNeverStartedWhileItsFloorIsOnItsWay
   }
 }
 
-TEST_F(LateWordOfFive, ASlowSurveyDoesNotGoByAMachineThatCaughtUpMeanwhile) {
+TEST_F(LateWordOfFive, ASlowFetchDoesNotGoByAMachineThatCaughtUpMeanwhile) {
   const std::vector<std::size_t> placed = keepers_of(0);
   const std::size_t other = placed[1];
   const std::size_t keeper = placed[2];

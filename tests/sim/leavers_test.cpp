@@ -190,7 +190,7 @@ TEST_F(Leaving, OneThatIsBackCatchesUpWithoutTwoThatAreCutOff) {
   EXPECT_TRUE(becomes_safe(8));
 }
 
-TEST_F(Leaving, MachinesRebootInTurnByPledgesAloneAfterThreeHaveGoneTogether) {
+TEST_F(Leaving, MachinesRebootInTurnAfterThreeHaveGoneTogether) {
   for (const std::size_t machine : {9, 10, 11}) cut_power(machine);
   for (const std::size_t machine : {8, 7, 0}) {
     stop_in_turn({machine});
@@ -208,7 +208,7 @@ TEST_F(Leaving, TwoThatStopInTurnAfterThreeHaveGoneTogetherCatchUpInAnyOrder) {
   for (const std::size_t machine : {7, 8}) expect_caught_up(machine);
 }
 
-TEST_F(Leaving, ThreeThatGoTogetherAreNoLeavers) {
+TEST_F(Leaving, ThreeThatGoTogetherLeaveNoSaveDenied) {
   set_links({9, 10, 11}, all_but({9, 10, 11}), false);
   rig.run_for(3 * kSecond);
   try_to_save(9);
@@ -218,8 +218,8 @@ TEST_F(Leaving, ThreeThatGoTogetherAreNoLeavers) {
   expect_nothing_missed(9, 9);
 }
 
-// m9 has pledged, but m8 lifts that behind the cut. Then m8 comes back, and forgets that it did.
-TEST_F(Leaving, APledgeThatWasEndedBehindACutDoesNotCount) {
+// m9 is called safe, and then meets two others behind a cut. Only m8 sees that, and it restarts.
+TEST_F(Leaving, AnOldYesHidesNothingThatFollowsBehindACut) {
   set_links({10, 11}, all_but({10, 11}), false);
   ASSERT_TRUE(gives_yes(9));
   set_links({8, 9}, all_but({8, 9}), false);
@@ -236,8 +236,7 @@ TEST_F(Leaving, APledgeThatWasEndedBehindACutDoesNotCount) {
   expect_nothing_missed(9, 9);
 }
 
-// m8 left after m9, so the rest do not miss its word. It must then give none.
-TEST_F(Leaving, ALaterLeaverEndsNoPledgeOfAnEarlierOne) {
+TEST_F(Leaving, ThoseThatLeftInTurnSaveNothingAmongThemselves) {
   for (const Machines& going : {Machines{10, 11}, {9}, {8}}) {
     ASSERT_TRUE(gives_yes(*going.begin()));
     set_links(going, all_but(going), false);

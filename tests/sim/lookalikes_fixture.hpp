@@ -38,6 +38,12 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
     const Stamp stamp = this->publish(0, "second");
     return this->is_copied_within(0, 15 * kSecond) ? stamp : Stamp{};
   }
+  // Tries to, and must succeed just if it `can`. Returns the last version that is saved.
+  Stamp save_if(bool can, std::size_t computer) {
+    const Stamp saved = save_on(computer);
+    EXPECT_EQ(saved.known(), can) << "whether c" << computer << " saves";
+    return std::max(first, saved);
+  }
   // If w0 can save on that computer, the asker must not deny it.
   Stamp expect_no_save_denied(std::size_t computer, std::size_t asker) {
     const Stamp saved = save_on(computer);

@@ -180,7 +180,7 @@ TEST_F(LostCopies, StandInsAreOwedAVersionWhoseLastCopyCannotBeRead) {
   expect_not_denied(*keepers.begin(), 0, saved);
 }
 
-TEST_F(LostCopies, APledgeCoversABlockThatCannotBeReadAsItDoesAWholeDisk) {
+TEST_F(LostCopies, ABlockThatCannotBeReadIsMadeUpForThoughTwoMachinesAreDown) {
   const Stamp saved = publish_and_wait(0, "precious");
   power_off({5, 6});
   rig.run_for(3 * kSecond);

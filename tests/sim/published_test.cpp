@@ -68,6 +68,19 @@ TEST_F(Published, LostCopiesAreMadeAgainUntilTheFirstThreeMachinesAreAllGone) {
   EXPECT_EQ(fetch(0, 0).stamp, stamp);
 }
 
+TEST_F(Published, CopiesOutrunThreeQuickDeathsThoughTheWitnessesDoNot) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::set<std::size_t> first = keeping();
+  for (const std::size_t machine : first) {
+    ASSERT_TRUE(rig.run_until([&] { return keeping().size() == 3; }, 2 * kSecond));
+    cut_power(machine);
+  }
+  rig.run_for(500 * kMillisecond);
+  const State state = fetch(a_machine_outside(first), 0);
+  EXPECT_EQ(state.stamp, stamp);
+  EXPECT_EQ(state.obstacle, StateObstacle::too_few_witnesses);
+}
+
 TEST_F(Published, ACutOffPublisherIsNotToldThatItsCopiesExist) {
   const Stamp old = publish_and_wait(0, "old");
   isolate(0);

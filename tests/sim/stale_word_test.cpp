@@ -94,8 +94,8 @@ TEST_F(StaleWordOfThree, WhatTwoCopiesSaveIsNotDeniedByMachinesThatLackTheFile) 
   expect_never_denied(2, saved);
 }
 
-// m3 and m4 hold the pledge that m1 made while m0 and m2 were down. Only m5 hears it end.
-TEST_F(StaleWordOfSix, APledgeStaysEndedWhenTheMachineThatEndedItIsRetired) {
+// When m3 and m4 last ran, m0 and m2 were down. Besides m1, only m5 saw them return.
+TEST_F(StaleWordOfSix, TwoThatSleptThroughAReturnAndARetirementDenyNothing) {
   stop_agents({0, 2});
   rig.run_for(4 * kSecond);
   for (const std::size_t machine : {3, 4}) rig.computers[machine].pause_agent(true);

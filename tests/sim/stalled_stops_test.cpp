@@ -17,14 +17,13 @@ class StopsAmongSeven : public SavedAmong<7, 5, 4> {
   }
 };
 
-TEST_F(StopsAmongSeven, AKeeperWithAFullDiskHoldsUpNobodysPledge) {
+TEST_F(StopsAmongSeven, AKeeperWithAFullDiskHoldsUpNobodysStop) {
   for (WorkerId q = 0; q < 4; ++q) publish_and_wait(q, "before");
   power_off({5, 6});
   for (std::size_t full = 0; full < 5; ++full) {
     Machines others{0, 1, 2, 3, 4};
     others.erase(full);
     ++rig.computers[full].disk.full;
-    // Pledges are made anew with each new session.
     for (const std::size_t machine : others) {
       rig.computers[machine].kill_agent();
       ASSERT_TRUE(rig.computers[machine].start_agent());
