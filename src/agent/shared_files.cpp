@@ -41,8 +41,9 @@ Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
   return map_once(view_, folder_.view(), bytes, kViewReserve);
 }
 
+// Its size follows from the geometry, so it never grows.
 Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
-  const Result<std::byte*> memory = map_once(state_, folder_.state(), bytes, kMappingReserve);
+  const Result<std::byte*> memory = map_once(state_, folder_.state(), bytes, bytes);
   if (!memory) return fail(memory.error());
   // It is made after `publish_names` has shared the files that were there.
   return sharing_.apply(folder_, folder_.state()).map([&] { return *memory; });

@@ -21,7 +21,7 @@ inline std::vector<FateRange> read_waiting_outcomes(
     const std::function<bool(const FateRange&)>& wanted) {
   constexpr std::size_t kAtOnce = OutcomePages::places_in(1);
   const OutcomePages pages = mailbox.outcomes(Traffic::sent);
-  const std::size_t count = std::min<std::size_t>(pages.used.load(), OutcomePages::kMost);
+  const std::size_t count = std::min<std::size_t>(pages.used.load(), pages.most);
   std::vector<FateRange> ranges;
   ranges.reserve(std::min(count * kAtOnce, kMostWaitingAtOnce + 1));
   const auto start = [](const FateRange& range) { return std::pair(range.peer, range.after); };

@@ -48,8 +48,8 @@ enum class Traffic : std::uint8_t { sent, received };
 // One table's part of a mailbox. Only the first `used` pages are allocated.
 struct OutcomePages {
   static constexpr std::size_t kMost = 512;
+  static constexpr std::size_t kMostOnSideTrack = 32;
   static constexpr std::size_t kPageBytes = 4096;
-  static constexpr std::size_t kBytes = kMost * kPageBytes;
 
   static constexpr std::size_t places_in(std::size_t pages) {
     return pages * (kPageBytes / sizeof(StoredRange));
@@ -63,6 +63,7 @@ struct OutcomePages {
 
   std::byte* base;
   std::atomic<std::uint32_t>& used;
+  std::size_t most;
 };
 
 }  // namespace hearsay

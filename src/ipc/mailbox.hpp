@@ -48,7 +48,8 @@ class Mailbox {
                  !geometry.is_compact()),
         groups(reinterpret_cast<IdGroup*>(base + bytes(layout, 0))),
         marks(reinterpret_cast<MarksRegister*>(base + bytes(layout, kMaxWorkers))),
-        tables(base + tables_offset(layout) + index_of(track) * kTablesBytes, kTablesBytes),
+        tables(base + tables_offset(layout, index_of(track)),
+               base + tables_offset(layout, index_of(track) + 1)),
         peers_(reinterpret_cast<std::byte*>(groups) + offsetof(IdGroup, ordinary)) {
     if (track == Track::ordinary) return;
     peers_ = contacts + geometry.contact_slots * kContactBytes;
@@ -69,17 +70,18 @@ class Mailbox {
       header->uses_side_tracks.store(1);
   }
 
-  static constexpr std::size_t kTablesBytes = 2 * OutcomePages::kBytes;
-
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
     return port_offset(geometry, geometry.tracks().size()) + blocks_for(columns) * sizeof(IdGroup);
   }
   // On a page, so that the tables can give all of theirs back.
-  static constexpr std::size_t tables_offset(const Geometry& geometry) {
+  static constexpr std::size_t tables_offset(const Geometry& geometry, std::size_t index) {
     constexpr std::size_t kPage = OutcomePages::kPageBytes;
-    return (bytes(geometry, kMaxWorkers) + kMaxWorkers * sizeof(MarksRegister) + kPage - 1) /
-           kPage * kPage;
+    const std::size_t earlier =
+        index == 0 ? 0 : OutcomePages::kMost + (index - 1) * OutcomePages::kMostOnSideTrack;
+    return 2 * earlier * kPage +
+           (bytes(geometry, kMaxWorkers) + kMaxWorkers * sizeof(MarksRegister) + kPage - 1) /
+               kPage * kPage;
   }
   // What is allocated of the file, with so many contacts, but for the side tracks.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t columns,
@@ -172,8 +174,9 @@ class Mailbox {
     return (peers(receiver).refused.load() & bit_of(receiver)) != 0;
   }
   [[nodiscard]] OutcomePages outcomes(Traffic traffic) const {
-    if (traffic == Traffic::sent) return {tables.data(), port->fates_logged};
-    return {tables.data() + OutcomePages::kBytes, port->gaps_logged};
+    const std::size_t pages = tables.size() / 2 / OutcomePages::kPageBytes;
+    if (traffic == Traffic::sent) return {tables.data(), port->fates_logged, pages};
+    return {tables.data() + tables.size() / 2, port->gaps_logged, pages};
   }
   // The buffer of one of `StateHeader::publications`.
   [[nodiscard]] std::byte* published(std::size_t index) const {

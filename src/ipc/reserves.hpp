@@ -15,7 +15,7 @@ constexpr std::size_t mailbox_reserve(const Geometry& geometry) {
 }
 
 constexpr std::size_t agents_mailbox_reserve(const Geometry& geometry) {
-  return Mailbox::tables_offset(geometry) + geometry.tracks().size() * Mailbox::kTablesBytes;
+  return Mailbox::tables_offset(geometry, geometry.tracks().size());
 }
 
 }  // namespace hearsay

@@ -11,7 +11,7 @@ OutcomeTable::OutcomeTable(Context& context, const Mailbox& mailbox, OutcomePage
 
 // The worker may have changed any of it, which must harm only its own outcomes.
 void OutcomeTable::take_over(const Mailbox& mailbox) {
-  if (!grow_to(std::min<std::size_t>(shared_.used.load(), OutcomePages::kMost))) return;
+  if (!grow_to(std::min<std::size_t>(shared_.used.load(), shared_.most))) return;
   std::vector<Kept> found;
   for (const std::uint16_t place : std::exchange(free_, {})) {
     const StoredRange& stored = shared_.place(place);
@@ -35,7 +35,7 @@ void OutcomeTable::take_over(const Mailbox& mailbox) {
 std::size_t OutcomeTable::capacity() const {
   const std::size_t of_others = context_.outcome_pages - pages_;
   const std::size_t left = std::max(context_.plan.outcome_pages, of_others) - of_others;
-  return std::min(OutcomePages::places_in(std::min((left + 1) / 2, OutcomePages::kMost)),
+  return std::min(OutcomePages::places_in(std::min((left + 1) / 2, shared_.most)),
                   context_.tuning.residents.most_ranges);
 }
 
@@ -99,7 +99,7 @@ void OutcomeTable::trim(bool is_wanted) {
   free_.shrink_to_fit();
   if (needed == 0) counts_ = std::vector<std::uint16_t>();
   shared_.used.store(static_cast<std::uint32_t>(needed));
-  context_.host.release(shared_.pages(needed, OutcomePages::kMost));
+  context_.host.release(shared_.pages(needed, shared_.most));
   context_.outcome_pages -= std::exchange(pages_, needed) - needed;
 }
 
