@@ -29,6 +29,15 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
   const std::size_t least_matrix = least_matrix_bytes(columns);
   const std::size_t ample_matrix = ample_matrix_bytes(settings, columns);
   HEARSAY_ASSERT(ample_matrix <= kMostMatrixBytes);
+  // Where buffers fall short anyway, one more step from each of many workers may buy all the
+  // matrix.
+  Geometry traded = least;
+  traded.matrix_bytes = pages(ample_matrix);
+  if (!costs.fits(traded, columns) && least.send_blocks > fewest_blocks &&
+      least.send_blocks < modest_geometry(costs.sizing(), columns).send_blocks) {
+    traded.send_blocks -= 64;
+    if (costs.fits(traded, columns)) return traded;
+  }
   for (const std::size_t planned : {with_headroom(columns), columns}) {
     for (std::size_t step = 20; step > 0; --step) {
       const auto with_matrix = [&](std::size_t hundredths) {
@@ -76,6 +85,26 @@ std::size_t most_columns(const Costs& costs, std::size_t columns) {
   return most;
 }
 
+// A quarter of a worker's bound, unless fewer bytes hold every row.
+std::size_t wanted_matrix_bytes(const Settings& settings, std::size_t columns) {
+  const std::size_t every_row =
+      columns * blocks_for(columns) * sizeof(MatrixBlock) / 7 * 8 + least_matrix_bytes(columns);
+  return std::min<std::size_t>(
+      {settings.worker_memory / 4, ample_matrix_bytes(settings, columns), every_row});
+}
+
+// Desks give way to rows too, but only where that is enough.
+void make_room_for_rows(const Settings& settings, Costs& costs, std::size_t columns) {
+  Geometry wanted = modest_geometry(costs.sizing(), columns);
+  wanted.matrix_bytes = pages(wanted_matrix_bytes(settings, columns));
+  Costs trial = costs;
+  while (trial.agent(wanted, columns) + trial.file_bytes_for(kColumnsAhead) >
+         settings.agent_memory) {
+    if (!trial.drop_desk()) return;
+  }
+  while (costs.state().geometry().desks > trial.state().geometry().desks) costs.drop_desk();
+}
+
 // Folding costs time, and senders wait while a pool is full. So a mailbox has every contact if that
 // can be had, even for desks, and otherwise half of what is spare. Leaves the choice in `costs`.
 void choose_contacts(Costs& costs, std::size_t columns) {
@@ -95,12 +124,12 @@ void choose_contacts(Costs& costs, std::size_t columns) {
 // Unmapping the view as it goes slows a worker's queries, so that is the last resort. Leaves the
 // limit in force in `costs`.
 void choose_groups_limit(const Settings& settings, Costs& costs, std::size_t columns) {
-  const Geometry least = least_geometry(costs.sizing(), columns);
+  const Geometry modest = modest_geometry(costs.sizing(), columns);
   costs.limit_groups(0);
-  if (costs.worker(least, columns) <= settings.worker_memory) return;
+  if (costs.worker(modest, columns) <= settings.worker_memory) return;
   // It gets what is left beside a send buffer in which a stuck channel holds up no other.
   costs.limit_groups(kLeastGroupsLimit);
-  const std::size_t taken = costs.worker(modest_geometry(costs.sizing(), columns), columns);
+  const std::size_t taken = costs.worker(modest, columns);
   costs.limit_groups(kLeastGroupsLimit + room_under(settings.worker_memory, taken));
 }
 
@@ -109,10 +138,7 @@ void choose_groups_limit(const Settings& settings, Costs& costs, std::size_t col
 // `costs`, less what fewer landmarks save.
 std::size_t add_unmapped_rows(MemoryPlan& plan, const Settings& settings, Costs& costs,
                               const Geometry& used, std::size_t columns, std::size_t most) {
-  const std::size_t every_row =
-      columns * blocks_for(columns) * sizeof(MatrixBlock) / 7 * 8 + least_matrix_bytes(columns);
-  const std::size_t goal = std::min<std::size_t>(
-      {settings.worker_memory / 4, ample_matrix_bytes(settings, columns), every_row, most});
+  const std::size_t goal = std::min(wanted_matrix_bytes(settings, columns), most);
   const std::size_t wanted = room_under(goal, used.matrix_bytes);
   // A worker needs some room to map them by turns.
   if (costs.mapped_view(used, columns) < View::kUnlimitedBytes + kLeastGroupsLimit) return 0;
@@ -303,8 +329,9 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
     plan.max_columns = most_columns(costs, columns);
     costs.allow_rows_of(plan.max_columns);
   } while (!costs.fits(modest_geometry(costs.sizing(), columns), columns) && costs.drop_desk());
-  plan.open_desks = costs.state().geometry().desks;
   choose_contacts(costs, columns);
+  make_room_for_rows(settings, costs, columns);
+  plan.open_desks = costs.state().geometry().desks;
   choose_groups_limit(settings, costs, columns);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
