@@ -78,6 +78,8 @@ void mailbox(Bytes input) {
   if (!rig.boot()) sim::violate("no progress", "the fleet did not start");
   rig.require_delivery(kRemote, kScribbler);
   fill(rig);
+  // Its own library trusts the mailbox, and any call would read the replies in it.
+  rig.idle_worker = kScribbler;
 
   sim::Computer& computer = rig.computer_of(kScribbler);
   const auto file = computer.mailbox_files.at(kScribbler);
@@ -91,6 +93,7 @@ void mailbox(Bytes input) {
       scribble(part_of(box, script.byte()), script);
       continue;
     }
+    if (action == 14) box.header->life.store(computer.now());
     if (action == 10) {
       box.port->heard.mark(script.byte() % 4);
       box.header->learnt.mark(script.varint() % blocks_for(kMaxWorkers));

@@ -75,7 +75,10 @@ TEST_P(Previews, ComeOnlyWhileSomeoneAsks) {
     EXPECT_GT(early, (is_fine ? 200 : 40) * kMillisecond);
     // A message that happens to go to the asker's machine cuts a lag short, so the longest is rare.
     if (!is_fine) return;
-    EXPECT_GT(std::max(early, run(6100 * kMillisecond)), 400 * kMillisecond);
+    Time longest = early;
+    for (int round = 0; round < 20 && longest <= 400 * kMillisecond; ++round)
+      longest = run(kSecond);
+    EXPECT_GT(longest, 400 * kMillisecond);
   };
   expect_none();
   asker().asked_rows.insert(kAskedAboutHolders);

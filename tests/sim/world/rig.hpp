@@ -39,6 +39,8 @@ class Rig : public Site {
 
   // Null once a worker has died.
   std::vector<std::unique_ptr<WorkerProcess>> workers;
+  // It makes no call while time passes.
+  std::optional<WorkerId> idle_worker;
 
  private:
   void change_cuts(const Computer& a, const Computer& b, int step);
