@@ -201,7 +201,8 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<Message> try_receive(From from) = 0;
   [[nodiscard]] Result<Message> try_receive() { return try_receive(From::any); }
   /// The same, but waits for a message. Fails with `timed_out`. After `stop_receiving` it fails
-  /// with `empty` once the agent has seen the stop and the queue is drained.
+  /// with `empty` once the agent has seen the stop and the queue is drained, or with `no_agent` if
+  /// the rest is on disk and the agent has been away for `delivery_timeout`.
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline, From from) = 0;
   [[nodiscard]] Result<Message> receive(Deadline deadline) { return receive(deadline, From::any); }
   /// "This message's work is done." Nothing else gives its sender `delivered`. With

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model)
 - Promises: M11
 - Test: `KeptFates.OfADrainThatEndsWhileItsAgentIsStoppedOrDeadAreExact` in tests/sim/kept_fates_test.cpp
-- Cost: what is on disk when the agent goes is not drained, and fails back
+- Cost: what is on disk when the agent goes for good is not drained, and fails back
 
 ## How it showed
 
@@ -17,4 +17,4 @@ A drain ended only once the agent had seen the stop.
 
 ## Fix
 
-It also ends once all that is in memory has been read, if the agent has stopped or has shown no life for 2 s.
+It also ends once all has been read, if the agent has stopped or has shown no life for 2 s. For what is on disk, it [waits longer](drain-cut-short-by-agent-restart.md).

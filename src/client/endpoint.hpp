@@ -179,6 +179,7 @@ class Endpoint final : public Asker {
     return half(index_of(id.track) < queues().size() ? id.track : Track::ordinary).reader;
   }
   Result<Message> receive_from_either(Time now);
+  void explain_end_of_drain(Error& error, From from) const;
   void take_replies(Time now);
   void follow_requests();
   [[nodiscard]] Error why_it_cannot_carry(Track track) const;

@@ -6,7 +6,7 @@
 namespace hearsay {
 namespace {
 
-// A drain waits no longer for an agent that shows no life.
+// A drain that has read everything waits no longer for an agent that shows no life.
 constexpr Time kAgentGone = 2 * kSecond;
 // So many urgent messages pass an ordinary one at most, so that a flood of them starves nobody.
 constexpr unsigned kMostUrgentInARow = 16;
@@ -46,6 +46,8 @@ Result<Message> Endpoint::try_receive(Time now, From from) {
     if (message) {
       note_event(now);
       ++stats_.received;
+    } else if (drain_) {
+      explain_end_of_drain(message.error(), from);
     }
     return message;
   }();
@@ -100,11 +102,22 @@ bool Endpoint::drained(From from) const {
       drain_ == Drain::for_successor || tenancy_.permit.queue.phase != QueuePhase::read;
   if (!is_for_successor && header.stopping.load(std::memory_order_relaxed) != incarnation())
     return false;
-  const bool is_final = is_for_successor || header.stop_seen.load() == incarnation();
   const Pulse pulse = view_.header->pulse.load();
-  const bool has_agent = pulse.state != AgentState::stopped && life_ - pulse.beat < kAgentGone;
-  return std::ranges::all_of(
-      queues(from), [&](const auto& queue) { return queue->reader.drained(is_final, has_agent); });
+  const Time away = life_ - pulse.beat;
+  const bool is_gone = pulse.state == AgentState::stopped || away >= kAgentGone;
+  const bool is_final = is_for_successor || is_gone || header.stop_seen.load() == incarnation();
+  const bool awaits_disk = !is_gone || away < view_.header->delivery_timeout.load();
+  return std::ranges::all_of(queues(from), [&](const auto& queue) {
+    return queue->reader.drained(is_final, awaits_disk);
+  });
+}
+
+[[gnu::noinline]] void Endpoint::explain_end_of_drain(Error& error, From from) const {
+  const InboxReader& reader = half(Track::ordinary).reader;
+  if (from == From::urgent || !drained(from) || reader.drained(true, true)) return;
+  error = {Errc::no_agent, "the drain cannot go on: " + std::to_string(reader.unread()) +
+                               " messages are on disk, and this machine's agent has been away for "
+                               "delivery_timeout"};
 }
 
 }  // namespace hearsay

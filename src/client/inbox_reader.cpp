@@ -293,9 +293,9 @@ void InboxReader::stop_at(Time time) {
 }
 
 // Without an agent, nothing comes back from the disk.
-bool InboxReader::drained(bool is_final, bool has_agent) const {
+bool InboxReader::drained(bool is_final, bool awaits_disk) const {
   const InboxState inbox = mailbox_.port->inbox.load();
-  return letters_passed_ >= letters_to_pass_ || (!has_agent && head_ >= inbox.tail) ||
+  return letters_passed_ >= letters_to_pass_ || (!awaits_disk && head_ >= inbox.tail) ||
          (is_final && inbox.letters <= start_.letters_before + letters_passed_);
 }
 

@@ -286,6 +286,7 @@ struct ViewHeader {
   std::atomic<Time> event_resolution;
   std::atomic<Time> clock_shift;  // Added to this machine's clock, it gives the fleet's.
   std::atomic<Time> silence_threshold;
+  std::atomic<Time> delivery_timeout;
   std::atomic<std::uint64_t> fleet_digest;  // Stands for the names in force.
   // Every edit of the agent's fleet file up to this wall time is in force, or refused.
   std::atomic<Time> file_judged_at;

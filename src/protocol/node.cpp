@@ -173,6 +173,7 @@ Result<> RunningNode::follow_fleet() {
   if (done) done = exchange_.follow_fleet();
   if (!done) return done;
   context_.metrics.memory_bound_bytes = fleet.settings.agent_memory;
+  view.delivery_timeout.store(fleet.settings.delivery_timeout.count());
   view.silence_threshold.store(fleet.settings.silence_threshold.count());
   view.fleet_digest.store(digest_of(fleet));
   return {};

@@ -72,14 +72,14 @@ std::string describe_view() {
   std::string text;
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
             AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
-            AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(file_judged_at),
-            AT(members), AT(optional), AT(retired), AT(left_out), AT(deadline_grain),
-            AT(hidden_time), AT(unsure_time), AT(unsure_before), AT(arena_round),
-            AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents), AT(permits),
-            AT(changes), AT(status), AT(machines_behind), AT(lacks_previews), AT(feeds_cut_short),
-            AT(claims_as_of), AT(doubts_until), AT(unheard_claims_as_of), AT(feeds), AT(beats),
-            AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts), AT(record),
-            AT(reuses_ids));
+            AT(clock_shift), AT(silence_threshold), AT(delivery_timeout), AT(fleet_digest),
+            AT(file_judged_at), AT(members), AT(optional), AT(retired), AT(left_out),
+            AT(deadline_grain), AT(hidden_time), AT(unsure_time), AT(unsure_before),
+            AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
+            AT(permits), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews),
+            AT(feeds_cut_short), AT(claims_as_of), AT(doubts_until), AT(unheard_claims_as_of),
+            AT(feeds), AT(beats), AT(least_transits), AT(undecided), AT(dealings), AT(offsets),
+            AT(excerpts), AT(record), AT(reuses_ids));
   STRUCTURE(ColumnOwner, AT(reuses), AT(successors_first_moves), AT(first_moves),
             AT(predecessors_first_moves));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),

@@ -290,13 +290,29 @@ TEST_F(KeptQueue, ADrainForASuccessorTakesNoLaterMessageThoughItsBacklogExpires)
   EXPECT_TRUE(reader().drained());
 }
 
-TEST_F(KeptQueue, IsDrainedWithoutAnAgentThoughSomeOfItIsOnDisk) {
+TEST_F(KeptQueue, IsDrainedWholeThoughItsAgentRestarts) {
+  queue(100'000);
+  reader().stop_receiving();
+  computer(0).ask_agent_to_stop();
+  rig->run_for(500 * kMillisecond);
+  const std::size_t in_memory = take().size();
+  EXPECT_FALSE(reader().drained());
+  ASSERT_TRUE(computer(0).start_agent());
+  rig->run_for(500 * kMillisecond);
+  EXPECT_EQ(in_memory + take().size(), 100'000U);
+  EXPECT_TRUE(reader().drained());
+  EXPECT_EQ(rig->receive(kReader).error().code, Errc::empty);
+}
+
+TEST_F(KeptQueue, EndsItsDrainWithAnErrorIfNoAgentBringsBackWhatIsOnDisk) {
   queue(100'000);
   computer(0).ask_agent_to_stop();
   rig->run_for(500 * kMillisecond);
   reader().stop_receiving(Drain::for_successor);
   const std::size_t in_memory = take().size();
+  rig->run_for(computer(0).view()->header->delivery_timeout);
   EXPECT_TRUE(reader().drained());
+  EXPECT_EQ(rig->receive(kReader).error().code, Errc::no_agent);
   close();
   succeed();
   EXPECT_EQ(in_memory + take().size(), 100'000U);
