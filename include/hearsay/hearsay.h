@@ -779,6 +779,26 @@ typedef void (*hearsay_log)(void* context, hearsay_log_level level, const char* 
 /* `log` may be null: then lines go to standard error. */
 hearsay_code hearsay_agent_start(const char* fleet, const char* machine, hearsay_log log,
                                  void* context, hearsay_agent** agent);
+
+/* For a machine that has no fleet file. Clear it, and set `size` to its sizeof. All after
+ * `key_file` may stay zero, for their defaults. */
+typedef struct hearsay_join_options {
+  size_t size;
+  const char* through;
+  const char* key_file;
+  const char* state_dir;
+  const char* run_dir;
+  const char* address;
+  const char* listen;
+  const char* metrics;
+  const char* zone;
+  uint64_t flags;
+  int64_t timeout_ns;
+} hearsay_join_options;
+enum { HEARSAY_SHORT_LIVED = 1 };
+hearsay_code hearsay_agent_join(const hearsay_join_options* options, const char* machine,
+                                hearsay_log log, void* context, hearsay_agent** agent);
+
 /* Safe in a signal handler. */
 void hearsay_agent_stop(hearsay_agent* agent);
 hearsay_code hearsay_agent_wait(hearsay_agent* agent, int64_t timeout_ns);

@@ -3,6 +3,8 @@
 
 #include <hearsay/hearsay.h>
 
+#include <algorithm>
+#include <cstring>
 #include <hearsay/hearsay.hpp>
 
 #include "base/error.hpp"
@@ -43,6 +45,20 @@ Result<> hand_over(Result<std::unique_ptr<typename Behind<Handle>::type>> opened
   if (!opened) return fail(std::move(opened.error()));
   *out = handle<Handle>(opened->release());
   return {};
+}
+
+// The caller's header may be older or newer than this library's.
+template <class Options>
+Result<Options> read_options(const Options* given, std::size_t least_size = sizeof(Options)) {
+  if (given == nullptr || given->size < least_size)
+    return fail(Errc::invalid_argument, "the options are null, or their size is not set");
+  Options options{};
+  const Bytes bytes(reinterpret_cast<const std::byte*>(given), given->size);
+  const std::size_t known = std::min(bytes.size(), sizeof options);
+  std::memcpy(&options, bytes.data(), known);
+  if (std::ranges::any_of(bytes.subspan(known), [](std::byte one) { return one != std::byte{}; }))
+    return fail(Errc::invalid_argument, "the options set a field that this version does not know");
+  return options;
 }
 
 // "For ever" is a century, which can be added to any reading of the clock without overflow.

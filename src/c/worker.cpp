@@ -8,20 +8,8 @@ using namespace hearsay::c;
 
 namespace {
 
-// The caller's header may be older or newer than this library's.
-Result<hearsay_worker_options> read_options(const hearsay_worker_options* given) {
-  constexpr std::size_t kLeastSize =
-      offsetof(hearsay_worker_options, news_about_count) + sizeof(size_t);
-  if (given == nullptr || given->size < kLeastSize)
-    return fail(Errc::invalid_argument, "the options are null, or their size is not set");
-  hearsay_worker_options options{};
-  const Bytes bytes(reinterpret_cast<const std::byte*>(given), given->size);
-  const std::size_t known = std::min(bytes.size(), sizeof options);
-  std::memcpy(&options, bytes.data(), known);
-  if (std::ranges::any_of(bytes.subspan(known), [](std::byte one) { return one != std::byte{}; }))
-    return fail(Errc::invalid_argument, "the options set a field that this version does not know");
-  return options;
-}
+constexpr std::size_t kLeastOptionsSize =
+    offsetof(hearsay_worker_options, news_about_count) + sizeof(size_t);
 
 Result<WorkerOptions> options_of(const hearsay_worker_options& given) {
   constexpr unsigned kFlags =
@@ -53,9 +41,11 @@ Result<WorkerOptions> options_of(const hearsay_worker_options& given) {
 hearsay_code hearsay_worker_open_with(const hearsay_worker_options* options,
                                       hearsay_worker** worker) {
   return guard([&] {
-    return read_options(options).and_then(options_of).and_then([&](const WorkerOptions& read) {
-      return hand_over(open_in_role(read, Role::receives_too), worker);
-    });
+    return read_options(options, kLeastOptionsSize)
+        .and_then(options_of)
+        .and_then([&](const WorkerOptions& read) {
+          return hand_over(open_in_role(read, Role::receives_too), worker);
+        });
   });
 }
 
