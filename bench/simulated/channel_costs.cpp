@@ -90,7 +90,7 @@ class Mirrored {
         due_(options.machines, kEndOfTime) {
     context_.identity = context_.view.header->tenure.load().identity;
     require(exchange_.grow(options.workers));
-    require(exchange_.follow_fleet());
+    require(exchange_.follow_fleet(FleetNews(context_.fleet), true));
     const Incarnation same = machine_.workers[0].endpoint().incarnation();
     std::vector<double> weights(options.workers);
     for (std::size_t id = 0; id < options.workers; ++id) {

@@ -1,13 +1,10 @@
 #include "agent/shared_files.hpp"
 
 #include "base/assert.hpp"
-#include "fleet/files.hpp"
-#include "fleet/name_table.hpp"
 #include "ipc/desks.hpp"
 #include "ipc/reserves.hpp"
 #include "os/futex.hpp"
 #include "protocol/common/memory_plan.hpp"
-#include "protocol/links/greeting.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -120,7 +117,8 @@ Result<> SharedFiles::open_doors(const Fleet& fleet) {
   });
 }
 
-Result<> SharedFiles::publish_names(const Fleet& fleet) {
+Result<> SharedFiles::publish_names(const Fleet& fleet, std::uint64_t digest,
+                                    const FleetNews& news) {
   // Looking a name up may wait for a directory server, so it is not repeated.
   if (fleet.access != access_) {
     const Result<Sharing> sharing = Sharing::of(fleet.access);
@@ -129,28 +127,13 @@ Result<> SharedFiles::publish_names(const Fleet& fleet) {
     sharing_ = *sharing;
     access_ = fleet.access;
   }
-  // Clients go by the view's digest, so they never see the names of a fleet that is refused.
-  const std::filesystem::path file = folder_.names(digest_of(fleet));
-  const auto in_force = folder_.names(view().header->fleet_digest.load());
-  os::remove_entries(folder_.path, [&](const std::filesystem::path& other) {
-    return other.extension() == os::RunFolder::kNamesExtension && other != file &&
-           other != in_force;
-  });
-  // Replacing the file takes a free page, which the run folder may not have.
-  const std::string table = NameTable::format(fleet);
-  if (read_config(file, Readers::anyone) != table) {
-    if (Result<> written = write_config_like(folder_.view(), file, table, Outlasts::process);
-        !written)
-      return written;
-  }
-  return open_doors(fleet).and_then([&] { return sharing_.apply(folder_); });
+  return names_.publish(fleet, digest, news, view().header->fleet_digest.load())
+      .and_then([&] { return open_doors(fleet); })
+      .and_then([&] { return news.is_all_new ? sharing_.apply(folder_) : Result<>(); });
 }
 
 std::optional<Fleet> SharedFiles::published_names() const {
-  const auto file = folder_.names(view().header->fleet_digest.load());
-  const std::string bytes = read_config(file, Readers::anyone).value_or("");
-  const std::optional<NameTable> table = NameTable::over(as_bytes(bytes));
-  return table ? std::optional(table->fleet()) : std::nullopt;
+  return names_.read(view().header->fleet_digest.load());
 }
 
 std::shared_ptr<void> SharedFiles::remove_mailbox(WorkerId worker) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/name_files.hpp"
 #include "agent/sharing.hpp"
 #include "ipc/view.hpp"
 #include "os/ask_board.hpp"
@@ -32,7 +33,8 @@ class SharedFiles {
   void tend(Time now) {
     if (now >= release_arena_at_) release_arena();
   }
-  [[nodiscard]] Result<> publish_names(const Fleet& fleet);
+  [[nodiscard]] Result<> publish_names(const Fleet& fleet, std::uint64_t digest,
+                                       const FleetNews& news);
   // These two need a view that is mapped, with its header ready.
   [[nodiscard]] std::optional<Fleet> published_names() const;
   [[nodiscard]] View view() const { return View(view_->data()); }
@@ -62,6 +64,7 @@ class SharedFiles {
   Result<> open_doors(const Fleet& fleet);
 
   os::RunFolder folder_;
+  NameFiles names_{folder_};
   Access access_;
   Sharing sharing_;
   std::optional<os::Mapping> view_;

@@ -51,9 +51,9 @@ class SystemHost final : public Host, public LinkEvents {
   }
   void release(std::span<std::byte> part) override { files_.release(part); }
   void tend(Time now) { files_.tend(now); }
-  Result<> publish_names(const Fleet& fleet) override {
-    connections_.follow(fleet);
-    return files_.publish_names(fleet);
+  Result<> publish_names(const Fleet& fleet, std::uint64_t digest, const FleetNews& news) override {
+    if (!news.machines.empty()) connections_.follow(fleet);
+    return files_.publish_names(fleet, digest, news);
   }
   std::optional<Fleet> published_names() override { return files_.published_names(); }
   void remove_mailbox(WorkerId worker) override;

@@ -21,13 +21,11 @@ void Directory::follow(std::uint64_t digest) {
 std::vector<Member> Directory::members(const ViewReader& reader, WorkerId first, std::size_t most,
                                        std::optional<std::string_view> group) const {
   const std::lock_guard lock(mutex_);
-  const auto all = names_->workers();
-  const std::span rest(std::ranges::lower_bound(all, column_of(first), {}, &NameTable::Entry::id),
-                       all.end());
   std::vector<Member> members;
-  if (!group) members.reserve(std::min(most, rest.size()));
-  for (const NameTable::Entry& worker : rest) {
-    if (members.size() == most) break;
+  if (!group) members.reserve(std::min(most, reader.view().column_count()));
+  for (const NameTable::Entry* next = names_->worker_from(column_of(first));
+       next != nullptr && members.size() < most; next = names_->worker_from(next->id + 1)) {
+    const NameTable::Entry& worker = *next;
     if (worker.retired() || (group && names_->group_of(worker) != *group)) continue;
     const MachineId machine = reader.home_of(worker.id, worker.machine, worker.moves);
     members.push_back({worker.public_id(), std::string(names_->name_of(worker)), machine,

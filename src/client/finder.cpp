@@ -153,9 +153,10 @@ Result<LocalAgent> Finder::agent(const std::string& machine) const {
   // A retired machine's agent runs on while it hands its copies on. But an observer keeps to one
   // machine, so it must not take that one while another of this host restarts.
   std::vector<std::string> serving;
-  for (const NameTable::Entry& entry : any->names->machines()) {
-    const std::string_view name = any->names->name_of(entry);
-    if (!entry.retired() && std::ranges::binary_search(here, name)) serving.emplace_back(name);
+  for (const NameTable::Entry* entry = any->names->machine_from(0); entry != nullptr;
+       entry = any->names->machine_from(entry->id + 1)) {
+    const std::string_view name = any->names->name_of(*entry);
+    if (!entry->retired() && std::ranges::binary_search(here, name)) serving.emplace_back(name);
   }
   if (serving.empty() || serving.front() == any->machine_name()) return any;
   unmap(any);

@@ -30,7 +30,9 @@ struct OwnerRank {
 
 KeyOwners::KeyOwners(const NameTable& names, std::string_view group) {
   std::map<std::string_view, std::uint32_t> zones;
-  for (const NameTable::Entry& worker : names.workers()) {
+  for (const NameTable::Entry* next = names.worker_from(0); next != nullptr;
+       next = names.worker_from(next->id + 1)) {
+    const NameTable::Entry& worker = *next;
     if (worker.retired() || worker.has(NameTable::Entry::kDraining) ||
         names.group_of(worker) != group)
       continue;

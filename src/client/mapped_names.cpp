@@ -10,18 +10,18 @@ Result<MappedNames> MappedNames::open(const Site& site, std::uint64_t digest) {
   const std::filesystem::path file = site.folder.names(digest);
   auto mapping = os::Mapping::open(file, os::Mapping::Access::read, os::Mapping::kAsItIs);
   if (!mapping) return errno == ENOENT ? site.no_agent("is still starting") : fail(mapping.error());
-  const auto table = NameTable::over({mapping->data(), mapping->size()});
+  auto table = NameTable::over({mapping->data(), mapping->size()}, digest);
   if (!table) return fail(Errc::io, file.native() + " is cut short");
   MappedNames names;
   names.mapping_ = std::make_shared<os::Mapping>(std::move(*mapping));
-  names.table_ = *table;
+  names.table_ = std::make_shared<NameTable>(std::move(*table));
   names.digest_ = digest;
   return names;
 }
 
 std::string MappedNames::machine_name(MachineId id) const {
-  const NameTable::Entry* entry = table_.machine(id);
-  return entry != nullptr ? std::string(table_.name_of(*entry)) : fmt::format("#{}", id);
+  const NameTable::Entry* entry = table_->machine(id);
+  return entry != nullptr ? std::string(table_->name_of(*entry)) : fmt::format("#{}", id);
 }
 
 Result<LocalAgent> LocalAgent::open(const Site& site) {

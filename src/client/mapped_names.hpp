@@ -12,15 +12,15 @@ class MappedNames {
   // The table that the view's `fleet_digest` names. Fails with `no_agent` or `io`.
   static Result<MappedNames> open(const Site& site, std::uint64_t digest);
 
-  [[nodiscard]] const NameTable* operator->() const { return &table_; }
-  [[nodiscard]] const NameTable& operator*() const { return table_; }
+  [[nodiscard]] const NameTable* operator->() const { return table_.get(); }
+  [[nodiscard]] const NameTable& operator*() const { return *table_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
   // "#<id>" if there is none.
   [[nodiscard]] std::string machine_name(MachineId id) const;
 
  private:
   std::shared_ptr<const os::Mapping> mapping_;
-  NameTable table_;
+  std::shared_ptr<const NameTable> table_;
   std::uint64_t digest_ = 0;
 };
 

@@ -25,22 +25,19 @@ std::span<const T> take_array(Reader& in, std::uint64_t count) {
   return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
 }
 
-const Entry* find_by_id(std::span<const Entry> entries, std::uint16_t id) {
-  const auto found = std::ranges::lower_bound(entries, id, {}, &Entry::id);
-  return found != entries.end() && found->id == id ? &*found : nullptr;
-}
-
 }  // namespace
 
-std::string NameTable::format(const Fleet& fleet) {
+std::string NameTable::format(std::uint64_t fleet_id, std::uint64_t digest, const FleetNews& fleet,
+                              std::size_t offset) {
+  std::vector<std::uint16_t> by_name(offset == 0 ? fleet.workers.size() : 0);
+  const std::size_t text_at = offset + sizeof(Header) + std::span(by_name).size_bytes() +
+                              (fleet.machines.size() + fleet.workers.size()) * sizeof(Entry);
   std::string text;
   const auto add_text = [&](std::string_view more) {
     text += more;
-    return Text{static_cast<std::uint32_t>(text.size() - more.size()),
+    return Text{static_cast<std::uint32_t>(text_at + text.size() - more.size()),
                 static_cast<std::uint32_t>(more.size())};
   };
-  const Header header{fleet.id, static_cast<std::uint32_t>(fleet.machines.size()),
-                      static_cast<std::uint32_t>(fleet.workers.size())};
   std::vector<Entry> entries;
   entries.reserve(fleet.machines.size() + fleet.workers.size());
   for (const MachineEntry& one : fleet.machines) {
@@ -64,31 +61,72 @@ std::string NameTable::format(const Fleet& fleet) {
                    {one.drainer != 0, Entry::kDraining},
                    {one.joined, Entry::kJoined}})});
   }
-  std::vector<std::uint16_t> by_name(fleet.workers.size());
   std::iota(by_name.begin(), by_name.end(), 0);
   std::ranges::sort(by_name, {}, [&](std::uint16_t index) {
     return std::string_view(fleet.workers[index].name);
   });
+  text.resize(text.size() + -(text_at + text.size()) % alignof(Header));
+  const Header header{fleet_id, static_cast<std::uint32_t>(fleet.machines.size()),
+                      static_cast<std::uint32_t>(fleet.workers.size()), digest,
+                      text_at + text.size()};
   return fmt::format("{}{}{}{}", as_text(std::as_bytes(std::span(&header, 1))),
                      as_text(std::as_bytes(std::span(entries))),
                      as_text(std::as_bytes(std::span(by_name))), text);
 }
 
-std::optional<NameTable> NameTable::over(Bytes bytes) {
-  Reader in(bytes);
+std::optional<NameTable> NameTable::over(Bytes bytes, std::uint64_t digest) {
   NameTable table;
-  const auto header = take_array<Header>(in, 1);
-  if (!in.ok()) return std::nullopt;
-  table.header_ = header.front();
-  table.machines_ = take_array<Entry>(in, table.header_.machines);
-  table.workers_ = take_array<Entry>(in, table.header_.workers);
-  table.by_name_ = take_array<std::uint16_t>(in, table.header_.workers);
-  table.text_ = as_text(in.rest());
-  return in.ok() ? std::optional(table) : std::nullopt;
+  table.file_ = as_text(bytes);
+  std::optional<std::pair<std::size_t, std::size_t>> counted;  // Of the amended entries.
+  for (std::size_t at = 0; bytes.size() - at >= sizeof(Header);) {
+    Reader in(bytes.subspan(at));
+    const auto header = in.fixed<Header>();
+    const auto machines = take_array<Entry>(in, header.machines);
+    const auto workers = take_array<Entry>(in, header.workers);
+    if (at == 0) {
+      table.fleet_id_ = header.fleet_id;
+      table.machines_.first = machines;
+      table.workers_.first = workers;
+      table.by_name_ = take_array<std::uint16_t>(in, header.workers);
+    } else {
+      for (const Entry& entry : machines) table.machines_.amended.push_back(&entry);
+      for (const Entry& entry : workers) table.workers_.amended.push_back(&entry);
+    }
+    // The agent may be writing it.
+    if (!in.ok() || header.end <= at || header.end > bytes.size() ||
+        header.end % alignof(Header) != 0)
+      break;
+    if (header.digest == digest)
+      counted = {table.machines_.amended.size(), table.workers_.amended.size()};
+    at = header.end;
+  }
+  if (!counted) return std::nullopt;
+  table.machines_.amended.resize(counted->first);
+  table.workers_.amended.resize(counted->second);
+  table.machines_.keep_latest();
+  table.workers_.keep_latest();
+  return table;
+}
+
+void NameTable::Entries::keep_latest() {
+  std::ranges::sort(amended, [](const Entry* a, const Entry* b) {
+    return std::tie(a->id, b) < std::tie(b->id, a);
+  });
+  amended.erase(std::ranges::unique(amended, {}, &Entry::id).begin(), amended.end());
+}
+
+const Entry* NameTable::Entries::from(std::size_t id) const {
+  // Ids seldom have gaps.
+  const auto found = id < first.size() && first[id].id == id
+                         ? first.subspan(id).begin()
+                         : std::ranges::lower_bound(first, id, {}, &Entry::id);
+  const auto later = std::ranges::lower_bound(amended, id, {}, &Entry::id);
+  if (later != amended.end() && (found == first.end() || (*later)->id <= found->id)) return *later;
+  return found != first.end() ? &*found : nullptr;
 }
 
 std::string_view NameTable::read(Text text) const {
-  return text.at <= text_.size() ? text_.substr(text.at, text.length) : "";
+  return text.at <= file_.size() ? file_.substr(text.at, text.length) : "";
 }
 
 std::string_view NameTable::name_of(const Entry& entry) const {
@@ -109,21 +147,35 @@ std::string_view NameTable::zone_of(MachineId id) const {
   return take_until(lines, '\n');
 }
 
-const Entry* NameTable::machine(MachineId id) const { return find_by_id(machines_, id); }
+const Entry* NameTable::machine(MachineId id) const {
+  const Entry* found = machine_from(id);
+  return found != nullptr && found->id == id ? found : nullptr;
+}
 
-const Entry* NameTable::worker(WorkerId id) const { return find_by_id(workers_, id); }
+const Entry* NameTable::worker(WorkerId id) const {
+  const Entry* found = worker_from(id);
+  return found != nullptr && found->id == id ? found : nullptr;
+}
 
 const Entry* NameTable::worker(std::string_view name) const {
-  const auto entry_at = [&](std::uint16_t index) { return &workers_[index % workers_.size()]; };
-  const auto name_at = [&](std::uint16_t index) { return name_of(*entry_at(index)); };
-  const auto found = std::ranges::lower_bound(by_name_, name, {}, name_at);
-  return found != by_name_.end() && !name.empty() && name_at(*found) == name ? entry_at(*found)
-                                                                             : nullptr;
+  if (name.empty()) return nullptr;
+  const auto has_name = [&](const Entry* entry) {
+    return entry != nullptr && name_of(*entry) == name;
+  };
+  const std::span<const Entry> first = workers_.first;
+  const auto entry_at = [&](std::uint16_t index) { return &first[index % first.size()]; };
+  const auto found = std::ranges::lower_bound(
+      by_name_, name, {}, [&](std::uint16_t index) { return name_of(*entry_at(index)); });
+  const Entry* kept = found != by_name_.end() ? worker(WorkerId{entry_at(*found)->id}) : nullptr;
+  if (has_name(kept)) return kept;
+  const auto added = std::ranges::find_if(workers_.amended, has_name);
+  return added != workers_.amended.end() ? *added : nullptr;
 }
 
 Fleet NameTable::fleet() const {
-  Fleet fleet{.id = header_.fleet_id};
-  for (const Entry& entry : machines_) {
+  Fleet fleet{.id = fleet_id_};
+  for (const Entry* next = machine_from(0); next != nullptr; next = machine_from(next->id + 1)) {
+    const Entry& entry = *next;
     std::string_view lines = read(entry.text);
     const auto line = [&] { return std::string(take_until(lines, '\n')); };
     fleet.machines.push_back({.id = entry.id,
@@ -141,7 +193,8 @@ Fleet NameTable::fleet() const {
                               .removed = entry.has(Entry::kRemoved),
                               .reuses = entry.reuses});
   }
-  for (const Entry& entry : workers_) {
+  for (const Entry* next = worker_from(0); next != nullptr; next = worker_from(next->id + 1)) {
+    const Entry& entry = *next;
     fleet.workers.push_back({.id = entry.id,
                              .reuses = entry.reuses,
                              .joined = entry.has(Entry::kJoined),

@@ -1,10 +1,14 @@
 // The fleet that an agent has in force, as it leaves it in its run folder. Clients search it in
 // place, so its size costs them no time, and they need not understand the fleet file.
 //
-//   | header | machines, by id | workers, by id | the workers' indexes, by name | text |
+//   | header | machines, by id | workers, by id | the workers' indexes, by name | text | amendment
+//   ... amendment: | header | machines, by id | workers, by id | text |
+//
+// The file only grows, so what a client has mapped never changes. Each text is padded to a multiple
+// of eight bytes.
 #pragma once
 
-#include "fleet/fleet.hpp"
+#include "fleet/amendment.hpp"
 
 namespace hearsay {
 
@@ -12,13 +16,15 @@ namespace hearsay {
 class NameTable {
  public:
   struct Text {
-    std::uint32_t at = 0;
+    std::uint32_t at = 0;  // From the start of the file.
     std::uint32_t length = 0;
   };
   struct Header {
     std::uint64_t fleet_id = 0;
     std::uint32_t machines = 0;
     std::uint32_t workers = 0;
+    std::uint64_t digest = 0;  // Of the fleet as far as this part has it.
+    std::uint64_t end = 0;     // Of this part.
   };
   struct Entry {
     enum Flag : std::uint8_t {
@@ -46,14 +52,18 @@ class NameTable {
     [[nodiscard]] bool retired() const { return has(kRetired); }
     [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(id, reuses); }
   };
-  static_assert(sizeof(Header) == 16 && sizeof(Entry) == 24);
+  static_assert(sizeof(Header) == 32 && sizeof(Entry) == 24);
 
-  static std::string format(const Fleet& fleet);
-  // Nothing if they are cut short. They must be aligned to eight bytes.
-  static std::optional<NameTable> over(Bytes bytes);
+  // The part that goes at that offset. At 0 it must have the whole fleet.
+  static std::string format(std::uint64_t fleet_id, std::uint64_t digest, const FleetNews& fleet,
+                            std::size_t offset = 0);
+  // The latest fleet in them with that digest, if any is whole. They must be aligned to eight
+  // bytes.
+  static std::optional<NameTable> over(Bytes bytes, std::uint64_t digest);
 
-  [[nodiscard]] std::span<const Entry> machines() const { return machines_; }
-  [[nodiscard]] std::span<const Entry> workers() const { return workers_; }
+  // The first with that id or a higher one, or null.
+  [[nodiscard]] const Entry* machine_from(std::size_t id) const { return machines_.from(id); }
+  [[nodiscard]] const Entry* worker_from(std::size_t id) const { return workers_.from(id); }
   [[nodiscard]] std::string_view name_of(const Entry& entry) const;
   // These two are empty if there is none.
   [[nodiscard]] std::string_view group_of(const Entry& worker) const;
@@ -68,13 +78,22 @@ class NameTable {
   [[nodiscard]] Fleet fleet() const;
 
  private:
+  struct Entries {
+    [[nodiscard]] const Entry* from(std::size_t id) const;
+    // Of those that were added to `amended` in the file's order, keeps the last for each id.
+    void keep_latest();
+
+    std::span<const Entry> first;
+    std::vector<const Entry*> amended;  // In order of id.
+  };
+
   [[nodiscard]] std::string_view read(Text text) const;
 
-  Header header_;
-  std::span<const Entry> machines_;
-  std::span<const Entry> workers_;
-  std::span<const std::uint16_t> by_name_;
-  std::string_view text_;
+  std::string_view file_;
+  std::uint64_t fleet_id_ = 0;
+  Entries machines_;
+  Entries workers_;
+  std::span<const std::uint16_t> by_name_;  // Of the first workers.
 };
 
 }  // namespace hearsay

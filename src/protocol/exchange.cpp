@@ -82,13 +82,14 @@ bool Exchange::grow_for_peer(std::size_t columns) {
   return false;
 }
 
-Result<> Exchange::follow_fleet() {
-  if (Result<> followed = residents.follow_fleet(); !followed) return followed;
-  roster.follow_fleet();
+Result<> Exchange::follow_fleet(const FleetNews& news, bool has_new_plan) {
+  if (Result<> followed = residents.follow_fleet(news, has_new_plan); !followed) return followed;
+  roster.follow_fleet(news);
   resolution.follow_fleet();
-  base_turns.follow_fleet();
-  if (Result<> followed = state.follow_fleet(); !followed) return followed;
-  for (const WorkerEntry& entry : context_.fleet.workers) {
+  news.machines.empty() ? size_streams(context_) : base_turns.follow_fleet();
+  if (Result<> followed = news.is_all_new ? state.follow_fleet() : Result<>(); !followed)
+    return followed;
+  for (const WorkerEntry& entry : news.workers) {
     if (entry.retired) matrix.forget(entry.id);
   }
   for (const auto& resident : residents) {

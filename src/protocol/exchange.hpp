@@ -27,7 +27,7 @@ class Exchange final : SessionUser {
   Result<> grow(std::size_t columns);
   // The same for ids that only other machines' files have. After a failure, ticks try again.
   bool grow_for_peer(std::size_t columns);
-  Result<> follow_fleet();
+  Result<> follow_fleet(const FleetNews& news, bool has_new_plan);
   // In place of `poll`, until the machine has an era: settles which workers will be let run.
   void follow_stays();
 

@@ -4,6 +4,7 @@
 #include <hearsay/agent.hpp>
 
 #include "base/time.hpp"
+#include "fleet/amendment.hpp"
 #include "ipc/mailbox.hpp"
 #include "protocol/state/copy_job.hpp"
 
@@ -54,8 +55,10 @@ class Host {
   // written until it is allocated again. Allocating leaves what is there.
   virtual Result<> allocate(std::span<std::byte> part) = 0;
   virtual void release(std::span<std::byte> part) = 0;
-  // Replaces the names that running workers and observers see, and sets which users may be those.
-  virtual Result<> publish_names(const Fleet& fleet) = 0;
+  // Leaves the names for running workers and observers to find under that digest, and sets which
+  // users may be those. The news is since the last call, unless that failed.
+  virtual Result<> publish_names(const Fleet& fleet, std::uint64_t digest,
+                                 const FleetNews& news) = 0;
   // The machines and workers that the last agent had in force, if they can be read.
   virtual std::optional<Fleet> published_names() { return std::nullopt; }
   // The desks, through which published state is fetched.

@@ -31,7 +31,9 @@ class RunningNode final : public Node, NetworkUser {
         handovers_(context_, network_.record,
                    [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
         steward_(context_, network_.record, std::move(options.fleet),
-                 [this](Fleet fleet) { return put_in_force(std::move(fleet)); }),
+                 [this](const FleetNews& news, bool has_new_plan) {
+                   return follow_change(news, has_new_plan);
+                 }),
         exchange_(context_, network_),
         pid_(options.pid),
         expected_at_(now) {
@@ -137,8 +139,8 @@ class RunningNode final : public Node, NetworkUser {
 
   void advance(Time system_time);
   void make_up_time(Time missed);
-  Result<> put_in_force(Fleet fleet);
-  Result<> follow_fleet();
+  Result<> follow_fleet(const FleetNews& news, bool has_new_plan);
+  Result<> follow_change(const FleetNews& news, bool has_new_plan);
   bool is_taken_over(const WorkerEntry& worker);
   void take_up(const SerialRange& range);
   void tick();
@@ -165,17 +167,19 @@ class RunningNode final : public Node, NetworkUser {
   Time look_again_at_ = 0;
 };
 
-Result<> RunningNode::follow_fleet() {
+Result<> RunningNode::follow_fleet(const FleetNews& news, bool has_new_plan) {
   const Fleet& fleet = context_.fleet;
   ViewHeader& view = *context_.view.header;
   handovers_.follow_fleet();
-  Result<> done = exchange_.grow(std::max(columns_of(fleet), context_.view.column_count()));
-  if (done) done = exchange_.follow_fleet();
+  Result<> done;
+  if (has_new_plan)
+    done = exchange_.grow(std::max(columns_of(fleet), context_.view.column_count()));
+  if (done) done = exchange_.follow_fleet(news, has_new_plan);
   if (!done) return done;
   context_.metrics.memory_bound_bytes = fleet.settings.agent_memory;
   view.delivery_timeout.store(fleet.settings.delivery_timeout.count());
   view.silence_threshold.store(fleet.settings.silence_threshold.count());
-  view.fleet_digest.store(digest_of(fleet));
+  view.fleet_digest.store(context_.fleet_digest);
   return {};
 }
 
@@ -191,7 +195,7 @@ Result<> RunningNode::start() {
   const Pulse last = view.pulse.live();
   exchange_.roster.note_gap(last.beat != 0 ? last.as_of(last.beat) : context_.now,
                             1500 * kMillisecond);
-  if (Result<> followed = follow_fleet(); !followed) return followed;
+  if (Result<> followed = follow_fleet(FleetNews(context_.fleet), true); !followed) return followed;
   if (Result<> opened = registrar_.open(); !opened) return opened;
   if (context_.ready()) {
     network_.reservation.remember(context_.self,
@@ -209,23 +213,14 @@ bool RunningNode::is_taken_over(const WorkerEntry& worker) {
          context_.host.is_open(worker.id);
 }
 
-Result<> RunningNode::put_in_force(Fleet fleet) {
-  Result<MemoryPlan> plan = plan_memory(fleet, context_.self, &context_.plan.geometry);
-  if (!plan) return fail(plan.error());
-  plan->max_columns = std::max(plan->max_columns, context_.columns);
-  std::swap(context_.fleet, fleet);
-  std::swap(context_.plan, *plan);
-  if (Result<> followed = follow_fleet(); !followed) {
-    context_.fleet = std::move(fleet);
-    plan->max_columns = std::max(plan->max_columns, context_.columns);
-    context_.plan = *plan;
-    // Whatever has followed the new file goes back. If that fails too, the next reload mends it.
-    static_cast<void>(follow_fleet());
-    return followed;
-  }
-  context_.topology = Topology(context_.fleet, context_.self, context_.tuning.network.shape);
-  network_.links.on_reload();
-  exchange_.gossip.hurry();
+Result<> RunningNode::follow_change(const FleetNews& news, bool has_new_plan) {
+  if (Result<> followed = follow_fleet(news, has_new_plan); !followed) return followed;
+  network_.links.follow_fleet(news);
+  const auto is_resident = [&](const WorkerEntry& worker) {
+    return exchange_.residents.find(worker.id) != nullptr;
+  };
+  if (!news.machines.empty() || std::ranges::any_of(news.workers, is_resident))
+    exchange_.gossip.hurry();
   return {};
 }
 

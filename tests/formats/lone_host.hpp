@@ -64,7 +64,7 @@ class LoneHost final : Host {
   }
   Result<> allocate(std::span<std::byte>) override { return {}; }
   void release(std::span<std::byte>) override {}
-  Result<> publish_names(const Fleet&) override { return {}; }
+  Result<> publish_names(const Fleet&, std::uint64_t, const FleetNews&) override { return {}; }
   void remove_mailbox(WorkerId) override {}
   void remove_all() override {}
   bool is_open(WorkerId) override { return true; }

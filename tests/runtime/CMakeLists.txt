@@ -1,5 +1,6 @@
 # The system layer and the agent's parts, each without the protocol.
-add_executable(runtime_parts_test os_test.cpp tls_test.cpp connections_test.cpp spill_files_test.cpp
+add_executable(runtime_parts_test amendments_test.cpp
+  os_test.cpp tls_test.cpp connections_test.cpp spill_files_test.cpp
   conversation_test.cpp copy_file_test.cpp cpu_test.cpp unconfirmed_test.cpp)
 target_link_libraries(runtime_parts_test PRIVATE
   hearsay_agent hearsay_test_support GTest::gmock GTest::gtest_main)

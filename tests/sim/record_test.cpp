@@ -99,8 +99,8 @@ TEST(RecordInAgents, TheLargestIsFoundedAndReplacedWithinItsShareOfTheMemoryPlan
       });
     }));
     using namespace memory_costs;
-    const std::size_t share =
-        kMaxWorkers * (kAgentColumnBytes + kResidentColumnBytes) + long_name_bytes(file);
+    const std::size_t share = kMaxWorkers * (kAgentColumnBytes + kResidentColumnBytes) +
+                              kCopiesOfNames * Census(file, 0).long_name_bytes;
     EXPECT_LE(most, share + kMaxWorkers * kParsedEntryBytes) << name_length;
     fleet.timeline.run_for(4 * kSecond);
     for (const Computer& one : fleet.computers) EXPECT_LE(heap_of(one), share) << name_length;

@@ -44,7 +44,7 @@ class ScriptHost final : public Host {
   Result<std::byte*> map_state(std::size_t) override { unused(); }
   Result<> allocate(std::span<std::byte>) override { unused(); }
   void release(std::span<std::byte>) override { unused(); }
-  Result<> publish_names(const Fleet&) override { unused(); }
+  Result<> publish_names(const Fleet&, std::uint64_t, const FleetNews&) override { unused(); }
   void remove_mailbox(WorkerId) override { unused(); }
   void remove_all() override { unused(); }
   [[nodiscard]] bool is_open(WorkerId) override { unused(); }

@@ -11,9 +11,8 @@ constexpr double kLoadThatRisksExactness = 2.5;
 
 void Resolution::follow_fleet() {
   const Fleet& fleet = context_.fleet;
-  const auto workers = std::ranges::count(fleet.workers, false, &WorkerEntry::retired);
   fixed_.reset();
-  if (std::cmp_less_equal(workers, context_.tuning.bases.most_workers_without_intervals))
+  if (context_.census.workers_in_service() <= context_.tuning.bases.most_workers_without_intervals)
     fixed_ = 0;
   if (fleet.settings.event_resolution) fixed_ = fleet.settings.event_resolution->count();
   publish();

@@ -17,6 +17,8 @@ struct Context : MachineContext {
         plan(the_plan),
         view(the_view) {}
 
+  Census census{fleet, self};
+  std::uint64_t fleet_digest = digest_of(fleet);
   MemoryPlan plan;
   std::size_t outcome_pages = 0;  // How many of the plan's are in use.
   View view;

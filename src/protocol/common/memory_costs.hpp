@@ -7,7 +7,6 @@
 #include "knowledge/difference.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "protocol/common/state_plan.hpp"
-#include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
 
 namespace hearsay::memory_costs {
@@ -59,8 +58,8 @@ inline constexpr std::uint16_t kCompactLogPlaces = 16;
 
 // The view's header has arrays with room for every machine id. Most fleets never touch their upper
 // halves, so those never become resident.
-inline std::size_t untouched_in_view(const Fleet& fleet) {
-  const bool has_few = fleet.machines.empty() || fleet.machines.back().id < kMaxMachines / 2;
+inline std::size_t untouched_in_view(const Census& census) {
+  const bool has_few = census.machine_ids <= kMaxMachines / 2;
   return has_few ? ViewHeader::kBytesForEachMachine * kMaxMachines / 2 : 0;
 }
 
@@ -138,34 +137,24 @@ inline Geometry modest_geometry(const Sizing& sizing, std::size_t columns) {
 // The agent's bytes for each id include the fleet record, but no name too long to lie in its
 // string. While a whole record comes in, that takes the room of a parsed file, and its names count
 // again.
-inline std::size_t long_name_bytes(const Fleet& fleet) {
-  constexpr std::size_t kAllocatorBytes = 17;
-  std::size_t bytes = 0;
-  for (const WorkerEntry& worker : fleet.workers) {
-    if (worker.name.size() > std::string().capacity())
-      bytes += 5 * (worker.name.size() + kAllocatorBytes);
-    if (!worker.group.empty())
-      bytes += 5 * (std::max<std::size_t>(worker.group.text().size(), 15) + kAllocatorBytes);
-  }
-  return bytes;
-}
+inline constexpr std::size_t kCopiesOfNames = 5;
 
 // What a machine needs at most, if its shared memory has a given geometry.
 class Costs {
  public:
-  Costs(const Fleet& fleet, MachineId machine, std::size_t residents, Mailboxes kind,
+  Costs(const Census& census, std::size_t residents, Mailboxes kind,
         const Geometry* fixed = nullptr)
-      : settings_(fleet.settings),
-        sizing_(fleet.settings, kind, fixed),
+      : settings_(census.settings),
+        sizing_(census.settings, kind, fixed),
         residents_(residents),
-        state_(fleet, residents, kind != Mailboxes::bare,
+        state_(census, residents, kind != Mailboxes::bare,
                fixed != nullptr ? &fixed->state : nullptr),
-        entries_(fleet.workers.size() + fleet.machines.size()),
-        name_bytes_(kind != Mailboxes::bare ? long_name_bytes(fleet) : 0),
-        retired_(retired_workers(fleet)),
-        untouched_(untouched_in_view(fleet)),
-        machines_(fleet.machines.size()),
-        links_(Topology(fleet, machine).neighbours().size()),
+        entries_(census.workers + census.machines),
+        name_bytes_(kind != Mailboxes::bare ? kCopiesOfNames * census.long_name_bytes : 0),
+        retired_(census.retired_workers),
+        untouched_(untouched_in_view(census)),
+        machines_(census.machines),
+        links_(census.links),
         has_side_tracks_(fixed != nullptr && fixed->has_side_tracks) {
     while (kind == Mailboxes::lean && fixed == nullptr && drop_desk()) {
     }
@@ -328,7 +317,7 @@ class Costs {
            (folds_contacts(columns) ? columns * sizeof(MarksRegister) : 0);
   }
 
-  const Settings& settings_;
+  Settings settings_;
   Sizing sizing_;
   std::size_t residents_;
   StatePlan state_;

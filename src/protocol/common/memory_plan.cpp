@@ -217,24 +217,23 @@ constexpr Slack kSlack{.worker = 512 * kKiB, .agent = 2 * kMiB, .is_frugal = tru
 // slack, for lean mailboxes alone.
 constexpr Slack kCheckedSlack{.worker = 256 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
 
-Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::size_t workers,
-                    Mailboxes kind, const Geometry* fixed, bool with_side_tracks = false) {
+Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mailboxes kind,
+                    const Geometry* fixed, bool with_side_tracks = false) {
   if (workers > kMaxResidents) {
     return fail(Errc::bad_config,
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
-  const Settings& settings = fleet.settings;
-  Costs costs(fleet, machine, workers, kind, fixed);
+  const Settings& settings = census.settings;
+  Costs costs(census, workers, kind, fixed);
   if (with_side_tracks) costs.add_side_tracks();
   // They may come from any earlier file, so a running machine closes those that it must.
   while (fixed != nullptr && costs.drop_desk()) {
   }
-  const std::size_t columns = columns_of(fleet);
+  const std::size_t columns = census.columns;
   const Geometry geometry = least_geometry(costs.sizing(), columns);
   // A retired machine will never have a worker, whatever mailboxes it once made.
-  const MachineEntry* entry = fleet.machine(machine);
   if (const std::size_t least = costs.worker(geometry, columns) - slack.worker;
-      least > settings.worker_memory && (entry == nullptr || !entry->retired)) {
+      least > settings.worker_memory && !census.is_retired) {
     return too_small("worker_memory", settings.worker_memory, least);
   }
   // A higher bound may bring larger rings, which it must cover too.
@@ -249,32 +248,35 @@ Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::siz
   return too_small("agent_memory", settings.agent_memory, enough.agent_memory);
 }
 
+Mailboxes choose_mailboxes(const Census& census, std::size_t workers) {
+  for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact}) {
+    if (check_with({}, census, workers, kind, nullptr)) return kind;
+  }
+  const bool can_publish =
+      check_with(kSlack, census, workers, Mailboxes::lean, nullptr).has_value();
+  return can_publish ? Mailboxes::lean : Mailboxes::bare;
+}
+
 }  // namespace
 
 Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
                       const Geometry* fixed) {
-  return check_with(kind == Mailboxes::lean ? kCheckedSlack : Slack{}, fleet, machine, workers,
+  return check_with(kind == Mailboxes::lean ? kCheckedSlack : Slack{}, {fleet, machine}, workers,
                     kind, fixed);
 }
 
-Result<> check_running(const Fleet& fleet, MachineId machine, std::size_t workers,
-                       const Geometry& fixed) {
+Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed) {
   const Mailboxes kind = kind_of(fixed);
   const bool is_least = kind != Mailboxes::full && fixed.state.desks == 1;
-  return check_with(is_least ? kSlack : Slack{}, fleet, machine, workers, kind, &fixed);
+  return check_with(is_least ? kSlack : Slack{}, census, workers, kind, &fixed);
 }
 
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
-  for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact}) {
-    if (check_memory(fleet, machine, workers, kind)) return kind;
-  }
-  const bool can_publish =
-      check_with(kSlack, fleet, machine, workers, Mailboxes::lean, nullptr).has_value();
-  return can_publish ? Mailboxes::lean : Mailboxes::bare;
+  return choose_mailboxes({fleet, machine}, workers);
 }
 
 Result<> check_side_tracks(const Fleet& fleet, MachineId machine, std::size_t workers) {
-  return check_with({}, fleet, machine, workers, Mailboxes::full, nullptr, true);
+  return check_with({}, {fleet, machine}, workers, Mailboxes::full, nullptr, true);
 }
 
 // A machine may have made its mailboxes under any earlier file. These rules keep what a file
@@ -299,7 +301,7 @@ Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId mach
   const std::size_t blocks = blocks_for(columns_of(fleet));
   if (blocks <= std::max<std::size_t>(blocks_for(columns_of(before)), 1)) return {};
   const std::size_t workers = workers_of(before, machine);
-  Costs costs(before, machine, workers, mailboxes_for(before, machine, workers));
+  Costs costs({before, machine}, workers, mailboxes_for(before, machine, workers));
   if (check_side_tracks(before, machine, workers)) costs.add_side_tracks();
   if (fits_block_at(costs, (blocks - 1) * kBlockCells)) return {};
   return fail(Errc::bad_config,
@@ -307,21 +309,21 @@ Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId mach
               "machine a file that only raises the bounds");
 }
 
-Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
+Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
                                const Commitments& commitments) {
-  const std::size_t workers = workers_of(fleet, machine);
-  const Mailboxes kind =
-      fixed != nullptr ? kind_of(*fixed) : mailboxes_for(fleet, machine, workers);
+  const std::size_t workers = census.own_workers;
+  const Mailboxes kind = fixed != nullptr ? kind_of(*fixed) : choose_mailboxes(census, workers);
   const Slack slack = kind >= Mailboxes::lean ? kSlack : Slack{};
-  const Result<> fits = fixed != nullptr ? check_running(fleet, machine, workers, *fixed)
-                                         : check_with(slack, fleet, machine, workers, kind, fixed);
+  const Result<> fits = fixed != nullptr ? check_running(census, workers, *fixed)
+                                         : check_with(slack, census, workers, kind, fixed);
   if (!fits) return fail(fits.error());
-  const Settings& settings = fleet.settings;
+  const Settings& settings = census.settings;
   // The tables are rounded up to whole blocks, which the costs already allow for.
-  const bool outgrown = blocks_for(commitments.columns) > blocks_for(columns_of(fleet));
-  const std::size_t columns = outgrown ? commitments.columns : columns_of(fleet);
-  Costs costs(fleet, machine, workers, kind, fixed);
-  if (fixed == nullptr && check_side_tracks(fleet, machine, workers)) costs.add_side_tracks();
+  const bool outgrown = blocks_for(commitments.columns) > blocks_for(census.columns);
+  const std::size_t columns = outgrown ? commitments.columns : census.columns;
+  Costs costs(census, workers, kind, fixed);
+  if (fixed == nullptr && check_with({}, census, workers, Mailboxes::full, nullptr, true))
+    costs.add_side_tracks();
   MemoryPlan plan;
   // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
   do {

@@ -5,8 +5,8 @@
 // use only as much of it as the plan in force allows, and give the rest back when the fleet grows.
 #pragma once
 
-#include "fleet/fleet.hpp"
 #include "ipc/view.hpp"
+#include "protocol/common/census.hpp"
 
 namespace hearsay {
 
@@ -73,10 +73,14 @@ struct MemoryPlan {
   Comforts comforts = {};
 };
 
-// Plans for the fleet as `machine` sees it. `fixed` is the geometry of shared memory that already
-// exists, or null. Fails only as `check_memory` does.
-Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
+// `fixed` is the geometry of shared memory that already exists, or null. Fails only as
+// `check_memory` does.
+Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
                                const Commitments& commitments = {});
+inline Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
+                                      const Commitments& commitments = {}) {
+  return plan_memory(Census(fleet, machine), fixed, commitments);
+}
 
 // Whether the machine fits the bounds with this many workers of its own. Fails with `bad_config`,
 // naming the least bound that would do.
@@ -84,8 +88,7 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
                       const Geometry* fixed = nullptr);
 
 // The same for a machine that has its shared memory, as `plan_memory` would judge.
-Result<> check_running(const Fleet& fleet, MachineId machine, std::size_t workers,
-                       const Geometry& fixed);
+Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed);
 
 // The kind that the machine would make afresh.
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers);
@@ -100,19 +103,10 @@ Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId m
 // Whether it can hear of all the workers of `fleet` for as long as it has not been given that file.
 Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId machine);
 
-inline std::size_t retired_workers(const Fleet& fleet) {
-  return std::ranges::count(fleet.workers, true, &WorkerEntry::retired);
-}
-
 // An id that the file does not have may be in another machine's.
 inline std::size_t planned_contacts(std::size_t retired, std::size_t columns) {
   columns = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
   return std::min(columns, contacts_for(columns - std::min(columns, retired))) + 1;
-}
-
-// One more than the highest worker id.
-inline std::size_t columns_of(const Fleet& fleet) {
-  return fleet.workers.empty() ? 0 : fleet.workers.back().id + std::size_t{1};
 }
 
 }  // namespace hearsay

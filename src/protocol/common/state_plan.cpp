@@ -20,25 +20,23 @@ std::size_t most_resident_bytes(const StateGeometry& geometry) {
 
 }  // namespace
 
-StatePlan::StatePlan(const Fleet& fleet, std::size_t residents, bool has_buffers,
+StatePlan::StatePlan(const Census& census, std::size_t residents, bool has_buffers,
                      const StateGeometry* fixed)
-    : geometry_{.max_state_bytes = static_cast<std::uint32_t>(fleet.settings.max_state_bytes)},
+    : geometry_{.max_state_bytes = static_cast<std::uint32_t>(census.settings.max_state_bytes)},
       residents_(residents),
-      machines_(fleet.machines.size()) {
-  const auto workers =
-      static_cast<std::size_t>(std::ranges::count(fleet.workers, false, &WorkerEntry::retired));
-  const auto machines = std::max<std::size_t>(1, fleet.machines_in_service());
+      machines_(census.machines) {
+  const std::size_t workers = census.workers_in_service();
+  const auto machines = std::max<std::size_t>(1, census.machines_in_service);
   // Twice the mean, and once more for when a third of the machines are gone.
   guests_ = 3 * ((workers + machines - 1) / machines);
-  if (std::ranges::any_of(fleet.machines, &MachineEntry::short_lived))
-    guests_ += most_anchored(fleet.settings);
+  if (census.has_short_lived) guests_ += most_anchored(census.settings);
   guests_ = std::min(guests_, workers - std::min(workers, residents));
 
   // A snapshot's speed is its desks' room for each round trip.
   const std::size_t desk = geometry_.desk_bytes();
-  const std::size_t affordable = std::max<std::size_t>(1, fleet.settings.agent_memory / 32 / desk);
+  const std::size_t affordable = std::max<std::size_t>(1, census.settings.agent_memory / 32 / desk);
   const std::size_t for_fetches = std::min({residents + 2, kMostFetchDesks, affordable});
-  const std::size_t worker_share = fleet.settings.worker_memory / 16;
+  const std::size_t worker_share = census.settings.worker_memory / 16;
   const std::size_t mappable =
       most_resident_bytes(geometry_) <= worker_share ? kMostSnapshotDesks : worker_share / desk;
   const std::size_t for_snapshots =

@@ -2,9 +2,9 @@
 // so this does not grow with what is kept.
 #pragma once
 
-#include "fleet/fleet.hpp"
 #include "ipc/desks.hpp"
 #include "ipc/state.hpp"
+#include "protocol/common/census.hpp"
 
 namespace hearsay {
 
@@ -35,7 +35,7 @@ inline constexpr std::size_t kSubjectNoteBytes =
 class StatePlan {
  public:
   // For a machine with so many workers. `fixed` is of shared memory that already exists, or null.
-  StatePlan(const Fleet& fleet, std::size_t residents, bool has_buffers,
+  StatePlan(const Census& census, std::size_t residents, bool has_buffers,
             const StateGeometry* fixed = nullptr);
 
   [[nodiscard]] const StateGeometry& geometry() const { return geometry_; }

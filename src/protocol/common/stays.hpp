@@ -63,6 +63,7 @@ class Stays {
   // Appends those that the file lacks.
   void put_beyond(const Fleet& fleet, Buffer& out) const {
     for (std::size_t index = 0; index < moves_.size(); ++index) {
+      if (moves_[index] == 0) continue;
       const WorkerEntry* entry = fleet.worker(static_cast<WorkerId>(index));
       if (moves_[index] <= (entry != nullptr ? entry->moves : 0)) continue;
       out.varint(index);

@@ -63,7 +63,7 @@ void group_by_zone(const Fleet& fleet, Layout& layout) {
     while (product(sides) * layers < machines.size()) ++*std::ranges::min_element(sides);
   }
   const std::size_t layer = product(sides);
-  std::map<MachineId, std::size_t> places;
+  std::vector<std::size_t> places(fleet.machines.back().id + std::size_t{1});
   std::size_t next = 0;
   for (const auto& [zone, machines] : zones) {
     for (const MachineId machine : machines) places[machine] = next++;

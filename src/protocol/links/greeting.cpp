@@ -31,21 +31,6 @@ tl::unexpected<Error> refuse(std::string why) { return fail(Errc::bad_config, st
 
 }  // namespace
 
-std::uint64_t digest_of(const Fleet& fleet) {
-  Buffer names;
-  put_names(names, fleet);
-  for (const MachineEntry& machine : fleet.machines) {
-    names.byte((machine.retired ? 1 : 0) + (machine.removed ? 1 : 0));
-    names.sized(as_bytes(machine.zone));
-  }
-  for (const WorkerEntry& worker : fleet.workers) {
-    names.varint(worker.machine);
-    names.byte((worker.retired ? 1 : 0) + (worker.drainer != 0 ? 2 : 0));
-    names.sized(as_bytes(worker.group.text()));
-  }
-  return XXH3_64bits(names.data(), names.size());
-}
-
 void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest,
                Time running_for) {
   put_record(out, Record::hello, [&] {

@@ -17,9 +17,6 @@ struct Hello {
 
 inline Time take_hidden_time(Reader& in) { return in.below<Time>(std::uint64_t{1} << 59); }
 
-// Equal for fleet files that name the same machines and workers in the same places.
-std::uint64_t digest_of(const Fleet& fleet);
-
 // The dialler speaks first, and names the machine that it meant to reach.
 void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest,
                Time running_for);

@@ -35,7 +35,7 @@ std::size_t whole_records(Bytes queue, std::size_t limit) {
 Links::Links(Context& context, LinkListener& listener)
     : context_(context),
       listener_(listener),
-      digest_(digest_of(context.fleet)),
+      digest_(context.fleet_digest),
       pauses_(*context.view.header, context.now) {}
 
 Link* Links::find(LinkId id) const {
@@ -381,8 +381,9 @@ void Links::open(Link& link) {
   link.send_by(context_.now);
 }
 
-void Links::on_reload() {
-  const std::uint64_t before = std::exchange(digest_, digest_of(context_.fleet));
+void Links::follow_fleet(const FleetNews& news) {
+  const std::uint64_t before = std::exchange(digest_, context_.fleet_digest);
+  if (news.machines.empty()) return;
   changed_ = true;
   for (const auto& [id, link] : links_) {
     if (link->stage == Link::Stage::enrolling) continue;

@@ -38,7 +38,7 @@ class Links {
   void on_connected(LinkId id);
   void on_bytes(LinkId id, Bytes bytes);
   void on_closed(LinkId id);
-  void on_reload();
+  void follow_fleet(const FleetNews& news);
   // Times links out, and gives back idle buffers.
   void tick();
   // Call first in every turn, since it may move the clock.

@@ -58,12 +58,22 @@ void Roster::note_epoch(const LifeRecord& life) {
     entry_for(epochs_, life.machine) = life.machine_epoch;
 }
 
-void Roster::follow_fleet() {
+// Forgets the boots that only workers which have gone had named. That is in no hurry.
+void Roster::review_epochs() {
+  review_epochs_at_ = kEndOfTime;
   epochs_.clear();
+  for (const WorkerEntry& entry : context_.fleet.workers) {
+    if (!entry.retired && lives_[entry.id].machine == entry.machine) note_epoch(lives_[entry.id]);
+  }
+}
+
+void Roster::follow_fleet(const FleetNews& news) {
+  review_epochs_at_ = std::min(review_epochs_at_, context_.now + kSecond);
+  if (news.is_all_new) review_epochs();
   // Clients go by the threshold alone, so a longer one brings silent workers back.
   const bool is_more_patient = context_.fleet.settings.silence_threshold.count() >
                                context_.view.header->silence_threshold.load();
-  for (const WorkerEntry& entry : context_.fleet.workers) {
+  for (const WorkerEntry& entry : news.workers) {
     if (!entry.retired && lives_[entry.id].machine == entry.machine) note_epoch(lives_[entry.id]);
     if (lives_[entry.id].incarnation == 0) {
       Life life = context_.view.life(entry.id);
@@ -85,11 +95,12 @@ void Roster::follow_fleet() {
     if (is_more_patient && briefs_[entry.id].flag == Flag::silent) judge(entry.id, as_of());
     tell(entry.id, context_.view.life(entry.id), as_of());
   }
+  ++version_;
+  if (news.machines.empty()) return;
   machines_.clear();
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!machine.retired) machines_.push_back(machine.id);
   }
-  ++version_;
 }
 
 void Roster::set_flag(WorkerId worker, Flag flag) {
@@ -364,6 +375,7 @@ void Roster::review_gap(const Routes& routes) {
 }
 
 void Roster::tick(AgentState state, std::int32_t pid) {
+  if (context_.now >= review_epochs_at_) review_epochs();
   // Fetches rely on these counts for what may have happened unseen, so no transit is taken off.
   const auto heard_within = [&](Time span) {
     return std::ranges::count_if(machines_, [&](MachineId id) {

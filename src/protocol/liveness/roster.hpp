@@ -22,7 +22,7 @@ class Roster {
   // Carries on from what the view holds.
   explicit Roster(Context& context) : context_(context) {}
   void grow();
-  void follow_fleet();
+  void follow_fleet(const FleetNews& news);
 
   // A machine's report on one of its workers. Times are on this machine's clock. False if it is
   // out of date.
@@ -118,6 +118,7 @@ class Roster {
     return heard_at(machine) != 0 && (age < span || age - transit(machine) < span);
   }
   void resume_changes();
+  void review_epochs();
   void note_epoch(const LifeRecord& life);
   void set_flag(WorkerId worker, Flag flag);
   void publish_signs(WorkerId worker, const Life& life) const;
@@ -140,6 +141,7 @@ class Roster {
       lacks_claims_;  // It has been unheard since its feeds were last in time.
   std::uint64_t living_version_ = 0;
   std::vector<std::uint64_t> epochs_;
+  Time review_epochs_at_ = kEndOfTime;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   std::vector<Revival> revivals_;
   bool are_claims_late_ = false;

@@ -40,8 +40,7 @@ void Handovers::follow(const RecordNews& news) {
     if (const RecordedWorker* worker = record.workers.find(id)) note(*worker);
   }
   for (const WorkerId id : news.workers) note(*record.workers.find(id));
-  if (news.is_all_new || was_lacking || !news.machines.empty())
-    std::ranges::for_each(record.workers, note);
+  if (news.is_all_new || was_lacking) std::ranges::for_each(record.workers, note);
 }
 
 // With no record to go by, a worker waits for one, unless it was let run already or is drafted

@@ -26,8 +26,7 @@ Result<> Registrar::open() {
 
 Result<> Registrar::check_room() const {
   const std::size_t workers = record_.current().machines.find(context_.self)->workers;
-  return check_running(context_.fleet, context_.self, workers + arrivals_ + 1,
-                       context_.plan.geometry);
+  return check_running(context_.census, workers + arrivals_ + 1, context_.plan.geometry);
 }
 
 Registrar::Step Registrar::add(const ApplicationForm& form) const {

@@ -41,6 +41,13 @@ bool has_used_old_names(const Context& context, const Fleet& next) {
          std::ranges::any_of(context.fleet.workers, has_lived_under_another_name);
 }
 
+// An address cannot wait for the record, which may need it to reach its witnesses.
+void prefer_listed_addresses(MachineEntry& machine, const Fleet& file) {
+  const MachineEntry* listed = file.machine(machine.id);
+  if (listed != nullptr && listed->name == machine.name && listed->edits >= machine.edits)
+    machine.take_addresses_of(*listed);
+}
+
 }  // namespace
 
 Fleet members_of(const FleetRecord& record) {
@@ -53,12 +60,7 @@ Fleet members_of(const FleetRecord& record) {
 
 Fleet with_members(const Fleet& file, Fleet members, MachineId self) {
   Fleet fleet = file.with_entries_of(std::move(members));
-  // An address cannot wait for the record, which may need it to reach its witnesses.
-  for (MachineEntry& machine : fleet.machines) {
-    const MachineEntry* listed = file.machine(machine.id);
-    if (listed != nullptr && listed->name == machine.name && listed->edits >= machine.edits)
-      machine.take_addresses_of(*listed);
-  }
+  for (MachineEntry& machine : fleet.machines) prefer_listed_addresses(machine, file);
   if (const MachineEntry* own = file.machine(self); own != nullptr && !fleet.machine(self)) {
     MachineEntry newcomer = *own;
     newcomer.witness = false;
@@ -67,16 +69,17 @@ Fleet with_members(const Fleet& file, Fleet members, MachineId self) {
   return fleet;
 }
 
-Steward::Steward(Context& context, RecordService& record, Fleet file, PutInForce put_in_force)
+Steward::Steward(Context& context, RecordService& record, Fleet file, FleetInForce::Follow follow)
     : context_(context),
       record_(record),
-      put_in_force_(std::move(put_in_force)),
+      in_force_(context, std::move(follow)),
       file_(std::move(file)) {
   context.has_record = !is_before_record();
   list_moves();
   record.listen([this](const RecordNews& news) {
-    is_behind_ |= news.is_all_new || news.has_new_witnesses || !news.machines.empty() ||
-                  !news.workers.empty();
+    const bool has_members_changed = news.is_all_new || news.has_new_witnesses ||
+                                     !news.machines.empty() || !news.workers.empty();
+    is_behind_ = is_behind_ || (has_members_changed && !follow_entry(news));
     if (is_behind_) follow_record();
   });
 }
@@ -115,7 +118,8 @@ Result<> Steward::take_file(Fleet file) {
   if (taken) taken = check_same_names(in_force, file, Age::any);
   if (taken && is_record_usable()) taken = check(file).map([](const auto&) {});
   if (taken)
-    taken = put_in_force_(is_before_record() ? file : with_members(file, in_force, context_.self));
+    taken =
+        in_force_.replace(is_before_record() ? file : with_members(file, in_force, context_.self));
   if (!taken) return taken;
   file_ = std::move(file);
   list_moves();
@@ -172,6 +176,41 @@ Fleet Steward::wanted_fleet() const {
   return fleet;
 }
 
+// False if it takes all of `follow_record`: after a refusal, before the file is judged, or where
+// the record has lost what is in force.
+bool Steward::follow_entry(const RecordNews& news) {
+  if (news.is_all_new || retry_at_ != kEndOfTime || !file_.workers.empty() || !is_record_usable() ||
+      context_.failure)
+    return false;
+  const FleetRecord& record = record_.current();
+  const Fleet& in_force = context_.fleet;
+  std::set<MachineId> machines(news.machines.begin(), news.machines.end());
+  for (const MachineEntry& machine : record.machines) {
+    if (!news.has_new_witnesses) break;
+    machines.insert(machines.end(), machine.id);
+  }
+  Amendment amendment;
+  const auto add = [](auto& entries, const auto& entry, const auto* old) {
+    if (old == nullptr || *old != entry) entries.push_back(entry);
+  };
+  for (const MachineId id : machines) {
+    MachineEntry machine = record.machines.find(id)->as_listed();
+    machine.witness = record.witnesses.contains(id);
+    prefer_listed_addresses(machine, file_);
+    add(amendment.machines, machine, in_force.machine(id));
+  }
+  for (const WorkerId id : std::set(news.workers.begin(), news.workers.end())) {
+    const WorkerEntry& worker = *record.workers.find(id);
+    const WorkerEntry* old = in_force.worker(id);
+    if (old != nullptr && old->moves > worker.moves) return false;
+    add(amendment.workers, worker, old);
+  }
+  const Amendment old = replaced_by(amendment, in_force);
+  return check_same_names({.machines = old.machines, .workers = old.workers},
+                          {.machines = amendment.machines, .workers = amendment.workers}) &&
+         in_force_.amend(amendment);
+}
+
 void Steward::follow_record() {
   if (!is_record_usable() || context_.failure) return;
   is_behind_ = false;
@@ -186,7 +225,7 @@ void Steward::follow_record() {
   }
   const bool is_first = !std::exchange(context_.has_record, true);
   const Result<> done =
-      is_first || fleet != context_.fleet ? put_in_force_(std::move(fleet)) : Result<>();
+      is_first || fleet != context_.fleet ? in_force_.replace(std::move(fleet)) : Result<>();
   context_.has_record = done || !is_first;
   mark_differences(context_.view, context_.fleet, record_.current());
   const Time retry_at = done ? kEndOfTime : context_.now + kRetryAfter;

@@ -4,7 +4,7 @@
 // Paths and settings are the file's. Until the fleet has a record, all of the file is in force.
 #pragma once
 
-#include "protocol/common/context.hpp"
+#include "protocol/membership/fleet_in_force.hpp"
 #include "protocol/record/record_service.hpp"
 
 namespace hearsay {
@@ -16,10 +16,7 @@ Fleet members_of(const FleetRecord& record);
 
 class Steward {
  public:
-  // Makes that the fleet in force, or fails and keeps the old one.
-  using PutInForce = std::function<Result<>(Fleet)>;
-
-  Steward(Context& context, RecordService& record, Fleet file, PutInForce put_in_force);
+  Steward(Context& context, RecordService& record, Fleet file, FleetInForce::Follow follow);
 
   // Takes a changed file, or fails and changes nothing.
   Result<> take_file(Fleet file);
@@ -36,6 +33,7 @@ class Steward {
   [[nodiscard]] bool is_record_usable() const;
   [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file) const;
   [[nodiscard]] Fleet wanted_fleet() const;
+  [[nodiscard]] bool follow_entry(const RecordNews& news);
   void follow_record();
   void review_file();
   void list_moves();
@@ -44,7 +42,7 @@ class Steward {
 
   Context& context_;
   RecordService& record_;
-  PutInForce put_in_force_;
+  FleetInForce in_force_;
   Fleet file_;              // Without workers once it is judged.
   bool is_pending_ = true;  // It is not yet judged.
   bool is_reload_ = false;

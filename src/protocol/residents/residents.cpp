@@ -103,7 +103,7 @@ Result<> Residents::admit(WorkerId worker) {
   return {};
 }
 
-Result<> Residents::follow_fleet() {
+Result<> Residents::follow_fleet(const FleetNews& news, bool has_new_plan) {
   // A new agent takes over every mailbox. A worker that left meanwhile may have messages under way.
   const ViewHeader& view = *context_.view.header;
   for (std::size_t index = 0; index < view.residents.load(); ++index) {
@@ -111,9 +111,18 @@ Result<> Residents::follow_fleet() {
     if (worker == kVacantPermit || find(worker) != nullptr) continue;
     if (Result<> admitted = admit(worker); !admitted) return admitted;
   }
-  if (Result<> named = context_.host.publish_names(context_.fleet); !named) return named;
-  waiting_.clear();
-  for (const WorkerEntry& entry : context_.fleet.workers) {
+  if (Result<> named = context_.host.publish_names(context_.fleet, context_.fleet_digest, news);
+      !named)
+    return named;
+  const auto is_here = [&](const WorkerEntry& entry) {
+    return entry.machine == context_.self || find(entry.id) != nullptr;
+  };
+  if (!has_new_plan && std::ranges::none_of(news.workers, is_here)) return {};
+  std::erase_if(waiting_, [&](WorkerId worker) {
+    return !belongs(worker) ||
+           std::ranges::binary_search(news.workers, worker, {}, &WorkerEntry::id);
+  });
+  for (const WorkerEntry& entry : news.workers) {
     if (belongs(entry.id) && find(entry.id) == nullptr) waiting_.push_back(entry.id);
   }
   replan(commitments());
@@ -172,7 +181,7 @@ Commitments Residents::commitments() const {
   const std::size_t in_plan =
       context_.plan.folds_contacts
           ? context_.plan.contacts
-          : planned_contacts(retired_workers(context_.fleet), context_.columns);
+          : planned_contacts(context_.census.retired_workers, context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
     if (resident->ordinary.contacts.reserved() > in_plan)

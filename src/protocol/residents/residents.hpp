@@ -13,7 +13,7 @@ class Residents {
 
   // Makes or takes over a mailbox for each worker that the fleet file puts here. One for which
   // others must first give memory back is made by a later `sweep`.
-  Result<> follow_fleet();
+  Result<> follow_fleet(const FleetNews& news, bool has_new_plan);
   // Lets the worker run here only if the fleet file says so, and no later file is known to have
   // moved it. Returns whether it was evicted.
   bool follow_stay(Resident& resident);

@@ -102,13 +102,15 @@ void AgentProcess::stop() {
   in_node([&] { node_->stop(computer_.system_time()); });
 }
 
-Result<> AgentProcess::publish_names(const Fleet& fleet) {
+Result<> AgentProcess::publish_names(const Fleet& fleet, std::uint64_t digest,
+                                     const FleetNews& /*news*/) {
   const Charge call = enter();
   const std::uint64_t in_force = computer_.view()->header->fleet_digest.load();
-  if (computer_.lacks_room_for_names && in_force != 0 && digest_of(fleet) != in_force)
+  if (computer_.lacks_room_for_names && in_force != 0 && digest != in_force)
     return fail(Errc::io, kNoRoom);
   std::erase_if(computer_.name_files, [&](const auto& file) { return file.first != in_force; });
-  computer_.name_files[digest_of(fleet)] = fleet;
+  if (digest != digest_of(fleet)) violate("names", "c{} has a wrong digest", computer_.index());
+  computer_.name_files[digest] = fleet;
   computer_.fleet_read_at = timeline_.now();
   return {};
 }

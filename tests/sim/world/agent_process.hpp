@@ -48,7 +48,7 @@ class AgentProcess final : public Host {
   Result<std::byte*> map_state(std::size_t bytes) override;
   Result<> allocate(std::span<std::byte> part) override;
   void release(std::span<std::byte> part) override;
-  Result<> publish_names(const Fleet& fleet) override;
+  Result<> publish_names(const Fleet& fleet, std::uint64_t digest, const FleetNews& news) override;
   std::optional<Fleet> published_names() override { return computer_.in_force(); }
   [[nodiscard]] Mapping& mapping_of(std::span<std::byte> part) const;
   void remove_mailbox(WorkerId worker) override;
