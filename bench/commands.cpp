@@ -165,9 +165,17 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
   app.add_option("--control-port", args.part.control_port, "The leader's UDP and TCP port")
       ->check(between(1, 65'535))
       ->capture_default_str();
-  app.add_option("--churn", args.plan.churn,
-                 "Percent of the workers that start again each second, after a kill or a close; a "
-                 "fifth of them elsewhere or under a new name");
+  const auto set_churn = [&plan = args.plan](const std::string& percent) {
+    plan.whole_churn = percent.empty();
+    if (!plan.whole_churn && !CLI::detail::lexical_cast(percent, plan.churn))
+      throw BadUsage(fmt::format("--churn: \"{}\" is not a number", percent));
+  };
+  app.add_option_function<std::string>(
+         "--churn", set_churn,
+         "Percent of the workers that start again each second, a fifth of them elsewhere or under "
+         "a new name. With no number: 0.3, --replace 10, and an upgrade in ten batches")
+      ->expected(0, 1)
+      ->type_name("[PERCENT]");
   app.add_option(
       "--replace", args.plan.replace,
       "Percent of the machines that new ones replace within the run, half of them without warning");

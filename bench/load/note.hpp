@@ -11,11 +11,12 @@ inline constexpr std::chrono::milliseconds kLongWait{50};
 struct Note {
   enum class Kind : std::uint8_t {
     // By workers.
-    stamp_sent,  // `who` had sent nothing above its last such note before `time`; now `stamp`.
-    cell_known,  // `who` knew `stamp` of `subject`, read just after `time`.
-    read,        // `who` read the message of `subject` with `stamp`'s incarnation and send count.
-    held_up,     // `subject` had not run for the `value` in nanoseconds before `time`.
-    reopened,    // `open` had returned to the successor of `subject`, with `stamp`'s incarnation.
+    stamp_sent,   // `who` had sent nothing above its last such note before `time`; now `stamp`.
+    cell_known,   // `who` knew `stamp` of `subject`, read just after `time`.
+    read,         // `who` read the message of `subject` with `stamp`'s incarnation and send count.
+    held_up,      // `subject` had not run for the `value` in nanoseconds before `time`.
+    reopened,     // `open` had returned to the successor of `subject`, with `stamp`'s incarnation.
+    first_heard,  // `subject`, which began during the run, had a message from another machine.
     // By the hosts.
     fault_began,  // To `subject`, between `time` and `value` nanoseconds later.
     fault_ended,  // Likewise it was resumed, or its successor was spawned.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "bench/load/failure.hpp"
 #include "bench/load/payload.hpp"
@@ -89,7 +90,12 @@ void place_workers(Plan& plan, std::uint32_t workers, std::uint32_t machines) {
   }
 }
 
-void add_newcomers(Plan& plan) {
+void plan_churn(Plan& plan) {
+  if (std::exchange(plan.whole_churn, false)) {
+    if (plan.churn == 0) plan.churn = 0.3;
+    if (plan.replace == 0) plan.replace = 10;
+    if (plan.upgrade_batch == 0) plan.upgrade_batch = (plan.machines + 9) / 10;
+  }
   plan.newcomers = 0;
   const auto count =
       std::clamp<std::int64_t>(plan.restarts() / kRestartsInRound, 0, std::ssize(plan.machine_of));

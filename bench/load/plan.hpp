@@ -100,6 +100,7 @@ struct Plan {
   double churn = 0;                 // Percent of the workers that start again each second.
   std::uint32_t upgrade_batch = 0;  // Every agent restarts once, so many at a time.
   double replace = 0;               // Percent of the machines that are replaced within the run.
+  bool whole_churn = false;         // `plan_churn` is to fill in those of the three that are 0.
   std::uint32_t newcomers = 0;      // The last so many workers join during the run.
 
   bool queries = false;
@@ -142,8 +143,8 @@ std::vector<MachineId> all_machines(const Plan& plan);
 // Deals the workers out to the machines in turn, as a new fleet does.
 void place_workers(Plan& plan, std::uint32_t workers, std::uint32_t machines);
 
-// Adds the workers that will join under new names.
-void add_newcomers(Plan& plan);
+// Once the fleet is known. Adds the workers that will join under new names.
+void plan_churn(Plan& plan);
 
 // Throws `BadUsage`, naming the option at fault.
 void validate(const Plan& plan);

@@ -31,7 +31,8 @@ class Player {
         chains_(stage, self),
         tick_random_(stage.plan.seed, kTickStream + self),
         next_tick_(from + poisson_gap(tick_random_, stage.plan.tick_rate)),
-        received_at_(called_at) {}
+        received_at_(called_at),
+        awaits_first_(from > 0s) {}
 
   void play() {
     const bool source = self_ == stage_.roster.source;
@@ -83,6 +84,14 @@ class Player {
     return {courier_.now(), peer, stage_.plan.payload.value_or(kTypicalPayload)};
   }
 
+  [[nodiscard]] bool is_from_afar(WorkerId sender) const {
+    const Fault* fault = stage_.roster.fault_of(self_);
+    const auto& machine_of = stage_.plan.machine_of;
+    return sender < machine_of.size() && !stage_.faulted(sender) &&
+           machine_of[sender] !=
+               (fault != nullptr && fault->moves_to ? *fault->moves_to : machine_of[self_]);
+  }
+
   // A worker that its host did not run really was stalled, and it is no false flag to say so.
   void note_if_held_up(RunTime until) {
     const RunTime now = courier_.now();
@@ -103,6 +112,10 @@ class Player {
     courier_.do_chores();
     const auto arrival = courier_.receive(until);
     note_if_held_up(until);
+    if (awaits_first_ && arrival && is_from_afar(arrival->sender)) {
+      awaits_first_ = false;
+      board_.write({.kind = Note::Kind::first_heard, .subject = self_, .time = board_.now()});
+    }
     if (arrival && arrival->wants_reply && running()) {
       courier_.offer({courier_.now(), arrival->sender, arrival->size});
     }
@@ -245,6 +258,7 @@ class Player {
   Random tick_random_;
   RunTime next_tick_;
   RunTime received_at_;  // When `receive` last returned, or the last call before the start.
+  bool awaits_first_;
 };
 
 }  // namespace

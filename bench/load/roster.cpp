@@ -187,6 +187,13 @@ Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan
   std::ranges::sort(faults, {}, &Fault::victim);
 }
 
+std::optional<RunTime> Roster::upgrade_of(const Plan& plan, MachineId machine) const {
+  if (plan.upgrade_batch == 0 || plan.fails(machine) || replaces(machine)) return std::nullopt;
+  const std::uint32_t batches = (plan.machines - 1) / plan.upgrade_batch + 1;
+  const Duration share = Duration(std::chrono::seconds(plan.windows * plan.seconds)) / batches;
+  return std::chrono::seconds(plan.warmup) + share * (machine / plan.upgrade_batch) + share / 2;
+}
+
 const Fault* Roster::fault_of(WorkerId worker) const {
   const auto fault = std::ranges::lower_bound(faults, worker, {}, &Fault::victim);
   return fault == faults.end() || fault->victim != worker ? nullptr : &*fault;

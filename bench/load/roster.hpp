@@ -25,6 +25,9 @@ struct Fault {
 
 // A new machine takes that one's workers, and its place on its host.
 struct Replacement {
+  // From when its workers are told to close, until the old one is told to leave.
+  static constexpr std::chrono::seconds kNotice{3};
+
   MachineId machine = 0;
   RunTime at{};
   bool is_sudden = false;  // The old one stops without a word. Otherwise it leaves.
@@ -37,6 +40,8 @@ struct Roster {
   // Null unless the worker is a victim.
   [[nodiscard]] const Fault* fault_of(WorkerId worker) const;
 
+  // When its agent restarts, if it does. Each batch goes in the middle of its share of the windows.
+  [[nodiscard]] std::optional<RunTime> upgrade_of(const Plan& plan, MachineId machine) const;
   [[nodiscard]] bool replaces(MachineId machine) const {
     return std::ranges::binary_search(replacements, machine, {}, &Replacement::machine);
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/results/churn.hpp"
 #include "bench/results/fetching.hpp"
 #include "bench/results/outages.hpp"
 #include "bench/results/score.hpp"
@@ -254,8 +255,7 @@ Summary summarise(const Report& report, bool per_host) {
   if (plan.queries) add_score(out, score, plan);
   add_polls(out, report, Call::silent, "usable_polls_share");
   add_polls(out, report, Call::freshest, "usable_freshest_share");
-  if (plan.churn > 0 || plan.replace > 0)
-    out["restarts"] = std::ranges::count(report.notes, Note::Kind::reopened, &Note::kind);
+  if (plan.churn > 0 || plan.replace > 0) add_churn(out, report);
   if (plan.alternate_queries) out["query_effect"] = query_effect(report);
   if (plan.publish != 0) add_fetching(out, report);
   if (plan.alternate_publish) out["publish_effect"] = query_effect(report);

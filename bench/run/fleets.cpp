@@ -59,4 +59,29 @@ std::vector<MachineId> machines_of_host(const Fleet& fleet, std::uint32_t host_i
   return machines;
 }
 
+std::string worker_name(const Fleet& fleet, WorkerId worker) {
+  return worker < fleet.workers.size() ? fleet.workers[worker].name : fmt::format("new-{}", worker);
+}
+
+JoinOptions options_to_replace(const Fleet& fleet, MachineId machine, Duration timeout) {
+  constexpr std::uint16_t kPortsAbove = 500;
+  const MachineEntry& old = fleet.machines[machine];
+  JoinOptions options{
+      .through = fleet.machines.front().address + "," + fleet.machines.back().address,
+      .key_file = fleet.key_file,
+      .state_dir = fleet.state_dir,
+      .run_dir = fleet.run_dir,
+      .zone = old.zone,
+      .timeout = timeout};
+  if (must(parse_address(old.address)).is_loopback()) return options;
+  const auto beside = [](const std::string& text) {
+    Address address = must(parse_address(text));
+    address.port += kPortsAbove;
+    return address.to_string();
+  };
+  options.address = beside(old.address);
+  options.listen = beside(old.listen);
+  return options;
+}
+
 }  // namespace hearsay::bench

@@ -1,6 +1,8 @@
 // The fleets that the benchmark makes.
 #pragma once
 
+#include <hearsay/agent.hpp>
+
 #include "fleet/create.hpp"
 
 namespace hearsay::bench {
@@ -28,5 +30,11 @@ std::vector<MachineEntry> machines_on_hosts(const std::string& pattern, std::uin
 
 // The machines of one host, where hosts are numbered in the order that the fleet first names them.
 std::vector<MachineId> machines_of_host(const Fleet& fleet, std::uint32_t host_index);
+
+// Also of one that joins during the run.
+std::string worker_name(const Fleet& fleet, WorkerId worker);
+inline std::string replacement_name(const MachineEntry& old) { return old.name + "-new"; }
+// For a machine on the same host, at another port.
+JoinOptions options_to_replace(const Fleet& fleet, MachineId machine, Duration timeout);
 
 }  // namespace hearsay::bench

@@ -8,7 +8,7 @@
 
 #include "bench/load/failure.hpp"
 #include "bench/load/traffic.hpp"
-#include "fleet/address.hpp"
+#include "bench/run/fleets.hpp"
 #include "fleet/files.hpp"
 #include "os/clock.hpp"
 #include "os/folders.hpp"
@@ -92,7 +92,7 @@ void HearsaySystem::fit(Plan& plan) const {
   plan.machines = static_cast<std::uint32_t>(fleet_.machines.size());
   plan.machine_of.clear();
   for (const WorkerEntry& worker : fleet_.workers) plan.machine_of.push_back(worker.machine);
-  add_newcomers(plan);
+  plan_churn(plan);
   if (plan.payload.value_or(kLargePayload) > fleet_.settings.max_message_bytes) {
     throw BadUsage(fmt::format("a payload of {} bytes is over the fleet's max_message_bytes, {}",
                                plan.payload.value_or(kLargePayload),
@@ -129,7 +129,8 @@ HearsaySystem::Local HearsaySystem::spawn_agent(Children& children, MachineId ma
 }
 
 std::string HearsaySystem::name_of(MachineId machine) const {
-  return fleet_.machines[machine].name + (replaced_.contains(machine) ? "-new" : "");
+  const MachineEntry& listed = fleet_.machines[machine];
+  return replaced_.contains(machine) ? replacement_name(listed) : listed.name;
 }
 
 void HearsaySystem::replace(Children& children, MachineId machine) {
@@ -142,27 +143,6 @@ void HearsaySystem::dismiss(MachineId machine) {
   must(write_config(folder.leave_order(), "", Readers::anyone, Outlasts::process));
 }
 
-JoinOptions HearsaySystem::options_to_replace(MachineId machine) const {
-  constexpr std::uint16_t kPortsAbove = 500;
-  const MachineEntry& old = fleet_.machines[machine];
-  JoinOptions options{
-      .through = fleet_.machines.front().address + "," + fleet_.machines.back().address,
-      .key_file = fleet_.key_file,
-      .state_dir = fleet_.state_dir,
-      .run_dir = fleet_.run_dir,
-      .zone = old.zone,
-      .timeout = patience_};
-  if (must(parse_address(old.address)).is_loopback()) return options;
-  const auto beside = [](const std::string& text) {
-    Address address = must(parse_address(text));
-    address.port += kPortsAbove;
-    return address.to_string();
-  };
-  options.address = beside(old.address);
-  options.listen = beside(old.listen);
-  return options;
-}
-
 void HearsaySystem::run_agent(MachineId id) const {
   const std::string machine = name_of(id);
   int warnings_left = 5;  // Hundreds of agents may have the same thing to say.
@@ -173,7 +153,7 @@ void HearsaySystem::run_agent(MachineId id) const {
     }
   };
   AgentOptions options{.fleet = file_, .machine = machine, .log = log};
-  if (replaced_.contains(id)) options.join = options_to_replace(id);
+  if (replaced_.contains(id)) options.join = options_to_replace(fleet_, id, patience_);
   const auto agent = must(Agent::start(options));
   agent_to_stop = agent.get();
   std::signal(SIGTERM, [](int) { agent_to_stop.load()->stop(); });
@@ -230,9 +210,7 @@ std::unique_ptr<Endpoint> HearsaySystem::open(WorkerId worker) {
 
 System::Joined HearsaySystem::join(WorkerId worker, MachineId machine, bool takes_over) {
   const WorkerOptions options{.fleet = fleet_.run_dir / name_of(machine) / "",
-                              .name = worker < fleet_.workers.size()
-                                          ? fleet_.workers[worker].name
-                                          : fmt::format("new-{}", worker),
+                              .name = worker_name(fleet_, worker),
                               .timeout = patience_,
                               .take_over = takes_over,
                               .join = true};

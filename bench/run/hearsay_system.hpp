@@ -44,7 +44,6 @@ class HearsaySystem : public System {
   Local spawn_agent(Children& children, MachineId machine) const;
   void run_agent(MachineId id) const;
   [[nodiscard]] std::string name_of(MachineId machine) const;
-  [[nodiscard]] JoinOptions options_to_replace(MachineId machine) const;
   Queries& observer_of(Local& local);
 
   std::filesystem::path file_;

@@ -67,6 +67,8 @@ class Host {
   }
 
   void spawn_joiner(WorkerId worker, MachineId machine, bool takes_over = false) {
+    // Its predecessor may have been another host's.
+    if (worker < plan_.founders()) board_.slot(worker).opened = true;
     workers_[worker] = children_.spawn(Role::worker, fmt::format("worker {}", worker), [&] {
       mark_inherited_memory();
       const auto [id, endpoint] = system_.join(worker, machine, takes_over);
@@ -152,7 +154,7 @@ class Host {
     for (const Replacement& one : stage_.roster.replacements) {
       if (hosts(one.machine)) agenda_.emplace(one.at, [&] { replace(one); });
     }
-    if (plan_.upgrade_batch != 0) schedule_upgrade();
+    schedule_upgrade();
     for (const Outage& outage : plan_.outages) {
       if (outage.kind == Outage::Kind::rolling) {
         schedule_rolling(outage);
@@ -168,19 +170,13 @@ class Host {
     agenda_.emplace(at, [this] { inject_faults(); });
   }
 
-  // Each batch goes in the middle of its share of the windows. Failing machines are left to fail.
   void schedule_upgrade() {
-    const std::uint32_t count = (plan_.machines - 1) / plan_.upgrade_batch + 1;
-    const Duration share = Duration(std::chrono::seconds(plan_.windows * plan_.seconds)) / count;
-    std::map<std::uint32_t, std::vector<MachineId>> batches;
+    std::map<RunTime, std::vector<MachineId>> batches;
     for (const MachineId machine : record_.machines) {
-      if (!plan_.fails(machine) && !stage_.roster.replaces(machine))
-        batches[machine / plan_.upgrade_batch].push_back(machine);
+      if (const auto at = stage_.roster.upgrade_of(plan_, machine)) batches[*at].push_back(machine);
     }
-    for (const auto& [index, batch] : batches) {
-      agenda_.emplace(std::chrono::seconds(plan_.warmup) + share * index + share / 2,
-                      [this, machines = batch] { restart_agents(machines); });
-    }
+    for (const auto& [at, batch] : batches)
+      agenda_.emplace(at, [this, machines = batch] { restart_agents(machines); });
   }
 
   void restart_agents(const std::vector<MachineId>& machines) {
@@ -255,7 +251,7 @@ class Host {
     if (one.is_sudden) {
       cut_power(system_.agent(one.machine));
     } else {
-      agenda_.emplace(one.at + 3s, [&] { system_.dismiss(one.machine); });
+      agenda_.emplace(one.at + Replacement::kNotice, [&] { system_.dismiss(one.machine); });
     }
     system_.replace(children_, one.machine);
     for (WorkerId worker = 0; worker < plan_.founders(); ++worker) {

@@ -96,6 +96,8 @@ TEST(Run, MovesAndRenamesWorkersAndReplacesMachinesWithNoLossToTheRest) {
   EXPECT_TRUE(clean(summary)) << summary;
   // One of ten gives way to a newcomer, and the two machines had six workers.
   EXPECT_EQ(summary["restarts"], 9 + 6);
+  EXPECT_LT(summary.at("move_max_ms"), kInfiniteMs);
+  EXPECT_LT(summary.at("new_machine_max_ms"), kInfiniteMs);
 }
 
 TEST(Run, TimesRoundTrips) {
@@ -223,6 +225,24 @@ TEST_F(FleetRun, MergesOnTheLeaderAsFromTheFiles) {
   for (const char* field : {"sent", "received", "p99_ms", "machine_p99_ms", "timeline"}) {
     EXPECT_EQ(merged[field], led[field]) << field;
   }
+}
+
+TEST_F(FleetRun, MovesAWorkerToAnotherHostAndReplacesAMachine) {
+  fleet_.edit([&](Fleet& fleet) {
+    const std::string address = fleet_.reserve_address();
+    fleet.machines.push_back(
+        {.id = 3, .name = "m3", .address = address, .listen = address, .witness = true});
+    for (WorkerId id = 6; id < 21; ++id) {
+      fleet.workers.push_back(
+          {.id = id, .name = "w" + std::to_string(id), .machine = static_cast<MachineId>(id % 4)});
+    }
+  });
+  const Plan plan{.warmup = 1, .seconds = 8, .rate = 50, .churn = 6, .replace = 30};
+  for (const char* machine : {"m1", "m2", "m3"}) follow(machine, plan);
+  const Summary led = summarise(run_fleet_part(plan, part("m0"), kNoGenerator).value());
+  EXPECT_TRUE(clean(led)) << led;
+  EXPECT_EQ(led["restarts"], 9 + 5);
+  EXPECT_LT(led.at("move_max_ms"), kInfiniteMs);
 }
 
 TEST_F(FleetRun, GoesAheadWithoutAHostThatWasGivenOtherOptions) {

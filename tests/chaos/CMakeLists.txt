@@ -18,8 +18,9 @@ add_library(chaos_driver STATIC driver/changes.cpp driver/clock_probe.cpp driver
   driver/host.cpp driver/local_fleet.cpp driver/proxy.cpp)
 target_link_libraries(chaos_driver PUBLIC chaos_check hearsay_test_support PRIVATE hearsay_client
   hearsay_protocol)
-add_executable(hearsay-chaos driver/main.cpp driver/host_command.cpp driver/run_command.cpp)
-target_link_libraries(hearsay-chaos PRIVATE chaos_driver)
+add_executable(hearsay-chaos driver/main.cpp driver/churned_host.cpp driver/host_command.cpp
+  driver/run_command.cpp)
+target_link_libraries(hearsay-chaos PRIVATE chaos_driver hearsay_bench)
 
 add_executable(checker_test checker_test.cpp record_test.cpp)
 target_link_libraries(checker_test PRIVATE chaos_driver GTest::gtest_main)

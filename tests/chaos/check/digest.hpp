@@ -82,6 +82,7 @@ class Digester {
   void on(const RequestTaken& entry) {
     if (summary_.sample.has(entry.sender, summary_.worker)) life_.requests_taken.push_back(entry);
   }
+  void on(const Reassigned& entry) { life_.reassigned.push_back(entry); }
 
   void on_own_outcome(const Told& entry);
   [[nodiscard]] bool has_unsettled() const;

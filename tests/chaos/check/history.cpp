@@ -32,10 +32,25 @@ History::History(std::span<const Life> lives, Circumstances circumstances)
       load_ended_at_ = summary.load_ended_at;
     }
   }
+  note_reassignments(lives);
   for (auto& [worker, own] : opened_) {
     std::ranges::sort(own, {}, start_of);
     if (std::ranges::adjacent_find(own, {}, start_of) != own.end()) {
       throw std::runtime_error(fmt::format("a journal of worker {} was given twice", worker));
+    }
+  }
+}
+
+void History::note_reassignments(std::span<const Life> lives) {
+  std::set<Word> machines;
+  for (const Life& life : lives) machines.insert(life.summary.machine);
+  for (const Life& life : lives) {
+    for (const Reassigned& one : life.reassigned) {
+      circumstances_.exempt_workers.insert(one.worker);
+      if (one.retires == 0) continue;
+      Micros& earliest = circumstances_.retired_at.try_emplace(one.worker, one.time).first->second;
+      for (const Word machine : machines)
+        earliest = std::min(earliest, clocks_.convert(one.time, one.machine, machine).from);
     }
   }
 }

@@ -67,6 +67,7 @@ class History {
   [[nodiscard]] const ChannelSample& sample() const { return sample_; }
 
  private:
+  void note_reassignments(std::span<const Life> lives);
   [[nodiscard]] bool in_last(Micros length, Micros time, Word one, Word other) const;
 
   Circumstances circumstances_;

@@ -110,6 +110,7 @@ struct Life {
   std::vector<Offset> offsets;
   std::vector<InHand> in_hand;
   std::vector<DiskLost> disks_lost;
+  std::vector<Reassigned> reassigned;
   // These are in order of time alone.
   std::vector<HoldCalled> holds;
   std::vector<HoldMade> holds_made;

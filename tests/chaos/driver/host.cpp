@@ -6,8 +6,10 @@
 #include <sysexits.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "driver/small_disk.hpp"
+#include "os/folders.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay::chaos {
@@ -53,6 +55,7 @@ void Service::reap() {
                                WTERMSIG(*status) != SIGUSR2
                          : failed && WEXITSTATUS(*status) != EX_TEMPFAIL && !may_fail &&
                                !(may_be_superseded && WEXITSTATUS(*status) == kSupersededStatus);
+  has_left_ = WIFEXITED(*status) && (!failed || WEXITSTATUS(*status) == kSupersededStatus);
   if (broke) {
     journal_.write(Broke{wall_now(), resident_.role, resident_.id, static_cast<Word>(*status)});
   }
@@ -68,6 +71,7 @@ void Service::tend(bool may_start) {
     signal(SIGCONT);
   }
   if (!process_ && may_start && now >= starts_at_) {
+    has_left_ = false;
     // A request must not kill a program that has yet to install its handler.
     process_.emplace(
         command_,
@@ -172,6 +176,13 @@ void Host::place(WorkerId key, const std::string& name, std::vector<std::string>
 
 void Host::tend() {
   tend_disk();
+  if (is_leaving_) {
+    agent_->tend(false);
+    if (agent_->has_left()) retired_ = is_gone_ = true;
+    // A boot takes the order away.
+    if (const auto order = os::RunFolder{run_folder_}.leave_order(); !retired_ && !exists(order))
+      std::ofstream{order};
+  }
   agent_->tend(!retired_ || is_handing_on_);
   if (retired_ && !is_handing_on_ && !agent_->running() && !std::exchange(is_gone_, true))
     journal_.write(DiskLost{wall_now(), id_});

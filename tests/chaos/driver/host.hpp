@@ -27,6 +27,8 @@ class Service {
   void signal(int number);
 
   [[nodiscard]] bool running() const { return process_.has_value(); }
+  // It has exited as an agent does whose machine is removed.
+  [[nodiscard]] bool has_left() const { return has_left_; }
   [[nodiscard]] Process::Usage usage() const {
     return process_ ? process_->usage() : Process::Usage{};
   }
@@ -48,6 +50,7 @@ class Service {
   Deadline starts_at_;
   Deadline wakes_at_ = kNever;
   Deadline measured_at_;
+  bool has_left_ = false;
 };
 
 inline constexpr Duration kForever = std::chrono::hours(24 * 365);
@@ -82,6 +85,8 @@ class Host {
   void unplace(WorkerId key) { placed_.erase(key); }
   // Its agent is not started again.
   void retire() { retired_ = true; }
+  // Orders it to leave the fleet. Its agent is started again only until it has.
+  void leave() { is_leaving_ = true; }
   void tend();
   void heal();
 
@@ -100,6 +105,7 @@ class Host {
   void end_load() { load_ended_ = true; }
   [[nodiscard]] bool workers_running() const;
 
+  [[nodiscard]] Journal& journal() { return journal_; }
   [[nodiscard]] Service& agent() { return *agent_; }
   [[nodiscard]] std::map<WorkerId, Service>& workers() { return workers_; }
   [[nodiscard]] const std::filesystem::path& state_folder() const { return state_folder_; }
@@ -123,6 +129,7 @@ class Host {
   Deadline full_until_;
   bool is_handing_on_ = false;
   bool is_gone_ = false;  // It is retired, and its agent has ended.
+  bool is_leaving_ = false;
   bool retired_ = false;
   bool load_ended_ = false;
 };

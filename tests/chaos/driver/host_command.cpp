@@ -7,9 +7,9 @@
 #include <random>
 
 #include "check/digest.hpp"
+#include "driver/churned_host.hpp"
 #include "driver/clock_probe.hpp"
 #include "driver/commands.hpp"
-#include "driver/host.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay::chaos {
@@ -30,6 +30,8 @@ struct Options {
   double kill_every = 0;
   double kills_until = 0;
   double sound_from = 0;
+  double churn_from = 0;
+  bench::Plan churn{.seconds = 60, .whole_churn = true};
   std::size_t clock_children = 32;
   std::uintmax_t digest_kib = 0;
 };
@@ -55,13 +57,10 @@ void hurt_any(Host& host, bool spare_agent, std::mt19937_64& random) {
 void supervise(const Options& options) {
   const LoadOptions& load = options.host.load;
   const auto until = static_cast<Micros>(load.until * kSecond);
-  Host host(options.host);
+  ChurnedHost site(options.host, options.churn, static_cast<Micros>(options.churn_from * kSecond));
   const Fleet fleet = test::must(load_fleet(options.host.fleet));
   const ClockProbe probe(fleet, *fleet.machine(options.host.machine), options.host.record,
                          options.clock_children);
-  host.agent().may_fail = true;  // Its disk may be full.
-  // Whatever stopped the last supervisor counts as a reboot, which shared memory does not survive.
-  host.reboot(Disk::kept);
 
   std::mt19937_64 random(load.seed ^ std::hash<std::string>()(options.host.machine));
   const auto draw_kill = [&] {
@@ -71,23 +70,23 @@ void supervise(const Options& options) {
   Micros next_kill = draw_kill();
   while (wall_now() < until + static_cast<Micros>(load.linger * kSecond) + kClosingTime) {
     if (wall_now() >= until) {
-      host.end_load();
-      if (!host.workers_running()) break;
+      for (Host& host : site.machines) host.end_load();
+      if (std::ranges::none_of(site.machines, &Host::workers_running)) break;
     }
     if (options.kill_every > 0 && wall_now() >= next_kill &&
         next_kill < static_cast<Micros>(options.kills_until * kSecond)) {
       const bool spare_agent =
           options.sound_from > 0 &&
           next_kill + kLeadTime >= static_cast<Micros>(options.sound_from * kSecond);
-      hurt_any(host, spare_agent, random);
+      hurt_any(site.machines.back(), spare_agent, random);
       next_kill = draw_kill();
     }
-    host.tend();
+    site.step();
     std::this_thread::sleep_for(20ms);
   }
   // Other machines' workers may still be closing, and need this one's agent for their outcomes.
   std::this_thread::sleep_for(2s);
-  host.reboot(Disk::kept);
+  site.finish();
 }
 
 void copy_log_tails(const fs::path& from, const fs::path& to) {
@@ -112,9 +111,26 @@ bool thin_answers(std::vector<Life>& lives) {
   return dropped != 0;
 }
 
+// A machine has the clock of the one that it replaced.
+void share_clock(std::vector<Life>& lives) {
+  std::set<Word> machines;
+  for (const Life& life : lives) {
+    if (life.summary.incarnation != 0) machines.insert(life.summary.machine);
+  }
+  for (Life& life : lives) {
+    for (const Offset& offset : std::vector(life.offsets)) {
+      for (const Word machine : machines) {
+        if (machine != offset.machine)
+          life.offsets.push_back({offset.time, machine, offset.least, offset.most});
+      }
+    }
+  }
+}
+
 void write_digest(const Options& options, const fs::path& digest) {
   std::vector<Life> lives =
       load_lives({options.host.record}, {options.channels_one_in, options.host.load.seed});
+  share_clock(lives);
   for (Life& life : lives) {
     std::erase_if(life.held, [&](const Held& held) {
       return static_cast<double>(held.span.to) < options.sound_from * kSecond;
@@ -170,6 +186,16 @@ void add_host_command(CLI::App& app) {
       ->needs(kills_until);
   command.add_option("--sound-from", options->sound_from,
                      "From when only workers are hurt, in seconds since 1970");
+  CLI::Option* churn_from =
+      command.add_option("--churn-from", options->churn_from,
+                         "When the churn of `hearsay bench --churn` begins, in seconds since 1970");
+  bench::Plan& churn = options->churn;
+  for (CLI::Option* option :
+       {command.add_option("--churn-seconds", churn.seconds, "How long it lasts; by default 60"),
+        command.add_option("--churn", churn.churn, "These three are as in `hearsay bench`"),
+        command.add_option("--replace", churn.replace),
+        command.add_option("--upgrade-batch", churn.upgrade_batch)})
+    option->needs(churn_from)->check(CLI::PositiveNumber);
   command.add_option("--digest-kib", options->digest_kib,
                      "Leave answers out of the digest until it is no larger than this");
   command

@@ -260,7 +260,7 @@ struct Resuming {
   Word is_done;  // It has had an answer that left no doubt.
 };
 
-// A supervisor writes the next four.
+// A supervisor writes the next five.
 struct Resident {
   Role role;
   Word id;
@@ -279,6 +279,14 @@ struct Broke {
 struct DiskLost {
   Micros time;
   Word machine;
+};
+
+// The worker is about to join, move or retire.
+struct Reassigned {
+  Micros time;
+  Word machine;  // Whose clock that is.
+  Word worker;
+  Word retires;
 };
 
 // At `time` on this machine's clock, that of the fleet's first machine was this far ahead.
@@ -335,6 +343,6 @@ using Entry =
                  Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
                  KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
                  BusyUntil, Purging, Purged, Resuming, DiskLost, Polled, Rejecting, Dismissing,
-                 DismissingLoss, GivingUpQueue, Requested, RequestTaken>;
+                 DismissingLoss, GivingUpQueue, Requested, RequestTaken, Reassigned>;
 
 }  // namespace hearsay::chaos

@@ -1,0 +1,33 @@
+#include "bench/results/churn.hpp"
+
+#include "bench/load/roster.hpp"
+
+namespace hearsay::bench {
+
+void add_churn(Summary& out, const Report& report) {
+  const Plan& plan = report.plan;
+  const Roster roster(plan);
+  std::vector<RunTime> worker_heard(plan.workers(), RunTime::max());
+  std::vector<RunTime> machine_heard(plan.machines, RunTime::max());
+  for (const Note& note : report.notes) {
+    if (note.kind != Note::Kind::first_heard || note.subject >= plan.founders()) continue;
+    for (RunTime* first :
+         {&worker_heard[note.subject], &machine_heard[plan.machine_of[note.subject]]})
+      *first = std::min(*first, note.time);
+  }
+  // The sending may end before a later one can hear anything.
+  const RunTime last_judged = std::chrono::seconds(plan.total_seconds() - 1);
+  const auto raise = [&](const char* name, RunTime began, RunTime heard) {
+    if (began > last_judged) return;
+    const double ms = heard == RunTime::max() ? kInfiniteMs : rounded(to_ms(heard - began));
+    out[name] = std::max(out.value(name, 0.0), ms);
+  };
+  out["restarts"] = std::ranges::count(report.notes, Note::Kind::reopened, &Note::kind);
+  for (const Fault& fault : roster.faults) {
+    if (fault.moves_to) raise("move_max_ms", fault.at, worker_heard[fault.victim]);
+  }
+  for (const Replacement& one : roster.replacements)
+    raise("new_machine_max_ms", one.at, machine_heard[one.machine]);
+}
+
+}  // namespace hearsay::bench
