@@ -105,8 +105,9 @@ JoinOptions with_defaults(JoinOptions join, const std::string& through) {
   return join;
 }
 
-Result<> serve(const AgentOptions& options) {
-  return start_unless_stopped(options).and_then([](const std::unique_ptr<Agent>& agent) {
+Result<> serve(const AgentOptions& options, bool& has_run) {
+  return start_unless_stopped(options).and_then([&](const std::unique_ptr<Agent>& agent) {
+    has_run = true;
     running_agent = agent.get();
     if (stop_requested()) agent->stop();
     Result<> result = agent->wait();
@@ -115,15 +116,19 @@ Result<> serve(const AgentOptions& options) {
   });
 }
 
-// It asks for as long as it takes, and again if the fleet has removed it while it was away.
-Result<> join_and_serve(const AgentOptions& options) {
+// One that joins asks for as long as it takes, and again if the fleet has removed it while it was
+// away. Any starts afresh if a recovery has given away ids that it ran by.
+Result<> keep_serving(const AgentOptions& options) {
   for (std::string said;;) {
-    Result<> ended = serve(options);
-    if (ended || (ended.error().code != Errc::no_agent && ended.error().code != Errc::evicted))
+    bool has_run = false;
+    Result<> ended = serve(options, has_run);
+    if (ended || !(ended.error().code == Errc::no_agent
+                       ? has_run || options.join
+                       : ended.error().code == Errc::evicted && options.join))
       return ended;
     if (stop_requested()) return {};
     if (std::exchange(said, ended.error().message()) != ended.error().message())
-      options.log(LogLevel::warning, said + "; trying to join again");
+      options.log(LogLevel::warning, said + (options.join ? "; trying to join again" : ""));
   }
 }
 
@@ -144,7 +149,7 @@ Exit run_agent(const Options& options) {
   std::signal(SIGHUP, SIG_IGN);
   AgentOptions wanted{.fleet = options.fleet, .machine = machine, .log = log};
   if (options.through) wanted.join = with_defaults(options.join, *options.through);
-  const Result<> ended = wanted.join ? join_and_serve(wanted) : serve(wanted);
+  const Result<> ended = keep_serving(wanted);
   if (ended) return Exit::ok;
   // Not thrown, since printing it there would wait for standard error.
   const Failure failure(ended.error());

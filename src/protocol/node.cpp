@@ -27,7 +27,7 @@ class RunningNode final : public Node, NetworkUser {
       : context_(host, std::move(memory.fleet), options.machine, memory.plan, memory.view,
                  options.seed, now, options.tuning),
         network_(context_, *this, std::move(floors), std::move(stored)),
-        leaving_(context_, network_.record, options.fleet.machine(options.machine)->reuses),
+        leaving_(context_, network_.record, *options.fleet.machine(options.machine)),
         handovers_(context_, network_.record,
                    [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
         steward_(context_, network_.record, std::move(options.fleet),

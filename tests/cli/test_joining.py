@@ -220,3 +220,28 @@ def test_a_fleet_is_founded_again_from_what_fleet_show_printed(shell):
     start_joiner(shell, "a", more=f"--address {address}")
     shell.wait_until_all_heard()
     shell.run("publish --as w0", stdin=b"restored")
+
+
+def test_agents_start_again_by_themselves_after_a_recovery_gives_an_id_away(shell):
+    found(shell, "--machines 5")
+    eventually(lambda: shell.json("status -m m4")["metrics"]["record_life_admitted"])
+    last = shell.fleet()["machines"]["m4"]["address"]
+    shell.agents["m4"].send_signal(signal.SIGSTOP)
+    first = shell.fleet()["machines"]["m0"]["address"]
+    start_joiner(shell, "a", f"{first},{last}")
+    eventually(lambda: machines(shell, "a") == 6)
+    eventually(lambda: shell.json("status -m a")["metrics"]["record_life_admitted"])
+    others = ["m0", "m1", "m2", "m3", "a"]
+    for name in others:
+        shell.agents[name].send_signal(signal.SIGSTOP)
+    kill(shell, "m4")
+    shell.start_agents("m4")
+    shell.until("fleet recover -m m4")
+    start_joiner(shell, "b", last)
+    eventually(lambda: machines(shell, "b") == 6)
+    for name in others:
+        shell.agents[name].send_signal(signal.SIGCONT)
+    shell.agents["m0"].wait_for("must start again")
+    shell.agents["a"].wait_for("trying to join again")
+    eventually(lambda: machines(shell, "a") == 7)
+    shell.wait_until_all_heard()

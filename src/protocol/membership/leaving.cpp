@@ -4,15 +4,22 @@
 
 namespace hearsay {
 
-Leaving::Leaving(Context& context, RecordService& record, std::uint16_t reuses)
-    : context_(context), record_(record), reuses_(reuses) {
+Leaving::Leaving(Context& context, RecordService& record, const MachineEntry& self)
+    : context_(context),
+      record_(record),
+      name_(self.name),
+      reuses_(self.reuses),
+      has_joined_(self.joined) {
   stop_if_removed();
   record.listen([this](const RecordNews&) { stop_if_removed(); });
 }
 
 void Leaving::stop_if_removed() {
   const RecordedMachine* self = record_.current().machines.find(context_.self);
-  if (self != nullptr && std::pair(self->reuses, self->removed) > std::pair(reuses_, false))
+  if (self == nullptr) return;
+  // A recovery may have lost its arrival, and given its id to another.
+  const bool is_displaced = has_joined_ && self->reuses == reuses_ && self->name != name_;
+  if (is_displaced || std::pair(self->reuses, self->removed) > std::pair(reuses_, false))
     context_.failure = Error{Errc::evicted, "this machine has been removed from the fleet"};
 }
 

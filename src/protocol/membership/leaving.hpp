@@ -11,8 +11,8 @@ namespace hearsay {
 
 class Leaving {
  public:
-  // `reuses` is the machine's own. It must hear of each entry before any other part does.
-  Leaving(Context& context, RecordService& record, std::uint16_t reuses);
+  // It must hear of each entry before any other part does.
+  Leaving(Context& context, RecordService& record, const MachineEntry& self);
 
   // Whether the operator wants it to leave.
   void set_ordered(bool is_ordered) { is_ordered_ = is_ordered; }
@@ -24,7 +24,9 @@ class Leaving {
 
   Context& context_;
   RecordService& record_;
+  std::string name_;
   std::uint16_t reuses_;
+  bool has_joined_;
   bool is_ordered_ = false;
   Time step_at_ = 0;
 };

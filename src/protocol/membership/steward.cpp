@@ -219,8 +219,13 @@ void Steward::follow_record() {
       !same && has_used_old_names(context_, fleet)) {
     // Rows and queues go by id, so nothing in this run folder can be kept.
     context_.view.header->superseded.store(1);
-    context_.failure = Error{Errc::superseded, "in the fleet record, " + same.error().detail +
-                                                   ": start the agent and its workers again"};
+    // Only a machine that has lost its own id cannot simply start again.
+    const bool keeps_id =
+        fleet.machine(context_.self)->name == context_.fleet.machine(context_.self)->name;
+    context_.failure = Error{keeps_id ? Errc::no_agent : Errc::superseded,
+                             "in the fleet record, " + same.error().detail +
+                                 (keeps_id ? ": the agent and its workers must start again"
+                                           : ": start this machine with `hearsay agent --join`")};
     return;
   }
   const bool is_first = !std::exchange(context_.has_record, true);
