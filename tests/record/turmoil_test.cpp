@@ -156,7 +156,13 @@ class Turmoil {
       chronicle_.note_repaired();
   }
 
-  // An original that its clone has replaced boots again.
+  // An original that its clone has replaced boots again, however late that is decided.
+  void keep_restarting() {
+    for (std::size_t index = 0; index < chamber_.file.machines.size(); ++index)
+      chamber_[index].start();
+    timeline_.after(kSecond, [this] { keep_restarting(); });
+  }
+
   void heal() {
     chamber_.longest_delay = kMillisecond;
     chamber_.loss_percent = 0;
@@ -164,10 +170,8 @@ class Turmoil {
     for (Member& member : chamber_.members)
       member.index < machines ? member.start() : member.lose_power();
     mend();
-    for (int second = 0; second < 3; ++second) {
-      timeline_.run_for(kSecond);
-      for (std::size_t index = 0; index < machines; ++index) chamber_[index].start();
-    }
+    keep_restarting();
+    timeline_.run_for(3 * kSecond);
   }
 
   Chamber chamber_;

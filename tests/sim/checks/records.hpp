@@ -13,6 +13,7 @@ class Records {
   void watch(const Computer& computer);
   void after_step(const Computer& computer);
   void keep_asking();
+  [[nodiscard]] Chronicle& chronicle() { return *chronicle_; }
 
   // The latest that a running agent has, if any runs.
   [[nodiscard]] const FleetRecord* latest() const;

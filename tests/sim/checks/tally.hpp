@@ -5,27 +5,18 @@
 
 #include "base/metrics.hpp"
 
-#define HEARSAY_TALLIES(X)                                                                         \
-  X(faults)                                                                                        \
-  X(incarnations)                                                                                  \
-  X(messages)                                                                                      \
-  X(refusals)                                                                                      \
-  X(received)                                                                                      \
-  X(bound_to_arrive)                                                                               \
-  X(timed)                                                                                         \
-  X(news)                                                                                          \
-  X(exact_rows)                                                                                    \
-  X(inherited_failures)                                                                            \
-  X(flushes)                                                                                       \
-  X(urgent)                                                                                        \
-  X(replies) X(waits) X(dropped) X(expired_rows) X(made_up_pauses) X(claims) X(holders) X(readers) \
-      X(ages) X(listed_for_state) X(reliable_holders) X(reliable_readers) X(calm_answers)          \
-          X(silences_in_view) X(holders_in_view) X(calm_answers_in_view) X(deaf_answers)           \
-              X(keepers) X(fresh_keepers) X(fetched) X(out_of_reach) X(survivors) X(entries)       \
-                  X(flagged) X(not_flagged) X(causes) X(changes) X(runners_up) X(unheard)          \
-                      X(fresh_holders) X(last_readers) X(fresh_cells) X(superseded)                \
-                          X(machines_joined) X(machines_left) X(workers_joined) X(ids_reused)      \
-                              X(joiners_fetched)
+// clang-format off
+#define HEARSAY_TALLIES(X) \
+  X(faults) X(incarnations) X(messages) X(refusals) X(received) X(bound_to_arrive) X(timed) \
+  X(news) X(exact_rows) X(inherited_failures) X(flushes) X(urgent) X(replies) X(waits) \
+  X(dropped) X(expired_rows) X(made_up_pauses) X(claims) X(holders) X(readers) X(ages) \
+  X(listed_for_state) X(reliable_holders) X(reliable_readers) X(calm_answers) \
+  X(silences_in_view) X(holders_in_view) X(calm_answers_in_view) X(deaf_answers) X(keepers) \
+  X(fresh_keepers) X(fetched) X(out_of_reach) X(survivors) X(entries) X(flagged) X(not_flagged) \
+  X(causes) X(changes) X(runners_up) X(unheard) X(fresh_holders) X(last_readers) X(fresh_cells) \
+  X(superseded) X(machines_joined) X(machines_left) X(workers_joined) X(ids_reused) \
+  X(joiners_fetched) X(witnesses_lost)
+// clang-format on
 
 namespace hearsay::sim {
 

@@ -27,6 +27,7 @@ class Churn {
   void change_machines();
   void isolate(const Computer& computer);
   void strike();
+  void strike_disk();
   void check_removals();
   Complaint unsettled();
   void require_delivery();
@@ -36,6 +37,7 @@ class Churn {
   Random& random_ = estate_.site.timeline.random;
   std::list<Tenant> tenants_;
   std::set<std::string> taken_over_;
+  std::set<MachineId> cloned_;  // A copy can release a worker that the other still runs.
   std::set<WorkerId> retiring_;
   std::size_t names_used_ = 0;
 
@@ -76,7 +78,8 @@ void Churn::step_tenants() {
 void Churn::check_one_home(const Tenant& opened) const {
   for (const Tenant& other : tenants_) {
     if (&other != &opened && other.is_open() && opened.is_open() && other.id() == opened.id() &&
-        !taken_over_.contains(opened.name()))
+        !taken_over_.contains(opened.name()) && !cloned_.contains(other.computer().machine()) &&
+        !cloned_.contains(opened.computer().machine()))
       violate("two homes", "{} is open twice", opened.name());
   }
 }
@@ -120,16 +123,18 @@ void Churn::change_workers() {
 
 void Churn::change_machines() {
   const std::size_t count = estate_.staying().size();
-  if (count < 1 + random_.below(9)) return estate_.add_machine();
+  if (count < std::max<std::size_t>(estate_.least_machines, 1 + random_.below(9)))
+    return estate_.add_machine();
   // Two that die together could take the record with them.
-  if (estate_.unsettled() || count == 1) return;
+  if (estate_.unsettled() || count == estate_.least_machines) return;
   Computer& computer = any_computer();
-  if (count >= 5 && estate_.record().witnesses.size() >= 5 && !computer.given_record.empty() &&
-      random_.one_in(2)) {
+  if (count >= 5 && !computer.given_record.empty() && random_.one_in(2) &&
+      estate_.may_lose_disk_of(computer)) {
     timeline.trace("c{} dies for good", computer.index());
     return estate_.scrap(computer);
   }
-  for (auto left = random_.between(1, static_cast<std::int64_t>(count) / 2); left > 0; --left) {
+  for (auto left = 1 + random_.below(std::min(count / 2, count - estate_.least_machines)); left > 0;
+       --left) {
     Computer& leaver = any_computer();
     timeline.trace("c{} is to leave", leaver.index());
     estate_.order_to_leave(leaver);
@@ -149,7 +154,17 @@ void Churn::isolate(const Computer& computer) {
   timeline.after(any_duration(), [=] { change(-1); });
 }
 
+void Churn::strike_disk() {
+  Computer& computer = any_computer();
+  if (!computer.station.powered || !estate_.may_lose_disk_of(computer)) return;
+  if (!random_.one_in(3)) return estate_.lose_disk(computer, any_duration());
+  cloned_.insert(computer.machine());
+  estate_.clone(computer, any_duration());
+  if (random_.one_in(2)) isolate(computer);
+}
+
 void Churn::strike() {
+  if (estate_.loses_disks && random_.one_in(2)) return strike_disk();
   Computer& computer = random_.pick(estate_.site.computers);
   if (!computer.station.powered) return;
   const auto kind = random_.below(4);
@@ -228,7 +243,7 @@ void Churn::run() {
     }
   };
   step_tenants();
-  const auto calm = random_.pick<std::uint64_t>({8, 25, 1000});
+  const auto calm = random_.pick<std::uint64_t>({8, 25, estate_.loses_disks ? 15U : 1000U});
   while (timeline.now() < 25 * kSecond) {
     timeline.run_for(random_.spread(10, 500) * kMillisecond);
     random_.one_in(calm) ? strike() : random_.one_in(8) ? change_machines() : change_workers();

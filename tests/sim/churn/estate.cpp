@@ -4,6 +4,13 @@
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
+namespace {
+
+const std::string& name_of(const Computer& computer) {
+  return computer.fleet.machine(computer.machine())->name;
+}
+
+}  // namespace
 
 Estate::Estate(std::uint64_t seed, Tally& tally) : site(seed, {}), tally_(tally) {
   Random& random = site.timeline.random;
@@ -13,7 +20,7 @@ Estate::Estate(std::uint64_t seed, Tally& tally) : site(seed, {}), tally_(tally)
   settings.remove_after = Duration(random.between(5, 7) * kSecond);
   settings.delivery_timeout = Duration(random.between(1, 4) * kSecond);
   if (random.one_in(4)) settings.state_retention = 2 * settings.remove_after;
-  Fleet file = make_fleet(random.between(1, 6), 0);
+  Fleet file = make_fleet(random.between(static_cast<std::int64_t>(least_machines), 6), 0);
   file.settings = settings;
   for (const MachineEntry& machine : file.machines) add_computer(machine.id, file);
   records_.keep_asking();
@@ -71,12 +78,16 @@ void Estate::join(const std::string& name) {
 
 void Estate::on_exit(Computer& computer, const std::optional<Error>& failure) {
   if (!failure) return start_agent(computer, site.timeline.random.spread(1, 500) * kMillisecond);
+  if (failure->code == Errc::superseded && loses_disks) {
+    ++tally_.superseded;
+    return has_twin(computer) ? scrap(computer) : start_agent(computer, 500 * kMillisecond);
+  }
   if (failure->code != Errc::evicted)
     violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
   site.timeline.trace("c{} has been removed", computer.index());
   ++tally_.machines_left;
   scrap(computer);
-  if (!computer.is_ordered_to_leave) join(computer.fleet.machine(computer.machine())->name);
+  if (!computer.is_ordered_to_leave && !has_twin(computer)) join(name_of(computer));
 }
 
 void Estate::cut_power(Computer& computer) {
@@ -96,6 +107,64 @@ void Estate::restore_power(Computer& computer) {
 void Estate::scrap(Computer& computer) {
   cut_power(computer);
   scrapped_.insert(computer.index());
+}
+
+bool Estate::has_twin(const Computer& computer) const {
+  return std::ranges::any_of(site.computers, [&](const Computer& other) {
+    return &other != &computer && !is_scrapped(other) && name_of(other) == name_of(computer);
+  });
+}
+
+bool Estate::is_repaired() {
+  const auto is_whole = [&](const RecordedWorker& worker) {
+    return std::ranges::all_of(worker.set.members(), [&](MachineId member) {
+      return record_.is_named(worker.set, member, record_.machines.find(member)->life);
+    });
+  };
+  EntryNumber last_admission = 0;
+  for (const RecordedMachine& machine : record_.machines)
+    last_admission = std::max(last_admission, machine.admitted);
+  const auto has_synced = [&](const Computer* computer) {
+    return records_.chronicle().synced_on(computer->disk) >= last_admission;
+  };
+  return !unsettled() && std::ranges::all_of(record_.workers, is_whole) &&
+         std::ranges::all_of(staying(), has_synced);
+}
+
+bool Estate::may_lose_disk_of(const Computer& computer) {
+  if (is_repaired()) {
+    lost_.clear();
+    records_.chronicle().note_repaired();
+  }
+  if (lost_.size() == 2 || record_.witnesses.size() < kDefaultWitnesses || has_twin(computer))
+    return false;
+  lost_.insert(computer.machine());
+  return true;
+}
+
+void Estate::lose_disk(Computer& computer, Time downtime) {
+  cut_power(computer);
+  const auto& backups = computer.disk.backups();
+  const std::size_t age =
+      site.timeline.random.one_in(2) ? 0 : site.timeline.random.below(backups.size());
+  site.timeline.trace("c{} gets backup {} of {}", computer.index(), age, backups.size());
+  computer.disk.restore(backups[age]);
+  computer.disk.copies.replace(age == 0 ? CopyFile::Image() : computer.disk.copies.any_backup());
+  tally_.witnesses_lost += record_.witnesses.count(computer.machine());
+  site.timeline.after(downtime, [this, &computer] { restore_power(computer); });
+}
+
+void Estate::clone(Computer& original, Time duration) {
+  Computer& copy = add_computer(original.machine(), original.fleet);
+  site.timeline.trace("c{} is a copy of c{}", copy.index(), original.index());
+  copy.disk.restore(original.disk.record());
+  copy.disk.copies.replace(original.disk.copies.synced());
+  copy.given_record = original.given_record;
+  tally_.witnesses_lost += record_.witnesses.count(copy.machine());
+  site.timeline.after(duration, [this, &original, &copy] {
+    if (!is_scrapped(original) && !is_scrapped(copy))
+      scrap(site.timeline.random.one_in(2) ? original : copy);
+  });
 }
 
 // As an operator must, once most witnesses have booted while another is dead.
@@ -130,7 +199,10 @@ Complaint Estate::unsettled() {
     if (!computer.serving() ||
         !record_.is_named(computer.machine(), computer.agent()->record().life()))
       return fmt::format("c{} is not admitted", computer.index());
-    names.insert(computer.fleet.machine(computer.machine())->name);
+    if (const FleetRecord& own = computer.agent()->record().current(); !std::ranges::equal(
+            computer.in_force().workers, own.workers, {}, {}, &RecordedWorker::as_listed))
+      return fmt::format("c{} has other workers in force than in its record", computer.index());
+    if (!names.insert(name_of(computer)).second) return name_of(computer) + " runs twice";
   }
   for (const RecordedMachine& machine : record_.machines) {
     if (names.contains(machine.name) ? machine.retired : !machine.removed)

@@ -18,7 +18,13 @@ class Estate {
   void cut_power(Computer& computer);
   void restore_power(Computer& computer);
   void scrap(Computer& computer);
+  // It comes back with an empty or an old one.
+  void lose_disk(Computer& computer, Time downtime);
+  // After that time one of the two is scrapped.
+  void clone(Computer& original, Time duration);
   void write_off_the_dead();
+  // Counts one more disk as lost, if the record and every set survive that.
+  bool may_lose_disk_of(const Computer& computer);
   [[nodiscard]] bool is_scrapped(const Computer& computer) const {
     return scrapped_.contains(computer.index());
   }
@@ -30,11 +36,15 @@ class Estate {
   [[nodiscard]] Complaint unsettled();
 
   Site site;
+  const bool loses_disks = site.timeline.random.one_in(2);
+  const std::size_t least_machines = loses_disks ? 5 : 1;
   Settings settings = small_settings();
   std::function<void(Computer&)> before_power_loss;
 
  private:
   Computer& add_computer(MachineId machine, const Fleet& file);
+  [[nodiscard]] bool has_twin(const Computer& computer) const;
+  [[nodiscard]] bool is_repaired();
   void join(const std::string& name);
   void on_exit(Computer& computer, const std::optional<Error>& failure);
 
@@ -43,6 +53,7 @@ class Estate {
   Records records_{site};
   FleetRecord record_;
   std::set<std::size_t> scrapped_;
+  std::set<MachineId> lost_;  // Disks, since all was last repaired.
   std::set<std::string> joining_;
   std::size_t names_used_ = 0;
 };
