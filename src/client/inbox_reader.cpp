@@ -119,7 +119,8 @@ const std::byte* InboxReader::take_live_letter(Letterhead& letter, Time& now) {
     std::memcpy(&letter, place, sizeof letter);
     if (!may_be_dropped(mailbox_, letter)) return place;
     now = tenancy_.exact(now);
-    if (!skip_if_dropped(mailbox_, letter, place, now)) {
+    if (!skip_if_dropped(mailbox_, letter, view_.id_at(letter.sender, letter.mark.incarnation),
+                         place, now)) {
       if (is_gap_log_full(mailbox_)) tenancy_.ring_reasons |= kRingForSends;
       return place;
     }

@@ -37,7 +37,9 @@ struct GapLog {
 class Purges {
  public:
   static constexpr WorkerId kAnySender = 0xffff;
-  using Order = std::uint64_t;  // The time in milliseconds, above the sender's 16 bits. 0 is none.
+  // The time in milliseconds, above the low bits of the sender's public id. 0 is none.
+  using Order = std::uint64_t;
+  static constexpr Order kSenders = 1 << 24;
   using Orders = std::array<Order, 8>;
   struct Ticket {
     std::size_t place = 0;
@@ -45,15 +47,17 @@ class Purges {
   };
 
   static Order order(WorkerId sender, Time before) {
-    return static_cast<Order>(std::max<Time>(before / kMillisecond, 1)) << 16 | column_of(sender);
+    return static_cast<Order>(std::max<Time>(before / kMillisecond, 1)) * kSenders +
+           sender % kSenders;
   }
-  static Time time_of(Order order) { return static_cast<Time>((order >> 16) * kMillisecond); }
+  static Time time_of(Order order) { return static_cast<Time>(order / kSenders * kMillisecond); }
   // The place of the first order that covers the letter.
   static std::optional<std::size_t> covering(const Orders& orders, WorkerId sender,
                                              Time arrived_at) {
     for (std::size_t place = 0; place < orders.size(); ++place) {
-      const auto named = static_cast<StoredWorker>(orders[place]);
-      if (arrived_at < time_of(orders[place]) && (named == sender || named == kAnySender))
+      const Order named = orders[place] % kSenders;
+      if (arrived_at < time_of(orders[place]) &&
+          (named == sender % kSenders || named == kAnySender))
         return place;
     }
     return std::nullopt;

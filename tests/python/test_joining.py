@@ -57,11 +57,35 @@ def test_a_retirement_that_finds_no_agent_fails(fleet_file):
         worker.close(0)
 
 
-def test_a_snapshot_is_sure_after_a_column_is_reused(fleet, open_worker):
+def test_commands_and_watches_tell_the_owners_of_a_column_apart(fleet, open_worker, w0):
+    def run(*words):
+        subprocess.run([os.environ["HEARSAY_PROGRAM"], *words, "-f", fleet], check=True)
+
+    watch = w0.watch()
     deadline = time.monotonic() + PATIENCE
-    while (worker := open_worker("fresh", join=True)).id < 1 << 16:
+    while True:
+        worker = open_worker("fresh", join=True)
+        unread = w0.stats().unread
+        worker.send(w0.id, b"unread")
+        eventually(lambda: w0.stats().unread > unread)
+        if worker.id >= 1 << 16:
+            break
         assert time.monotonic() < deadline
         worker.retire_at_close()
-        worker.close(PATIENCE)
-        time.sleep(2)
-    subprocess.run([os.environ["HEARSAY_PROGRAM"], "snapshot", "-f", fleet], check=True)
+        with pytest.raises(hearsay.TimedOut):
+            worker.close(2)
+    run("snapshot")
+    run("purge", "w0", "--from", "fresh")
+    assert w0.stats().unread == unread
+    changes = iter(lambda: watch.next(PATIENCE), None)
+    assert next(one for one in changes if one.worker == worker.id).kind.name == "STARTED"
+
+
+@pytest.mark.parametrize("fleet_options", [["--remove-after", "5s"]])
+def test_a_worker_is_not_removed_while_its_queue_waits(open_worker, w0):
+    first = open_worker("fresh", join=True)
+    first.set_queue_grace(PATIENCE)
+    w0.send(first.id, b"kept")
+    first.close(PATIENCE)
+    time.sleep(9)
+    assert take(open_worker("fresh", join=True)).sender == w0.id

@@ -26,7 +26,10 @@ void Changes::tell(WorkerId worker, const Life& life, Standing standing, Cause c
   if (!context_.view.is_member(worker) || standing == Standing::pending) return;
   Told& told = told_[worker];
   if (life.incarnation != told.incarnation) {
-    const bool is_first = told.incarnation == 0 && life.restarts == 0;
+    const View& view = context_.view;
+    const bool is_first =
+        life.restarts == 0 && (told.incarnation == 0 ||
+                               !view.is_of(view.id_at(worker, told.incarnation), life.incarnation));
     told = {life.incarnation, Standing::alive, life.restarts};
     record(is_first ? Kind::started : Kind::restarted, worker, Cause::none);
   }

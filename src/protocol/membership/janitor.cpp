@@ -32,7 +32,8 @@ bool Janitor::is_outage_wide() const {
 bool Janitor::is_gone(const RecordedWorker& worker) const {
   if (!worker.joined || worker.retired || worker.id >= context_.columns) return false;
   const Life life = context_.view.life(worker.id);
-  if (life.phase == Phase::running && roster_.is_reachable(life.machine)) return false;
+  if ((life.phase == Phase::running || life.awaits_successor) && roster_.is_reachable(life.machine))
+    return false;
   return absence_.is_past(worker.revision, life.alive_at) &&
          (worker.set.term == 0 || retention_.is_past(worker.revision, life.alive_at));
 }
