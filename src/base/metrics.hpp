@@ -101,7 +101,9 @@
   X(peer_disks_failing, false, "Other machines that are heard, and whose disks refuse or hang")    \
   X(slow_keepers, false, "Other machines that are left out of sets for being slow")                \
   X(sets_unanchored, false, "Sets of the whole fleet whose members are all short-lived")           \
-  X(files_refused, false, "Of the fleet file and the key file now in place, how many are refused")
+  X(files_refused, false, "Of the fleet file and the key file now in place, how many are refused") \
+  X(fleet_level, false, "The level whose formats this agent writes")                               \
+  X(newest_level, false, "The highest level that this agent could write")
 
 namespace hearsay {
 

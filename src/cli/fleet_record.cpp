@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "cli/view.hpp"
+#include "client/applying.hpp"
 #include "fleet/save.hpp"
+#include "os/clock.hpp"
 #include "protocol/record/fleet_record.hpp"
 
 namespace hearsay::cli {
@@ -152,6 +154,22 @@ Exit recover(const ViewOptions& options) {
   return Exit::ok;
 }
 
+Exit finalize(const ViewOptions& options) {
+  const Names names(options.fleet, options.machine);
+  const auto agent = observe(names);
+  const std::uint64_t before = agent->status().metric("fleet_level");
+  const Result<> raised = os::retry_until(os::time_after(5s), Errc::no_agent, [&] {
+    return apply(names.agent().view, {.wish = ApplicationForm::Wish::finalize});
+  });
+  if (!raised && raised.error().code == Errc::bad_config)
+    throw Failure(Exit::no, raised.error().detail);
+  must(raised);
+  const std::uint64_t level = agent->status().metric("newest_level");
+  comes_to(*agent, 3s, [&](const Status& status) { return status.metric("fleet_level") == level; });
+  fmt::print("The fleet is {} at level {}.\n", level != before ? "now" : "already", level);
+  return Exit::ok;
+}
+
 }  // namespace
 
 std::optional<Fleet> fleet_in_force(const std::string& file) {
@@ -178,6 +196,10 @@ Fleet without_joiners(Fleet fleet, const std::function<bool(const WorkerEntry&)>
 void add_record_commands(CLI::App& fleet) {
   const auto shown = add_command(fleet, "show", "Print the running fleet as a fleet file", show);
   add_machine_option(shown.app, shown.options.machine);
+  const auto finalizing = add_command(
+      fleet, "finalize", "End an upgrade, once every agent has the new release", finalize);
+  add_machine_option(finalizing.app, finalizing.options.machine);
+  finalizing.app.footer("The agents then write the new formats, and the old release cannot start.");
   const auto recovery =
       add_command(fleet, "recover", "Go on without a majority of the witnesses", recover);
   add_machine_option(recovery.app, recovery.options.machine);

@@ -44,6 +44,7 @@ Result<> Applicant::await_ruling(bool waits) {
 
 Result<> Applicant::proceed(bool waits) {
   return await_ruling(waits).map_error([&](const Error& error) {
+    if (form_.wish == ApplicationForm::Wish::finalize) return error;
     return Error{error.code,
                  fmt::format("worker {} cannot {}: {}", form_.name.text(),
                              wish_in_words(form_, view_.site().machine_name), error.message())};

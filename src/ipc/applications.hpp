@@ -28,7 +28,7 @@ struct FixedText {
 };
 
 struct ApplicationForm {
-  enum class Wish : std::uint64_t { join, take_over, retire, enter_group, leave_group };
+  enum class Wish : std::uint64_t { join, take_over, retire, enter_group, leave_group, finalize };
 
   Wish wish = Wish::join;
   FixedText<64> name;

@@ -7,6 +7,7 @@
 #include "protocol/membership/handovers.hpp"
 #include "protocol/membership/janitor.hpp"
 #include "protocol/membership/leaving.hpp"
+#include "protocol/membership/leveller.hpp"
 #include "protocol/membership/registrar.hpp"
 #include "protocol/membership/steward.hpp"
 #include "protocol/shared_memory.hpp"
@@ -151,6 +152,7 @@ class RunningNode final : public Node, NetworkUser {
   Network network_;
   // In the order in which they must hear of an entry.
   Leaving leaving_;
+  Leveller leveller_{context_, network_.record};
   ColumnOwners column_owners_{context_, network_.record,
                               [this](WorkerId worker) { exchange_.on_new_owner(worker); }};
   Handovers handovers_;
@@ -279,6 +281,7 @@ void RunningNode::tick() {
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
   if (context_.ready()) {
     leaving_.tick();
+    leveller_.tick();
     janitor_.tick();
   }
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||

@@ -496,9 +496,9 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   const Fleet fleet = sample_fleet();
   host.node->on_connected(kOther, host.now);
   const Buffer hello =
-      record(1, kOldestWireVersion, kNewestWireVersion, fleet.id, Var{2}, Var{0}, Var{kEpoch},
-             Var{kRun}, kCopy, U8{0}, digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0},
-             Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, "a field");
+      record(1, Levels().oldest, Levels().newest, fleet.id, Var{2}, Var{0}, Var{kEpoch}, Var{kRun},
+             kCopy, U8{0}, digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0},
+             Var{0}, Var{0}, Var{0}, Var{0}, "a field");
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
   const Buffer rows = fields(head, clock(), U8{99}, "a form");

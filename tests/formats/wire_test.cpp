@@ -16,8 +16,8 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
     text += dump(title, out.bytes());
   };
   show("wire versions", [](Buffer& out) {
-    out.fixed(kOldestWireVersion);
-    out.fixed(kNewestWireVersion);
+    out.fixed(Levels().oldest);
+    out.fixed(Levels().newest);
   });
   show("names", [](Buffer& out) { put_names(out, sample_fleet()); });
   show("digest", [](Buffer& out) { out.fixed(digest_of(sample_fleet())); });

@@ -18,7 +18,8 @@ inline std::vector<RecordEntry> sample_entries() {
       {AddMachine{beta, true}, AddWorker{worker}, AdmitLife{1, {8, 9}, 0xd2},
        ChangeWitness{1, 1, true}},
       {EditWorker{2, moved}, ReplaceSet{300, 0, {{0, 1}, {1, 2}}, {{0, 1}}, 2}, NoChange()},
-      {ReleaseWorker{300, 2, {1, 2}}, EditMachine{2, gone}}};
+      {ReleaseWorker{300, 2, {1, 2}}, EditMachine{2, gone}, DeclareLevel{0, 7}, DeclareLevel{1, 7},
+       RaiseLevel{7}}};
   std::vector<RecordEntry> entries;
   for (const std::vector<RecordChange>& batch : changes) {
     const std::uint64_t count = entries.size();

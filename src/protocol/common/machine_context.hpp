@@ -42,6 +42,7 @@ struct MachineContext {
   MachineId self;
   Topology topology;
   Stays stays;
+  Level level = tuning.record.levels.oldest;  // The fleet's. Write nothing that needs a later one.
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead
   // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
   bool may_versions_lead = false;

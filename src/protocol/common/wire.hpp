@@ -7,10 +7,6 @@
 
 namespace hearsay {
 
-// The range of wire versions that this build speaks. Two agents use the highest they share.
-inline constexpr std::uint16_t kOldestWireVersion = 6;
-inline constexpr std::uint16_t kNewestWireVersion = 6;
-
 enum class Record : std::uint8_t {
   // Between neighbours.
   hello = 1,

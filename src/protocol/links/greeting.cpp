@@ -35,8 +35,8 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
                Time running_for) {
   put_record(out, Record::hello, [&] {
     // These three fields keep their place in every version.
-    out.fixed(kOldestWireVersion);
-    out.fixed(kNewestWireVersion);
+    out.fixed(context.level);
+    out.fixed(context.tuning.record.levels.newest);
     out.fixed(context.fleet.id);
     out.varint(context.self);
     out.varint(link.peer);
@@ -57,13 +57,11 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
 }
 
 Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
-  const auto oldest = in.fixed<std::uint16_t>();
-  const auto newest = in.fixed<std::uint16_t>();
-  if (in.ok() && (oldest > kNewestWireVersion || newest < kOldestWireVersion)) {
-    return refuse("it speaks wire versions " + std::to_string(oldest) + " to " +
-                  std::to_string(newest) + ", and this agent " +
-                  std::to_string(kOldestWireVersion) + " to " + std::to_string(kNewestWireVersion));
-  }
+  const auto level = in.fixed<Level>();
+  const auto newest = in.fixed<Level>();
+  if (const Result<> shared = context.tuning.record.levels.check_peer(context.level, level, newest);
+      in.ok() && !shared)
+    return refuse(shared.error().detail);
   const auto fleet_id = in.fixed<std::uint64_t>();
   const MachineId peer = take_machine(in);
   const MachineId meant = take_machine(in);

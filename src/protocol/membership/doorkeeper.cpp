@@ -51,7 +51,7 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const MachineEntry& mac
 }
 
 void Doorkeeper::on_enrolment(LinkId link, Reader& in) {
-  const Result<MachineEntry> machine = take_enrolment(in);
+  const Result<MachineEntry> machine = take_enrolment(in, context_.level);
   auto step = machine.and_then([&](const MachineEntry& valid) { return step_for(valid); });
   if (!step) return answer(link, fail(step.error()));
   if (!*step) return admitted_.push_back({link, machine->name});

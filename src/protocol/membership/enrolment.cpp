@@ -20,18 +20,18 @@ Result<> check_spelling(const std::string& address) {
 
 void put_enrolment(Buffer& out, const MachineEntry& machine) {
   put_record(out, Record::enrolment, [&] {
-    out.fixed(kOldestWireVersion);
-    out.fixed(kNewestWireVersion);
+    out.fixed(Levels().oldest);
+    out.fixed(Levels().newest);
     for (const auto text : kEnrolledTexts) out.sized(as_bytes(machine.*text));
     out.varint(machine.short_lived ? 1 : 0);
   });
 }
 
-Result<MachineEntry> take_enrolment(Reader& in) {
-  const auto oldest = in.fixed<std::uint16_t>();
-  const auto newest = in.fixed<std::uint16_t>();
-  if (oldest > kNewestWireVersion || newest < kOldestWireVersion)
-    return fail(Errc::incompatible, "the two agents share no wire version");
+Result<MachineEntry> take_enrolment(Reader& in, Level level) {
+  if (const Result<> known =
+          Levels{in.fixed<Level>(), in.fixed<Level>()}.check(level, "this agent");
+      !known)
+    return fail(known.error());
   MachineEntry machine{.joined = true};
   for (const auto text : kEnrolledTexts) machine.*text = as_text(in.sized());
   machine.short_lived = (in.varint() & 1) != 0;

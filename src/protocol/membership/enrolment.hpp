@@ -1,6 +1,7 @@
 // What a machine that joins says to a member, and is answered. It is all that their link carries.
 #pragma once
 
+#include "base/levels.hpp"
 #include "protocol/common/wire.hpp"
 
 namespace hearsay {
@@ -8,7 +9,7 @@ namespace hearsay {
 // Each is one whole record. Only the machine's name, addresses and zone count.
 void put_enrolment(Buffer& out, const MachineEntry& machine);
 // Fails with `incompatible` or `bad_config`.
-Result<MachineEntry> take_enrolment(Reader& in);
+Result<MachineEntry> take_enrolment(Reader& in, Level level);
 
 // Until the fleet has a record, it is the member's whole file alone.
 struct Welcome {

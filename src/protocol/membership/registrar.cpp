@@ -146,9 +146,27 @@ void Registrar::end_drains() {
   }
 }
 
+// One that is unheard may have gone back to its earlier release.
+Registrar::Step Registrar::finalize() const {
+  const FleetRecord& record = record_.current();
+  const auto is_ahead = [&](const RecordedMachine& one) {
+    return !one.retired && one.newest_level > record.level;
+  };
+  if (context_.tuning.record.levels.newest == record.level &&
+      std::ranges::none_of(record.machines, is_ahead))
+    return std::nullopt;
+  for (const RecordedMachine& machine : record.machines) {
+    if (!machine.retired && machine.id != context_.self && !roster_.is_reachable(machine.id))
+      return fail(Errc::no_agent,
+                  "machine " + machine.name + " is unheard: start it, or retire it");
+  }
+  return RaiseLevel{static_cast<Level>(record.level + 1)};
+}
+
 Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
   using Wish = ApplicationForm::Wish;
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
+  if (form.wish == Wish::finalize) return finalize();
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
   if (form.wish == Wish::retire) return retire(worker, form.incarnation);

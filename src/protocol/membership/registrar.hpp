@@ -33,6 +33,7 @@ class Registrar {
   [[nodiscard]] Step retire(const RecordedWorker* worker, Incarnation incarnation) const;
   [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
   [[nodiscard]] Step leave_group(const RecordedWorker* worker, Incarnation incarnation) const;
+  [[nodiscard]] Step finalize() const;
   [[nodiscard]] Result<> check_is_current(const RecordedWorker* worker,
                                           Incarnation incarnation) const;
   void end_drains();

@@ -148,6 +148,12 @@ class Editor {
 
   void make(const RestIds& change) { record_.rested = change.through; }
 
+  void make(const DeclareLevel& change) {
+    record_.machines.edit(change.machine).newest_level = change.newest;
+  }
+
+  void make(const RaiseLevel& change) { record_.level = change.level; }
+
   void make(const ReleaseWorker& change) {
     record_.workers.edit(change.worker).held_by.reset();
     news_.workers.push_back(change.worker);

@@ -113,13 +113,24 @@ struct RestIds {
   EntryNumber through = 0;
 };
 
+// An agent repeats it until the record is right about it.
+struct DeclareLevel {
+  MachineId machine = 0;
+  Level newest = 0;
+};
+
+// Expects the level before, and every machine that the fleet counts on to have declared this one.
+struct RaiseLevel {
+  Level level = 0;
+};
+
 // Changes nothing. An entry of it settles a vote that was left open.
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
 using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
                                   EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
-                                  RetireWorker, RemoveMachine, RestIds>;
+                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

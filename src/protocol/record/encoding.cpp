@@ -43,6 +43,7 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   io.number(machine.admitted);
   io.random(machine.disk);
   io.flags(machine.may_keep_strays);
+  io.number(machine.newest_level, 1 << 16);
 }
 
 void fields(auto& io, Is<CopySet> auto& set) {
@@ -73,6 +74,7 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
   io.machines(record.witnesses);
   io.number(record.seated);
   io.number(record.rested);
+  io.number(record.level, 1 << 16);
   io.list(record.machines, kMaxMachines);
   io.list(record.workers, kMaxWorkers);
 }
@@ -161,6 +163,13 @@ void fields(auto& io, Is<RemoveMachine> auto& change) {
 }
 
 void fields(auto& io, Is<RestIds> auto& change) { io.number(change.through); }
+
+void fields(auto& io, Is<DeclareLevel> auto& change) {
+  io.number(change.machine, kMaxMachines);
+  io.number(change.newest, 1 << 16);
+}
+
+void fields(auto& io, Is<RaiseLevel> auto& change) { io.number(change.level, 1 << 16); }
 
 void fields(auto& io, Is<Proposal> auto& proposal) {
   io.random(proposal.tag);

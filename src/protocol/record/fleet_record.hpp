@@ -5,6 +5,7 @@
 #include <array>
 #include <set>
 
+#include "base/levels.hpp"
 #include "protocol/common/machine_list.hpp"
 #include "protocol/record/roll.hpp"
 
@@ -34,6 +35,7 @@ struct RecordedMachine : MachineEntry {
   std::uint64_t disk = 0;        // Random. Tells the disk which that life had from an empty one.
   bool may_keep_strays = false;  // It is a member of every scattered set.
   std::uint16_t workers = 0;     // How many it has that are not retired.
+  Level newest_level = 0;        // That its agent has, if it has said so. Otherwise the fleet's.
 
   // That life began because its disk had long failed or hung, and ends once it works.
   [[nodiscard]] bool lacks_disk() const { return admitted != 0 && disk == 0; }
@@ -78,8 +80,9 @@ struct FleetRecord {
   EntryNumber entry = 0;      // The last that was applied. At 0 the record is empty.
   std::uint64_t mark = 0;     // That entry's.
   std::uint64_t lineage = 0;  // Random, from the first entry or the last recovery.
-  MachineList witnesses;      // They decide the next entry.
-  EntryNumber seated = 0;     // The entry that last changed them.
+  Level level = kFirstLevel;
+  MachineList witnesses;   // They decide the next entry.
+  EntryNumber seated = 0;  // The entry that last changed them.
   Roll<RecordedMachine> machines;
   Roll<RecordedWorker> workers;
   // Ids that were given up by this entry may be reused. An agent that lacks it is talked to about

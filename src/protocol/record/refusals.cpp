@@ -172,6 +172,26 @@ Verdict check(const FleetRecord& record, const RestIds& change) {
   return refuse(outdated, "those ids have rested already, or are not yet free");
 }
 
+Verdict check(const FleetRecord& record, const DeclareLevel& change) {
+  return check_known(record.machines, change.machine);
+}
+
+Verdict check(const FleetRecord& record, const RaiseLevel& change) {
+  if (change.level != record.level + 1)
+    return refuse(outdated, "the fleet is at level {}", record.level);
+  std::vector<std::string_view> behind;
+  for (const RecordedMachine& machine : record.machines) {
+    if (machine.newest_level < change.level && !machine.written_off && !machine.removed &&
+        (!machine.retired || record.witnesses.contains(machine.id) ||
+         record.is_in_any_set(machine.id)))
+      behind.push_back(machine.name);
+  }
+  if (behind.empty()) return {};
+  return refuse(invalid, "level {} is unknown to {} of the machines, so first upgrade or retire {}",
+                change.level, behind.size(),
+                fmt::join(std::span(behind).first(std::min<std::size_t>(behind.size(), 5)), ", "));
+}
+
 Verdict check(const FleetRecord& record, const ReleaseWorker& change) {
   if (Verdict refusal = check_known(record.workers, change.worker)) return refusal;
   const RecordedWorker& worker = *record.workers.find(change.worker);

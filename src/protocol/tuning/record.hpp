@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "base/levels.hpp"
 #include "base/time.hpp"
 
 namespace hearsay {
@@ -26,6 +27,7 @@ struct RecordTuning {
   // An id is reused only so long after it was given up. Agents that have yet to hear of that lose
   // their links until they have, and messages to its last owner that are still open end `unknown`.
   Time id_rest = 15 * kSecond;
+  Levels levels = {};
 };
 
 }  // namespace hearsay
