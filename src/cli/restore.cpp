@@ -84,6 +84,11 @@ std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId>
   return versions;
 }
 
+// Its machine has gone, so it joins on the first host that restores it.
+bool is_orphan(const Fleet& fleet, WorkerId id) {
+  return fleet.machine(fleet.worker(id)->machine)->retired;
+}
+
 // Waits for copies and for machines that are starting. Another host's workers are left to its own
 // run, unless they need none: they may be running by now, and publish faster than disks save.
 std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
@@ -119,7 +124,8 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
   const auto home_of = [&](WorkerId id) { return names.fleet().worker(id)->machine; };
   std::set<WorkerId> homeless;
   for (const auto& [id, state] : saved) {
-    if (names.fleet().worker(id)->moves != 0 && !settled.contains(id) && !host.has(home_of(id)))
+    if (names.fleet().worker(id)->moves != 0 && !settled.contains(id) && !host.has(home_of(id)) &&
+        !is_orphan(names.fleet(), id))
       homeless.insert(id);
   }
   const auto observer = observe(names);
@@ -154,8 +160,9 @@ Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const S
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
   try {
-    const auto worker =
-        open_worker({.fleet = options.fleet, .name = name}, Role::only_sends, options.timeout);
+    const auto worker = open_worker(
+        {.fleet = options.fleet, .name = name, .join = is_orphan(fleet, fleet.worker(name)->id)},
+        Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
       if (saved.stamp.incarnation >= worker->incarnation()) {
@@ -200,7 +207,7 @@ Exit restore(const Options& options) {
   const Fleet& fleet = names.fleet();
   ThisHost host = await_agents(names, options.machine, deadline);
   const auto is_local = [&](WorkerId id) {
-    return host.running.contains(fleet.worker(id)->machine);
+    return host.running.contains(fleet.worker(id)->machine) || is_orphan(fleet, id);
   };
   const auto saved = read_saved_states(options.saved, fleet, is_local);
 
@@ -215,7 +222,7 @@ Exit restore(const Options& options) {
               names.home_of(id) + " has not taken up the fleet file that moves it there",
               Exit::no_view};
     }
-    if (!host.has(fleet.worker(id)->machine))
+    if (!is_local(id) && !host.has(fleet.worker(id)->machine))
       return {"elsewhere", {}, "run this on " + names.home_of(id)};
     // Under a new stamp, an old state would pass for the newest.
     if (!state.doubt.empty())

@@ -9,9 +9,13 @@ import pytest
 from conftest import eventually
 
 
+def metric(shell, asked, name):
+    return shell.json(f"status -m {asked}", None).get("metrics", {}).get(name)
+
+
 def found(shell, options):
     shell.boot(options)
-    eventually(lambda: shell.json("status -m m0")["metrics"]["record_life_admitted"])
+    eventually(lambda: metric(shell, "m0", "record_life_admitted"))
 
 
 def start_joiner(shell, name, through="", more=""):
@@ -180,7 +184,7 @@ def outgrow_founder_and_lose_its_disk(shell, has_backup):
     shell.agents["m0"].send_signal(signal.SIGCONT)
     join(shell, *"abcd")
     for name in "abcd":
-        eventually(lambda: shell.json(f"status -m {name}")["metrics"]["record_seated"])
+        eventually(lambda: metric(shell, name, "record_seated"))
     shell.run("publish --as w0", stdin=b"precious")
     power_off(shell, "m0", loses_disk=True)
     if has_backup:
@@ -211,7 +215,7 @@ def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell, has_
 def test_a_fleet_is_founded_again_from_what_fleet_show_printed(shell):
     found(shell, "--machines 3 --workers 1")
     join(shell, "a")
-    eventually(lambda: shell.json("status -m a")["metrics"]["record_seated"])
+    eventually(lambda: metric(shell, "a", "record_seated"))
     shown, address = shell.run("fleet show -m a"), address_of(shell, "a")
     for name in ("m0", "m1", "m2", "a"):
         power_off(shell, name, loses_disk=True)
@@ -224,13 +228,13 @@ def test_a_fleet_is_founded_again_from_what_fleet_show_printed(shell):
 
 def test_agents_start_again_by_themselves_after_a_recovery_gives_an_id_away(shell):
     found(shell, "--machines 5")
-    eventually(lambda: shell.json("status -m m4")["metrics"]["record_life_admitted"])
+    eventually(lambda: metric(shell, "m4", "record_life_admitted"))
     last = shell.fleet()["machines"]["m4"]["address"]
     shell.agents["m4"].send_signal(signal.SIGSTOP)
     first = shell.fleet()["machines"]["m0"]["address"]
     start_joiner(shell, "a", f"{first},{last}")
     eventually(lambda: machines(shell, "a") == 6)
-    eventually(lambda: shell.json("status -m a")["metrics"]["record_life_admitted"])
+    eventually(lambda: metric(shell, "a", "record_life_admitted"))
     others = ["m0", "m1", "m2", "m3", "a"]
     for name in others:
         shell.agents[name].send_signal(signal.SIGSTOP)
@@ -245,3 +249,20 @@ def test_agents_start_again_by_themselves_after_a_recovery_gives_an_id_away(shel
     shell.agents["a"].wait_for("trying to join again")
     eventually(lambda: machines(shell, "a") == 7)
     shell.wait_until_all_heard()
+
+
+def test_the_state_of_a_worker_whose_machine_has_left_is_restored(shell):
+    found(shell, "--machines 3 --workers 1")
+    join(shell, "a")
+    shell.run("fleet move worker w0 --to a")
+    shell.until("publish --as w0 precious")
+    leave(shell, "a")
+    (shell.folder / "saved").write_text(shell.run("snapshot --json -m m0"))
+    shown = shell.run("fleet show -m m0")
+    for name in ("m0", "m1", "m2"):
+        power_off(shell, name, loses_disk=True)
+    (shell.folder / "fleet.toml").write_text(shown)
+    shell.start_agents("m0", "m1", "m2")
+    shell.wait_until_all_heard()
+    shell.run("restore saved")
+    assert shell.run("fetch w0 -m m1") == "precious"
