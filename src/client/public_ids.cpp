@@ -35,7 +35,10 @@ void make_public(const View& view, Freshest& answer, WorkerId subject) {
   answer.subject = subject;
   for (Ranking* ranking : {&answer.holders, &answer.readers, &answer.keepers}) {
     for (Holder holder : std::exchange(*ranking, {})) {
-      if (make_public(view, holder, subject)) ranking->entries[ranking->count++] = holder;
+      if (!make_public(view, holder, subject)) continue;
+      // The record can be far ahead of word that a holder has ended.
+      if (ranking == &answer.readers || reuses_of(holder.worker) != ColumnOwner::kForgotten)
+        ranking->entries[ranking->count++] = holder;
     }
   }
   if (!make_public(view, answer.lost_reader, subject)) answer.lost_reader = {};

@@ -193,6 +193,7 @@ def test_a_user_with_no_rights_cannot_hold_up_an_edit(host):
     host.run("agent", "fleet add worker w2 --on m0")
     assert sorted(file.name for file in host.shell.folder.glob("*fleet*")) == [
         "fleet.key",
+        "fleet.state",
         "fleet.toml",
     ]
 

@@ -59,7 +59,7 @@ def test_a_retirement_that_finds_no_agent_fails(fleet_file):
 
 def test_commands_and_watches_tell_the_owners_of_a_column_apart(fleet, open_worker, w0):
     def run(*words):
-        subprocess.run([os.environ["HEARSAY_PROGRAM"], *words, "-f", fleet], check=True)
+        return subprocess.check_output([os.environ["HEARSAY_PROGRAM"], *words, "-f", fleet])
 
     watch = w0.watch()
     deadline = time.monotonic() + PATIENCE
@@ -75,8 +75,7 @@ def test_commands_and_watches_tell_the_owners_of_a_column_apart(fleet, open_work
         with pytest.raises(hearsay.TimedOut):
             worker.close(2)
     run("snapshot")
-    run("purge", "w0", "--from", "fresh")
-    assert w0.stats().unread == unread
+    assert b"Purged 1 message" in run("purge", "w0", "--from", "fresh")
     changes = iter(lambda: watch.next(PATIENCE), None)
     assert next(one for one in changes if one.worker == worker.id).kind.name == "STARTED"
 

@@ -1,5 +1,7 @@
 #include "protocol/epochs/reservation.hpp"
 
+#include "protocol/epochs/witnesses.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -139,7 +141,7 @@ void Reservation::on_listed_moves(MachineId machine, Reader& in) {
 void Reservation::on_record(Link& link, Record type, Reader& in) {
   if (type == Record::floors) {
     if (floors_.merge(in)) floors_rose_ = true;
-    if (Peer* peer = peer_on(link)) peer->gathered = true;
+    if (Peer* peer = peer_on(link)) peer->gathered = peer->has_answered = true;
   } else if (type == Record::moves) {
     context_.stays.merge(in);
   } else if (type == Record::listed_moves) {
@@ -314,6 +316,13 @@ void Reservation::advance() {
     if (!wanted_) finish();
     if (wanted_ && !awaits_clock()) propose();
   }
+  const auto has_answered = [&](MachineId witness) {
+    const auto peer = std::ranges::find(peers_, witness, &Peer::machine);
+    return peer != peers_.end() && peer->has_answered;
+  };
+  if (step_ == Step::gathering && is_newcomer && wanted_ && !awaits_clock() &&
+      Witnesses(context_.fleet).are_most(has_answered))
+    propose();
   if (step_ == Step::storing && floors_.saved_version() >= proposal_version_) {
     step_ = Step::asking;
     contact_peers();

@@ -46,6 +46,9 @@ class Reservation {
   // Whether the fleet record is behind that of a machine that was asked, and so may have other
   // witnesses than those that count.
   std::function<bool()> awaits_record = [] { return false; };
+  // It has just joined, and has no workers. Any that comes has moved, and so outranks every number
+  // that it had. So this machine waits only for most of the witnesses.
+  bool is_newcomer = false;
 
  private:
   enum class Step : std::uint8_t { idle, gathering, storing, asking };
@@ -57,6 +60,7 @@ class Reservation {
     LinkId link = 0;
     Time retry_at = 0;
     bool gathered = false;  // It has answered, or could not be reached.
+    bool has_answered = false;
     bool recorded = false;
   };
   // A vote that waits for this machine's disk.

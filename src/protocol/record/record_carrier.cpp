@@ -43,6 +43,8 @@ void RecordCarrier::follow() {
   context_.metrics.record_seated = record.witnesses.count(context_.self);
   // So that a boot reserves an era which the record can admit.
   const RecordedMachine* self = record.machines.find(context_.self);
+  reservation_.is_newcomer = self != nullptr && self->joined && self->admitted == 0 &&
+                             self->workers == 0 && !self->may_keep_strays;
   if (self != nullptr && self->life.epoch != 0)
     reservation_.remember(self->id, {.epoch = self->life.epoch, .copy = self->life.copy});
 }

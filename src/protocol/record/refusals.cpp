@@ -77,6 +77,10 @@ Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
   if (worker.retired) return check_known(record.machines, worker.machine);
   const RecordedWorker* old = record.workers.find(worker.name);
   if (old != nullptr && !old->retired && old->machine == worker.machine) return {};
+  // The file that founds a fleet may be what an earlier one had come to.
+  if (const MachineEntry* home = record.machines.find(worker.machine);
+      record.entry == 0 && home != nullptr && home->retired && may_outlast(worker, *home))
+    return {};
   if (Verdict refusal = check_in_service(record.machines, worker.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(worker.machine);
   if (machine.workers < kMaxResidents) return {};
