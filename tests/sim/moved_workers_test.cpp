@@ -228,6 +228,8 @@ TEST_F(MovedAfterGrowth, AMoveOutlastsTheBranchOfTheRecordThatMadeIt) {
   boot(0);
   rig.run_for(2 * kSecond);
   boot(1);
+  ASSERT_TRUE(rig.run_until([&] { return metrics(0).record_rivals != 0; }, 5 * kSecond));
+  recover_on(1);
   EXPECT_TRUE(opens_on(0, 1));
 }
 
