@@ -16,6 +16,11 @@ static hearsay_code start_agent(const char* fleet, const char* machine, uintptr_
                                 hearsay_agent** agent) {
   return hearsay_agent_start(fleet, machine, logger ? log_line : NULL, (void*)logger, agent);
 }
+
+static hearsay_code join_agent(hearsay_join_options options, const char* machine, uintptr_t logger,
+                               hearsay_agent** agent) {
+  return hearsay_agent_join(&options, machine, logger ? log_line : NULL, (void*)logger, agent);
+}
 */
 import "C"
 
@@ -31,7 +36,42 @@ type AgentOptions struct {
 	Machine string
 	// Log is called on the agent's thread, so it must not block. By default lines go to standard
 	// error.
-	Log func(level LogLevel, line string)
+	Log  func(level LogLevel, line string)
+	Join *JoinOptions // In place of Fleet.
+}
+
+// JoinOptions is for a machine that has no fleet file. Only the first two are needed: the rest have
+// the defaults of `hearsay agent --join`.
+type JoinOptions struct {
+	Through    string // host:port of any member, or several with commas between.
+	KeyFile    string
+	StateDir   string
+	RunDir     string
+	Address    string // Where the others dial it.
+	Listen     string
+	Metrics    string
+	Zone       string
+	ShortLived bool
+	Timeout    time.Duration // How long StartAgent keeps asking, by default 10 s.
+}
+
+func (o *JoinOptions) c(text *texts) C.hearsay_join_options {
+	options := C.hearsay_join_options{
+		size:       C.sizeof_hearsay_join_options,
+		through:    text.add(o.Through),
+		key_file:   text.add(o.KeyFile),
+		state_dir:  text.add(o.StateDir),
+		run_dir:    text.add(o.RunDir),
+		address:    text.add(o.Address),
+		listen:     text.add(o.Listen),
+		metrics:    text.add(o.Metrics),
+		zone:       text.add(o.Zone),
+		timeout_ns: C.int64_t(o.Timeout),
+	}
+	if o.ShortLived {
+		options.flags = C.HEARSAY_SHORT_LIVED
+	}
+	return options
 }
 
 // An Agent moves one machine's messages, on threads of this process.
@@ -46,6 +86,13 @@ func StartAgent(options AgentOptions) (*Agent, error) {
 	var text texts
 	defer text.free()
 	fleet, machine := text.add(options.Fleet), text.add(options.Machine)
+	var join C.hearsay_join_options
+	if options.Join != nil {
+		if options.Fleet != "" {
+			return nil, &failure{ErrInvalidArgument, "give an agent either Fleet or Join"}
+		}
+		join = options.Join.c(&text)
+	}
 	if text.err != nil {
 		return nil, text.err
 	}
@@ -53,7 +100,12 @@ func StartAgent(options AgentOptions) (*Agent, error) {
 	if options.Log != nil {
 		a.logger = cgo.NewHandle(options.Log)
 	}
-	err := a.handle.call(func() C.hearsay_code { return C.start_agent(fleet, machine, C.uintptr_t(a.logger), &a.agent) })
+	err := a.handle.call(func() C.hearsay_code {
+		if options.Join != nil {
+			return C.join_agent(join, machine, C.uintptr_t(a.logger), &a.agent)
+		}
+		return C.start_agent(fleet, machine, C.uintptr_t(a.logger), &a.agent)
+	})
 	if err != nil {
 		a.Close()
 		return nil, err

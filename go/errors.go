@@ -27,13 +27,14 @@ const (
 	ErrTooLarge        Code = C.HEARSAY_TOO_LARGE        // Over the fleet's limit.
 	ErrUnknownWorker   Code = C.HEARSAY_UNKNOWN_WORKER   // The fleet has no such name or id.
 	ErrInvalidArgument Code = C.HEARSAY_INVALID_ARGUMENT // The text says which.
-	ErrUndelivered     Code = C.HEARSAY_UNDELIVERED      // A message failed: Outcomes says which.
+	ErrUndelivered     Code = C.HEARSAY_UNDELIVERED      // A request was never received, or Outcomes has a failure.
 	ErrClosed          Code = C.HEARSAY_CLOSED           // The handle was closed or abandoned.
 	ErrEvicted         Code = C.HEARSAY_EVICTED          // The worker was moved or retired.
 	ErrBadConfig       Code = C.HEARSAY_BAD_CONFIG       // The fleet file or key file is wrong.
 	ErrIncompatible    Code = C.HEARSAY_INCOMPATIBLE     // This version does not read that format.
 	ErrSuperseded      Code = C.HEARSAY_SUPERSEDED       // Another copy of this machine is running.
 	ErrIO              Code = C.HEARSAY_IO               // The system refused.
+	ErrUnanswered      Code = C.HEARSAY_UNANSWERED       // The request may have been handled, but gets no reply.
 	ErrUnsettled       Code = C.HEARSAY_UNSETTLED        // A message was not confirmed or rejected.
 )
 

@@ -11,6 +11,7 @@ type Health struct {
 	CrashLoops []CrashLoop
 	Busy       []Busy
 	Slow       []Slowness
+	Saving     []SavingTrouble
 	History    []Incident // The newest first.
 	Coverage   Coverage
 }
@@ -23,6 +24,7 @@ func (q *Queries) Health() (Health, error) {
 			CrashLoops: list(h.crash_loops, h.crash_loop_count, crashLoopOf),
 			Busy:       list(h.busy, h.busy_count, busyOf),
 			Slow:       list(h.slow, h.slow_count, slownessOf),
+			Saving:     list(h.saving, h.saving_count, savingTroubleOf),
 			History:    list(h.history, h.incident_count, incidentOf),
 			Coverage:   coverageOf(h.coverage),
 		}

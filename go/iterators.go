@@ -14,6 +14,11 @@ func (w *Worker) Messages(ctx context.Context) iter.Seq2[Message, error] {
 	return untilOver(ctx, w.Receive)
 }
 
+// MessagesFrom is [Worker.Messages] for one track.
+func (w *Worker) MessagesFrom(ctx context.Context, from From) iter.Seq2[Message, error] {
+	return untilOver(ctx, func(ctx context.Context) (Message, error) { return w.ReceiveFrom(ctx, from) })
+}
+
 // Changes yields each change, until the watch is closed. An error is yielded, and ends it too.
 func (w *Watch) Changes(ctx context.Context) iter.Seq2[Change, error] { return untilOver(ctx, w.Next) }
 

@@ -3,8 +3,8 @@ package hearsay
 /*
 #include <hearsay/hearsay.h>
 
-static hearsay_code receive_one(uintptr_t worker, uintptr_t message) {
-  return hearsay_worker_receive((hearsay_worker*)worker, 0, (hearsay_message*)message);
+static hearsay_code receive_one(uintptr_t worker, hearsay_from from, uintptr_t message) {
+  return hearsay_worker_receive_from((hearsay_worker*)worker, from, 0, (hearsay_message*)message);
 }
 
 static hearsay_code confirm_one(uintptr_t worker, hearsay_message_id id) {
@@ -15,6 +15,7 @@ import "C"
 
 import (
 	"context"
+	"time"
 	"unsafe"
 )
 
@@ -50,14 +51,36 @@ type Message struct {
 	Stamp     Stamp  // The sender's event for this send.
 	SendCount uint64 // From 1, over all channels of the sender's incarnation.
 	News      News
-	Payload   []byte // The caller's own copy.
+	Payload   []byte        // The caller's own copy.
+	Tag       uint64        // From the sender's options.
+	Waited    time.Duration // From the send until this receive, or UnknownAge.
+	IsRequest bool          // Answer it with [Worker.Reply], and then settle it.
 	// It has expired if this machine was paused for as long as a neighbour's clock suggests.
 	MayHaveExpired bool
 }
 
+// From says which queues a receive covers. With OneAtATime, each may have one message unsettled.
+type From uint8
+
+// FromAny takes urgent messages first, but an ordinary one after every 16.
+const (
+	FromAny      From = C.HEARSAY_FROM_ANY
+	FromOrdinary From = C.HEARSAY_FROM_ORDINARY
+	FromUrgent   From = C.HEARSAY_FROM_URGENT
+)
+
+var interestIn = [...]uint{
+	FromAny:      C.HEARSAY_MESSAGES,
+	FromOrdinary: C.HEARSAY_ORDINARY_MESSAGES,
+	FromUrgent:   C.HEARSAY_URGENT_MESSAGES,
+}
+
 // TryReceive gives the next message, or fails with ErrEmpty.
-func (w *Worker) TryReceive() (message Message, err error) {
-	if err = w.attemptReceive(&message); err == ErrTimedOut {
+func (w *Worker) TryReceive() (Message, error) { return w.TryReceiveFrom(FromAny) }
+
+// TryReceiveFrom is [Worker.TryReceive] for one track.
+func (w *Worker) TryReceiveFrom(from From) (message Message, err error) {
+	if err = w.attemptReceive(from, &message); err == ErrTimedOut {
 		err = ErrEmpty
 	}
 	return message, err
@@ -65,36 +88,44 @@ func (w *Worker) TryReceive() (message Message, err error) {
 
 // Receive waits for the next message. After [Worker.StopReceiving] it fails with ErrEmpty once the
 // queue is drained.
-func (w *Worker) Receive(ctx context.Context) (message Message, err error) {
-	err = w.ReceiveInto(ctx, &message)
+func (w *Worker) Receive(ctx context.Context) (Message, error) { return w.ReceiveFrom(ctx, FromAny) }
+
+// ReceiveFrom is [Worker.Receive] for one track.
+func (w *Worker) ReceiveFrom(ctx context.Context, from From) (message Message, err error) {
+	err = w.ReceiveFromInto(ctx, from, &message)
 	return message, err
 }
 
 // ReceiveInto is [Worker.Receive], but reuses the memory of message.Payload. On failure the message
 // is unchanged.
 func (w *Worker) ReceiveInto(ctx context.Context, message *Message) error {
+	return w.ReceiveFromInto(ctx, FromAny, message)
+}
+
+// ReceiveFromInto is [Worker.ReceiveInto] for one track.
+func (w *Worker) ReceiveFromInto(ctx context.Context, from From, message *Message) error {
 	if err := ended(ctx); err != nil {
 		return err
 	}
-	if err := w.attemptReceive(message); err != ErrTimedOut {
+	if err := w.attemptReceive(from, message); err != ErrTimedOut {
 		return err
 	}
-	if err := w.receivers.lead(ctx); err != nil {
+	if err := w.receivers[from].lead(ctx); err != nil {
 		return err
 	}
-	defer w.receivers.leave()
+	defer w.receivers[from].leave()
 	for {
-		if err := w.attemptReceive(message); err != ErrTimedOut {
+		if err := w.attemptReceive(from, message); err != ErrTimedOut {
 			return err
 		}
-		if err := w.poller.wait(ctx, C.HEARSAY_MESSAGES, nil); err != nil {
+		if err := w.poller.wait(ctx, interestIn[from], nil); err != nil {
 			return err
 		}
 	}
 }
 
 // attemptReceive gives a bare ErrTimedOut if a message may yet come.
-func (w *Worker) attemptReceive(into *Message) error {
+func (w *Worker) attemptReceive(from From, into *Message) error {
 	w.copying.Lock()
 	defer w.copying.Unlock()
 	// Abandon waits for this lock too, which spares each message the handle's.
@@ -102,7 +133,7 @@ func (w *Worker) attemptReceive(into *Message) error {
 		return ErrClosed
 	}
 	return check(ErrTimedOut, func() C.hearsay_code {
-		code := C.receive_one(w.address(), C.uintptr_t(uintptr(unsafe.Pointer(w.arrival))))
+		code := C.receive_one(w.address(), C.hearsay_from(from), C.uintptr_t(uintptr(unsafe.Pointer(w.arrival))))
 		if code == C.HEARSAY_OK {
 			into.copyFrom(w.arrival)
 		}
@@ -123,6 +154,9 @@ func (m *Message) copyFrom(from *C.hearsay_message) {
 		EntriesCut: bool(from.news.entries_cut),
 	}
 	m.Payload = append(m.Payload[:0], unsafe.Slice((*byte)(from.payload), from.size)...)
+	m.Tag = uint64(from.tag)
+	m.Waited = time.Duration(from.waited_ns)
+	m.IsRequest = bool(from.is_request)
 	m.MayHaveExpired = bool(from.may_have_expired)
 }
 

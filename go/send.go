@@ -5,18 +5,18 @@ package hearsay
 
 // A result that C wrote through a pointer would cost an allocation.
 static hearsay_sent send_one(uintptr_t worker, hearsay_worker_id peer, const char* payload,
-                             size_t size, int64_t timeout, int64_t lifetime) {
+                             size_t size, int64_t timeout, hearsay_send_options options) {
   hearsay_sent sent = {0};
-  sent.code = hearsay_worker_send_expiring((hearsay_worker*)worker, peer, payload, size, timeout,
-                                           lifetime, &sent.id);
+  sent.code = hearsay_worker_send_with((hearsay_worker*)worker, peer, payload, size, timeout,
+                                       &options, &sent.id);
   return sent;
 }
 
 // Given a void*, cgo would refuse bytes that lie in a struct with pointers.
 static hearsay_code send_to_all(hearsay_worker* worker, const hearsay_worker_id* peers, size_t count,
-                                const char* payload, size_t size, int64_t timeout, int64_t lifetime,
-                                hearsay_sent* sent) {
-  return hearsay_worker_send_to_all(worker, peers, count, payload, size, timeout, lifetime, sent);
+                                const char* payload, size_t size, int64_t timeout,
+                                hearsay_send_options options, hearsay_sent* sent) {
+  return hearsay_worker_send_to_all_with(worker, peers, count, payload, size, timeout, &options, sent);
 }
 */
 import "C"
@@ -31,11 +31,13 @@ import (
 type SendOptions struct {
 	// After Expires, if it is set, the message is never handed over, and ends as NotDelivered.
 	Expires time.Time
+	Tag     uint64 // The receiver finds it in Message.Tag.
+	Urgent  bool   // It passes any backlog of ordinary messages, and may have MaxUrgentBytes.
 }
 
-func optionsOf(given []SendOptions) (options SendOptions, err error) {
+func optionsOf[T any](given []T) (options T, err error) {
 	if len(given) > 1 {
-		return options, &failure{ErrInvalidArgument, "a send takes at most one SendOptions"}
+		return options, &failure{ErrInvalidArgument, "a call takes at most one set of options"}
 	}
 	if len(given) == 1 {
 		options = given[0]
@@ -43,11 +45,21 @@ func optionsOf(given []SendOptions) (options SendOptions, err error) {
 	return options, nil
 }
 
-func (o *SendOptions) lifetime() C.int64_t {
-	if o.Expires.IsZero() {
-		return C.HEARSAY_FOREVER
+func (o *SendOptions) c() C.hearsay_send_options {
+	options := C.hearsay_send_options{size: C.sizeof_hearsay_send_options, tag: C.uint64_t(o.Tag)}
+	if o.Urgent {
+		options.flags |= C.HEARSAY_SEND_URGENT
 	}
-	if left := time.Until(o.Expires); left > 0 {
+	if !o.Expires.IsZero() {
+		options.flags |= C.HEARSAY_SEND_EXPIRING
+		options.lifetime_ns = timeUntil(o.Expires)
+	}
+	return options
+}
+
+// timeUntil is never negative, which to C means for ever.
+func timeUntil(moment time.Time) C.int64_t {
+	if left := time.Until(moment); left > 0 {
 		return C.int64_t(left)
 	}
 	return 0
@@ -80,17 +92,30 @@ func (w *Worker) Send(ctx context.Context, peer WorkerID, payload []byte, option
 	if err != ErrTimedOut {
 		return id, err
 	}
-	over := w.senders.inTurn(ctx, peer, func() error {
+	to := channel{peer, TrackOrdinary}
+	if len(options) == 1 && options[0].Urgent {
+		to.track = TrackUrgent
+	}
+	err = w.sendInTurn(ctx, to, ErrTimedOut, func() error {
+		id, err = w.attemptSend(peer, payload, keepingPlace, options)
+		return err
+	})
+	return id, err
+}
+
+// sendInTurn waits in the channel's line, and then repeats an attempt while it gives that refusal.
+func (w *Worker) sendInTurn(ctx context.Context, to channel, refusal Code, attempt func() error) (err error) {
+	over := w.senders.inTurn(ctx, to, func() error {
 		return w.awaitRoom(ctx, func() bool {
-			id, err = w.attemptSend(peer, payload, keepingPlace, options)
-			return err != ErrTimedOut
+			err = attempt()
+			return err != refusal
 		})
 	})
 	if over != nil {
 		w.countRefusals(1)
-		err = over
+		return over
 	}
-	return id, err
+	return err
 }
 
 // attemptSend gives a bare ErrTimedOut for lack of room.
@@ -101,7 +126,7 @@ func (w *Worker) attemptSend(peer WorkerID, payload []byte, timeout C.int64_t, g
 	}
 	var sent C.hearsay_sent
 	err = w.whileOpen(ErrTimedOut, func() C.hearsay_code {
-		sent = C.send_one(w.address(), peer.c(), lend[C.char](payload), C.size_t(len(payload)), timeout, options.lifetime())
+		sent = C.send_one(w.address(), peer.c(), lend[C.char](payload), C.size_t(len(payload)), timeout, options.c())
 		return sent.code
 	})
 	return messageIDOf(sent.id), err
@@ -181,7 +206,7 @@ func (f *fanout) attempt(timeout C.int64_t) bool {
 	}
 	first := f.w.whileOpen(ErrNoRoom, func() C.hearsay_code {
 		return C.send_to_all(f.w.worker, lend[C.hearsay_worker_id](peers), C.size_t(len(peers)),
-			lend[C.char](f.payload), C.size_t(len(f.payload)), timeout, f.options.lifetime(), lend[C.hearsay_sent](sent))
+			lend[C.char](f.payload), C.size_t(len(f.payload)), timeout, f.options.c(), lend[C.hearsay_sent](sent))
 	})
 	left := f.left[:0]
 	for i, index := range f.left {

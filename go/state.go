@@ -30,6 +30,8 @@ type State struct {
 	Newer  Stamp // If Known, this later version exists but could not be had.
 	// A saved version, or a later one than Stamp, may be on machines that could not be asked.
 	OutOfReach   bool
+	Obstacle     StateObstacle // Why it is OutOfReach.
+	Awaited      []MachineID   // Those that would clear the obstacle.
 	Incarnations []Incarnation // Those of which a version is kept in reach, newest first.
 }
 
@@ -43,6 +45,8 @@ func stateOf(s *C.hearsay_state) State {
 		KeptOn:       list(s.kept_on, s.kept_on_count, machineIDOf),
 		Newer:        stampOf(s.newer),
 		OutOfReach:   bool(s.out_of_reach),
+		Obstacle:     StateObstacle(s.obstacle),
+		Awaited:      list(s.awaited, s.awaited_count, machineIDOf),
 		Incarnations: list(s.incarnations, s.incarnation_count, func(i *C.uint64_t) Incarnation { return Incarnation(*i) }),
 	}
 	if s.bytes != nil {
@@ -76,7 +80,7 @@ func (w *Worker) WaitForCopies(ctx context.Context, version Stamp) error {
 }
 
 // Fetch gives the newest state of the subject in reach, running or not. It fails with ErrEmpty if
-// no saved version exists, and with ErrOutOfReach if one may.
+// no saved version exists, and with ErrOutOfReach if one may. The state then has the Obstacle.
 func (q *Queries) Fetch(ctx context.Context, subject WorkerID) (State, error) {
 	return q.FetchIncarnation(ctx, subject, 0)
 }
@@ -94,7 +98,7 @@ func (q *Queries) FetchIncarnation(ctx context.Context, subject WorkerID, incarn
 	case state.Stamp.Known():
 		return state, nil
 	case state.OutOfReach:
-		return State{}, &failure{ErrOutOfReach, fmt.Sprintf("the keepers of worker %d's state cannot be asked", subject)}
+		return state, &failure{ErrOutOfReach, fmt.Sprintf("worker %d's state is out of reach: %v, awaiting machines %v", subject, state.Obstacle, state.Awaited)}
 	default:
 		return State{}, &failure{ErrEmpty, fmt.Sprintf("worker %d has no such saved state", subject)}
 	}

@@ -37,10 +37,13 @@ func (s Stamp) Before(other Stamp) bool {
 // A Track is one of the channels of a pair of workers. Each has its own numbers, order and queue.
 type Track uint8
 
+// The tracks. Requests take the urgent one.
 const (
 	TrackOrdinary Track = C.HEARSAY_TRACK_ORDINARY
 	TrackUrgent   Track = C.HEARSAY_TRACK_URGENT
 )
+
+func (t Track) String() string { return C.GoString(C.hearsay_track_name(C.hearsay_track(t))) }
 
 // A MessageID names a message. Its sender and its receiver see the same value.
 type MessageID struct {

@@ -23,10 +23,15 @@ func (l line) lead(ctx context.Context) error {
 
 func (l line) leave() { <-l }
 
-// peerLines has a line for each peer that somebody waits for, and for no other.
-type peerLines struct {
+type channel struct {
+	peer  WorkerID
+	track Track
+}
+
+// channelLines has a line for each channel that somebody waits for, and for no other.
+type channelLines struct {
 	mutex sync.Mutex
-	lines map[WorkerID]*countedLine
+	lines map[channel]*countedLine
 }
 
 type countedLine struct {
@@ -34,10 +39,10 @@ type countedLine struct {
 	length int
 }
 
-// inTurn runs act at the head of that peer's line.
-func (p *peerLines) inTurn(ctx context.Context, peer WorkerID, act func() error) error {
-	l := p.count(peer, 1)
-	defer p.count(peer, -1)
+// inTurn runs act at the head of that channel's line.
+func (p *channelLines) inTurn(ctx context.Context, to channel, act func() error) error {
+	l := p.count(to, 1)
+	defer p.count(to, -1)
 	if err := l.lead(ctx); err != nil {
 		return err
 	}
@@ -45,16 +50,16 @@ func (p *peerLines) inTurn(ctx context.Context, peer WorkerID, act func() error)
 	return act()
 }
 
-func (p *peerLines) count(peer WorkerID, change int) line {
+func (p *channelLines) count(to channel, change int) line {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	l := p.lines[peer]
+	l := p.lines[to]
 	if l == nil {
 		l = &countedLine{line: newLine()}
-		p.lines[peer] = l
+		p.lines[to] = l
 	}
 	if l.length += change; l.length == 0 {
-		delete(p.lines, peer)
+		delete(p.lines, to)
 	}
 	return l.line
 }

@@ -47,10 +47,12 @@ type Worker struct {
 	id              WorkerID
 	incarnation     Incarnation
 	maxMessageBytes int
+	maxUrgentBytes  int
 
 	poller    *poller
-	senders   peerLines
-	receivers line
+	senders   channelLines
+	receivers [3]line // By From.
+	requests  openRequests
 	copying   sync.Mutex // Each receive ends the last payload's life, so that must be copied first.
 	arrival   *C.hearsay_message
 	closing   atomic.Bool
@@ -71,8 +73,10 @@ func Open(ctx context.Context, options Options) (*Worker, error) {
 		id:              WorkerID(C.hearsay_worker_self(worker)),
 		incarnation:     Incarnation(C.hearsay_worker_incarnation(worker)),
 		maxMessageBytes: int(C.hearsay_worker_max_message_bytes(worker)),
-		senders:         peerLines{lines: map[WorkerID]*countedLine{}},
-		receivers:       newLine(),
+		maxUrgentBytes:  int(C.hearsay_worker_max_urgent_bytes(worker)),
+		senders:         channelLines{lines: map[channel]*countedLine{}},
+		receivers:       [3]line{newLine(), newLine(), newLine()},
+		requests:        openRequests{watch: newLine(), finished: map[MessageID]chan struct{}{}},
 		arrival:         (*C.hearsay_message)(C.malloc(C.sizeof_hearsay_message)),
 	}
 	// It must not capture w, since a finalizer does not run on a cycle.
@@ -143,6 +147,9 @@ func (w *Worker) Incarnation() Incarnation { return w.incarnation }
 
 // MaxMessageBytes is the fleet's limit on a payload.
 func (w *Worker) MaxMessageBytes() int { return w.maxMessageBytes }
+
+// MaxUrgentBytes is the limit on an urgent message, a request or a reply.
+func (w *Worker) MaxUrgentBytes() int { return w.maxUrgentBytes }
 
 // Tick records a local event, which is always a new one.
 func (w *Worker) Tick() (Stamp, error) {

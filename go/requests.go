@@ -1,0 +1,172 @@
+package hearsay
+
+/*
+#include <hearsay/hearsay.h>
+
+// Given a void*, cgo would refuse bytes that lie in a struct with pointers.
+static hearsay_sent try_request(uintptr_t worker, hearsay_worker_id peer, const char* payload,
+                                size_t size, int64_t timeout, uint64_t tag) {
+  hearsay_sent sent = {0};
+  sent.code = hearsay_worker_try_request((hearsay_worker*)worker, peer, payload, size, timeout, tag,
+                                         &sent.id);
+  return sent;
+}
+
+static hearsay_code reply_within(uintptr_t worker, hearsay_message_id request, const char* payload,
+                                 size_t size, int64_t timeout) {
+  if (timeout == 0) return hearsay_worker_try_reply((hearsay_worker*)worker, request, payload, size);
+  return hearsay_worker_reply((hearsay_worker*)worker, request, payload, size, timeout);
+}
+*/
+import "C"
+
+import (
+	"context"
+	"sync"
+	"unsafe"
+)
+
+// RequestOptions is the optional last argument of [Worker.Request].
+type RequestOptions struct {
+	Tag uint64
+}
+
+// A Reply answers one request. Its receiver knows all that its sender knew.
+type Reply struct {
+	Payload []byte
+	Stamp   Stamp // The replier's event.
+}
+
+// Request sends an urgent message that expires at the context's deadline, and waits for its reply.
+// It fails at once with ErrUndelivered if it never will be received, and is then safe to send again.
+// After ErrUnanswered, or the end of the context, it may have been handled.
+func (w *Worker) Request(ctx context.Context, peer WorkerID, payload []byte, options ...RequestOptions) (Reply, error) {
+	chosen, err := optionsOf(options)
+	if err == nil {
+		err = ended(ctx)
+	}
+	if err != nil {
+		return Reply{}, err
+	}
+	var sent C.hearsay_sent
+	attempt := func() error {
+		timeout := C.int64_t(C.HEARSAY_FOREVER)
+		if deadline, ok := ctx.Deadline(); ok {
+			timeout = timeUntil(deadline)
+		}
+		return w.whileOpen(ErrNoRoom, func() C.hearsay_code {
+			sent = C.try_request(w.address(), peer.c(), lend[C.char](payload), C.size_t(len(payload)), timeout, C.uint64_t(chosen.Tag))
+			return sent.code
+		})
+	}
+	if err = attempt(); err == ErrNoRoom {
+		err = w.sendInTurn(ctx, channel{peer, TrackUrgent}, ErrNoRoom, attempt)
+	}
+	if err != nil {
+		return Reply{}, err
+	}
+	return w.awaitReply(ctx, messageIDOf(sent.id))
+}
+
+// Reply answers a message that IsRequest, and waits for room to do so. A reply has no outcome.
+func (w *Worker) Reply(ctx context.Context, request MessageID, payload []byte) error {
+	if err := ended(ctx); err != nil {
+		return err
+	}
+	if err := w.attemptReply(request, payload, 0, ErrNoRoom); err != ErrNoRoom {
+		return err
+	}
+	return w.sendInTurn(ctx, channel{request.Sender, C.HEARSAY_TRACK_REPLY}, ErrTimedOut, func() error {
+		return w.attemptReply(request, payload, keepingPlace, ErrTimedOut)
+	})
+}
+
+// TryReply is [Worker.Reply], but fails with ErrNoRoom if it would have to wait.
+func (w *Worker) TryReply(request MessageID, payload []byte) error {
+	err := w.attemptReply(request, payload, 0, ErrNoRoom)
+	if err == ErrNoRoom {
+		w.countRefusals(1)
+	}
+	return err
+}
+
+func (w *Worker) attemptReply(request MessageID, payload []byte, timeout C.int64_t, refusal Code) error {
+	return w.whileOpen(refusal, func() C.hearsay_code {
+		return C.reply_within(w.address(), request.c(), lend[C.char](payload), C.size_t(len(payload)), timeout)
+	})
+}
+
+// openRequests lets one of the goroutines that await replies watch for all, so that a reply wakes
+// two at most.
+type openRequests struct {
+	watch    line
+	mutex    sync.Mutex
+	finished map[MessageID]chan struct{}
+}
+
+func (r *openRequests) add(request MessageID) <-chan struct{} {
+	finished := make(chan struct{})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.finished[request] = finished
+	return finished
+}
+
+func (r *openRequests) finish(request MessageID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if finished, ok := r.finished[request]; ok {
+		close(finished)
+		delete(r.finished, request)
+	}
+}
+
+func (w *Worker) awaitReply(ctx context.Context, request MessageID) (reply Reply, err error) {
+	finished := w.requests.add(request)
+	defer w.requests.finish(request)
+	// The watcher may have seen it finish before it was added.
+	if reply, err = w.takeReply(request); err != ErrEmpty {
+		return reply, err
+	}
+	select {
+	case <-finished:
+		reply, err = w.takeReply(request)
+	case w.requests.watch <- struct{}{}:
+		reply, err = w.watchRequests(ctx, request)
+		w.requests.watch.leave()
+	case <-ctx.Done():
+		err = ended(ctx)
+	}
+	if err != nil {
+		_ = w.handle.do(func() { C.hearsay_worker_cancel_request(w.worker, request.c()) })
+	}
+	return reply, err
+}
+
+// watchRequests wakes the others whose requests finish, until its own does.
+func (w *Worker) watchRequests(ctx context.Context, own MessageID) (Reply, error) {
+	var other C.hearsay_message_id
+	next := func() C.hearsay_code { return C.hearsay_worker_next_finished_request(w.worker, &other) }
+	for {
+		for w.whileOpen(ErrEmpty, next) == nil {
+			w.requests.finish(messageIDOf(other))
+		}
+		if reply, err := w.takeReply(own); err != ErrEmpty {
+			return reply, err
+		}
+		if err := w.poller.wait(ctx, C.HEARSAY_REPLIES, nil); err != nil {
+			return Reply{}, err
+		}
+	}
+}
+
+// takeReply gives a bare ErrEmpty while the request stays open.
+func (w *Worker) takeReply(request MessageID) (Reply, error) {
+	var reply *C.hearsay_reply
+	err := w.whileOpen(ErrEmpty, func() C.hearsay_code { return C.hearsay_worker_try_take_reply(w.worker, request.c(), &reply) })
+	if err != nil {
+		return Reply{}, err
+	}
+	defer C.hearsay_free(unsafe.Pointer(reply))
+	return Reply{C.GoBytes(reply.payload, C.int(reply.size)), stampOf(reply.stamp)}, nil
+}
