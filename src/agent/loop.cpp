@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include "agent/disposal.hpp"
 #include "agent/old_store.hpp"
@@ -200,9 +199,6 @@ Result<> Loop::listen_and_start(Parts& parts) {
 Result<> Loop::run(const std::atomic<bool>& stopping) {
   // The default of 50 microseconds would blur the slots in which frames are sent.
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
-  // Every message of the machine, and of its neighbours, waits for this thread. Only a privileged
-  // process may raise it, and one that was made nicer on purpose is left so.
-  if (getpriority(PRIO_PROCESS, 0) == 0) setpriority(PRIO_PROCESS, 0, -10);
   log_.info("listening on " + machine_.listen);
   Node& node = host_.node();
   sampled_at_ = os::now();
@@ -217,6 +213,11 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
       file_watcher_->reread_fleet_file();
     }
     node.metrics().resident_bytes = file_watcher_->resident_bytes();
+    // Once workers are behind, all are ready to run, and they must not starve what they wait for.
+    if (const std::size_t workers = host_.files().mailbox_count();
+        workers != std::exchange(outranked_, workers)) {
+      os::outrank_workers(workers);
+    }
     host_.tend(now);
     const Wait wait = node.turn(now);
     if (node.failure()) break;

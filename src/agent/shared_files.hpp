@@ -49,6 +49,7 @@ class SharedFiles {
   [[nodiscard]] std::size_t take_asked_rows(std::span<AskId> into);
   // Whether a worker is spinning for a reply.
   [[nodiscard]] bool any_spins(Time now) const;
+  [[nodiscard]] std::size_t mailbox_count() const { return residents_.size(); }
 
  private:
   struct Resident {

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cmath>
 #include <csignal>
 #include <memory>
 #include <tuple>
@@ -60,11 +62,22 @@ int start_detached(const char* name, std::function<void()> body) {
   return error;
 }
 
-void outrank_workers() {
-  if (getpriority(PRIO_PROCESS, 0) != 0 || sched_getscheduler(0) != SCHED_OTHER) return;
+void outrank_workers(std::size_t workers) {
+  constexpr double kWeightOfAStep = 1.25;  // See sched(7).
+  thread_local int own_choice = 0;
+  const double steps = std::log(static_cast<double>(workers) + 1) / std::log(kWeightOfAStep);
+  int nice = -std::clamp(static_cast<int>(std::ceil(steps)), 10, 20);
+  if (nice == own_choice || getpriority(PRIO_PROCESS, 0) != own_choice ||
+      (own_choice == 0 && sched_getscheduler(0) != SCHED_OTHER)) {
+    return;
+  }
+  // `RLIMIT_NICE` may allow only part of the way.
+  while (setpriority(PRIO_PROCESS, 0, nice) != 0) {
+    if (++nice >= own_choice) return;
+  }
+  own_choice = nice;
   const sched_param ordinary{};
-  if (setpriority(PRIO_PROCESS, 0, -10) == 0)
-    sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &ordinary);
+  sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &ordinary);
 }
 
 unsigned core_count() {

@@ -15,8 +15,9 @@ std::thread start_thread(const char* name, std::function<void()> body);
 [[nodiscard]] int start_detached(const char* name, std::function<void()> body);
 
 // Raises the calling thread above ordinary ones, but not the threads that it starts. Only a
-// privileged process may, and one that was given another priority on purpose is left so.
-void outrank_workers();
+// privileged process may, and one that was given another priority on purpose is left so. It then
+// weighs at least as much as `workers` ordinary threads together, as far as the system allows.
+void outrank_workers(std::size_t workers = 0);
 
 // Those that this thread may run on.
 unsigned core_count();

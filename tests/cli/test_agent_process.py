@@ -103,6 +103,20 @@ def test_an_agent_outranks_workers_from_its_start_and_a_scrape_does_not(shell):
     assert eventually(lambda: priorities("hearsay-http")) == {0}
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may raise a priority")
+def test_an_agent_weighs_as_much_as_all_of_its_workers(shell):
+    shell.run("init --machines 1 --workers 40 --agent-memory 1GiB")
+    agent = shell.start("agent", preexec_fn=lambda: os.setpriority(os.PRIO_PROCESS, 0, 0))
+    shell.agents["m0"] = agent
+
+    def highest_priority():
+        with contextlib.suppress(OSError):  # A thread has just ended.
+            tasks = os.listdir(f"/proc/{agent.pid}/task")
+            return min(os.getpriority(os.PRIO_PROCESS, int(task)) for task in tasks)
+
+    eventually(lambda: highest_priority() == -17)
+
+
 @pytest.mark.parametrize("key", ["metrics", "address"])
 def test_two_agents_of_one_host_can_swap_ports(shell, key):
     shell.run("init --machines 2 --metrics")
