@@ -273,8 +273,8 @@ The timeout is `delivery_timeout`, 5 s by default. "told" is the heading "What a
 - C18. It also turns readable every 100 ms when idle, and stays so after `close` or an eviction. A loop on it never spins. [api.md: In your own event loop, Timing]
 - C19. `Watch::fd()` is readable within 50 ms of a change. A `Watch` may outlive its handle. `next` fails with `timed_out`. [observer.hpp: Watch]
 - C20. (0.5.0) `wait_for_message` takes nothing, and a signal handler ends its wait. `try_receive` fails with `empty`, and `receive` with `timed_out`. [stepwise.hpp: wait_for_message; worker.hpp: try_receive, receive]
-- C21. A call never times out early. On a busy machine, a deadline within 2 ms of the last timeout ends at most 0.8 ms late. [api.md: Timing]
-- C22. A message ends a wait, unless the deadline is within half a slot, or within two slots and 3.2 ms where CPU is short. `receive` spins for at most 0.8 ms. [api.md: Timing]
+- C21. A call never times out early. On a busy machine, a deadline within 2 ms of the last timeout ends at most 0.8 ms late, or 6.4 ms while wake-ups are rationed. [api.md: Timing]
+- C22. A message ends a wait, unless the deadline is within half a slot, or within two slots and 3.2 ms where CPU is short. While wake-ups are rationed, an ordinary one may do so up to 12.8 ms later. `receive` spins for at most 0.8 ms. [api.md: Timing]
 - C23. (0.5.0) Sending, receiving, confirming, `knows` and fast refusals allocate nothing, except once after the fleet grows and as more messages are unsettled at once. `knows(p, q)` makes one system call for each row in 3 s. [api.md: Threads, signals and fork; types.hpp: Error]
 - C24. `stats()` counts sent, received and refused messages, unread ones with those on disk, the send buffer, and all that the process maps. [worker.hpp: Stats]
 - C25. `Agent::start` returns once the agent listens. It fails with `bad_config`, `invalid_argument`, `name_in_use`, `incompatible` or `io`. Its threads block signals. Its workers outlive it. [agent.hpp: Agent; api.md: Threads, signals and fork]

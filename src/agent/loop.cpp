@@ -267,9 +267,11 @@ Result<std::span<epoll_event>> Loop::await_events(const Wait& wait) {
     }
     return everything_.wait(events_, 0);
   }
-  for (; now < until && host_.files().any_spins(now); now = os::now()) {
+  while (now < until && host_.files().any_spins(now)) {
     if (auto ready = everything_.wait(events_, 0); !ready || !ready->empty()) return ready;
     sched_yield();
+    const Time before = std::exchange(now, os::now());
+    spun_for_ += now - before;
   }
   if (now >= until) return everything_.wait(events_, 0);
   // A timeout would set the core's timer at each sleep and again at each wake-up, which is dear in
@@ -302,8 +304,9 @@ void Loop::on_cpu_sample(CpuSample sample) {
   // Samples that queued up behind a stall would divide by almost nothing.
   if (now - sampled_at_ < 50 * kMillisecond) return;
   const Time cpu_time = os::thread_cpu_time();
-  sample.own = seconds_in(cpu_time - std::exchange(cpu_time_, cpu_time)) /
-               seconds_in(now - std::exchange(sampled_at_, now));
+  const Time worked = cpu_time - std::exchange(cpu_time_, cpu_time) - std::exchange(spun_for_, 0);
+  sample.own =
+      seconds_in(std::max<Time>(worked, 0)) / seconds_in(now - std::exchange(sampled_at_, now));
   Node& node = host_.node();
   node.on_cpu_sample(sample, now);
   // To ask is to join again, which one that is leaving must not.

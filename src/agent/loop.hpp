@@ -75,6 +75,7 @@ class Loop final : public FileEvents {
   std::size_t outranked_ = 0;
   Time sampled_at_ = 0;
   Time cpu_time_ = 0;  // This thread's, by then.
+  Time spun_for_ = 0;  // Since then.
   std::optional<Error> failure_;
 };
 

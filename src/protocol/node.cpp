@@ -274,8 +274,8 @@ void RunningNode::tick() {
   // Taken first, since the network's tick moves the fleet's clock.
   const auto phase = static_cast<unsigned>(context_.fleet_time() / kTick % 4);
   network_.tick();
-  context_.view.header->deadline_grain.store(network_.pacer.deadline_grain(),
-                                             std::memory_order_relaxed);
+  context_.view.header->deadline_grain.store(
+      network_.pacer.deadline_grain(exchange_.residents.size()), std::memory_order_relaxed);
   context_.ready() ? exchange_.tick(phase) : exchange_.tick_as_listener(phase);
   if (network_.links.is_clock_in_doubt()) exchange_.roster.note_gap(context_.now, kTick);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
@@ -318,7 +318,8 @@ Wait RunningNode::plan_wait(Time frames_due) {
 void RunningNode::hand_over() {
   network_.release_arrivals();
   const Time slack = network_.pacer.wake_slack();
-  for (const auto& resident : exchange_.residents) resident->wake(slack);
+  const Time gap = network_.pacer.wake_gap(exchange_.residents.size());
+  for (const auto& resident : exchange_.residents) resident->wake(slack, gap);
 }
 
 Wait RunningNode::turn(Time now) {

@@ -13,7 +13,8 @@ class Pacing : public testing::Test {
   Pacing() { context->topology = Topology(make_fleet(125, 0), 0); }
 
   // One frame for each message, up to one for each of the four links along a dimension. A frame
-  // takes `frame_cost` of the machine's CPU, on top of `others` cores.
+  // takes `frame_cost` of the machine's CPU, on top of `others` cores. `in_thread` of that is the
+  // agent's own thread's.
   void run(Time duration, double per_second, double cores, double others, Time frame_cost = 0) {
     for (const Time end = context->now + duration; context->now < end;) {
       const Time step = pacer.batching() ? pacer.next_turn() - context->now
@@ -22,8 +23,10 @@ class Pacing : public testing::Test {
       waiting += per_second * seconds_in(step) + 1e-6;
       if (context->now - sampled_at >= 200 * kMillisecond) {
         const double own = seconds_in(frames * frame_cost) / seconds_in(context->now - sampled_at);
-        last = {
-            .cores = cores, .busy = std::min(cores, others + own), .stolen = stolen, .own = own};
+        last = {.cores = cores,
+                .busy = std::min(cores, others + own),
+                .stolen = stolen,
+                .own = own * in_thread};
         controller.note_lateness(stall);
         controller.note_sample(last, cap, context->now);
         sampled_at = context->now;
@@ -49,6 +52,7 @@ class Pacing : public testing::Test {
   Pacer pacer{*context, controller};
   CpuSample last;
   double cap = 0;
+  double in_thread = 1;
   double stolen = 0;
   Time stall = 0;  // One for each sample.
   double waiting = 0;
@@ -59,7 +63,7 @@ class Pacing : public testing::Test {
 TEST_F(Pacing, ALightLoadIsSentAtOnceEvenByABusyMachine) {
   run(2 * kSecond, 300, 1, 1);
   EXPECT_EQ(slot(), 0);
-  EXPECT_EQ(pacer.deadline_grain(), 0);
+  EXPECT_EQ(pacer.deadline_grain(8), 0);
 }
 
 TEST_F(Pacing, ABusyMachineKeepsTheFramesThatItsCoresAssure) {
@@ -81,12 +85,14 @@ TEST_F(Pacing, SpareCoresBuyTheShortestSlotsUntilOthersWantThem) {
 }
 
 TEST_F(Pacing, DearFramesStopShortOfTheLimit) {
+  in_thread = 0.5;
   run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
   EXPECT_EQ(slot(), 400 * kMicrosecond);
   EXPECT_LT(last.busy, CpuTuning().busy_share * 4);
 }
 
 TEST_F(Pacing, StolenTimeLengthensSlotsOnceItComesInStalls) {
+  in_thread = 0.5;
   run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
   stolen = 0.8;
   run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
@@ -137,11 +143,11 @@ TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
 
 TEST_F(Pacing, TheGrainOfDeadlinesFollowsTheSlot) {
   run(2 * kSecond, 40'000, 4, 4);
-  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
+  EXPECT_EQ(pacer.deadline_grain(8), 800 * kMicrosecond);
   context->policy.saves_wake_ups = false;
-  EXPECT_EQ(pacer.deadline_grain(), 400 * kMicrosecond);
+  EXPECT_EQ(pacer.deadline_grain(8), 400 * kMicrosecond);
   run(2 * kSecond, 40'000, 0.5, 0.5);
-  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
+  EXPECT_EQ(pacer.deadline_grain(8), 800 * kMicrosecond);
 }
 
 TEST_F(Pacing, WorkersAreLeftAsleepForLongerOnlyWhereFewCoresAreIdle) {
@@ -152,6 +158,21 @@ TEST_F(Pacing, WorkersAreLeftAsleepForLongerOnlyWhereFewCoresAreIdle) {
   EXPECT_EQ(pacer.wake_slack(), 2 * slot());
   run(5 * kSecond, 40'000, 2, 1.2);
   EXPECT_EQ(pacer.wake_slack(), 2 * slot());
+}
+
+TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyWorkersOfABusyMachine) {
+  run(5 * kSecond, 40'000, 2, 0.9);
+  EXPECT_EQ(pacer.wake_gap(64), 0);
+  run(5 * kSecond, 40'000, 2, 1.9);
+  EXPECT_GT(pacer.wake_gap(64), 10 * kMillisecond);
+  EXPECT_LT(pacer.wake_gap(1000), 15 * kMillisecond);
+  EXPECT_LT(pacer.wake_gap(8), 2 * kMillisecond);
+  EXPECT_EQ(pacer.deadline_grain(128), 6400 * kMicrosecond);
+}
+
+TEST_F(Pacing, AnAgentAmongIdleCoresLeavesRoomInItsOwnThread) {
+  run(10 * kSecond, 100'000, 64, 1, 40 * kMicrosecond);
+  EXPECT_LT(last.own, 0.7);
 }
 
 TEST_F(Pacing, ARequestsStatusBesideItsReplyIsNoReasonForSlots) {

@@ -434,6 +434,8 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
     roster_.note_message(sender, run.first.incarnation, *sign);
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1}, queued);
   receiver.resident.wake_for(arrival_reasons(receiver.track()));
+  // A sender that asks for room could fill the queue meanwhile.
+  if (receiver.track() != Track::ordinary || run.request) receiver.resident.wake_soon();
   status_delay.note_arrival(run.name);
   context_.metrics.messages_accepted += queued;
   if (receiver.track() == Track::urgent) context_.metrics.messages_urgent += queued;

@@ -26,12 +26,20 @@ void Controller::publish(Policy& policy, Time now) {
             .assured_frames = assured_frames(),
             .has_spare_cpu = has_spare_ && slowdown_ == 1,
             .saves_wake_ups = saves_wake_ups(),
+            .time_per_wake_up = time_per_wake_up(),
             .cycle = policy.cycle};
 }
 
 bool Controller::saves_wake_ups() const {
   if (slowdown_ != 1 || is_at_cap_) return true;
   return !has_spare_ && cores_ - busy_ - stolen_ <= tuning_.idle_cores_for_wake_ups;
+}
+
+Time Controller::time_per_wake_up() const {
+  const double used = std::max((busy_ + stolen_) / cores_, own_);
+  const double strain = (used - tuning_.easy_share) / (tuning_.strained_share - tuning_.easy_share);
+  const double rate = std::min(tuning_.wake_ups_per_core * cores_, tuning_.most_wake_ups);
+  return static_cast<Time>(std::clamp(strain, 0.0, 1.0) * kSecond / rate);
 }
 
 double Controller::assured_frames() const {
@@ -58,6 +66,7 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   const double rate = std::exchange(frames_, 0) / seconds_in(std::max(elapsed, kMillisecond));
   cores_ = sample.cores;
   busy_ += (sample.busy - busy_) / 5;
+  own_ += (sample.own - own_) / 5;
   stolen_ += (sample.stolen - stolen_) / 5;
   if (std::exchange(longest_stall_, 0) >= tuning_.throttling_stall &&
       sample.stolen > tuning_.stolen_share * cores_) {
@@ -71,7 +80,10 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   const double limit = std::min(share * cores_, cores_ - 1) - share * sample.stolen;
   const double cost = std::max(tuning_.frame_share * sample.busy / std::max(rate, assured_frames()),
                                seconds_in(tuning_.cheapest_frame));
-  const double room = std::max(rate + (limit - sample.busy) / cost, 0.0);
+  // Idle cores are of no use to an agent whose one thread is full.
+  const double by_thread =
+      std::max(rate, assured_frames()) * tuning_.own_share / std::max(sample.own, 0.001);
+  const double room = std::clamp(rate + (limit - sample.busy) / cost, 0.0, by_thread);
   // A sample is a few ticks of the kernel's clock, and so is noisy.
   by_machine_ = (std::min(by_machine_, 2 * room) + room) / 2;
   by_cap_ = std::nullopt;

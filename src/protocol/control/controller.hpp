@@ -31,6 +31,7 @@ class Controller {
 
  private:
   [[nodiscard]] bool saves_wake_ups() const;
+  [[nodiscard]] Time time_per_wake_up() const;
   [[nodiscard]] double assured_frames() const;
   [[nodiscard]] double affordable_frames() const;
   void review(Time now);
@@ -40,8 +41,9 @@ class Controller {
   Time slowdown_ = 1;  // Of claims. The other classes' follow from it.
 
   double cores_ = 1;
-  double stolen_ = 0;  // In cores, over about a second, as is the next.
+  double stolen_ = 0;  // In cores, over about a second, as are the next two.
   double busy_ = 0;
+  double own_ = 0;
   double frames_ = 0;  // Since the last sample, as is the next.
   Time longest_stall_ = 0;
   Time sampled_at_ = 0;

@@ -10,7 +10,7 @@ struct CpuSample {
   double cores = 1;
   double busy = 0;
   double stolen = 0;  // Wanted, but withheld by the hypervisor or for the quota.
-  double own = 0;     // The part of `busy` that was the agent's loop.
+  double own = 0;     // The part of `busy` that was the agent's loop, less its spinning.
 };
 
 constexpr double seconds_in(Time time) { return static_cast<double>(time) / kSecond; }

@@ -40,6 +40,8 @@ struct Policy {
   // A woken worker would take a core from another thread, or the agent is at its cap. A large
   // machine has no CPU to spare for frames long before that.
   bool saves_wake_ups = false;
+  // The time in which the agent can afford to wake one worker, or 0 if there is no need to count.
+  Time time_per_wake_up = 0;
   // The time between two frames of a busy link, or 0 while frames are sent at once. The pacer sets
   // it from the above, as the load changes.
   Time cycle = 0;

@@ -188,11 +188,21 @@ Time Pacer::wake_slack() const {
                                : usual;
 }
 
+// Only in slots is a later turn sure to come, and make up for a wake-up that was put off.
+Time Pacer::wake_gap(std::size_t workers) const {
+  const Time gap = context_.policy.time_per_wake_up * static_cast<Time>(workers);
+  return batching() && gap > slot_ ? std::min(gap, tuning_.longest_wake_gap) : 0;
+}
+
 // Grains are slots too, so the workers of several agents on one host share their timers.
-Time Pacer::deadline_grain() const {
+Time Pacer::deadline_grain(std::size_t workers) const {
   if (!batching()) return 0;
   const Time wanted = context_.policy.saves_wake_ups ? slot_ : slot_ / 2;
-  return std::min(std::max(wanted, tuning_.finest_grain), tuning_.coarsest_grain);
+  Time grain = std::min(std::max(wanted, tuning_.finest_grain), tuning_.coarsest_grain);
+  // Their own timers cost as much as wake-ups. Dozens of workers could spend a small machine on
+  // those alone, and an agent that cannot outrank them would then get no more time than each.
+  while (context_.policy.saves_wake_ups && 4 * grain <= wake_gap(workers)) grain *= 2;
+  return grain;
 }
 
 }  // namespace hearsay

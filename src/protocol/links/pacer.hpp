@@ -41,8 +41,10 @@ class Pacer {
   [[nodiscard]] bool is_timing_links() const;
   // How long a worker may be left asleep with a message, if its own timer will wake it by then.
   [[nodiscard]] Time wake_slack() const;
+  // The least time between two wake-ups of one among so many workers.
+  [[nodiscard]] Time wake_gap(std::size_t workers) const;
   // How far workers may put off their deadlines, so as to share timers.
-  [[nodiscard]] Time deadline_grain() const;
+  [[nodiscard]] Time deadline_grain(std::size_t workers) const;
 
  private:
   struct Tally {

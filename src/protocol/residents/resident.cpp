@@ -234,7 +234,7 @@ Time Resident::busy_until() const {
   return std::min(until, context_.now + Worker::kLongestBusy.count());
 }
 
-void Resident::wake(Time slack) {
+void Resident::wake(Time slack, Time gap) {
   std::uint32_t reasons = std::exchange(wake_reasons_, 0);
   for (Port* each : ports_in_use()) reasons |= each->outbox.take_wake_reasons();
   if (reasons == 0) return;
@@ -243,10 +243,16 @@ void Resident::wake(Time slack) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const std::uint32_t wanted = header.worker_waits_for.load(std::memory_order_acquire) & either_way;
   if (wanted == 0) return;
+  const Time earliest = std::max(context_.now, woken_at_ + gap);
   if (const Time until = header.sleeps_until.load(std::memory_order_relaxed);
-      wanted >> kWakeByBell == 0 && until > context_.now && until < context_.now + slack) {
+      wanted >> kWakeByBell == 0 && until > context_.now && until < earliest + slack) {
     return;
   }
+  if (earliest > context_.now && (wanted & ~(kWakeArrivals | kWakeArrivals << kWakeByBell)) == 0) {
+    wake_reasons_ = reasons;
+    return;
+  }
+  woken_at_ = context_.now;
   const std::uint32_t taken = header.worker_waits_for.fetch_and(~either_way) & either_way;
   ++context_.metrics.worker_wakeups;
   if ((taken & kWakeAll) != 0) {

@@ -93,8 +93,10 @@ class Resident {
 
   void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
   // Wakes the worker if it waits for anything that has happened, unless its own timer will within
-  // `slack`.
-  void wake(Time slack = 0);
+  // `slack`. Within `gap` of its last wake-up, one for messages is left to a later call.
+  void wake(Time slack = 0, Time gap = 0);
+  // Its next wake-up need not wait for that gap.
+  void wake_soon() { woken_at_ = kLongAgo; }
 
   const WorkerId id;
   WorkerRow row;
@@ -135,6 +137,7 @@ class Resident {
   Time alive_at_ = 0;
   Time seen_at_ = 0;  // When its process was last known to exist.
   std::uint32_t wake_reasons_ = 0;
+  Time woken_at_ = kLongAgo;
 
  public:
   // These come last, since they refer to the rest.

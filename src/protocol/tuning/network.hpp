@@ -29,6 +29,14 @@ struct CpuTuning {
   double most_assured_frames = 5000;
   // It sends more while the machine is less busy than this, and has a whole core idle.
   double busy_share = 0.75;
+  // Nor does it while its own thread is busier than this.
+  double own_share = 0.85;
+  // As the machine or that thread goes from the first of these shares of its time to the second,
+  // wake-ups of workers are held to so many a second, for each core and in all.
+  double easy_share = 0.75;
+  double strained_share = 0.95;
+  double wake_ups_per_core = 2500;
+  double most_wake_ups = 12'000;
   // A host that takes this share of a machine's time, and stalls the agent for this long at once,
   // is throttling it. The lower limit then holds for a while, since each new try costs a stall.
   double stolen_share = 0.02;
@@ -79,6 +87,8 @@ struct PaceTuning {
   Time least_wake_slack = 50 * kMicrosecond;
   // On a machine with hardly a core idle that is two slots, up to this.
   Time most_wake_slack = 3200 * kMicrosecond;
+  // However few wake-ups the machine can afford, a worker may have one in this time.
+  Time longest_wake_gap = 12800 * kMicrosecond;
 };
 
 // The most machines for each number of dimensions. One more costs a hop, and saves links, whose
