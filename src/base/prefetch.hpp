@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <tuple>
 
 namespace hearsay {
 
@@ -45,5 +46,38 @@ inline void prefetch_to_write(const void* place, std::size_t bytes) {
 #endif
   }
 }
+
+// Runs ahead of a loop over a list, for items whose state lies at the end of a chain of misses.
+// Each hint is called with an item's index, and may follow what the hint before it asked for, since
+// that one is some items further on. So an item costs the same however long the list is.
+template <class... Hints>
+class Lookahead {
+ public:
+  explicit Lookahead(std::size_t count, Hints... hints) : count_(count), hints_(hints...) {
+    for_each_hint([&](auto& hint, std::size_t lead) {
+      for (std::size_t index = 0; index < std::min(lead, count); ++index) hint(index);
+    });
+  }
+  // Call before each item.
+  void advance() {
+    for_each_hint([&](auto& hint, std::size_t lead) {
+      if (next_ + lead < count_) hint(next_ + lead);
+    });
+    ++next_;
+  }
+
+ private:
+  static constexpr std::size_t kSpacing = 5;
+
+  template <class Visit>
+  void for_each_hint(Visit visit) {
+    std::size_t lead = (sizeof...(Hints) + 1) * kSpacing;
+    std::apply([&](auto&... each) { (visit(each, lead -= kSpacing), ...); }, hints_);
+  }
+
+  std::size_t count_;
+  std::size_t next_ = 0;
+  std::tuple<Hints...> hints_;
+};
 
 }  // namespace hearsay

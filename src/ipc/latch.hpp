@@ -9,6 +9,7 @@
 #include <cstring>
 #include <thread>
 
+#include "base/prefetch.hpp"
 #include "fleet/fleet.hpp"
 #include "ipc/register.hpp"
 #include "knowledge/row.hpp"
@@ -110,6 +111,9 @@ class DirtyAmong {
     if ((summary_[id / 4096].load() & bit) == 0) summary_[id / 4096].fetch_or(bit);
   }
 
+  // Starts loading what `mark` will change.
+  void expect(std::size_t id) const { prefetch_to_write(&words_[id / 64 % words_.size()], 1); }
+
   // Cheaper where the id is often marked already. A sequentially consistent fence must come between
   // the change and this, so that a reader which has yet to clear the mark will see the change.
   void mark_after_fence(std::size_t id) {
@@ -129,7 +133,10 @@ class DirtyAmong {
     if (!any()) return;
     for (std::size_t top = 0; top < summary_.size(); ++top) {
       if (summary_[top].load(std::memory_order_relaxed) == 0) continue;
-      for_each_bit(summary_[top].exchange(0), [&](std::size_t middle) {
+      const std::uint64_t marked = summary_[top].exchange(0);
+      // An exchange waits for its line before the next can ask for its own.
+      for_each_bit(marked, [&](std::size_t middle) { expect((top * 64 + middle) * 64); });
+      for_each_bit(marked, [&](std::size_t middle) {
         const std::size_t word = top * 64 + middle;
         if (word >= words_.size()) return;
         for_each_bit(words_[word].exchange(0), [&](std::size_t bit) { visit(word * 64 + bit); });

@@ -173,14 +173,22 @@ void Exchange::follow_stays() {
 std::uint64_t Exchange::poll(bool look_for_deaths) {
   follow_gap();
   std::uint64_t submitted = 0;
+  // Each worker has written to these since the last turn.
+  for (const auto& resident : residents) {
+    prefetch_line(&resident->mailbox.header->request);
+    prefetch_line(&resident->mailbox.header->stamp);
+    prefetch_to_write(&resident->mailbox.port->heard, 1);
+  }
   outbound.apply_statuses();
   outbound.expect_submissions();
   state.poll();
+  const bool was_listening = std::exchange(is_listening_, false);
   const bool has_any_moved =
       std::exchange(stays_version_, context_.stays.version()) != context_.stays.version();
   for (const auto& resident : residents) {
     if (has_any_moved && residents.follow_stay(*resident)) inbound.tell_all(*resident);
-    resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
+    if (was_listening)
+      resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
     if (has_any_moved && !resident->permit().hosted) report_life(*resident);
     if (resident->follow_life(look_for_deaths)) {
       inbound.tell_all(*resident);
@@ -314,6 +322,7 @@ bool Exchange::has_unread() const {
 }
 
 bool Exchange::listen(std::uint32_t reasons) {
+  is_listening_ = true;
   for (const auto& resident : residents) {
     resident->mailbox.header->agent_waits_for.store(reasons, std::memory_order_relaxed);
   }

@@ -107,6 +107,7 @@ class Exchange final : SessionUser {
   WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
   std::uint64_t stays_version_ = 0;
   std::uint64_t roster_version_ = 0;
+  bool is_listening_ = true;  // The last agent may have been.
   Time reviewed_at_ = 0;
   Time told_of_awaiting_at_ = kLongAgo;
   Time ticks_ = 0;

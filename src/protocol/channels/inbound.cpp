@@ -81,11 +81,22 @@ ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding bindi
 }
 
 void Inbound::expect(ChannelName name) {
-  const Port* receiver = residents_.receiver_of(name);
-  if (receiver == nullptr || name.sender >= context_.columns || expected_.size() == kMostAhead)
-    return;
-  receiver->contacts.expect_slot(name.sender);
+  if (name.sender >= context_.columns || expected_.size() == kMostAhead) return;
+  expect_slot(name);
   expected_.push_back(name);
+}
+
+void Inbound::expect_slot(ChannelName name) const {
+  if (const Port* receiver = residents_.receiver_of(name);
+      receiver != nullptr && name.sender < context_.columns)
+    receiver->contacts.expect_slot(name.sender);
+}
+
+void Inbound::expect_contact(ChannelName name, bool with_correspondent) const {
+  Port* receiver = residents_.receiver_of(name);
+  if (receiver == nullptr || name.sender >= context_.columns) return;
+  prefetch_line(&receiver->mailbox.arrivals[receiver->contacts.slot(name.sender)]);
+  if (with_correspondent) prefetch_line(&receiver->correspondent(name.sender));
 }
 
 void Inbound::expect_run(MachineId machine, Reader in) {
@@ -104,7 +115,8 @@ void Inbound::expect_fill(MachineId machine) {
 void Inbound::load_expected() {
   for (const MachineId machine : expected_fills_) {
     const Owed& owed = owed_[machine];
-    for (const ArrivedRun& run : owed.tallied) expect(run.channel.name());
+    for (std::size_t index = 0; index < std::min(owed.tallied.size(), kMostExpected); ++index)
+      expect(owed.tallied[index].channel.name());
     for (std::size_t index = 0; index < std::min(owed.statuses.size(), kMostExpected); ++index)
       expect(owed.statuses[index]);
   }
@@ -112,7 +124,13 @@ void Inbound::load_expected() {
     const Port* receiver = residents_.receiver_of(name);
     if (receiver == nullptr) continue;
     const auto* line = &receiver->mailbox.arrivals[receiver->contacts.slot(name.sender)];
-    expected_fills_.empty() ? prefetch_to_write(line, 1) : prefetch_line(line);
+    if (!expected_fills_.empty()) {
+      prefetch_line(line);
+      continue;
+    }
+    prefetch_to_write(line, 1);
+    prefetch_line(&receiver->mailbox.header->stamp);
+    receiver->inbox.expect_letter();
   }
   expected_fills_.clear();
   expected_.clear();
@@ -145,7 +163,13 @@ bool Inbound::fill(Session& session) {
   auto& owed = all.statuses;
   Buffer& out = session.small().out;
   while (!owed.empty() && session.has_room(session.small())) {
+    const auto next =
+        std::span(owed.data(), owed.size()).last(std::min(owed.size(), kEntriesPerRecord));
+    Lookahead ahead(
+        next.size(), [&](std::size_t index) { expect_slot(next[index]); },
+        [&](std::size_t index) { expect_contact(next[index], true); });
     put_list(out, Record::statuses, owed, [&](ChannelName name) {
+      ahead.advance();
       Port* receiver = residents_.receiver_of(name);
       if (receiver == nullptr) return;
       Correspondent& other = receiver->correspondent(name.sender);

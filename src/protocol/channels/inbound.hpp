@@ -66,6 +66,8 @@ class Inbound {
 
   void expect(ChannelName name);
   void load_expected();
+  void expect_slot(ChannelName name) const;
+  void expect_contact(ChannelName name, bool with_correspondent) const;
   [[nodiscard]] Time delay_for(MachineId machine) const {
     return machine == context_.self ? 0 : status_delay.get(context_.now);
   }

@@ -86,7 +86,12 @@ void Inbound::hand_over(Port& receiver, WorkerId sender, MachineId machine) {
 // channel has moved past never will be confirmed here, and waiting for it would cost a frame.
 void Inbound::put_tally(Session& session, Owed& owed) {
   Tally tally;
+  const auto name_at = [&](std::size_t index) { return owed.tallied[index].channel.name(); };
+  Lookahead ahead(
+      owed.tallied.size(), [&](std::size_t index) { expect_slot(name_at(index)); },
+      [&](std::size_t index) { expect_contact(name_at(index), false); });
   for (const ArrivedRun& run : owed.tallied) {
+    ahead.advance();
     Port* receiver = receiver_if_last(run);
     if (receiver == nullptr || !is_delivered(*receiver, run)) {
       if (const Time left = run.due_in(context_.now); left != 0 && receiver != nullptr) {

@@ -8,6 +8,35 @@ constexpr std::size_t kMostNoted = 64;
 constexpr std::size_t kMostAsks = 2048;
 constexpr Time kAskKeptFor = 5 * kSecond;
 
+// A hint for `Lookahead`: one step for the channel that an entry of the list names.
+template <class List, class NameOf, class Step>
+auto hint_for(const Residents& residents, const List& list, NameOf name_of, Step step) {
+  return [&residents, &list, name_of, step](std::size_t index) {
+    const ChannelName name = name_of(list[index]);
+    if (Port* sender = residents.sender_of(name)) step(sender->outbox, name.receiver);
+  };
+}
+
+constexpr auto kPlaces = [](Outbox& outbox, WorkerId to) { outbox.expect_places(to); };
+constexpr auto kChannel = [](Outbox& outbox, WorkerId to) { outbox.expect_channel(to); };
+constexpr auto kRelease = [](Outbox& outbox, WorkerId to) { outbox.expect_release(to); };
+constexpr auto kDeparture = [](Outbox& outbox, WorkerId to) { outbox.expect_departure(to); };
+constexpr auto kRestOfDeparture = [](Outbox& outbox, WorkerId to) {
+  outbox.expect_rest_of_departure(to);
+};
+
+// Calls `apply` on each answer in the list, and empties it.
+template <class List, class NameOf, class Apply>
+void apply_all(const Residents& residents, List& list, NameOf name_of, Apply apply) {
+  const auto hint = [&](auto step) { return hint_for(residents, list, name_of, step); };
+  Lookahead ahead(list.size(), hint(kPlaces), hint(kChannel), hint(kRelease));
+  for (const auto& answer : list) {
+    ahead.advance();
+    apply(answer);
+  }
+  list.clear();
+}
+
 }  // namespace
 
 MachineId Outbound::machine_of(const Channel& channel, WorkerId receiver) const {
@@ -72,37 +101,58 @@ void Outbound::schedule(Port& sender, WorkerId receiver) {
   sessions_.wake_for_channels(machine, context_.now);
 }
 
-// Each step follows what the one before has asked for.
+// Most workers have only a message or two in a turn, so each step is taken for all before the next.
 void Outbound::expect_submissions() {
-  residents_.for_each_port([&](Port& sender) { sender.outbox.expect_envelopes(); });
   expected_.clear();
   residents_.for_each_port([&](Port& sender) {
-    sender.outbox.peek_receivers([&](WorkerId receiver) {
-      if (receiver >= context_.columns) return;
-      sender.outbox.expect_places(receiver);
-      prefetch(&roster_.life(receiver));
-      expected_.emplace_back(&sender.outbox, receiver);
-    });
+    prefetch_line(&sender.mailbox.port->submitted);
+    sender.outbox.expect_submissions();
   });
-  for (const auto& [outbox, receiver] : expected_) {
-    outbox->expect_channel(receiver);
-    expect_fill(roster_.life(receiver).machine);
+  residents_.for_each_port([&](Port& sender) {
+    const std::uint64_t count = sender.outbox.untaken();
+    for (std::uint32_t index = 0; count <= kMostExpected && index < count; ++index) {
+      sender.outbox.expect_envelope(index);
+      expected_.push_back({&sender.outbox, index});
+    }
+  });
+  for (Expected& one : expected_) {
+    one.receiver = one.outbox->peek_receiver(one.ahead);
+    expect_ends(*one.outbox, one.receiver);
   }
+  for (const Expected& one : expected_) expect_way(*one.outbox, one.receiver);
 }
 
-// The channel must be in the cache.
-void Outbound::expect_release(Port& sender, WorkerId receiver) {
-  const std::uint32_t block = sender.outbox.channel(receiver).head;
-  if (block == kNoMessage) return;
-  prefetch(&sender.outbox.message(block));
-  prefetch_to_write(&sender.mailbox.tickets[block], 1);
+void Outbound::expect_ends(const Outbox& outbox, WorkerId receiver) const {
+  outbox.expect_places(receiver);
+  prefetch(&roster_.life(receiver));
+}
+
+void Outbound::expect_way(const Outbox& outbox, WorkerId receiver) const {
+  outbox.expect_channel(receiver);
+  expect_fill(roster_.life(receiver).machine);
 }
 
 std::uint64_t Outbound::poll(Port& sender) {
-  const std::uint64_t count = sender.outbox.untaken();
+  Outbox& outbox = sender.outbox;
+  const std::uint64_t count = outbox.untaken();
+  if (count == 0) return 0;
+  const std::size_t unexpected = count > kMostExpected ? count : 0;
+  // A stream's one channel is in the cache already.
+  const bool is_stream =
+      unexpected != 0 && outbox.peek_receiver(0) == outbox.peek_receiver(kMostExpected);
+  std::uint64_t taken = 0;
+  Lookahead ahead(
+      unexpected, [&](std::size_t index) { outbox.expect_envelope(index - taken); },
+      [&](std::size_t index) {
+        if (!is_stream) expect_ends(outbox, outbox.peek_receiver(index - taken));
+      },
+      [&](std::size_t index) {
+        if (!is_stream) expect_way(outbox, outbox.peek_receiver(index - taken));
+      });
   WorkerId last = kNoReceiver;
-  for (std::uint64_t taken = 0; taken <= count; ++taken) {
-    const WorkerId receiver = taken < count ? sender.outbox.take() : kNoReceiver;
+  for (; taken <= count; ++taken) {
+    ahead.advance();
+    const WorkerId receiver = taken < count ? outbox.take() : kNoReceiver;
     if (last != receiver && last != kNoReceiver) schedule(sender, last);
     last = receiver;
   }
@@ -159,7 +209,13 @@ bool Outbound::fill(Session& session) {
     std::size_t kept = 0;
     std::size_t served = 0;
     auto next = work.ready.begin();
+    const auto hint = [&](auto step) {
+      return hint_for(residents_, work.ready, std::identity(), step);
+    };
+    Lookahead ahead(work.ready.size(), hint(kPlaces), hint(kChannel), hint(kDeparture),
+                    hint(kRestOfDeparture));
     for (; next != work.ready.end(); ++next) {
+      ahead.advance();
       bool sent = false;
       const bool stays = send_some(session, work, *next, sent);
       // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
@@ -335,29 +391,21 @@ void Outbound::on_statuses(MachineId machine, Reader& in) {
 
 // A status follows a chain of cache misses. Those of a turn's statuses are made to overlap.
 void Outbound::apply_statuses() {
-  const auto for_each_channel = [&](auto visit) {
-    for (const Noted& noted : noted_) {
-      if (Port* sender = residents_.sender_of(noted.status.name))
-        visit(*sender, noted.status.name.receiver);
-    }
-    for (const auto& [machine, run] : delivered_) {
-      const ChannelName name = run.channel.name();
-      if (Port* sender = residents_.sender_of(name)) visit(*sender, name.receiver);
-    }
-  };
-  for_each_channel([](Port& sender, WorkerId to) { sender.outbox.expect_places(to); });
-  for_each_channel([](Port& sender, WorkerId to) { sender.outbox.expect_channel(to); });
-  for_each_channel(expect_release);
-  for (const Delivered& delivered : delivered_) apply(delivered);
-  delivered_.clear();
-  for (const auto& [machine, status] : noted_) {
-    Port* sender = residents_.sender_of(status.name);
-    if (sender == nullptr) continue;
-    const SendState& state = sender->outbox.channel(status.name.receiver).state;
-    if (state.binding != 0 && state.binding == status.binding && state.machine == machine)
-      apply(*sender, status);
-  }
-  noted_.clear();
+  apply_all(
+      residents_, delivered_, [](const Delivered& one) { return one.run.channel.name(); },
+      [&](const Delivered& one) { apply(one); });
+  apply_all(
+      residents_, noted_, [](const Noted& one) { return one.status.name; },
+      [&](const Noted& one) { apply(one); });
+}
+
+void Outbound::apply(const Noted& noted) {
+  const auto& [machine, status] = noted;
+  Port* sender = residents_.sender_of(status.name);
+  if (sender == nullptr) return;
+  const SendState& state = sender->outbox.channel(status.name.receiver).state;
+  if (state.binding != 0 && state.binding == status.binding && state.machine == machine)
+    apply(*sender, status);
 }
 
 void Outbound::record_fates() {

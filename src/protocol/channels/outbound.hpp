@@ -58,6 +58,11 @@ class Outbound final : Requester {
   };
   static_assert(sizeof(Work) == 2 * kCacheLine);
 
+  struct Expected {
+    Outbox* outbox = nullptr;
+    std::uint32_t ahead = 0;
+    WorkerId receiver = 0;
+  };
   struct Delivered {
     MachineId machine = 0;
     SentRun run;
@@ -67,7 +72,8 @@ class Outbound final : Requester {
     ChannelStatus status;
   };
 
-  static void expect_release(Port& sender, WorkerId receiver);
+  void expect_ends(const Outbox& outbox, WorkerId receiver) const;
+  void expect_way(const Outbox& outbox, WorkerId receiver) const;
   [[nodiscard]] MachineId machine_of(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] bool is_for_another(const Port& sender, const Channel& channel, WorkerId receiver,
                                     Binding binding) const;
@@ -83,6 +89,7 @@ class Outbound final : Requester {
   static void rest(Port& sender, WorkerId receiver);
   void apply(Port& sender, const ChannelStatus& status);
   void apply(const Delivered& delivered);
+  void apply(const Noted& noted);
   void review(Port& sender, WorkerId receiver);
   bool fail_expired(Port& sender, WorkerId receiver);
   [[nodiscard]] Time judged_at() const;
@@ -108,7 +115,7 @@ class Outbound final : Requester {
   // Some channel has had a message that could not leave, since the last review.
   bool any_held_ = true;
   std::vector<WorkerId> due_;
-  std::vector<std::pair<const Outbox*, WorkerId>> expected_;
+  std::vector<Expected> expected_;
   std::vector<Noted> noted_;
   std::vector<Delivered> delivered_;
   std::vector<Work> work_;  // For each machine.

@@ -15,6 +15,12 @@ class Inbox {
 
   [[nodiscard]] bool has_room(std::size_t payload_bytes);
   [[nodiscard]] QueueLevel level();
+  // Starts loading what `append` and `publish` will change.
+  void expect_letter() const {
+    prefetch_to_write(mailbox_.inbox + state_.tail % mailbox_.geometry.inbox_bytes,
+                      kSendBlockBytes);
+    prefetch_to_write(&mailbox_.port->inbox, sizeof mailbox_.port->inbox);
+  }
   // There must be room. Nobody sees the letter until `publish`.
   void append(const Letterhead& letter, Bytes payload);
   // Writes the next letter without showing it, for the next agent to find if this one dies first.

@@ -5,7 +5,7 @@
 namespace hearsay {
 namespace {
 
-constexpr std::uint32_t kEnvelopesAhead = 24;
+constexpr std::uint32_t kPlacesAhead = 48;
 
 }  // namespace
 
@@ -73,6 +73,7 @@ bool Outbox::open_channel(WorkerId receiver) {
   }
   places_[receiver] = free_places_.back();
   free_places_.pop_back();
+  if (free_places_.size() > kMostExpected) prefetch(&channels_[free_places_.end()[-kMostExpected]]);
   channel(receiver) = {.state = stored_state(receiver)};
   return true;
 }
@@ -130,11 +131,7 @@ std::uint64_t Outbox::untaken() const {
 [[gnu::flatten]] WorkerId Outbox::take() {
   const std::uint32_t place = next_place_;
   const std::uint32_t block = mailbox_.submissions[place];
-  // Only the envelope, since a deep queue's payloads would leave the cache again before their turn.
-  if (const std::uint32_t ahead = place + kEnvelopesAhead; ahead < ring_) {
-    prefetch_line(mailbox_.block(mailbox_.submissions[ahead]));
-    prefetch(&mailbox_.submissions[ahead] + kCacheLine);
-  }
+  prefetch_line(&mailbox_.submissions[std::min(place + kPlacesAhead, ring_ - 1)]);
   WorkerId receiver = kNoReceiver;
   if (usable_.has(block)) {
     receiver = enqueue(block);
@@ -156,14 +153,6 @@ bool Outbox::retry_parked() {
     if (receiver != kNoReceiver) is_held_[receiver] = true;
   }
   return true;
-}
-
-void Outbox::expect_envelopes() const {
-  for_next_blocks([&](std::uint32_t block) {
-    prefetch_to_read(mailbox_.block(block), kSendBlockBytes);
-    prefetch(&mailbox_.chain[block]);
-    if (block < messages_.size()) prefetch(&messages_[block]);
-  });
 }
 
 // Doubling alone could pass the plan.

@@ -128,29 +128,54 @@ class Outbox {
                                                                : nullptr;
   }
 
-  // Start loading the first few of those messages, and all that a channel's next change touches.
-  void expect_envelopes() const;
-  // The second of these follows what the first has loaded.
+  // ---- Hints. In each chain, one follows what the one before has loaded.
+  // For the message so many places after the last one taken.
+  void expect_submissions() const { prefetch_line(&mailbox_.submissions[next_place_]); }
+  void expect_envelope(std::size_t ahead) const {
+    const std::uint32_t block = block_ahead(ahead);
+    prefetch_line(mailbox_.block(block));
+    prefetch_line(messages_.data() + std::min<std::size_t>(block, messages_.size()));
+  }
+  // Any worker id, if the envelope makes no sense.
+  [[nodiscard]] WorkerId peek_receiver(std::size_t ahead) {
+    decltype(Envelope::receiver) receiver = 0;
+    if (const std::uint32_t block = block_ahead(ahead); usable_.has(block)) {
+      std::memcpy(&receiver, mailbox_.block(block) + offsetof(Envelope, receiver), sizeof receiver);
+    }
+    return receiver < places_.size() ? WorkerId{receiver} : WorkerId{0};
+  }
+  // For a channel's next change. The third is either of the two after it.
   void expect_places(WorkerId receiver) const {
     prefetch_line(&places_[receiver]);
     contacts_.expect_slot(receiver);
   }
   void expect_channel(WorkerId receiver) const {
     prefetch(&channels_[places_[receiver]]);
-    prefetch(&mailbox_.sendings[contacts_.slot(receiver)]);
+    prefetch_to_write(&mailbox_.sendings[contacts_.slot(receiver)], 1);
   }
-  // Visits the receivers that those messages name, unchecked.
-  template <class Visit>
-  void peek_receivers(Visit visit) {
-    for_next_blocks([&](std::uint32_t block) {
-      if (!usable_.has(block)) return;
-      Envelope envelope;
-      std::memcpy(&envelope, mailbox_.block(block), sizeof envelope);
-      visit(envelope.receiver);
-      if (send_blocks_for(envelope.length) == 1) return;
-      const std::uint32_t next = mailbox_.chain[block] % mailbox_.geometry.send_blocks;
-      prefetch_to_read(mailbox_.block(next), kSendBlockBytes);
-    });
+  void expect_release(WorkerId receiver) const {
+    mailbox_.port->settled.expect(receiver);
+    const std::uint32_t block = channels_[places_[receiver]].head;
+    if (block == kNoMessage) return;
+    prefetch(&messages_[block]);
+    prefetch_to_write(&mailbox_.tickets[block], 1);
+  }
+  void expect_departure(WorkerId receiver) const {
+    const std::uint32_t block = channels_[places_[receiver]].cursor;
+    if (block == kNoMessage) return;
+    prefetch(&messages_[block]);
+    prefetch_to_read(mailbox_.block(block), kSendBlockBytes);
+    prefetch_line(&mailbox_.chain[block]);
+  }
+  void expect_rest_of_departure(WorkerId receiver) {
+    const std::uint32_t block = channels_[places_[receiver]].cursor;
+    if (block == kNoMessage || !usable_.has(block)) return;
+    const Waiting& message = messages_[block];
+    if (message.next != kNoMessage) prefetch(&messages_[message.next]);
+    const std::size_t bytes = sizeof(Envelope) + message.envelope.length;
+    if (bytes <= kSendBlockBytes) return;
+    const std::uint32_t second = std::min(mailbox_.chain[block], mailbox_.geometry.send_blocks);
+    prefetch_to_read(mailbox_.block(second), bytes - kSendBlockBytes);
   }
 
   void grow();
@@ -258,13 +283,11 @@ class Outbox {
   Testimony& testimony;
 
  private:
-  template <class Visit>
-  void for_next_blocks(Visit visit) const {
-    const std::uint32_t blocks = mailbox_.geometry.send_blocks;
-    const std::uint64_t end = taken_ + std::min<std::uint64_t>(untaken(), kMostExpected);
-    for (std::uint64_t place = taken_; place < end; ++place) {
-      visit(mailbox_.submissions[place % ring_] % blocks);
-    }
+  // `ahead` must be below the size of the ring.
+  [[nodiscard]] std::uint32_t block_ahead(std::size_t ahead) const {
+    const std::size_t place = next_place_ + ahead;
+    return std::min(mailbox_.submissions[place < ring_ ? place : place - ring_],
+                    mailbox_.geometry.send_blocks - 1);
   }
   WorkerId enqueue(std::uint32_t block);
   [[nodiscard]] SendState stored_state(WorkerId receiver) const;

@@ -38,6 +38,8 @@ class ReceiveStream {
     return true;
   }
 
+  // Within a visit: the bytes that follow its record.
+  [[nodiscard]] Bytes following() const { return following_; }
   // Call for each piece, before `accept`.
   void note_arrival(const Piece& piece, Time now, const SharedTiming& timing);
   void note_queue() { met_queue_ = true; }
@@ -83,6 +85,7 @@ class ReceiveStream {
       const Bytes record = bytes.first(size);
       bytes = bytes.subspan(size);
       start_ += size;
+      following_ = bytes;
       if (!visit(static_cast<Record>(record[0]), record.subspan(kRecordHeaderBytes))) return false;
     }
     return true;
@@ -105,6 +108,7 @@ class ReceiveStream {
   bool met_queue_ = false;
   bool repeated_ = false;
   bool reported_gap_ = false;
+  Bytes following_;
   Buffer held_;                // The stream from `start_` on, with gaps.
   std::vector<Range> ranges_;  // What it holds past `received_`, in order.
 };

@@ -6,6 +6,10 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kLoopbackBytes = 128 << 10;
+// The records of a short piece are expected together with those of its neighbours. A longer one may
+// start inside a record, so its own are expected as they are reached, so many at a time.
+constexpr std::size_t kShortPiece = 2 << 10;
+constexpr std::size_t kRecordsExpected = 24;
 // How soon a session looks again for room on its link, at first and at last.
 constexpr Time kFirstRetry = 100 * kMicrosecond;
 constexpr Time kLastRetry = 3 * kMillisecond;
@@ -260,8 +264,11 @@ bool Sessions::receive(Session& session, std::size_t lane_index, const Piece& pi
   const std::size_t spare = reassembly_.spare(lane_index);
   reassembly_.release(lane.in);
   bool has_finished = false;
+  std::size_t expected = 0;
   const auto visit = [&](Record type, Bytes body) {
     has_finished = true;
+    if (piece.data.size() > kShortPiece && expected-- <= 1)
+      expected = expect_records(session.peer, lane.in.following());
     return deliver(session, lane, type, body);
   };
   if (!lane.in.accept(piece, spare, visit) ||
@@ -281,13 +288,20 @@ void Sessions::expect_segment(Reader in) const {
   if (machine >= peers_.size()) return;
   Session::expect(peers_[machine].session.get());
   const Segment segment = Segment::take(in);
-  if (segment.lane != 0) return;
-  for (Bytes rest = segment.piece.data; record_size(rest) - 1 < rest.size();) {
+  if (segment.lane == 0 && segment.piece.data.size() <= kShortPiece)
+    expect_records(machine, segment.piece.data);
+}
+
+// Returns how many it told the user of.
+std::size_t Sessions::expect_records(MachineId machine, Bytes rest) const {
+  std::size_t count = 0;
+  for (; count < kRecordsExpected && record_size(rest) - 1 < rest.size(); ++count) {
     const Bytes record = rest.first(record_size(rest));
     user_.expect_record(machine, static_cast<Record>(record[0]),
                         Reader(record.subspan(kRecordHeaderBytes)));
     rest = rest.subspan(record.size());
   }
+  return count;
 }
 
 void Sessions::on_segment(Reader in) {

@@ -103,6 +103,7 @@ class Sessions {
   void reset(MachineId machine, std::uint64_t generation);
   void set_timer(Session& session, Time earliest = 0);
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);
+  std::size_t expect_records(MachineId machine, Bytes rest) const;
   void serve_self();
   void review_modes();
   void serve_peer(MachineId machine);
