@@ -45,7 +45,7 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
         .put(out);
   });
   show("a tally of three runs, the second an exception", [&](Buffer& out) {
-    Tally{3, 2}.put(out);
+    Tally{3, {1}}.put(out);
   });
   show("a status that grants room", [&](Buffer& out) {
     ChannelStatus{kName, kBinding, Reception::open, {kSender, 9}, {kSender, 6}, {}, 4000}.put(out);

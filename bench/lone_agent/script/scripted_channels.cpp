@@ -139,7 +139,7 @@ void ScriptedChannels::on_run(MachineId machine, Lane& lane, Reader& in) {
   const bool is_taken = status_of(run.name, run.binding, needed).reception == Reception::open;
   is_taken ? accept(run, row, in) : cast_.counts.count(Use::channels, in.rest().size());
   Account& account = owe(machine);
-  if (run.tallied) account.tally.exceptions |= std::uint64_t{!is_taken} << account.tally.count++;
+  if (run.tallied) account.tally.add(is_taken);
   if (!run.tallied || !is_taken)
     account.statuses.push_back(status_of(run.name, run.binding, needed));
 }

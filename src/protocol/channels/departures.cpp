@@ -116,7 +116,7 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   const bool asks = channel.granted || channel.bytes - outbox.message(channel.head).letter() >
                                            ungranted_bytes(outbox) / 2;
   const bool resent = message->envelope.mark <= channel.state.left;
-  tallied = tallied && channel.lane == 0 && !asks;
+  tallied = tallied && channel.lane == 0 && !resent && !asks;
   const Time alive_at =
       session.peer != context_.self ? last_sign_of(sender, message->envelope.mark.incarnation) : 0;
   const RunHeader run{.name = {sender.id, receiver, sender.track()},

@@ -59,7 +59,7 @@ class Inbound {
  private:
   struct alignas(kCacheLine) Owed {
     ChannelList<2> statuses;
-    Runs<ArrivedRun, 4> tallied;
+    Runs<ArrivedRun, 3> tallied;
   };
 
   static_assert(sizeof(Owed) == 2 * kCacheLine);
@@ -73,7 +73,6 @@ class Inbound {
   }
   void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
   void on_tallied_run(const RunHeader& run, const CodedRow* row, Session& session, Reader& in);
-  [[nodiscard]] Port* receiver_if_last(const ArrivedRun& run) const;
   void hand_over(Port& receiver, WorkerId sender, MachineId machine);
   void put_tally(Session& session, Owed& owed);
   void follow(Port& receiver, WorkerId sender, MachineId machine, Binding binding);

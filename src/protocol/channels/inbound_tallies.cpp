@@ -1,27 +1,51 @@
-// The part of `Inbound` that answers for quiet channels by tallies.
+// The part of `Inbound` that answers by tallies.
 #include "protocol/channels/inbound.hpp"
 
 namespace hearsay {
 namespace {
 
-// The run must be its channel's last, so that the contact has its marks.
-bool is_delivered(const Port& receiver, const ArrivedRun& run) {
-  const Contact contact = receiver.mailbox.contact(run.channel.name().sender);
+enum class RunState : std::uint8_t {
+  delivered,
+  unconfirmed,
+  needs_status,
+  // It was not all queued, or its channel has moved on to another queue. So its sender has been
+  // told, or no longer waits for it, or will ask.
+  told,
+};
+
+RunState state_of(const Port& receiver, const ArrivedRun& run) {
+  const WorkerId sender = run.channel.name().sender;
+  const Contact contact = receiver.mailbox.contact(sender);
   const Accepted accepted = contact.accepted.live();
-  if (receiver.permit().binding != accepted.binding || contact.confirmed.load() != accepted.mark)
-    return false;
+  const std::uint32_t later = static_cast<std::uint32_t>(accepted.letters) - run.ordinal;
+  if (later != 0 && later >= accepted.letters - accepted.letters_before) return RunState::told;
+  // While statuses follow a channel, its sender may lack the outcomes of earlier runs.
+  if (receiver.awaits_status[sender] || receiver.permit().binding != accepted.binding)
+    return RunState::needs_status;
+  // Marks can have gaps, so the run may have ended before this, but not after.
+  const Mark last{accepted.mark.incarnation,
+                  accepted.mark.number - std::min<std::uint64_t>(accepted.mark.number, later)};
+  if (contact.confirmed.load() < last) return RunState::unconfirmed;
   // After `confirmed`, so that it covers every gap below that.
-  return receiver.mailbox.port->drops.any.load() == 0 ||
-         contact.drops.last() <=
-             Mark{accepted.mark.incarnation, accepted.mark.number - run.letters};
+  const Mark before = later == 0 ? Mark{last.incarnation, last.number - run.letters} : Mark{};
+  const bool is_whole =
+      receiver.mailbox.port->drops.any.load() == 0 || contact.drops.last() <= before;
+  return is_whole ? RunState::delivered : RunState::needs_status;
 }
 
 }  // namespace
 
 void Inbound::list_tallied(ArrivedRun run, MachineId machine, Reader& in) {
   auto& runs = entry_for(owed_, machine).tallied;
-  if (runs.size() == kMostTallied) return in.fail();
-  run.set_due(context_.now + delay_for(machine));
+  if (run.letters == 0 && !runs.empty() && runs.back().letters == 0) {
+    if (++runs.back().ordinal == kMostTallied) in.fail();
+    return;
+  }
+  // Statuses cost more, and readers are slow to confirm just when CPU is short.
+  const TransportTuning& tuning = context_.tuning.transport;
+  const bool is_patient = context_.policy.pressure >= tuning.gathering_pressure &&
+                          delay_for(machine) >= tuning.ack_delay;
+  run.set_due(context_.now + std::max(delay_for(machine), is_patient ? tuning.keep_up_time : 0));
   runs.push_back(run);
   sessions_.wake_for_channels(machine, context_.now + delay_for(machine));
 }
@@ -57,54 +81,52 @@ void Inbound::on_tallied_run(const RunHeader& run, const CodedRow* row, Session&
   Port* receiver = addressee(run.name, binding);
   const bool is_open = receiver != nullptr && receiver->reception(binding) == Reception::open;
   if (is_open) {
-    arrived.letters = queue(*receiver, run, row, session, in);
-    arrived.ordinal = static_cast<std::uint32_t>(receiver->inbox.state().last.letters);
+    const std::uint32_t letters = queue(*receiver, run, row, session, in);
+    if (letters != 0 &&
+        entry_for(owed_, session.peer).tallied.size() <
+            tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size())) {
+      arrived.letters = letters;
+      arrived.ordinal = static_cast<std::uint32_t>(receiver->inbox.state().last.letters);
+    }
   }
   if (arrived.letters == 0) address(session, run.name, run.binding);
   if (is_open && receiver->grants.has_waiters()) grant_room(*receiver);
   list_tallied(arrived, session.peer, in);
 }
 
-// Null unless all of the run was queued, and its channel has accepted nothing since. A later run
-// has either made the channel's statuses follow it already, or comes from a sender that no longer
-// waits for this one, or from its successor on another machine. Then the sender will ask.
-Port* Inbound::receiver_if_last(const ArrivedRun& run) const {
-  Port* receiver = residents_.receiver_of(run.channel.name());
-  if (receiver == nullptr || run.letters == 0) return nullptr;
-  const Accepted accepted = receiver->mailbox.contact(run.channel.name().sender).accepted.live();
-  return static_cast<std::uint32_t>(accepted.letters) == run.ordinal ? receiver : nullptr;
-}
-
-// Leaves the channel's last run to statuses.
+// Leaves the channel to statuses, until all of it is confirmed.
 void Inbound::hand_over(Port& receiver, WorkerId sender, MachineId machine) {
   const Binding binding = receiver.mailbox.contact(sender).accepted.live().binding;
   if (receiver.contacts.slot(sender) != 0 && receiver.correspondent(sender).binding <= binding)
     follow(receiver, sender, machine, binding);
 }
 
-// A run that is not confirmed holds up the later ones, but only until it is due. One that its
-// channel has moved past never will be confirmed here, and waiting for it would cost a frame.
+// A run that is not confirmed holds up the later ones, but only until it is due.
 void Inbound::put_tally(Session& session, Owed& owed) {
   Tally tally;
   const auto name_at = [&](std::size_t index) { return owed.tallied[index].channel.name(); };
   Lookahead ahead(
       owed.tallied.size(), [&](std::size_t index) { expect_slot(name_at(index)); },
       [&](std::size_t index) { expect_contact(name_at(index), false); });
-  for (const ArrivedRun& run : owed.tallied) {
+  std::size_t done = 0;
+  for (; done < owed.tallied.size(); ++done) {
     ahead.advance();
-    Port* receiver = receiver_if_last(run);
-    if (receiver == nullptr || !is_delivered(*receiver, run)) {
-      if (const Time left = run.due_in(context_.now); left != 0 && receiver != nullptr) {
-        sessions_.wake_for_channels(session.peer, context_.now + left);
-        break;
-      }
-      if (receiver != nullptr) hand_over(*receiver, run.channel.name().sender, session.peer);
-      tally.exceptions |= std::uint64_t{1} << tally.count;
+    const ArrivedRun& run = owed.tallied[done];
+    Port* receiver = run.letters != 0 ? residents_.receiver_of(run.channel.name()) : nullptr;
+    const RunState state = receiver != nullptr ? state_of(*receiver, run) : RunState::told;
+    if (state == RunState::unconfirmed && run.due_in(context_.now) != 0) {
+      const Time left = std::min(run.due_in(context_.now), delay_for(session.peer));
+      sessions_.wake_for_channels(session.peer, context_.now + left);
+      break;
     }
-    ++tally.count;
+    if (state != RunState::delivered && state != RunState::told)
+      hand_over(*receiver, run.channel.name().sender, session.peer);
+    tally.add(state == RunState::delivered);
+    for (std::uint32_t more = run.letters == 0 ? run.ordinal : 0; more != 0; --more)
+      tally.add(false);
   }
-  if (tally.count == 0) return;
-  owed.tallied.drop_first(tally.count);
+  if (done == 0) return;
+  owed.tallied.drop_first(done);
   Buffer& out = session.small().out;
   put_record(out, Record::tally, [&] { tally.put(out); });
 }

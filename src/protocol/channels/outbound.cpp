@@ -97,7 +97,10 @@ void Outbound::schedule(Port& sender, WorkerId receiver) {
   if (channel.scheduled_for == machine) return;
   if (!can_send(sender, channel, receiver)) return hold(sender, receiver);
   channel.scheduled_for = machine;
-  entry_for(work_, machine).ready.push_back({sender.id, receiver, sender.track()});
+  auto& ready = entry_for(work_, machine).ready;
+  const ChannelName name{sender.id, receiver, sender.track()};
+  ready.push_back(name);
+  if (name.track == Track::urgent) std::rotate(ready.begin(), ready.end() - 1, ready.end());
   sessions_.wake_for_channels(machine, context_.now);
 }
 
@@ -181,18 +184,15 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
   channel.state.machine = session.peer;
   if (!channel.bound()) {
     sender->outbox.pass_over(name.receiver, sender->permit().first_binding);
-    channel.tallied = 0;
-    // A reader that has caught up answers by tallies, which would never end a request to gather.
-    channel.gather_ms = 0;
+    channel.gather_ms = 0;  // Its reader has caught up.
   }
-  bool tallied = name.track == Track::ordinary && !channel.bound() &&
-                 session.peer != context_.self && work.tallied.size() < kMostTallied;
-  const std::uint64_t first = sender->outbox.message(channel.cursor).envelope.mark.number;
+  bool tallied = name.track == Track::ordinary && session.peer != context_.self &&
+                 work.tallied.size() < most_tallied_;
+  const Mark first = sender->outbox.message(channel.cursor).envelope.mark;
   if (!departures_.send_run(session, *sender, name.receiver, life.phase, tallied)) return true;
   if (tallied) {
-    channel.tallied = work.serial = work.serial % 0xffff + 1;
-    work.tallied.push_back(
-        {name, work.serial, static_cast<std::uint16_t>(channel.state.left.number - first + 1)});
+    const auto messages = static_cast<std::uint32_t>(channel.state.left.number - first.number + 1);
+    work.tallied.push_back({name, messages, first});
   }
   wrote = true;
   channel.note_no_obstacle();
@@ -204,6 +204,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
 
 bool Outbound::fill(Session& session) {
   Work& work = entry_for(work_, session.peer);
+  most_tallied_ = tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size());
   // The channels take turns, a run each.
   for (bool wrote = true; std::exchange(wrote, false) && !work.ready.empty();) {
     std::size_t kept = 0;
@@ -346,17 +347,24 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
 }
 
 void Outbound::apply(const Delivered& delivered) {
-  const auto& [ends, serial, messages] = delivered.run;
-  const ChannelName name = ends.name();
+  const ChannelName name = delivered.run.channel.name();
   Port* sender = residents_.sender_of(name);
   if (sender == nullptr) return;
   Outbox& outbox = sender->outbox;
   Channel& channel = outbox.channel(name.receiver);
   SendState& state = channel.state;
-  if (channel.tallied != serial || state.machine != delivered.machine) return;
-  Mark last = outbox.message(channel.head).envelope.mark;
-  last.number += messages - 1;
-  if (last > state.left) return;
+  const Mark first = delivered.run.first;
+  const Mark last = delivered.run.last();
+  if (state.machine != delivered.machine || last > state.left || last <= state.settled) return;
+  // It says nothing of earlier messages, and outcomes are given in order.
+  const bool is_next = state.settled >= Mark{first.incarnation, first.number - 1} ||
+                       (state.settled == state.accepted && channel.head != kNoMessage &&
+                        outbox.message(channel.head).envelope.mark == first);
+  if (!is_next) {
+    ask(*sender, name.receiver);
+    return;
+  }
+  channel.gather_ms = 0;  // Its reader has caught up, and no status will say so.
   state.note_queued(last);
   channel.note_answer(true);
   if (channel.outgrown) channel.stuck_since = 0;
@@ -368,10 +376,17 @@ void Outbound::apply(const Delivered& delivered) {
 
 void Outbound::on_tally(MachineId machine, Reader& in) {
   const Tally tally = Tally::take(in);
+  // A status that came before may settle what precedes one of these runs.
+  if (!noted_.empty()) apply_statuses();
   auto& runs = entry_for(work_, machine).tallied;
   if (!in.ok() || tally.count > runs.size()) return in.fail();
+  auto exception = tally.exceptions.begin();
   for (std::size_t index = 0; index < tally.count; ++index) {
-    if ((tally.exceptions >> index & 1) == 0) delivered_.push_back({machine, runs[index]});
+    if (exception != tally.exceptions.end() && *exception == index) {
+      ++exception;
+    } else {
+      delivered_.push_back({machine, runs[index]});
+    }
   }
   runs.drop_first(tally.count);
   if (delivered_.size() >= kMostNoted) apply_statuses();

@@ -53,8 +53,7 @@ class Outbound final : Requester {
  private:
   struct alignas(kCacheLine) Work {
     ChannelList<2> ready;
-    Runs<SentRun, 7> tallied;
-    std::uint16_t serial = 0;  // Of the last of those.
+    Runs<SentRun, 2> tallied;
   };
   static_assert(sizeof(Work) == 2 * kCacheLine);
 
@@ -111,6 +110,7 @@ class Outbound final : Requester {
   Nominations& nominations_;
   Fates& fates_;
   std::uint64_t reviews_ = 0;
+  std::size_t most_tallied_ = 0;
   Time record_at_ = kEndOfTime;
   // Some channel has had a message that could not leave, since the last review.
   bool any_held_ = true;

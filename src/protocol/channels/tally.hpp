@@ -1,29 +1,47 @@
-// One status for all the quiet channels of a session.
+// One status for all the channels of a session.
 //
-// In a large fleet nearly every run is alone on its channel, and is soon confirmed. So both ends
-// keep such runs in a list, in the order of their lane, and the receiver only says how many more
-// are done: delivered, but for the exceptions that it marks. Those are left to their channels' own
-// statuses, as is everything after the session starts again.
+// Nearly every run is soon confirmed. So both ends keep the runs in a list, in the order of their
+// lane, and the receiver only says how many more are done: delivered, but for the exceptions that
+// it lists. Those are left to their channels' own statuses, as is everything after the session
+// starts again.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <memory>
 
 #include "protocol/channels/channel_wire.hpp"
 
 namespace hearsay {
 
-// The most runs that may wait for a tally. Further ones get statuses.
-inline constexpr std::size_t kMostTallied = 64;
+// The most runs of a session that may wait for a tally. Further ones get statuses.
+inline constexpr std::size_t kMostTallied = 4096;
+
+// The most that this machine lists for one session, each way. All of its lists together then take
+// under an eighth of `stream_bytes`, which `StreamMemory` leaves for them.
+constexpr std::size_t tallied_share(std::size_t stream_bytes, std::size_t machines) {
+  return std::clamp<std::size_t>(stream_bytes / 768 / std::max<std::size_t>(machines, 1), 16,
+                                 kMostTallied);
+}
 
 struct Tally {
-  std::size_t count = 0;
-  std::uint64_t exceptions = 0;  // A bit for each of those runs, the oldest lowest.
+  std::uint32_t count = 0;
+  boost::container::small_vector<std::uint32_t, 16> exceptions = {};  // Places among those, rising.
 
+  void add(bool is_delivered) {
+    if (!is_delivered) exceptions.push_back(count);
+    ++count;
+  }
   void put(Buffer& out) const {
     out.varint(count);
-    out.varint(exceptions);
+    std::uint32_t next = 0;
+    for (const std::uint32_t place : exceptions) out.varint(place - std::exchange(next, place + 1));
   }
-  static Tally take(Reader& in) { return {in.below(kMostTallied + 1), in.varint()}; }
+  static Tally take(Reader& in) {
+    Tally tally{in.below<std::uint32_t>(kMostTallied + 1)};
+    for (std::uint32_t next = 0; !in.empty(); ++next)
+      tally.exceptions.push_back(next += in.below<std::uint32_t>(tally.count - next));
+    return tally;
+  }
 };
 
 // Only those have tallies. Leaving the track out keeps the lists within their cache lines.
@@ -38,19 +56,21 @@ class OrdinaryChannel {
   std::uint16_t receiver_;
 };
 
-// At the sender. All before it on its channel had their outcomes when it left, so it is the first
-// `messages` there for as long as `Channel::tallied` has its serial number.
+// At the sender.
 struct SentRun {
   OrdinaryChannel channel;
-  std::uint16_t serial = 0;
-  std::uint16_t messages = 0;
+  std::uint32_t messages = 0;
+  Mark first;
+
+  [[nodiscard]] Mark last() const { return {first.incarnation, first.number + messages - 1}; }
 };
 
 // At the receiver.
 struct ArrivedRun {
   OrdinaryChannel channel;
-  std::uint32_t ordinal = 0;  // Of its last letter, as in `Place`.
-  std::uint32_t letters = 0;  // 0 unless all of it was queued.
+  // Of its last letter, as in `Place`. For an exception, how many more follow it.
+  std::uint32_t ordinal = 0;
+  std::uint32_t letters = 0;  // 0 if it was an exception from the start.
   // Unless it is confirmed by then, it is an exception. In microseconds, modulo 2^32.
   std::uint32_t due_at = 0;
 
@@ -67,6 +87,11 @@ class Runs : public boost::container::small_vector<Run, Few> {
  public:
   void drop_first(std::size_t count) {
     this->erase(this->begin(), this->begin() + static_cast<std::ptrdiff_t>(count));
+    // A quiet session's list moves back from the heap, where each look at it is one more miss.
+    if (this->empty() && this->capacity() > Few && this->capacity() <= 4 * Few) {
+      std::destroy_at(this);
+      std::construct_at(this);
+    }
   }
 };
 

@@ -302,7 +302,6 @@ void Outbox::commit(WorkerId receiver) {
     if (usable_.has(index)) mailbox_.tickets[index].store(0, std::memory_order_release);
   }
   if (channel.count == before) return;
-  channel.tallied = 0;
   HEARSAY_ASSERT(channel.flight_bytes <= channel.bytes &&
                  (channel.count != 0 || channel.bytes == 0));
   mailbox_.port->releases.store(++releases_, std::memory_order_release);

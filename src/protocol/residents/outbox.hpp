@@ -49,7 +49,6 @@ struct alignas(kCacheLine) Channel {
   std::uint32_t room = 0;  // While `granted`: the most that may be in flight.
   // Whose list of work the channel is on. A machine that is gone never serves its list.
   MachineId scheduled_for = kNoMachine;
-  std::uint16_t tallied = 0;      // As in `SentRun`; 0 once any message is released.
   std::uint64_t row_version = 0;  // Of the row last sent; 0 if the receiver may not have it.
   Time stuck_since = 0;
   Time quiet_since = 0;                                // Of the last question or answer.

@@ -66,7 +66,8 @@ void StreamMemory::note_filled(Session& session, Time now) {
 void StreamMemory::count(Session& session, Lane& lane, Time now) {
   HEARSAY_ASSERT(held_ >= lane.counted && spare_ >= lane.counted_spare);
   spare_ -= lane.counted_spare;
-  if (spare_ + lane.spare_bytes() > plan_.stream_bytes / 2) lane.shed_spare();
+  // The plan has half as much again, and the lists of tallies take a quarter of that.
+  if (spare_ + lane.spare_bytes() > plan_.stream_bytes / 8 * 3) lane.shed_spare();
   spare_ += lane.counted_spare = lane.spare_bytes();
   held_ -= lane.counted;
   held_ += lane.counted = lane.held_bytes();

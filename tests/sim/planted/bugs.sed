@@ -29,8 +29,8 @@ s/status\.confirmed = /&PLANTED("queued_is_delivered") ? status.accepted : /
 s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 
 # in protocol/channels/inbound_tallies.cpp
-s/contact\.confirmed\.load\(\) != accepted\.mark/(& \&\& !PLANTED("tally_of_queued"))/
-s/return receiver\.mailbox\.port->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
+s/contact\.confirmed\.load\(\) < last/(& \&\& !PLANTED("tally_of_queued"))/
+s/receiver\.mailbox\.port->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
 
 # in protocol/channels/outbound.cpp
 s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
