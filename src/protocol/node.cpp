@@ -340,6 +340,8 @@ Wait RunningNode::turn(Time now) {
     if (ticks) tick();
     context_.ready() ? exchange_.serve() : exchange_.serve_as_listener();
   }
+  // Like a full frame, a turn that moves many bytes could not have been saved by waiting.
+  network_.pacer.note_received(exchange_.sessions.take_looped_bytes());
   // Frames first: the next machines' slots do not wait, and a woken worker may take this core.
   const Time frames_due = network_.flush();
   hand_over();

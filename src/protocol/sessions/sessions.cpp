@@ -6,6 +6,8 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kLoopbackBytes = 128 << 10;
+// A turn of a busy agent brings about as much from other machines.
+constexpr std::size_t kLoopbackBytesInATurn = 1 << 20;
 // The records of a short piece are expected together with those of its neighbours. A longer one may
 // start inside a record, so its own are expected as they are reached, so many at a time.
 constexpr std::size_t kShortPiece = 2 << 10;
@@ -132,6 +134,16 @@ bool Sessions::deliver(Session& session, Lane& lane, Record type, Bytes body) {
 
 // Workers of one machine talk through the same records as any others, with no segments.
 void Sessions::serve_self() {
+  const std::size_t limit = looped_bytes_ + kLoopbackBytesInATurn;
+  std::size_t before = 0;
+  do {
+    before = looped_bytes_;
+    due_[context_.self] = {};
+    loop_back();
+  } while (looped_bytes_ - before >= kLoopbackBytes && looped_bytes_ < limit);
+}
+
+void Sessions::loop_back() {
   Session& session = open(context_.self);
   session.room = kLoopbackBytes;
   if (user_.fill(session, false)) wake(context_.self, context_.now);
@@ -142,6 +154,7 @@ void Sessions::serve_self() {
     RecordStream().feed(
         looped_.bytes(), [](std::size_t) { return false; },
         [&](Record type, Bytes body) { return ok = deliver(session, lane, type, body); });
+    looped_bytes_ += looped_.size();
     looped_.clear();
     if (!ok) return reset(context_.self, 0);
     session.busy = true;

@@ -48,6 +48,8 @@ class Sessions {
   void serve();
   [[nodiscard]] Time next_due() const { return next_due_; }
 
+  // What this machine's workers have sent each other since the last call.
+  std::size_t take_looped_bytes() { return std::exchange(looped_bytes_, 0); }
   // Starts loading what `on_segment` will need.
   void expect_segment(Reader in) const;
   void on_segment(Reader in);
@@ -105,6 +107,7 @@ class Sessions {
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);
   std::size_t expect_records(MachineId machine, Bytes rest) const;
   void serve_self();
+  void loop_back();
   void review_modes();
   void serve_peer(MachineId machine);
   bool transmit(Peer& peer, std::size_t lane_index);
@@ -132,6 +135,7 @@ class Sessions {
   std::size_t next_to_trim_ = 0;
   std::size_t unfreed_ = 0;
   Time unfreed_until_ = 0;
+  std::size_t looped_bytes_ = 0;
   Buffer head_;
   Buffer looped_;
   Buffer ranges_;
