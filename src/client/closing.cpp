@@ -75,7 +75,7 @@ Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadlin
   Ledger& ledger = endpoint_.ledger();
   auto waited = wait_for(call, kOutcomes, deadline, [&] {
     const bool is_reached = ledger.reached(target);
-    if (!is_reached) endpoint_.note_awaiting();
+    if (!is_reached) endpoint_.note_flushing();
     return is_reached;
   });
   if (!waited && waited.error().code != Errc::timed_out) return waited;

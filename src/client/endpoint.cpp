@@ -163,6 +163,13 @@ void Endpoint::count_refusals(std::uint64_t count) {
   mailbox_.header->refusals.store(stats_.refused += count, std::memory_order_relaxed);
 }
 
+void Endpoint::note_flushing() {
+  note_awaiting();
+  if (std::exchange(sent_when_flushing_, stats_.sent) == stats_.sent) return;
+  mailbox_.header->flushes.store(1);
+  tenancy_.ring_reasons |= kRingForSends;
+}
+
 // Once for each send at most, so that an idle worker which keeps looking costs the fleet nothing.
 void Endpoint::note_awaiting() {
   std::atomic<std::uint8_t>& awaits = mailbox_.header->awaits_outcomes;

@@ -133,6 +133,8 @@ class Endpoint final : public Asker {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   // The program has looked for an outcome or for room in vain, so statuses should not be put off.
   void note_awaiting();
+  // It can do nothing until they come, so they should be sent as soon as they are known.
+  void note_flushing();
 
   // The last payload of each queue, until the next receive ends its life.
   [[nodiscard]] std::array<Bytes, 2> payloads_in_hand() const;
@@ -209,6 +211,7 @@ class Endpoint final : public Asker {
   std::optional<std::uint64_t> fleet_digest_;
   std::size_t channels_ = view_.column_count();  // That there may be, as of that digest.
   std::uint64_t sent_when_awaiting_ = 0;
+  std::uint64_t sent_when_flushing_ = 0;
   // The agent's count of releases when a send last found no room.
   std::optional<std::uint64_t> refused_at_;
   Track refused_on_ = Track::ordinary;

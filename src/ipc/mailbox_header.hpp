@@ -49,6 +49,7 @@ struct MailboxHeader {
   std::atomic<std::uint8_t> uses_side_tracks;
   std::atomic<std::uint8_t> wants_names;      // Whether any bit of `news_subjects` is set.
   std::atomic<std::uint8_t> awaits_outcomes;  // The agent clears it when it tells other machines.
+  std::atomic<std::uint8_t> flushes;          // Likewise.
   std::atomic<std::uint8_t> only_sends;       // Stored before `request`: see `Role`.
   std::atomic<std::uint8_t> fresh_queue;      // Likewise.
   alignas(64) std::atomic<Time> life;

@@ -195,13 +195,18 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
       report_life(*resident);
       gossip.hurry();
     }
+    // First, so that the messages which it waits for are among those taken.
+    std::atomic<std::uint8_t>& flushes = resident->mailbox.header->flushes;
+    const bool is_flushing = flushes.load() != 0 && flushes.exchange(0) != 0;
     for (Port* port : resident->ports_in_use()) {
       const std::uint64_t taken = outbound.poll(*port);
+      if (is_flushing) outbound.flush(*port);
       if (port->track() != Track::reply) wait_sampler_.note_taken(*port, taken);
       submitted += taken;
       inbound.poll(*port);
     }
   }
+  inbound.answer_flushes();
   if (owes_word_of_awaiting()) tell_of_awaiting();
   wait_meter_.poll(look_for_deaths);
   return submitted;
@@ -328,7 +333,11 @@ bool Exchange::listen(std::uint32_t reasons) {
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
   return !state.is_behind() && !owes_word_of_awaiting() &&
-         std::ranges::none_of(residents, &Resident::life_changed) &&
+         std::ranges::none_of(residents,
+                              [](const auto& one) {
+                                return one->life_changed() ||
+                                       one->mailbox.header->flushes.load() != 0;
+                              }) &&
          !residents.any_port([&](const Port& one) {
            return one.outbox.untaken() != 0 ||
                   ((reasons & kRingForRest) != 0 && one.mailbox.port->heard.any());
@@ -368,6 +377,8 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
       return outbound.on_statuses(session.peer, in);
     case Record::tally:
       return outbound.on_tally(session.peer, in);
+    case Record::flushing:
+      return inbound.on_flushing(session.peer);
     case Record::asks:
       return inbound.on_asks(session, in);
     case Record::fate_asks:

@@ -306,7 +306,7 @@ Wait RunningNode::plan_wait(Time frames_due) {
     if (now >= look_again_at_) look_again_at_ = now + kLookAgain;
   }
   std::uint32_t reasons = kRingForSends | kRingForRest;
-  if (now < look_again_at_) {
+  if (now < look_again_at_ && !exchange_.inbound.owes_flushes()) {
     until = std::min(until, look_again_at_);
     // A turn for each message that is read could cost more than a reader that is behind can spare.
     reasons = kRingForSends | (exchange_.inbound.awaits_reading() ? kRingForRoom : 0);

@@ -90,6 +90,21 @@ TEST_F(Overload, AgentsThatAreShortOfCpuFailNothing) {
   EXPECT_EQ(load->total(&Metrics::outcomes_delivered), heavy.sent);
 }
 
+TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {
+  constexpr WorkerId kMachines = 8;
+  start(kMachines, 8 * kMachines, {});
+  rig->computers[0].processor.thousandths = 100;
+  std::vector<Load::Flow> flows;
+  for (WorkerId worker = 0; worker < 8 * kMachines; ++worker) {
+    const WorkerId to = (worker / kMachines + 1) % 8 * kMachines;
+    flows.push_back({{worker, worker + 1}, {to, to + 1}, 1000, 2000});
+  }
+  load->run(flows, 2 * kSecond, 5 * kMillisecond);
+  const Load::Result result = load->run(flows, 4 * kSecond, 5 * kMillisecond);
+  EXPECT_LT(result.received, result.sent + result.refused);
+  expect_shared(result, {{0, 8 * kMachines}, {}}, 2);
+}
+
 TEST_F(Overload, SendersOfTheLargestMessagesTakeTurns) {
   start(9, 9, {.max_message_bytes = 8 << 20, .worker_memory = 64 << 20});
   const Load::Flow flow{{1, 9}, {0, 1}, 8 << 20};

@@ -18,8 +18,10 @@ class Statuses : public testing::Test {
   }
 
   // From the confirming of worker 0's message until its outcome is known.
-  Time wait_for_outcome() {
+  Time wait_for_outcome(bool flushes = false) {
     EXPECT_TRUE(rig.send(0, kReceiver, {}));
+    if (flushes) rig.endpoint(0).note_flushing();
+    rig.workers[0]->ring_if_needed();
     const auto arrived = [&] {
       bool found = false;
       while (const auto message = rig.receive(kReceiver)) found |= message->sender == 0;
@@ -46,6 +48,14 @@ TEST_F(Statuses, WaitForCompanyOnAMachineThatHearsFromMany) {
     rig.run_for(10 * kMillisecond);
   }
   EXPECT_GT(wait_for_outcome(), 10 * kMillisecond);
+}
+
+TEST_F(Statuses, DoNotWaitForCompanyWhileTheirSenderFlushes) {
+  for (int round = 0; round < 40; ++round) {
+    for (WorkerId sender = 1; sender <= 8; ++sender) ASSERT_TRUE(rig.send(sender, kReceiver, {}));
+    rig.run_for(10 * kMillisecond);
+    ASSERT_LT(wait_for_outcome(true), 3 * kMillisecond);
+  }
 }
 
 // Workers 2 to 12 keep the second of two machines hearing on many channels.
@@ -124,6 +134,35 @@ TEST(Tallies, AReaderThatDoesNotConfirmHoldsUpNoOtherAndIsHeardAtOnceWhenItDoes)
   EXPECT_EQ(rig.endpoint(0).stats().send_buffer_bytes, 0U);
   reads({3});
   EXPECT_EQ(delivered, (std::vector<WorkerId>{1, 5, 7, 3}));
+}
+
+TEST(Tallies, SettleAChannelsRunsOneByOneAndStopAtARejection) {
+  Rig rig{make_fleet(2, 2)};
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  Random random(1);
+  std::vector<Fate> truth;
+  std::vector<Fate> told;
+  const auto step = [&](bool sends) {
+    if (sends && random.one_in(2)) std::ignore = rig.send(0, 1, {});
+    if (random.one_in(2)) {
+      if (const auto message = rig.endpoint(1).try_receive(rig.computer_of(1).now())) {
+        const bool rejects = random.one_in(100);
+        truth.push_back(rejects ? Fate::unknown : Fate::delivered);
+        std::ignore =
+            rejects ? rig.endpoint(1).reject(message->id) : rig.endpoint(1).confirm(message->id);
+        rig.workers[1]->ring_if_needed();
+      }
+    }
+    for (const auto& [first, last, fate] : rig.endpoint(0).ledger().outcomes())
+      told.insert(told.end(), last.number - first.number + 1, fate);
+    return told.size() > truth.size();
+  };
+  ASSERT_FALSE(rig.run_until([&] { return step(true); }, kSecond, 100 * kMicrosecond));
+  // Well before a sender asks by itself.
+  ASSERT_FALSE(rig.run_until([&] { return step(false); }, kSecond / 5, 100 * kMicrosecond));
+  EXPECT_GT(truth.size(), 4000U);
+  EXPECT_EQ(told, truth);
 }
 
 // Each worker confirms a message only after its reply has left.

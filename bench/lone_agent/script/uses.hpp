@@ -17,6 +17,7 @@ inline Use use_of(Record type, Reader body) {
     case run:
     case statuses:
     case tally:
+    case flushing:
     case asks:
     case fate_asks:
     case fates:

@@ -508,7 +508,7 @@ void Inbound::poll(Port& port) {
     if (port.awaits_status[sender]) prefetch(&port.correspondent(sender));
   });
   for (const WorkerId sender : senders_) {
-    heard_ = true;
+    heard_ = heard_in_turn_ = true;
     if (port.track() == Track::ordinary) holders_.note_reading(sender);
     if (port.awaits_status[sender]) owe_status(port, sender);
   }

@@ -29,6 +29,11 @@ class Inbound {
   void on_nominations(Reader& in);
   // A worker of that machine waits for outcomes.
   void on_awaiting(MachineId machine);
+  // One can do nothing until it has them. So for a while they leave as soon as they are known.
+  void on_flushing(MachineId machine);
+  // Call each turn, after `poll`.
+  void answer_flushes();
+  [[nodiscard]] bool owes_flushes() const { return !flushes_.empty(); }
   // The agent is stopping. Returns whether it still owes any machine that has a route a status.
   bool hurry();
   // Returns whether statuses were left for lack of room.
@@ -107,7 +112,9 @@ class Inbound {
   std::optional<CodedRow> coded_row_;  // Of the run in hand.
   Row fitted_row_{context_.highs};
   std::vector<WorkerId> senders_;
+  std::vector<std::pair<MachineId, Time>> flushes_;  // And until when.
   bool heard_ = false;
+  bool heard_in_turn_ = false;
   bool queued_ = false;
 };
 

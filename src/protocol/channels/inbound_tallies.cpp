@@ -61,6 +61,19 @@ void Inbound::on_awaiting(MachineId machine) {
     sessions_.wake_for_channels(machine, context_.now + delay);
 }
 
+// After the usual delay of a status, one more such delay adds little to the sender's wait.
+void Inbound::on_flushing(MachineId machine) {
+  std::erase_if(flushes_, [&](const auto& flush) { return flush.first == machine; });
+  flushes_.emplace_back(machine, context_.now + sessions_.timing().ack_delay(false));
+  sessions_.wake_for_channels(machine, context_.now);
+}
+
+void Inbound::answer_flushes() {
+  std::erase_if(flushes_, [&](const auto& flush) { return flush.second < context_.now; });
+  if (!std::exchange(heard_in_turn_, false)) return;
+  for (const auto& [machine, until] : flushes_) sessions_.wake_for_channels(machine, context_.now);
+}
+
 bool Inbound::hurry() {
   status_delay.hurry();
   bool owes = residents_.any_port([](const Port& one) { return one.mailbox.port->heard.any(); });

@@ -162,6 +162,16 @@ std::uint64_t Outbound::poll(Port& sender) {
   return count;
 }
 
+void Outbound::flush(Port& sender) {
+  for (const WorkerId receiver : sender.outbox.listed()) {
+    const Channel& channel = sender.outbox.channel(receiver);
+    if (!channel.open() || obstacle(sender, channel, receiver)) continue;
+    const MachineId machine = machine_of(channel, receiver);
+    entry_for(work_, machine).is_flushed = true;
+    sessions_.wake_for_channels(machine, context_.now);
+  }
+}
+
 // Sends one run, and returns whether the channel is still ready.
 bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& wrote) {
   Port* sender = residents_.sender_of(name);
@@ -230,6 +240,10 @@ bool Outbound::fill(Session& session) {
     work.ready.resize(kept);
     std::rotate(work.ready.begin(), work.ready.begin() + static_cast<std::ptrdiff_t>(served),
                 work.ready.end());
+  }
+  if (work.is_flushed && work.ready.empty()) {
+    work.is_flushed = false;
+    if (session.has_room(session.small())) put_record(session.small().out, Record::flushing, [] {});
   }
   nominations_.fill(session);
   return !work.ready.empty();

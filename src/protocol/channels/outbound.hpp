@@ -33,6 +33,8 @@ class Outbound final : Requester {
 
   // Takes what the worker has submitted, and returns how many messages that was.
   std::uint64_t poll(Port& sender);
+  // The worker waits for all of its outcomes, so the machines that owe any are told.
+  void flush(Port& sender);
   // Returns whether anything was left for lack of room.
   bool fill(Session& session);
   // Those that no sender is waiting for are only noted, until `apply_statuses`.
@@ -54,6 +56,7 @@ class Outbound final : Requester {
   struct alignas(kCacheLine) Work {
     ChannelList<2> ready;
     Runs<SentRun, 2> tallied;
+    bool is_flushed = false;  // The machine is to be told, once all that is ready has left.
   };
   static_assert(sizeof(Work) == 2 * kCacheLine);
 

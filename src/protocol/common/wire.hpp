@@ -43,6 +43,7 @@ enum class Record : std::uint8_t {
   rows = 36,
   repair_asks = 37,
   repair = 38,
+  flushing = 39,
   fate_asks = 40,
   fates = 41,
   tally = 42,
