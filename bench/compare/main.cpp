@@ -17,15 +17,20 @@ constexpr double kWaitLimitMs = 10;
 constexpr std::size_t kVectorEntries = 4000;
 
 std::map<std::string, MakePeer> systems() {
-  const auto zeromq = [](std::size_t entries) {
-    return [entries](const Plan& plan, const std::vector<Address>& hosts) {
-      return make_zeromq(plan, hosts, entries);
+  const auto zeromq = [](Wire wire, std::size_t entries = 0) {
+    return [=](const Plan& plan, const std::vector<Address>& hosts) {
+      return make_zeromq(plan, hosts, wire, entries);
     };
   };
+  const auto nats = [](Wire wire) {
+    return [=](const Plan&, const std::vector<Address>& hosts) { return make_nats(hosts, wire); };
+  };
   return {{"hearsay", nullptr},
-          {"zeromq", zeromq(0)},
-          {"zeromq-vector", zeromq(kVectorEntries)},
-          {"nats", make_nats}};
+          {"zeromq", zeromq(Wire::plain)},
+          {"zeromq-curve", zeromq(Wire::encrypted)},
+          {"zeromq-vector", zeromq(Wire::plain, kVectorEntries)},
+          {"nats", nats(Wire::plain)},
+          {"nats-tls", nats(Wire::encrypted)}};
 }
 
 struct Options {

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <nats/nats.h>
 #include <poll.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <set>
@@ -27,11 +29,15 @@ std::string subject_of(WorkerId worker) { return std::to_string(worker); }
 // It lasts as long as its process, so it frees nothing.
 class NatsEndpoint : public Endpoint {
  public:
-  NatsEndpoint(const std::string& url, WorkerId self) : self_(self) {
+  NatsEndpoint(const std::string& url, WorkerId self, Wire wire) : self_(self) {
     natsOptions* options = nullptr;
     check(natsOptions_Create(&options));
     check(natsOptions_SetURL(options, url.c_str()));
     check(natsOptions_SetAllowReconnect(options, false));
+    if (wire == Wire::encrypted) {
+      check(natsOptions_SetSecure(options, true));
+      check(natsOptions_SkipServerVerification(options, true));
+    }
     // Otherwise a thread of the library decides when to write.
     check(natsOptions_SetSendAsap(options, true));
     const auto attach = [](void** user, void* loop, natsConnection*, natsSock socket) {
@@ -104,9 +110,20 @@ class NatsEndpoint : public Endpoint {
   natsMsg* received_ = nullptr;
 };
 
+// Returns the path of a key and its certificate, which last as long as this process.
+std::string make_certificate() {
+  std::string file = fmt::format("/proc/{}/fd/{}", getpid(), memfd_create("key", MFD_CLOEXEC));
+  const std::string command =
+      "openssl req -x509 -newkey ed25519 -nodes -subj /CN=bench -keyout - 2>/dev/null >" + file;
+  if (std::system(command.c_str()) != 0) throw Failure("`openssl` could not make a certificate");
+  return file;
+}
+
 class Nats : public System {
  public:
-  explicit Nats(std::vector<Address> hosts) : hosts_(std::move(hosts)) {}
+  Nats(std::vector<Address> hosts, Wire wire) : hosts_(std::move(hosts)), wire_(wire) {
+    if (wire == Wire::encrypted && !hosts_.empty()) throw Failure("nats-tls runs on one host only");
+  }
 
   [[nodiscard]] int stop_signal() const override { return SIGINT; }
 
@@ -123,22 +140,27 @@ class Nats : public System {
                                      fmt::format("nats://0.0.0.0:{}", port), "--routes",
                                      fmt::format("{}", fmt::join(routes, ","))});
     }
+    if (wire_ == Wire::encrypted) {
+      const std::string file = make_certificate();
+      command.insert(command.end(), {"--tls", "--tlscert", file, "--tlskey", file});
+    }
     spawn_program(children, command);
   }
 
   std::unique_ptr<Endpoint> open(WorkerId worker) override {
-    return std::make_unique<NatsEndpoint>("nats://" + port_.address(), worker);
+    return std::make_unique<NatsEndpoint>("nats://" + port_.address(), worker, wire_);
   }
 
  private:
   std::vector<Address> hosts_;
+  Wire wire_;
   ReservedPort port_ = must(ReservedPort::reserve());
 };
 
 }  // namespace
 
-std::unique_ptr<System> make_nats(const Plan& /*plan*/, const std::vector<Address>& hosts) {
-  return std::make_unique<Nats>(hosts);
+std::unique_ptr<System> make_nats(const std::vector<Address>& hosts, Wire wire) {
+  return std::make_unique<Nats>(hosts, wire);
 }
 
 }  // namespace hearsay::bench

@@ -1,15 +1,17 @@
-// The systems that Hearsay is compared with. Both run bare: no encryption and no outcomes.
+// The systems that Hearsay is compared with. Neither has outcomes.
 #pragma once
 
 #include "bench/runs.hpp"
 
 namespace hearsay::bench {
 
+enum class Wire : std::uint8_t { plain, encrypted };
+
 // With `vector_entries`, each message also carries a plain vector clock of that many entries.
-std::unique_ptr<System> make_zeromq(const Plan& plan, const std::vector<Address>& hosts,
+std::unique_ptr<System> make_zeromq(const Plan& plan, const std::vector<Address>& hosts, Wire wire,
                                     std::size_t vector_entries);
 
-std::unique_ptr<System> make_nats(const Plan& plan, const std::vector<Address>& hosts);
+std::unique_ptr<System> make_nats(const std::vector<Address>& hosts, Wire wire);
 
 // Starts a program as an agent, with its output thrown away.
 pid_t spawn_program(Children& children, std::vector<std::string> command);

@@ -15,6 +15,10 @@ struct Setup {
   std::vector<Address> inboxes;  // For each worker.
   std::size_t vector_entries = 0;
   int queue_limit = 0;  // Messages, for each peer.
+  // For CURVE. Every socket has the same pair.
+  bool is_encrypted = false;
+  std::array<char, 41> public_key{};
+  std::array<char, 41> secret_key{};
 };
 
 class ZeromqEndpoint : public Endpoint {
@@ -25,6 +29,10 @@ class ZeromqEndpoint : public Endpoint {
         context_(1, static_cast<int>(setup.inboxes.size()) + 1) {
     inbox_.set(zmq::sockopt::backlog, static_cast<int>(setup.inboxes.size()));
     inbox_.set(zmq::sockopt::rcvhwm, setup.queue_limit);
+    if (setup.is_encrypted) {
+      inbox_.set(zmq::sockopt::curve_server, true);
+      inbox_.set(zmq::sockopt::curve_secretkey, setup.secret_key.data());
+    }
     const Address& own = setup.inboxes[self];
     inbox_.bind("tcp://" + (own.is_loopback() ? own.to_string() : "*:" + std::to_string(own.port)));
     inbox_fd_ = inbox_.get(zmq::sockopt::fd);
@@ -34,6 +42,11 @@ class ZeromqEndpoint : public Endpoint {
       zmq::socket_t& outbox = outboxes_[peer] = zmq::socket_t(context_, zmq::socket_type::push);
       outbox.set(zmq::sockopt::sndhwm, setup.queue_limit);
       outbox.set(zmq::sockopt::linger, 0);
+      if (setup.is_encrypted) {
+        outbox.set(zmq::sockopt::curve_serverkey, setup.public_key.data());
+        outbox.set(zmq::sockopt::curve_publickey, setup.public_key.data());
+        outbox.set(zmq::sockopt::curve_secretkey, setup.secret_key.data());
+      }
       outbox.connect("tcp://" + setup.inboxes[peer].to_string());
     }
   }
@@ -110,7 +123,8 @@ class ZeromqEndpoint : public Endpoint {
 
 class Zeromq : public System {
  public:
-  Zeromq(const Plan& plan, const std::vector<Address>& hosts, std::size_t vector_entries) {
+  Zeromq(const Plan& plan, const std::vector<Address>& hosts, Wire wire,
+         std::size_t vector_entries) {
     for (const WorkerId worker : all_workers(plan)) {
       if (hosts.empty()) {
         ports_.push_back(must(ReservedPort::reserve()));
@@ -122,6 +136,10 @@ class Zeromq : public System {
       }
     }
     setup_.vector_entries = vector_entries;
+    setup_.is_encrypted = wire == Wire::encrypted;
+    if (setup_.is_encrypted &&
+        zmq_curve_keypair(setup_.public_key.data(), setup_.secret_key.data()) != 0)
+      throw Failure("this ZeroMQ was built without CURVE");
     // Deep queues help a stream. With vectors or large payloads they would exhaust the memory.
     constexpr std::uint32_t kMostQueuedBytes = 32 << 20;
     const std::uint32_t deep =
@@ -142,9 +160,9 @@ class Zeromq : public System {
 
 }  // namespace
 
-std::unique_ptr<System> make_zeromq(const Plan& plan, const std::vector<Address>& hosts,
+std::unique_ptr<System> make_zeromq(const Plan& plan, const std::vector<Address>& hosts, Wire wire,
                                     std::size_t vector_entries) {
-  return std::make_unique<Zeromq>(plan, hosts, vector_entries);
+  return std::make_unique<Zeromq>(plan, hosts, wire, vector_entries);
 }
 
 }  // namespace hearsay::bench
