@@ -15,6 +15,12 @@ constexpr std::size_t kLeastRunBytes = 4 << 10;
 
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
 
+// Whether so many bytes are over the limit, not counting the channel's first message. That is
+// seldom in the cache, and seldom matters.
+bool exceeds(const Outbox& outbox, const Channel& channel, std::size_t bytes, std::size_t limit) {
+  return bytes > limit && bytes > limit + outbox.message(channel.head).letter();
+}
+
 // 0 if that incarnation has ended. A successor that has made its request shows life in its place.
 Time last_sign_of(const Port& sender, Incarnation incarnation) {
   const MailboxHeader& header = *sender.mailbox.header;
@@ -34,7 +40,7 @@ std::size_t Departures::ungranted_bytes(const Outbox& outbox) const {
 bool Departures::has_room(const Outbox& outbox, const Channel& channel) const {
   const std::size_t bytes = channel.flight_bytes + outbox.message(channel.cursor).letter();
   if (channel.granted) return bytes <= channel.room;
-  return bytes <= outbox.message(channel.head).letter() + ungranted_bytes(outbox);
+  return !exceeds(outbox, channel, bytes, ungranted_bytes(outbox));
 }
 
 // The lanes keep no order between them, so a channel changes lanes only with nothing in flight.
@@ -113,8 +119,8 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   holders_.absorb(sender.resident);
   piggyback_.put_changed_rows(session, lane);
   // It asks for room well before it has used up what it may send without.
-  const bool asks = channel.granted || channel.bytes - outbox.message(channel.head).letter() >
-                                           ungranted_bytes(outbox) / 2;
+  const bool asks =
+      channel.granted || exceeds(outbox, channel, channel.bytes, ungranted_bytes(outbox) / 2);
   const bool resent = message->envelope.mark <= channel.state.left;
   tallied = tallied && channel.lane == 0 && !resent && !asks;
   const Time alive_at =
@@ -183,7 +189,7 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   if (session.hops != 0)
     resolution_.note_sent(count, exact ? knowledge_bytes : context_.columns / 8);
   channel.state.left = std::max(channel.state.left, last->mark);
-  outbox.commit(receiver);
+  outbox.commit_departure(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;
   if (!run.resent && context_.topology.is_in_another_zone(session.peer)) {
     context_.metrics.zone_exit_messages += count;

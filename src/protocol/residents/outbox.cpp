@@ -203,17 +203,15 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   if (sane && !is_in_use_[envelope.receiver]) list(envelope.receiver);
   any_expire_ = any_expire_ || envelope.expires_at != kEndOfTime;
   // A message is also stale if the last agent died between its acceptance and its release.
-  if (!sane ||
-      envelope.mark <= (channel->head == kNoMessage ? channel->state.accepted
-                                                    : messages_[channel->tail].envelope.mark)) {
+  const Mark last = sane ? newest(envelope.receiver) : Mark{};
+  if (!sane || envelope.mark <= last) {
     // A block that never held a message may have no memory.
     if (mailbox_.tickets[block].load() != 0) mailbox_.tickets[block].store(0);
     return kNoReceiver;
   }
 
-  message.follows =
-      channel->head != kNoMessage && messages_[channel->tail].envelope.mark ==
-                                         Mark{envelope.mark.incarnation, envelope.mark.number - 1};
+  message.follows = channel->head != kNoMessage &&
+                    last == Mark{envelope.mark.incarnation, envelope.mark.number - 1};
   message.next = kNoMessage;
   message.queued = true;
   (channel->head == kNoMessage ? channel->head : messages_[channel->tail].next) = block;
@@ -296,10 +294,11 @@ void Outbox::commit(WorkerId receiver) {
     channel.bytes -= message.letter();
     channel.head = message.next;
     message.queued = false;
-    prefetch(&message + kMostExpected);
     --channel.count;
     blocks_held_ -= own_blocks(message.envelope, -1);
     if (usable_.has(index)) mailbox_.tickets[index].store(0, std::memory_order_release);
+    if (message.envelope.mark == state.accepted) break;  // A look at the next would be a miss.
+    prefetch(&message + kMostExpected);
   }
   if (channel.count == before) return;
   HEARSAY_ASSERT(channel.flight_bytes <= channel.bytes &&

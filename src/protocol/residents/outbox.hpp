@@ -184,11 +184,13 @@ class Outbox {
   [[nodiscard]] SendState state_of(WorkerId receiver) const {
     return places_[receiver] != 0 ? channels_[places_[receiver]].state : stored_state(receiver);
   }
-  // The channel's last message.
+  // The channel's last message. Once that has left, its record is seldom still in the cache.
   [[nodiscard]] Mark newest(WorkerId receiver) const {
+    if (places_[receiver] == 0) return stored_state(receiver).accepted;
     const Channel& channel = channels_[places_[receiver]];
-    return channel.head != kNoMessage ? messages_[channel.tail].envelope.mark
-                                      : state_of(receiver).accepted;
+    if (channel.head == kNoMessage) return channel.state.accepted;
+    return channel.cursor == kNoMessage ? channel.state.left
+                                        : messages_[channel.tail].envelope.mark;
   }
   // The channel has nothing open. Its record is kept only if a list of work still names it, or it
   // `spares_a_row`: the next run could then say what changed since the last.
@@ -261,6 +263,8 @@ class Outbox {
   // Publishes the channel's state, then frees the blocks of the messages that it is done with.
   // Call it before anything that depends on the new state leaves.
   void commit(WorkerId receiver);
+  // The same if nothing more was accepted or settled. The channel must have a contact.
+  void commit_departure(WorkerId receiver) { publish(receiver, channel(receiver).state); }
   // Moves fates from the table to the rings that the worker has read. Call each turn, and by the
   // time that it returns.
   Time record_waiting();
