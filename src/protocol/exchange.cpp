@@ -180,7 +180,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     prefetch_to_write(&resident->mailbox.port->heard, 1);
   }
   outbound.apply_statuses();
-  outbound.expect_submissions();
+  outbound.begin_polls();
   state.poll();
   const bool was_listening = std::exchange(is_listening_, false);
   const bool has_any_moved =
@@ -206,6 +206,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
       inbound.poll(*port);
     }
   }
+  outbound.end_polls();
   inbound.answer_flushes();
   if (owes_word_of_awaiting()) tell_of_awaiting();
   wait_meter_.poll(look_for_deaths);

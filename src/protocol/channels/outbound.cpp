@@ -85,27 +85,69 @@ void Outbound::hold(Port& sender, WorkerId receiver) {
   any_held_ = true;
 }
 
-void Outbound::schedule(Port& sender, WorkerId receiver) {
+// If it returns true, `enlist` must follow.
+bool Outbound::becomes_ready(Port& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
-  if (channel.cursor == kNoMessage) return;
+  if (channel.cursor == kNoMessage) return false;
   const MachineId machine = machine_of(channel, receiver);
   if (channel.granted && !channel.bound() &&
       roster_.life(receiver).binding > channel.state.binding) {
     channel.start_afresh();
   }
   if (!channel.requested && awaits_room(sender, channel)) channel.requested = ask(sender, receiver);
-  if (channel.scheduled_for == machine) return;
-  if (!can_send(sender, channel, receiver)) return hold(sender, receiver);
+  if (channel.scheduled_for == machine) return false;
+  if (!can_send(sender, channel, receiver)) {
+    hold(sender, receiver);
+    return false;
+  }
   channel.scheduled_for = machine;
+  sessions_.wake_for_channels(machine, context_.now);
+  return true;
+}
+
+void Outbound::enlist(MachineId machine, ChannelName name) {
   auto& ready = entry_for(work_, machine).ready;
-  const ChannelName name{sender.id, receiver, sender.track()};
   ready.push_back(name);
   if (name.track == Track::urgent) std::rotate(ready.begin(), ready.end() - 1, ready.end());
-  sessions_.wake_for_channels(machine, context_.now);
+}
+
+void Outbound::schedule(Port& sender, WorkerId receiver) {
+  if (becomes_ready(sender, receiver))
+    enlist(sender.outbox.channel(receiver).scheduled_for, {sender.id, receiver, sender.track()});
+}
+
+// By the end of a long turn, its first messages and their channels have left the cache. So they are
+// written as they are taken, in the order in which they lie, unless others wait for their sessions.
+void Outbound::send_fresh() {
+  Lookahead ahead(
+      fresh_.size(), [&](std::size_t index) { sessions_.expect_session(fresh_[index].machine); },
+      [&](std::size_t index) {
+        const auto& [machine, name] = fresh_[index];
+        sessions_.expect_early_fill(machine);
+        residents_.sender_of(name)->outbox.expect_whole_departure(name.receiver);
+      });
+  for (const auto& [machine, name] : fresh_) {
+    ahead.advance();
+    Work& work = entry_for(work_, machine);
+    bool stays = true;
+    if (Session* session = work.ready.empty() ? sessions_.begin_early_fill(machine) : nullptr) {
+      for (bool wrote = true; stays && std::exchange(wrote, false);)
+        stays = send_some(*session, work, name, wrote);
+      sessions_.end_early_fill(*session);
+    }
+    if (stays) enlist(machine, name);
+  }
+  fresh_.clear();
+}
+
+void Outbound::end_polls() {
+  for (const auto& [machine, name] : fresh_) enlist(machine, name);
+  fresh_.clear();
 }
 
 // Most workers have only a message or two in a turn, so each step is taken for all before the next.
-void Outbound::expect_submissions() {
+void Outbound::begin_polls() {
+  most_tallied_ = tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size());
   expected_.clear();
   residents_.for_each_port([&](Port& sender) {
     prefetch_line(&sender.mailbox.port->submitted);
@@ -156,7 +198,10 @@ std::uint64_t Outbound::poll(Port& sender) {
   for (; taken <= count; ++taken) {
     ahead.advance();
     const WorkerId receiver = taken < count ? outbox.take() : kNoReceiver;
-    if (last != receiver && last != kNoReceiver) schedule(sender, last);
+    if (last != receiver && last != kNoReceiver && becomes_ready(sender, last)) {
+      fresh_.push_back({outbox.channel(last).scheduled_for, {sender.id, last, sender.track()}});
+      if (fresh_.size() >= context_.tuning.transport.channels_sent_together) send_fresh();
+    }
     last = receiver;
   }
   return count;
@@ -214,7 +259,6 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
 
 bool Outbound::fill(Session& session) {
   Work& work = entry_for(work_, session.peer);
-  most_tallied_ = tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size());
   // The channels take turns, a run each.
   for (bool wrote = true; std::exchange(wrote, false) && !work.ready.empty();) {
     std::size_t kept = 0;

@@ -25,12 +25,14 @@ class Outbound final : Requester {
         nominations_(nominations),
         fates_(fates) {}
 
-  // Start loading what `poll`, and `fill` or `on_tally`, will need.
-  void expect_submissions();
+  // Start loading what `fill` or `on_tally` will need.
   void expect_fill(MachineId machine) const {
     if (machine < work_.size()) prefetch(&work_[machine]);
   }
 
+  // Call these before and after a turn's polls.
+  void begin_polls();
+  void end_polls();
   // Takes what the worker has submitted, and returns how many messages that was.
   std::uint64_t poll(Port& sender);
   // The worker waits for all of its outcomes, so the machines that owe any are told.
@@ -65,6 +67,10 @@ class Outbound final : Requester {
     std::uint32_t ahead = 0;
     WorkerId receiver = 0;
   };
+  struct Fresh {
+    MachineId machine = 0;
+    ChannelName name;
+  };
   struct Delivered {
     MachineId machine = 0;
     SentRun run;
@@ -84,6 +90,9 @@ class Outbound final : Requester {
   [[nodiscard]] bool can_send(const Port& sender, const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] bool awaits_room(const Port& sender, const Channel& channel) const;
   void hold(Port& sender, WorkerId receiver);
+  bool becomes_ready(Port& sender, WorkerId receiver);
+  void enlist(MachineId machine, ChannelName name);
+  void send_fresh();
   void schedule(Port& sender, WorkerId receiver);
   bool send_some(Session& session, Work& work, ChannelName name, bool& wrote);
   bool ask(Port& sender, WorkerId receiver);
@@ -119,6 +128,7 @@ class Outbound final : Requester {
   bool any_held_ = true;
   std::vector<WorkerId> due_;
   std::vector<Expected> expected_;
+  std::vector<Fresh> fresh_;  // Polls have made them ready, and they are on no list of work yet.
   std::vector<Noted> noted_;
   std::vector<Delivered> delivered_;
   std::vector<Work> work_;  // For each machine.

@@ -133,6 +133,7 @@ class Outbox {
   void expect_envelope(std::size_t ahead) const {
     const std::uint32_t block = block_ahead(ahead);
     prefetch_line(mailbox_.block(block));
+    prefetch_line(&mailbox_.chain[block]);
     prefetch_line(messages_.data() + std::min<std::size_t>(block, messages_.size()));
   }
   // Any worker id, if the envelope makes no sense.
@@ -175,6 +176,11 @@ class Outbox {
     if (bytes <= kSendBlockBytes) return;
     const std::uint32_t second = std::min(mailbox_.chain[block], mailbox_.geometry.send_blocks);
     prefetch_to_read(mailbox_.block(second), bytes - kSendBlockBytes);
+  }
+  // Both, for a message that was only just taken.
+  void expect_whole_departure(WorkerId receiver) {
+    expect_departure(receiver);
+    expect_rest_of_departure(receiver);
   }
 
   void grow();

@@ -198,6 +198,19 @@ bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
   return true;
 }
 
+Session* Sessions::begin_early_fill(MachineId machine) {
+  Session* session = session_with(machine);
+  const unsigned hops = machine != context_.self ? routes_.hops(machine) : 0;
+  if (session == nullptr || hops == 0 || peers_[machine].send_tag == 0 ||
+      session->user_waits_for_room) {
+    return nullptr;
+  }
+  session->hops = hops;
+  if (session->is_drained()) peers_[machine].unanswered_since = 0;
+  memory_.offer(*session, timing_.tuning.lane_bytes);
+  return session;
+}
+
 void Sessions::serve_peer(MachineId machine) {
   const Time now = context_.now;
   const unsigned hops = routes_.hops(machine);

@@ -45,6 +45,14 @@ class Sessions {
     due = std::min(due, time);
     next_due_ = std::min(next_due_, time);
   }
+  // Between these two the user may append messages ahead of a `fill` that it has asked for. Null if
+  // they must wait for that. The hints are for the first, and one follows what the other loads.
+  Session* begin_early_fill(MachineId machine);
+  void end_early_fill(Session& session) { memory_.note_filled(session, context_.now); }
+  void expect_session(MachineId machine) const { Session::expect(session_with(machine)); }
+  void expect_early_fill(MachineId machine) const {
+    if (Session* session = session_with(machine)) session->small().expect_sending();
+  }
   void serve();
   [[nodiscard]] Time next_due() const { return next_due_; }
 
@@ -101,6 +109,9 @@ class Sessions {
     Time lanes = kEndOfTime;
   };
 
+  [[nodiscard]] Session* session_with(MachineId machine) const {
+    return machine < peers_.size() ? peers_[machine].session.get() : nullptr;
+  }
   Session& open(MachineId machine);
   void reset(MachineId machine, std::uint64_t generation);
   void set_timer(Session& session, Time earliest = 0);

@@ -52,6 +52,8 @@ struct TransportTuning {
   // `keep_up_time` behind gather their messages for as long, up to a limit.
   double gathering_pressure = 0.9;
   Time longest_gathering = 400 * kMillisecond;
+  // A turn writes its messages out each time that so many channels have become ready.
+  std::size_t channels_sent_together = 64;
   // A sender that hears nothing about an open channel asks this often.
   Time ask_gap = kSecond;
   // With more open channels than this, an agent's are not all looked at on each change of the

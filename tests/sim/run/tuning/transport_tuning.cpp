@@ -22,6 +22,8 @@ void vary(TransportTuning& tuning, Random& random) {
   if (random.one_in(2)) tuning.inexact_time = kMillisecond;
   // Sessions take turns at the memory for large records.
   if (random.one_in(2)) tuning.largest_unasked = 8 << 10;
+  // Messages are written as they are taken.
+  if (tuning.many_channels == 0) tuning.channels_sent_together = 1 + tuning.lane_bytes % 2;
 }
 
 }  // namespace hearsay::sim
