@@ -1,9 +1,12 @@
 #include "protocol/channels/outbound.hpp"
 
+#include <numeric>
+
 namespace hearsay {
 namespace {
 
 constexpr std::size_t kMostNoted = 64;
+constexpr std::size_t kMostDelivered = 2048;
 // These bound the memory of questions to machines that take none.
 constexpr std::size_t kMostAsks = 2048;
 constexpr Time kAskKeptFor = 5 * kSecond;
@@ -447,7 +450,7 @@ void Outbound::on_tally(MachineId machine, Reader& in) {
     }
   }
   runs.drop_first(tally.count);
-  if (delivered_.size() >= kMostNoted) apply_statuses();
+  if (delivered_.size() >= kMostDelivered) apply_statuses();
 }
 
 void Outbound::on_statuses(MachineId machine, Reader& in) {
@@ -462,8 +465,24 @@ void Outbound::on_statuses(MachineId machine, Reader& in) {
   if (awaited) apply_statuses();
 }
 
+// A worker's messages of one turn lie side by side, but their tallies come from many machines. This
+// brings them together again, and keeps the order within each channel.
+void Outbound::group_by_sender() {
+  std::array<std::uint32_t, 256 + 1> starts{};
+  // A machine's workers may have ids with any stride.
+  const auto group_of = [](const Delivered& one) {
+    return one.run.channel.name().sender * 0x9e3779b1U >> 24;
+  };
+  for (const Delivered& one : delivered_) ++starts[group_of(one) + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  grouped_.resize(delivered_.size());
+  for (const Delivered& one : delivered_) grouped_[starts[group_of(one)]++] = one;
+  std::swap(delivered_, grouped_);
+}
+
 // A status follows a chain of cache misses. Those of a turn's statuses are made to overlap.
 void Outbound::apply_statuses() {
+  if (delivered_.size() > kMostNoted) group_by_sender();
   apply_all(
       residents_, delivered_, [](const Delivered& one) { return one.run.channel.name(); },
       [&](const Delivered& one) { apply(one); });

@@ -101,6 +101,7 @@ class Outbound final : Requester {
   void apply(Port& sender, const ChannelStatus& status);
   void apply(const Delivered& delivered);
   void apply(const Noted& noted);
+  void group_by_sender();
   void review(Port& sender, WorkerId receiver);
   bool fail_expired(Port& sender, WorkerId receiver);
   [[nodiscard]] Time judged_at() const;
@@ -131,6 +132,7 @@ class Outbound final : Requester {
   std::vector<Fresh> fresh_;  // Polls have made them ready, and they are on no list of work yet.
   std::vector<Noted> noted_;
   std::vector<Delivered> delivered_;
+  std::vector<Delivered> grouped_;
   std::vector<Work> work_;  // For each machine.
 };
 
