@@ -241,6 +241,9 @@ void InboxReader::release_settled(WorkerId sender) {
   const Contact contact = mailbox_.contact_at(slot);
   const Mark mark = unconfirmed_.before_oldest(sender).value_or(contact.read.live().mark);
   if (mark > contact.confirmed.live()) contact.confirmed.store(mark);
+  if (unconfirmed_.empty())
+    mailbox_.port->letters_settled.store(start_.letters_before + letters_passed_,
+                                         std::memory_order_release);
   note_heard(sender);
   tenancy_.ring_reasons |= kRingForRest;
 }

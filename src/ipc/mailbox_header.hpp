@@ -93,6 +93,8 @@ struct PortHeader {
   alignas(64) std::atomic<std::uint64_t> submitted;   // The tail of the submission ring.
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
+  // That count when it last had nothing unsettled. The agent clears it before each incarnation.
+  std::atomic<std::uint64_t> letters_settled;
   // The worker moves it past a letter to take that letter, and then records the reading and moves
   // `inbox_read` up to it.
   alignas(64) std::atomic<std::uint64_t> inbox_taken;

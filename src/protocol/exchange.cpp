@@ -177,6 +177,8 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   for (const auto& resident : residents) {
     prefetch_line(&resident->mailbox.header->request);
     prefetch_line(&resident->mailbox.header->stamp);
+    prefetch_line(&resident->mailbox.port->letters_settled);
+    prefetch_line(&resident->mailbox.port->drops.any);
     prefetch_to_write(&resident->mailbox.port->heard, 1);
   }
   outbound.apply_statuses();

@@ -36,11 +36,12 @@ std::string describe_mailbox() {
             AT(learnt), AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures),
             AT(jumps));
   STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
-            AT(refused_since), AT(submitted), AT(inbox_head), AT(letters_taken), AT(inbox_taken),
-            AT(inbox_read), AT(inbox), AT(spilled_since), AT(start), AT(releases), AT(send_limit),
-            AT(send_reserved), AT(send_ring), AT(contacts_used), AT(contacts_version),
-            AT(fates_logged), AT(gaps_logged), AT(agent_redo), AT(worker_redo),
-            AT(failures_settled), AT(heard), AT(settled), AT(drops));
+            AT(refused_since), AT(submitted), AT(inbox_head), AT(letters_taken),
+            AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox), AT(spilled_since),
+            AT(start), AT(releases), AT(send_limit), AT(send_reserved), AT(send_ring),
+            AT(contacts_used), AT(contacts_version), AT(fates_logged), AT(gaps_logged),
+            AT(agent_redo), AT(worker_redo), AT(failures_settled), AT(heard), AT(settled),
+            AT(drops));
   STRUCTURE(QueueStart, AT(position), AT(letters_before));
   STRUCTURE(Envelope, AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at),
             AT(expires_at));

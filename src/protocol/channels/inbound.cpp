@@ -507,6 +507,7 @@ void Inbound::poll(Port& port) {
     senders_.push_back(static_cast<WorkerId>(sender));
     if (port.awaits_status[sender]) prefetch(&port.correspondent(sender));
   });
+  if (!senders_.empty()) port.inbox.follow_reader();
   for (const WorkerId sender : senders_) {
     heard_ = heard_in_turn_ = true;
     if (port.track() == Track::ordinary) holders_.note_reading(sender);

@@ -15,6 +15,9 @@ enum class RunState : std::uint8_t {
 
 RunState state_of(const Port& receiver, const ArrivedRun& run) {
   const WorkerId sender = run.channel.name().sender;
+  // The usual case. The contact is a line that the worker's core has just written.
+  if (receiver.inbox.has_confirmed(run.serial, run.letters) && !receiver.awaits_status[sender])
+    return RunState::delivered;
   const Contact contact = receiver.mailbox.contact(sender);
   const Accepted accepted = contact.accepted.live();
   const std::uint32_t later = static_cast<std::uint32_t>(accepted.letters) - run.ordinal;
@@ -99,6 +102,7 @@ void Inbound::on_tallied_run(const RunHeader& run, const CodedRow* row, Session&
         entry_for(owed_, session.peer).tallied.size() <
             tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size())) {
       arrived.letters = letters;
+      arrived.serial = receiver->inbox.serial();
       arrived.ordinal = static_cast<std::uint32_t>(receiver->inbox.state().last.letters);
     }
   }
@@ -117,10 +121,12 @@ void Inbound::hand_over(Port& receiver, WorkerId sender, MachineId machine) {
 // A run that is not confirmed holds up the later ones, but only until it is due.
 void Inbound::put_tally(Session& session, Owed& owed) {
   Tally tally;
-  const auto name_at = [&](std::size_t index) { return owed.tallied[index].channel.name(); };
-  Lookahead ahead(
-      owed.tallied.size(), [&](std::size_t index) { expect_slot(name_at(index)); },
-      [&](std::size_t index) { expect_contact(name_at(index), false); });
+  Lookahead ahead(owed.tallied.size(), [&](std::size_t index) {
+    const ArrivedRun& run = owed.tallied[index];
+    const Port* receiver = residents_.receiver_of(run.channel.name());
+    if (receiver != nullptr && !receiver->inbox.has_confirmed(run.serial, run.letters))
+      expect_contact(run.channel.name(), false);
+  });
   std::size_t done = 0;
   for (; done < owed.tallied.size(); ++done) {
     ahead.advance();

@@ -70,6 +70,7 @@ struct ArrivedRun {
   OrdinaryChannel channel;
   // Of its last letter, as in `Place`. For an exception, how many more follow it.
   std::uint32_t ordinal = 0;
+  std::uint32_t serial = 0;   // Of its last letter too, as in `Inbox`.
   std::uint32_t letters = 0;  // 0 if it was an exception from the start.
   // Unless it is confirmed by then, it is an exception. In microseconds, modulo 2^32.
   std::uint32_t due_at = 0;

@@ -55,6 +55,7 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Permit& permit)
 }
 
 void Inbox::forget_spill() {
+  confirmed_after_ = published_;
   state_.damaged = 0;
   state_.staged = Staged::none;
   state_.refilled = state_.overflow_tail;
@@ -198,10 +199,18 @@ void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
   state_.last = {state_.binding, last, before.letters + count,
                  before.binding == state_.binding ? before.letters_before : before.letters};
   state_.last_sender = sender;
+  published_ += count;
   last_arrival_ = context_.now;
   state_.staged = Staged::none;
   mailbox_.port->inbox.store(state_);
   mailbox_.contact(sender).accepted.store(state_.last);
+}
+
+void Inbox::follow_reader() {
+  const std::uint64_t open = state_.letters - mailbox_.port->letters_settled.load();
+  // After that load, so that it covers any letter there that was skipped or rejected.
+  const bool has_gaps = mailbox_.port->drops.any.load() != 0;
+  if (!has_gaps && open <= published_) confirmed_ = published_ - open;
 }
 
 // False if some of the bytes are only in the files.

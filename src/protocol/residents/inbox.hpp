@@ -30,6 +30,16 @@ class Inbox {
   // Shows the letters, and records their acceptance, with one store.
   void publish(WorkerId sender, Mark last, std::uint64_t count);
 
+  // The number of the last letter published. Unlike `InboxState::letters`, it never goes back.
+  [[nodiscard]] std::uint32_t serial() const { return static_cast<std::uint32_t>(published_); }
+  // Takes in how far the worker has confirmed every letter.
+  void follow_reader();
+  // Whether that covers so many letters up to this one. If not, only their contact can tell.
+  [[nodiscard]] bool has_confirmed(std::uint32_t serial, std::uint32_t count) const {
+    const std::uint64_t last = published_ - (this->serial() - serial);
+    return last <= confirmed_ && last >= confirmed_after_ + count;
+  }
+
   // Moves letters to and from the disk. Returns whether any reached the worker's ring. While
   // the worker `keeps_up`, nothing is written, since it will soon have read it.
   bool advance(bool keeps_up);
@@ -119,6 +129,10 @@ class Inbox {
   InboxState state_;
   QueueStart start_;
   std::uint64_t head_;
+  // In serial numbers. The letters after the second and up to the third were confirmed.
+  std::uint64_t published_ = 0;
+  std::uint64_t confirmed_after_ = 0;
+  std::uint64_t confirmed_ = 0;
   Time last_arrival_ = context_.now;
   Time give_up_at_ = 0;
   std::uint64_t void_until_ = 0;  // The ring's letters before this are void or taken.

@@ -29,6 +29,8 @@ std::uint64_t Inbox::undecided() {
 std::uint64_t Inbox::place_reader(bool takes_over) {
   start_ = takes_over ? first_unread() : QueueStart{state_.tail, state_.letters};
   head_ = start_.position;
+  confirmed_after_ = published_;
+  mailbox_.port->letters_settled.store(0);
   mailbox_.port->start.store(start_);
   return state_.letters - start_.letters_before;
 }
