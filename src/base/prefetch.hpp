@@ -14,6 +14,8 @@ inline constexpr std::size_t kCacheLine = 64;
 inline constexpr std::size_t kMostPrefetchBytes = 512;
 // How many messages ahead to ask.
 inline constexpr std::size_t kMostExpected = 8;
+// The items between one hint of a `Lookahead` and the next.
+inline constexpr std::size_t kLookaheadSpacing = 8;
 
 inline void prefetch_line(const void* place) {
   __builtin_prefetch(place);
@@ -67,12 +69,10 @@ class Lookahead {
   }
 
  private:
-  static constexpr std::size_t kSpacing = 5;
-
   template <class Visit>
   void for_each_hint(Visit visit) {
-    std::size_t lead = (sizeof...(Hints) + 1) * kSpacing;
-    std::apply([&](auto&... each) { (visit(each, lead -= kSpacing), ...); }, hints_);
+    std::size_t lead = (sizeof...(Hints) + 1) * kLookaheadSpacing;
+    std::apply([&](auto&... each) { (visit(each, lead -= kLookaheadSpacing), ...); }, hints_);
   }
 
   std::size_t count_;

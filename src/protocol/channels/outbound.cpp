@@ -2,10 +2,13 @@
 
 #include <numeric>
 
+#include "protocol/channels/backlog_hints.hpp"
+
 namespace hearsay {
 namespace {
 
-constexpr std::size_t kMostNoted = 64;
+constexpr std::size_t kMostNoted = 256;
+constexpr std::size_t kLeastGrouped = 64;
 constexpr std::size_t kMostDelivered = 2048;
 // These bound the memory of questions to machines that take none.
 constexpr std::size_t kMostAsks = 2048;
@@ -28,13 +31,36 @@ constexpr auto kRestOfDeparture = [](Outbox& outbox, WorkerId to) {
   outbox.expect_rest_of_departure(to);
 };
 
-// Calls `apply` on each answer in the list, and empties it.
-template <class List, class NameOf, class Apply>
-void apply_all(const Residents& residents, List& list, NameOf name_of, Apply apply) {
+// The last hint for `Lookahead`, whose earlier ones must have loaded the channel. `start` gives the
+// first message that is wanted of an entry's channel, and the mark of the last.
+template <class List, class NameOf, class Start>
+auto backlog_hint(const Residents& residents, const List& list, NameOf name_of,
+                  BacklogHints& backlogs, Start start) {
+  return [&residents, &list, &backlogs, name_of, start](std::size_t index) {
+    const ChannelName name = name_of(list[index]);
+    if (Port* sender = residents.sender_of(name)) {
+      const Channel& channel = sender->outbox.channel(name.receiver);
+      const auto [first, through] = start(list[index], channel);
+      backlogs.add(sender->outbox, channel, first, through);
+    }
+  };
+}
+
+// Calls `apply` on each answer in the list, which releases messages up to `last_of` it, and empties
+// the list.
+template <class List, class NameOf, class LastOf, class Apply>
+void apply_all(const Residents& residents, List& list, NameOf name_of, LastOf last_of,
+               Apply apply) {
   const auto hint = [&](auto step) { return hint_for(residents, list, name_of, step); };
-  Lookahead ahead(list.size(), hint(kPlaces), hint(kChannel), hint(kRelease));
+  BacklogHints backlogs(BacklogHints::Use::release);
+  const auto accepted = [&](const auto& answer, const Channel& channel) {
+    return std::pair(channel.head, last_of(answer));
+  };
+  Lookahead ahead(list.size(), hint(kPlaces), hint(kChannel), hint(kRelease),
+                  backlog_hint(residents, list, name_of, backlogs, accepted));
   for (const auto& answer : list) {
     ahead.advance();
+    backlogs.advance();
     apply(answer);
   }
   list.clear();
@@ -127,7 +153,7 @@ void Outbound::send_fresh() {
       [&](std::size_t index) {
         const auto& [machine, name] = fresh_[index];
         sessions_.expect_early_fill(machine);
-        residents_.sender_of(name)->outbox.expect_whole_departure(name.receiver);
+        residents_.sender_of(name)->outbox.expect_rest_of_departure(name.receiver);
       });
   for (const auto& [machine, name] : fresh_) {
     ahead.advance();
@@ -196,6 +222,9 @@ std::uint64_t Outbound::poll(Port& sender) {
       },
       [&](std::size_t index) {
         if (!is_stream) expect_way(outbox, outbox.peek_receiver(index - taken));
+      },
+      [&](std::size_t index) {
+        if (!is_stream) outbox.expect_tail(outbox.peek_receiver(index - taken));
       });
   WorkerId last = kNoReceiver;
   for (; taken <= count; ++taken) {
@@ -270,10 +299,16 @@ bool Outbound::fill(Session& session) {
     const auto hint = [&](auto step) {
       return hint_for(residents_, work.ready, std::identity(), step);
     };
+    BacklogHints backlogs(BacklogHints::Use::departure);
+    const auto unsent = [](ChannelName, const Channel& channel) {
+      return std::pair(channel.cursor, kLastMark);
+    };
     Lookahead ahead(work.ready.size(), hint(kPlaces), hint(kChannel), hint(kDeparture),
-                    hint(kRestOfDeparture));
+                    hint(kRestOfDeparture),
+                    backlog_hint(residents_, work.ready, std::identity(), backlogs, unsent));
     for (; next != work.ready.end(); ++next) {
       ahead.advance();
+      backlogs.advance();
       bool sent = false;
       const bool stays = send_some(session, work, *next, sent);
       // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
@@ -482,13 +517,14 @@ void Outbound::group_by_sender() {
 
 // A status follows a chain of cache misses. Those of a turn's statuses are made to overlap.
 void Outbound::apply_statuses() {
-  if (delivered_.size() > kMostNoted) group_by_sender();
+  if (delivered_.size() >= kLeastGrouped) group_by_sender();
   apply_all(
       residents_, delivered_, [](const Delivered& one) { return one.run.channel.name(); },
+      [](const Delivered& one) { return one.run.last(); },
       [&](const Delivered& one) { apply(one); });
   apply_all(
       residents_, noted_, [](const Noted& one) { return one.status.name; },
-      [&](const Noted& one) { apply(one); });
+      [](const Noted& one) { return one.status.accepted; }, [&](const Noted& one) { apply(one); });
 }
 
 void Outbound::apply(const Noted& noted) {

@@ -298,7 +298,7 @@ void Outbox::commit(WorkerId receiver) {
     blocks_held_ -= own_blocks(message.envelope, -1);
     if (usable_.has(index)) mailbox_.tickets[index].store(0, std::memory_order_release);
     if (message.envelope.mark == state.accepted) break;  // A look at the next would be a miss.
-    prefetch(&message + kMostExpected);
+    if (message.next - index <= kMostExpected) prefetch(&message + kMostExpected);
   }
   if (channel.count == before) return;
   HEARSAY_ASSERT(channel.flight_bytes <= channel.bytes &&

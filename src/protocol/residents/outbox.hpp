@@ -144,7 +144,7 @@ class Outbox {
     }
     return receiver < places_.size() ? WorkerId{receiver} : WorkerId{0};
   }
-  // For a channel's next change. The third is either of the two after it.
+  // For a channel's next change. After the second comes the tail, a release or a departure.
   void expect_places(WorkerId receiver) const {
     prefetch_line(&places_[receiver]);
     contacts_.expect_slot(receiver);
@@ -153,34 +153,40 @@ class Outbox {
     prefetch(&channels_[places_[receiver]]);
     prefetch_to_write(&mailbox_.sendings[contacts_.slot(receiver)], 1);
   }
+  void expect_tail(WorkerId receiver) const {
+    const Channel& channel = channels_[places_[receiver]];
+    if (channel.head != kNoMessage) prefetch(&messages_[channel.tail]);
+  }
   void expect_release(WorkerId receiver) const {
     mailbox_.port->settled.expect(receiver);
     const std::uint32_t block = channels_[places_[receiver]].head;
-    if (block == kNoMessage) return;
-    prefetch(&messages_[block]);
-    prefetch_to_write(&mailbox_.tickets[block], 1);
+    if (block != kNoMessage) expect_ticket(block);
   }
   void expect_departure(WorkerId receiver) const {
     const std::uint32_t block = channels_[places_[receiver]].cursor;
-    if (block == kNoMessage) return;
-    prefetch(&messages_[block]);
-    prefetch_to_read(mailbox_.block(block), kSendBlockBytes);
-    prefetch_line(&mailbox_.chain[block]);
+    if (block != kNoMessage) expect_message(block);
   }
-  void expect_rest_of_departure(WorkerId receiver) {
+  void expect_rest_of_departure(WorkerId receiver) const {
     const std::uint32_t block = channels_[places_[receiver]].cursor;
-    if (block == kNoMessage || !usable_.has(block)) return;
-    const Waiting& message = messages_[block];
-    if (message.next != kNoMessage) prefetch(&messages_[message.next]);
-    const std::size_t bytes = sizeof(Envelope) + message.envelope.length;
-    if (bytes <= kSendBlockBytes) return;
-    const std::uint32_t second = std::min(mailbox_.chain[block], mailbox_.geometry.send_blocks);
-    prefetch_to_read(mailbox_.block(second), bytes - kSendBlockBytes);
+    if (block == kNoMessage) return;
+    expect_blocks(block);
+    if (messages_[block].next != kNoMessage) expect_message(messages_[block].next);
   }
-  // Both, for a message that was only just taken.
-  void expect_whole_departure(WorkerId receiver) {
-    expect_departure(receiver);
-    expect_rest_of_departure(receiver);
+  // For one message: to release it, or else to send it, in two steps.
+  void expect_ticket(std::uint32_t index) const {
+    prefetch(&messages_[index]);
+    prefetch_to_write(&mailbox_.tickets[index], 1);
+  }
+  void expect_message(std::uint32_t index) const {
+    prefetch(&messages_[index]);
+    prefetch_line(&mailbox_.chain[index]);
+  }
+  void expect_blocks(std::uint32_t index) const {
+    const std::size_t bytes = sizeof(Envelope) + messages_[index].envelope.length;
+    prefetch_to_read(mailbox_.block(index), std::min(bytes, kSendBlockBytes));
+    if (bytes <= kSendBlockBytes || !usable_.has_already(index)) return;
+    const std::uint32_t second = std::min(mailbox_.chain[index], mailbox_.geometry.send_blocks);
+    prefetch_to_read(mailbox_.block(second), bytes - kSendBlockBytes);
   }
 
   void grow();
@@ -240,7 +246,7 @@ class Outbox {
     const Waiting& message = messages_[index];
     prefetch_to_read(mailbox_.block(index),
                      std::min(sizeof(Envelope) + message.envelope.length, kSendBlockBytes));
-    prefetch(&message + kMostExpected);
+    if (message.next - index <= kMostExpected) prefetch(&message + kMostExpected);  // A stream.
     return message.next;
   }
   [[nodiscard]] bool any_expire() const { return any_expire_; }

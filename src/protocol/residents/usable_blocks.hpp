@@ -18,6 +18,9 @@ class UsableBlocks {
     const std::uint32_t extent = follow_extent();
     return block < allocated_ || (block < extent && allocate(block, extent));
   }
+  [[nodiscard]] bool has_already(std::uint32_t block) const {
+    return block < std::min(allocated_, mailbox_.send_extent());
+  }
   // Call each tick too.
   std::uint32_t follow_extent() {
     const std::uint32_t extent = mailbox_.send_extent();
