@@ -105,6 +105,20 @@ TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {
   expect_shared(result, {{0, 8 * kMachines}, {}}, 2);
 }
 
+TEST_F(Overload, AMachineThatStalledGainsOnItsBacklogAtOnce) {
+  constexpr std::int64_t kRate = 5000;
+  start(12, 12, {});
+  const Load::Flow flow{{0, 1}, {1, 12}, 4000, kRate};
+  load->run({flow}, 5 * kSecond);
+  rig->computers[0].pause_agent(true);
+  load->run({flow}, 1500 * kMillisecond);
+  rig->computers[0].pause_agent(false);
+  EXPECT_GT(load->run({flow}, kSecond).received, kRate);
+  const Load::Result later = load->run({flow}, kSecond);
+  EXPECT_LT(later.wait_at(99), 50 * kMillisecond);
+  EXPECT_EQ(later.refused + later.failed, 0);
+}
+
 TEST_F(Overload, SendersOfTheLargestMessagesTakeTurns) {
   start(9, 9, {.max_message_bytes = 8 << 20, .worker_memory = 64 << 20});
   const Load::Flow flow{{1, 9}, {0, 1}, 8 << 20};

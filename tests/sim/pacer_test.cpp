@@ -172,7 +172,7 @@ TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyWorkersOfABusyMachine) {
 
 TEST_F(Pacing, AnAgentAmongIdleCoresLeavesRoomInItsOwnThread) {
   run(10 * kSecond, 100'000, 64, 1, 40 * kMicrosecond);
-  EXPECT_LT(last.own, 0.7);
+  EXPECT_LT(last.own, CpuTuning().own_share);
 }
 
 TEST_F(Pacing, ARequestsStatusBesideItsReplyIsNoReasonForSlots) {

@@ -136,6 +136,24 @@ TEST(Tallies, AReaderThatDoesNotConfirmHoldsUpNoOtherAndIsHeardAtOnceWhenItDoes)
   EXPECT_EQ(delivered, (std::vector<WorkerId>{1, 5, 7, 3}));
 }
 
+// Workers 0 and 2 have not heard that worker 1 takes no more, so two runs in a row are exceptions.
+TEST(Tallies, KeepTheirPlaceAfterSeveralExceptions) {
+  Rig rig{make_fleet(2, 6)};
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  rig.endpoint(1).stop_receiving(Drain::last_on_machine);
+  rig.workers[1]->ring_if_needed();
+  ASSERT_TRUE(rig.send(0, 1, {}) && rig.send(2, 1, {}) && rig.send(4, 3, {}) && rig.send(4, 5, {}));
+  ASSERT_TRUE(
+      rig.run_until([&] { return rig.receive(5).has_value(); }, kSecond, 10 * kMicrosecond));
+  ASSERT_FALSE(rig.receive(5));     // This confirms it.
+  ASSERT_TRUE(rig.send(5, 0, {}));  // It takes a tally with it.
+  rig.run_for(kSecond / 2);
+  const std::vector<Outcome> outcomes = rig.endpoint(4).ledger().outcomes();
+  ASSERT_EQ(outcomes.size(), 1U);
+  EXPECT_EQ(outcomes[0].last.receiver, 5U);
+}
+
 TEST(Tallies, SettleAChannelsRunsOneByOneAndStopAtARejection) {
   Rig rig{make_fleet(2, 2)};
   ASSERT_TRUE(rig.boot());

@@ -46,6 +46,8 @@ s/log_\.lost\.load\(\) != 0/(& \&\& !PLANTED("loss_told_once"))/
 s/if \(oldest == spans_\.end\(\) \|\| oldest->first/if (PLANTED("confirm_covers_earlier")) return std::nullopt;\n&/
 
 # in protocol/residents/inbox.cpp
+s/mailbox_\.port->letters_settled\.load\(\)/(PLANTED("taken_is_settled") ? mailbox_.port->letters_taken.load() : &)/
+s/if \(!has_gaps/if ((!has_gaps || PLANTED("settled_is_confirmed"))/
 s/letter\.checksum != checksum\(letter, hash_of\(payload\), state_\.refilled\)/(& \&\& !PLANTED("no_spill_checksum"))/
 s/state_\.refilled \+ context_\.fleet\.settings\.spill_quota/(PLANTED("no_quota") ? ~0UL : &)/
 s/state_\.overflow_tail - discarded_ > /!PLANTED("keep_read_bytes") \&\& &/
