@@ -35,6 +35,7 @@ from ._waiting import (
     ROOM_SLICE,
     SLICE,
     Deadline,
+    QuickAnswers,
     left_of,
     life_of,
     open_patiently,
@@ -51,6 +52,7 @@ CALLS_PER_TURN = 64
 HEARTBEAT = 0.1
 # Each holds two descriptors, and an agent serves only a few at a time.
 MOST_FETCHES = 32
+COPIES = QuickAnswers()
 
 
 def line_for(peer: int, urgent: bool) -> Hashable:
@@ -292,9 +294,9 @@ class AsyncWorker(BaseWorker):
 
     async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""
-        deadline = Deadline(timeout)
+        deadline, waits = Deadline(timeout), COPIES.hasten(itertools.repeat(POLL_SLICE))
         while not self._is_saved_within(0, version, deadline):
-            await asyncio.sleep(deadline.slice(POLL_SLICE))
+            await asyncio.sleep(deadline.slice(next(waits)))
 
     async def fetch(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> State:
         """The newest state of q in reach. Raises Empty, OutOfReach or TimedOut."""

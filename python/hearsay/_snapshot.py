@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from . import _native
 from ._errors import Closed, Empty, Error, OutOfReach, TimedOut
 from ._values import State
-from ._waiting import SLICE, Deadline, pause, shares_its_thread, slices
+from ._waiting import SLICE, Deadline, QuickAnswers, pause, shares_its_thread, slices
 
 if TYPE_CHECKING:
     from ._queries import Queries
@@ -20,6 +20,7 @@ NO_STATE_IN_TIME = "the keepers had not answered in time"
 GIVEN_UP = "an exception has ended this snapshot before it was whole"
 # Replies ring no descriptor, so an event loop looks for them this often.
 POLL_SLICE = 0.001
+STATES = QuickAnswers()
 
 
 class Snapshot:
@@ -92,7 +93,7 @@ class Snapshot:
                     wait = next(waits)
 
     async def __aiter__(self) -> AsyncIterator[State]:
-        waits = self._waits(POLL_SLICE)
+        waits = STATES.hasten(self._waits(POLL_SLICE))
         with self._loop():
             while True:
                 if (state := self._next(0)) is None:

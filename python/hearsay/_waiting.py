@@ -61,6 +61,29 @@ def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Itera
             raise TimedOut(failure)
 
 
+class QuickAnswers:
+    """For a task that must poll. An event loop sleeps for whole milliseconds, which is far more
+    than an answer from a near machine takes. So at first it only lets other tasks run. That keeps
+    the thread busy, so each time that it was in vain, it is left out for twice as many calls."""
+
+    SECONDS = 0.0008
+    MOST_LEFT_OUT = 63
+
+    def __init__(self) -> None:
+        self._gap = self._left_out = 0
+
+    def hasten(self, waits: Iterator[float]) -> Iterator[float]:
+        if self._left_out < self._gap:
+            self._left_out += 1
+        else:
+            gap, self._gap, self._left_out = self._gap, 0, 0
+            quick = Deadline(self.SECONDS)
+            while quick.left() > 0:
+                yield min(next(waits), 0)
+            self._gap = min(2 * gap + 1, self.MOST_LEFT_OUT)
+        yield from waits
+
+
 def _is_in_hub() -> bool:
     """gevent's hub runs most signal handlers, and cannot yield."""
     hub = sys.modules.get("gevent.hub")
