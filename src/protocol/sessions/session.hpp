@@ -77,8 +77,10 @@ class alignas(kCacheLine) Session {
 
   Large large;
   std::size_t room = 0;
-  Time retry_gap = 0;  // While its link is full.
-  unsigned hops = 0;   // Of the route there; 0 for this machine itself.
+  std::uint32_t received = 0;     // Bytes,
+  std::uint32_t received_in = 0;  // in this turn.
+  Time retry_gap = 0;             // While its link is full.
+  unsigned hops = 0;              // Of the route there; 0 for this machine itself.
   MachineId peer;
   bool user_waits_for_room = false;
   std::uint8_t turn = 0;  // Which of its users fills it first.

@@ -6,8 +6,6 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kLoopbackBytes = 128 << 10;
-// A turn of a busy agent brings about as much from other machines.
-constexpr std::size_t kLoopbackBytesInATurn = 1 << 20;
 // The records of a short piece are expected together with those of its neighbours. A longer one may
 // start inside a record, so its own are expected as they are reached, so many at a time.
 constexpr std::size_t kShortPiece = 2 << 10;
@@ -132,9 +130,12 @@ bool Sessions::deliver(Session& session, Lane& lane, Record type, Bytes body) {
   return in.ok();
 }
 
-// Workers of one machine talk through the same records as any others, with no segments.
+// Workers of one machine talk through the same records as any others, with no segments. They get as
+// much of a turn as the busiest other machine has had, and no more unless the agent has time over.
 void Sessions::serve_self() {
-  const std::size_t limit = looped_bytes_ + kLoopbackBytesInATurn;
+  const std::size_t share =
+      most_received_ < kLoopbackBytes / 16 ? 8 * kLoopbackBytes : most_received_;
+  const std::size_t limit = looped_bytes_ + share;
   std::size_t before = 0;
   do {
     before = looped_bytes_;
@@ -272,6 +273,7 @@ void Sessions::serve() {
     due_[machine] = {};
     machine == context_.self ? serve_self() : serve_peer(machine);
   }
+  most_received_ = 0;
   serve_waiter();
 }
 
@@ -287,6 +289,10 @@ void Sessions::serve_grants() {
 bool Sessions::receive(Session& session, std::size_t lane_index, const Piece& piece) {
   Lane& lane = session.lane(lane_index);
   lane.in.note_arrival(piece, context_.now, timing_);
+  const auto turn = static_cast<std::uint32_t>(turns_);
+  if (std::exchange(session.received_in, turn) != turn) session.received = 0;
+  session.received += static_cast<std::uint32_t>(piece.data.size());
+  most_received_ = std::max<std::size_t>(most_received_, session.received);
   const std::size_t spare = reassembly_.spare(lane_index);
   reassembly_.release(lane.in);
   bool has_finished = false;

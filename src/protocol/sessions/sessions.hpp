@@ -147,6 +147,7 @@ class Sessions {
   std::size_t unfreed_ = 0;
   Time unfreed_until_ = 0;
   std::size_t looped_bytes_ = 0;
+  std::size_t most_received_ = 0;  // From one machine, since the last of those turns.
   Buffer head_;
   Buffer looped_;
   Buffer ranges_;
