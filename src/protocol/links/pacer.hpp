@@ -74,6 +74,8 @@ class Pacer {
   };
 
   [[nodiscard]] unsigned dimensions() const { return context_.topology.dimensions(); }
+  // The time in which the machine can afford to wake each of so many workers once.
+  [[nodiscard]] Time ration_of(std::size_t workers) const;
   [[nodiscard]] double rate_at_once() const;
   [[nodiscard]] double per_second(double count) const;
   [[nodiscard]] double links_per_dimension() const;
