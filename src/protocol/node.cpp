@@ -1,6 +1,7 @@
 #include "protocol/node.hpp"
 
 #include "base/error.hpp"
+#include "protocol/control/wake_ration.hpp"
 #include "protocol/links/greeting.hpp"
 #include "protocol/membership/column_owners.hpp"
 #include "protocol/membership/doorkeeper.hpp"
@@ -144,6 +145,7 @@ class RunningNode final : public Node, NetworkUser {
   Result<> follow_change(const FleetNews& news, bool has_new_plan);
   bool is_taken_over(const WorkerEntry& worker);
   void take_up(const SerialRange& range);
+  void ration_wake_ups();
   void tick();
   void hand_over();
   Wait plan_wait(Time frames_due);
@@ -167,6 +169,8 @@ class RunningNode final : public Node, NetworkUser {
   Time status_at_ = 0;
   std::uint64_t status_links_ = 0;
   Time look_again_at_ = 0;
+  WakeRation wake_ration_{context_.tuning.network.pace};
+  bool owes_wake_ups_ = false;
 };
 
 Result<> RunningNode::follow_fleet(const FleetNews& news, bool has_new_plan) {
@@ -270,12 +274,20 @@ void RunningNode::take_up(const SerialRange& range) {
   next_tick_ = 0;
 }
 
+void RunningNode::ration_wake_ups() {
+  const auto workers = std::ranges::count_if(exchange_.residents, &Resident::take_had_reasons);
+  wake_ration_.review(context_.policy, static_cast<std::size_t>(workers),
+                      context_.metrics.messages_sent + context_.metrics.messages_accepted,
+                      context_.now);
+  const Time grain = std::max(network_.pacer.deadline_grain(), wake_ration_.grain());
+  context_.view.header->deadline_grain.store(grain, std::memory_order_relaxed);
+}
+
 void RunningNode::tick() {
   // Taken first, since the network's tick moves the fleet's clock.
   const auto phase = static_cast<unsigned>(context_.fleet_time() / kTick % 4);
   network_.tick();
-  context_.view.header->deadline_grain.store(
-      network_.pacer.deadline_grain(exchange_.residents.size()), std::memory_order_relaxed);
+  ration_wake_ups();
   context_.ready() ? exchange_.tick(phase) : exchange_.tick_as_listener(phase);
   if (network_.links.is_clock_in_doubt()) exchange_.roster.note_gap(context_.now, kTick);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
@@ -301,6 +313,7 @@ Wait RunningNode::plan_wait(Time frames_due) {
   if (const Pacer& pacer = network_.pacer; pacer.batching())
     return {exchange_.is_refilling() ? now : pacer.next_turn(), pacer.is_timing_links()};
   Time until = std::min({next_tick_, frames_due, exchange_.next_due()});
+  if (owes_wake_ups_) until = std::min(until, now + wake_ration_.gap() / 8);
   if (exchange_.inbound.take_queued() ||
       (now >= look_again_at_ && exchange_.inbound.take_heard() && exchange_.has_unread())) {
     if (now >= look_again_at_) look_again_at_ = now + kLookAgain;
@@ -318,8 +331,9 @@ Wait RunningNode::plan_wait(Time frames_due) {
 void RunningNode::hand_over() {
   network_.release_arrivals();
   const Time slack = network_.pacer.wake_slack();
-  const Time gap = network_.pacer.wake_gap(exchange_.residents.size());
-  for (const auto& resident : exchange_.residents) resident->wake(slack, gap);
+  owes_wake_ups_ = false;
+  for (const auto& resident : exchange_.residents)
+    owes_wake_ups_ |= !resident->wake(slack, wake_ration_.gap());
 }
 
 Wait RunningNode::turn(Time now) {

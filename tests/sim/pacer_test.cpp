@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/control/wake_ration.hpp"
 #include "sim/world/lone_context.hpp"
 
 namespace hearsay::sim {
@@ -63,7 +64,7 @@ class Pacing : public testing::Test {
 TEST_F(Pacing, ALightLoadIsSentAtOnceEvenByABusyMachine) {
   run(2 * kSecond, 300, 1, 1);
   EXPECT_EQ(slot(), 0);
-  EXPECT_EQ(pacer.deadline_grain(8), 0);
+  EXPECT_EQ(pacer.deadline_grain(), 0);
 }
 
 TEST_F(Pacing, ABusyMachineKeepsTheFramesThatItsCoresAssure) {
@@ -143,11 +144,11 @@ TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
 
 TEST_F(Pacing, TheGrainOfDeadlinesFollowsTheSlot) {
   run(2 * kSecond, 40'000, 4, 4);
-  EXPECT_EQ(pacer.deadline_grain(8), 800 * kMicrosecond);
+  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
   context->policy.saves_wake_ups = false;
-  EXPECT_EQ(pacer.deadline_grain(8), 400 * kMicrosecond);
+  EXPECT_EQ(pacer.deadline_grain(), 400 * kMicrosecond);
   run(2 * kSecond, 40'000, 0.5, 0.5);
-  EXPECT_EQ(pacer.deadline_grain(8), 800 * kMicrosecond);
+  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
 }
 
 TEST_F(Pacing, WorkersAreLeftAsleepForLongerOnlyWhereFewCoresAreIdle) {
@@ -160,14 +161,20 @@ TEST_F(Pacing, WorkersAreLeftAsleepForLongerOnlyWhereFewCoresAreIdle) {
   EXPECT_EQ(pacer.wake_slack(), 2 * slot());
 }
 
-TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyWorkersOfABusyMachine) {
+TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyBusyWorkersOfABusyMachine) {
+  const auto ration = [&](std::size_t workers, std::uint64_t per_second) {
+    WakeRation one(context->tuning.network.pace);
+    one.review(context->policy, workers, per_second, kSecond);
+    return std::array{one.gap() / kMicrosecond, one.grain() / kMicrosecond};
+  };
+  using Times = std::array<Time, 2>;
   run(5 * kSecond, 40'000, 2, 0.9);
-  EXPECT_EQ(pacer.wake_gap(64), 0);
-  run(5 * kSecond, 40'000, 2, 1.9);
-  EXPECT_GT(pacer.wake_gap(64), 10 * kMillisecond);
-  EXPECT_LT(pacer.wake_gap(1000), 15 * kMillisecond);
-  EXPECT_LT(pacer.wake_gap(8), 2 * kMillisecond);
-  EXPECT_EQ(pacer.deadline_grain(128), 6400 * kMicrosecond);
+  EXPECT_EQ(ration(64, 40'000), (Times{0, 0}));
+  run(10 * kSecond, 40'000, 2, 2);
+  EXPECT_EQ(ration(32, 40'000), (Times{6400, 3200}));
+  EXPECT_EQ(ration(1000, 40'000), (Times{12'800, 6400}));
+  EXPECT_EQ(ration(8, 40'000), (Times{0, 0}));
+  EXPECT_EQ(ration(64, 4000), (Times{0, 0}));
 }
 
 TEST_F(Pacing, AnAgentAmongIdleCoresLeavesRoomInItsOwnThread) {

@@ -7,7 +7,6 @@ constexpr double kMostBurst = 32768;
 constexpr double kWakeUp = 0.5;  // In frames.
 // A frame this full could not have been saved by waiting.
 constexpr std::size_t kFullFrame = 48 << 10;
-constexpr std::size_t kFewWorkers = 16;
 constexpr Time kReviewGap = 20 * kMillisecond;
 constexpr Time kCyclesPerTiming = 17;
 // A slower neighbour is still answered in good time.
@@ -189,26 +188,11 @@ Time Pacer::wake_slack() const {
                                : usual;
 }
 
-Time Pacer::ration_of(std::size_t workers) const {
-  return std::min(context_.policy.time_per_wake_up * static_cast<Time>(workers),
-                  tuning_.longest_wake_gap);
-}
-
-// Only in slots is a later turn sure to come, and make up for a wake-up that was put off.
-Time Pacer::wake_gap(std::size_t workers) const {
-  return batching() && ration_of(workers) > slot_ ? ration_of(workers) : 0;
-}
-
 // Grains are slots too, so the workers of several agents on one host share their timers.
-Time Pacer::deadline_grain(std::size_t workers) const {
+Time Pacer::deadline_grain() const {
   if (!batching()) return 0;
   const Time wanted = context_.policy.saves_wake_ups ? slot_ : slot_ / 2;
-  Time grain = std::min(std::max(wanted, tuning_.finest_grain), tuning_.coarsest_grain);
-  // Their own timers cost as much as wake-ups. Dozens of workers could spend a small machine on
-  // those alone, and an agent that cannot outrank them would then get no more time than each.
-  if (!context_.policy.saves_wake_ups || workers <= kFewWorkers) return grain;
-  while (2 * grain < ration_of(workers)) grain *= 2;
-  return grain;
+  return std::min(std::max(wanted, tuning_.finest_grain), tuning_.coarsest_grain);
 }
 
 }  // namespace hearsay

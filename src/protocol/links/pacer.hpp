@@ -41,10 +41,8 @@ class Pacer {
   [[nodiscard]] bool is_timing_links() const;
   // How long a worker may be left asleep with a message, if its own timer will wake it by then.
   [[nodiscard]] Time wake_slack() const;
-  // The least time between two wake-ups of one among so many workers.
-  [[nodiscard]] Time wake_gap(std::size_t workers) const;
   // How far workers may put off their deadlines, so as to share timers.
-  [[nodiscard]] Time deadline_grain(std::size_t workers) const;
+  [[nodiscard]] Time deadline_grain() const;
 
  private:
   struct Tally {
@@ -74,8 +72,6 @@ class Pacer {
   };
 
   [[nodiscard]] unsigned dimensions() const { return context_.topology.dimensions(); }
-  // The time in which the machine can afford to wake each of so many workers once.
-  [[nodiscard]] Time ration_of(std::size_t workers) const;
   [[nodiscard]] double rate_at_once() const;
   [[nodiscard]] double per_second(double count) const;
   [[nodiscard]] double links_per_dimension() const;

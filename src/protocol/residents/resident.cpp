@@ -234,23 +234,24 @@ Time Resident::busy_until() const {
   return std::min(until, context_.now + Worker::kLongestBusy.count());
 }
 
-void Resident::wake(Time slack, Time gap) {
+bool Resident::wake(Time slack, Time gap) {
   std::uint32_t reasons = std::exchange(wake_reasons_, 0);
   for (Port* each : ports_in_use()) reasons |= each->outbox.take_wake_reasons();
-  if (reasons == 0) return;
+  if (reasons == 0) return true;
+  had_reasons_ = true;
   MailboxHeader& header = *mailbox.header;
   const std::uint32_t either_way = reasons | reasons << kWakeByBell;
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const std::uint32_t wanted = header.worker_waits_for.load(std::memory_order_acquire) & either_way;
-  if (wanted == 0) return;
+  if (wanted == 0) return true;
   const Time earliest = std::max(context_.now, woken_at_ + gap);
   if (const Time until = header.sleeps_until.load(std::memory_order_relaxed);
       wanted >> kWakeByBell == 0 && until > context_.now && until < earliest + slack) {
-    return;
+    return true;
   }
   if (earliest > context_.now && (wanted & ~(kWakeArrivals | kWakeArrivals << kWakeByBell)) == 0) {
     wake_reasons_ = reasons;
-    return;
+    return false;
   }
   woken_at_ = context_.now;
   const std::uint32_t taken = header.worker_waits_for.fetch_and(~either_way) & either_way;
@@ -260,6 +261,7 @@ void Resident::wake(Time slack, Time gap) {
     context_.host.wake_futex(id);
   }
   if (taken >> kWakeByBell != 0) context_.host.ring_bell(id);
+  return true;
 }
 
 }  // namespace hearsay

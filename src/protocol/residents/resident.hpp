@@ -93,8 +93,11 @@ class Resident {
 
   void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
   // Wakes the worker if it waits for anything that has happened, unless its own timer will within
-  // `slack`. Within `gap` of its last wake-up, one for messages is left to a later call.
-  void wake(Time slack = 0, Time gap = 0);
+  // `slack`. Within `gap` of its last wake-up, one for messages is left to a later call, and
+  // only then is the result false.
+  bool wake(Time slack = 0, Time gap = 0);
+  // Whether anything has happened that it might wait for, since the last call.
+  bool take_had_reasons() { return std::exchange(had_reasons_, false); }
   // Its next wake-up need not wait for that gap.
   void wake_soon() { woken_at_ = kLongAgo; }
 
@@ -137,6 +140,7 @@ class Resident {
   Time alive_at_ = 0;
   Time seen_at_ = 0;  // When its process was last known to exist.
   std::uint32_t wake_reasons_ = 0;
+  bool had_reasons_ = false;
   Time woken_at_ = kLongAgo;
 
  public:

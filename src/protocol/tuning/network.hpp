@@ -89,6 +89,8 @@ struct PaceTuning {
   Time most_wake_slack = 3200 * kMicrosecond;
   // However few wake-ups the machine can afford, a worker may have one in this time.
   Time longest_wake_gap = 12800 * kMicrosecond;
+  // So many busy workers may have all that they want.
+  std::size_t few_workers = 16;
 };
 
 // The most machines for each number of dimensions. One more costs a hop, and saves links, whose
