@@ -276,9 +276,9 @@ void RunningNode::take_up(const SerialRange& range) {
 
 void RunningNode::ration_wake_ups() {
   const auto workers = std::ranges::count_if(exchange_.residents, &Resident::take_had_reasons);
-  wake_ration_.review(context_.policy, static_cast<std::size_t>(workers),
-                      context_.metrics.messages_sent + context_.metrics.messages_accepted,
-                      context_.now);
+  wake_ration_.review(
+      context_.policy, exchange_.residents.size(), static_cast<std::size_t>(workers),
+      context_.metrics.messages_sent + context_.metrics.messages_accepted, context_.now);
   const Time grain = std::max(network_.pacer.deadline_grain(), wake_ration_.grain());
   context_.view.header->deadline_grain.store(grain, std::memory_order_relaxed);
 }

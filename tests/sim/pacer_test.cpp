@@ -164,7 +164,7 @@ TEST_F(Pacing, WorkersAreLeftAsleepForLongerOnlyWhereFewCoresAreIdle) {
 TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyBusyWorkersOfABusyMachine) {
   const auto ration = [&](std::size_t workers, std::uint64_t per_second) {
     WakeRation one(context->tuning.network.pace);
-    one.review(context->policy, workers, per_second, kSecond);
+    one.review(context->policy, 64, workers, per_second, kSecond);
     return std::array{one.gap() / kMicrosecond, one.grain() / kMicrosecond};
   };
   using Times = std::array<Time, 2>;
@@ -175,6 +175,8 @@ TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyBusyWorkersOfABusyMachine) {
   EXPECT_EQ(ration(1000, 40'000), (Times{12'800, 6400}));
   EXPECT_EQ(ration(8, 40'000), (Times{0, 0}));
   EXPECT_EQ(ration(64, 4000), (Times{0, 0}));
+  context->policy.starved = true;
+  EXPECT_EQ(ration(0, 0), (Times{12'800, 6400}));
 }
 
 TEST_F(Pacing, AnAgentAmongIdleCoresLeavesRoomInItsOwnThread) {

@@ -36,7 +36,7 @@ bool Controller::saves_wake_ups() const {
 }
 
 Time Controller::time_per_wake_up() const {
-  const double used = std::max((busy_ + stolen_) / cores_, own_);
+  const double used = slowdown_ != 1 ? 1 : std::max((busy_ + stolen_) / cores_, own_);
   const double strain = (used - tuning_.easy_share) / (tuning_.strained_share - tuning_.easy_share);
   const double rate = std::min(tuning_.wake_ups_per_core * cores_, tuning_.most_wake_ups);
   return static_cast<Time>(std::clamp(strain, 0.0, 1.0) * kSecond / rate);

@@ -15,11 +15,15 @@ class WakeRation {
  public:
   explicit WakeRation(const PaceTuning& tuning) : tuning_(tuning) {}
 
-  // Call each tick, with the workers that had anything to wake for since the last, and the messages
-  // that have ever been sent and received.
-  void review(const Policy& policy, std::size_t workers, std::uint64_t messages, Time now) {
+  // Call each tick, with the machine's workers, those that had anything to wake for since the last,
+  // and the messages that have ever been sent and received. An agent that is starved moves few
+  // messages, however many there are to move.
+  void review(const Policy& policy, std::size_t all, std::size_t busy, std::uint64_t messages,
+              Time now) {
     const auto lately = static_cast<Time>(messages - std::exchange(messages_, messages));
-    const bool is_short = lately * policy.time_per_wake_up > 2 * (now - reviewed_at_);
+    const bool is_short =
+        policy.starved || lately * policy.time_per_wake_up > 2 * (now - reviewed_at_);
+    const std::size_t workers = policy.starved ? all : busy;
     const Time round = policy.time_per_wake_up * static_cast<Time>(workers);
     gap_ =
         is_short && workers > tuning_.few_workers ? std::min(round, tuning_.longest_wake_gap) : 0;
