@@ -195,5 +195,29 @@ TEST(Listeners, ThreeMachinesServeAHundredAndThenLetThemJoin) {
                             10 * kSecond, 50 * kMillisecond));
 }
 
+// The host would take that link for a listener's for ever, and each new one would be refused.
+TEST(FormerListener, ClosesALinkThatHadARivalWhenTheEraCame) {
+  Rig rig(make_fleet(5, 5));
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(3 * kSecond);
+  Computer& listener = rig.computers[3];
+  Computer& host = rig.computers[4];
+  rig.workers[3].reset();
+  listener.power_off();
+  for (const std::size_t other : {0, 1, 2}) rig.cut(listener, rig.computers[other]);
+  listener.power_on();
+  ASSERT_TRUE(listener.start_agent());
+  rig.run_for(8 * kSecond);
+  std::vector<LinkId> before = listener.station.links;
+  std::erase_if(before,
+                [&](LinkId link) { return rig.network.peer_station(link) != &host.station; });
+  rig.cut(listener, host);
+  rig.run_for(kSecond);
+  for (const std::size_t other : {0, 1, 2}) rig.mend(listener, rig.computers[other]);
+  rig.workers[3] = std::make_unique<WorkerProcess>(listener, 3);
+  ASSERT_TRUE(rig.boot());
+  for (const LinkId link : listener.station.links) EXPECT_EQ(std::ranges::count(before, link), 0);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

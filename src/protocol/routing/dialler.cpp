@@ -88,8 +88,10 @@ void Dialler::on_close(const Link& link) {
 }
 
 void Dialler::start_afresh() {
-  for (const Attempt& attempt : attempts_) {
-    if (Link* link = links_.find(attempt.link)) links_.close(*link);
+  for (std::size_t machine = 0; machine < attempts_.size(); ++machine) {
+    if (Link* link = links_.find(attempts_[machine].link)) links_.close(*link);
+    // That may have been only its rival.
+    if (Link* link = links_.neighbour(static_cast<MachineId>(machine))) links_.close(*link);
   }
   attempts_.clear();
 }
