@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), state
 - Promises: S29
-- Test: tests/bugs/never-started-machines-block-saving.sh, expected to fail; `WaitingAgents.OneOfThreeAmongFiveSaysWhyItCannotSave` in tests/sim/waiting_agents_test.cpp
+- Test: `WaitingAgents.OneOfThreeAmongFiveSaysWhyItCannotSave` in tests/sim/waiting_agents_test.cpp
 - Cost: none
 
 ## How it showed
@@ -29,6 +29,6 @@ The new hosts of C see just what the three of A see: empty disks, and no answer 
 
 `LookalikesOfFive.ThreeEmptyDisksDoNotShowThatTheOtherTwoNeverStarted` is C. With the condition taken out, m4 gave the old version as sure.
 
-The manual has the condition, and the agent logs why it waits. The script still fails.
+Since the fleet record, the manual leaves no witness out: a new fleet starts each once, or writes it off. A save or a fetch that waits says `no_record`, and names them. So no promise is broken, and the script is gone.
 
 **Checked by a second model: it holds.** The three of A and of C get the same bytes from their disks and their links. A time of creation in the fleet file would only make C less likely. In C the operator does replace most of the witnesses, but m3 and m4 are given up by nobody, and today they deny nothing. To let A save would trade a wait for a wrong version.

@@ -43,6 +43,8 @@ struct MachineContext {
   Topology topology;
   Stays stays;
   Level level = tuning.record.levels.oldest;  // The fleet's. Write nothing that needs a later one.
+  // The first three in service by this machine's own file, which the record may lack.
+  std::vector<MachineId> first_listed;
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead
   // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
   bool may_versions_lead = false;

@@ -74,6 +74,7 @@ Steward::Steward(Context& context, RecordService& record, Fleet file, FleetInFor
       record_(record),
       in_force_(context, std::move(follow)),
       file_(std::move(file)) {
+  note_first_listed();
   context.has_record = !is_before_record();
   list_moves();
   record.listen([this](const RecordNews& news) {
@@ -111,6 +112,14 @@ Result<std::vector<RecordChange>> Steward::check(const Fleet& file) const {
   return std::move(asked->changes);
 }
 
+void Steward::note_first_listed() {
+  context_.first_listed.clear();
+  for (const MachineEntry& machine : file_.machines) {
+    if (!machine.retired && context_.first_listed.size() < kSetSize)
+      context_.first_listed.push_back(machine.id);
+  }
+}
+
 Result<> Steward::take_file(Fleet file) {
   const Fleet& in_force = context_.fleet;
   Result<> taken =
@@ -122,6 +131,7 @@ Result<> Steward::take_file(Fleet file) {
         in_force_.replace(is_before_record() ? file : with_members(file, in_force, context_.self));
   if (!taken) return taken;
   file_ = std::move(file);
+  note_first_listed();
   list_moves();
   is_pending_ = true;
   has_refused_ = false;

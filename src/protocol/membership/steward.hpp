@@ -34,6 +34,7 @@ class Steward {
   [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file) const;
   [[nodiscard]] Fleet wanted_fleet() const;
   [[nodiscard]] bool follow_entry(const RecordNews& news);
+  void note_first_listed();
   void follow_record();
   void review_file();
   void list_moves();

@@ -58,6 +58,7 @@ MachineList Keeper::witnesses_in_doubt() const {
     return is_founded ? is_heard_named(*current().machines.find(id), world_)
                       : world_.in_reach(id).has_value();
   });
+  for (const MachineId machine : unmet_founders()) witnesses.insert(machine);
   return witnesses;
 }
 
@@ -92,11 +93,33 @@ bool Keeper::is_catching_up() const {
   return spreading_.is_behind() || spreading_.has_heard_of_record();
 }
 
+bool Keeper::may_be_outgrown() const {
+  const FleetRecord& record = current();
+  return record.entry != 0 && record.witnesses.size() < kSetSize &&
+         std::ranges::none_of(record.witnesses, [&](MachineId id) {
+           return is_heard_named(*record.machines.find(id), world_);
+         });
+}
+
+MachineList Keeper::unmet_founders() const {
+  // A recovery is the operator's word that the others are gone.
+  if (!may_be_outgrown() || (current().entry > kLineageSpan && current().entry % kLineageSpan == 1))
+    return {};
+  MachineList founders;
+  for (const MachineId machine : world_.first_listed()) founders.insert(machine);
+  std::erase_if(founders, [&](MachineId id) {
+    const RecordedMachine* known = current().machines.find(id);
+    return current().witnesses.contains(id) || id == world_.self() ||
+           (known != nullptr && known->retired) || spreading_.is_level_with(id);
+  });
+  return founders;
+}
+
 bool Keeper::may_be_a_branch() const {
   const bool is_early = world_.now() - started_at_ < world_.tuning().founding_wait;
   if (current().entry == 0) return is_early && founders_for(world_).size() < kSetSize;
-  return current().witnesses.size() < kSetSize &&
-         (rivals() != 0 || (is_early && witnesses_in_doubt() == current().witnesses));
+  return (current().witnesses.size() < kSetSize && rivals() != 0) ||
+         (is_early && may_be_outgrown()) || !unmet_founders().empty();
 }
 
 bool Keeper::leads() const {

@@ -55,6 +55,10 @@ class Keeper final : public RecordService {
 
  private:
   [[nodiscard]] bool is_ready() const { return life().epoch != 0; }
+  // Whether all of its one or two witnesses have booted, perhaps from backups.
+  [[nodiscard]] bool may_be_outgrown() const;
+  // If so, the machines of the file that could show it, and have not been heard.
+  [[nodiscard]] MachineList unmet_founders() const;
   // Whether one or two lost disks could have split this history off from a fleet that has grown.
   [[nodiscard]] bool may_be_a_branch() const;
   [[nodiscard]] bool leads() const;

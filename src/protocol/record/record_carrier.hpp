@@ -52,6 +52,9 @@ class RecordCarrier final : consensus::Surroundings {
   [[nodiscard]] Time now() const override { return context_.now; }
   std::uint64_t random() override { return context_.random(); }
   void warn(std::string_view line) override { context_.warn(line); }
+  [[nodiscard]] std::span<const MachineId> first_listed() const override {
+    return context_.first_listed;
+  }
   [[nodiscard]] const Fleet& file() const override { return context_.fleet; }
   [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override;
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;

@@ -63,7 +63,8 @@ class RecordService {
   [[nodiscard]] virtual bool hears_enough_witnesses() const = 0;
   // The same, if this machine stopped, and those could not vote.
   [[nodiscard]] virtual bool hears_enough_other_witnesses(const MachineList& unfit) const = 0;
-  // Those that have no route, or are heard in a life that is not yet admitted.
+  // Those that have no route, or are heard in a life that is not yet admitted. Also any
+  // machine of the file that must be heard first.
   [[nodiscard]] virtual MachineList witnesses_in_doubt() const = 0;
 
   // The operator's statement that the witnesses out of reach are off for good. Starts a new lineage

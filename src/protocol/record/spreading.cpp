@@ -51,6 +51,11 @@ bool Spreading::has_heard_of_record() const {
          });
 }
 
+bool Spreading::is_level_with(MachineId machine) const {
+  const auto found = last_told_.find(machine);
+  return found != last_told_.end() && found->second.mark == record_.mark;
+}
+
 std::size_t Spreading::rivals() const {
   return static_cast<std::size_t>(
       std::ranges::count_if(neighbours_, [&](const auto& one) { return is_rival(one.second); }));
@@ -89,6 +94,8 @@ bool Spreading::on(LinkId link, const Position& position) {
   neighbour.position = position;
   if (neighbour.first_told == 0) neighbour.first_told = position.entry;
   if (record_.entry == 0) heard_of_record_at_[neighbour.machine] = world_.now();
+  if (record_.entry != 0 && record_.witnesses.size() < kSetSize)
+    last_told_[neighbour.machine] = position;
   may_be_behind_ = true;
   return true;
 }
@@ -179,6 +186,7 @@ void Spreading::update() {
     may_be_behind_ = true;
     patience_ = kRetryGap / 2;
     heard_of_record_at_.clear();
+    last_told_.clear();
   }
   if (outgoing_.entry != 0 && now - outgoing_.used_at > kSnapshotKeptFor) outgoing_ = {};
   if (!may_be_behind_ || (is_pulling_ && now - pulled_at_ < patience_)) return;

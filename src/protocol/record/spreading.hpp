@@ -33,6 +33,8 @@ class Spreading {
   // While this agent has none: whether a neighbour has lately said that it has a record, and has
   // not taken that back. Its link may have closed since.
   [[nodiscard]] bool has_heard_of_record() const;
+  // With fewer than three witnesses: whether that machine has told of this very record.
+  [[nodiscard]] bool is_level_with(MachineId machine) const;
   // The neighbours whose records are of another history.
   [[nodiscard]] std::size_t rivals() const;
   // Whether a record there should replace this agent's.
@@ -69,6 +71,7 @@ class Spreading {
   std::map<LinkId, Neighbour> neighbours_;
   EntryNumber told_;
   std::map<MachineId, Time> heard_of_record_at_;
+  std::map<MachineId, Position> last_told_;  // For `is_level_with`. It outlasts links.
 
   bool may_be_behind_ = false;
   LinkId source_ = 0;

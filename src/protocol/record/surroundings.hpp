@@ -21,6 +21,8 @@ class Surroundings {
   virtual std::uint64_t random() = 0;
   virtual void warn(std::string_view line) = 0;
 
+  // As in `MachineContext`.
+  [[nodiscard]] virtual std::span<const MachineId> first_listed() const { return {}; }
   // The first entry is made from these two.
   [[nodiscard]] virtual const Fleet& file() const = 0;
   [[nodiscard]] virtual bool may_keep_strays(const MachineEntry& machine) const = 0;

@@ -18,7 +18,7 @@ bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
 bool SetUpkeep::may_record_be_stuck() const {
   const FleetRecord& record = record_.current();
   const auto in_doubt = std::ranges::count_if(record_.witnesses_in_doubt(), [&](MachineId one) {
-    return !record.machines.find(one)->written_off;
+    return record.witnesses.contains(one) && !record.machines.find(one)->written_off;
   });
   return context_.metrics.record_rivals != 0 || 2 * in_doubt > std::ssize(record.witnesses);
 }
