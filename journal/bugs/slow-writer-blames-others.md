@@ -26,3 +26,5 @@ A writer keeps each machine's longest recent wait, over all of its workers. A me
 | That patience follows the waits, and a wait stands for four times its length | 0, 0, 1 |
 
 The first try underrated TCP: on a full link one connection can be four times slower than another for seconds.
+
+A trial also won by copying one state where each member had four, so its time is now shared out likewise. At 400 KB/s, where the link is only just too slow, one rig seed in six still names a healthy member for a while.

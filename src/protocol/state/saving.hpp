@@ -36,7 +36,9 @@ class Saving {
 
   // Whether some version lacks a receipt.
   [[nodiscard]] bool is_waiting(WorkerId subject) const { return waiting_.contains(subject); }
-  // The same, but not counting a busy publisher's newest version, which is always on its way.
+  [[nodiscard]] std::size_t count_waiting() const { return waiting_.size(); }
+  // As `is_waiting`, but not counting a busy publisher's newest version, which is always on its
+  // way.
   [[nodiscard]] bool is_overdue(WorkerId subject) const;
   // Whether every other member is late, which may be this machine's own fault.
   [[nodiscard]] bool are_all_late(WorkerId subject) const {

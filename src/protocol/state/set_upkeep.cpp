@@ -192,11 +192,13 @@ void SetUpkeep::try_others(const RecordedWorker& worker) {
            is_usable(worker, one, false);
   });
   if (others.count < kSetSize - 1 || !changes_.has_room_for(worker.set)) return;
+  // It copies one worker's state, where each member has those of all.
+  const auto workers = static_cast<Time>(std::min<std::size_t>(saving_.count_waiting(), 4));
   changes_.begin({.subject = worker.id,
                   .members = {1, others.items},
                   .rehearses = true,
                   .is_trial = true,
-                  .patience = tuning_.slow_after / 2});
+                  .patience = tuning_.slow_after / 2 / workers});
 }
 
 void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& reading) {
