@@ -64,7 +64,9 @@ class Health {
   [[nodiscard]] bool joined_to_most(const Computer& a, Time instant) {
     const auto count = std::ranges::count_if(
         site_.computers, [&](const Computer& b) { return joined_to_member(a, b, instant); });
-    return 2 * count > std::ranges::count(a.fleet.machines, false, &MachineEntry::retired);
+    // The record may have machines that its file lacks.
+    return std::cmp_greater(
+        2 * count, std::max(a.fleet.machines_in_service(), a.in_force().machines_in_service()));
   }
   // To any other machine in its fleet file.
   [[nodiscard]] bool joined_to_any(const Computer& a, Time instant) {

@@ -212,6 +212,12 @@ void Messages::check_order(const Channel& way, const SentMessage& message) const
     if (last->reader != message.reader && last->reader->ended_at > message.reader->permitted_at) {
       continue;
     }
+    // An original that does not know of its clone still has the queue that it kept.
+    if (last->reader->computer != message.reader->computer &&
+        last->reader->computer->machine() == message.reader->computer->machine() &&
+        last->reader->incarnation > message.reader->incarnation) {
+      continue;
+    }
     // A machine can keep a moved sender's order only once it knows of the move.
     const Computer& where = *message.reader->computer;
     const WorkerEntry* entry = where.in_force().worker(message.id.sender);

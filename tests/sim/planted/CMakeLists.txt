@@ -27,7 +27,7 @@ set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge hearsay
 
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
-add_executable(planted_test ../named_sets_test.cpp ../owed_rows_test.cpp)
+add_executable(planted_test ../moved_workers_test.cpp ../named_sets_test.cpp ../owed_rows_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 

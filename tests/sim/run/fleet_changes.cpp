@@ -369,8 +369,9 @@ bool Faults::is_write_off_due() const {
 }
 
 void Faults::await_write_offs() {
-  timeline_.run_until([&] { return !is_write_off_due(); },
-                      healed_at_ + kAdviceDue - timeline_.now(), 50 * kMillisecond);
+  // Advice names three machines at most, so one write-off may show the need for the next.
+  while (is_write_off_due() && timeline_.now() < std::max(healed_at_, written_off_at_) + kAdviceDue)
+    timeline_.run_for(50 * kMillisecond);
   timeline_.run_for(std::max<Time>(0, written_off_at_ + kSecond - timeline_.now()));
 }
 
