@@ -27,4 +27,4 @@ A writer keeps each machine's longest recent wait, over all of its workers. A me
 
 The first try underrated TCP: on a full link one connection can be four times slower than another for seconds.
 
-A trial also won by copying one state where each member had four, so its time is now shared out likewise. At 400 KB/s, where the link is only just too slow, one rig seed in six still names a healthy member for a while.
+A trial also won by copying one state where each member had four, so its time is now shared out likewise. And a member that had only answered an offer passed for quick, so now it takes a copy. The test then passed on all of eight rig seeds.

@@ -209,7 +209,8 @@ TEST_F(Moved, ItsOldHomeGoesByAWitnesssFileThoughEveryDiskIsOld) {
 
 using MovedAfterGrowth = SavedAmong<1>;
 
-// That disk makes m0 the only witness again, so it decides entries that it must then give up.
+// That disk makes m0 the only witness again, and an empty clone of m1 knows no better. So it
+// decides entries that it must then give up.
 TEST_F(MovedAfterGrowth, AMoveOutlastsTheBranchOfTheRecordThatMadeIt) {
   rig.run_for(3 * kSecond);
   const Disk::Record alone = rig.computers[0].disk.backups().back();
@@ -226,6 +227,10 @@ TEST_F(MovedAfterGrowth, AMoveOutlastsTheBranchOfTheRecordThatMadeIt) {
   rig.computers[0].disk.restore(alone);
   give(with_move(grown, 0, 1), {0});
   boot(0);
+  ASSERT_TRUE(rig.add_computer(1, grown).start_agent());
+  ASSERT_TRUE(rig.run_until([&] { return rig.computers[0].in_force().worker(0)->moves == 1; },
+                            8 * kSecond));
+  power_off({2});
   rig.run_for(2 * kSecond);
   boot(1);
   ASSERT_TRUE(rig.run_until([&] { return metrics(0).record_rivals != 0; }, 5 * kSecond));

@@ -45,7 +45,7 @@ Stamp Saving::send_what_is_due(Store::Key key, Term& term) {
     // An absence says nothing of speed.
     if (transfer.lacks_since == kEndOfTime || !placement_.has_route(member))
       transfer.lacks_since = context_.now;
-    note_wait(member, transfer);
+    note_wait(member, transfer, false);
     const Send next = std::max(transfer.queued, next_for(transfer));
     if (next == Send::nothing) continue;
     if (std::exchange(transfer.queued, next) == Send::nothing) queues_[member].push_back(key);
@@ -103,12 +103,16 @@ void Saving::on_published(Store::Key key) {
   review(key.first);
 }
 
-void Saving::note_wait(MachineId machine, const Transfer& transfer) {
+// Only a copy that has been confirmed shows that a machine is quick.
+void Saving::note_wait(MachineId machine, const Transfer& transfer, bool ends_copy) {
   if (transfer.lacks_since > context_.now) return;
   const Time wait = context_.now - std::max(transfer.lacks_since, context_.awake_since);
-  Pace& pace = paces_[machine];
-  if (wait >= pace.wait || context_.now > pace.stands_until)
-    pace = {wait, context_.now + kMuchSlower * wait};
+  const auto known = paces_.find(machine);
+  const bool is_news =
+      known == paces_.end()
+          ? ends_copy || wait > tuning_.slow_after / kMuchSlower
+          : wait >= known->second.wait || (ends_copy && context_.now > known->second.stands_until);
+  if (is_news) paces_[machine] = {wait, context_.now + kMuchSlower * wait};
 }
 
 Time Saving::pace(WorkerId subject) const {
@@ -211,6 +215,7 @@ void Saving::on_receipt(MachineId machine, Reader& in) {
   Transfer* transfer = in.ok() ? find({subject, stamp.incarnation}, machine) : nullptr;
   if (transfer == nullptr || terms_.at(subject).set.term != given_in) return;
   Term& term = terms_.at(subject);
+  const bool ends_copy = transfer->follows_copy;
   if (asked_at == transfer->sent_at) transfer->is_awaited = transfer->follows_copy = false;
   transfer->is_refused = receipt.compliance == Compliance::unable;
   if (transfer->is_refused) {
@@ -222,7 +227,7 @@ void Saving::on_receipt(MachineId machine, Reader& in) {
     transfer->is_known = true;
     if (receipt.has_any && stamp > transfer->held) {
       transfer->held = stamp;
-      note_wait(machine, *transfer);
+      note_wait(machine, *transfer, ends_copy);
       transfer->lacks_since = kEndOfTime;
     }
   }

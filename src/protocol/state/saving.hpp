@@ -96,7 +96,7 @@ class Saving {
   [[nodiscard]] Send next_for(const Transfer& transfer) const;
   Stamp send_what_is_due(Store::Key key, Term& term);
   void tell_publisher(WorkerId subject, const CopySet& set, Stamp saved);
-  void note_wait(MachineId machine, const Transfer& transfer);
+  void note_wait(MachineId machine, const Transfer& transfer, bool ends_copy);
   // Of the quickest other member.
   [[nodiscard]] Time pace(WorkerId subject) const;
   bool put_queued(Session& session, Store::Key key, Transfer& transfer);

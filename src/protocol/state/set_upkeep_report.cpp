@@ -76,7 +76,15 @@ void SetUpkeep::report() {
   for (const auto& [subject, care] : cares_) {
     const RecordedWorker& worker = *record_.current().workers.find(subject);
     lacking += is_sound(worker) ? 0 : 1;
-    if (!impasse) impasse = care.in_the_way();
+    if (const Impasse own = care.in_the_way();
+        own && (!impasse || impasse.obstacle == own.obstacle)) {
+      // So that the operator learns of them all at once.
+      MachineList both;
+      for (const Impasse one : {impasse, own}) {
+        for (const MachineId machine : one.machines()) both.insert(machine);
+      }
+      impasse = Impasse::of(own.obstacle, both);
+    }
     has_lost |= has_lost_some(worker);
     if (std::ranges::count(worker.set.members(), context_.self) != 0)
       awaited += has_lost_some(worker) || !placement_.is_named(worker.set, context_.self) ? 1 : 0;
