@@ -230,6 +230,21 @@ TEST_F(NamedSets, AMachineThatAWorkerHasLeftSeesNoObstacle) {
   EXPECT_FALSE(rig.run_until([&] { return impasse.load() != Impasse{}; }, 8 * kSecond));
 }
 
+// Such a version is not saved, but fetches give it, so it must not vanish with one disk.
+TEST_F(NamedSets, TheLastVersionOfAnOldHomeIsSpreadWheneverItComes) {
+  const WorkerId q = a_plain_worker();
+  WorkerId home = 0;
+  while (home == q || !members_of(home).contains(q)) ++home;
+  const EntryNumber term = set_of(q, q).term;
+  install(with_move(three_zones(), q, home));
+  ASSERT_TRUE(rig.run_until([&] { return set_of(q, q).term != term; }, 5 * kSecond));
+  const Stamp last = publish(q, "before it sees that it is evicted");
+  rig.run_for(3 * kSecond);
+  const State state = fetch(0, q);
+  EXPECT_EQ(state.stamp, last);
+  EXPECT_EQ(state.copies, 3);
+}
+
 // The three originals hear only each other, and two of them have clones.
 TEST_F(NamedSets, ASetThatClonesHaveReplacedSavesAndVouchesNoMore) {
   const WorkerId q = a_plain_worker();

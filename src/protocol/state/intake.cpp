@@ -105,6 +105,12 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   return Compliance::done;
 }
 
+void Intake::note_stray(WorkerId subject) {
+  const bool has_answered =
+      store_.marks().is_promised_beyond(subject, placement_.marked_term(subject));
+  late_pulls_[subject] = has_answered ? placement_.set_of(subject).term : 0;
+}
+
 bool Intake::has_surplus(WorkerId subject) const {
   const auto found = late_pulls_.find(subject);
   return found != late_pulls_.end() && found->second != placement_.set_of(subject).term;

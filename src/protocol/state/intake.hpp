@@ -23,7 +23,10 @@ class Intake {
   // until that is over. The caller keeps `confirmation` meanwhile, which starts as 0.
   std::optional<Compliance> pursue(const StateQuestion& question, Time came_at,
                                    RecordService::Question& confirmation);
-  // Whether a change that lost its race may have left a version here which the set's others lack.
+  // The store has taken a version that no writer will spread.
+  void note_stray(WorkerId subject);
+  // Whether that, or a change that lost its race, may have left a version here which the set's
+  // others lack.
   [[nodiscard]] bool has_surplus(WorkerId subject) const;
   void tick();
 

@@ -98,6 +98,7 @@ void Saving::on_published(Store::Key key) {
   if (Term* term = follow_term(key.first)) {
     for (Transfer& transfer : term->transfers[key.second]) transfer.is_known = true;
   } else {
+    if (placement_.home_of(key.first) != context_.self) on_stray_(key.first);
     on_trouble_(key.first);
   }
   review(key.first);

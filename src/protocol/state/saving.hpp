@@ -16,16 +16,19 @@ namespace hearsay {
 
 class Saving {
  public:
-  // `on_trouble` is called when a worker's set may have to change.
+  // `on_trouble` is called when a worker's set may have to change, and `on_stray` when it has
+  // published on a machine that is no longer its own.
   Saving(Context& context, Residents& residents, Sessions& sessions, Store& store,
-         Placement& placement, std::function<void(WorkerId)> on_trouble)
+         Placement& placement, std::function<void(WorkerId)> on_trouble,
+         std::function<void(WorkerId)> on_stray)
       : context_(context),
         tuning_(context.tuning.state),
         residents_(residents),
         sessions_(sessions),
         store_(store),
         placement_(placement),
-        on_trouble_(std::move(on_trouble)) {}
+        on_trouble_(std::move(on_trouble)),
+        on_stray_(std::move(on_stray)) {}
 
   // A worker of this machine has published it.
   void on_published(Store::Key key);
@@ -108,6 +111,7 @@ class Saving {
   Store& store_;
   Placement& placement_;
   std::function<void(WorkerId)> on_trouble_;
+  std::function<void(WorkerId)> on_stray_;
   std::map<WorkerId, Term> terms_;
   std::set<WorkerId> waiting_;
   std::map<MachineId, Pace> paces_;

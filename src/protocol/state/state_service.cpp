@@ -14,8 +14,10 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       tables_(context, roster, placement_),
       vetting_(context, store_, lookups_),
       claims_(context, residents, roster, repairs, tables_, vetting_),
-      saving_(context, residents, sessions, store_, placement_,
-              [this](WorkerId subject) { upkeep_.look_at(subject); }),
+      saving_(
+          context, residents, sessions, store_, placement_,
+          [this](WorkerId subject) { upkeep_.look_at(subject); },
+          [this](WorkerId subject) { intake_.note_stray(subject); }),
       receipts_(context, sessions, record, store_),
       publications_(context, residents, store_, saving_, claims_),
       intake_(context, record, placement_, store_, questions_, [this] { answers_.wake_askers(); }),
