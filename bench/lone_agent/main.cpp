@@ -91,6 +91,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--quiet", options.quiet,
                  "The percentage of scripted workers whose stamps stand still")
       ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--asks", options.asks,
+                 "Calls of knows(p, q) a second from each real worker, each about any row")
+      ->check(CLI::Range(0.0, 100'000.0));
   app.add_option("--wait-ms", options.wait_ms,
                  "A message's mean wait between scripted workers. By default 4 for each dimension")
       ->check(CLI::Range(1, 200));

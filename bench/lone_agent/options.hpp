@@ -39,6 +39,7 @@ struct Options {
   double churn = 0;    // The percentage of the scripted workers that start each second.
   double ticks = 0;    // A second, from each scripted worker.
   double quiet = 0;    // The percentage of the scripted workers that have no events of their own.
+  double asks = 0;     // Questions a second from each real worker, about the row of a receiver.
   // How long a message takes between two scripted workers. Unset: by the grid's dimensions.
   std::optional<unsigned> wait_ms;
   std::optional<unsigned> resolution_ms;

@@ -29,6 +29,8 @@ class RealWorker {
       id.receiver = static_cast<WorkerId>(random_.below(options_.workers()));
     id.number = numbers_[id.receiver] + 1;
     const Bytes payload = letters_.write(id, worker_.knows(letters_.quoted(id)), random_);
+    if (random_.fraction() * options_.rate < options_.asks)
+      std::ignore = worker_.knows(id.receiver, id.sender);
     if (worker_.try_send(id.receiver, payload)) {
       ++numbers_[id.receiver];
       counts_.sent += 1;

@@ -35,7 +35,6 @@ struct NoNetwork final : NetworkUser {
   void expect_segment(Reader /*in*/) override {}
   void on_segment(Reader /*in*/) override {}
   void on_bulletin(Link& /*link*/, Reader& /*in*/) override {}
-  void on_row_report(Link& /*link*/, Reader& /*in*/) override {}
   void on_subscription(Link& /*link*/, Reader& /*in*/) override {}
   void on_enrolment(LinkId /*link*/, Reader& /*in*/) override {}
   void on_awaiting(const Link& /*link*/) override {}

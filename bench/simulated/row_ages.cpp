@@ -15,7 +15,7 @@ struct Options {
   std::size_t machines = 40;
   std::size_t workers = 4000;
   std::size_t watched = 40;
-  bool asks = false;
+  std::size_t asked = 0;
   double rate = 1;
   Time seconds = 15;
   std::uint64_t seed = 1;
@@ -61,12 +61,15 @@ int measure(const Options& options) {
   for (Time done = 0; done < options.seconds * kSecond; done += kStep) {
     talk(rig, options.rate, random);
     if (done % kLookEvery != 0) continue;
+    for (WorkerId worker = 0; worker < options.asked; ++worker)
+      rig.computers.back().asked_rows.insert(worker);
+    if (done == options.seconds * kSecond / 2 / kLookEvery * kLookEvery) stalest = 0;
     for (auto& [worker, history] : histories) {
-      if (options.asks) rig.computers.back().asked_rows.insert(worker);
+      rig.computers.back().asked_rows.insert(worker);
       stalest = std::max(stalest, history.staleness(rig, worker, observer));
     }
   }
-  fmt::print("stalest row {:.1f} s; rows take {} KB a second a machine\n", seconds(stalest),
+  fmt::print("stalest row {:.1f} s in the second half; rows take {} KB a second a machine\n", seconds(stalest),
              (total(rig, &Metrics::other_row_bytes) - bytes_before) / options.machines /
                  options.seconds / 1000);
   return 0;
@@ -82,7 +85,7 @@ int main(int argc, char** argv) {
   app.add_option("--machines", options.machines)->check(CLI::PositiveNumber);
   app.add_option("--workers", options.workers)->check(CLI::PositiveNumber);
   app.add_option("--watched", options.watched, "How many workers' rows to compare, cell by cell");
-  app.add_flag("--asks", options.asks, "Tell the agent which rows are watched, as a client does");
+  app.add_option("--asked", options.asked, "How many further rows are asked about");
   app.add_option("--rate", options.rate, "Messages a second from each worker")
       ->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds, "Of simulated time")->check(CLI::PositiveNumber);

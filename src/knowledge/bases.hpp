@@ -77,6 +77,8 @@ class Bases {
     return streams_keep_rows_ ? row.blocks() * kBlockCells * 3 / 8 + 32 : SIZE_MAX;
   }
 
+  // The highest first.
+  [[nodiscard]] std::span<const Kept> all() const { return kept_; }
   // Null if it never came, or has been dropped.
   [[nodiscard]] const Kept* find(std::uint64_t id) const;
   // A copy of the highest base, or an empty one, that ranks above all. It is yet to be kept.

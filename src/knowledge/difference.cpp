@@ -53,7 +53,7 @@ void DifferenceWriter::write_row(const Row& row, Buffer& out) {
 }
 
 void DifferenceWriter::write_row(TrackedRow& row, Buffer& out) {
-  const Bytes body = row.on_base();
+  const Bytes body = bases_->current() != nullptr ? row.on_base() : Bytes();
   body.empty() ? write_next_row(row.row(), out) : write(kSameBase, body, out);
 }
 

@@ -111,6 +111,18 @@ void TrackedRow::merge_blocks(const Row& other, const BlockSet& blocks, std::siz
   });
 }
 
+bool TrackedRow::covers(const Bases::Kept& kept) {
+  if (kept.base->blocks() > row_.blocks()) return row_.covers(kept.base->row());
+  follow_base();
+  BlockSet doubtful = behind_;
+  doubtful |= kept.outdated;
+  std::uint64_t lower = 0;
+  doubtful.for_each(row_.blocks(), [&](std::size_t block) {
+    if (lower == 0) std::ignore = kept.base->misses(row_, block, lower);
+  });
+  return lower == 0;
+}
+
 Bytes TrackedRow::on_base() {
   const Base* base = bases_->current();
   if (base == nullptr) return {};

@@ -24,6 +24,8 @@ class TrackedRow {
     merge_blocks(other, blocks, row_.blocks(), raised);
   }
 
+  bool covers(const Bases::Kept& kept);
+
   // The row against the current base. Empty if there is none, or it is too far from it.
   Bytes on_base();
   // Those that have other highs than that base's, and so whole cells to list.

@@ -27,11 +27,10 @@ Exchange::Exchange(Context& context, Network& network)
       health(context, residents, roster, repairs),
       holder_feed(context, roster, holders, repairs, clocks),
       previews(context, holders),
-      reports(context, matrix, subscriptions, clocks),
       piggyback(context, residents, matrix),
-      reporter(context, residents, reports),
-      pulls(context, roster, sessions, matrix, repairs, reports, reporter),
-      excerpts(context, roster, residents, reporter, repairs),
+      row_answers(context, residents),
+      pulls(context, roster, sessions, matrix, repairs, row_answers),
+      excerpts(context, roster, residents, row_answers, repairs),
       state(context, network.routes, network.record, residents, roster, sessions, requests,
             repairs),
       gossip(context, network.links, subscriptions, roster),
@@ -142,7 +141,7 @@ void Exchange::take_interests() {
       excerpts.note_interest(id - kAskedForExcerpts);
       continue;
     }
-    subscriptions.note_interest(id == kAskedAboutHolders ? Audience::holders : Audience::rows);
+    if (id == kAskedAboutHolders) subscriptions.note_interest(Audience::holders);
     if (id < context_.columns) pulls.note_interest(id);
   }
 }
@@ -259,7 +258,7 @@ void Exchange::tick(unsigned phase) {
   state.tick();
   take_interests();
   subscriptions.tick(phase);
-  reporter.tick();
+  row_answers.tick();
   requests.tick();
   holder_feed.tick();
   health.tick();
@@ -286,7 +285,6 @@ void Exchange::serve() {
   sessions.serve();
   subscriptions.update();
   holders.update();
-  reporter.update();
   holder_feed.update();
   gossip.update();
 }
@@ -302,7 +300,7 @@ Time Exchange::next_due() const {
                           ? reviewed_at_ + context_.policy.claims.period(kChannelReviewGap)
                           : kEndOfTime;
   return std::min({sessions.next_due(), outbound.next_due(), holders.next_due(),
-                   reporter.next_due(), holder_feed.next_due(), gossip.next_due(), review});
+                   holder_feed.next_due(), gossip.next_due(), review});
 }
 
 bool Exchange::has_told_lives() const {

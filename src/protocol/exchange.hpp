@@ -67,9 +67,8 @@ class Exchange final : SessionUser {
   HealthReports health;
   HolderFeed holder_feed;
   HolderPreviews previews;
-  RowReports reports;
   RowPiggyback piggyback;
-  Reporter reporter;
+  RowAnswers row_answers;
   RowPulls pulls;
   ExcerptPulls excerpts;
   StateService state;

@@ -117,7 +117,6 @@ void Network::on_listeners_record(Link& link, Record type, Reader& in) {
 // A listener takes no subscription and no segment, so it passes nothing on.
 void Network::on_hosts_record(Link& link, Record type, Reader& in) {
   if (type == Record::bulletin) user_.on_bulletin(link, in);
-  if (type == Record::row_report) user_.on_row_report(link, in);
   if (type == Record::base) bases.on_base(link, in);
   if (type == Record::link_state) link_states.on_link_state(link, in);
   if (type == Record::listener_word) listening.on_answer(in);
@@ -161,8 +160,6 @@ void Network::on_record(Link& link, Record type, Reader& in) {
       return on_segment(link, in);
     case Record::bulletin:
       return user_.on_bulletin(link, in);
-    case Record::row_report:
-      return user_.on_row_report(link, in);
     case Record::machine_row:
       return relay.on_machine_row(link, in);
     case Record::base:

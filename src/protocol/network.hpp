@@ -20,7 +20,6 @@ class NetworkUser {
   virtual void expect_segment(Reader in) = 0;
   virtual void on_segment(Reader in) = 0;
   virtual void on_bulletin(Link& link, Reader& in) = 0;
-  virtual void on_row_report(Link& link, Reader& in) = 0;
   virtual void on_subscription(Link& link, Reader& in) = 0;
   // A worker of that neighbour waits for outcomes.
   virtual void on_awaiting(const Link& link) = 0;

@@ -118,7 +118,6 @@ class RunningNode final : public Node, NetworkUser {
   void expect_segment(Reader in) override { exchange_.sessions.expect_segment(in); }
   void on_segment(Reader in) override { exchange_.sessions.on_segment(in); }
   void on_bulletin(Link& link, Reader& in) override { exchange_.gossip.on_bulletin(link, in); }
-  void on_row_report(Link& link, Reader& in) override { exchange_.reports.on_report(link, in); }
   void on_subscription(Link& link, Reader& in) override {
     exchange_.gossip.on_subscription(link, in);
   }

@@ -123,8 +123,8 @@ class ScriptedPeer : public testing::Test {
   static Buffer owner(std::uint64_t own_event, std::uint64_t changes) {
     return fields(Var{1}, Var{1}, step(kEpoch, kRemote), Var{own_event}, Var{changes}, Var{40});
   }
-  void report(std::uint64_t sequence, U8 form, const auto&... rest) {
-    say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, clock(), form, rest...));
+  void list_rows(const auto&... groups) {
+    say_in_session(repair(fields(U8{7}, Var{1}, Var{0}), groups...));
   }
 
   Buffer segment(const Buffer& records, U8 flags = 0) {
@@ -304,47 +304,28 @@ TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
                            Var{0}, Var{0}, Var{0})));
 }
 
-TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
+TEST_F(ScriptedPeer, ListsGiveRowsAndOneThatIsLeftOutIsAskedFor) {
   join();
-  constexpr std::uint64_t kName = 0xabcd;
-  DifferenceWriter link(bases);
-  report(1, 3, owner(12, 20), kName, difference(link, 0, {local(), 1}));
-  EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 1}));
-  report(2, 4, owner(13, 21), kName);
+  list_rows(U8{2}, owner(13, 21), std::uint64_t{0});
   EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 13}));
-  report(3, 2, owner(14, 22), difference(link, 0, {local(), 2}));
+  list_rows(U8{1}, owner(14, 22), difference(lane, 0, {local(), 2}));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 2}));
   EXPECT_NEAR(queries().knows(1, 0, host.now).age.count(), 42 * kMillisecond, 30 * kMillisecond);
 
-  report(5, 0, owner(14, 23));
-  const Buffer ask = fields(U8{1}, Var{1}, Var{(kRun << 44) + 22});
+  list_rows(U8{0}, owner(14, 23));
+  const Buffer ask = fields(U8{1}, Var{1}, Var{2 * ((kRun << 44) + 22) + 1});
   ASSERT_TRUE(heard(ask));
   say_in_session(record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), owner(14, 23),
                         difference(lane, 0, {local(), 3})));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 3}));
 }
 
-class ScriptedPeerOfMany : public ScriptedPeer {
- protected:
-  ScriptedPeerOfMany() : ScriptedPeer({.answers = {.most_columns_in_full = 0}}) {}
-};
-
-// In a large fleet, the next report usually makes that needless.
-TEST_F(ScriptedPeerOfMany, ARowWhoseLandmarkWasMissedIsAskedForOnceItIsOld) {
+TEST_F(ScriptedPeer, ARowWhoseBaseIsNotHereIsAskedFor) {
   join();
-  DifferenceWriter link(bases);
-  report(1, 2, owner(14, 22), difference(link, 0, {local(), 2}));
-  const Time reported_at = host.now;
-  const auto wait_until = [&](Time age) {
-    while (host.now - reported_at < age) say(bulletin(2, section(4, life())));
-  };
-  const Buffer ask = fields(U8{1}, Var{1}, Var{(kRun << 44) + 22});
-  wait_until(2400 * kMillisecond);
-  report(2, 4, owner(15, 23), std::uint64_t{77});
-  wait_until(4 * kSecond);
-  EXPECT_FALSE(heard(ask));
-  wait_until(4400 * kMillisecond);
-  EXPECT_TRUE(heard(ask));
+  list_rows(U8{1}, owner(14, 22), difference(lane, 0, {local(), 2}));
+  list_rows(U8{2}, owner(15, 23), std::uint64_t{77});
+  EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 14}));
+  EXPECT_TRUE(heard(fields(U8{1}, Var{1}, Var{2 * ((kRun << 44) + 22) + 1})));
 }
 
 TEST_F(ScriptedPeer, ClaimsThatWereMissedAreAskedFor) {
@@ -482,9 +463,6 @@ TEST_F(ScriptedPeer, SectionsFlagsAndFieldsThatAreNotKnownAreSkipped) {
   say(bulletin(2 | 8, section(900, "a topic"), section(4, life(), "a field"), section(9),
                section(0, piece(1, 2, reading(7)))));
   EXPECT_EQ(queries().freshest(0, {}, host.now).readers[0].send_count, 7U);
-  report(1, 99, "a form");
-  report(2, 1, owner(12, 20), "a field");
-  EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 12}));
   say(record(12, Var{host.identity().epoch + 1}, "a field"));
   EXPECT_TRUE(host.node->failure());
 }
@@ -519,10 +497,9 @@ TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
   EXPECT_TRUE(contains(written.bytes().subspan(before), fields(Var{0}, ask)));
 }
 
-TEST_F(ScriptedPeer, ALandmarkNamedZeroIsRefused) {
+TEST_F(ScriptedPeer, AListOfRowsInAnUnknownFormIsRefused) {
   join();
-  DifferenceWriter link(bases);
-  report(1, 3, owner(12, 20), std::uint64_t{0}, difference(link, 0, {local(), 1}));
+  list_rows(U8{3}, owner(12, 20), difference(lane, 0, {local(), 1}));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, Stamp{});
   meant_to_be_malformed = 1;
 }

@@ -12,11 +12,11 @@ constexpr std::size_t kWorkers = 4;
 constexpr std::array kLinkRecords{
     Record::hello,        Record::names,    Record::frame,       Record::link_state,
     Record::subscription, Record::bulletin, Record::machine_row, Record::segment,
-    Record::floors,       Record::reserve,  Record::verdict,     Record::row_report,
+    Record::floors,       Record::reserve,  Record::verdict,     
     Record::slice,        Record::base,     Record::awaiting,    Record::wall_clock};
 constexpr std::array kListenerRecords{
     Record::listener_word, Record::listener_word, Record::listener_word, Record::subscription,
-    Record::bulletin,      Record::link_state,    Record::row_report,    Record::base,
+    Record::bulletin,      Record::link_state,        Record::base,
     Record::hello,         Record::record_tidings};
 
 class Editor {
@@ -118,7 +118,7 @@ void links(Bytes input) {
   Fleet fleet = sim::make_fleet(3, kWorkers);
   fleet.settings.event_resolution = Duration((options & 1) * 100 * kMillisecond);
   sim::Rig rig(fleet);
-  // Only fleets with this many ids have landmarks and previews.
+  // Only fleets with this many ids share rows and have previews.
   if ((options & 64) != 0) {
     fleet.workers.push_back(sim::make_worker(300, 0));
     for (sim::Computer& computer : rig.computers) computer.install(fleet);

@@ -1,5 +1,4 @@
 // What an agent gives up at the least bounds, and how a worker reads more rows than it may map.
-#include "protocol/rows/landmarks.hpp"
 #include "sim/channel_fixture.hpp"
 #include "sim/world/load.hpp"
 #include "sim/world/lone_context.hpp"
@@ -38,26 +37,6 @@ TEST_F(Frugal, OnlyAnAgentThatHasNoRoomOtherwiseIs) {
   EXPECT_EQ(plan_memory(file, 0, nullptr)->comforts, Comforts());
   lower_to_the_least(file);
   EXPECT_EQ(plan_memory(file, 0, nullptr)->comforts, kFrugal);
-}
-
-TEST_F(Frugal, ItsLandmarksHoldFewSetsOfHighs) {
-  LoneContext context;
-  context->columns = kBlockCells;
-  context->plan.comforts = kFrugal;
-  Landmarks landmarks(*context);
-  const auto add = [&](std::uint64_t name, Incarnation incarnation) {
-    auto row = std::make_shared<Row>(context->highs);
-    row->resize(1);
-    row->set(0, {incarnation, name});
-    landmarks.add(name, 0, row);
-  };
-  for (std::uint64_t name = 1; name <= 32; ++name) add(name, 1);
-  EXPECT_NE(landmarks.find(1), nullptr);
-  const std::size_t one_set = context->highs.bytes();
-  for (std::uint64_t name = 33; name <= 64; ++name) add(name, name);
-  EXPECT_NE(landmarks.find(61), nullptr);
-  EXPECT_EQ(landmarks.find(60), nullptr);
-  EXPECT_LT(context->highs.bytes(), one_set + 5 * sizeof(Highs));
 }
 
 TEST_F(Frugal, ItKeepsFewBases) {

@@ -1,4 +1,4 @@
-// Other workers' rows in a fleet large enough for landmarks, which random runs reach only with
+// Other workers' rows in a fleet large enough to share them, which random runs reach only with
 // shrunken limits.
 #include <gtest/gtest.h>
 
@@ -87,31 +87,11 @@ class Rows : public testing::Test {
   std::vector<WorkerId> asked;  // Whose rows the observer keeps asking about.
 };
 
-// Without landmarks, a busy worker's row would wait for 2.5 s. These tests ask about a row that
-// they do not watch, so that the machine gets previews, and no pull hides a lack of landmarks.
-constexpr Time kWithLandmarks = 1800 * kMillisecond;
-constexpr WorkerId kUnwatched = kWorkers - 1;
-
-TEST_F(Rows, BusyRowsReachAMachineWhereNobodyAsksForFewerBytes) {
-  talk(0, 100, 100);
-  stalest(3 * kSecond, {});
-  const auto bytes_for = [&](Time limit) {
-    const std::uint64_t before = Load(rig).total(&Metrics::other_row_bytes);
-    EXPECT_LT(stalest(4 * kSecond, {20, 50, 99}), limit);
-    return Load(rig).total(&Metrics::other_row_bytes) - before;
-  };
-  const std::uint64_t unasked = bytes_for(3500 * kMillisecond);
-  for (Computer& computer : rig.computers) computer.asked_rows.insert(kUnwatched);
-  stalest(kSecond, {});
-  EXPECT_LT(unasked, bytes_for(kSecond));
-}
-
-TEST_F(Rows, TwoBusyGroupsEachFindLandmarks) {
-  asked = {kUnwatched};
+TEST_F(Rows, TwoBusyGroupsThatShareNoBaseStayFresh) {
   talk(0, 100, 60);
   talk(100, 200, 60);
   stalest(3 * kSecond, {});
-  EXPECT_LT(stalest(3 * kSecond, {0, 50, 99, 100, 150, 199}), kWithLandmarks);
+  EXPECT_LT(stalest(3 * kSecond, {0, 50, 99, 100, 150, 199}), 1800 * kMillisecond);
 }
 
 TEST_F(Rows, QuietWorkersAmongBusyOnesStayWithinTheTarget) {
@@ -120,8 +100,7 @@ TEST_F(Rows, QuietWorkersAmongBusyOnesStayWithinTheTarget) {
   EXPECT_LT(stalest(7 * kSecond, {7, 100, 150, 200, 250}), 5 * kSecond);
 }
 
-TEST_F(Rows, OthersOfferLandmarksWhenTheSourcesDie) {
-  asked = {kUnwatched};
+TEST_F(Rows, StayFreshWhenMostBusyWorkersDie) {
   talk(0, 100, 60);
   stalest(3 * kSecond, {});
   ASSERT_TRUE(observer().knows(99, 0, rig.computers.back().now()).stamp.known());
@@ -129,11 +108,10 @@ TEST_F(Rows, OthersOfferLandmarksWhenTheSourcesDie) {
   groups.clear();
   talk(80, 100, 60);
   EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), 3 * kSecond);
-  EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), kWithLandmarks);
+  EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), 1800 * kMillisecond);
 }
 
-TEST_F(Rows, ALostSourceOfLandmarksIsSoonReplaced) {
-  asked = {kUnwatched};
+TEST_F(Rows, StayFreshWhenHalfOfTheBusyWorkersDie) {
   talk(0, 100, 100);
   stalest(3 * kSecond, {});
   for (std::size_t id = 0; id < 50; ++id) rig.workers[id].reset();
@@ -142,9 +120,7 @@ TEST_F(Rows, ALostSourceOfLandmarksIsSoonReplaced) {
   EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), 1100 * kMillisecond);
 }
 
-// The odds of offering a landmark suit a fleet in which all are busy.
-TEST_F(Rows, AFewBusyWorkersSoonHaveASourceOfLandmarks) {
-  asked = {kUnwatched};
+TEST_F(Rows, ThoseOfAFewBusyWorkersAreSoonFresh) {
   for (WorkerId first = 0; first < 32; first += 8) {
     groups.clear();
     stalest(kSecond, {});
@@ -154,7 +130,7 @@ TEST_F(Rows, AFewBusyWorkersSoonHaveASourceOfLandmarks) {
   }
 }
 
-// The traffic is too sparse for landmarks, so these rows are fresh only if they are pulled.
+// The traffic is too sparse to pass bases, so these rows are fresh only if they are pulled.
 TEST_F(Rows, AsksOfDeadMachinesDoNotHoldUpOtherPulls) {
   asked = everyone();
   talk(0, kWorkers, 6);
@@ -177,7 +153,7 @@ TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
   EXPECT_LT(stalest(6 * kSecond, {0, 100, 200, kWorkers - 1}), 5 * kSecond);
 }
 
-TEST_F(Rows, ARowThatWasPreviewedIsListedAsSoonAsItStopsChanging) {
+TEST_F(Rows, ARestartedAgentSoonHasRowsThatHaveJustStoppedChanging) {
   talk(0, 100, 100);
   stalest(3 * kSecond, {});
   groups.clear();
@@ -187,9 +163,7 @@ TEST_F(Rows, ARowThatWasPreviewedIsListedAsSoonAsItStopsChanging) {
   EXPECT_LT(stalest(4 * kSecond, {20, 50, 99}), 1200 * kMillisecond);
 }
 
-// A worker that learns nothing new passes the same landmark for ever, and each of its reports is
-// replaced before a second inventory can list it.
-TEST_F(Rows, ARestartedAgentAsksForABusyRowWhoseLandmarkItMissed) {
+TEST_F(Rows, ARestartedAgentAsksForTheRowOfAWorkerThatOnlyTicks) {
   rig.require_delivery(2, 0);
   ticking = 0;
   stalest(10 * kSecond, {});
@@ -207,16 +181,7 @@ TEST_F(Rows, SparseRowsThatFitStayWithinFiveSeconds) {
   EXPECT_LT(stalest(10 * kSecond, everyone()), 5 * kSecond);
 }
 
-// Reports come this far apart where each must wait long for a landmark.
-class RowsWithLateReports : public Rows {
- protected:
-  RowsWithLateReports() {
-    for (Computer& computer : rig.computers)
-      computer.tuning.answers.report_gap_for_all = 3 * kSecond;
-  }
-};
-
-TEST_F(RowsWithLateReports, StayWithinFiveSecondsThoughOneIsLost) {
+TEST_F(Rows, StayWithinFiveSecondsThoughListsAreLost) {
   talk(0, 100, 100);
   stalest(4 * kSecond, {});
   Time steps = 0;
@@ -283,8 +248,8 @@ class RowsAmidRestarts : public Rows {
   std::map<WorkerId, std::unique_ptr<WorkerProcess>> starting_;
 };
 
-TEST_F(RowsAmidRestarts, LandmarksGoOn) {
-  asked = {kUnwatched};
+TEST_F(RowsAmidRestarts, StayFresh) {
+  asked = {kWorkers - 1};
   begin_restarts();
   EXPECT_LT(stalest(3 * kSecond, {20, 150, 900}), kSecond);
 }
@@ -324,7 +289,7 @@ TEST_F(RowsWithFewAsks, AreRepairedWhileOthersAreAskedAbout) {
   talk(0, 100, 100);
   talk(100, kWorkers, 20);
   stalest(4 * kSecond, {});
-  // The last reports of the first group are lost.
+  // The last lists of the first group are lost.
   Time steps = 0;
   on_step = [&] {
     if (++steps == 50) groups.erase(groups.begin());
@@ -366,6 +331,35 @@ TEST_F(RowsInLittleMemory, TakeTurnsWhenMoreAreAskedAboutThanFit) {
   };
   stalest(3 * kSecond, {});
   EXPECT_EQ(waiting.size(), 0U);
+}
+
+// As a fleet of thousands is.
+class RowsOfTooManyToKeep : public RowsInLittleMemory {
+ protected:
+  RowsOfTooManyToKeep() {
+    for (Computer& computer : rig.computers) computer.tuning.answers.most_columns_kept = 0;
+  }
+};
+
+TEST_F(RowsOfTooManyToKeep, CostNothingUntilOneIsAskedAbout) {
+  talk(0, kWorkers, 50);
+  stalest(3 * kSecond, {});
+  EXPECT_EQ(Load(rig).total(&Metrics::other_row_bytes), 0U);
+  asked = {20};
+  stalest(kLookEvery, {});
+  EXPECT_LT(observer().knows(20, 0, rig.computers.back().now()).age.count(), 2 * kLookEvery);
+}
+
+TEST_F(RowsOfTooManyToKeep, AreAllFreshAtOnceWhileTheirWorkersAreBusy) {
+  talk(0, kWorkers, 100);
+  asked = everyone();
+  stalest(3 * kSecond, {});
+  Duration oldest{};
+  on_step = [&] {
+    oldest = std::max(oldest, observer().known_by(asked, 0, rig.computers.back().now()).age);
+  };
+  EXPECT_LT(stalest(3 * kSecond, {0, 20, 150, 287}), kSecond);
+  EXPECT_LT(oldest.count(), kSecond);
 }
 
 // Worker 1 never sends, so however short of room the rows are, the event can go no further.

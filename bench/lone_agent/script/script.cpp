@@ -40,7 +40,6 @@ class Script final : Backstage, ScriptedSessions::User {
     sessions_.tick();
     knowledge_.tick();
     claims_.tick();
-    rows_.tick();
   }
 
   void end(WorkerId id) {
@@ -108,7 +107,7 @@ class Script final : Backstage, ScriptedSessions::User {
     put_record(lane.out, Record::repair, [&] {
       put_repair_head(context_, ask, lane.out);
       if (ask.topic == Topic::excerpt) return;
-      ask.topic == Topic::row ? rows_.put_repair(ask, lane) : claims_.put_repair(ask, lane.out);
+      is_of_rows(ask.topic) ? put_rows(cast_, knowledge_, ask, lane) : claims_.put_repair(ask, lane.out);
     });
   }
 
@@ -121,7 +120,6 @@ class Script final : Backstage, ScriptedSessions::User {
   ScriptedKnowledge knowledge_{cast_, neighbours_};
   ScriptedClaims claims_{cast_, sessions_, knowledge_};
   ScriptedBulletins bulletins_{cast_, neighbours_, claims_};
-  ScriptedRows rows_{cast_, neighbours_, knowledge_};
   ScriptedChannels channels_{cast_, sessions_, knowledge_, claims_};
   Time tick_at_ = 0;
   Time end_at_ = 0;

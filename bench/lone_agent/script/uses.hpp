@@ -8,7 +8,7 @@ namespace hearsay::lone {
 
 inline Use use_of(Topic topic) {
   if (topic == Topic::life || topic == Topic::health) return Use::life;
-  return topic == Topic::row ? Use::rows : Use::claims;
+  return is_of_rows(topic) ? Use::rows : Use::claims;
 }
 
 inline Use use_of(Record type, Reader body) {
@@ -30,8 +30,6 @@ inline Use use_of(Record type, Reader body) {
       return Use::life;
     case nominations:
       return Use::claims;
-    case row_report:
-      return Use::rows;
     case repair_asks:
     case repair:
       return use_of(take_ask(body).topic);

@@ -209,7 +209,7 @@ class Costs {
            6 * least_buffer(columns);
   }
   // One row each way for each machine and link, of the most blocks at which streams keep any.
-  // Dropping sessions frees none of the highs that residents, their reports, landmarks and links
+  // Dropping sessions frees none of the highs that residents, their samples and links
   // hold, so there is room for all of those.
   [[nodiscard]] std::size_t least_references(std::size_t columns) const {
     const std::size_t blocks = blocks_for(columns);
@@ -217,15 +217,14 @@ class Costs {
         std::min(blocks, (Bases::kMostStreamBlocks + machines_ - 1) / machines_);
     return 2 * (machines_ + links_) * Reference::bytes_for(kept) +
            (16 + Comforts().bases) * Reference::bytes_for(blocks) +
-           ((8 * residents_ + 36 + Comforts().landmark_highs) * blocks + 2 * links_ * kept +
+           ((8 * residents_ + 36) * blocks + 2 * links_ * kept +
             4 * std::min(machines_, kMostMachinesWithOwnHighs)) *
                sizeof(Highs);
   }
   // How much less than that an agent needs with these comforts.
   [[nodiscard]] static std::size_t references_saved(const Comforts& comforts, std::size_t columns) {
     const std::size_t blocks = blocks_for(columns);
-    return (Comforts().bases - comforts.bases) * Reference::bytes_for(blocks) +
-           (Comforts().landmark_highs - comforts.landmark_highs) * blocks * sizeof(Highs);
+    return (Comforts().bases - comforts.bases) * Reference::bytes_for(blocks);
   }
   [[nodiscard]] std::size_t saved_if_frugal(std::size_t columns) const {
     return references_saved(kFrugal, columns) +

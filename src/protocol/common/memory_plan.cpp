@@ -135,7 +135,7 @@ void choose_groups_limit(const Settings& settings, Costs& costs, std::size_t col
 
 // Where a worker has no room to map a quarter of its bound in rows, the agent holds that many all
 // the same, as far as its own bound allows. Returns the bytes that this adds, and leaves them in
-// `costs`, less what fewer landmarks save.
+// `costs`, less what fewer comforts save.
 std::size_t add_unmapped_rows(MemoryPlan& plan, const Settings& settings, Costs& costs,
                               const Geometry& used, std::size_t columns, std::size_t most) {
   const std::size_t goal = std::min(wanted_matrix_bytes(settings, columns), most);
@@ -144,8 +144,6 @@ std::size_t add_unmapped_rows(MemoryPlan& plan, const Settings& settings, Costs&
   if (costs.mapped_view(used, columns) < View::kUnlimitedBytes + kLeastGroupsLimit) return 0;
   const std::size_t spare = room_under(
       settings.agent_memory, costs.agent(used, columns) + costs.file_bytes_for(kColumnsAhead));
-  // Landmarks are of little use beside an arena that has no room for them.
-  if (spare != 0 && spare < wanted) plan.comforts.landmark_highs = kFrugal.landmark_highs;
   const std::size_t saved = Costs::references_saved(plan.comforts, columns);
   const std::size_t added = std::min(wanted, spare + saved) / 4096 * 4096;
   costs.add_to_arena(room_under(added, saved));

@@ -33,8 +33,6 @@ struct Commitments {
 // What an agent keeps only for speed. A frugal one keeps less, where its bound has no room for
 // more.
 struct Comforts {
-  // The sets of highs that its landmarks may hold. They share one, except while workers start.
-  std::size_t landmark_highs = 32;
   std::size_t bases = 64;
   // A frame's small records, and again its bulk, end with the first that reaches this. A blocked
   // link holds a whole frame.
@@ -42,7 +40,7 @@ struct Comforts {
 
   friend bool operator==(const Comforts&, const Comforts&) = default;
 };
-inline constexpr Comforts kFrugal{.landmark_highs = 4, .bases = 16, .half_frame_bytes = 96 << 10};
+inline constexpr Comforts kFrugal{.bases = 16, .half_frame_bytes = 96 << 10};
 
 struct MemoryPlan {
   Geometry geometry;

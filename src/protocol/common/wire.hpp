@@ -21,7 +21,6 @@ enum class Record : std::uint8_t {
   reserve = 10,
   verdict = 11,
   superseded = 12,
-  row_report = 13,
   slice = 14,
   listed_moves = 16,
   moves = 17,
@@ -58,9 +57,9 @@ enum class Record : std::uint8_t {
   offer = 52,
 };
 
-// The machines that a bulletin or a row report is for: all, or those where someone is asking.
-enum class Audience : std::uint8_t { all, holders, rows };
-inline constexpr std::size_t kAudiences = 3;
+// The machines that a bulletin is for: all, or those where someone is asking.
+enum class Audience : std::uint8_t { all, holders };
+inline constexpr std::size_t kAudiences = 2;
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;
 

@@ -7,6 +7,8 @@ namespace {
 constexpr std::uint64_t kIsAnswer = 256;
 // From all machines together. Later asks time out, and are made again.
 constexpr std::size_t kMostAnswers = 4096;
+// Lists of rows are short, and may be wanted from every machine at once.
+constexpr std::size_t kListsForAnAsk = 16;
 
 Request::Key key_of(const Ask& ask, std::uint64_t flags = 0) {
   return {static_cast<std::uint64_t>(ask.topic) | flags, ask.key};
@@ -36,8 +38,9 @@ Repairs::Repairs(Context& context, Requests& requests, const OriginClocks& clock
 
 std::size_t Repairs::room(Topic topic) const {
   const auto stretch = static_cast<std::size_t>(context_.policy.claims.factor);
-  const std::size_t most =
-      std::max<std::size_t>(context_.tuning.answers.most_open_asks / stretch, 1);
+  const std::size_t usual =
+      context_.tuning.answers.most_open_asks * (topic == Topic::row_list ? kListsForAnAsk : 1);
+  const std::size_t most = std::max<std::size_t>(usual / stretch, 1);
   return most - std::min(most, requests_.count(asks_[index_of(topic)]));
 }
 
@@ -79,7 +82,7 @@ Requester::Written Repairs::write(const Request& request, Session& session) {
     owners_[index_of(ask.topic)]->put_repair(ask, session, lane);
   });
   context_.count_knowledge(
-      ask.topic == Topic::row ? &Metrics::other_row_bytes : &Metrics::bulletin_bytes,
+      is_of_rows(ask.topic) ? &Metrics::other_row_bytes : &Metrics::bulletin_bytes,
       size * session.hops);
   return Written::finished;
 }

@@ -79,9 +79,7 @@ struct Link {
         health(context.tuning.network.links),
         window(context.tuning.network.links),
         row_writer(context.bases),
-        row_reader(context.bases),
-        report_writer(context.bases),
-        report_reader(context.bases) {}
+        row_reader(context.bases) {}
 
   // Asks for a frame by this time.
   void send_by(Time time) { due = std::min(due, time); }
@@ -152,9 +150,6 @@ struct Link {
   BaseRef base_sent;
   BaseRef base_read;
   bool is_owed_base = true;
-  // For the rows in reports.
-  DifferenceWriter report_writer;
-  DifferenceReader report_reader;
 
   MachineSet states_owed;  // Link states that the peer may lack.
   // For each audience, as bits: whose bulletins to pass on to it, and whose it was asked for.

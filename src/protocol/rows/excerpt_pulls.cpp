@@ -9,11 +9,11 @@ constexpr Time kExcerptKeptFor = kSecond;
 }  // namespace
 
 ExcerptPulls::ExcerptPulls(Context& context, const Roster& roster, const Residents& residents,
-                           const Reporter& reporter, Repairs& repairs)
+                           const RowAnswers& answers, Repairs& repairs)
     : context_(context),
       roster_(roster),
       residents_(residents),
-      reporter_(reporter),
+      answers_(answers),
       repairs_(repairs) {
   repairs.serve(Topic::excerpt, *this);
 }
@@ -26,7 +26,7 @@ void ExcerptPulls::note_interest(WorkerId subject) {
 }
 
 Excerpt ExcerptPulls::make(WorkerId subject) const {
-  Excerpt excerpt{reporter_.absorbed_at(), context_.identity.epoch, subject, context_.self};
+  Excerpt excerpt{answers_.absorbed_at(), context_.identity.epoch, subject, context_.self};
   if (subject >= context_.columns) return excerpt;
   auto& entries = excerpt.entries;
   for (const auto& resident : residents_) {

@@ -4,14 +4,14 @@
 #pragma once
 
 #include "protocol/gossip/repairs.hpp"
-#include "protocol/rows/reporter.hpp"
+#include "protocol/rows/row_answers.hpp"
 
 namespace hearsay {
 
 class ExcerptPulls final : Repairable {
  public:
   ExcerptPulls(Context& context, const Roster& roster, const Residents& residents,
-               const Reporter& reporter, Repairs& repairs);
+               const RowAnswers& answers, Repairs& repairs);
 
   void note_interest(WorkerId subject);
   void tick();
@@ -35,7 +35,7 @@ class ExcerptPulls final : Repairable {
   Context& context_;
   const Roster& roster_;
   const Residents& residents_;
-  const Reporter& reporter_;
+  const RowAnswers& answers_;
   Repairs& repairs_;
   std::map<WorkerId, Time> wanted_until_;
   std::array<Place, kExcerpts> places_;

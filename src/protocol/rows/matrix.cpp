@@ -3,7 +3,7 @@
 namespace hearsay {
 namespace {
 
-// Slots that only landmarks may take, since each serves many workers.
+// Slots that only bases may take, since each serves many workers.
 constexpr std::size_t kSpareSlots = 6;
 constexpr int kEvictionTries = 8;
 
@@ -152,8 +152,8 @@ void Matrix::place(std::span<const RowOwner> owners) {
   arena_.drop(slot);
 }
 
-// The landmark's slot, with one more user.
-Slot Matrix::hold_landmark(std::uint64_t name, const Row& row) {
+// The base's slot, with one more user.
+Slot Matrix::hold_base(std::uint64_t name, const Row& row) {
   Slot slot = arena_.find(name);
   if (slot == kNoSlot) {
     if (!arena_.stage(row)) return kNoSlot;
@@ -166,20 +166,21 @@ Slot Matrix::hold_landmark(std::uint64_t name, const Row& row) {
   return slot;
 }
 
-// Gives the owner this landmark, unless its row has more somewhere.
-bool Matrix::raise_to(const RowOwner& owner, Slot landmark) {
+// Gives the owner this base, unless its row has more somewhere.
+bool Matrix::raise_to(const RowOwner& owner, Slot base) {
   const Slot old = slot_of(owner);
-  if (old != kNoSlot && !arena_.landmark_covers(landmark, old)) return false;
-  assign(owner, landmark);
+  if (old != kNoSlot && !arena_.base_covers(base, old)) return false;
+  assign(owner, base);
   return true;
 }
 
-void Matrix::store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row) {
+void Matrix::store_base(std::span<const RowOwner> owners, const Base& base) {
+  const Row& row = base.row();
   for (const RowOwner& owner : owners) {
     prefetch(&entries_[owner.worker]);
     prefetch(&context_.view.row(owner.worker));
   }
-  const Slot slot = hold_landmark(name, row);
+  const Slot slot = hold_base(base.rank.id, row);
   if (slot == kNoSlot) return store(owners, &row);
   for (const RowOwner& owner : owners) {
     if (is_wanted(owner) && !renew(owner) && !raise_to(owner, slot)) store({&owner, 1}, &row);

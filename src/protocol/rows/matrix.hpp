@@ -25,8 +25,8 @@ class Matrix {
 
   // Each owner knew at least this row. Workers that know only of themselves have none.
   void store(std::span<const RowOwner> owners, const Row* row);
-  // The same, with no look at the cells if the row of that name is already here.
-  void store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row);
+  // The same, with no look at the cells if that base is already here.
+  void store_base(std::span<const RowOwner> owners, const Base& base);
   // If the row here is of that version or later, notes how recent it is. Returns whether it is.
   bool renew(const RowOwner& owner);
   // False for a worker that is retired, and for an incarnation before the one that is here.
@@ -62,8 +62,8 @@ class Matrix {
   bool stage(const Row& row, bool is_pinned);
   [[nodiscard]] bool has_pinned(std::span<const RowOwner> owners) const;
   void place(std::span<const RowOwner> owners);
-  bool raise_to(const RowOwner& owner, Slot landmark);
-  Slot hold_landmark(std::uint64_t name, const Row& row);
+  bool raise_to(const RowOwner& owner, Slot base);
+  Slot hold_base(std::uint64_t name, const Row& row);
 
   Context& context_;
   const Roster& roster_;

@@ -111,10 +111,10 @@ bool RowArena::covers(StoredRow high, StoredRow low) const {
   return true;
 }
 
-bool RowArena::landmark_covers(Slot landmark, Slot low) {
-  if (contents_[low].covered_by == contents_[landmark].name) return true;
-  if (!covers(blocks_of(landmark), blocks_of(low))) return false;
-  contents_[low].covered_by = contents_[landmark].name;
+bool RowArena::base_covers(Slot base, Slot low) {
+  if (contents_[low].covered_by == contents_[base].name) return true;
+  if (!covers(blocks_of(base), blocks_of(low))) return false;
+  contents_[low].covered_by = contents_[base].name;
   return true;
 }
 

@@ -31,13 +31,13 @@ class RowArena {
   [[nodiscard]] StoredRow row(Slot slot) const { return blocks_of(slot); }
   void load(Slot slot, Row& row) const;
 
-  // A landmark's slot can be found by its name, which is never 0.
+  // A base's slot can be found by its name, which is never 0.
   void name(Slot slot, std::uint64_t name);
   [[nodiscard]] Slot find(std::uint64_t name) const;
 
   [[nodiscard]] bool covers(StoredRow high, StoredRow low) const;
   // The same for a slot that has a name. It remembers a yes, for the next worker in the other slot.
-  bool landmark_covers(Slot landmark, Slot low);
+  bool base_covers(Slot base, Slot low);
   // A recent row that the staged one covers, or `kNoSlot`.
   [[nodiscard]] Slot find_below_staged() const { return find_lower(staged_, by_age_.size()); }
 
@@ -53,7 +53,7 @@ class RowArena {
   // What is known about the row in a slot.
   struct Contents {
     std::uint64_t hash = 0;
-    std::uint64_t name = 0;        // If it is a landmark.
+    std::uint64_t name = 0;        // If it is a base.
     std::uint64_t covered_by = 0;  // The name of one that is known to cover it.
   };
 

@@ -3,6 +3,22 @@
 #include "protocol/liveness/origin_clocks.hpp"
 
 namespace hearsay {
+namespace {
+
+// A row takes CPU however few its bytes.
+constexpr std::size_t kCellsForAByte = 8;
+// Absolute values have incarnations, which take several times longer for each byte.
+constexpr std::size_t kAbsoluteWeight = 4;
+
+}  // namespace
+
+// Rows yield to messages: a machine that is starved of CPU handles a hundredth as many.
+double cost_of_row(const Context& context, std::size_t bytes) {
+  const std::size_t absolute = absolute_bytes(bytes, context.columns);
+  return static_cast<double>(std::max(bytes, context.columns / kCellsForAByte) +
+                             (kAbsoluteWeight - 1) * absolute) *
+         static_cast<double>(context.policy.rows.factor);
+}
 
 RowOwner owner_of(const Resident& resident) {
   const Incarnation incarnation = resident.permit().incarnation;
@@ -22,11 +38,7 @@ void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> o
   }
 }
 
-void put_report_head(const Context& context, Buffer& out, std::uint64_t sequence,
-                     RowReport::Form form, std::span<const RowOwner> owners) {
-  out.varint(context.self);
-  Edition::of(context.identity, sequence).put(out);
-  put_clock(out, context.now);
+void put_group(const Context& context, Buffer& out, RowForm form, std::span<const RowOwner> owners) {
   out.byte(static_cast<unsigned>(form));
   put_owners(context, out, owners);
 }

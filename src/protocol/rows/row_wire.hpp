@@ -1,13 +1,31 @@
-// What is said about other workers' rows, and the fields that its records share.
-// docs/formats/wire.md gives the bytes.
+// What is asked and said about other workers' rows. docs/formats/wire.md gives the bytes.
 #pragma once
 
 #include "protocol/gossip/edition.hpp"
 #include "protocol/residents/residents.hpp"
-#include "protocol/rows/landmarks.hpp"
 #include "protocol/rows/matrix.hpp"
 
 namespace hearsay {
+
+// An ask for one row has twice the version that is held, plus this if nobody is asking about it.
+inline constexpr std::uint64_t kUnasked = 1;
+
+// The keys of an ask for a list of a machine's rows. With the first, the ask has the `bit_in_list`
+// of each that is wanted. With the second, the milliseconds since the asker's last.
+inline constexpr WorkerId kSomeRows = 0;
+inline constexpr WorkerId kAllRows = 1;
+
+constexpr std::uint64_t bit_in_list(WorkerId worker) {
+  const std::uint64_t mixed = worker * 0x9e37'79b9'7f4a'7c15;
+  return bit_of((mixed ^ mixed >> 32) * 0x9e37'79b9'7f4a'7c15 >> 58);
+}
+
+// What an answer has for a group of owners: no row, their row, or a base that they have passed.
+enum class RowForm : std::uint8_t { version, whole, passed, limit };
+
+inline bool shares_rows(const Context& context) {
+  return context.columns > context.tuning.answers.most_columns_unshared;
+}
 
 // With no version.
 RowOwner owner_of(const Resident& resident);
@@ -17,21 +35,12 @@ constexpr std::uint64_t row_version(std::uint64_t run, std::uint64_t changes) {
   return (run << 44) + changes;
 }
 
-// Each of the owners knows at least the row.
-struct RowReport {
-  // A preview is of a passed landmark, and goes only where rows are asked about.
-  enum class Form : std::uint8_t { inventory, no_row, row, landmark, passed_landmark, preview };
-
-  Form form = Form::no_row;
-  std::vector<RowOwner> owners;
-  SharedRow row;
-  std::uint64_t landmark = 0;  // Its name, which is not 0, in the forms from `landmark` on.
-};
+// What a row of this size counts for against a budget, which follows its CPU time.
+double cost_of_row(const Context& context, std::size_t bytes);
 
 void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> owners);
-// All of a report but its landmark and its row.
-void put_report_head(const Context& context, Buffer& out, std::uint64_t sequence,
-                     RowReport::Form form, std::span<const RowOwner> owners);
+// All of a group but its row or base.
+void put_group(const Context& context, Buffer& out, RowForm form, std::span<const RowOwner> owners);
 // Leaves out the workers that this machine has no room for.
 void take_owners(Context& context, Reader& in, const Edition& origin, Time written_at,
                  std::vector<RowOwner>& owners);

@@ -1,4 +1,4 @@
-// The values that tune bulletins, claims, row reports and their repair.
+// The values that tune bulletins, claims, their repair, and pulls of rows.
 #pragma once
 
 #include <cstddef>
@@ -61,33 +61,16 @@ struct AnswerTuning {
 
   // ---- Rows.
 
-  // Up to this many worker ids, rows are small enough to send whole whenever they change.
+  // Up to this many worker ids, rows are small enough to send whole whenever they change,
   std::size_t most_columns_unshared = 256;
-  // How long a changed row waits for a landmark before it goes out whole: usually, while it is
-  // hearing of many workers for the first time, and while hardly any rows are being sent.
-  Time row_lag_limit = 2500 * kMillisecond;
-  Time row_lag_limit_while_filling = 3 * kSecond;
-  Time row_lag_limit_while_rare = 500 * kMillisecond;
-  double rare_rows_per_second = 100;
-  // A row is written once for each link, so a turn takes only so many cells.
-  std::size_t row_cells_per_turn = 4096;
+  // and up to this many, a machine keeps even those that nobody asks about.
+  std::size_t most_columns_kept = 1024;
   // For the rows that go ahead of messages in a small fleet.
   double piggyback_bytes_per_second = 128 << 10;
-  // For the whole fleet's landmarks, apart from other rows so that those cannot crowd them out.
-  double landmark_bytes_per_second = 150 << 10;
-  // Groups of workers that do not talk to each other need a source each.
-  std::size_t most_landmark_sources = 3;
-  // A landmark is named only once it has had this long to reach every machine.
-  Time landmark_spread_time = 125 * kMillisecond;
-  // The same for a report that goes only where rows are asked about. If it overtakes its landmark,
-  // only those machines must ask.
-  Time preview_spread_time = 25 * kMillisecond;
-  // The time between a busy worker's reports that all machines take, where there are previews.
-  Time report_gap_for_all = 2 * kSecond;
-  // A row whose landmark was missed is asked for at this age, if no later report has replaced it.
-  Time missed_row_age = 4400 * kMillisecond;
-  // How often a machine lists the versions of its workers' rows.
-  Time inventory_gap = 750 * kMillisecond;
+  // The least time between two lists from one machine, unless someone keeps asking about its rows.
+  Time row_list_gap = 500 * kMillisecond;
+  // A base stands for a worker's row until it lacks what the worker knew this long ago.
+  Time passed_base_lasts = 1500 * kMillisecond;
   // A row, or `freshest`, counts as asked about for this long after the last question.
   Time interest_lasts = 10 * kSecond;
   // It is then pulled at an age between these two, which rises with the number of such rows.
@@ -95,8 +78,6 @@ struct AnswerTuning {
   Time most_pull_age = 750 * kMillisecond;
   // What a machine may spend on pulling rows, and as much again on answering pulls.
   double pull_bytes_per_second = 1 << 20;
-  // A row that is pulled this often in a second is cheaper to send to all.
-  unsigned pulls_worth_a_report = 64;
   // With no room for rows, those that nobody asks about are not repaired for this long.
   Time full_arena_hold_down = 2 * kSecond;
   // A cap on the arena that the memory plan gives, for each 64 worker ids. It only lets tests fill

@@ -124,8 +124,10 @@ s/if \(!is_overdue\(candidate\)/& || PLANTED("no_runners_up")/
 # in protocol/rows/row_arena.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
-# in protocol/rows/reporter.cpp
-s/if \(resident->permit\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge(CodedRow((*residents_.begin())->row.row()));/
+# in protocol/rows/row_answers.cpp
+s/if \(!has_row_here\(&\*resident\)\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge(CodedRow((*residents_.begin())->row.row()));/
+s/row\.covers\(kept\[index\]\)/(& || PLANTED("any_base_will_do"))/
+s/base->row\(\)\.covers\(progress\.sample\)/(& || PLANTED("any_base_is_recent"))/
 
 # in protocol/liveness/roster.cpp
 s/signs\.alive_at = started \? .*/&\nif (PLANTED("news_revives") \&\& report.machine_heard_at - signs.alive_at > 3 * kSecond \/ 2) signs.alive_at = report.machine_heard_at;/
@@ -139,9 +141,6 @@ s/if \(lacks_any_\.none\(\)/& || (traits_.only_rises ? PLANTED("no_repair") : PL
 
 # in protocol/rows/matrix.cpp
 s/entry\.owner\.version < owner\.version/(& \&\& !PLANTED("any_version_will_do"))/
-
-# in protocol/rows/landmarks.cpp
-s/!present\.covers\(\*landmark\.row\)/(& \&\& !PLANTED("any_landmark_will_do"))/
 
 # in protocol/sessions/sessions.cpp
 s/void Sessions::tick\(\) \{/&\nif (PLANTED("leak")) looped_.prepare(looped_.capacity() + (256 << 10));/

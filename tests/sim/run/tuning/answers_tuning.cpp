@@ -3,19 +3,17 @@
 namespace hearsay::sim {
 
 void vary(AnswerTuning& tuning, Random& random) {
-  // Workers pass landmarks.
+  // Workers pass bases.
   if (random.one_in(2)) tuning.most_columns_unshared = 0;
   // Previews go only where someone asks.
   if (random.one_in(2)) tuning.most_columns_in_full = 0;
   // Rows do not fit.
   if (random.one_in(2)) tuning.most_arena_bytes = (3 << 10) + 4096 * random.below(8);
-  // Landmarks are named before all have them, and reviews pause.
-  if (random.one_in(3)) tuning.landmark_spread_time = 0;
+  // Reviews pause.
   if (random.one_in(3)) tuning.review_effort = 16;
   // Repairs come in pages, and wait their turn.
   if (random.one_in(2)) tuning.repair_page_bytes = random.pick<std::size_t>({32, 256});
   if (random.one_in(2)) tuning.most_open_asks = 8;
-  if (random.one_in(2)) tuning.pulls_worth_a_report = 2;
 }
 
 }  // namespace hearsay::sim

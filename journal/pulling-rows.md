@@ -1,0 +1,39 @@
+# Pulling other workers' rows
+
+## The problem
+
+Every machine read a report on every row, asked about or not, and inventories even while idle. At 5,000 machines those alone were 530 KB a second, where the whole idle output may be 200.
+Where every worker asks now and then, as in the benchmark, every machine also took [the previews](previews.md) of all rows.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| Pull each row whole, and nothing else | Not built. A machine has room for 200 rows at 8,000 ids, so `known_by` over a large group would never have an age |
+| Flood a bitmap of the machines whose workers have all passed a base | Not built. It gives first answers, but one quiet worker spoils its machine's bit, a bit names no incarnation, and each round rewrites an entry for every worker |
+| Keep landmarks, and send their reports only to machines that ask | Not built. One question a second costs its machine all of the fleet's reports |
+| **Ask machines for lists, in which a busy worker names a base** | Chosen. Bases reach everyone anyway, so landmarks, their election, reports, previews and inventories all go |
+
+## What it gains
+
+One run each, on a loaded host.
+
+| | Before | After |
+|---|---|---|
+| `hearsay-lone-agent`, 5,000 machines: rows when idle, KB a second | 532 | 0 |
+| The same under load: bytes; µs a message | 14; 0.3 | 0; under 0.2 |
+| 1,000 machines, each worker asking six times a second: bytes sent a message, without answers to others | 3.6 | 0.6 |
+| `row_ages`, 2,000 workers at 100 messages a second, 8 rows asked about: stalest, s; KB a second a machine | 0.3; 17 | 0.3; 0 |
+| The same with all asked about on one machine | 0.8; 22 | 0.6; 8 |
+
+## What it costs
+
+- Above 1,024 ids a first answer is empty, and the row of a machine that died before anyone asked is never seen.
+- Groups that do not hear of each other pass no common base, where up to three had landmarks. Their rows are pulled whole, and take turns if they do not fit. The same holds where there are no bases.
+- A row that every machine asks about is sent to each, within its machine's budget.
+
+## What failed
+
+- One budget for all answers. Rows that nobody had asked about used up a starved machine's, and the others were 2.7 s stale.
+- Not pulling a row for a while after a list had served it. It then grew 1.6 s old. That rule now holds only where whole rows would not fit.
+- Asking a machine seldom once it had refused. Chance still chose the rows. Now the machine that answers lets each row through once it is overdue.

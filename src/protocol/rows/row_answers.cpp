@@ -1,0 +1,139 @@
+#include "protocol/rows/row_answers.hpp"
+
+namespace hearsay {
+namespace {
+
+// Only the first base of each such time is passed, so that few rows serve all workers.
+constexpr Time kPassedBaseGap = 100 * kMillisecond;
+constexpr std::size_t kTicksPerPass = 2;
+
+// One that has left may have a successor, so its row here is not its row as of now.
+bool has_row_here(const Resident* resident) {
+  return resident != nullptr && resident->permit().hosted && resident->permit().incarnation != 0;
+}
+
+}  // namespace
+
+RowOwner RowAnswers::dated(const Resident& resident, Moment moment) const {
+  RowOwner owner = owner_of(resident);
+  owner.version = row_version(context_.identity.run, moment.version);
+  owner.as_of = moment.version == resident.row.version() ? absorbed_at_ : moment.at;
+  return owner;
+}
+
+const Base* RowAnswers::newest_covered(TrackedRow& row) const {
+  const std::span<const Bases::Kept> kept = context_.bases.all();
+  for (std::size_t index = 0; index < kept.size(); ++index) {
+    const Base& base = *kept[index].base;
+    if (kept.front().base->cut_at - base.cut_at > tuning_.passed_base_lasts) break;
+    const bool is_first =
+        index + 1 == kept.size() ||
+        kept[index + 1].base->cut_at / kPassedBaseGap != base.cut_at / kPassedBaseGap;
+    if (is_first && row.covers(kept[index])) return &base;
+  }
+  return nullptr;
+}
+
+void RowAnswers::pass_base(Resident& resident, Progress& progress) {
+  if (progress.sampled.version != progress.passed.version) {
+    if (const Base* base = newest_covered(resident.row.tracked());
+        base != nullptr && base->row().covers(progress.sample)) {
+      progress.passed = progress.sampled;
+      progress.base = base->rank.id;
+    } else if (context_.now - progress.sampled.at < tuning_.passed_base_lasts) {
+      return;
+    }
+  }
+  if (progress.passed.version == resident.row.version()) {
+    progress.passed.at = context_.now;
+    return;
+  }
+  progress.sample = resident.row.row();
+  if (owner_of(resident).own_event != 0) progress.sample.set(resident.id, {});
+  progress.sampled = {resident.row.version(), context_.now};
+  if (!context_.bases.empty_row().covers(progress.sample)) return;
+  progress.passed = progress.sampled;
+  progress.base = 0;
+}
+
+void RowAnswers::tick() {
+  absorbed_at_ = context_.now;
+  std::erase_if(progress_, [&](const auto& entry) {
+    const Resident* resident = residents_.find(entry.first);
+    return !has_row_here(resident) || resident->permit().incarnation != entry.second.incarnation;
+  });
+  std::size_t turn = ++ticks_;
+  for (const auto& resident : residents_) {
+    if (!has_row_here(&*resident)) continue;
+    Progress& progress =
+        progress_.try_emplace(resident->id, context_.highs, resident->permit().incarnation)
+            .first->second;
+    if (progress.changed.version != resident->row.version())
+      progress.changed = {resident->row.version(), context_.now};
+    if (++turn % kTicksPerPass == 0 && shares_rows(context_) &&
+        context_.now - progress.listed_at < tuning_.interest_lasts)
+      pass_base(*resident, progress);
+  }
+}
+
+bool RowAnswers::put_whole(Resident& resident, const RowOwner& owner, bool is_asked, Lane& lane) {
+  Budget& budget = is_asked ? asked_budget_ : unasked_budget_;
+  // Otherwise chance would decide which rows a starved machine answers for.
+  const auto found = is_asked ? progress_.find(resident.id) : progress_.end();
+  const bool is_overdue =
+      found != progress_.end() && context_.now - found->second.given_at > tuning_.most_pull_age / 2;
+  if (!budget.allows(context_.now) && !is_overdue) return false;
+  if (found != progress_.end()) found->second.given_at = context_.now;
+  const std::size_t before = lane.out.size();
+  put_group(context_, lane.out, RowForm::whole, {&owner, 1});
+  resident.row.write(lane.writer, true, lane.out);
+  // A row that someone is waiting for is shed less.
+  const Time relief = is_asked ? context_.policy.claims.factor : 1;
+  budget.spend_if_allowed(
+      cost_of_row(context_, lane.out.size() - before) / static_cast<double>(relief), context_.now);
+  return true;
+}
+
+// The answer is empty only if the budget is spent.
+void RowAnswers::put_one(const Ask& ask, Lane& lane) {
+  Resident* resident = residents_.find(ask.key);
+  if (!has_row_here(resident)) return put_group(context_, lane.out, RowForm::version, {});
+  const RowOwner owner = dated(*resident, {resident->row.version()});
+  if (owner.version == ask.held / 2)
+    return put_group(context_, lane.out, RowForm::version, {&owner, 1});
+  put_whole(*resident, owner, (ask.held & kUnasked) == 0, lane);
+}
+
+void RowAnswers::put_list(const Ask& ask, Lane& lane) {
+  const Time now = context_.now;
+  const bool is_of_all = ask.key == kAllRows;
+  const std::size_t limit = lane.out.size() + tuning_.repair_page_bytes;
+  std::vector<RowOwner> others;
+  std::map<std::uint64_t, std::vector<RowOwner>> by_base;
+  for (auto& [worker, progress] : progress_) {
+    if (!is_of_all && (ask.held & bit_in_list(worker)) == 0) continue;
+    Resident* resident = residents_.find(worker);
+    if (!has_row_here(resident) || resident->permit().incarnation != progress.incarnation) continue;
+    progress.listed_at = now;
+    if (now - progress.passed.at < tuning_.passed_base_lasts) {
+      by_base[progress.base].push_back(dated(*resident, progress.passed));
+      continue;
+    }
+    const RowOwner owner = dated(*resident, {resident->row.version()});
+    const bool is_news =
+        is_of_all && std::cmp_less_equal((now - progress.changed.at) / kMillisecond, ask.held);
+    if (!is_news || lane.out.size() >= limit || !put_whole(*resident, owner, false, lane))
+      others.push_back(owner);
+  }
+  if (!others.empty()) put_group(context_, lane.out, RowForm::version, others);
+  for (const auto& [base, owners] : by_base) {
+    put_group(context_, lane.out, RowForm::passed, owners);
+    lane.out.fixed(base);
+  }
+}
+
+void RowAnswers::put(const Ask& ask, Lane& lane) {
+  ask.topic == Topic::row ? put_one(ask, lane) : put_list(ask, lane);
+}
+
+}  // namespace hearsay
