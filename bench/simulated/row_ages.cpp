@@ -69,7 +69,8 @@ int measure(const Options& options) {
       stalest = std::max(stalest, history.staleness(rig, worker, observer));
     }
   }
-  fmt::print("stalest row {:.1f} s in the second half; rows take {} KB a second a machine\n", seconds(stalest),
+  fmt::print("stalest row {:.1f} s in the second half; rows take {} KB a second a machine\n",
+             seconds(stalest),
              (total(rig, &Metrics::other_row_bytes) - bytes_before) / options.machines /
                  options.seconds / 1000);
   return 0;

@@ -9,15 +9,15 @@ namespace {
 
 constexpr MachineId kBrokenMachine = 1;
 constexpr std::size_t kWorkers = 4;
-constexpr std::array kLinkRecords{
-    Record::hello,        Record::names,    Record::frame,       Record::link_state,
-    Record::subscription, Record::bulletin, Record::machine_row, Record::segment,
-    Record::floors,       Record::reserve,  Record::verdict,     
-    Record::slice,        Record::base,     Record::awaiting,    Record::wall_clock};
+constexpr std::array kLinkRecords{Record::hello,       Record::names,        Record::frame,
+                                  Record::link_state,  Record::subscription, Record::bulletin,
+                                  Record::machine_row, Record::segment,      Record::floors,
+                                  Record::reserve,     Record::verdict,      Record::slice,
+                                  Record::base,        Record::awaiting,     Record::wall_clock};
 constexpr std::array kListenerRecords{
-    Record::listener_word, Record::listener_word, Record::listener_word, Record::subscription,
-    Record::bulletin,      Record::link_state,        Record::base,
-    Record::hello,         Record::record_tidings};
+    Record::listener_word, Record::listener_word, Record::listener_word,
+    Record::subscription,  Record::bulletin,      Record::link_state,
+    Record::base,          Record::hello,         Record::record_tidings};
 
 class Editor {
  public:

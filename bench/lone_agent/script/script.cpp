@@ -107,7 +107,8 @@ class Script final : Backstage, ScriptedSessions::User {
     put_record(lane.out, Record::repair, [&] {
       put_repair_head(context_, ask, lane.out);
       if (ask.topic == Topic::excerpt) return;
-      is_of_rows(ask.topic) ? put_rows(cast_, knowledge_, ask, lane) : claims_.put_repair(ask, lane.out);
+      is_of_rows(ask.topic) ? put_rows(cast_, knowledge_, ask, lane)
+                            : claims_.put_repair(ask, lane.out);
     });
   }
 

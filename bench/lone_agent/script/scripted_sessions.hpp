@@ -20,7 +20,10 @@ class ScriptedSessions {
   // What is appended to it leaves that machine at the next `serve`.
   Lane& lane_from(MachineId machine) { return open(machine).small(); }
   void on_segment(SegmentHeader header, Reader& in);
-  void tick() { timing_.tick(false); }
+  void tick() {
+    timing_.follow_fleet(cast_.machines.size());
+    timing_.tick(false);
+  }
   void serve();
 
  private:

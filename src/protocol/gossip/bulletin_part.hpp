@@ -7,7 +7,16 @@
 namespace hearsay {
 
 // The numbers are on the wire. Only repairs use those of rows and excerpts.
-enum class Topic : std::uint8_t { holders, row, keepers, health, life, previews, excerpt, row_list };
+enum class Topic : std::uint8_t {
+  holders,
+  row,
+  keepers,
+  health,
+  life,
+  previews,
+  excerpt,
+  row_list
+};
 inline constexpr std::size_t kTopics = 8;
 
 constexpr bool is_of_rows(Topic topic) { return topic == Topic::row || topic == Topic::row_list; }

@@ -181,8 +181,7 @@ void RowPulls::list_those_asked_about() {
 }
 
 bool RowPulls::list(MachineId machine, WorkerId key, std::uint64_t argument) {
-  if (repairs_.room(Topic::row_list) == 0 || !can_ask(machine))
-    return false;
+  if (repairs_.room(Topic::row_list) == 0 || !can_ask(machine)) return false;
   origins_[machine].listed_at[key] = context_.now;
   repairs_.ask(machine, {Topic::row_list, key, argument});
   return true;

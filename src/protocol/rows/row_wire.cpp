@@ -38,7 +38,8 @@ void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> o
   }
 }
 
-void put_group(const Context& context, Buffer& out, RowForm form, std::span<const RowOwner> owners) {
+void put_group(const Context& context, Buffer& out, RowForm form,
+               std::span<const RowOwner> owners) {
   out.byte(static_cast<unsigned>(form));
   put_owners(context, out, owners);
 }

@@ -424,6 +424,7 @@ void Sessions::take_memory_back() {
 void Sessions::tick() {
   review_modes();
   take_memory_back();
+  timing_.follow_fleet(context_.fleet.machines.size());
   timing_.tick(modes_.resuming() != 0);
   keep_references_in_bound();
   if (context_.now / kTick % 32 == 0) reassembly_.trim();

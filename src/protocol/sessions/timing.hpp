@@ -28,6 +28,9 @@ class SharedTiming {
     ceiling_ = std::min(2 * queueing_ + kStep, 3 * kSecond);
   }
 
+  // The more machines there are, the longer two of them take to exchange their next segment.
+  void follow_fleet(std::size_t machines) { machines_ = static_cast<Time>(machines); }
+
   // Whether round trips have grown well past what they were while no session was resuming.
   [[nodiscard]] bool is_strained() const {
     return queueing_ > 2 * usual_ + tuning.resumption_delay;
@@ -35,7 +38,9 @@ class SharedTiming {
 
   // Beside a long round trip a longer wait costs little, and saves segments when they are dear.
   [[nodiscard]] Time ack_delay(bool lazy) const {
-    return std::max(lazy ? tuning.lazy_ack_delay : tuning.ack_delay, queueing_ * (lazy ? 2 : 1));
+    if (!lazy) return std::max(tuning.ack_delay, queueing_);
+    return std::max(
+        {tuning.lazy_ack_delay, machines_ * tuning.lazy_ack_delay_per_machine, 2 * queueing_});
   }
 
   const TransportTuning& tuning;
@@ -44,6 +49,7 @@ class SharedTiming {
   static constexpr Time kStep = 10 * kMillisecond;
 
   Time queueing_ = 0;
+  Time machines_ = 0;
   Time usual_ = 0;
   Time ceiling_ = kStep;
 };

@@ -33,6 +33,7 @@ struct TransportTuning {
   // one for records that nobody is waiting for.
   Time ack_delay = 25 * kMillisecond;
   Time lazy_ack_delay = 100 * kMillisecond;
+  Time lazy_ack_delay_per_machine = 125 * kMicrosecond;  // If that makes it longer.
   // A segment that others have overtaken by less than this is late, not lost.
   Time reorder_time = 10 * kMillisecond;
   // Probes of a machine that does not answer come at least this often.
