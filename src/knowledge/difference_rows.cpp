@@ -1,5 +1,7 @@
 #include "knowledge/difference_rows.hpp"
 
+#include <cstring>
+
 #include "knowledge/kernels.hpp"
 
 namespace hearsay {
@@ -17,8 +19,17 @@ constexpr unsigned kLongSkip = 7;   // A varint has the rest.
 enum CellKind : std::uint8_t { kFlipped, kBelow, kFar, kWhole, kCellKinds };
 
 constexpr unsigned kBitmapBytes = kernels::kPlaneBytes;
+// The bytes that follow a head, by its form and count, if those allow an entry of steps alone.
+constexpr auto kLengthsOfSteps = [] {
+  std::array<std::uint8_t, 1U << kSkipShift> lengths{};
+  for (std::uint8_t count = 1; count < kLongList; ++count)
+    lengths[count << kListedShift | kNone] = lengths[count << kListedShift | kMoving] = count;
+  lengths[kBitmap] = kBitmapBytes;
+  return lengths;
+}();
 constexpr std::uint64_t kWidths = kernels::kMaxWidth + 1;
 
+constexpr std::uint64_t all_if(bool holds) { return -std::uint64_t{holds}; }
 unsigned count_of(std::uint64_t cells) { return cells == 0 ? 0 : count_cells(cells); }
 
 // What a whole cell most likely has. The event is for a cell that is found to have that
@@ -57,8 +68,33 @@ void BlockWriter::start_run(std::size_t block) {
   run_start_ = run_end_ = block;
 }
 
-void BlockWriter::put_entry(std::size_t block, Misses misses) {
+// Nearly every entry is such, and no processor can guess its form. So this and `read_steps` choose
+// without branches.
+void BlockWriter::put_steps(std::size_t block, std::uint64_t above) {
+  const std::uint64_t moving = reference_.moving(block);
+  const unsigned from_none = count_cells(above);
+  const unsigned from_moving = count_cells(above ^ moving);
+  const unsigned flips = std::min(from_none, from_moving);
+  std::uint64_t cells = above ^ (moving & all_if(from_moving < from_none));
+  std::uint64_t list = 0;
+#pragma GCC unroll 8
+  for (unsigned index = 0; index < kLongList - 1; ++index, cells &= cells - 1)
+    list |= static_cast<std::uint64_t>(std::countr_zero(cells | bit_of(63))) << 8 * index;
+  const std::uint64_t is_list = all_if(flips < kLongList);
+  const unsigned listing = flips << kListedShift | unsigned{from_moving < from_none};
+  const std::size_t skipped = block - std::exchange(next_block_, block + 1);
+  const std::uint64_t body = (list & is_list) | (above & ~is_list);
+  std::byte* place = out_.prepare(1 + sizeof body);
+  *place =
+      static_cast<std::byte>(skipped << kSkipShift | (listing & is_list) | (kBitmap & ~is_list));
+  std::memcpy(place + 1, &body, sizeof body);
+  out_.commit(1 + ((flips & is_list) | (kBitmapBytes & ~is_list)));
+}
+
+void BlockWriter::put_entry(std::size_t block, const Misses& misses) {
   start_run(0);
+  if (misses.above == misses.all() && block - next_block_ < kLongSkip)
+    return put_steps(block, misses.above);
   const std::uint64_t unlike_moving =
       (misses.above ^ reference_.moving(block)) & ~(misses.all() ^ misses.above);
   const unsigned from_none = count_of(misses.above);
@@ -170,7 +206,33 @@ void CodedRow::store_in(Reference& same) const {
     same.take_block(reader.block(), reader.lows(), reader.misses().whole, reader.stamps());
 }
 
+// False, with nothing read, for any entry that `put_steps` would not write, and near the end.
+bool BlockReader::read_steps() {
+  const Bytes rest = in_.rest();
+  std::uint64_t body = 0;
+  if (rest.size() <= sizeof body) return false;
+  std::memcpy(&body, rest.data() + 1, sizeof body);
+  const auto head = std::to_integer<unsigned>(rest[0]);
+  const unsigned length = kLengthsOfSteps[head % kLengthsOfSteps.size()];
+  const std::size_t block = block_ + 1 + (head >> kSkipShift);
+  if (length == 0 || head >> kSkipShift == kLongSkip || block >= row_.blocks) return false;
+  const std::uint64_t is_list = all_if(length != kBitmapBytes);
+  std::uint64_t cells = 0;
+#pragma GCC unroll 8
+  for (unsigned index = 0; index < kLongList - 1; ++index)
+    cells |= bit_of(body >> 8 * index) & all_if(index < length);
+  cells ^= row_.reference->moving(block) & all_if((head & kMoving) != 0);
+  const std::uint64_t above = (cells & is_list) | (body & ~is_list);
+  const std::uint64_t other_kinds = (body & 0xc0c0'c0c0'c0c0'c0c0 & is_list) << (64 - 8 * length);
+  if ((other_kinds | (above & ~row_.reference->known(block))) != 0) return false;
+  in_.take(1 + length);
+  block_ = block;
+  misses_ = {.above = above};
+  return true;
+}
+
 bool BlockReader::read_entry() {
+  if (read_steps()) return true;
   const unsigned head = in_.byte();
   const unsigned form = head % (1U << kListedShift);
   const unsigned count = head % (1U << kSkipShift) >> kListedShift;

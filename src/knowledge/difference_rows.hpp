@@ -23,7 +23,8 @@ class BlockWriter {
  private:
   void start_run(std::size_t block);
   void put_head(std::size_t block, unsigned form, unsigned listed, std::uint64_t whole);
-  void put_entry(std::size_t block, Misses misses);
+  void put_steps(std::size_t block, std::uint64_t above);
+  void put_entry(std::size_t block, const Misses& misses);
   void put_stamps(std::size_t block, std::uint64_t cells);
 
   const Row& row_;
@@ -92,6 +93,7 @@ class BlockReader {
   [[nodiscard]] const Stamps& stamps() const { return stamps_; }
 
  private:
+  bool read_steps();
   bool read_entry();
   void read_cells(unsigned form, std::size_t listed);
   void read_stamps();
