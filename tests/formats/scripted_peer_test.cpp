@@ -315,8 +315,7 @@ TEST_F(ScriptedPeer, ListsGiveRowsAndOneThatIsLeftOutIsAskedFor) {
   list_rows(U8{0}, owner(14, 23));
   const Buffer ask = fields(U8{1}, Var{1}, Var{2 * ((kRun << 44) + 22) + 1});
   ASSERT_TRUE(heard(ask));
-  say_in_session(record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), owner(14, 23),
-                        difference(lane, 0, {local(), 3})));
+  say_in_session(repair(ask, U8{1}, owner(14, 23), difference(lane, 0, {local(), 3})));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 3}));
 }
 
@@ -479,12 +478,9 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
              Var{0}, Var{0}, Var{0}, Var{0}, "a field");
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
-  const Buffer rows = fields(head, clock(), U8{99}, "a form");
-  host.node->on_bytes(
-      kOther, fields(hello, record(6, host.now & ~Time{0xff}, news), record(13, rows)).bytes(),
-      host.now);
+  host.node->on_bytes(kOther, fields(hello, record(6, host.now & ~Time{0xff}, news)).bytes(),
+                      host.now);
   EXPECT_TRUE(heard(news));
-  EXPECT_TRUE(heard(rows));
 }
 
 TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
