@@ -40,7 +40,8 @@ bool may_have_lost_queue(const History& history, const Life& sender, Word receiv
   const auto lives = history.lives_of(receiver);
   Micros left_at = 0;
   bool was_given_up = false;
-  std::size_t idle = history.attempts_of(receiver).size();
+  std::size_t idle = 0;
+  Micros last_opening = 0;
   for (const Life* life : lives) {
     const LifeSummary& summary = life->summary;
     const auto convert = [&](Micros time) {
@@ -48,6 +49,12 @@ bool may_have_lost_queue(const History& history, const Life& sender, Word receiv
     };
     if (left_at > convert(run.told_by).to) return false;
     const Micros opened_at = life->active.empty() ? summary.opening_at : life->active.front().from;
+    // An `open` that failed or was killed may have been a reader too.
+    idle += std::ranges::count_if(history.attempts_of(receiver), [&](const Life* attempt) {
+      return attempt->summary.opening_at >= last_opening &&
+             attempt->summary.opening_at <= summary.opening_at;
+    });
+    last_opening = summary.opening_at;
     const bool has_ended =
         was_given_up || idle >= 5 ||
         opened_at - left_at >= history.circumstances().delivery_timeout - kMargin;
@@ -56,7 +63,7 @@ bool may_have_lost_queue(const History& history, const Life& sender, Word receiv
     left_at = was_given_up           ? summary.gave_up_queue_at
               : life->active.empty() ? opened_at
                                      : life->active.back().to;
-    idle = summary.received == 0 ? idle + 1 : history.attempts_of(receiver).size();
+    idle = summary.received == 0 ? idle + 1 : 0;
   }
   return lives.empty() ||
          left_at <= history.clocks()

@@ -50,7 +50,9 @@ void States::check_entries(const Lifetime& reader, const Message& message,
     return;
   }
   // It was queued for a predecessor that may have wanted other names.
-  if (news.entries_cut && news.entries.empty() && reader.queue != reader.incarnation) return;
+  if (news.entries_cut && news.entries.empty() && reader.queue != reader.incarnation &&
+      message.waited >= Duration(reader.computer->now() - mailbox.header->subjects_changed_at))
+    return;
   if ((news.entries_cut && mailbox.port->drops.any.load() == 0 && mailbox.tracks_in_use() == 1) ||
       (news.verdict != News::Verdict::cannot_tell &&
        (wants_all ? news.entries.size() != news.count : news.entries.size() > news.count))) {
