@@ -245,6 +245,8 @@ void Exchange::tick(unsigned phase) {
     if (resident->wants_new_range()) network_.reservation.begin();
   }
   residents.sweep();
+  // Side tracks have taken back what the rows had borrowed.
+  if (context_.plan.matrix_bytes < context_.view.header->matrix_limit.load()) matrix.grow();
   inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
                             sessions.timing().ack_delay(false));
 

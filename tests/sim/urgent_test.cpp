@@ -1,4 +1,6 @@
 // Urgent messages, requests and replies.
+#include <list>
+
 #include "sim/channel_fixture.hpp"
 
 namespace hearsay::sim {
@@ -209,6 +211,26 @@ TEST_F(Urgent, AMessageSaysHowLongItWaitedAtBothEnds) {
   EXPECT_EQ(message.tag, UINT64_MAX);
   EXPECT_EQ(as_text(message.payload), "late");
   EXPECT_NEAR(seconds(message.waited.count()), seconds(now(kClient) - sent_at), 0.05);
+}
+
+TEST(SideTracks, ThatFoldTheirContactsTakeBackTheMemoryThatRowsHadBorrowed) {
+  Fleet fleet = make_fleet(1000, 8000);
+  for (MachineEntry& machine : fleet.machines) machine.witness = machine.id == 0;
+  fleet.settings = {};
+  Site site{1, {}};
+  Computer& computer = site.add_computer(0, fleet);
+  computer.tuning.residents.always_fold_contacts = true;
+  ASSERT_TRUE(computer.start_agent());
+  const auto& arena = computer.view()->header->matrix_limit;
+  const std::uint32_t at_first = arena;
+  std::list<WorkerProcess> workers;
+  for (WorkerId id = 0; id < 8000; id += 1000) {
+    WorkerProcess& worker = workers.emplace_back(computer, id);
+    ASSERT_TRUE(
+        site.timeline.run_until([&] { return worker.try_open(); }, 10 * kSecond, kMillisecond));
+  }
+  site.timeline.run_for(kSecond);
+  EXPECT_LT(arena, at_first / 2);
 }
 
 TEST(ShortSpan, IsNeverShortAndAtMostATwoThousandthLong) {

@@ -162,6 +162,7 @@ class Costs {
 
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
+  void commit_side_marks(std::size_t ports) { side_marks_ = ports; }
   void add_side_tracks() { has_side_tracks_ = true; }
   [[nodiscard]] bool has_side_tracks() const { return has_side_tracks_; }
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
@@ -264,6 +265,11 @@ class Costs {
   [[nodiscard]] std::size_t peers(std::size_t columns) const {
     return planned_contacts(retired_, columns);
   }
+  // `agent` counts every port's marks, but only one with hundreds of peers allocates them.
+  [[nodiscard]] std::size_t unused_side_marks(std::size_t columns) const {
+    const std::size_t ports = has_side_tracks_ ? residents_ * (kTracks.size() - 1) : 0;
+    return room_under(ports, side_marks_) * columns * sizeof(MarksRegister);
+  }
   // They fold once half are in use.
   [[nodiscard]] std::size_t side_contacts(std::size_t columns) const {
     return std::min<std::size_t>(2 * peers(columns), Geometry().side().contact_slots);
@@ -329,6 +335,7 @@ class Costs {
   std::size_t machines_;
   std::size_t links_;
   bool has_side_tracks_;
+  std::size_t side_marks_ = 0;
   std::size_t row_columns_ = 0;
   std::size_t groups_limit_ = kLeastGroupsLimit;
   std::size_t added_to_arena_ = 0;

@@ -93,18 +93,6 @@ std::size_t wanted_matrix_bytes(const Settings& settings, std::size_t columns) {
       {settings.worker_memory / 4, ample_matrix_bytes(settings, columns), every_row});
 }
 
-// Desks give way to rows too, but only where that is enough.
-void make_room_for_rows(const Settings& settings, Costs& costs, std::size_t columns) {
-  Geometry wanted = modest_geometry(costs.sizing(), columns);
-  wanted.matrix_bytes = pages(wanted_matrix_bytes(settings, columns));
-  Costs trial = costs;
-  while (trial.agent(wanted, columns) + trial.file_bytes_for(kColumnsAhead) >
-         settings.agent_memory) {
-    if (!trial.drop_desk()) return;
-  }
-  while (costs.state().geometry().desks > trial.state().geometry().desks) costs.drop_desk();
-}
-
 // Folding costs time, and senders wait while a pool is full. So a mailbox has every contact if that
 // can be had, even for desks, and otherwise half of what is spare. Leaves the choice in `costs`.
 void choose_contacts(Costs& costs, std::size_t columns) {
@@ -135,7 +123,7 @@ void choose_groups_limit(const Settings& settings, Costs& costs, std::size_t col
 
 // Where a worker has no room to map a quarter of its bound in rows, the agent holds that many all
 // the same, as far as its own bound allows. Returns the bytes that this adds, and leaves them in
-// `costs`, less what fewer comforts save.
+// `costs`, less what fewer comforts save and what is borrowed from side tracks.
 std::size_t add_unmapped_rows(MemoryPlan& plan, const Settings& settings, Costs& costs,
                               const Geometry& used, std::size_t columns, std::size_t most) {
   const std::size_t goal = std::min(wanted_matrix_bytes(settings, columns), most);
@@ -144,9 +132,10 @@ std::size_t add_unmapped_rows(MemoryPlan& plan, const Settings& settings, Costs&
   if (costs.mapped_view(used, columns) < View::kUnlimitedBytes + kLeastGroupsLimit) return 0;
   const std::size_t spare = room_under(
       settings.agent_memory, costs.agent(used, columns) + costs.file_bytes_for(kColumnsAhead));
+  const std::size_t lent = costs.unused_side_marks(columns);
   const std::size_t saved = Costs::references_saved(plan.comforts, columns);
-  const std::size_t added = std::min(wanted, spare + saved) / 4096 * 4096;
-  costs.add_to_arena(room_under(added, saved));
+  const std::size_t added = std::min(wanted, spare + lent + saved) / 4096 * 4096;
+  costs.add_to_arena(room_under(added, lent + saved));
   return added;
 }
 
@@ -322,6 +311,7 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   Costs costs(census, workers, kind, fixed);
   if (fixed == nullptr && check_with({}, census, workers, Mailboxes::full, nullptr, true))
     costs.add_side_tracks();
+  costs.commit_side_marks(commitments.side_marks);
   MemoryPlan plan;
   // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
   do {
@@ -330,7 +320,6 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
     costs.allow_rows_of(plan.max_columns);
   } while (!costs.fits(modest_geometry(costs.sizing(), columns), columns) && costs.drop_desk());
   choose_contacts(costs, columns);
-  make_room_for_rows(settings, costs, columns);
   plan.open_desks = costs.state().geometry().desks;
   choose_groups_limit(settings, costs, columns);
 

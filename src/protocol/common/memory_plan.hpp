@@ -26,6 +26,7 @@ struct Commitments {
   std::size_t departed = 0;  // Mailboxes of workers that have been moved or retired.
   std::size_t contacts = 0;  // The most in any mailbox, if that is more than the file calls for.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
+  std::size_t side_marks = 0;  // The side tracks' ports that have allocated their marks.
 
   friend bool operator==(const Commitments&, const Commitments&) = default;
 };

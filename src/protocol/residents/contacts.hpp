@@ -32,6 +32,7 @@ class Contacts {
   // By slot. `kNobody` for one that is not in use.
   [[nodiscard]] const std::vector<StoredWorker>& owners() const { return owners_; }
   static constexpr WorkerId kNobody = 0xffff;
+  [[nodiscard]] bool has_marks() const { return marked_ != 0; }
   [[nodiscard]] std::size_t reserved() const { return reserved_; }
   [[nodiscard]] bool is_retired(WorkerId worker) const;
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;

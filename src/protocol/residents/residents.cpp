@@ -176,8 +176,17 @@ bool Residents::follow_stay(Resident& resident) {
   return is_evicted;
 }
 
+std::size_t Residents::side_marks() const {
+  std::size_t ports = 0;
+  for (const auto& resident : all_) {
+    ports += std::ranges::count_if(resident->ports().subspan(1),
+                                   [](const Port* side) { return side->contacts.has_marks(); });
+  }
+  return ports;
+}
+
 Commitments Residents::commitments() const {
-  Commitments now{.columns = context_.columns};
+  Commitments now{.columns = context_.columns, .side_marks = side_marks()};
   const std::size_t in_plan =
       context_.plan.folds_contacts
           ? context_.plan.contacts
@@ -333,6 +342,7 @@ void Residents::sweep() {
            std::max(planned_for_.contacts, context_.plan.contacts);
   });
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
+                       planned_for_.side_marks == side_marks() &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
   if (!settled && commitments() != planned_for_) {
     replan(commitments());

@@ -66,6 +66,7 @@ class Residents {
   void forget(const Resident& resident);
   [[nodiscard]] Commitments commitments() const;
   void replan(const Commitments& commitments);
+  [[nodiscard]] std::size_t side_marks() const;
   Result<> share_memory();
   Result<> admit_waiting();
   void release_ahead();
