@@ -5,10 +5,24 @@ import "C"
 
 import "time"
 
+// StopReceiving takes no more messages into the queue, so that the rest can be drained. Given
+// FromOrdinary, the worker still gets requests, and only a receive FromOrdinary is ever drained.
+func (w *Worker) StopReceiving(only ...From) error {
+	from, err := optionsOf(only)
+	if err != nil {
+		return err
+	}
+	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_stop_receiving_from(w.worker, C.hearsay_from(from)) })
+}
+
 // StopForSuccessor is [Worker.StopReceiving], but the queue goes on taking messages, for the next
 // incarnation on this machine.
-func (w *Worker) StopForSuccessor() error {
-	return w.handle.do(func() { C.hearsay_worker_stop_for_successor(w.worker) })
+func (w *Worker) StopForSuccessor(only ...From) error {
+	from, err := optionsOf(only)
+	if err != nil {
+		return err
+	}
+	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_stop_for_successor_from(w.worker, C.hearsay_from(from)) })
 }
 
 // SetQueueGrace says how long the queue waits for a successor before its messages fail back.

@@ -178,8 +178,3 @@ func (w *Worker) Reject(id MessageID) error {
 func (w *Worker) RejectAll() error {
 	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_reject_all(w.worker) })
 }
-
-// StopReceiving takes no more messages into the queue, so that the rest can be drained.
-func (w *Worker) StopReceiving() error {
-	return w.handle.do(func() { C.hearsay_worker_stop_receiving(w.worker) })
-}

@@ -118,3 +118,14 @@ func TestARequestHasItsTagAndItsReplyItsStamp(t *testing.T) {
 	check(<-asked)
 	f.equal(reply.Stamp.Before(before), false)
 }
+
+func TestRequestsAreServedWhileOrdinaryMessagesDrain(t *testing.T) {
+	f := newFleet(t)
+	w0, w1 := f.open("w0"), f.open("w1")
+	f.echo(w1)
+	for _, stop := range []func(...hearsay.From) error{w1.StopForSuccessor, w1.StopReceiving} {
+		check(stop(hearsay.FromOrdinary))
+		f.fails(errorOf(w1.ReceiveFrom(f.ctx, hearsay.FromOrdinary)), hearsay.ErrEmpty)
+		f.equal(string(must(w0.Request(f.ctx, w1.ID(), []byte("hi"))).Payload), "hi")
+	}
+}

@@ -332,6 +332,8 @@ void hearsay_worker_dismiss_lost_outcomes(hearsay_worker* worker);
 /* `Drain::last_on_machine`, and `Drain::for_successor`. */
 void hearsay_worker_stop_receiving(hearsay_worker* worker);
 void hearsay_worker_stop_for_successor(hearsay_worker* worker);
+hearsay_code hearsay_worker_stop_receiving_from(hearsay_worker* worker, hearsay_from from);
+hearsay_code hearsay_worker_stop_for_successor_from(hearsay_worker* worker, hearsay_from from);
 hearsay_code hearsay_worker_set_queue_grace(hearsay_worker* worker, int64_t grace_ns);
 hearsay_code hearsay_worker_left_unsettled(hearsay_worker* worker, const hearsay_outcomes** ranges);
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns);

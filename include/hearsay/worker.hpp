@@ -296,9 +296,10 @@ class Worker : public Queries {
   virtual void dismiss_lost_outcomes() = 0;
 
   /// From now on `receive` gives only the messages that are already queued. After a drain that is
-  /// `last_on_machine`, the queue is not kept.
-  virtual void stop_receiving(Drain drain) = 0;
-  void stop_receiving() { stop_receiving(Drain::last_on_machine); }
+  /// `last_on_machine`, the queue is not kept. A track that `from` leaves out goes on as before, so
+  /// a receive that covers it never says that it is drained.
+  virtual void stop_receiving(Drain drain, From from) = 0;
+  void stop_receiving(Drain drain = Drain::last_on_machine) { stop_receiving(drain, From::any); }
   /// Once this incarnation has begun to close or has crashed, its queue waits so long for a
   /// successor on this machine, and goes on taking messages. The default is the fleet's
   /// `queue_grace`. Fails with `invalid_argument` beyond 0 to `kLongestQueueGrace`.

@@ -281,13 +281,15 @@ class BaseWorker(Queries):
         """
         _native.dismiss(self._handle, outcome)
 
-    def stop_receiving(self, *, for_successor: bool = False) -> None:
+    def stop_receiving(self, *, for_successor: bool = False, track: Track | None = None) -> None:
         """From now on, receives give only the messages that are already queued.
 
-        Later ones wait at their senders, or with `for_successor` in the queue.
+        Later ones wait at their senders, or with `for_successor` in the queue. With `track`, the
+        other goes on as before.
         """
         if not self._is_ending:
-            (_native.stop_for_successor if for_successor else _native.stop_receiving)(self._handle)
+            stop = _native.stop_for_successor if for_successor else _native.stop_receiving
+            stop(self._handle, track)
 
     def set_queue_grace(self, seconds: float) -> None:
         """How long the queue waits for a successor on this machine, once this incarnation ends."""

@@ -183,6 +183,11 @@ PyObject* busy_for(hearsay_worker* worker, Time span) {
   return result(hearsay_worker_busy_for(worker, span.ns));
 }
 
+template <auto Stop>
+PyObject* stop(hearsay_worker* worker, hearsay_from from) {
+  return result(Stop(worker, from));
+}
+
 PyObject* set_queue_grace(hearsay_worker* worker, Time grace) {
   return result(hearsay_worker_set_queue_grace(worker, grace.ns));
 }
@@ -352,8 +357,8 @@ PyMethodDef functions[] = {
     exported<kAct<hearsay_worker_dismiss>>("dismiss"),
     exported<kPlain<hearsay_worker_earlier_outcomes_lost>>("outcomes_lost"),
     exported<kPlain<hearsay_worker_dismiss_lost_outcomes>>("dismiss_lost_outcomes"),
-    exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
-    exported<kPlain<hearsay_worker_stop_for_successor>>("stop_for_successor"),
+    exported<stop<hearsay_worker_stop_receiving_from>>("stop_receiving"),
+    exported<stop<hearsay_worker_stop_for_successor_from>>("stop_for_successor"),
     exported<set_queue_grace>("set_queue_grace"),
     exported<kAsk<hearsay_worker_left_unsettled>>("left_unsettled"),
     exported<kPlain<hearsay_worker_retire_at_close>>("retire_at_close"),

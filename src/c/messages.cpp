@@ -244,3 +244,13 @@ bool hearsay_worker_has_unsettled_from(hearsay_worker* worker, hearsay_from from
 bool hearsay_worker_has_unsettled(hearsay_worker* worker) {
   return object(worker)->stepwise().has_unsettled();
 }
+
+hearsay_code hearsay_worker_stop_receiving_from(hearsay_worker* worker, hearsay_from from) {
+  return guard_from(
+      from, [&](From queues) { object(worker)->stop_receiving(Drain::last_on_machine, queues); });
+}
+
+hearsay_code hearsay_worker_stop_for_successor_from(hearsay_worker* worker, hearsay_from from) {
+  return guard_from(
+      from, [&](From queues) { object(worker)->stop_receiving(Drain::for_successor, queues); });
+}

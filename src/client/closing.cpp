@@ -58,9 +58,9 @@ void SeatedWorker::dismiss_lost_outcomes() {
   endpoint_.ledger().failures().dismiss_lost();
 }
 
-void SeatedWorker::stop_receiving(Drain drain) {
+void SeatedWorker::stop_receiving(Drain drain, From from) {
   std::ignore = while_open([&](Call&) -> Result<> {
-    endpoint_.stop_receiving(drain);
+    endpoint_.stop_receiving(drain, from);
     // Wakes the threads that wait for a message.
     enter_stage(stage_);
     return {};

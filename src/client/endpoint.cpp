@@ -50,6 +50,11 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
   Incarnation last_reader = 0;
   for (const auto& queue : queues())
     queue->reader.list_left_unsettled(left_unsettled_, last_reader);
+  // One that only sends is drained from the start.
+  if (tenancy_.permit.queue.phase != QueuePhase::read ||
+      mailbox_.header->stopping.load() == incarnation()) {
+    for (const auto& queue : queues()) queue->drain = Drain::for_successor;
+  }
   tick(now);
 }
 

@@ -120,7 +120,7 @@ class Endpoint final : public Asker {
   Result<Stamp> publish(Bytes state, Time now);
   [[nodiscard]] const StateWriter& state() const { return state_; }
   Result<> busy_for(Duration span, Time now);
-  void stop_receiving(Drain drain = Drain::last_on_machine);
+  void stop_receiving(Drain drain = Drain::last_on_machine, From from = From::any);
   Result<> set_queue_grace(Duration grace);
   [[nodiscard]] const std::vector<Outcome>& left_unsettled() const { return left_unsettled_; }
   // Stopped, and no message is or will be waiting.
@@ -164,6 +164,7 @@ class Endpoint final : public Asker {
     PortHeader& port;
     SendBuffer buffer;
     InboxReader reader;
+    std::optional<Drain> drain;
   };
   // One for each track that the mailbox has.
   using Halves = std::vector<std::unique_ptr<Half>>;
@@ -218,7 +219,6 @@ class Endpoint final : public Asker {
 
   bool is_closing_ = false;
   unsigned urgent_in_a_row_ = 0;
-  std::optional<Drain> drain_;
   std::vector<Outcome> left_unsettled_;
   // By subject, a fetched version that is further ahead of its event than the present resolution
   // allows. Empty unless the resolution has fallen to 0.

@@ -46,7 +46,7 @@ Result<Message> Endpoint::try_receive(Time now, From from) {
     if (message) {
       note_event(now);
       ++stats_.received;
-    } else if (drain_) {
+    } else if (half(Track::ordinary).drain) {
       explain_end_of_drain(message.error(), from);
     }
     return message;
@@ -81,15 +81,18 @@ Result<> Endpoint::set_queue_grace(Duration grace) {
   return {};
 }
 
-void Endpoint::stop_receiving(Drain drain) {
-  if (tenancy_.permit.queue.phase != QueuePhase::read || drain_ == drain ||
-      drain_ == Drain::last_on_machine)
-    return;
-  drain_ = drain;
-  const bool is_last = drain == Drain::last_on_machine;
-  for (const auto& queue : queues())
-    queue->reader.stop_at(is_last ? kEndOfTime : tenancy_.exact(life_ + kMillisecond));
-  if (!is_last) return;
+// The agent is told once which tracks to refuse. Any other stop is only a place in the queue.
+void Endpoint::stop_receiving(Drain drain, From from) {
+  if (tenancy_.permit.queue.phase != QueuePhase::read) return;
+  const bool tells_agent = drain == Drain::last_on_machine && from != From::urgent &&
+                           half(Track::ordinary).drain != drain;
+  for (const auto& queue : queues(from)) {
+    if (queue->drain && !tells_agent) continue;
+    queue->drain = tells_agent ? drain : Drain::for_successor;
+    queue->reader.stop_at(tells_agent ? kEndOfTime : tenancy_.exact(life_ + kMillisecond));
+  }
+  if (!tells_agent) return;
+  if (from == From::ordinary) mailbox_.header->spares_urgent.store(incarnation());
   mailbox_.header->stopping.store(incarnation());
   tenancy_.ring_reasons |= kRingForSends;
 }
@@ -97,17 +100,14 @@ void Endpoint::stop_receiving(Drain drain) {
 // The agent queues nothing after it has seen the stop, so this order makes the count final. A new
 // agent sees it before it queues anything.
 bool Endpoint::drained(From from) const {
-  const MailboxHeader& header = *mailbox_.header;
-  const bool is_for_successor =
-      drain_ == Drain::for_successor || tenancy_.permit.queue.phase != QueuePhase::read;
-  if (!is_for_successor && header.stopping.load(std::memory_order_relaxed) != incarnation())
-    return false;
-  const Pulse pulse = view_.header->pulse.load();
-  const Time away = life_ - pulse.beat;
-  const bool is_gone = pulse.state == AgentState::stopped || away >= kAgentGone;
-  const bool is_final = is_for_successor || is_gone || header.stop_seen.load() == incarnation();
-  const bool awaits_disk = !is_gone || away < view_.header->delivery_timeout.load();
   return std::ranges::all_of(queues(from), [&](const auto& queue) {
+    if (!queue->drain) return false;
+    const Pulse pulse = view_.header->pulse.load();
+    const Time away = life_ - pulse.beat;
+    const bool is_gone = pulse.state == AgentState::stopped || away >= kAgentGone;
+    const bool is_final = queue->drain == Drain::for_successor || is_gone ||
+                          mailbox_.header->stop_seen.load() == incarnation();
+    const bool awaits_disk = !is_gone || away < view_.header->delivery_timeout.load();
     return queue->reader.drained(is_final, awaits_disk);
   });
 }

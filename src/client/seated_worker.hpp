@@ -63,7 +63,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   std::vector<Outcome> outcomes() override;
   Result<> dismiss(const Outcome& outcome) override;
   void dismiss_lost_outcomes() override;
-  void stop_receiving(Drain drain) override;
+  void stop_receiving(Drain drain, From from) override;
   Result<> set_queue_grace(Duration grace) override;
   [[nodiscard]] std::vector<Outcome> left_unsettled() const override {
     return endpoint_.left_unsettled();

@@ -58,6 +58,8 @@ struct MailboxHeader {
   alignas(64) std::atomic<Time> queue_grace;  // One more than its own, or 0 for the fleet's.
   // The `Permit::moves` of a held worker, if its process states that the old machine is off.
   std::atomic<std::uint32_t> takes_over;
+  std::atomic<Incarnation>
+      spares_urgent;  // Stored before a `stopping` that leaves that track open.
 
   // Agent.
   std::atomic<Incarnation> stop_seen;

@@ -31,10 +31,10 @@ std::string describe_mailbox() {
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(busy_until), AT(send_lag), AT(uses_side_tracks), AT(wants_names),
             AT(awaits_outcomes), AT(flushes), AT(only_sends), AT(fresh_queue), AT(life),
-            AT(spins_until), AT(stamp), AT(queue_grace), AT(takes_over), AT(stop_seen),
-            AT(row_frozen), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
-            AT(learnt), AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures),
-            AT(jumps));
+            AT(spins_until), AT(stamp), AT(queue_grace), AT(takes_over), AT(spares_urgent),
+            AT(stop_seen), AT(row_frozen), AT(worker_waits_for), AT(futex), AT(sleeps_until),
+            AT(agent_waits_for), AT(learnt), AT(state), AT(news_subjects), AT(subjects_changed_at),
+            AT(failures), AT(jumps));
   STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
             AT(refused_since), AT(submitted), AT(inbox_head), AT(letters_taken),
             AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox), AT(spilled_since),

@@ -39,6 +39,14 @@ def test_a_thread_answers_requests_while_another_has_a_message_in_hand(w0, w1):
         serving.result()
 
 
+@pytest.mark.parametrize("for_successor", [False, True])
+def test_a_drain_of_one_track_leaves_the_other_open(w0, w1, for_successor):
+    w1.stop_receiving(for_successor=for_successor, track=Track.ORDINARY)
+    assert list(w1.messages(Track.ORDINARY)) == []
+    request = w0.try_request(w1.id, b"")
+    assert take(w1).id == request
+
+
 def test_a_request_that_nobody_reads_in_time_is_never_received(w0, w1):
     with pytest.raises((hearsay.TimedOut, hearsay.Undelivered)):
         w0.request(w1.id, b"old", 0.05)

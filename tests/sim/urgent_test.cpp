@@ -159,6 +159,30 @@ TEST_F(Urgent, AWorkerThatDrainsStillGetsItsReplies) {
   }
 }
 
+TEST_F(Urgent, RequestsAreServedWhileOnlyOrdinaryMessagesDrain) {
+  for (const Drain drain : {Drain::for_successor, Drain::last_on_machine}) {
+    SetUp();
+    Endpoint& server = rig->endpoint(kServer);
+    server.stop_receiving(drain, From::ordinary);
+    computer(0).kill_agent();
+    ASSERT_TRUE(computer(0).start_agent());
+    rig->run_for(kSecond);
+    send(kClient, kServer);
+    round_trip();
+    EXPECT_TRUE(server.drained(From::ordinary));
+    EXPECT_FALSE(server.drained());
+
+    server.stop_receiving(drain);
+    rig->run_for(10 * kMillisecond);
+    ask();
+    rig->run_for(kSecond);
+    EXPECT_FALSE(rig->receive(kServer));
+    EXPECT_TRUE(server.drained());
+    restart(kServer);
+    EXPECT_EQ(take(From::ordinary).id.number, 1U);
+  }
+}
+
 TEST_F(Urgent, RejectedRequestsNeverStopTheChannel) {
   for (int round = 0; round < 200; ++round) {
     const MessageId request = ask();

@@ -31,10 +31,13 @@ void Port::grow() {
   awaits_status.resize(context_.columns);
 }
 
-// A worker that drains may still make requests.
+// A worker that drains may still make requests, and may choose to go on serving them.
 Reception Port::reception(Binding binding) const {
   const Reception of_worker = resident.reception(binding);
-  return of_worker == Reception::stopping && track() == Track::reply ? Reception::open : of_worker;
+  if (of_worker != Reception::stopping || track() == Track::ordinary) return of_worker;
+  const bool is_spared =
+      track() == Track::reply || mailbox.header->spares_urgent.load() == permit_.incarnation;
+  return is_spared ? Reception::open : of_worker;
 }
 
 bool Port::add_contact(WorkerId sender) {

@@ -64,7 +64,8 @@ void Program::drain(Time downtime) {
   life_->stopped_receiving_at = timeline_.now();
   const Drain kind = random_.pick({Drain::last_on_machine, Drain::for_successor});
   if (kind == Drain::last_on_machine) life_->queue_grace = 0;
-  endpoint().stop_receiving(kind);
+  draining_ = life_->incarnation % 2 == 0 ? From::any : From::ordinary;
+  endpoint().stop_receiving(kind, draining_);
   process_->ring_if_needed();
 }
 
@@ -129,7 +130,7 @@ void Program::step() {
   endpoint().show_life(computer_.now());
   if (state_ == State::closing) return try_to_finish_closing();
   work();
-  if (life_ != nullptr && state_ == State::draining && endpoint().drained())
+  if (life_ != nullptr && state_ == State::draining && endpoint().drained(draining_))
     close(kSecond, downtime_);
 }
 

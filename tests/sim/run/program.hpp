@@ -125,6 +125,7 @@ class Program {
   Time next_send_ = 0;
   Time close_by_ = 0;
   Time downtime_ = 0;
+  From draining_ = From::any;
 };
 
 }  // namespace hearsay::sim
