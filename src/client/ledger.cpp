@@ -396,7 +396,7 @@ void Ledger::close() {
   // A successor could not tell that these were requests.
   while (!request_runs_.empty()) {
     const auto [peer, last] = request_runs_.rbegin()->first;
-    note_reported(books_[index_of(Track::urgent)], peer, {incarnation_, last});
+    give_up(books_[index_of(Track::urgent)], peer, {incarnation_, last});
   }
   // That may have found more outcomes.
   report_listed();

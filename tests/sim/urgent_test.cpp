@@ -183,6 +183,19 @@ TEST_F(Urgent, RequestsAreServedWhileOnlyOrdinaryMessagesDrain) {
   }
 }
 
+TEST_F(Urgent, ClosingWithARequestOpenHidesNoFailureOfAPredecessor) {
+  computer(0).kill_agent();
+  const MessageId inherited = rig->send(kClient, kServer, {}, kUrgent).value();
+  restart(kClient);
+  ask();
+  Endpoint& successor = rig->endpoint(kClient);
+  successor.begin_close();
+  successor.finish_close();
+  const std::vector<Outcome> told = successor.ledger().outcomes();
+  ASSERT_EQ(told.size(), 1U);
+  EXPECT_EQ(std::pair(told[0].last, told[0].fate), std::pair(inherited, Fate::unknown));
+}
+
 TEST_F(Urgent, RejectedRequestsNeverStopTheChannel) {
   for (int round = 0; round < 200; ++round) {
     const MessageId request = ask();
@@ -252,6 +265,7 @@ TEST(SideTracks, ThatFoldTheirContactsTakeBackTheMemoryThatRowsHadBorrowed) {
     WorkerProcess& worker = workers.emplace_back(computer, id);
     ASSERT_TRUE(
         site.timeline.run_until([&] { return worker.try_open(); }, 10 * kSecond, kMillisecond));
+    ASSERT_TRUE(worker.endpoint().try_send(id, {}, computer.now(), kUrgent));
   }
   site.timeline.run_for(kSecond);
   EXPECT_LT(arena, at_first / 2);
