@@ -34,8 +34,9 @@ void require(const Result<>& result) {
 struct NoNetwork final : NetworkUser {
   void expect_segment(Reader /*in*/) override {}
   void on_segment(Reader /*in*/) override {}
-  void on_bulletin(Link& /*link*/, Reader& /*in*/) override {}
-  void on_subscription(Link& /*link*/, Reader& /*in*/) override {}
+  void on_gossip(Link& /*link*/, Record /*type*/, Reader& /*in*/) override {}
+  void on_frame(Link& /*link*/) override {}
+  void on_clock(MachineId /*machine*/, const SegmentDate& /*date*/) override {}
   void on_enrolment(LinkId /*link*/, Reader& /*in*/) override {}
   void on_awaiting(const Link& /*link*/) override {}
   void on_restart(MachineId /*machine*/) override {}

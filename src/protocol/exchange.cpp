@@ -33,7 +33,7 @@ Exchange::Exchange(Context& context, Network& network)
       excerpts(context, roster, residents, row_answers, repairs),
       state(context, network.routes, network.record, residents, roster, sessions, requests,
             repairs),
-      gossip(context, network.links, subscriptions, roster),
+      gossip(context, network.links, subscriptions, roster, network.relay),
       nominations(context, residents, sessions),
       resolution(context),
       base_turns(context, residents, network.bases, resolution),
@@ -42,7 +42,7 @@ Exchange::Exchange(Context& context, Network& network)
       outbound(context, residents, roster, sessions, requests, network.extra_links, departures,
                nominations, fates),
       inbound(context, residents, roster, holders, sessions,
-              Expiry(context, network.routes, roster, clocks)),
+              Expiry(context, network.routes, clocks)),
       owed_rows(context, residents, roster, requests, departures),
       context_(context),
       network_(network) {
@@ -259,7 +259,7 @@ void Exchange::tick(unsigned phase) {
   holders.tick();
   state.tick();
   take_interests();
-  subscriptions.tick(phase);
+  subscriptions.tick();
   row_answers.tick();
   requests.tick();
   holder_feed.tick();

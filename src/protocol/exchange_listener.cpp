@@ -11,7 +11,7 @@ void Exchange::tick_as_listener(unsigned phase) {
   holders.tick();
   state.tick_as_listener();
   take_interests();
-  subscriptions.tick(phase);
+  subscriptions.tick();
   requests.tick();
   holder_feed.tick();
   health.tick();

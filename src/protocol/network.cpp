@@ -93,10 +93,12 @@ void Network::on_link_state(Link& link, Reader& in) {
 }
 
 void Network::on_segment(Link& link, Reader& in) {
-  const Bytes whole = in.rest();
+  Bytes whole = in.rest();
   if (!relay.on_segment(link, in)) return pacer.note_demand(1);
-  if ((Reader(whole).fixed<SegmentHeader>().flags & SegmentHeader::kForListener) != 0)
-    return listening.on_segment(Reader(whole));
+  const auto header = Reader(whole).fixed<SegmentHeader>();
+  if ((header.flags & SegmentHeader::kDated) != 0)
+    user_.on_clock(header.source, SegmentDate::take_from_end(whole, link, context_.now));
+  if ((header.flags & SegmentHeader::kForListener) != 0) return listening.on_segment(Reader(whole));
   pacer.note_arrival();
   if (pacer.batching() && arrivals_.hold(whole)) return;
   release_arrivals();
@@ -110,13 +112,14 @@ void Network::release_arrivals() {
 
 // A listener may only ask.
 void Network::on_listeners_record(Link& link, Record type, Reader& in) {
-  if (type == Record::subscription) user_.on_subscription(link, in);
+  if (type == Record::subscription || type == Record::roll_asks) user_.on_gossip(link, type, in);
   if (type == Record::listener_word) listening.on_question(link, in);
 }
 
 // A listener takes no subscription and no segment, so it passes nothing on.
 void Network::on_hosts_record(Link& link, Record type, Reader& in) {
-  if (type == Record::bulletin) user_.on_bulletin(link, in);
+  if (type == Record::bulletin || type == Record::beats || type == Record::roll_offers)
+    user_.on_gossip(link, type, in);
   if (type == Record::base) bases.on_base(link, in);
   if (type == Record::link_state) link_states.on_link_state(link, in);
   if (type == Record::listener_word) listening.on_answer(in);
@@ -159,13 +162,15 @@ void Network::on_record(Link& link, Record type, Reader& in) {
     case Record::segment:
       return on_segment(link, in);
     case Record::bulletin:
-      return user_.on_bulletin(link, in);
+    case Record::subscription:
+    case Record::beats:
+    case Record::roll_offers:
+    case Record::roll_asks:
+      return user_.on_gossip(link, type, in);
     case Record::machine_row:
       return relay.on_machine_row(link, in);
     case Record::base:
       return bases.on_base(link, in);
-    case Record::subscription:
-      return user_.on_subscription(link, in);
     case Record::awaiting:
       return user_.on_awaiting(link);
     case Record::link_state:
@@ -179,6 +184,7 @@ void Network::on_frame(Link& link) {
   if (!context_.ready()) return;
   link_states.put_owed(link);
   if (!link.to_listener) reservation.put_owed(link);
+  user_.on_frame(link);
   bases.put_owed(link);
   relay.put_machine_row(link);
 }

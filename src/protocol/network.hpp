@@ -19,8 +19,12 @@ class NetworkUser {
   // A hint that `on_segment` will soon be called with this.
   virtual void expect_segment(Reader in) = 0;
   virtual void on_segment(Reader in) = 0;
-  virtual void on_bulletin(Link& link, Reader& in) = 0;
-  virtual void on_subscription(Link& link, Reader& in) = 0;
+  // A bulletin, a subscription, beats, or offers or asks of rolls.
+  virtual void on_gossip(Link& link, Record type, Reader& in) = 0;
+  // A frame is about to leave on the link.
+  virtual void on_frame(Link& link) = 0;
+  // A segment has come that was dated.
+  virtual void on_clock(MachineId machine, const SegmentDate& date) = 0;
   // A worker of that neighbour waits for outcomes.
   virtual void on_awaiting(const Link& link) = 0;
   // Another agent than before now runs that machine.

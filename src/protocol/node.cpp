@@ -117,9 +117,12 @@ class RunningNode final : public Node, NetworkUser {
  private:
   void expect_segment(Reader in) override { exchange_.sessions.expect_segment(in); }
   void on_segment(Reader in) override { exchange_.sessions.on_segment(in); }
-  void on_bulletin(Link& link, Reader& in) override { exchange_.gossip.on_bulletin(link, in); }
-  void on_subscription(Link& link, Reader& in) override {
-    exchange_.gossip.on_subscription(link, in);
+  void on_gossip(Link& link, Record type, Reader& in) override {
+    exchange_.gossip.on_record(link, type, in);
+  }
+  void on_frame(Link& link) override { exchange_.gossip.put_owed(link); }
+  void on_clock(MachineId machine, const SegmentDate& date) override {
+    exchange_.clocks.note(machine, date.epoch, date.there, date.here);
   }
   void on_awaiting(const Link& link) override { exchange_.inbound.on_awaiting(link.peer); }
   void on_enrolment(LinkId link, Reader& in) override { doorkeeper_.on_enrolment(link, in); }

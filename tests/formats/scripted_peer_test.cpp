@@ -96,13 +96,13 @@ class ScriptedPeer : public testing::Test {
   }
 
   Buffer bulletin(U8 flags, const auto&... sections) {
-    return record(6, host.now & ~Time{0xff}, Var{1}, Var{kEpoch}, Var{kRun}, Var{++sequence_},
-                  flags, sections...);
+    return record(6, host.now & ~Time{0xff}, Var{0}, Var{0}, Var{1}, Var{kEpoch}, Var{kRun},
+                  Var{++sequence_}, flags, sections...);
   }
   [[nodiscard]] Buffer life() const {
     const Buffer roll =
         fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3}, Var{1}, Var{0}, Var{58'000});
-    const Buffer signs = fields(Var{1}, Var{20}, Var{4 << 4});
+    const Buffer signs = fields(Var{1}, U8{0}, Var{20}, Var{4 << 4});
     return fields(clock(), Var{roll.size()}, roll, Var{signs.size()}, signs);
   }
   [[nodiscard]] Buffer reading(std::uint64_t send_count) const {
@@ -478,8 +478,9 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
              Var{0}, Var{0}, Var{0}, Var{0}, "a field");
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
-  host.node->on_bytes(kOther, fields(hello, record(6, host.now & ~Time{0xff}, news)).bytes(),
-                      host.now);
+  host.node->on_bytes(
+      kOther, fields(hello, record(6, host.now & ~Time{0xff}, Var{0}, Var{0}, news)).bytes(),
+      host.now);
   EXPECT_TRUE(heard(news));
 }
 

@@ -13,11 +13,12 @@ constexpr std::array kLinkRecords{Record::hello,       Record::names,        Rec
                                   Record::link_state,  Record::subscription, Record::bulletin,
                                   Record::machine_row, Record::segment,      Record::floors,
                                   Record::reserve,     Record::verdict,      Record::slice,
-                                  Record::base,        Record::awaiting,     Record::wall_clock};
+                                  Record::base,        Record::awaiting,     Record::wall_clock,
+                                  Record::beats,       Record::roll_offers,  Record::roll_asks};
 constexpr std::array kListenerRecords{
-    Record::listener_word, Record::listener_word, Record::listener_word,
-    Record::subscription,  Record::bulletin,      Record::link_state,
-    Record::base,          Record::hello,         Record::record_tidings};
+    Record::listener_word,  Record::listener_word, Record::listener_word, Record::subscription,
+    Record::bulletin,       Record::link_state,    Record::base,          Record::hello,
+    Record::record_tidings, Record::beats,         Record::roll_offers,   Record::roll_asks};
 
 class Editor {
  public:
@@ -48,7 +49,7 @@ class Editor {
   void choose_next() {
     const std::uint8_t choice = script_.byte();
     type_ = choice % 2 == 0 ? Record::segment : types_[choice / 2 % types_.size()];
-    const bool is_frequent = type_ == Record::segment || type_ == Record::bulletin;
+    const bool is_frequent = type_ == Record::segment || type_ == Record::beats;
     skip_ = script_.byte() % (is_frequent ? 32 : 4);
   }
 

@@ -188,8 +188,11 @@ TEST(Receiving, KeepsWithinTheLimitOnMappedColumns) {
   budget.set_limit(PageBudget::kWindowBytes);
   unmapped = 0;
   rig.endpoint(0).use_budget(budget);
+  ASSERT_TRUE(rig.send(1, 0, {}));
+  rig.run_for(100 * kMillisecond);
+  // The agent would soon put its own limit back.
   rig.computers[0].view()->header->groups_limit.store(PageBudget::kWindowBytes);
-  rig.require_delivery(1, 0);
+  ASSERT_TRUE(rig.receive(0));
   EXPECT_EQ(unmapped, 1);
 }
 

@@ -396,13 +396,10 @@ TEST_F(LastReader, OfASuccessorThatDiedWithItsMachineBeforeAnyBulletinCame) {
       if (rig.network.peer_station(link) == &rig.computers[0].station) rig.network.swallow(link);
     }
     path(0, machine).held = false;
-    // Machine 3 has had the bulletin, and would pass it on if it were asked in time.
-    path(machine, 3).held = true;
   }
-  rig.run_for(300 * kMillisecond);
-  for (const std::size_t machine : {1, 2, 4})
-    rig.network.release(rig.computers[machine].station, rig.computers[3].station);
-  rig.run_for(700 * kMillisecond);
+  // Machine 3 has had the roll, and would pass it on if it were asked.
+  rig.lose_records(Record::roll_asks);
+  rig.run_for(kSecond);
   ASSERT_EQ(in_the_roster(), first);
   const ViewReader queries = observer(kAsking);
   EXPECT_EQ(last_reader(queries, first), 2);

@@ -58,6 +58,7 @@ TEST_F(Keepers, AFeedDoesNotVouchForAWorkerOfWhichItsMachineSaysNothing) {
   rig.run_for(kSecond);
   ASSERT_FALSE(freshest(4, 0).keepers[0].behind);
   const Computer& asker = rig.computers[4];
+  asker.view()->vitals(1).steady.store(0);
   asker.view()->vitals(1).machine_heard_at.store(asker.now() - kFeedBehind);
   const Holder keeper = freshest(4, 0).keepers[0];
   EXPECT_TRUE(keeper.behind);

@@ -40,9 +40,9 @@ const std::vector<Grid::Length>& Grid::lengths_from(MachineId origin) {
 void Grid::add_neighbour(LinkStates::Edge link, const Topology& topology) {
   const std::vector<Length>& from_real = lengths_from(kReal);
   const std::vector<Length>& from_there = lengths_from(link.to);
-  // As in `Routes::last_hop`: of its links on cheapest ways, the last by dimension.
+  // As in `Routes::last_hop`: of its links on cheapest ways, the first by dimension.
   std::vector<LinkStates::Edge> edges = places_[link.to].edges;
-  std::ranges::stable_sort(edges, {},
+  std::ranges::stable_sort(edges, std::greater(),
                            [&](LinkStates::Edge edge) { return topology.dimension_of(edge.to); });
   std::vector<MachineId> sources(places_.size(), link.to);
   for (const LinkStates::Edge edge : edges) {
@@ -59,6 +59,8 @@ void Grid::add_neighbour(LinkStates::Edge link, const Topology& topology) {
     if (machine != kReal && length_of(link) + from_real[machine] == from_there[machine])
       place.relayed_for.push_back(link.to);
     if (sources[machine] == kReal) place.subscribers.push_back(link.to);
+    arriving_[link.to][topology.dimension_of(sources[machine])].add(
+        static_cast<MachineId>(machine));
   }
 }
 

@@ -22,6 +22,10 @@ class Grid {
     std::vector<MachineId> subscribers;
   };
   const Place& operator[](std::size_t machine) const { return places_[machine]; }
+  // The machines whose beats first reach that neighbour along that dimension.
+  const MachineBits& arriving(MachineId neighbour, unsigned dimension) {
+    return arriving_[neighbour][dimension];
+  }
 
  private:
   // A way's cost and then its hops, which is how routes are compared.
@@ -33,6 +37,7 @@ class Grid {
   void add_neighbour(LinkStates::Edge link, const Topology& topology);
 
   std::vector<Place> places_;
+  std::map<MachineId, std::array<MachineBits, kMaxDimensions + 1>> arriving_;
   std::map<MachineId, std::vector<Length>> lengths_;
 };
 

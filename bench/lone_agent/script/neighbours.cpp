@@ -4,6 +4,7 @@
 #include "protocol/bases/base_flood.hpp"
 #include "protocol/epochs/numbers.hpp"
 #include "protocol/epochs/reservation.hpp"
+#include "protocol/gossip/beats.hpp"
 #include "protocol/gossip/subscriptions.hpp"
 
 namespace hearsay::lone {
@@ -69,6 +70,8 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
   Routes routes{context_, links, states};
   Relay relay{context_, links, routes, all_.pacer_};
   Subscriptions subscriptions{context_, links, routes};
+  Offers rolls{context_, links, kRollOffers};
+  Beats beats{context_, links, rolls};
   BaseFlood bases{context_, links};
   Reservation reservation{context_, links, floors_of(cast_),
                           [](MachineId, std::uint64_t) { return false; }};
@@ -110,6 +113,7 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
   }
   void on_frame(Link& link) override {
     reservation.put_owed(link);
+    rolls.answer(link, [&](MachineId machine) { all_.backstage_.put_roll(link, machine); });
     bases.put_owed(link);
     relay.put_machine_row(link);
   }
@@ -131,8 +135,9 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
       case Record::base:
         return bases.on_base(link, in);
       case Record::subscription:
-        subscriptions.on_subscription(link, in);
-        return;
+        return subscriptions.on_subscription(link, in);
+      case Record::roll_asks:
+        return rolls.on_asks(link, in);
       default:
         return;
     }
@@ -184,6 +189,7 @@ void Neighbours::tick() {
     cast_.speak_as(id);
     neighbour->links.tick();
     neighbour->reservation.tick();
+    neighbour->rolls.ask([](MachineId) { return false; });
   }
 }
 
@@ -192,6 +198,26 @@ void Neighbours::write() {
     cast_.speak_as(id);
     cast_.context.now = os::now();
     neighbour->write();
+  }
+}
+
+void Neighbours::note_roll(MachineId machine, EditionTag tag) {
+  for (const auto& [id, neighbour] : all_) neighbour->rolls.note_edition(machine, tag);
+}
+
+void Neighbours::pass_beats(const MachineBits& machines, Time made_at, unsigned ticks) {
+  const unsigned dimensions = cast_.context.topology.dimensions();
+  if (ticks >= dimensions) return;
+  const unsigned dimension = dimensions - 1 - ticks;
+  for (const auto& [id, neighbour] : all_) {
+    cast_.speak_as(id);
+    if (ticks == 0 && machines.has(id)) neighbour->beats.note(id, {made_at});
+    // They share the real machine's topology, in which a link to that machine has no dimension.
+    const bool is_its_turn = cast_.context.topology.dimension_of(id) == dimension;
+    neighbour->beats.take_turns(1U << dimension | (is_its_turn ? 1U << kMaxDimensions : 0));
+    MachineBits arriving = cast_.grid.arriving(id, dimension);
+    Beats::Group group{{made_at}, dimension, arriving &= machines};
+    neighbour->beats.note(group);
   }
 }
 

@@ -15,6 +15,7 @@ class Backstage {
   virtual void on_open(const Link& link) = 0;
   virtual void on_close(const Link& link) = 0;
   virtual void on_tidings(const Link& link, Reader& in) = 0;
+  virtual void put_roll(Link& link, MachineId machine) = 0;
   // One of the real agent's own.
   virtual void on_segment(SegmentHeader header, Reader& in) = 0;
 };
@@ -27,6 +28,9 @@ class Neighbours {
   void read();
   void tick();
   void write();
+  void note_roll(MachineId machine, EditionTag tag);
+  // Passes on the beats that those machines made then, as the grid does so many ticks later.
+  void pass_beats(const MachineBits& machines, Time made_at, unsigned ticks);
 
   [[nodiscard]] Link* find(LinkId link) const;
   // The links on which the real agent has asked for that machine's bulletins, and that have room.

@@ -27,7 +27,6 @@ class Script final : Backstage, ScriptedSessions::User {
     churn();
     if (context_.now >= tick_at_) tick();
     record_.update();
-    bulletins_.update();
     channels_.update();
     sessions_.serve();
     neighbours_.write();
@@ -40,6 +39,7 @@ class Script final : Backstage, ScriptedSessions::User {
     sessions_.tick();
     knowledge_.tick();
     claims_.tick();
+    bulletins_.tick();
   }
 
   void end(WorkerId id) {
@@ -78,6 +78,7 @@ class Script final : Backstage, ScriptedSessions::User {
   }
   void on_close(const Link& link) override { record_.on_close(link); }
   void on_tidings(const Link& link, Reader& in) override { record_.on_tidings(link, in); }
+  void put_roll(Link& link, MachineId machine) override { bulletins_.put_roll(link, machine); }
   void on_segment(SegmentHeader header, Reader& in) override { sessions_.on_segment(header, in); }
   void on_reset(MachineId machine) override { channels_.on_reset(machine); }
 

@@ -18,6 +18,8 @@ void ScriptedBulletins::put_lives(MachineId machine, Buffer& out) {
       if (cast_.is_loaded) {
         life.heard_before = life.alive_at;
         life.heard_after = life.alive_at - 2 * kTick;
+      } else {
+        life.heard_before = life.heard_after = kLongAgo;
       }
       // The first incarnations have run for long, so their rolls no longer change.
       lasting_[id].note(life.incarnation, worker.started_at == founded_at_
@@ -25,44 +27,75 @@ void ScriptedBulletins::put_lives(MachineId machine, Buffer& out) {
                                               : (now - worker.started_at) / kMillisecond);
     }
     life.machine_heard_at = now;
+    life.steady = steadiness_of(life, now);
     put_signs(signs_, id, life, now);
     put_roll_entry(roll_, cast_.context.identity.epoch, id, life, lasting_[id]);
   }
   put_life_section(out, now, roll_.bytes(), signs_.bytes(), 0);
 }
 
+void ScriptedBulletins::put_roll(Link& link, MachineId machine) const {
+  const Roll& roll = rolls_[machine];
+  put_dated_bulletin(link.control, {.written = {roll.written_at}, .beat = beaten_at_},
+                     roll.body.bytes());
+}
+
 void ScriptedBulletins::write(MachineId machine, bool is_urgent) {
-  const bool is_mute = cast_.options.fault == Fault::mute && cast_.is_loaded &&
-                       machine + 1U == cast_.machines.size();
-  if (machine == kReal || is_mute) return;
+  if (!beating_.has(machine)) return;
   cast_.speak_as(machine);
-  const Context& context = cast_.context;
-  body_.clear();
-  BulletinHead{machine, Edition::of(context.identity, ++sequences_[machine]),
-               BulletinHead::kRegular | (is_urgent ? BulletinHead::kUrgent : 0)}
-      .put(body_);
+  Context& context = cast_.context;
+  Roll& roll = rolls_[machine];
+  const Edition edition = Edition::of(context.identity, ++roll.sequence);
+  roll.written_at = context.now;
+  // The fleet has run for long, so its machines do not restate their rolls together.
+  const Time gap = restating_gap(context);
+  const bool are_all_due =
+      std::exchange(roll.is_loaded, cast_.is_loaded) != cast_.is_loaded || roll.sequence == 1;
+  roll.restate_at = context.now + (are_all_due ? cast_.random.below(gap) : context.jitter(gap));
+  roll.body.clear();
+  BulletinHead{machine, edition, BulletinHead::kRoll | (is_urgent ? BulletinHead::kUrgent : 0)}.put(
+      roll.body);
   section_.clear();
   put_lives(machine, section_);
-  put_section(body_, index_of(Topic::life), section_.bytes());
+  put_section(roll.body, index_of(Topic::life), section_.bytes());
   section_.clear();
   claims_.put_news(section_);
-  if (!section_.empty()) put_section(body_, index_of(Topic::holders), section_.bytes());
+  if (!section_.empty()) put_section(roll.body, index_of(Topic::holders), section_.bytes());
+  neighbours_.note_roll(machine, edition.tag());
   for (Link* link : neighbours_.subscribed_to(machine)) {
-    put_dated_bulletin(link->control, context.now, 0, body_.bytes());
+    put_roll(*link, machine);
     if (is_urgent) link->send_by(context.now);
   }
 }
 
-// All machines write in the last tick of four, and their bulletins take up to a tick to come.
-void ScriptedBulletins::update() {
+void ScriptedBulletins::beat() {
+  beating_.clear();
+  const bool is_last_mute = cast_.options.fault == Fault::mute && cast_.is_loaded;
+  for (std::size_t index = 0; index < rolls_.size() - (is_last_mute ? 1 : 0); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if (machine == kReal) continue;
+    beating_.add(machine);
+    const Roll& roll = rolls_[machine];
+    if (cast_.context.now >= roll.restate_at || roll.is_loaded != cast_.is_loaded ||
+        claims_.has_news(machine))
+      write(machine, false);
+  }
+}
+
+// All machines beat in the last tick of four.
+void ScriptedBulletins::tick() {
   const Time now = cast_.context.now;
-  if (now < round_at_) return;
-  const std::size_t machines = cast_.machines.size();
-  const std::size_t due = machines * std::min(now - round_at_, kTick) / kTick;
-  for (; written_ < due; ++written_) write(static_cast<MachineId>(written_), false);
-  if (written_ < machines) return;
-  written_ = 0;
-  round_at_ = next_multiple(now, 4 * kTick, kTick);
+  const auto catch_up = [&] {
+    for (; ticks_since_beat_ < 4 && beaten_at_ + ticks_since_beat_ * kTick <= now;
+         ++ticks_since_beat_)
+      neighbours_.pass_beats(beating_, beaten_at_, ticks_since_beat_);
+  };
+  catch_up();
+  if (now - beaten_at_ < 4 * kTick) return;
+  beaten_at_ = next_multiple(now, 4 * kTick, kTick) - 4 * kTick;
+  ticks_since_beat_ = 0;
+  beat();
+  catch_up();
 }
 
 }  // namespace hearsay::lone

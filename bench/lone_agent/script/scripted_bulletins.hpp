@@ -1,4 +1,4 @@
-// The scripted machines' bulletins: their workers' signs of life, and their news of claims.
+// The scripted machines' beats, and their rolls: their workers' lives, and their news of claims.
 #pragma once
 
 #include "bench/lone_agent/script/scripted_claims.hpp"
@@ -11,14 +11,24 @@ class ScriptedBulletins {
       : cast_(cast),
         neighbours_(neighbours),
         claims_(claims),
-        sequences_(cast.machines.size()),
+        rolls_(cast.machines.size()),
         lasting_(cast.workers.size()) {}
 
-  void update();
+  void tick();
   // A worker of that machine has started or ended.
   void hurry(MachineId machine) { write(machine, true); }
+  void put_roll(Link& link, MachineId machine) const;
 
  private:
+  struct Roll {
+    std::uint64_t sequence = 0;
+    Time written_at = 0;
+    Time restate_at = 0;
+    bool is_loaded = false;
+    Buffer body;
+  };
+
+  void beat();
   void write(MachineId machine, bool is_urgent);
   void put_lives(MachineId machine, Buffer& out);
 
@@ -26,11 +36,11 @@ class ScriptedBulletins {
   Neighbours& neighbours_;
   ScriptedClaims& claims_;
   Time founded_at_ = cast_.context.now;
-  std::vector<std::uint64_t> sequences_;
+  std::vector<Roll> rolls_;
   std::vector<LastingLives> lasting_;
-  Time round_at_ = 0;
-  std::size_t written_ = 0;  // In this round.
-  Buffer body_;
+  MachineBits beating_;
+  Time beaten_at_ = 0;
+  unsigned ticks_since_beat_ = 0;
   Buffer section_;
   Buffer roll_;
   Buffer signs_;

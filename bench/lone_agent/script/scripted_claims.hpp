@@ -25,6 +25,7 @@ class ScriptedClaims {
   void note_reading(WorkerId real, WorkerId reader, Stamp stamp, std::uint64_t send_count);
   void on_nominations(MachineId machine, Reader& in);
 
+  [[nodiscard]] bool has_news(MachineId machine) const { return !feeds_[machine].news.empty(); }
   // These two are for the machine that the cast speaks as.
   void put_news(Buffer& out);
   void put_repair(const Ask& ask, Buffer& out) const;

@@ -27,6 +27,9 @@ inline Use use_of(Record type, Reader body) {
       return Use::differences;
     case bulletin:
     case subscription:
+    case beats:
+    case roll_offers:
+    case roll_asks:
       return Use::life;
     case nominations:
       return Use::claims;
@@ -53,7 +56,7 @@ inline void count_record(ScriptCounts& counts, Record type, Bytes body) {
   std::size_t left = kRecordHeaderBytes + body.size();
   if (type == Record::bulletin) {
     Reader in(body);
-    take_time(in);
+    BulletinDating::skip(in);
     BulletinHead::take(in);
     for_each_section(in, [&](std::uint64_t topic, Bytes section) {
       counts.count(use_of(static_cast<Topic>(topic)), section.size());

@@ -1,10 +1,9 @@
 // How a message's time of expiry travels, and its sender's sign of life. Each is sent as it stands
-// on the sender's clock, and placed on the receiver's by what bulletins say of the two. Every error
+// on the sender's clock, and placed on the receiver's by `OriginClocks`. Every error
 // makes it earlier.
 #pragma once
 
 #include "protocol/liveness/origin_clocks.hpp"
-#include "protocol/liveness/roster.hpp"
 #include "protocol/routing/routes.hpp"
 
 namespace hearsay {
@@ -17,19 +16,18 @@ inline std::uint64_t expiry_on_the_wire(Time expires_at) {
 
 class Expiry {
  public:
-  Expiry(const Context& context, const Routes& routes, const Roster& roster,
-         const OriginClocks& clocks)
-      : context_(context), routes_(routes), roster_(roster), clocks_(clocks) {}
+  Expiry(const Context& context, const Routes& routes, const OriginClocks& clocks)
+      : context_(context), routes_(routes), clocks_(clocks) {}
 
-  // False until a bulletin has come from this boot of the machine.
+  // False until the clock of this boot of the machine is known.
   [[nodiscard]] bool can_place(MachineId machine) const { return !is_unknown(here(machine, 0)); }
 
   // A `Letterhead::lifetime` for a letter that arrives now.
   [[nodiscard]] std::uint32_t lifetime(MachineId machine, std::uint64_t on_the_wire) const {
     if (on_the_wire == 0) return 0;
     constexpr std::uint64_t kLatest = kEndOfTime / kMicrosecond / 4;
-    const Time expires_at = allow_for_drift(
-        machine, here(machine, static_cast<Time>(std::min(on_the_wire, kLatest)) * kMicrosecond));
+    const Time expires_at =
+        here(machine, static_cast<Time>(std::min(on_the_wire, kLatest)) * kMicrosecond);
     return static_cast<std::uint32_t>(
         std::clamp<Time>((expires_at - context_.now) / kMillisecond, 0, 0xfffffffe) + 1);
   }
@@ -39,21 +37,17 @@ class Expiry {
   [[nodiscard]] std::optional<Time> past(MachineId machine, Time there) const {
     const Time moment = here(machine, there);
     if (!can_place(machine) || moment > context_.now) return std::nullopt;
-    return allow_for_drift(machine, moment);
+    return moment;
   }
 
   // The latest that its clock can show by now.
   [[nodiscard]] std::optional<Time> now_on(MachineId machine) const {
     if (!can_place(machine)) return std::nullopt;
-    return 2 * context_.now - allow_for_drift(machine, context_.now) - here(machine, 0);
+    const Time without_drift = context_.now - here(machine, 0);
+    return without_drift + context_.now - here(machine, without_drift);
   }
 
  private:
-  // Linux lets a time server bend a clock's rate by 500 ppm, so two may differ by a thousandth.
-  [[nodiscard]] Time allow_for_drift(MachineId machine, Time moment) const {
-    if (machine == context_.self) return moment;
-    return moment - std::max<Time>(moment - roster_.heard_at(machine), 0) / 1000;
-  }
   [[nodiscard]] Time here(MachineId machine, Time there) const {
     if (machine == context_.self) return there;
     return clocks_.here(machine, routes_.identity(machine).epoch, there);
@@ -61,7 +55,6 @@ class Expiry {
 
   const Context& context_;
   const Routes& routes_;
-  const Roster& roster_;
   const OriginClocks& clocks_;
 };
 

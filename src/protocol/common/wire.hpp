@@ -34,6 +34,9 @@ enum class Record : std::uint8_t {
   enrolment = 29,
   welcome = 30,
   rested = 31,
+  beats = 70,
+  roll_offers = 71,
+  roll_asks = 72,
   // End to end, inside a session.
   run = 32,
   statuses = 33,

@@ -68,13 +68,11 @@ struct WorkBudgets {
   WorkBudgets(const CpuTuning& tuning, const Policy& policy)
       : rows(tuning.rows, policy.rows),
         claims(tuning.claims, policy.claims),
-        messages(tuning.messages, policy.messages),
-        life(tuning.life, policy.life) {}
+        messages(tuning.messages, policy.messages) {}
 
   WorkBudget rows;
   WorkBudget claims;
   WorkBudget messages;
-  WorkBudget life;
 };
 
 }  // namespace hearsay

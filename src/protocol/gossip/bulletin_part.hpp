@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ipc/life.hpp"
+#include "protocol/gossip/dating.hpp"
 #include "protocol/gossip/edition.hpp"
 
 namespace hearsay {
@@ -25,7 +26,7 @@ constexpr std::size_t index_of(Topic topic) { return static_cast<std::size_t>(to
 
 struct BulletinHead {
   static constexpr unsigned kUrgent = 1;
-  static constexpr unsigned kRegular = 2;
+  static constexpr unsigned kRoll = 2;
   static constexpr unsigned kAudienceShift = 4;
 
   MachineId origin = 0;
@@ -40,13 +41,16 @@ struct BulletinHead {
   static BulletinHead take(Reader& in) { return {take_machine(in), Edition::take(in), in.byte()}; }
 };
 
-// The transit takes the lowest byte of a bulletin's time, since on a narrow link each byte counts.
-inline constexpr Time kTransitMask = UINT8_MAX;
+// The longest that a roll which still holds goes unwritten.
+inline Time restating_gap(const MachineContext& context) {
+  const auto entries = std::ssize(context.fleet.workers) + 2 * std::ssize(context.fleet.machines);
+  return entries * kSecond / context.tuning.answers.restated_per_second;
+}
 
 // Appends the record of a head and its sections, and returns its size.
-inline std::size_t put_dated_bulletin(Buffer& out, Time written_at, Time transit, Bytes body) {
+inline std::size_t put_dated_bulletin(Buffer& out, const BulletinDating& dating, Bytes body) {
   return put_record(out, Record::bulletin, [&] {
-    out.fixed((written_at & ~kTransitMask) | transit / kTransitUnit);
+    dating.put(out);
     out.append(body);
   });
 }
@@ -71,7 +75,9 @@ struct Source {
   MachineId machine = 0;
   Edition edition;      // A repair's has no sequence.
   Time written_at = 0;  // On this machine's clock, and never too late.
-  Time transit = 0;     // A bulletin's: how much older the length of its way alone makes it look.
+  Time slack = 0;       // It is at most this much too early.
+  bool is_roll = false;
+  Dating beat;  // A roll's: its machine's latest, which may be before it or long after.
 };
 
 // The two ends of one topic's sections.
@@ -80,14 +86,17 @@ class BulletinPart {
   virtual ~BulletinPart() = default;
   // When it has news that is worth a bulletin of its own.
   [[nodiscard]] virtual Time urgent_at() const { return kEndOfTime; }
-  // It may append nothing. Regular bulletins are those with signs of life.
-  virtual void put(bool is_regular, Buffer& out) = 0;
-  // The next bulletin may be the first that some machines get after they have missed several.
-  virtual void note_losses() {}
+  // It may append nothing. A section for a roll must stay true at each later beat. Returns whether
+  // the last roll's would no longer be, or this one has news. If no part says so, it is not sent.
+  virtual bool put(bool is_roll, Buffer& out) = 0;
+  // What it last put is now the roll.
+  virtual void note_rolled() {}
   // Starts loading what `take` will need of that machine's.
   virtual void expect(MachineId /*machine*/) const {}
-  // Also called, with no bytes, for a regular bulletin that has no such section.
+  // Also called, with no bytes, for a roll that has no such section.
   virtual void take(const Source& source, Reader& in) = 0;
+  // That machine's roll still held then.
+  virtual void renew(MachineId /*machine*/, Dating /*beat*/) {}
   // Shows in the view how late the machines' claims are now, as each tick does.
   virtual void show_lateness() {}
 };

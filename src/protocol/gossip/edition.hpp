@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/common/wire.hpp"
+#include "protocol/links/offer_book.hpp"
 
 namespace hearsay {
 
@@ -13,6 +13,7 @@ struct Edition {
   static Edition of(const Identity& agent, std::uint64_t sequence) {
     return {agent.epoch, agent.run, sequence};
   }
+  [[nodiscard]] EditionTag tag() const { return tag_of({epoch, run}, sequence); }
   auto operator<=>(const Edition&) const = default;
 
   void put(Buffer& out) const {

@@ -8,7 +8,7 @@ namespace {
 constexpr std::uint64_t kVersionLimit = std::uint64_t{1} << 55;
 // Past this, a tail starts again, and one more repair is needed.
 constexpr std::size_t kMostTailBytes = 2 << 10;
-// So that relays still keep the bulletin for a new subscriber.
+// Every machine keeps the roll that has it.
 constexpr std::size_t kMostRecapBytes = 1 << 10;
 // Well within a record that needs no grant.
 constexpr std::size_t kMostPageBytes = 32 << 10;
@@ -40,18 +40,20 @@ Feed::Piece Feed::take_piece(Time written_at, Reader& in) {
 
 // ---- This machine's own feed.
 
-void Feed::put(bool is_regular, Buffer& out) {
+bool Feed::put(bool is_roll, Buffer& out) {
   const std::uint64_t from = log_.version();
   entries_.clear();
-  put_news(is_regular, entries_);
+  put_news(is_roll, entries_);
   Piece piece{from, log_.version(), told_until(), entries_.bytes()};
   while (!lately_told_.empty() && context_.now - lately_told_.front().at > kFeedBehind)
     lately_told_.pop_front();
-  if (std::exchange(is_recap_due_, false) && !lately_told_.empty()) recap(piece);
+  if (is_roll && !lately_told_.empty()) recap(piece);
   if (traits_.has_recaps && piece.to != from) lately_told_.push_back({context_.now, from});
-  // In a regular bulletin, no section stands for a feed that is empty as of now.
-  if (!entries_.empty() || (is_regular && (piece.to != 0 || piece.told_until < context_.now)))
+  // In a roll, no section stands for a feed that is empty as of now.
+  if (!entries_.empty() || (is_roll && (piece.to != 0 || piece.told_until < context_.now)))
     put_piece(piece, context_.now, out);
+  put_ = {piece.to, context_.now - piece.told_until <= usual_lag() ? kEndOfTime : piece.told_until};
+  return !entries_.empty() || put_ != rolled_;
 }
 
 // Leaves the piece as it is if the recap would exceed this machine's share.
@@ -101,6 +103,8 @@ Feed::Origin* Feed::follow(const Source& source) {
   if (agent < std::pair{origin.epoch, origin.run}) return nullptr;
   if (agent > std::pair{origin.epoch, origin.run}) {
     origin = {.epoch = agent.first, .run = agent.second, .is_paging = origin.is_paging};
+    // An empty feed is followed only once it is asked for, and its roll may never come again.
+    if (!empty_[source.machine]) keeping_up_[source.machine] = false;
   }
   return &origin;
 }
@@ -194,28 +198,45 @@ void Feed::expect(MachineId machine) const {
   prefetch_to_write(&context_.view.header->feeds[machine], 1);
 }
 
+void Feed::renew(MachineId machine, Dating beat) {
+  if (traits_.shown == nullptr || !keeping_up_[machine]) return;
+  if (empty_[machine]) return show(machine, beat.at - usual_lag());
+  origins_[machine].told_until = std::max(origins_[machine].told_until, beat.at - usual_lag());
+  review(machine);
+}
+
 void Feed::take(const Source& source, Reader& in) {
+  if (source.is_roll) keeping_up_[source.machine] = false;
   if (in.empty()) {
-    if (!is_superseded(source)) show(source.machine, source.written_at);
-    return;
+    if (is_superseded(source)) return;
+    keeping_up_[source.machine] = empty_[source.machine] = true;
+    show(source.machine, source.written_at);
+    return renew(source.machine, source.beat);
   }
-  const Piece piece = take_piece(source.written_at, in);
+  Piece piece = take_piece(source.written_at, in);
   Origin* origin = in.ok() ? follow(source) : nullptr;
   if (origin == nullptr) return;
-  // The tables outlive an agent, and a neighbour may greet the next one with an old bulletin. That
-  // would put back claims which had ended by the time shown. It counts as missed.
-  if (origin->head == 0 && !traits_.only_rises && is_shown_past(source)) return;
+  if (source.is_roll && source.written_at - piece.told_until <= usual_lag()) {
+    keeping_up_[source.machine] = true;
+    empty_[source.machine] = false;
+    piece.told_until = std::max(piece.told_until, source.beat.at - usual_lag());
+  }
+  // The tables outlive an agent, and the next one is given old rolls. Their entries would put back
+  // claims which had ended by the time shown, so they count as missed.
+  if (origin->head == 0 && !traits_.only_rises && is_shown_past(source))
+    piece = {piece.to, piece.to, piece.told_until, {}};
   // What was missed comes first, or the feed would age until its whole log had been taken again.
   if (origin->lacks_no_change && piece.from > origin->head) {
     origin->retaken_to = std::exchange(origin->whole, origin->head);
     origin->is_paging = false;
     skip_to(*origin, origin->head);
   }
-  // A repair may have overtaken it: the one under way, or one that ended before a retake.
+  // A repair may have overtaken it: the one under way, or one that ended before a retake. So may
+  // later news, if it is a roll that had to be asked for.
   const bool is_news = piece.to > origin->whole && piece.to >= origin->head;
   if ((traits_.only_rises || is_news) && !apply(source, piece)) return in.fail();
   if (piece.from <= origin->whole && !origin->is_paging) {
-    origin->whole = std::max(origin->whole, piece.to);
+    if (traits_.only_rises || is_news) origin->whole = std::max(origin->whole, piece.to);
   } else if (piece.to >= origin->head) {
     extend_tail(*origin, source, piece);
   }

@@ -2,14 +2,14 @@
 //
 // A machine's state is entries under keys, and each change of a key raises its version. Changes
 // ride in bulletins as pieces, which name the versions that they lead from and to. Bulletins may be
-// lost, so each regular one gives the version, and a machine that lacks any asks the origin for the
+// lost, so each roll gives the version, and a machine that lacks any asks the origin for the
 // keys that have changed since. A piece past a gap is used at once all the same.
 //
-// Just after a cut, bulletins find a way that works long before a session does. So while they are
-// being lost, a piece can be a recap, which reaches back over the last second's changes.
+// Just after a cut, rolls find a way that works long before a session does. So a roll's piece can
+// be a recap, which reaches back over the last second's changes.
 //
 // Each piece also says up to when the origin has told everything. That is how this machine knows
-// how old its copy of each feed is.
+// how old its copy of each feed is. If a roll's is at most a tick behind, so is each later beat.
 #pragma once
 
 #include <bitset>
@@ -33,10 +33,11 @@ class Feed : public BulletinPart, Repairable {
   // The body of a repair, from a feed that has reached `version`.
   static void put_page(std::uint64_t version, const Piece& piece, Time now, Buffer& out);
 
-  void put(bool is_regular, Buffer& out) final;
-  void note_losses() final { is_recap_due_ = traits_.has_recaps; }
+  bool put(bool is_roll, Buffer& out) final;
+  void note_rolled() final { rolled_ = put_; }
   void expect(MachineId machine) const final;
   void take(const Source& source, Reader& in) final;
+  void renew(MachineId machine, Dating beat) final;
   // Asks for what is lacking. Call each tick.
   void repair();
 
@@ -53,7 +54,7 @@ class Feed : public BulletinPart, Repairable {
   Feed(Context& context, const Roster& roster, Repairs& repairs, Traits traits);
 
   // Appends entries for a bulletin, and calls `log` for their keys.
-  virtual void put_news(bool is_regular, Buffer& out) = 0;
+  virtual void put_news(bool is_roll, Buffer& out) = 0;
   // Every change up to this moment has been logged.
   [[nodiscard]] virtual Time told_until() const { return context_.now; }
   // The same for this machine's own tables, which need not wait for a bulletin.
@@ -112,6 +113,11 @@ class Feed : public BulletinPart, Repairable {
     std::uint64_t from = 0;
   };
 
+  // A version, and up to when all is told. That is `kEndOfTime` while the feed keeps up.
+  using Summary = std::pair<std::uint64_t, Time>;
+
+  // Holds are noticed at each tick, and claims as they arise.
+  [[nodiscard]] Time usual_lag() const { return traits_.only_rises ? 0 : kTick; }
   void recap(Piece& piece);
   static Piece take_piece(Time written_at, Reader& in);
   void put_repair(const Ask& ask, const Session& session, Lane& lane) final;
@@ -142,7 +148,11 @@ class Feed : public BulletinPart, Repairable {
   std::size_t next_to_ask_ = 0;
   Buffer entries_;
   std::deque<Told> lately_told_;
-  bool is_recap_due_ = false;
+  Summary put_;
+  Summary rolled_;
+  // By their rolls: the machines whose feeds keep up with their beats, and those that have none.
+  std::bitset<kMaxMachines> keeping_up_;
+  std::bitset<kMaxMachines> empty_;
   bool has_retaken_for_room_ = false;
   Buffer recap_;
 };

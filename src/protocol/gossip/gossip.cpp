@@ -6,51 +6,60 @@ namespace {
 // Signs of life go out late in an event interval, when its claims are over.
 constexpr unsigned kLivesPhase = 3;
 
-// An older one would only end the asker's search for a better source.
-constexpr Time kBulletinKeptFor = 8 * kTick;
-// Enough for some hundred workers, or a few and many claims.
-constexpr std::size_t kLargestKept = 2 << 10;
+// Two clocks may drift apart by a thousandth of this.
+constexpr Time kClockToldEvery = 2 * kSecond;
 
 // Lives come first, since the other topics name workers and count only those known to run.
 constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers, Topic::holders};
 
 }  // namespace
 
-// Returns its size.
-std::size_t Gossip::put_bulletin(Link& link, Dating dating, Bytes body) {
-  const std::size_t size =
-      put_dated_bulletin(link.control, dating.written_at, dating.transit, body);
-  context_.count_knowledge(&Metrics::bulletin_bytes, size);
-  return size;
+void Gossip::put_bulletin(Link& link, const BulletinDating& dating, Bytes body) {
+  context_.count_knowledge(&Metrics::bulletin_bytes,
+                           put_dated_bulletin(link.control, dating, body));
 }
 
-void Gossip::keep(MachineId machine, Dating dating, Bytes body) {
-  if (body.size() > kLargestKept) return;
+void Gossip::keep_roll(MachineId machine, const Edition& edition, const BulletinDating& dating,
+                       Bytes body) {
   Origin& origin = entry_for(origins_, machine);
-  origin.kept_dating = dating;
-  origin.kept.assign(body.begin(), body.end());
+  origin.roll_edition = edition;
+  origin.roll_dating = dating;
+  if (origin.roll.capacity() > 2 * body.size()) origin.roll = std::vector<std::byte>();
+  origin.roll.assign(body.begin(), body.end());
+  rolls_.note_edition(machine, edition.tag());
 }
 
-// Among many cuts, a way may work for less than the time between two bulletins.
-void Gossip::on_subscription(Link& link, Reader& in) {
-  for_each_column(subscriptions_.on_subscription(link, in), [&](std::size_t machine) {
-    if (machine >= origins_.size()) return;
-    const Origin& origin = origins_[machine];
-    if (origin.kept.empty() || context_.now - origin.kept_dating.written_at > kBulletinKeptFor ||
-        !Subscriptions::has_room(link) || !context_.budgets.life.allows(context_.now)) {
-      return;
-    }
-    const std::size_t size = put_bulletin(link, origin.kept_dating, origin.kept);
-    // Under load, routes change often and miss nothing.
-    context_.budgets.life.spend(static_cast<double>(size * context_.policy.claims.factor));
-    link.send_by(context_.now);
+// A roll may have been here since before a pause of which this machine is unsure.
+BulletinDating Gossip::dating_of_roll(MachineId machine) const {
+  const auto [written, slack, first_beat] = origins_[machine].roll_dating;
+  const Time earliest = context_.view.earliest(written.at);
+  return {{earliest, written.transit},
+          slack + written.at - earliest,
+          context_.view.earliest(std::max(first_beat, beats_.latest(machine).at))};
+}
+
+Source Gossip::source_of_roll(MachineId machine) const {
+  const Origin& origin = origins_[machine];
+  const Dating written = origin.roll_dating.written;
+  const Dating beat = beats_.latest(machine);
+  return {machine,    origin.roll_edition,
+          written.at, origin.roll_dating.slack,
+          true,       {beat.at, std::ranges::max(written, beat, {}, &Dating::at).transit}};
+}
+
+void Gossip::put_owed(Link& link) {
+  rolls_.answer(link, [&](MachineId machine) {
+    put_bulletin(link, dating_of_roll(machine), origins_[machine].roll);
   });
 }
 
-// The time is restated at each hop on that machine's clock, and only ever made earlier. So a
-// bulletin that sat in a buffer is as old as it really is.
-void Gossip::pass_on(Audience audience, MachineId origin, Dating dating, bool urgent, Bytes body,
-                     const Link* from) {
+// Until then it is most likely on its way down the tree.
+void Gossip::ask_for_rolls() {
+  rolls_.ask([&](MachineId one) { return one != context_.self && beats_.is_overdue(one); });
+}
+
+void Gossip::pass_on(Audience audience, MachineId origin, const BulletinDating& dating, bool urgent,
+                     Bytes body, const Link* from) {
   subscriptions_.for_each_subscriber(audience, origin, from, [&](Link& link) {
     put_bulletin(link, dating, body);
     if (urgent) link.send_by(context_.now);
@@ -59,7 +68,7 @@ void Gossip::pass_on(Audience audience, MachineId origin, Dating dating, bool ur
 
 void Gossip::start_body(unsigned flags) {
   body_.clear();
-  BulletinHead{context_.self, Edition::of(context_.identity, ++sequence_), flags}.put(body_);
+  BulletinHead{context_.self, Edition::of(context_.identity, sequence_ + 1), flags}.put(body_);
 }
 
 void Gossip::write_previews() {
@@ -69,37 +78,57 @@ void Gossip::write_previews() {
   start_body(BulletinHead::kUrgent | static_cast<unsigned>(Audience::holders)
                                          << BulletinHead::kAudienceShift);
   put_section(body_, index_of(Topic::previews), section_.bytes());
-  pass_on(Audience::holders, context_.self, {context_.now}, true, body_.bytes(), nullptr);
+  ++sequence_;
+  pass_on(Audience::holders, context_.self, {{context_.now}}, true, body_.bytes(), nullptr);
 }
 
-void Gossip::write(bool is_regular) {
+void Gossip::write(bool is_roll) {
+  const Time now = context_.now;
+  const bool urgent = !is_roll || hurried_ || urgent_at() != kEndOfTime;
+  if (is_roll) {
+    reviewed_at_ = now;
+    hurried_ = false;
+  }
   if (!context_.ready()) return;
-  const bool urgent = !is_regular || hurried_ || urgent_at() != kEndOfTime;
-  start_body((urgent ? BulletinHead::kUrgent : 0) | (is_regular ? BulletinHead::kRegular : 0));
-  // What keeps others' bulletins from this machine most likely keeps its own from them.
-  const bool are_some_lost = is_regular && subscriptions_.has_lately_missed_any();
+  start_body((urgent ? BulletinHead::kUrgent : 0) | (is_roll ? BulletinHead::kRoll : 0));
+  bool is_needed = !is_roll || now >= restate_at_;
   for (const Topic topic : kOrder) {
     section_.clear();
-    if (are_some_lost) parts_[index_of(topic)]->note_losses();
-    parts_[index_of(topic)]->put(is_regular, section_);
+    is_needed |= parts_[index_of(topic)]->put(is_roll, section_);
     if (!section_.empty()) put_section(body_, index_of(topic), section_.bytes());
   }
-  if (is_regular) {
-    lives_written_at_ = context_.now;
-    hurried_ = false;
-    keep(context_.self, {context_.now}, body_.bytes());
+  if (!is_needed) return;
+  ++sequence_;
+  BulletinDating dating{{now}};
+  if (is_roll) {
+    for (const Topic topic : kOrder) parts_[index_of(topic)]->note_rolled();
+    restate_at_ = now + context_.jitter(restating_gap(context_));
+    clock_told_at_ = now;
+    dating.beat = std::max(beats_.latest(context_.self).at, now - 4 * kTick);
+    keep_roll(context_.self, Edition::of(context_.identity, sequence_), dating, body_.bytes());
+    beats_.note(context_.self, {dating.beat});
   }
-  pass_on(Audience::all, context_.self, {context_.now}, urgent, body_.bytes(), nullptr);
+  pass_on(Audience::all, context_.self, dating, urgent, body_.bytes(), nullptr);
 }
 
-void Gossip::read_sections(const Source& source, bool is_regular, Reader& in) {
+// The roll that it may need is written before any link can carry it.
+void Gossip::beat() {
+  beaten_at_ = context_.now;
+  beats_.note(context_.self, {context_.now - context_.fleet_time() % kTick});
+  write(true);
+  if (context_.now - clock_told_at_ < kClockToldEvery) return;
+  clock_told_at_ = context_.now;
+  relay_.date_next_segments();
+}
+
+void Gossip::read_sections(const Source& source, Reader& in) {
   std::array<Bytes, kTopics> sections{};
   for_each_section(in, [&](std::uint64_t topic, Bytes body) {
     if (topic < kTopics) sections[topic] = body;
   });
   for (const Topic topic : kOrder) {
     Reader section(sections[index_of(topic)]);
-    if (!in.ok() || (section.empty() && !is_regular)) continue;
+    if (!in.ok() || (section.empty() && !source.is_roll)) continue;
     parts_[index_of(topic)]->take(source, section);
     if (!section.ok()) in.fail();
   }
@@ -110,51 +139,93 @@ void Gossip::read_sections(const Source& source, bool is_regular, Reader& in) {
   }
 }
 
+// Returns whether it is news. A roll that had to be asked for may come after later bulletins.
+bool Gossip::take_edition(const BulletinHead& head, Audience audience) {
+  Origin& origin = entry_for(origins_, head.origin);
+  Edition& newest =
+      audience == Audience::all ? origin.newest : entry_for(newest_for_some_, head.origin);
+  const bool is_roll = (head.flags & BulletinHead::kRoll) != 0;
+  if (head.edition <= (is_roll ? origin.roll_edition : newest)) return false;
+  newest = std::max(newest, head.edition);
+  return true;
+}
+
+// Call before its workers can show life.
+void Gossip::note_word_of(MachineId machine) {
+  const bool is_heard = roster_.is_heard(machine);
+  // Until the next count, take its feeds to be behind.
+  if (!is_heard) context_.view.header->machines_behind.fetch_add(1);
+  // To wait for the tick would deny every answer for as long as forty machines return in a second.
+  // A starved machine must, since to it they all come and go.
+  is_count_due_ |= (!is_heard || are_feeds_behind(machine)) && !context_.policy.starved;
+}
+
 void Gossip::on_bulletin(Link& link, Reader& in) {
-  const Time dating = take_time(in);
-  const Time written_at =
-      std::clamp(link.clock.earliest(dating & ~kTransitMask), -(Time{1} << 59), context_.now);
-  const Time transit =
-      std::min((dating & kTransitMask) * kTransitUnit + link.clock.transit(), kMostTransit);
+  const auto dating = BulletinDating::take(in, link, context_.now);
   const Bytes body = in.rest();
-  const auto [origin, edition, flags] = BulletinHead::take(in);
-  const Source source{origin, edition, written_at, transit};
-  if (source.edition.sequence == 0) in.fail();
-  if (!in.ok() || source.machine == context_.self) return;
+  const BulletinHead head = BulletinHead::take(in);
+  const auto [machine, edition, flags] = head;
+  if (edition.sequence == 0) in.fail();
+  if (!in.ok() || machine == context_.self) return;
   // A machine's entries in every table have left the cache since its last bulletin.
-  for (const Topic topic : kOrder) parts_[index_of(topic)]->expect(source.machine);
+  for (const Topic topic : kOrder) parts_[index_of(topic)]->expect(machine);
   // An audience that only a later version knows has no subscribers here, so all must get it.
   const std::size_t number = flags >> BulletinHead::kAudienceShift;
   const auto audience = static_cast<Audience>(number < kAudiences ? number : 0);
-  Edition& newest = audience == Audience::all ? entry_for(origins_, source.machine).newest
-                                              : entry_for(newest_for_some_, source.machine);
-  if (source.edition <= newest) return;
-  newest = source.edition;
-  if (audience == Audience::all) subscriptions_.note_bulletin(source.machine, link);
-  // Its workers are about to show life. Until the next count, take its feeds to be behind.
-  if ((flags & BulletinHead::kRegular) != 0 && !roster_.is_heard(source.machine))
-    context_.view.header->machines_behind.fetch_add(1);
-  const auto is_late = [&] {
-    return !roster_.is_heard(source.machine) || are_feeds_behind(source.machine);
-  };
-  const bool was_late = is_late();
-  read_sections(source, (flags & BulletinHead::kRegular) != 0, in);
-  if (!in.ok()) return;
-  // To wait for the tick would deny every answer for as long as forty machines return in a second.
-  // A starved machine must, since to it they all come and go.
-  if (was_late && !is_late() && !context_.policy.starved) {
-    for (const Topic topic : kOrder) parts_[index_of(topic)]->show_lateness();
-    count_feeds_behind();
+  const bool is_roll = (flags & BulletinHead::kRoll) != 0;
+  const bool was_asked_for = is_roll && rolls_.book_of(link).asked.has(machine);
+  if (is_roll) rolls_.note_arrival(link, machine);
+  if (!take_edition(head, audience)) return;
+  Source source{machine, edition, dating.written.at, dating.slack};
+  if (is_roll) {
+    note_word_of(machine);
+    keep_roll(machine, edition, dating, body);
+    beats_.note(machine, {dating.beat, dating.written.transit}, link.dimension);
+    if (was_asked_for) beats_.hurry(machine);
+    source = source_of_roll(machine);
   }
-  if ((flags & BulletinHead::kRegular) != 0) keep(source.machine, {written_at, transit}, body);
-  // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
-  const bool urgent =
-      (flags & BulletinHead::kUrgent) != 0 || subscriptions_.is_mending(source.machine);
-  pass_on(audience, source.machine, {written_at, transit}, urgent, body, &link);
+  read_sections(source, in);
+  if (!in.ok() && is_roll) rolls_.forget(machine);
+  const bool urgent = (flags & BulletinHead::kUrgent) != 0 || was_asked_for;
+  if (in.ok()) pass_on(audience, machine, dating, urgent, body, &link);
+}
+
+void Gossip::read_lives_again(MachineId machine) {
+  Reader in(origins_[machine].roll);
+  BulletinHead::take(in);
+  for_each_section(in, [&](std::uint64_t topic, Bytes body) {
+    Reader section(body);
+    if (topic == index_of(Topic::life)) parts_[topic]->take(source_of_roll(machine), section);
+  });
+}
+
+void Gossip::on_beats(Link& link, Reader& in) {
+  beats_.on_beats(link, in).for_each([&](MachineId machine) {
+    note_word_of(machine);
+    for (const Topic topic : kOrder)
+      parts_[index_of(topic)]->renew(machine, beats_.latest(machine));
+    if (roster_.needs_roll(machine)) read_lives_again(machine);
+  });
+}
+
+void Gossip::on_record(Link& link, Record type, Reader& in) {
+  switch (type) {
+    case Record::bulletin:
+      return on_bulletin(link, in);
+    case Record::beats:
+      return on_beats(link, in);
+    case Record::roll_offers:
+      if (rolls_.on_offers(link, in)) ask_for_rolls();
+      return;
+    case Record::roll_asks:
+      return rolls_.on_asks(link, in);
+    default:
+      return subscriptions_.on_subscription(link, in);
+  }
 }
 
 Time Gossip::hurry_due() const {
-  return hurried_ ? lives_written_at_ +
+  return hurried_ ? reviewed_at_ +
                         context_.policy.claims.period(context_.tuning.answers.hurried_bulletin_gap)
                   : kEndOfTime;
 }
@@ -166,12 +237,16 @@ Time Gossip::urgent_at() const {
   return soonest;
 }
 
-Time Gossip::next_due() const { return std::min(hurry_due(), urgent_at()); }
+Time Gossip::next_due() const { return std::min({hurry_due(), urgent_at(), beats_.next_due()}); }
 
 // A claim counts only where its holder is known to be running, so lives go with it if they changed.
 void Gossip::update() {
   if (context_.now >= parts_[index_of(Topic::previews)]->urgent_at()) write_previews();
-  if (context_.now >= next_due()) write(hurried_);
+  if (context_.now >= std::min(hurry_due(), urgent_at())) write(hurried_);
+  beats_.update();
+  if (!std::exchange(is_count_due_, false)) return;
+  for (const Topic topic : kOrder) parts_[index_of(topic)]->show_lateness();
+  count_feeds_behind();
 }
 
 bool Gossip::are_feeds_behind(MachineId machine) const {
@@ -190,22 +265,33 @@ void Gossip::count_feeds_behind() const {
   context_.view.header->machines_behind.store(behind, std::memory_order_relaxed);
 }
 
-// An idle fleet passes bulletins along one dimension in each of the ticks after they are written,
-// in the frames that its links must send anyway.
+// An idle fleet passes beats and bulletins along one dimension in each of the ticks after they are
+// made, in the frames that its links must send anyway. The last dimension goes first, while there
+// is least to say, since it is the one that leaves the zone.
 void Gossip::tick(unsigned phase) {
   count_feeds_behind();
   const Time now = context_.now;
-  const Time since = now - lives_written_at_;
-  // A machine very short of CPU writes every other one, which still shows life well within a
-  // second.
+  const Time since = now - beaten_at_;
+  // A machine very short of CPU makes every other one, which still shows life well within a second.
   const Time period = context_.policy.life.period(4 * kTick);
-  if ((phase == kLivesPhase && since > period - 4 * kTick) || since > period + kTick) write(true);
+  if (context_.ready() &&
+      ((phase == kLivesPhase && since > period - 3 * kTick) || since > period + kTick / 2)) {
+    beat();
+  }
+  const unsigned last = context_.topology.dimensions() - 1;
+  unsigned turns = 0;
+  for (unsigned dimension = 0; dimension <= kMaxDimensions; ++dimension) {
+    Time& turned_at = turned_at_[dimension];
+    const unsigned place = dimension <= last ? last - dimension : 0;
+    if (phase != (kLivesPhase + place) % 4 && now - turned_at < 4 * kTick + kTick / 2) continue;
+    turned_at = now;
+    turns |= 1U << dimension;
+  }
+  beats_.take_turns(turns);
+  ask_for_rolls();
   for (Link* link : links_.neighbours()) {
-    const Time idle = now - link->sent_at;
-    const bool its_turn = phase == (kLivesPhase + link->dimension) % 4;
-    if (idle > 4 * kTick + kTick / 2 || (its_turn && (idle > kTick || !link->control.empty()))) {
-      link->send_by(now);
-    }
+    const bool is_needed = now - link->sent_at > kTick || !link->control.empty();
+    if ((turns >> link->dimension & 1) != 0 && is_needed) link->send_by(now);
   }
 }
 

@@ -1,24 +1,32 @@
-// A machine's bulletins, which every other machine reads. A regular one goes ten times a second,
-// and others as news arises. Relays pass each on whole, with any sections that they do not know.
+// A machine's bulletins, which every other machine reads. Relays pass each on whole, with any
+// sections that they do not know. README.md has the invariants.
 #pragma once
 
+#include "protocol/gossip/beats.hpp"
 #include "protocol/gossip/bulletin_part.hpp"
 #include "protocol/gossip/subscriptions.hpp"
 #include "protocol/liveness/roster.hpp"
+#include "protocol/routing/relay.hpp"
 
 namespace hearsay {
 
 class Gossip {
  public:
-  Gossip(Context& context, const Links& links, Subscriptions& subscriptions, const Roster& roster)
-      : context_(context), links_(links), subscriptions_(subscriptions), roster_(roster) {}
+  Gossip(Context& context, const Links& links, Subscriptions& subscriptions, Roster& roster,
+         Relay& relay)
+      : context_(context),
+        links_(links),
+        subscriptions_(subscriptions),
+        roster_(roster),
+        relay_(relay) {}
   // Call once for each topic that has a section.
   void carry(Topic topic, BulletinPart& part) { parts_[index_of(topic)] = &part; }
 
-  void on_bulletin(Link& link, Reader& in);
-  // A neighbour that begins to ask for a machine's bulletins gets the latest at once.
-  void on_subscription(Link& link, Reader& in);
-  // A worker has started or ended, and senders are waiting to hear of it.
+  // A bulletin, a subscription, beats, or offers or asks of rolls.
+  void on_record(Link& link, Record type, Reader& in);
+  // The rolls that the link has asked for.
+  void put_owed(Link& link);
+  // A worker may have started or ended, and senders are waiting to hear of it.
   void hurry() { hurried_ = true; }
   [[nodiscard]] bool is_hurried() const { return hurried_; }
   // `phase` counts ticks on the fleet's clock, from 0 to 3.
@@ -28,25 +36,31 @@ class Gossip {
   [[nodiscard]] Time next_due() const;
 
  private:
-  // What each hop restates, as in `Source`.
-  struct Dating {
-    Time written_at = 0;
-    Time transit = 0;
-  };
   struct Origin {
     Edition newest;
-    std::vector<std::byte> kept;  // The last small regular bulletin.
-    Dating kept_dating;
+    Edition roll_edition;
+    BulletinDating roll_dating;
+    std::vector<std::byte> roll;
   };
 
+  void on_bulletin(Link& link, Reader& in);
+  void on_beats(Link& link, Reader& in);
+  bool take_edition(const BulletinHead& head, Audience audience);
+  void note_word_of(MachineId machine);
+  void read_lives_again(MachineId machine);
+  void ask_for_rolls();
+  void beat();
+  [[nodiscard]] Source source_of_roll(MachineId machine) const;
+  [[nodiscard]] BulletinDating dating_of_roll(MachineId machine) const;
   void start_body(unsigned flags);
   void write_previews();
-  void write(bool is_regular);
-  void read_sections(const Source& source, bool is_regular, Reader& in);
-  std::size_t put_bulletin(Link& link, Dating dating, Bytes body);
-  void keep(MachineId machine, Dating dating, Bytes body);
-  void pass_on(Audience audience, MachineId origin, Dating dating, bool urgent, Bytes body,
-               const Link* from);
+  void write(bool is_roll);
+  void read_sections(const Source& source, Reader& in);
+  void put_bulletin(Link& link, const BulletinDating& dating, Bytes body);
+  void keep_roll(MachineId machine, const Edition& edition, const BulletinDating& dating,
+                 Bytes body);
+  void pass_on(Audience audience, MachineId origin, const BulletinDating& dating, bool urgent,
+               Bytes body, const Link* from);
   [[nodiscard]] bool are_feeds_behind(MachineId machine) const;
   void count_feeds_behind() const;
   [[nodiscard]] Time hurry_due() const;
@@ -55,12 +69,20 @@ class Gossip {
   Context& context_;
   const Links& links_;
   Subscriptions& subscriptions_;
-  const Roster& roster_;
+  Roster& roster_;
+  Relay& relay_;
+  Offers rolls_{context_, links_, kRollOffers};
+  Beats beats_{context_, links_, rolls_};
   std::array<BulletinPart*, kTopics> parts_{};
   std::vector<Origin> origins_;
   std::vector<Edition> newest_for_some_;
   std::uint64_t sequence_ = 0;
-  Time lives_written_at_ = 0;
+  Time reviewed_at_ = 0;  // When the roll was last compared with the truth.
+  Time beaten_at_ = 0;
+  std::array<Time, kMaxDimensions + 1> turned_at_{};
+  Time restate_at_ = 0;
+  Time clock_told_at_ = 0;
+  bool is_count_due_ = false;
   bool hurried_ = false;
   Buffer body_;
   Buffer section_;

@@ -2,29 +2,6 @@
 
 namespace hearsay {
 
-bool Subscriptions::is_overdue(const Origin& origin) const {
-  const Time received_at = std::max(origin.received_at, context_.awake_since);
-  return context_.now - received_at >
-         context_.tuning.answers.bulletin_overdue + context_.policy.claims.period(kTick);
-}
-
-void Subscriptions::note_bulletin(MachineId machine, const Link& from) {
-  Origin& origin = entry_for(origins_, machine);
-  if (is_overdue(origin) && origin.received_at != 0 && !context_.policy.starved) {
-    origin.mending_until = context_.now + context_.tuning.answers.mending_time;
-    origin.found_through = from.peer;
-  }
-  origin.received_at = context_.now;
-}
-
-bool Subscriptions::has_lately_missed_any() const {
-  return !context_.policy.starved && std::ranges::any_of(origins_, [&](const Origin& origin) {
-    return context_.now < origin.mending_until ||
-           (origin.received_at != 0 && is_overdue(origin) &&
-            context_.now - origin.received_at < context_.tuning.answers.mending_time);
-  });
-}
-
 void Subscriptions::note_interest(Audience audience) {
   Time& until = interest_until_[static_cast<std::size_t>(audience)];
   if (context_.now >= until) {
@@ -43,20 +20,15 @@ void Subscriptions::show_interest() const {
       std::memory_order_relaxed);
 }
 
-const std::vector<std::uint64_t>& Subscriptions::on_subscription(Link& link, Reader& in) {
-  added_.clear();
+void Subscriptions::on_subscription(Link& link, Reader& in) {
   const std::size_t audience = in.byte();
-  if (audience >= kAudiences) return added_;
+  if (audience >= kAudiences) return;
   std::vector<std::uint64_t>& wants = link.peer_wants[audience];
-  added_.swap(wants);
+  wants.clear();
   while (!in.empty() && wants.size() * 64 < kMaxMachines)
     wants.push_back(in.fixed<std::uint64_t>());
   neighbours_version_.reset();
   have_audiences_changed_ |= audience != 0;
-  added_.resize(audience == 0 ? wants.size() : 0);
-  for (std::size_t word = 0; word < added_.size(); ++word)
-    added_[word] = wants[word] & ~added_[word];
-  return added_;
 }
 
 void Subscriptions::collate() {
@@ -71,30 +43,14 @@ void Subscriptions::collate() {
   neighbours_version_ = links_.neighbours_version();
 }
 
-std::uint64_t Subscriptions::bit_of_neighbour(MachineId machine) const {
-  const std::vector<Link*>& neighbours = links_.neighbours();
-  const auto found = std::ranges::find(neighbours, machine, &Link::peer);
-  return found == neighbours.end() ? 0 : bit_of(found - neighbours.begin());
-}
-
 // The neighbours to ask for this machine, as places in `Links::neighbours`.
-std::uint64_t Subscriptions::sources_of(MachineId machine) {
+std::uint64_t Subscriptions::sources_of(MachineId machine) const {
   const std::size_t count = links_.neighbours().size();
   if (machine == context_.self || count == 0) return 0;
   const std::optional<std::size_t> place = routes_.last_hop(machine);
   // Across a one-way cut, a neighbour may hear a machine to which there is no route. Machines that
   // reach each other must agree on who is alive, since they fill the same tables of holders.
-  const std::uint64_t all = ~std::uint64_t{0} >> (64 - count);
-  if (!place) return all;
-  if (const Origin& origin = entry_for(origins_, machine); !is_overdue(origin)) {
-    // Going back to a route that is still cut would cost all who hear through here another gap.
-    return bit_of(*place) | (is_mending(machine) ? bit_of_neighbour(origin.found_through) : 0);
-  }
-  // The way here is cut or stuck, and routes may take several rounds to find out. If all who miss
-  // the machine ask everybody, it is heard over any way that works. A machine short of CPU misses
-  // many for its own reasons, and can afford only one more source.
-  if (!context_.policy.starved) return all;
-  return bit_of(*place) | bit_of((machine + context_.now / (8 * kTick)) % count);
+  return place ? bit_of(*place) : ~std::uint64_t{0} >> (64 - count);
 }
 
 // What is for an audience may be lost, so it is only ever asked for along the route. That also
@@ -121,7 +77,9 @@ void Subscriptions::subscribe(std::size_t audience) {
     Link& link = *neighbours[place];
     auto wanted = std::span(wanted_).subspan(place * words, words);
     while (!wanted.empty() && wanted.back() == 0) wanted = wanted.first(wanted.size() - 1);
-    if (std::ranges::equal(wanted, link.wanted[audience]) || !has_room(link)) continue;
+    if (std::ranges::equal(wanted, link.wanted[audience])) continue;
+    has_lacked_room_ |= !has_room(link);
+    if (!has_room(link)) continue;
     link.wanted[audience].assign(wanted.begin(), wanted.end());
     put_subscription(link.control, static_cast<Audience>(audience), wanted);
     link.send_by(context_.now);
@@ -129,6 +87,7 @@ void Subscriptions::subscribe(std::size_t audience) {
 }
 
 void Subscriptions::subscribe() {
+  has_lacked_room_ = false;
   if (neighbours_version_ != links_.neighbours_version()) collate();
   const std::size_t audiences = has_previews(context_) ? kAudiences : 1;
   for (std::size_t audience = 0; audience < audiences; ++audience) subscribe(audience);
@@ -143,8 +102,9 @@ void Subscriptions::update() {
     subscribe();
 }
 
-void Subscriptions::tick(unsigned phase) {
-  if (phase % 2 == 0) subscribe();
+void Subscriptions::tick() {
+  // Interest ends by itself.
+  if (has_lacked_room_ || context_.now - subscribed_at_ >= kSecond) subscribe();
   show_interest();
 }
 

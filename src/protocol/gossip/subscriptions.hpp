@@ -20,21 +20,13 @@ class Subscriptions {
   Subscriptions(Context& context, const Links& links, const Routes& routes)
       : context_(context), links_(links), routes_(routes) {}
 
-  // Returns the machines that the peer was not asking for in any way before, as bits.
-  const std::vector<std::uint64_t>& on_subscription(Link& link, Reader& in);
+  void on_subscription(Link& link, Reader& in);
   // Someone on this machine is asking.
   void note_interest(Audience audience);
   [[nodiscard]] bool is_asked(Audience audience) const {
     return context_.now < interest_until_[static_cast<std::size_t>(audience)];
   }
-  void note_bulletin(MachineId machine, const Link& from);
-  // Whether the machine was missed so lately that the routes to it may still be wrong.
-  [[nodiscard]] bool is_mending(MachineId machine) const {
-    return machine < origins_.size() && context_.now < origins_[machine].mending_until;
-  }
-  // Never if this machine is starved, since it then misses bulletins for its own reasons.
-  [[nodiscard]] bool has_lately_missed_any() const;
-  void tick(unsigned phase);
+  void tick();
   // Call each turn, after the routes are up to date.
   void update();
 
@@ -56,14 +48,9 @@ class Subscriptions {
   struct Origin {
     // As places in `Links::neighbours`.
     std::array<std::uint64_t, kAudiences> subscribers{};
-    Time received_at = 0;
-    Time mending_until = 0;
-    MachineId found_through = 0;  // The neighbour that ended the last gap.
   };
 
-  [[nodiscard]] bool is_overdue(const Origin& origin) const;
-  [[nodiscard]] std::uint64_t bit_of_neighbour(MachineId machine) const;
-  [[nodiscard]] std::uint64_t sources_of(MachineId machine);
+  [[nodiscard]] std::uint64_t sources_of(MachineId machine) const;
   [[nodiscard]] std::uint64_t sources_of(MachineId machine, std::size_t audience);
   void subscribe(std::size_t audience);
   void subscribe();
@@ -80,8 +67,8 @@ class Subscriptions {
   std::array<Time, kAudiences> interest_until_{};
   Time asked_since_ = 0;  // About holders, without a lapse.
   bool have_audiences_changed_ = false;
+  bool has_lacked_room_ = false;
   std::vector<std::uint64_t> wanted_;
-  std::vector<std::uint64_t> added_;
 };
 
 }  // namespace hearsay

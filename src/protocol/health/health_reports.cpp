@@ -146,8 +146,8 @@ void HealthReports::withdraw(const Resident& resident, Buffer& out) {
   log({0, resident.id});
 }
 
-void HealthReports::put_news(bool is_regular, Buffer& out) {
-  if (!is_regular) return;
+void HealthReports::put_news(bool is_roll, Buffer& out) {
+  if (!is_roll) return;
   const Time now = context_.now;
   const bool is_due = now - sampled_at_ >= kHealthReportEvery;
   if (is_due) {

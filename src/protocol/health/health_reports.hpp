@@ -38,7 +38,7 @@ class HealthReports final : public Feed {
   [[nodiscard]] BacklogRecord backlog_of(Resident& resident, const Local& local) const;
   void withdraw(const Resident& resident, Buffer& out);
   // Writes the reports that are due, and takes them in as any other machine will.
-  void put_news(bool is_regular, Buffer& out) override;
+  void put_news(bool is_roll, Buffer& out) override;
   bool put_standing(FeedKey key, Buffer& out) override;
   void take_entries(const Source& source, Reader& in) override;
   void put_report(Buffer& out, WorkerId worker, const HealthRecord& report) const;

@@ -45,9 +45,10 @@ void put_claims(const Context& context, std::span<const HolderClaim> claims, Buf
   }
 }
 
-void HolderPreviews::put(bool /*is_regular*/, Buffer& out) {
+bool HolderPreviews::put(bool /*is_roll*/, Buffer& out) {
   put_claims(context_, holders_.previews(), out);
   holders_.previews().clear();
+  return true;
 }
 
 void HolderPreviews::take(const Source& source, Reader& in) {

@@ -75,7 +75,7 @@ class HolderPreviews final : public BulletinPart {
   [[nodiscard]] Time urgent_at() const override {
     return holders_.previews().empty() ? kEndOfTime : 0;
   }
-  void put(bool is_regular, Buffer& out) override;
+  bool put(bool is_roll, Buffer& out) override;
   void take(const Source& source, Reader& in) override;
 
  private:

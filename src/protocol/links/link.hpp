@@ -7,6 +7,7 @@
 #include "protocol/common/context.hpp"
 #include "protocol/links/link_health.hpp"
 #include "protocol/links/link_window.hpp"
+#include "protocol/links/offer_book.hpp"
 #include "protocol/links/segment_queue.hpp"
 
 namespace hearsay {
@@ -33,6 +34,14 @@ class LinkClock {
   // An instant of the peer's, on this clock, never later than it really was.
   [[nodiscard]] Time earliest(Time peer_instant) const {
     return peer_instant + std::min(bound(), -tight_peer_bound_) - kDriftMargin;
+  }
+  // The same for one that has passed, whatever the peer says.
+  [[nodiscard]] Time restate(Time peer_instant, Time now) const {
+    return std::clamp(earliest(peer_instant), -(Time{1} << 59), now);
+  }
+  // By how much those may be too early.
+  [[nodiscard]] Time uncertainty() const {
+    return std::max<Time>(0, bound() + tight_peer_bound_) + 2 * kDriftMargin;
   }
   [[nodiscard]] Time best_offset() const { return (bound() - peer_bound_) / 2; }
   [[nodiscard]] Time round_trip() const { return std::max<Time>(0, bound() + peer_bound_); }
@@ -151,6 +160,8 @@ struct Link {
   BaseRef base_read;
   bool is_owed_base = true;
 
+  OfferBook rolls;
+  BeatBook beats;
   MachineSet states_owed;  // Link states that the peer may lack.
   // For each audience, as bits: whose bulletins to pass on to it, and whose it was asked for.
   std::array<std::vector<std::uint64_t>, kAudiences> peer_wants;

@@ -60,6 +60,14 @@ class Links {
   [[nodiscard]] std::uint64_t along(unsigned dimension) const { return along_[dimension]; }
   [[nodiscard]] std::uint64_t neighbours_version() const { return neighbours_version_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
+  // The neighbours' links, with those that have opened since the last `reap`.
+  template <class Visit>
+  void for_each_open(Visit visit) const {
+    if (!changed_) return void(std::ranges::for_each(neighbours_, [&](Link* one) { visit(*one); }));
+    for (const auto& [id, link] : links_) {
+      if (link->stage == Link::Stage::open && !link->errand) visit(*link);
+    }
+  }
 
  private:
   void greet(Link& link);

@@ -36,7 +36,9 @@ void Roster::grow() {
     const auto worker = static_cast<WorkerId>(lives_.size());
     lives_.emplace_back();
     briefs_.emplace_back();
-    const Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
+    Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
+    // This agent may be given an older roll than the last one had.
+    life.steady = 0;
     publish(worker, life);
     const bool alive =
         life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
@@ -81,7 +83,10 @@ void Roster::follow_fleet(const FleetNews& news) {
         listed_at_[entry.id] = context_.now;
         set_flag(entry.id, Flag::never_seen);
       }
-      life.machine = entry.machine;
+      if (std::exchange(life.machine, entry.machine) != entry.machine) {
+        life.steady = 0;
+        needs_roll_[entry.machine] = true;
+      }
       publish(entry.id, life);
     }
     std::atomic<std::uint64_t>& optional = context_.view.header->optional[entry.id / kBlockCells];
@@ -115,6 +120,8 @@ void Roster::set_flag(WorkerId worker, Flag flag) {
     brief.last_alive = static_cast<std::uint32_t>(alive);
   }
   if (alive != 0) has_living_[brief.machine] = true;
+  if (flag == Flag::silent && (context_.view.vitals(worker).steady.load() & Steady::kLively) != 0)
+    needs_roll_[brief.machine] = true;
   if (flag != Flag::silent) least_alive_at_ = std::min(least_alive_at_, quiet_since(worker));
 }
 
@@ -135,12 +142,25 @@ void Roster::publish_signs(WorkerId worker, const Life& life) const {
   heard.before.store(life.heard_before, std::memory_order_release);
   vitals.machine_heard_at.store(life.machine_heard_at, std::memory_order_release);
   vitals.unread.store(life.unread, std::memory_order_release);
+  vitals.steady.store(life.steady, std::memory_order_release);
+}
+
+void Roster::unvouch(WorkerId worker, MachineId machine) const {
+  if (briefs_[worker].machine != machine) return;
+  Life life = context_.view.life(worker);
+  life.steady = 0;
+  publish_signs(worker, life);
 }
 
 void Roster::publish(WorkerId worker, const Life& life) {
   Vitals& vitals = context_.view.vitals(worker);
+  if (const MachineId before = vitals.machine.load(); before != life.machine) {
+    // One machine's beat must not meet another's flags.
+    unvouch(worker, before);
+    needs_roll_[before % kMaxMachines] = true;
+    vitals.machine.store(life.machine, std::memory_order_release);
+  }
   publish_signs(worker, life);
-  vitals.machine.store(life.machine, std::memory_order_release);
   vitals.running.store(life.phase == Phase::running ? life.incarnation : 0,
                        std::memory_order_release);
   context_.stays.note(worker, life.incarnation >> kMovesShift);
@@ -154,6 +174,8 @@ void Roster::publish(WorkerId worker, const Life& life) {
   context_.view.column(worker).life.store(lives_[worker]);
   briefs_[worker].machine = life.machine;
   note_epoch(record);
+  if (std::uint64_t& first = entry_for(first_epochs_, life.machine); life.phase == Phase::running)
+    first = first != 0 ? std::min(first, life.machine_epoch) : life.machine_epoch;
 }
 
 Changes::Standing Roster::standing(WorkerId worker, const Life& life) const {
@@ -194,6 +216,8 @@ bool Roster::update(WorkerId worker, Life report) {
     return false;
   report.heard_after = std::max(report.heard_after, known.heard_after);
   if (!is_current) {
+    // What follows from such a report depends on the time, the fleet and the claims.
+    if (report.incarnation == 0) needs_roll_[report.machine] = true;
     // Its machine has rebooted, and does not remember it. Or it has moved there, and the last one
     // no longer tells of it. Any other machine's word is out of date.
     const WorkerEntry* entry = context_.fleet.worker(worker);
@@ -216,6 +240,7 @@ bool Roster::update(WorkerId worker, Life report) {
     report.machine_heard_at = latest.machine_heard_at;
     report.heard_after = latest.heard_after;
     report.heard_before = latest.heard_before;
+    report.steady = latest.steady;
     report.unread = report.restarts = 0;
     report.awaits_successor = false;
     if (report.phase == Phase::running) report.phase = Phase::lost;
@@ -250,13 +275,13 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   Life signs = report;
   const bool started = brief.flag == Flag::alive || lives_[worker].incarnation != 0;
   signs.alive_at = started ? std::max(report.alive_at, alive_at(worker)) : alive_at(worker);
-  signs.heard_after = std::max(report.heard_after, context_.view.heard(worker).after.load());
+  signs.heard_after = std::max(report.heard_after, context_.view.heard_after(worker));
   publish_signs(worker, signs);
   // In a starved fleet most signs are too old to matter by the time that they arrive.
   const bool is_recent = as_of() - transit(brief.machine) - signs.alive_at <
                          context_.fleet.settings.silence_threshold.count();
-  if (brief.flag != Flag::alive && is_recent && lives_[worker].phase == Phase::running)
-    judge(worker, as_of());
+  if (brief.flag != Flag::alive && lives_[worker].phase == Phase::running)
+    is_recent ? judge(worker, as_of()) : set_flag(worker, brief.flag);
   return true;
 }
 
@@ -280,6 +305,9 @@ void Roster::note_message(WorkerId worker, Incarnation incarnation, Time alive_a
 }
 
 void Roster::end_earlier_boots(const Life& heading) {
+  const std::uint64_t first = entry_for(first_epochs_, heading.machine);
+  if (first == 0 || first >= heading.machine_epoch) return;
+  first_epochs_[heading.machine] = heading.machine_epoch;
   for (std::size_t worker = 0; worker < lives_.size(); ++worker) {
     const LifeRecord& life = lives_[worker];
     if (life.machine == heading.machine && life.phase == Phase::running &&

@@ -30,6 +30,12 @@ class Roster {
   // The same for a report in which only the times and the unread count are new. False, with
   // nothing changed, if another machine has spoken for the worker meanwhile.
   bool renew(WorkerId worker, const Life& report);
+  // That machine's later beats are to say nothing of the worker.
+  void unvouch(WorkerId worker, MachineId machine) const;
+  // Whether the machine's roll must be read again at its next beat, since it may then be taken
+  // differently, or bring a worker back.
+  [[nodiscard]] bool needs_roll(MachineId machine) const { return needs_roll_[machine]; }
+  void set_needs_roll(MachineId machine, bool needs) { needs_roll_[machine] = needs; }
   // A new message of that incarnation is about to be queued here. It left after `alive_at`, when
   // its sender showed life.
   void note_message(WorkerId worker, Incarnation incarnation, Time alive_at);
@@ -140,8 +146,11 @@ class Roster {
   std::bitset<kMaxMachines>
       lacks_claims_;  // It has been unheard since its feeds were last in time.
   std::uint64_t living_version_ = 0;
+  std::bitset<kMaxMachines> needs_roll_;
   std::vector<std::uint64_t> epochs_;
   Time review_epochs_at_ = kEndOfTime;
+  // By machine: no worker is running by the word of an earlier boot. 0 if none is running at all.
+  std::vector<std::uint64_t> first_epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   std::vector<Revival> revivals_;
   bool are_claims_late_ = false;

@@ -1,11 +1,20 @@
-// One worker's signs of life, as its machine's bulletin carries them. Times travel as ages, and
+// One worker's signs of life, as its machine's roll carries them. Times travel as ages, and
 // each is rounded so that it blames the worker for no more than its agent saw.
 #pragma once
 
-#include "protocol/common/context.hpp"
+#include "protocol/gossip/bulletin_part.hpp"
 #include "protocol/liveness/origin_clocks.hpp"
 
 namespace hearsay {
+
+// What may be said of it at a beat now, if its agent vouches for it.
+inline std::uint8_t steadiness_of(const Life& life, Time now) {
+  const bool is_lively = life.phase == Phase::running && now - life.alive_at <= Steady::kLifeLag;
+  const Time latest = std::max(life.heard_after, life.heard_before);
+  return Steady::kVouched | (is_lively ? Steady::kLively : 0) |
+         (now - life.heard_after <= Steady::kHeardLag ? Steady::kHeard : 0) |
+         (now - latest <= Steady::kHeardLag ? Steady::kMayBeHeard : 0);
+}
 
 inline void put_signs(Buffer& out, WorkerId worker, const Life& life, Time now) {
   const auto in_ms = [](Time span) {
@@ -16,6 +25,7 @@ inline void put_signs(Buffer& out, WorkerId worker, const Life& life, Time now) 
   const bool is_quiet = life.quiet_for >= kLeastStall;
   const bool is_older = life.machine_heard_at < now;
   out.varint(worker);
+  out.byte(life.steady);
   put_age(out, life.phase != Phase::never_started ? now - life.alive_at : 0);
   out.varint(std::uint64_t{life.unread} << 4 | (was_heard ? 1 : 0) | (may_have_been_heard ? 2 : 0) |
              (is_quiet ? 4 : 0) | (is_older ? 8 : 0));
@@ -32,8 +42,11 @@ inline void put_life_section(Buffer& out, Time now, Bytes roll, Bytes signs, uns
   if (flags != 0) out.byte(flags);
 }
 
-inline WorkerId take_signs(Reader& in, Time written_at, Life& life) {
+inline WorkerId take_signs(Reader& in, const Source& roll, Life& life) {
+  const Time written_at = roll.written_at;
   const WorkerId worker = take_worker(in);
+  life.steady = in.byte();
+  if ((life.steady & Steady::kVouched) == 0) life.steady = 0;
   life.alive_at = written_at - take_age(in);
   const std::uint64_t head = in.below(std::uint64_t{1} << 36);
   life.unread = static_cast<std::uint32_t>(head >> 4);
@@ -41,6 +54,12 @@ inline WorkerId take_signs(Reader& in, Time written_at, Life& life) {
   life.heard_before = (head & 2) != 0 ? written_at - take_age(in) : kLongAgo;
   life.quiet_for = (head & 4) != 0 ? std::min(take_age(in), kSureStall) : 0;
   life.machine_heard_at = written_at - ((head & 8) != 0 ? take_age(in) : 0);
+  // A beat may be dated more exactly than its roll, and the time between must not look too long.
+  if (const Time latest = std::max(life.heard_after, life.heard_before);
+      life.steady != 0 && !is_unknown(latest)) {
+    life.heard_before = latest + roll.slack;
+  }
+  life.advance_to(roll.beat.at);
   return worker;
 }
 

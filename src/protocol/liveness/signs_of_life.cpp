@@ -9,6 +9,7 @@ namespace hearsay {
 namespace {
 
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
+constexpr Time kQueueSettles = 500 * kMillisecond;
 // Flags, which end the section if any is set.
 constexpr unsigned kUndecided = 1;  // The agent cannot yet say whose state is unheard.
 constexpr unsigned kDiskFails = 2;
@@ -16,10 +17,39 @@ constexpr unsigned kHasLostCopies = 4;
 
 }  // namespace
 
-void SignsOfLife::put(bool is_regular, Buffer& out) {
-  if (!is_regular) return;
-  roll_.clear();
-  signs_.clear();
+void SignsOfLife::add_to_gist(WorkerId worker, const Life& life, const Life& signs) {
+  // How long the running incarnation has lasted matters only once it has ended.
+  LastingLives lasting = context_.view.column(worker).lasting.peek();
+  lasting.lived_ms = {};
+  put_roll_entry(gist_, 0, worker, life, lasting);
+  gist_.byte(signs.steady);
+  if (signs.steady == 0) return;
+  if ((signs.steady & Steady::kLively) == 0) gist_.fixed(signs.alive_at);
+  if ((signs.steady & Steady::kHeard) == 0) gist_.fixed(signs.heard_after);
+  if ((signs.steady & Steady::kMayBeHeard) == 0) gist_.fixed(signs.heard_before);
+  gist_.fixed(life.phase == Phase::running && signs.quiet_for >= kLeastStall ? signs.quiet_for : 0);
+}
+
+// The count of a queue that is in use is out of date at once, and a backlog has its health reports.
+bool SignsOfLife::has_settled_anew(Queue& queue, const Resident& resident,
+                                   std::uint32_t unread) const {
+  std::uint64_t letters = 0;
+  for (const Port* port : resident.queues()) letters += port->inbox.state().letters;
+  if (queue.letters != letters || queue.unread != unread)
+    queue = {letters, context_.now, unread, queue.told};
+  return unread != queue.told && context_.now - queue.still_since >= kQueueSettles;
+}
+
+void SignsOfLife::note_rolled() {
+  std::swap(gist_, rolled_gist_);
+  for (Queue& queue : queues_) queue.told = queue.unread;
+}
+
+bool SignsOfLife::put(bool is_roll, Buffer& out) {
+  if (!is_roll) return false;
+  for (Buffer* part : {&roll_, &signs_, &gist_}) part->clear();
+  std::size_t count = 0;
+  bool has_new_count = false;
   // Only other machines' claims can tell a new boot when its workers were last heard.
   has_caught_up_ |=
       context_.identity.run != 1 || (context_.ready() && roster_.as_of() == context_.now);
@@ -39,15 +69,23 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     if (life.phase != Phase::running || signs.quiet_for >= kLeastStall)
       signs.alive_at = context_.view.sign_if_sure(resident->id, signs.alive_at);
     signs.heard_after = context_.view.if_sure(signs.heard_after);
+    signs.steady = resident->testimony.has_left() ? 0 : steadiness_of(signs, context_.now);
     put_signs(signs_, resident->id, signs, context_.now);
     if (life.phase != Phase::never_started) time_life(context_, resident->id, life);
     put_roll_entry(roll_, context_.identity.epoch, resident->id, life,
                    context_.view.column(resident->id).lasting.peek());
+    add_to_gist(resident->id, life, signs);
+    if (count == queues_.size()) queues_.emplace_back();
+    has_new_count |= has_settled_anew(queues_[count++], *resident, life.unread);
   }
   const unsigned flags = (has_caught_up_ ? 0 : kUndecided) |
                          (context_.failing_disks[context_.self] ? kDiskFails : 0) |
                          (context_.lost_copies[context_.self] ? kHasLostCopies : 0);
   put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(), flags);
+  gist_.byte(flags);
+  // Other machines place this one's instants by the roll's clock.
+  gist_.fixed(context_.hidden_time());
+  return has_new_count || !std::ranges::equal(gist_.bytes(), rolled_gist_.bytes());
 }
 
 void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
@@ -56,11 +94,16 @@ void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
 }
 
 // Returns whether the roster took all of it.
-bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
+bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader roll, Reader signs) {
+  // Later beats must say nothing of a worker that this roll lacks, or of another agent's.
+  std::vector<WorkerId>& workers = origins_[source.machine].workers;
+  for (const WorkerId worker : workers) roster_.unvouch(worker, source.machine);
+  workers.clear();
+  context_.view.header->beats[source.machine].store(source.beat.at);
   bool taken = true;
   while (!signs.empty()) {
     Life life = heading;
-    const WorkerId worker = take_signs(signs, heading.machine_heard_at, life);
+    const WorkerId worker = take_signs(signs, source, life);
     if (take_worker(roll) != worker) roll.fail();
     life.phase = static_cast<Phase>(roll.below(4));
     LastingLives lasting;
@@ -75,9 +118,11 @@ bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
     }
     if (!roll.ok() || !signs.ok()) return false;
     if (!context_.grow_to_hold(worker)) {
+      roster_.set_needs_roll(source.machine, true);
       taken = false;
       continue;
     }
+    workers.push_back(worker);
     context_.view.column(worker).lasting.edit([&](LastingLives& live) { live = lasting; });
     if (const LifeRecord& known = roster_.life(worker);
         known.incarnation != 0 && known.machine == life.machine) {
@@ -89,17 +134,17 @@ bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
 }
 
 // Returns whether the roster took all of them.
-bool SignsOfLife::read_signs(const Life& heading, Reader signs) {
+bool SignsOfLife::read_signs(const Source& source, const Life& heading, Reader signs) {
   Life life = heading;
   for (Reader ahead = signs; !ahead.empty();) {
-    const std::size_t worker = std::min<std::size_t>(
-        take_signs(ahead, heading.machine_heard_at, life), context_.columns - 1);
+    const std::size_t worker =
+        std::min<std::size_t>(take_signs(ahead, source, life), context_.columns - 1);
     roster_.expect(worker);
     prefetch_to_write(&context_.view.vitals(worker), 1);
     prefetch_to_write(&context_.view.heard(worker), 1);
   }
   while (!signs.empty()) {
-    const WorkerId worker = take_signs(signs, heading.machine_heard_at, life);
+    const WorkerId worker = take_signs(signs, source, life);
     if (!signs.ok() || worker >= context_.columns || !roster_.renew(worker, life)) return false;
   }
   return true;
@@ -110,9 +155,16 @@ void SignsOfLife::expect(MachineId machine) const {
   clocks_.expect(machine);
 }
 
+void SignsOfLife::renew(MachineId machine, Dating beat) {
+  if (beat.at <= roster_.heard_at(machine)) return;
+  roster_.note_heard(machine, beat.at, beat.transit);
+  context_.view.header->beats[machine].store(beat.at, std::memory_order_release);
+}
+
 // A machine counts as heard only once it has said who lives, or answers turn reliable too soon.
 void SignsOfLife::take(const Source& source, Reader& in) {
-  const auto& [machine, edition, written_at, transit] = source;
+  const MachineId machine = source.machine;
+  const Time as_of = std::max(source.written_at, source.beat.at);
   const Time clock = take_clock(in);
   const Bytes roll = in.sized();
   const Reader signs(in.sized());
@@ -121,17 +173,19 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const bool is_undecided = (flags & kUndecided) != 0;
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
   context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
-  const std::uint64_t epoch = edition.epoch;
-  clocks_.note(machine, epoch, clock, written_at);
-  roster_.note_heard(machine, written_at, transit);
+  const std::uint64_t epoch = source.edition.epoch;
+  clocks_.note(machine, epoch, clock, source.written_at);
   Origin& origin = entry_for(origins_, machine);
   // To abstain is no better than to be unheard, and is borne for as long.
-  if (!is_undecided) origin.decided_at = written_at;
-  if (written_at - origin.decided_at >= kHeardWithin) show_undecided(machine, true);
-  const Life heading{.machine_heard_at = written_at, .machine_epoch = epoch, .machine = machine};
+  if (std::exchange(origin.is_decided, !is_undecided))
+    origin.decided_at = roster_.heard_at(machine);
+  if (is_undecided && as_of - origin.decided_at >= kHeardWithin) show_undecided(machine, true);
+  roster_.set_needs_roll(machine, is_undecided && !context_.view.is_undecided(machine));
+  roster_.note_heard(machine, as_of, source.beat.transit);
+  const Life heading{.machine_heard_at = as_of, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
-  if (hash != origin.roll || !read_signs(heading, signs)) {
-    origin.roll = read_roll(heading, Reader(roll), signs) ? hash : 0;
+  if (hash != origin.roll || !read_signs(source, heading, signs)) {
+    origin.roll = read_roll(source, heading, Reader(roll), signs) ? hash : 0;
     if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
   }
   if (!is_undecided) show_undecided(machine, false);

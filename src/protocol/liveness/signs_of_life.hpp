@@ -1,7 +1,5 @@
-// The section of a regular bulletin that says who lives. It is sent whole, so it needs no repair.
-//
-// Most bulletins list the same workers and incarnations as the last. That part, the roll, is read
-// only when it has changed.
+// The section of a roll that says who lives. Its list of workers and incarnations is read only when
+// that has changed, and its signs each time.
 #pragma once
 
 #include "protocol/gossip/bulletin_part.hpp"
@@ -22,9 +20,11 @@ class SignsOfLife final : public BulletinPart {
         roster_(roster),
         clocks_(clocks) {}
 
-  void put(bool is_regular, Buffer& out) override;
+  bool put(bool is_roll, Buffer& out) override;
+  void note_rolled() override;
   void expect(MachineId machine) const override;
   void take(const Source& source, Reader& in) override;
+  void renew(MachineId machine, Dating beat) override;
   void show_lateness() override { roster_.show_unheard_claims(); }
 
  private:
@@ -32,11 +32,22 @@ class SignsOfLife final : public BulletinPart {
     std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
     std::uint64_t roll_epoch = 0;
     Time decided_at = kLongAgo;  // When it last judged whether its workers' state is heard.
+    bool is_decided = false;
+    std::vector<WorkerId> workers;
+  };
+  // That of one of this machine's workers.
+  struct Queue {
+    std::uint64_t letters = 0;
+    Time still_since = 0;
+    std::uint32_t unread = 0;
+    std::uint32_t told = 0;
   };
 
+  void add_to_gist(WorkerId worker, const Life& life, const Life& signs);
+  bool has_settled_anew(Queue& queue, const Resident& resident, std::uint32_t unread) const;
   void show_undecided(MachineId machine, bool is_undecided) const;
-  bool read_roll(const Life& heading, Reader roll, Reader signs);
-  bool read_signs(const Life& heading, Reader signs);
+  bool read_roll(const Source& source, const Life& heading, Reader roll, Reader signs);
+  bool read_signs(const Source& source, const Life& heading, Reader signs);
 
   Context& context_;
   LinkStates& link_states_;
@@ -46,6 +57,10 @@ class SignsOfLife final : public BulletinPart {
   std::vector<Origin> origins_;
   Buffer roll_;
   Buffer signs_;
+  // All that a beat vouches for, as last put and as in the roll.
+  Buffer gist_;
+  Buffer rolled_gist_;
+  std::vector<Queue> queues_;
   bool has_caught_up_ = false;
 };
 

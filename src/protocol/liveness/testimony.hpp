@@ -47,6 +47,7 @@ class Testimony {
         has_left_ || news_ == Flight::cut_off || quiet_for_ >= kLeastStall;
     return may_have_changed ? reported_at_ : context_.now;
   }
+  [[nodiscard]] bool has_left() const { return has_left_; }
 
   const WorkerId worker;
 

@@ -22,6 +22,14 @@ std::size_t nth_place(std::uint64_t places, std::uint64_t number) {
 
 }  // namespace
 
+SegmentDate SegmentDate::take_from_end(Bytes& segment, const Link& link, Time now) {
+  Reader in(segment.last(sizeof(SegmentDate)));
+  segment = segment.first(segment.size() - sizeof(SegmentDate));
+  const SegmentDate date{in.fixed<std::uint64_t>(), take_time(in),
+                         link.clock.restate(take_time(in), now)};
+  return in.ok() ? date : SegmentDate{};
+}
+
 void Relay::update() {
   queued_bytes_ = 0;
   for (Link* link : links_.neighbours()) {
@@ -137,17 +145,24 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   Buffer& queue = is_bulk(header) ? link.bulk : link.small.tail();
   ++header.hops;
   if (link.verdict == LinkVerdict::queueing) header.flags |= SegmentHeader::kMetQueue;
+  const bool dates = header.source == context_.self && to_date_[header.destination] &&
+                     (header.flags & SegmentHeader::kDated) == 0;
+  if (dates) {
+    to_date_[header.destination] = false;
+    header.flags |= SegmentHeader::kDated;
+  }
   queued_bytes_ += put_record(queue, Record::segment, [&] {
     queue.fixed(header);
     queue.append(head);
     queue.append(data);
+    if (dates) queue.fixed(SegmentDate{context_.identity.epoch, context_.now, context_.now});
   });
   queue.prefetch_end();
   if ((header.flags & SegmentHeader::kNeedsMachineRow) != 0) link.needs_machine_row = true;
   link.window.room() != 0 ? link.send_by(context_.now) : link.health.note_blocked(context_.now);
 }
 
-bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest) {
+bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes date) {
   // While link states spread, a route can loop.
   const bool looping =
       header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + kSpareHops;
@@ -155,19 +170,24 @@ bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest) {
     ++context_.metrics.segments_dropped;
     return false;
   }
-  send(*onward, header, {}, rest);
+  send(*onward, header, rest, date);
   return true;
 }
 
 bool Relay::on_segment(Link& link, Reader& in) {
   auto header = in.fixed<SegmentHeader>();
   if (std::max(header.source, header.destination) >= kMaxMachines) in.fail();
+  const bool is_dated = (header.flags & SegmentHeader::kDated) != 0;
+  if (is_dated && in.rest().size() < sizeof(SegmentDate)) in.fail();
   if (!in.ok()) return false;
   link.answer(context_.now, context_.tuning.network.routes.answer_within);
   link.used_at = context_.now;
   if (header.destination == context_.self) return header.source != context_.self;
   Link* onward = choose(header, link.bit, 0);
-  if (pass_on(onward, header, in.rest())) ++context_.metrics.segments_relayed;
+  Bytes rest = in.rest();
+  const auto date = is_dated ? SegmentDate::take_from_end(rest, link, context_.now) : SegmentDate{};
+  if (pass_on(onward, header, rest, std::as_bytes(std::span(&date, is_dated ? 1 : 0))))
+    ++context_.metrics.segments_relayed;
   relayed_at_ = context_.now;
   return false;
 }

@@ -20,6 +20,7 @@ struct SegmentHeader {
   // Three bits count what it has used of its allowance for detours and copies.
   static constexpr unsigned kDetourShift = 4;
   static constexpr unsigned kMostDetours = 7;
+  static constexpr std::uint8_t kDated = 128;  // It ends in a `SegmentDate`.
 
   [[nodiscard]] unsigned detours() const { return flags >> kDetourShift & kMostDetours; }
   void use_detours(unsigned count) { flags += count << kDetourShift; }
@@ -30,6 +31,17 @@ struct SegmentHeader {
   std::uint8_t flags = 0;
 };
 static_assert(sizeof(SegmentHeader) == 6);
+
+// When a segment left. Rolls are rare in a large fleet, so this is how the machines that get
+// another's messages keep track of its clock.
+struct SegmentDate {
+  std::uint64_t epoch = 0;
+  Time there = 0;  // On its source's clock.
+  Time here = 0;   // On that of the machine that has it, and never too late.
+
+  // Shortens the segment, which has just come on that link.
+  static SegmentDate take_from_end(Bytes& segment, const Link& link, Time now);
+};
 
 class Relay {
  public:
@@ -42,6 +54,9 @@ class Relay {
   [[nodiscard]] Link* exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wait) const;
   // Queues a segment whose body is `head` and then `data`.
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data);
+
+  // The next of this machine's own to each other machine.
+  void date_next_segments() { to_date_.set(); }
 
   // Returns whether the segment is for this machine, and passes any other on.
   bool on_segment(Link& link, Reader& in);
@@ -63,7 +78,7 @@ class Relay {
   [[nodiscard]] Link* side_step(std::uint64_t blocked, std::uint64_t shunned) const;
   // Charges any detour to the header. Null if there is no route.
   Link* choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t avoided) const;
-  bool pass_on(Link* onward, SegmentHeader header, Bytes rest);
+  bool pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes date = {});
   void send_recalled(Buffer& records, bool are_copies);
 
   Context& context_;
@@ -72,6 +87,7 @@ class Relay {
   const Pacer& pacer_;
   std::size_t queued_bytes_ = 0;
   Time relayed_at_ = 0;
+  MachineSet to_date_;
   Buffer unsent_;  // Records that were recalled before they left,
   Buffer unread_;  // and after.
 };

@@ -168,7 +168,8 @@ std::optional<std::size_t> Routes::last_hop(MachineId machine) const {
   // Only cheapest paths will do: two machines on detours could each wait to hear from the other.
   const std::uint64_t all = machine < paths_.size() ? paths_[machine].first_hops : 0;
   if (all == 0) return std::nullopt;
-  return 63 - std::countl_zero(avoiding(all, grades_.poor));
+  // The lowest dimension, so that a bulletin enters a zone by few links and spreads inside it.
+  return std::countr_zero(avoiding(all, grades_.poor));
 }
 
 bool Routes::is_redundant(const Link& link) const {

@@ -117,6 +117,15 @@ bool KeeperFeed::review_doubt(Doubted& doubted, std::span<const Vetting::Result>
     if (result.subject != key.subject || result.incarnation != kept.stamp.incarnation) continue;
     if (result.asked_at < held_at) {
       doubted.ask_after_ms = 0;
+      // A keeper that holds faster than it can be vetted is named with the last that was.
+      if (Keeping vetted = result.kept;
+          vetted.keeper == key.keeper && vetted.incarnation == kept.incarnation &&
+          result.asked_at > doubted.since && entry.doubt == Doubt::awaited &&
+          vetting_.is_reached(key.subject, vetted.stamp)) {
+        vetted.is_reached = 1;
+        tables_.place({key.subject, vetted});
+        changed.push_back({key, doubted.since});
+      }
     } else {
       const bool is_refuted = result.last.known() && kept.stamp > result.last;
       entry.doubt = is_refuted ? Doubt::invented : Doubt::unsettled;
@@ -126,7 +135,7 @@ bool KeeperFeed::review_doubt(Doubted& doubted, std::span<const Vetting::Result>
   if (entry.doubt == Doubt::awaited) awaited_since_ = std::min(awaited_since_, doubted.since);
   const bool is_open = entry.doubt == Doubt::awaited || entry.doubt == Doubt::unsettled;
   if (is_open && age >= doubted.ask_after_ms * kMillisecond && age < kLastVetting &&
-      vetting_.ask(key.subject, kept.stamp.incarnation)) {
+      vetting_.ask(key.subject, kept)) {
     doubted.ask_after_ms = static_cast<std::uint32_t>((2 * age + kFirstRetryGap) / kMillisecond);
   }
   if (entry.doubt != before)
@@ -173,7 +182,7 @@ Time KeeperFeed::urgent_at() const {
   return budget_.is_ample() ? soonest : std::max(soonest, share_earned_at_);
 }
 
-void KeeperFeed::put_news(bool /*is_regular*/, Buffer& out) {
+void KeeperFeed::put_news(bool /*is_roll*/, Buffer& out) {
   const Time now = context_.now;
   if (news_.empty()) return;
   offered_at_ = now;

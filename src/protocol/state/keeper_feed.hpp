@@ -58,7 +58,7 @@ class KeeperFeed final : public Feed {
     std::uint8_t repeats = 0;  // Left of those that follow a return to a crowded table.
   };
 
-  void put_news(bool is_regular, Buffer& out) override;
+  void put_news(bool is_roll, Buffer& out) override;
   [[nodiscard]] Time told_until() const override {
     return std::min(awaited_since_, news_.empty() ? polled_at_ : news_.front().since);
   }

@@ -26,12 +26,13 @@ bool Vetting::is_reached(WorkerId subject, Stamp stamp) const {
          std::ranges::any_of(taken_, has_found_it);
 }
 
-bool Vetting::ask(WorkerId subject, Incarnation incarnation) {
+bool Vetting::ask(WorkerId subject, const Keeping& kept) {
+  const Incarnation incarnation = kept.stamp.incarnation;
   const auto is_the_same = [&](const auto& entry) {
     return entry.second.subject == subject && entry.second.incarnation == incarnation;
   };
   if (asked_.size() == kMostVettings || std::ranges::any_of(asked_, is_the_same)) return false;
-  asked_[next_number_] = {subject, incarnation, context_.now, {}, {}};
+  asked_[next_number_] = {subject, incarnation, context_.now, {}, {}, kept};
   lookups_.begin(*this, next_number_++, subject, incarnation, 0);
   return true;
 }

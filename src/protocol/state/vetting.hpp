@@ -16,8 +16,9 @@ class Vetting final : LookupUser {
     WorkerId subject = 0;
     Incarnation incarnation = 0;
     Time asked_at = 0;
-    Stamp seen;  // The most that it showed.
-    Stamp last;  // As in `Found`.
+    Stamp seen;    // The most that it showed.
+    Stamp last;    // As in `Found`.
+    Keeping kept;  // The hold that it was asked for.
   };
 
   Vetting(const Context& context, const Store& store, Lookups& lookups)
@@ -25,7 +26,7 @@ class Vetting final : LookupUser {
 
   [[nodiscard]] bool is_reached(WorkerId subject, Stamp stamp) const;
   // False if it must be asked again, since there is no room or an earlier question is still out.
-  bool ask(WorkerId subject, Incarnation incarnation);
+  bool ask(WorkerId subject, const Keeping& kept);
   // Those that have come since the last call. They count in `is_reached` until the next.
   std::span<const Result> take_results() { return taken_ = std::exchange(results_, {}); }
 

@@ -25,10 +25,11 @@ struct AnswerTuning {
 
   // The least time between two that tell of a worker's start or end.
   Time hurried_bulletin_gap = 5 * kMillisecond;
-  // After this long and a tick without one, all neighbours are asked for a machine's bulletins.
-  Time bulletin_overdue = 225 * kMillisecond;
-  // Time enough for a dead link to be noticed, and for the fleet to hear of it.
-  Time mending_time = kSecond;
+  // Once a machine's last beat is older than this and a tick, a later roll of it is asked for.
+  Time beat_overdue = 225 * kMillisecond;
+  // A roll that still holds is written again for its exact ages and counts. The whole fleet
+  // restates so many workers a second, with a machine counting as two.
+  Time restated_per_second = 640;
 
   // ---- Claims.
 
@@ -56,7 +57,7 @@ struct AnswerTuning {
   Time ask_timeout = kSecond;
   // An answer that would be longer is split, so that it does not hold up messages.
   std::size_t repair_page_bytes = 8 << 10;
-  // For one round of regular bulletins from all machines, which have equal shares.
+  // For one round of rolls from all machines, which have equal shares.
   std::size_t recap_bytes = 64 << 10;
 
   // ---- Rows.

@@ -18,7 +18,6 @@ struct CpuTuning {
   Bucket claims{16'000, 128'000};
   // Differences come in a burst as each interval of events begins, which this must outlast.
   Bucket messages{512 << 10, 4 << 20};
-  Bucket life{64 << 10, 256 << 10};
 
   // The agent's lateness is judged over this long.
   Time lateness_window = 250 * kMillisecond;

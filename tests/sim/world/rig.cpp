@@ -1,6 +1,6 @@
 #include "sim/world/rig.hpp"
 
-#include "protocol/common/wire.hpp"
+#include "protocol/gossip/dating.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -60,11 +60,21 @@ void Rig::starve(Computer& computer, Time percent) {
 // An agent ignores a bulletin that names it as the origin.
 void Rig::lose_bulletins(const Computer& from, const Computer& to) {
   network.tamper = [&from, &to](const Station& writer, std::vector<std::byte>& records) {
-    constexpr std::size_t kOriginAt = 4 + sizeof(Time);
     for (std::size_t at = 0; &writer == &from.station && at < records.size();
          at += record_size(Bytes(records).subspan(at))) {
-      if (static_cast<Record>(records[at]) == Record::bulletin)
-        records[at + kOriginAt] = static_cast<std::byte>(to.machine());
+      if (static_cast<Record>(records[at]) != Record::bulletin) continue;
+      Reader in(Bytes(records).subspan(at + kRecordHeaderBytes));
+      BulletinDating::skip(in);
+      records[records.size() - in.rest().size()] = static_cast<std::byte>(to.machine());
+    }
+  };
+}
+
+// An agent skips a type that it does not know.
+void Rig::lose_records(Record type) {
+  network.tamper = [type](const Station&, std::vector<std::byte>& records) {
+    for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
+      if (static_cast<Record>(records[at]) == type) records[at] = std::byte{UINT8_MAX};
     }
   };
 }

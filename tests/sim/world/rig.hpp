@@ -2,6 +2,7 @@
 // HEARSAY_RIG_SEED gives it other delays, which shows whether a test rests on luck.
 #pragma once
 
+#include "protocol/common/wire.hpp"
 #include "sim/world/site.hpp"
 #include "sim/world/worker_process.hpp"
 
@@ -24,6 +25,8 @@ class Rig : public Site {
 
   // Until `network.tamper` is cleared. `to` must be the only neighbour that `from` reaches.
   void lose_bulletins(const Computer& from, const Computer& to);
+  // Likewise, on every link.
+  void lose_records(Record type);
 
   // From now on its agent is stalled for this share of the time, up to 0.2 s at once.
   void starve(Computer& computer, Time percent);

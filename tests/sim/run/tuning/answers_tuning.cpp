@@ -3,6 +3,8 @@
 namespace hearsay::sim {
 
 void vary(AnswerTuning& tuning, Random& random) {
+  // Only beats say that a roll still holds, as in a large fleet.
+  if (!random.one_in(3)) tuning.restated_per_second = 1;
   // Workers pass bases.
   if (random.one_in(2)) tuning.most_columns_unshared = 0;
   // Previews go only where someone asks.
