@@ -186,7 +186,7 @@ TEST(Listeners, ThreeMachinesServeAHundredAndThenLetThemJoin) {
   rig.run_for(3 * kSecond);
   std::ranges::for_each(listeners, boot);
   const auto has_view = [&](const Computer& one) { return coverage(one).reliable_in_view; };
-  ASSERT_TRUE(rig.run_until([&] { return std::ranges::all_of(listeners, has_view); }, 15 * kSecond,
+  ASSERT_TRUE(rig.run_until([&] { return std::ranges::all_of(listeners, has_view); }, 4 * kSecond,
                             50 * kMillisecond));
 
   std::ranges::for_each(lost | std::views::take(kLostWitnesses), boot);

@@ -32,7 +32,7 @@ tl::unexpected<Error> refuse(std::string why) { return fail(Errc::bad_config, st
 }  // namespace
 
 void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest,
-               Time running_for) {
+               Time running_for, MachineId acquaintance) {
   put_record(out, Record::hello, [&] {
     // These three fields keep their place in every version.
     out.fixed(context.level);
@@ -53,6 +53,7 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
         static_cast<std::uint64_t>(std::max<Time>(context.host.wall_clock(), 0) / kMillisecond));
     out.varint(context.furthest_entry);
     out.varint(link.told_rested);
+    out.varint(acquaintance);
   });
 }
 
@@ -77,6 +78,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const Time wall_clock = in.below<Time>(kLongestMs) * kMillisecond;
   const std::uint64_t entry = in.varint();
   const std::uint64_t rested = in.varint();
+  const MachineId acquaintance = take_machine(in);
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
 
@@ -98,7 +100,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
     return refuse("its " + std::string(setting) + " is " + std::to_string(theirs) +
                   ", and this machine's is " + std::to_string(ours));
   }
-  return Hello{digest, sent_at, hidden_time, running_for, wall_clock, entry, rested};
+  return Hello{digest, sent_at, hidden_time, running_for, wall_clock, entry, rested, acquaintance};
 }
 
 void put_names(Buffer& out, const Fleet& fleet, bool is_recorded) {

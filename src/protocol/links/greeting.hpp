@@ -13,13 +13,14 @@ struct Hello {
   Time wall_clock = 0;
   std::uint64_t entry = 0;  // These two are as in `RecordInventory`.
   std::uint64_t rested = 0;
+  MachineId acquaintance = 0;  // A machine with an era to which it has a link, or else itself.
 };
 
 inline Time take_hidden_time(Reader& in) { return in.below<Time>(std::uint64_t{1} << 59); }
 
 // The dialler speaks first, and names the machine that it meant to reach.
 void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest,
-               Time running_for);
+               Time running_for, MachineId acquaintance);
 // Fills in the link's peer, and returns the rest. An error's detail says why not to talk.
 Result<Hello> take_hello(Reader& in, const Context& context, Link& link);
 

@@ -160,7 +160,10 @@ void Links::greet(Link& link) {
   link.told_wall_lead = wall_lead();
   link.told_digest = digest_;
   link.told_rested = context_.view.header->record.live().rested;
-  put_hello(preface_, context_, link, digest_, pauses_.running_for(context_.now));
+  // Listeners come last.
+  const auto members = std::ranges::count(neighbours_, false, &Link::to_listener);
+  put_hello(preface_, context_, link, digest_, pauses_.running_for(context_.now),
+            members != 0 ? neighbours_[++greetings_ % members]->peer : context_.self);
   link.health.note_sent(preface_.size(), false, context_.now);
   write(link, preface_, preface_.size());
   context_.host.flush(link.id);
@@ -229,6 +232,7 @@ void Links::handle_hello(Link& link, Reader& in) {
     return close(link);
   }
   if (link.dialled) context_.host.confirm_dial(link.id);
+  if (hello->acquaintance != link.peer || link.identity.epoch != 0) tip_ = hello->acquaintance;
   // Whoever is dialled must have an era. A dialler without one is a listener.
   if (!link.errand && (link.dialled ? link.identity : context_.identity).epoch == 0)
     return close(link);

@@ -60,6 +60,8 @@ class Links {
   [[nodiscard]] std::uint64_t along(unsigned dimension) const { return along_[dimension]; }
   [[nodiscard]] std::uint64_t neighbours_version() const { return neighbours_version_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
+  // A machine that runs, by the last greeting since the last call.
+  std::optional<MachineId> take_tip() { return std::exchange(tip_, std::nullopt); }
   // The neighbours' links, with those that have opened since the last `reap`.
   template <class Visit>
   void for_each_open(Visit visit) const {
@@ -113,6 +115,8 @@ class Links {
   std::array<std::uint64_t, kMaxDimensions + 1> along_{};
   std::uint64_t neighbours_version_ = 0;
   std::size_t neighbour_count_ = 0;
+  std::optional<MachineId> tip_;
+  std::size_t greetings_ = 0;
   bool changed_ = false;
   Time turn_at_ = 0;  // What is read now came at some time since.
   HiddenPauses pauses_;

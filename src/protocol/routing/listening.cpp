@@ -52,6 +52,9 @@ void Listening::tick() {
     return;
   }
   dialled_at_ = context_.now;
+  // Where few machines run, most that answer are listeners, which know of some.
+  if (const auto tip = links_.take_tip(); tip && tip != context_.self && !has_host())
+    dialler_.try_dial(*tip);
   if (const std::optional<MachineId> machine = next_candidate()) dialler_.try_dial(*machine);
 }
 
