@@ -42,6 +42,8 @@ class Rise {
 void run_second(BusyFleet& fleet, std::string_view name, double factor) {
   const std::vector<std::pair<std::string_view, Rise>> rises{
       {"cpu", {fleet, [](const Computer& one) { return one.processor.used / kMillisecond; }}},
+      {"bytes", {fleet, &Metrics::bytes_sent}},
+      {"leaving", {fleet, &Metrics::zone_exit_bytes}},
       {"frames", {fleet, &Metrics::frames_sent}},
       {"relayed", {fleet, &Metrics::segments_relayed}},
       {"rerouted", {fleet, &Metrics::segments_rerouted}},
@@ -52,10 +54,11 @@ void run_second(BusyFleet& fleet, std::string_view name, double factor) {
   const BusyFleet::Result result = fleet.run(kSecond, factor);
   const auto ms = [&](std::size_t percent) { return 1e3 * seconds_in(result.wait_at(percent)); };
   const std::vector<Time>& others = result.other_waits;
-  fmt::print("{:7} p50 {:.1f} p99 {:.0f} most {:.0f} others' p99 {} refused {} failed {};", name,
-             ms(50), ms(99), ms(100),
-             others.empty() ? 0 : others[others.size() * 99 / 100] / kMillisecond, result.refused,
-             result.failed);
+  fmt::print(
+      "{:7} p50 {:.1f} p95 {:.0f} p99 {:.0f} most {:.0f} others' p99 {} refused {} failed {};",
+      name, ms(50), ms(95), ms(99), ms(100),
+      others.empty() ? 0 : others[others.size() * 99 / 100] / kMillisecond, result.refused,
+      result.failed);
   for (const auto& [label, rise] : rises) fmt::print(" {} {}", label, rise.text());
   std::map<std::uint64_t, std::size_t> cycles;
   for (const Computer& computer : fleet.rig.computers) {
@@ -85,6 +88,7 @@ int main(int argc, char** argv) {
       {"tunnels", &options.slow_tunnels},
       {"faulty", &options.faulty_percent},
       {"round_trip_us", &options.round_trip_us},
+      {"faulty_zones", &options.faulty_zones},
       {"seed", &options.seed},
       {"largest_square", &options.tuning.network.shape.largest_square},
       {"largest_cube", &options.tuning.network.shape.largest_cube}};
@@ -103,7 +107,10 @@ int main(int argc, char** argv) {
   for (const std::string& word : std::vector<std::string>(argv + 1, argv + argc)) {
     const std::string name = word.substr(0, word.find_first_of("=:"));
     const std::size_t number = name == word ? 1 : std::stoul(word.substr(name.size() + 1));
-    if (numbers.contains(name) && !fleet) {
+    if (name == "shun_ms") {
+      options.tuning.network.routes.shun_after =
+          static_cast<hearsay::Time>(number) * hearsay::kMillisecond;
+    } else if (numbers.contains(name) && !fleet) {
       *numbers.at(name) = number;
     } else if (phases.contains(name)) {
       if (!fleet) fleet.emplace(options);

@@ -83,13 +83,15 @@ Time LinkHealth::silence_timeout() const {
          expected_stall();
 }
 
+Time LinkHealth::slack() const {
+  return 2 * answer_.smoothed() + 4 * network_.deviation() + expected_stall() / 4;
+}
+
 LinkVerdict LinkHealth::judge(Time now, Time answer_within) const {
   if (down_for(now) > 0) return LinkVerdict::down;
-  const Time slack = 2 * answer_.smoothed() + 4 * network_.deviation() + expected_stall() / 4;
-  if (silent_for(now) > kLateSilence + slack ||
-      (waiting_since_ != 0 && now - waiting_since_ > answer_within + 2 * kMillisecond + slack)) {
+  if (silent_for(now) > kLateSilence + slack() ||
+      overdue_for(now) > answer_within + 2 * kMillisecond)
     return LinkVerdict::late;
-  }
   // A window that is only too small has doubled a round trip later.
   const bool stands = blocked_at_ < now - answer_.smoothed() - tuning_.standing_time;
   return stands ? LinkVerdict::queueing : LinkVerdict::clear;

@@ -43,6 +43,10 @@ class LinkHealth {
   void forgive(Time stall, bool starved, Time now);
 
   [[nodiscard]] LinkVerdict judge(Time now, Time answer_within) const;
+  // How long it has owed an answer, beyond what its way usually takes.
+  [[nodiscard]] Time overdue_for(Time now) const {
+    return awaits_answer() ? now - waiting_since_ - slack() : 0;
+  }
   // How long it has been down, or less than 0.
   [[nodiscard]] Time down_for(Time now) const { return silent_for(now) - silence_timeout(); }
   // It would be down by now if it had not lately stalled and recovered, and no queue explains that.
@@ -63,6 +67,7 @@ class LinkHealth {
   [[nodiscard]] bool is_delayed() const { return added_delay() > tuning_.harmless_delay; }
 
  private:
+  [[nodiscard]] Time slack() const;
   [[nodiscard]] Time expected_stall() const;
   [[nodiscard]] Time silence_timeout() const;
 

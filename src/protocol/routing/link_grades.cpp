@@ -42,11 +42,19 @@ LinkGrades grade_links(MachineContext& context, const Links& links) {
   Time total = 0;
   unsigned cheapest = kHighestCost;
   Time count = 0;
+  const auto is_failing = [&](const Link* link) {
+    return link->health.overdue_for(context.now) > context.tuning.network.routes.shun_after &&
+           !link->health.is_delayed();
+  };
+  const bool are_many_failing =
+      !context.policy.starved && std::ranges::count_if(neighbours, is_failing) >=
+                                     std::max<std::ptrdiff_t>(2, std::ssize(neighbours) / 6);
   for (Link* link : neighbours) {
     if (link->to_listener) continue;
     ++count;
     total += sluggishness(*link);
-    const unsigned cost = cost_of(context, *link);
+    const unsigned cost =
+        are_many_failing && is_failing(link) ? kLastResortCost : cost_of(context, *link);
     if (std::exchange(link->cost, cost) != cost) grades.costs_changed = true;
     cheapest = std::min(cheapest, cost);
   }

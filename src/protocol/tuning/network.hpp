@@ -132,6 +132,9 @@ struct RouteTuning {
   bool rotate = true;
   // A neighbour answers a segment within this time. A link is late soon after that.
   Time answer_within = 20 * kMillisecond;
+  // A machine tells the fleet to shun its links that have owed an answer for this long, if there
+  // are several. Steps aside get round one dead machine, but not round many.
+  Time shun_after = 60 * kMillisecond;
   // How much of what a link has sent it keeps until the peer has read it, to send another way.
   std::size_t kept_bytes = 256 << 10;
   // What a segment may spend, up to 7, on copies and on steps round late links, which cost 1 each.

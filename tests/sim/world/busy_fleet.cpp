@@ -43,7 +43,9 @@ BusyFleet::BusyFleet(const Options& options)
     std::swap(order[left - 1], order[random_.below(left)]);
   for (std::size_t rank = 0; rank < order.size(); ++rank) {
     Computer& computer = rig.computers[order[rank]];
-    faulty[order[rank]] = order.size() - rank <= order.size() * options.faulty_percent / 100;
+    faulty[order[rank]] = options.faulty_zones != 0
+                              ? order[rank] % options.zones >= options.zones - options.faulty_zones
+                              : order.size() - rank <= order.size() * options.faulty_percent / 100;
     troubled_[order[rank]] = rank < options.stalling + options.slow_tunnels;
     if (rank < options.stalling) {
       stall(computer, 65 * kMillisecond);

@@ -21,6 +21,7 @@ class BusyFleet {
     std::size_t stalling = 0;  // The machines whose hosts take half of their time.
     std::size_t slow_tunnels = 0;     // Those whose packets wait 10 to 80 ms, either way.
     std::size_t faulty_percent = 20;  // Drawn at random.
+    std::size_t faulty_zones = 0;     // If not 0, all the machines of so many zones instead.
     std::size_t round_trip_us = 2500;
     std::size_t seed = 1;
     Tuning tuning;
