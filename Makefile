@@ -13,7 +13,7 @@ CMAKE = cmake -G Ninja -S . --log-level=WARNING $(CMAKE_FLAGS)
 CONFIGURE = $(CMAKE) -B $(BUILD) -DHEARSAY_PROFILE=
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: build build-quick build-all test test-bugs test-install test-systems demo chaos compare package format lint clean
+.PHONY: build build-quick build-all test test-bugs test-install test-systems test-upgrade demo chaos compare package format lint clean
 .NOTPARALLEL:
 
 # The program, at build/bin/hearsay, and the libraries, optimised by a profile that is made first.
@@ -54,6 +54,11 @@ test-install: build-all
 test-systems:
 	@$(NEED) systems
 	tests/systems/run $(BUILD)
+
+# A loaded fleet takes a stand-in for the next release, one agent at a time.
+test-upgrade: build-all
+	tests/upgrade/make-next $(BUILD)/next
+	tests/upgrade/run $(BUILD) $(BUILD)/next
 
 demo: build-quick
 	$(BUILD)/bin/hearsay demo

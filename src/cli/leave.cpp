@@ -47,15 +47,20 @@ void check_workers(const Names& names, const MachineEntry& machine, bool evicts)
   }
 }
 
-// A retirement cannot be taken back, so it must not begin what the rest could not finish.
-void check_the_rest(const Status& status) {
-  const std::size_t rest = status.machines.size() - 1;
-  const auto heard =
-      static_cast<std::size_t>(std::ranges::count_if(status.machines, [&](const auto& machine) {
-        return machine.heard && machine.machine != status.machine;
-      }));
-  if (rest == 0) throw Failure(Exit::no, "the fleet's last machine cannot leave it");
-  if (2 * heard <= rest || heard < std::min(rest, kSetSize)) {
+// A retirement cannot be taken back, so it must not begin what the rest could not finish. The
+// status is a moment old, so it may not yet show machines that have just joined as heard.
+void check_the_rest(const Observer& agent) {
+  using namespace std::chrono_literals;
+  for (const Deadline deadline = deadline_after(2s);; std::this_thread::sleep_for(50ms)) {
+    const Status status = agent.status();
+    const std::size_t rest = status.machines.size() - 1;
+    const auto heard =
+        static_cast<std::size_t>(std::ranges::count_if(status.machines, [&](const auto& machine) {
+          return machine.heard && machine.machine != status.machine;
+        }));
+    if (2 * heard > rest && heard >= std::min(rest, kSetSize)) return;
+    if (Clock::now() < deadline) continue;
+    if (rest == 0) throw Failure(Exit::no, "the fleet's last machine cannot leave it");
     throw Failure(Exit::no, fmt::format("only {} of the other {} are heard, which is too few to "
                                         "hand on to: start or retire the rest first",
                                         heard, counted(rest, "machine")));
@@ -72,7 +77,7 @@ Exit leave(const LeaveOptions& options) {
     throw Failure(names.agent().view.site().no_agent("is not serving").value());
   if (!machine.retired) {
     check_workers(names, machine, options.force);
-    check_the_rest(agent->status());
+    check_the_rest(*agent);
   }
   // The agent removes it, with its run folder, once it has left.
   const std::filesystem::path order = names.agent().view.site().folder.leave_order();

@@ -29,6 +29,7 @@ struct FixedText {
 
 struct ApplicationForm {
   enum class Wish : std::uint64_t { join, take_over, retire, enter_group, leave_group, finalize };
+  static constexpr Wish kLastWish = Wish::finalize;
 
   Wish wish = Wish::join;
   FixedText<64> name;

@@ -103,6 +103,8 @@ struct DesksHeader {
   std::array<std::atomic<DeskWait>, 2> longest_waits;
   DirtyAmong<4096> posted;  // Clients: desks with new requests.
   ApplicationBoard applications;
+
+  std::array<std::uint64_t, 32> spare;  // For later releases.
 };
 
 // Fixed when a machine's shared memory is first made.

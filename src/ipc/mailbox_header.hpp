@@ -80,6 +80,8 @@ struct MailboxHeader {
   Time subjects_changed_at;    // Worker: letters that arrived by then may name other subjects.
   FailureLog failures;         // Worker.
   Latch<NumberJumps> jumps;    // Agent, before the permit that makes one.
+
+  std::array<std::uint64_t, 32> spare;  // For later releases.
 };
 
 // Of its messages on one track.
@@ -128,6 +130,8 @@ struct PortHeader {
   DirtySet heard;    // Worker: `read` or `confirmed` changed.
   DirtySet settled;  // Agent: `send` changed.
   Drops drops;
+
+  std::array<std::uint64_t, 16> spare;  // For later releases.
 };
 
 }  // namespace hearsay

@@ -160,6 +160,7 @@ struct Pulse {
   AgentState state = AgentState::stopped;
   bool hears_most = false;  // Half of the machines, and not only just.
   bool hears_any = false;   // Another machine, likewise.
+  bool has_later_doubt = false;  // A later release has a reason for doubt that this one lacks.
 
   [[nodiscard]] Time as_of(Time now) const {
     return listened_until != 0 ? listened_until : std::min(now, beat + kAgentOverdue);
@@ -167,7 +168,7 @@ struct Pulse {
   // Whether the agent is listening, and is not cut off alone. If so, `as_of(now)` is `now`.
   [[nodiscard]] bool is_reliable_in_view(Time now) const {
     return state != AgentState::stopped && now - beat < kAgentOverdue && listened_until == 0 &&
-           (hears_most || hears_any);
+           (hears_most || hears_any) && !has_later_doubt;
   }
   // Whether this machine has no troubles of its own.
   [[nodiscard]] bool is_reliable(Time now) const {
@@ -342,6 +343,8 @@ struct ViewHeader {
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   std::array<Seqlock<Excerpt>, kExcerpts> excerpts;
   Latch<RecordInventory> record;  // For the next agent.
+
+  std::array<std::uint64_t, 512> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.

@@ -4,3 +4,7 @@ target_link_libraries(formats_test PRIVATE hearsay_protocol hearsay_client GTest
 target_compile_definitions(formats_test PRIVATE
   HEARSAY_GOLDEN_FOLDER="${CMAKE_CURRENT_SOURCE_DIR}/golden")
 gtest_discover_tests(formats_test)
+
+add_test(NAME formats.released COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/released.py)
+add_test(NAME formats.test_released COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
+  ${CMAKE_CURRENT_SOURCE_DIR}/test_released.py)

@@ -99,7 +99,7 @@ std::string describe_view() {
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
-            AT(state), AT(hears_most), AT(hears_any));
+            AT(state), AT(hears_most), AT(hears_any), AT(has_later_doubt));
   STRUCTURE(QueueRecord, AT(left_at), AT(grace), AT(idle_since), AT(phase), AT(had_letters),
             AT(idle_readers));
   STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(queue),
@@ -132,7 +132,7 @@ std::string describe_state() {
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
   STRUCTURE(KeeperTable, AT(left_out), AT(left_out_earlier), AT(left_out_before), AT(ranked));
   STRUCTURE(DesksHeader, AT(futex), AT(closed), AT(posted), AT(applications));
-  STRUCTURE(ApplicationForm, AT(wish), AT(name), AT(incarnation), AT(until));
+  STRUCTURE(ApplicationForm, AT(wish), AT(name), AT(incarnation), AT(group), AT(until));
   STRUCTURE(ApplicationPlace, AT(leased_until), AT(answered), AT(refusal), AT(reason));
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
@@ -257,6 +257,13 @@ TEST(SharedMemoryFormat, TheLayoutIsUnchanged) {
                                          describe_health_and_drops() + describe_status() +
                                          describe_files() + describe_side_tracks() +
                                          describe_values() + describe_metrics());
+}
+
+TEST(SharedMemoryFormat, ALaterReleaseCanMakeThisOneDoubt) {
+  Pulse pulse{.state = AgentState::running, .hears_most = true};
+  EXPECT_TRUE(pulse.is_reliable(0));
+  pulse.has_later_doubt = true;
+  EXPECT_FALSE(pulse.is_reliable(0) || pulse.is_reliable_in_view(0));
 }
 
 }  // namespace

@@ -27,16 +27,17 @@ class Upgrade : public SavedAmong<6, 5, 6> {
     }
   }
   // Why it is refused, if it is.
-  std::string finalize() {
+  std::string apply(ApplicationForm::Wish wish) {
     Computer& computer = rig.computers[0];
     const Desks desks{computer.state_file->base(), computer.view()->header->geometry.state};
     const auto application = Application::post(
-        desks.header().applications, {.wish = ApplicationForm::Wish::finalize}, computer.now());
+        desks.header().applications, {.wish = wish}, computer.now());
     computer.wake_agent();
     rig.run_for(kSecond);
     const Result<> ruling = application.value().take_ruling().value();
     return ruling ? "" : ruling.error().detail;
   }
+  std::string finalize() { return apply(ApplicationForm::Wish::finalize); }
   void expect_level(Level level) {
     for (const Computer& computer : rig.computers)
       EXPECT_EQ(metrics(computer.index()).fleet_level, level);
@@ -74,6 +75,10 @@ TEST_F(Upgrade, RefusesTheOldReleaseAfterwardsEvenWithAnEmptyDisk) {
   }
   install(5, kNew);
   expect_level(kNew.newest);
+}
+
+TEST_F(Upgrade, OfAWorkerBeforeItsAgentGetsNothingThatItDidNotAskFor) {
+  EXPECT_TRUE(apply(ApplicationForm::Wish{99}).starts_with("the agent is older"));
 }
 
 TEST_F(Upgrade, RefusesToSkipARelease) {

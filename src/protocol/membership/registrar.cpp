@@ -165,6 +165,8 @@ Registrar::Step Registrar::finalize() const {
 
 Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
   using Wish = ApplicationForm::Wish;
+  if (form.wish > ApplicationForm::kLastWish)
+    return fail(Errc::incompatible, "the agent is older than this library: upgrade it");
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
   if (form.wish == Wish::finalize) return finalize();
   const std::string name = form.name.text();
