@@ -59,6 +59,7 @@ class Agent {
   /// Waits until the agent has stopped. Fails with `timed_out`, or with why it stopped by itself:
   /// `superseded`, `io`, or `evicted` if the fleet has removed its machine unasked. Also `io` if
   /// its disk had not answered 10 s after `stop`: no other agent can start until it does.
+  /// With `no_agent`, a recovery has given away ids that it ran by: start it again.
   [[nodiscard]] virtual Result<> wait(Deadline deadline = kNever) = 0;
 };
 

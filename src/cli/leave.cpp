@@ -49,7 +49,7 @@ void check_workers(const Names& names, const MachineEntry& machine, bool evicts)
 
 // A retirement cannot be taken back, so it must not begin what the rest could not finish. The
 // status is a moment old, so it may not yet show machines that have just joined as heard.
-void check_the_rest(const Observer& agent) {
+void check_the_rest(Observer& agent) {
   using namespace std::chrono_literals;
   for (const Deadline deadline = deadline_after(2s);; std::this_thread::sleep_for(50ms)) {
     const Status status = agent.status();

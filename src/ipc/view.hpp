@@ -158,8 +158,8 @@ struct Pulse {
   std::uint32_t machines = 0;
   std::int32_t pid = 0;
   AgentState state = AgentState::stopped;
-  bool hears_most = false;  // Half of the machines, and not only just.
-  bool hears_any = false;   // Another machine, likewise.
+  bool hears_most = false;       // Half of the machines, and not only just.
+  bool hears_any = false;        // Another machine, likewise.
   bool has_later_doubt = false;  // A later release has a reason for doubt that this one lacks.
 
   [[nodiscard]] Time as_of(Time now) const {

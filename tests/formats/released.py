@@ -36,13 +36,14 @@ def memory_facts(golden):
 
 def c_facts(header):
     """Every declaration, with the offsets and values that the compiler gives."""
+
     def say(text, value=""):
         text = " ".join(text.split())
         return f'printf("{text} %lld\\n", (long long)({value}));' if value else f'puts("{text}");'
 
     text = re.sub(r"/\*.*?\*/|#ifdef __cplusplus.*?#endif", "", header, flags=re.S)
     code = [say(f"{name} is", name) for name in re.findall(r"#define (\w+) +\S", text)]
-    definition = re.compile(r"typedef (struct|enum) \w+ \{(.*?)\} (\w+);", re.S)
+    definition = re.compile(r"(?:typedef )?(struct|enum) (?:\w+ )?\{(.*?)\} ?(\w*);", re.S)
     for kind, body, name in definition.findall(text):
         if kind == "enum":
             code += [say(f"{value} is", value) for value in re.findall(r"HEARSAY_\w+", body)]
@@ -63,8 +64,10 @@ def c_facts(header):
 
 
 def read_sources():
-    return ((HERE / "golden/shared-memory.txt").read_text(),
-            (ROOT / "include/hearsay/hearsay.h").read_text())
+    return (
+        (HERE / "golden/shared-memory.txt").read_text(),
+        (ROOT / "include/hearsay/hearsay.h").read_text(),
+    )
 
 
 def facts(golden, header):

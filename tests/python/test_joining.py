@@ -75,6 +75,9 @@ def test_commands_and_watches_tell_the_owners_of_a_column_apart(fleet, open_work
         with pytest.raises(hearsay.TimedOut):
             worker.close(2)
     run("snapshot")
+    run("purge", "w0", "--from", "fresh")
+    for _ in range(unread):
+        assert take(w0).sender != worker.id
     assert b"Purged 1 message" in run("purge", "w0", "--from", "fresh")
     changes = iter(lambda: watch.next(PATIENCE), None)
     assert next(one for one in changes if one.worker == worker.id).kind.name == "STARTED"

@@ -30,8 +30,8 @@ class Upgrade : public SavedAmong<6, 5, 6> {
   std::string apply(ApplicationForm::Wish wish) {
     Computer& computer = rig.computers[0];
     const Desks desks{computer.state_file->base(), computer.view()->header->geometry.state};
-    const auto application = Application::post(
-        desks.header().applications, {.wish = wish}, computer.now());
+    const auto application =
+        Application::post(desks.header().applications, {.wish = wish}, computer.now());
     computer.wake_agent();
     rig.run_for(kSecond);
     const Result<> ruling = application.value().take_ruling().value();

@@ -50,7 +50,7 @@ class Messages {
 };
 
 struct Channel {
-  std::map<Incarnation, Word> sent;
+  std::map<Incarnation, SentRun> sent;
   std::vector<std::pair<const Life*, ToldRun>> told;
   std::vector<std::pair<const Life*, ReadRun>> read;
   std::vector<std::pair<const Life*, InHand>> in_hand;
@@ -84,7 +84,7 @@ class ChannelCheck {
     if (life == nullptr) return 0;
     const auto sent = channel_.sent.find(incarnation);
     const Calling& unfinished = life->summary.unfinished;
-    return (sent == channel_.sent.end() ? 0 : sent->second) +
+    return (sent == channel_.sent.end() ? 0 : sent->second.last) +
            (unfinished.call == Call::send && unfinished.peer == receiver_ ? 1 : 0);
   }
 
@@ -92,8 +92,8 @@ class ChannelCheck {
     std::vector<Range> ranges;
     for (auto at = channel_.sent.lower_bound(told.first.incarnation);
          at != channel_.sent.end() && at->first <= told.last.incarnation; ++at) {
-      const Position first = std::max(told.first, Position{at->first, 1});
-      const Position last = std::min(told.last, Position{at->first, at->second});
+      const Position first = std::max(told.first, Position{at->first, at->second.before + 1});
+      const Position last = std::min(told.last, Position{at->first, at->second.last});
       if (first <= last) ranges.push_back({at->first, first.number, last.number});
     }
     return ranges;
@@ -154,7 +154,7 @@ class ChannelCheck {
 
   [[nodiscard]] bool may_be_from_close(const Life& life, const Told& told) const {
     return life.summary.closed_at != 0 &&
-           told.last.number == channel_.sent.at(told.last.incarnation);
+           told.last.number == channel_.sent.at(told.last.incarnation).last;
   }
 
   // Whether one incarnation of the receiver ran until after the failure, from so long before the
@@ -269,10 +269,11 @@ class ChannelCheck {
       }
       if (const auto sent = channel_.sent.find(summary.incarnation);
           sent != channel_.sent.end() && summary.closed_at == 0) {
-        const Word missing = settled_.first_missing({sent->first, 1, sent->second});
+        const Word missing =
+            settled_.first_missing({sent->first, sent->second.before + 1, sent->second.last});
         findings_.expect(missing == 0, Rule::never_lost_in_silence,
                          "{}->{}: {}#{} (of {}) was not confirmed, and no incarnation was told",
-                         sender_, receiver_, sent->first, missing, sent->second);
+                         sender_, receiver_, sent->first, missing, sent->second.last);
       }
       const bool has_the_word = summary.dismisses_loss != 0 || *life == lives.back();
       if (summary.earlier_outcomes_lost != 0 && has_the_word) return;
@@ -297,7 +298,7 @@ void check_delivery(const History& history, Findings& findings) {
   for (const auto& [worker, lives] : history.workers()) {
     for (const Life* life : lives) {
       for (const SentRun& run : life->sent) {
-        channels[{worker, run.peer}].sent[life->summary.incarnation] = run.count;
+        channels[{worker, run.peer}].sent[life->summary.incarnation] = run;
       }
       for (const ToldRun& run : life->told) {
         channels[{worker, run.told.peer}].told.emplace_back(life, run);

@@ -90,12 +90,19 @@ void Digester::note_wait(Outgoing& channel, Micros since) const {
   }
 }
 
+Digester::Outgoing& Digester::channel_to(Word peer) {
+  Outgoing& channel = outgoing_[peer];
+  if (channel.sent == 0)
+    channel.sent = channel.before = sent_to_column_[static_cast<std::uint16_t>(peer)];
+  return channel;
+}
+
 void Digester::on(const Sent& entry) {
-  Outgoing& channel = outgoing_[entry.peer];
+  Outgoing& channel = channel_to(entry.peer);
   findings_.expect(entry.number == channel.sent + 1, Rule::ids_count_from_one,
                    "{}->{}: id {} follows {}", summary_.worker, entry.peer, entry.number,
                    channel.sent);
-  channel.sent = entry.number;
+  channel.sent = sent_to_column_[static_cast<std::uint16_t>(entry.peer)] = entry.number;
   channel.refused_since = 0;
   channel.expires |= entry.expiring != 0;
   channel.awaited.push_back(entry);
@@ -267,11 +274,13 @@ void Digester::on(const Purged& entry) {
 void Digester::on(const Offset& entry) { life_.offsets.push_back(entry); }
 
 Life Digester::finish() && {
+  if (const Calling& last = summary_.unfinished; last.call == Call::send && last.peer >> 16 != 0)
+    channel_to(last.peer);
   for (auto& [peer, channel] : outgoing_) {
     if (!summary_.sample.has(summary_.worker, peer)) continue;
     if (!channel.awaited.empty()) note_wait(channel, channel.awaited.front().time);
     for (const Span& span : channel.held) life_.held.push_back({peer, span});
-    life_.sent.push_back({peer, channel.sent});
+    life_.sent.push_back({peer, channel.before, channel.sent});
     life_.told.insert(life_.told.end(), channel.told.begin(), channel.told.end());
   }
   for (const auto& [sender, runs] : incoming_) {

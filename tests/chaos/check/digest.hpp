@@ -20,6 +20,7 @@ class Digester {
 
  private:
   struct Outgoing {
+    Word before = 0;  // As in `SentRun`.
     Word sent = 0;
     std::deque<Sent> awaited;  // The messages that have no outcome yet.
     std::vector<ToldRun> told;
@@ -30,6 +31,7 @@ class Digester {
 
   void on(const Opening& entry);
   void on(const Opened& entry);
+  Outgoing& channel_to(Word peer);
   void on(const Calling& entry);
   void on(const Returned& entry);
   void on(const Sent& entry);
@@ -94,6 +96,7 @@ class Digester {
   LifeSummary& summary_ = life_.summary;
   Findings& findings_ = life_.findings;
   std::map<Word, Outgoing> outgoing_;
+  std::map<std::uint16_t, Word> sent_to_column_;
   std::map<Word, std::vector<ReadRun>> incoming_;
   std::set<Rejecting> rejected_;
   std::unordered_map<Word, Stamp> known_;

@@ -46,10 +46,12 @@ struct LifeSummary {
   ChannelSample sample;
 };
 
-// This life sent messages 1 to `count` to `peer`.
+// This life sent `peer` the messages after `before`, up to `last`. Those up to `before` went to
+// earlier owners of its column.
 struct SentRun {
   Word peer;
-  Word count;
+  Word before;
+  Word last;
 };
 
 struct ToldRun {

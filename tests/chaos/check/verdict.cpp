@@ -84,8 +84,9 @@ std::string describe(std::span<const Life> lives, const std::set<Word>& workers)
                     summary.earlier_outcomes_lost != 0 ? ", earlier outcomes lost" : "");
     for (const Span& span : life.active)
       text += fmt::format("  active {} to {}\n", span.from, span.to);
-    for (const auto& [peer, count] : life.sent) {
-      if (workers.contains(peer)) text += fmt::format("  sent {} {} messages\n", peer, count);
+    for (const auto& [peer, before, last] : life.sent) {
+      if (workers.contains(peer))
+        text += fmt::format("  sent {} {} messages\n", peer, last - before);
     }
     for (const auto& [told, last_sent_at, told_by] : life.told) {
       if (!workers.contains(told.peer)) continue;

@@ -96,7 +96,8 @@ void RecordedWorker::choose_probes(std::size_t count) {
 
 Result<MessageId> RecordedWorker::send(WorkerId peer, std::size_t bytes,
                                        std::optional<Deadline> deadline) {
-  const MessageId expected{worker_->id(), peer, worker_->incarnation(), sent_to_[peer] + 1};
+  std::uint64_t& sent = sent_to_[static_cast<std::uint16_t>(peer)];
+  const MessageId expected{worker_->id(), peer, worker_->incarnation(), sent + 1};
   SendOptions options{.tag = tag_for(send_count_ + 1)};
   choose_probes(probes_that_fit(bytes));
   if (lifetime_) {
@@ -117,7 +118,7 @@ Result<MessageId> RecordedWorker::send(WorkerId peer, std::size_t bytes,
   if (id) {
     note_own_event(every_call_is_an_event_);
     note(Sent{started, peer, id->number, lifetime_ ? 1U : 0U});
-    ++sent_to_[peer];
+    ++sent;
     ++send_count_;
   }
   return returned(std::move(id));
@@ -180,7 +181,9 @@ Result<> RecordedWorker::compute(Duration span) {
 
 void RecordedWorker::purge() {
   // With an empty send buffer, all that it has sent itself is in its queue or has failed.
-  const Word queued = worker_->stats().send_buffer_bytes == 0 ? sent_to_[worker_->id()] : 0;
+  const Word queued = worker_->stats().send_buffer_bytes == 0
+                          ? sent_to_[static_cast<std::uint16_t>(worker_->id())]
+                          : 0;
   note(Purging{wall_now()});
   Process program(std::vector<std::string>{sibling_program("hearsay"), "purge", "--fleet",
                                            options_.fleet, options_.name, "--timeout", "1s"});

@@ -141,7 +141,7 @@ class RecordedWorker {
   std::mt19937_64 random_;
   std::vector<Member> members_;
   std::vector<WorkerId> ids_;  // Theirs, packed, since each send reads a run of them.
-  std::unordered_map<WorkerId, std::uint64_t> sent_to_;
+  std::unordered_map<std::uint16_t, std::uint64_t> sent_to_;  // By column.
   std::uint64_t send_count_ = 0;
   From from_ = From::any;
   std::unordered_map<WorkerId, std::uint64_t> requests_to_;
