@@ -207,6 +207,27 @@ TEST_F(Moved, ItsOldHomeGoesByAWitnesssFileThoughEveryDiskIsOld) {
   EXPECT_TRUE(opens_on(0, 2));
 }
 
+using MovedAmongTwo = SavedAmong<2>;
+
+// Two empty disks have founded another history, so m0 cannot take the move from m1's record.
+TEST_F(MovedAmongTwo, ItsOldHomeGoesByAPeersWordThoughTheirRecordsDiffer) {
+  install(with_move(first_file(), 0, 1));
+  ASSERT_TRUE(opens_on(0, 1));
+  rig.run_for(2 * kSecond);
+  power_off({0, 1});
+  rig.computers[0].disk.restore({});
+  give(first_file(), {0});
+  boot(0);
+  ASSERT_TRUE(rig.add_computer(1, first_file()).start_agent());
+  rig.run_for(5 * kSecond);
+  power_off({2});
+  rig.run_for(2 * kSecond);
+  boot(1);
+  rig.run_for(5 * kSecond);
+  ASSERT_NE(metrics(0).record_rivals, 0U);
+  EXPECT_FALSE(opens_on(0, 0)) << "its number falls";
+}
+
 using MovedAfterGrowth = SavedAmong<1>;
 
 // That disk makes m0 the only witness again, and an empty clone of m1 knows no better. So it

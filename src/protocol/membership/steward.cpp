@@ -292,7 +292,7 @@ void Steward::explain_delay(const ChangeOutcome& outcome) {
   explain_at_ = context_.now + 60 * kSecond;
   context_.warn("the fleet file's changes wait, since " +
                 (is_out_of_reach ? outcome.refusal.reason : "too few witnesses can vote") +
-                ": start those that are away, retire and write off any that is gone, or if most "
+                ": start those that are away, retire and write off any that is gone, or if half "
                 "are, run hearsay fleet recover");
 }
 

@@ -273,6 +273,8 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
     return nullptr;
   };
   const Computer* home = find_heard(asker.computer.in_force().worker(flag.worker)->machine);
+  // With rival histories of the record, that machine may disagree.
+  if (home != nullptr && home->agent()->metrics().record_rivals != 0) home = nullptr;
   // Until its new machine has word of its release, it may be running on the old one.
   if (const Latch<Permit>* permit = home != nullptr ? home->view()->permit(flag.worker) : nullptr;
       permit != nullptr && permit->load().is_held) {

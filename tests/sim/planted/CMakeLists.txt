@@ -136,8 +136,6 @@ hearsay_expect_caught(witnesses_not_asked "missed state" --machines 6 --faults c
 hearsay_expect_caught(sure_at_once "missed state" --machines 4 --faults old_disk move_worker)
 hearsay_expect_caught(unread_is_blank "missed state" --machines 3 --faults read_errors blackout)
 hearsay_expect_caught(never_passed_over "unsaved state" --machines 5 --faults full_disk)
-hearsay_expect_caught(old_home_goes_on,files_hold_no_start reused
-  --machines 2 --faults change_in_outage)
 hearsay_expect_caught(files_hold_no_start reused --machines 4 --faults old_disk move_worker)
 hearsay_expect_caught(move_waits_for_nobody "two homes" --machines 5 --faults move_worker isolate)
 hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
@@ -163,6 +161,8 @@ endfunction()
 
 # In random runs a later message nearly always teaches what the expired one did not.
 hearsay_expect_test_fails(owed_row_ignored owed_row_ignored ExpiredUnsent.TeachesOnce* learns_within)
+# In random runs the record tells an old home first.
+hearsay_expect_test_fails(old_home_goes_on old_home_goes_on MovedAmongTwo.* "its number falls")
 # Random runs seldom take a whole set away, and leave the witnesses.
 hearsay_expect_test_fails(no_seal no_seal *MissTheirReplacement* "is denied")
 hearsay_expect_test_fails(write_off_settles_all write_off_settles_all *ForOneMemberAlone "is denied")

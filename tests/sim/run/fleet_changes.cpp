@@ -356,10 +356,13 @@ bool Faults::rescue_record() {
   if (timeline_.now() < written_off_at_ + kRecovery) return true;
   const auto gone = std::ranges::count_if(
       record->witnesses, [&](MachineId one) { return cluster_.fleet.machines[one].written_off; });
-  is_recovery_advised_ |= 2 * gone >= std::ssize(record->witnesses);
-  if (!is_recovery_advised_ || !records.may_need_recovery() || std::exchange(has_recovered_, true))
-    return false;
+  // Without a majority of them, no machine that boots gets an era.
+  const bool is_due = 2 * gone >= std::ssize(record->witnesses) ||
+                      (is_recovery_advised_ && records.may_need_recovery());
+  if (!is_due || std::exchange(has_recovered_, true)) return false;
   records.recover();
+  // It may take moves back, and make them again.
+  for (const WorkerEntry& worker : cluster_.fleet.workers) spoil(health_.placement(worker.id), 0);
   return true;
 }
 

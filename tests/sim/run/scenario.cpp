@@ -104,10 +104,11 @@ void tighten_memory(Scenario& scenario) {
   const auto fits = [&](Fleet& file) {
     file.settings = fleet.settings;
     return std::ranges::all_of(file.machines, [&](const MachineEntry& machine) {
-      return check_memory(file, machine.id,
-                          std::ranges::count(file.workers, machine.id, &WorkerEntry::machine),
-                          Mailboxes::full)
-          .has_value();
+      const auto workers = std::ranges::count(file.workers, machine.id, &WorkerEntry::machine);
+      // A machine that may have begun with side tracks keeps them.
+      return check_memory(file, machine.id, workers, Mailboxes::full) &&
+             (fullest[0].workers.size() == fleet.workers.size() ||
+              !check_side_tracks(fleet, 0, 0) || check_side_tracks(file, machine.id, workers));
     });
   };
   for (const auto bound : {&Settings::worker_memory, &Settings::agent_memory}) {
