@@ -47,6 +47,11 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
       stamp_{tenancy_.permit.incarnation, 0} {
   mailbox_.header->refusals.store(0);
   mailbox_.header->queue_grace.store(0);
+  // An earlier reader of the queue may have taken the word that some rises went unnamed.
+  if (Drops& drops = mailbox_.port->drops; tenancy_.permit.binding != tenancy_.permit.incarnation &&
+                                           drops.any.load() != 0 &&
+                                           mailbox_.header->wants_names.load() != 0)
+    drops.entries_dropped.store(true);
   Incarnation last_reader = 0;
   for (const auto& queue : queues())
     queue->reader.list_left_unsettled(left_unsettled_, last_reader);

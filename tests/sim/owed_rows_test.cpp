@@ -92,19 +92,23 @@ TEST_F(ExpiredUnsent, TeachesOnceFromBehindMessagesThatFillTheQueueOrWaitForASuc
   }
 }
 
-TEST_F(ExpiredUnsent, SaysThatEntriesWentWithIt) {
-  rig->workers[kLearner].reset();
-  rig->workers[kLearner] = std::make_unique<WorkerProcess>(computer(kLearner), kLearner);
-  rig->workers[kLearner]->news_subjects.fill(~std::uint64_t{0});
-  ASSERT_TRUE(rig->boot());
+TEST_F(ExpiredUnsent, SaysThatEntriesWentWithItToEachReaderOfTheQueue) {
+  const auto restart_learner = [&] {
+    rig->workers[kLearner].reset();
+    rig->workers[kLearner] = std::make_unique<WorkerProcess>(computer(kLearner), kLearner);
+    rig->workers[kLearner]->news_subjects.fill(~std::uint64_t{0});
+    return rig->boot();
+  };
+  ASSERT_TRUE(restart_learner());
   ASSERT_NO_FATAL_FAILURE(expire_in_cut());
   heal();
   ASSERT_TRUE(learns_within(5 * kSecond));
   send(kTeller, kLearner);
+  send(kTeller, kLearner);
   rig->run_for(kSecond);
-  const Result<Message> message = rig->receive(kLearner);
-  ASSERT_TRUE(message);
-  EXPECT_TRUE(message->news.entries_cut);
+  EXPECT_TRUE(rig->receive(kLearner).value().news.entries_cut);
+  ASSERT_TRUE(restart_learner());
+  EXPECT_TRUE(rig->receive(kLearner).value().news.entries_cut);
 }
 
 TEST_F(ExpiredUnsent, LeavesTheNewsToALaterMessageThatWaits) {
