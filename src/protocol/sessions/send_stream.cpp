@@ -12,6 +12,7 @@ constexpr std::size_t kManyEntries = 256;
 constexpr std::size_t kAckAtOnce = 64 << 10;
 // Up to here, sending it all again costs about as much as asking whether that is needed.
 constexpr std::size_t kAlwaysResent = 1500;
+constexpr std::size_t kMostTakenBack = 64;
 
 }  // namespace
 
@@ -75,9 +76,21 @@ void SendStream::send_new(std::size_t length, MachineId via) {
   flight_.push_back(sent);
 }
 
+// Their loss would be found late, and would hold up what somebody is now waiting for.
+void SendStream::take_back_lazy_bytes(const SharedTiming& timing) {
+  const std::size_t room = std::min({limit_ - acked_, window() / 2, timing.tuning.largest_piece});
+  if (!was_lazy_ || expedited_until_ <= sent_ || sent_ - acked_ > kMostTakenBack ||
+      earlier_.size() != 0 || kept() > room || !has_piece())
+    return;
+  flight_.clear();
+  in_flight_ = lost_ = 0;
+  sent_ = acked_;
+}
+
 Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing) {
   HEARSAY_ASSERT(has_piece());
   const bool probes = std::exchange(owes_probe_, false);
+  take_back_lazy_bytes(timing);
   stamped_at_ = std::max(now / kMicrosecond * kMicrosecond, stamped_at_ + kMicrosecond);
   last_via_ = via;
   Piece piece{.timestamp = static_cast<std::uint32_t>(stamped_at_ / kMicrosecond),
@@ -110,6 +123,7 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
   piece.urgency = probes || presses || piece.wanted != 0 || is_resend(piece) ? Urgency::at_once
                   : expedited_until_ > acked_                                ? Urgency::soon
                                                                              : Urgency::lazy;
+  was_lazy_ = piece.urgency == Urgency::lazy;
   if (kept() != 0) timeout_at_ = std::min(timeout_at_, now + timeout(timing));
   return piece;
 }

@@ -125,6 +125,7 @@ class SendStream {
   [[nodiscard]] Time timeout(const SharedTiming& timing) const;
   void mark(Sent& sent, Sent::State state);
   std::size_t resend(std::size_t most, MachineId via);
+  void take_back_lazy_bytes(const SharedTiming& timing);
   void send_new(std::size_t length, MachineId via);
   void drop_before(std::uint64_t offset);
   void note_ranges(const Acknowledgement& ack);
@@ -150,6 +151,7 @@ class SendStream {
   MachineId last_via_ = kMaxMachines;
   std::uint8_t timeouts_ = 0;  // Since the last answer.
   bool paused_ = false;        // Until `paced_until_`.
+  bool was_lazy_ = false;      // The last piece, and so all that are in flight.
   bool overdue_ = false;
   bool owes_probe_ = false;
 };
