@@ -38,6 +38,7 @@ build-all:
 
 test: build-all
 	@$(UNPACK) promtool promtool prometheus
+	@$(UNPACK) prometheus prometheus
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600 $(CTEST_FLAGS)
 
 # The open bugs, each of which is expected to show.

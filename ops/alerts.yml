@@ -164,6 +164,29 @@ groups:
         annotations:
           summary: "Published state on {{ $labels.instance }} is short of copies"
 
+      - alert: HearsayKeeperSlow
+        expr: max by (job) (hearsay_slow_keepers) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A machine is too slow to keep saved state"
+
+      - alert: HearsayRecordStuck
+        expr: >-
+          max by (job) (hearsay_record_can_change) == 0
+          and max by (job) (hearsay_witnesses_heard / hearsay_witnesses) > 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The fleet record cannot change, so nothing can join, move or mend a set"
+
+      - alert: HearsayRecordSplit
+        expr: max by (job) (hearsay_record_rivals) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The fleet record has two histories"
+
       - alert: HearsayStateDiskFailing
         expr: >-
           increase(hearsay_copy_disk_failures_total[5m])

@@ -56,10 +56,10 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 		a.leave()
 	}
 	if retiring || staying.Err() != nil {
-		check(w.StopReceiving())
+		check(w.StopReceiving(hearsay.FromOrdinary))
 		a.readAll()
 	} else if *drain {
-		check(w.StopForSuccessor())
+		check(w.StopForSuccessor(hearsay.FromOrdinary))
 		a.readAll()
 	}
 	close(a.rounds)

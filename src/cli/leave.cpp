@@ -47,6 +47,16 @@ void check_workers(const Names& names, const MachineEntry& machine, bool evicts)
   }
 }
 
+void check_queues(const Names& names, const Status& status) {
+  for (const QueueStatus& queue : status.queues) {
+    if (queue.unread == 0) continue;
+    throw Failure(Exit::no,
+                  fmt::format("worker {} has left {} here: let a successor read them, or give "
+                              "them up with --force",
+                              names.worker(queue.worker), counted(queue.unread, "unread message")));
+  }
+}
+
 // A retirement cannot be taken back, so it must not begin what the rest could not finish. The
 // status is a moment old, so it may not yet show machines that have just joined as heard.
 void check_the_rest(Observer& agent) {
@@ -77,6 +87,7 @@ Exit leave(const LeaveOptions& options) {
     throw Failure(names.agent().view.site().no_agent("is not serving").value());
   if (!machine.retired) {
     check_workers(names, machine, options.force);
+    if (!options.force) check_queues(names, agent->status());
     check_the_rest(*agent);
   }
   // The agent removes it, with its run folder, once it has left.

@@ -344,3 +344,32 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The disk of a fails to keep published state"}
+
+  # Each is brief at first, as when a machine boots or is replaced, and then lasts.
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_slow_keepers{job="hearsay", instance="a"}', values: 0 1x4 0 1x30}
+      - {series: 'hearsay_record_can_change{job="hearsay", instance="a"}', values: 1x4 0 1 0x30}
+      - {series: 'hearsay_record_can_change{job="hearsay", instance="cut"}', values: 0x37}
+      - {series: 'hearsay_record_rivals{job="hearsay", instance="a"}', values: 0x4 1 0 1x30}
+      - {series: 'hearsay_witnesses_heard{job="hearsay", instance="a"}', values: 3x37}
+      - {series: 'hearsay_witnesses{job="hearsay", instance="a"}', values: 5x37}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: HearsayKeeperSlow}
+      - eval_time: 30m
+        alertname: HearsayKeeperSlow
+        exp_alerts:
+          - exp_labels: {job: hearsay, severity: warning}
+            exp_annotations: {summary: "A machine is too slow to keep saved state"}
+      - {eval_time: 5m, alertname: HearsayRecordStuck}
+      - eval_time: 30m
+        alertname: HearsayRecordStuck
+        exp_alerts:
+          - exp_labels: {job: hearsay, severity: critical}
+            exp_annotations: {summary: "The fleet record cannot change, so nothing can join, move or mend a set"}
+      - {eval_time: 5m, alertname: HearsayRecordSplit}
+      - eval_time: 30m
+        alertname: HearsayRecordSplit
+        exp_alerts:
+          - exp_labels: {job: hearsay, severity: critical}
+            exp_annotations: {summary: "The fleet record has two histories"}

@@ -1,0 +1,95 @@
+"""The chart and the example workers, through a scale-out, a rollout and a scale-in."""
+
+import itertools
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from pods import Pod, eventually, sh
+
+INSTALL = "helm install hearsay ops/kubernetes/chart --set image=hearsay"
+
+
+def test_the_server_refuses_a_bad_manifest(cluster):
+    with pytest.raises(AssertionError, match="quantities must match"):
+        sh(
+            INSTALL.replace("install", "template")
+            + " --set witnesses.storage=lots | kubectl apply --dry-run=server -f -"
+        )
+    with pytest.raises(AssertionError, match="set image"):
+        sh("helm template ops/kubernetes/chart")
+
+
+def add_node(cluster, node, pool):
+    cluster.nodes[node] = cluster.network.attach()
+    collector = Pod(cluster, cluster.get("daemonset", "collector"), f"collector-{node}", node)
+    agent = Pod(cluster, cluster.get("daemonset", f"hearsay-{pool}"), "agent", node)
+    return agent.ready(), collector.ready()
+
+
+def send_until(stop, sender, names):
+    for count in itertools.count():
+        if stop.wait(0.02):
+            return count
+        for name in names:
+            sender.http("http", f"/send?to={name}", b"%d" % count)
+
+
+def received(cluster, name):
+    pods = [pod for pod in cluster.pods if pod.name == name]
+    return [int(line) for pod in pods for line in (pod.folder / "out").read_text().split()]
+
+
+def status(agent):
+    return json.loads(agent.exec("hearsay", "status", "--json"))
+
+
+def hears(witness):
+    coverage = status(witness)["coverage"]
+    return coverage["machines_heard"], coverage["machines"]
+
+
+def test_no_message_is_lost(cluster):
+    pools = '[{"name": "a", "zone": "a"}, {"name": "spot", "zone": "b", "shortLived": true}]'
+    sh("kubectl create secret generic hearsay-key --from-literal=fleet.key=$(openssl rand -hex 32)")
+    sh(f"{INSTALL} --set-json 'agents.pools={pools}'")
+    sh("helm get manifest hearsay | kubectl apply --validate=strict --dry-run=server -f -")
+    sh("kubectl apply --validate=strict -f ops/kubernetes/workers")
+
+    template = cluster.get("statefulset", "hearsay")
+    witnesses = [Pod(cluster, template, f"hearsay-{number}", "lasting") for number in range(5)]
+    first_agent, sender = add_node(cluster, "first.internal", "a")
+    agent, collector = add_node(cluster, "second.internal", "a")
+    shard = Pod(cluster, cluster.get("statefulset", "shard"), "shard-0", agent.node).ready()
+    names, stop = (collector.name, shard.name), threading.Event()
+    eventually(lambda: shard.name in first_agent.exec("hearsay", "members"))
+
+    with ThreadPoolExecutor() as threads:
+        sending = threads.submit(send_until, stop, sender, names)
+        try:
+            spot_agent, spot_collector = add_node(cluster, "spot.internal", "spot")
+            eventually(lambda: hears(witnesses[0]) == (8, 8))
+
+            witnesses = [witness.replace() for witness in witnesses]
+            first_agent.replace()
+            shard = shard.replace(spot_agent.node)
+            # A queue waits, with no worker open, while its agent is replaced.
+            collector.delete()
+            eventually(lambda: any(queue["unread"] for queue in status(agent)["queues"]))
+            agent.replace()
+            collector.successor()
+
+            shard.replace(agent.node)
+            spot_collector.delete()
+            # In a rollout, the agent of an empty node leaves, and its successor joins again.
+            spot_agent = spot_agent.replace()
+            eventually(lambda: hears(witnesses[0]) == (8, 8))
+            spot_agent.delete()
+            eventually(lambda: hears(witnesses[0]) == (7, 7))
+        finally:
+            stop.set()
+    for name in names:
+        eventually(lambda: sending.result() - 1 in received(cluster, name))
+        assert received(cluster, name) == list(range(sending.result()))
+    assert "failed" not in (sender.folder / "log").read_text()
