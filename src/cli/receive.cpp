@@ -3,6 +3,7 @@
 
 #include <hearsay/worker.hpp>
 
+#include "cli/count_while.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/stream.hpp"
@@ -26,10 +27,7 @@ struct Options {
 };
 
 bool is_utf8(std::string_view text) {
-  // Without an early exit, the compiler checks many bytes at once.
-  unsigned char all_bits = 0;
-  for (const char byte : text) all_bits |= static_cast<unsigned char>(byte);
-  if (all_bits < 0x80) return true;
+  if (count_while(text, [](unsigned char byte) { return byte < 0x80; }) == text.size()) return true;
   try {
     return !Json(text).dump().empty();
   } catch (const Json::type_error&) {

@@ -6,6 +6,7 @@
 #include <hearsay/stepwise.hpp>
 
 #include "cli/command.hpp"
+#include "cli/count_while.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/signals.hpp"
@@ -27,6 +28,13 @@ struct Options {
   bool urgent = false;
   bool json = false;
 };
+
+std::size_t find_line_end(std::string_view text, std::size_t from) {
+  const std::size_t end = from + count_while(text.substr(from), [](unsigned char byte) {
+                            return (byte != '\r') & (byte != '\n');
+                          });
+  return end < text.size() ? end : text.npos;
+}
 
 class Sender {
  public:
@@ -100,12 +108,14 @@ class Sender {
   // Leaves an unfinished last line in `pending`.
   void send_lines(std::string& pending) {
     std::string_view text = text_in(pending);
-    for (std::size_t end = 0; (end = text.find_first_of("\r\n")) != text.npos;
+    for (std::size_t end = 0; (end = find_line_end(text, std::exchange(searched_, 0))) != text.npos;
          text.remove_prefix(end + 1)) {
       const bool is_second_half = std::exchange(line_end_, text[end]) == '\r' && text[0] == '\n';
       if (!is_second_half) send(text.substr(0, end));
     }
     pending.erase(0, pending.size() - text.size());
+    // The first bytes may yet turn out to be a byte order mark.
+    searched_ = text.size() - std::min(text.size(), kByteOrderMark.size());
   }
 
   // False at the end of input. Calls the library while it waits, so that the worker shows life.
@@ -189,7 +199,8 @@ class Sender {
   WorkerId peer_;
   std::unique_ptr<Worker> worker_;
   std::uint64_t sent_ = 0;
-  char line_end_ = 0;  // The last that was read.
+  std::size_t searched_ = 0;  // So much of the unfinished line has no end in it.
+  char line_end_ = 0;         // The last that was read.
   bool warned_ = false;
   std::vector<Outcome> outcomes_;  // Of this incarnation, with like neighbours joined.
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <hearsay/answers.hpp>
 
+#include "cli/count_while.hpp"
 #include "fleet/text.hpp"
 
 namespace hearsay::cli {
@@ -65,10 +66,10 @@ std::string counted(std::uint64_t count, std::string_view noun) {
 std::string one_line(std::string_view text) {
   std::string line;
   const auto is_plain = [](unsigned char byte) {
-    return byte >= ' ' && byte != 0x7f && byte != 0xc2;
+    return (byte >= ' ') & (byte != 0x7f) & (byte != 0xc2);
   };
   for (;;) {
-    const std::size_t plain = std::ranges::find_if_not(text, is_plain) - text.begin();
+    const std::size_t plain = count_while(text, is_plain);
     line += text.substr(0, plain);
     text.remove_prefix(plain);
     if (text.empty()) return line;
