@@ -140,6 +140,7 @@ void add_load_options(CLI::App& app, Arguments& args) {
       ->check(between(1, 86'400))
       ->type_name("UINT")
       ->default_str(std::to_string(args.run.start_timeout.count()));
+  app.add_flag("--spin", args.run.spin, "Agents never sleep, as with `hearsay agent --spin`");
   app.add_flag("--verbose", args.run.verbose, "Show all that the agents log");
   app.add_flag("--json", args.json, "Print the figures as one line of JSON");
   app.add_flag("--brief", args.brief, "Print the main figures as one line, after any JSON");

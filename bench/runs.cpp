@@ -78,6 +78,7 @@ std::vector<Address> addresses_of(const Fleet& fleet) {
 Report run_here(Plan plan, const FleetPlan& fleet, const RunOptions& options) {
   const TemporaryFleet temporary(fleet);
   HearsaySystem hearsay(temporary.file(), options.start_timeout, options.verbose);
+  hearsay.spin = options.spin;
   hearsay.fit(plan);
   const auto peer = make_peer(plan, {}, options);
   System& system = peer ? *peer : hearsay;
@@ -94,6 +95,7 @@ std::optional<Report> run_fleet_part(Plan plan, const FleetPart& part, const Run
     throw BadUsage("--test backlog runs on one host, without --fleet");
   const Duration patience = options.start_timeout + kHeadStart;
   HearsaySystem hearsay(part.fleet, patience, options.verbose);
+  hearsay.spin = options.spin;
   hearsay.fit(plan);
   const Fleet& fleet = hearsay.fleet();
   const auto peer = make_peer(plan, addresses_of(fleet), options);

@@ -17,6 +17,7 @@ struct RunOptions {
   std::chrono::seconds start_timeout{120};
   std::uint32_t generator_seconds = 1;  // To measure the generator's own CPU; 0 not to.
   bool verbose = false;
+  bool spin = false;   // As in `AgentOptions`.
   MakePeer peer = {};  // Unset: Hearsay.
 };
 

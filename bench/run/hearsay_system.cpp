@@ -152,7 +152,7 @@ void HearsaySystem::run_agent(MachineId id) const {
       fmt::print(stderr, "agent {}: {}\n", machine, line);
     }
   };
-  AgentOptions options{.fleet = file_, .machine = machine, .log = log};
+  AgentOptions options{.fleet = file_, .machine = machine, .log = log, .spin = spin};
   if (replaced_.contains(id)) options.join = options_to_replace(fleet_, id, patience_);
   const auto agent = must(Agent::start(options));
   agent_to_stop = agent.get();

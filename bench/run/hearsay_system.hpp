@@ -32,6 +32,8 @@ class HearsaySystem : public System {
   Joined join(WorkerId worker, MachineId machine, bool takes_over) override;
   std::unique_ptr<Queries> observe(MachineId machine) override;
 
+  bool spin = false;  // As in `AgentOptions`.
+
  private:
   struct Local {
     MachineId machine = 0;

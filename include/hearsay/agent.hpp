@@ -36,6 +36,10 @@ struct AgentOptions {
   /// to standard error from another thread, and are dropped while that is blocked.
   std::function<void(LogLevel, std::string_view)> log = {};
   std::optional<JoinOptions> join = {};  ///< In place of `fleet`.
+  /// Polls where it would sleep until the next message. At light load that takes about a fifth off
+  /// the slowest waits (journal/one-busy-machine.md). It is off because it takes a whole core even
+  /// when idle, so use it only where one is spare.
+  bool spin = false;
 };
 
 /// An agent on threads of this process. It reloads the fleet file and the key file when they

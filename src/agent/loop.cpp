@@ -123,7 +123,8 @@ Loop::Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<Loop
       log_(options.log, 20),
       resolver_(queue),
       host_(folders_, everything_, *queue, resolver_, std::move(parts.tls), options.log),
-      metrics_port_(std::make_unique<MetricsPort>(Site::of(parts.loaded.fleet, machine_), queue)) {}
+      metrics_port_(std::make_unique<MetricsPort>(Site::of(parts.loaded.fleet, machine_), queue)),
+      spins_(options.spin) {}
 
 void Loop::End::operator()(Loop* loop) const {
   std::unique_ptr<Loop> ending(loop);
@@ -267,7 +268,7 @@ Result<std::span<epoll_event>> Loop::await_events(const Wait& wait) {
     }
     return everything_.wait(events_, 0);
   }
-  while (now < until && host_.files().any_spins(now)) {
+  while (now < until && (spins_ || host_.files().any_spins(now))) {
     if (auto ready = everything_.wait(events_, 0); !ready || !ready->empty()) return ready;
     sched_yield();
     const Time before = std::exchange(now, os::now());

@@ -28,6 +28,7 @@ struct Options {
   std::string fleet;
   std::string machine;
   bool quiet = false;
+  bool spin = false;
   std::optional<std::string> through;
   JoinOptions join;
 };
@@ -147,7 +148,7 @@ Exit run_agent(const Options& options) {
   catch_stop_signals(stop_agent);
   // By custom it asks a daemon to read its files again, which this one does unasked.
   std::signal(SIGHUP, SIG_IGN);
-  AgentOptions wanted{.fleet = options.fleet, .machine = machine, .log = log};
+  AgentOptions wanted{.fleet = options.fleet, .machine = machine, .log = log, .spin = options.spin};
   if (options.through) wanted.join = with_defaults(options.join, *options.through);
   const Result<> ended = keep_serving(wanted);
   if (ended) return Exit::ok;
@@ -178,6 +179,7 @@ void add_agent(CLI::App& app) {
       command, options.machine,
       "Which machine this is; by default the only one, or the one named like this host");
   command.add_flag("-q,--quiet", options.quiet, "Log errors only");
+  command.add_flag("--spin", options.spin, "Take a whole core, to shorten waits at light load");
   CLI::Option* join =
       add_text_option(command, "--join", options.through,
                       "Join the fleet that has an agent at this address, with no fleet file")

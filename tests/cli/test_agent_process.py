@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import socket
+import time
 import uuid
 from http.client import HTTPConnection
 from pathlib import Path
@@ -115,6 +116,27 @@ def test_an_agent_weighs_as_much_as_all_of_its_workers(shell):
             return min(os.getpriority(os.PRIO_PROCESS, int(task)) for task in tasks)
 
     eventually(lambda: highest_priority() == -17)
+
+
+def test_an_agent_that_spins_serves_and_stops_but_never_sleeps(shell):
+    shell.run("init --machines 1")
+    agent = shell.agents["m0"] = shell.start("agent --spin")
+    shell.until("publish --as w0 text")
+
+    def sleeps():
+        for task in os.listdir(f"/proc/{agent.pid}/task"):
+            with contextlib.suppress(OSError), open(
+                f"/proc/{agent.pid}/task/{task}/status"
+            ) as file:
+                status = dict(line.rstrip("\n").split(":\t", 1) for line in file)
+                if status["Name"] == "hearsay-agent":
+                    return int(status["voluntary_ctxt_switches"])
+
+    before = sleeps()
+    time.sleep(1)
+    assert sleeps() - before < 20  # Otherwise it sleeps after each of 40 ticks.
+    agent.terminate()
+    assert agent.wait() == 0
 
 
 @pytest.mark.parametrize("key", ["metrics", "address"])
