@@ -80,9 +80,10 @@ void list_stuck_channels(StatusBoard& board, Port& sender, const Context& contex
 
 void list_fed_backlogs(StatusBoard& board, Port& sender, const View& view) {
   for (const WorkerId receiver : sender.outbox.listed()) {
+    // First, since each look at a channel is a miss.
+    if (view.health(receiver).peek().backlog.senders == 0) continue;
     const SendState& state = sender.outbox.channel(receiver).state;
-    if (state.accepted <= state.settled || view.health(receiver).peek().backlog.senders == 0)
-      continue;
+    if (state.accepted <= state.settled) continue;
     board.fed_backlogs.push({sender.id, receiver, queued_and_unsettled(state)});
   }
 }
