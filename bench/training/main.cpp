@@ -71,7 +71,8 @@ void ask_about(Worker& asker, WorkerId subject, WorkerId other) {
   std::ignore = asker.presence(subject);
 }
 
-// Each worker sends 250 messages a second, and publishes once.
+// Each worker sends 250 messages a second, and publishes once. Its rare bursts make the long turns
+// of a crowded machine.
 void whole_job(Workers& workers) {
   std::mt19937 random(workers.front()->id());
   std::poisson_distribution<int> sends(0.5);
@@ -79,7 +80,7 @@ void whole_job(Workers& workers) {
   const bool coordinates = workers.front()->id() == 0;
   for (const Deadline end = Clock::now() + 6s; Clock::now() < end;) {
     for (const auto& worker : workers) {
-      for (int count = sends(random); count > 0; --count) {
+      for (int count = random() % 1500 == 0 ? 200 : sends(random); count > 0; --count) {
         const WorkerId peer = random() % 4 == 0 ? anyone() / 10 : anyone();
         const std::size_t size = random() % 2000 == 0 ? 30'000 : 32 + random() % 408;
         std::ignore = worker->try_send(peer, payload(size));
