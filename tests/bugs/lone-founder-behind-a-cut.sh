@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2004 # AGENT is associative.
 # Expected to fail: journal/bugs/lone-founder-behind-a-cut.md
 # Two machines join a fleet of one. The founder loses its disk, and starts while they are paused. It
 # must not deny the saved version. CONTROL=1 brings its file up to date first.
