@@ -37,3 +37,4 @@ One run each, on a loaded host.
 - One budget for all answers. Rows that nobody had asked about used up a starved machine's, and the others were 2.7 s stale.
 - Not pulling a row for a while after a list had served it. It then grew 1.6 s old. That rule now holds only where whole rows would not fit.
 - Asking a machine seldom once it had refused. Chance still chose the rows. Now the machine that answers lets each row through once it is overdue.
+- **Giving a sample 1.5 s to find its base.** On 125 real machines of 64 workers the stalest row was 9 s old, where landmarks had 1.5, and 70 s under churn. Slowly spreading news shows the same in the simulator. A sample now has 5 s, and meanwhile its worker names each later base that it covers.

@@ -362,6 +362,18 @@ TEST_F(RowsOfTooManyToKeep, AreAllFreshAtOnceWhileTheirWorkersAreBusy) {
   EXPECT_LT(oldest.count(), kSecond);
 }
 
+class RowsThatCannotBePulledWhole : public RowsOfTooManyToKeep {
+ protected:
+  RowsThatCannotBePulledWhole() { rig.computers.back().tuning.answers.pull_bytes_per_second = 1; }
+};
+
+TEST_F(RowsThatCannotBePulledWhole, StillPassBasesWhenNewsSpreadsSlowly) {
+  talk(0, kWorkers, 8);
+  asked = everyone();
+  stalest(6 * kSecond, {});
+  EXPECT_LT(stalest(8 * kSecond, {0, 20, 150, 287}), 4 * kSecond);
+}
+
 // Worker 1 never sends, so however short of room the rows are, the event can go no further.
 TEST_F(RowsInLittleMemory, AnEventSpreadsOnlyByMessages) {
   talk(2, kWorkers, 1);

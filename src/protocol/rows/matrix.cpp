@@ -183,7 +183,7 @@ void Matrix::store_base(std::span<const RowOwner> owners, const Base& base) {
   const Slot slot = hold_base(base.rank.id, row);
   if (slot == kNoSlot) return store(owners, &row);
   for (const RowOwner& owner : owners) {
-    if (is_wanted(owner) && !renew(owner) && !raise_to(owner, slot)) store({&owner, 1}, &row);
+    if (is_wanted(owner) && !raise_to(owner, slot) && !renew(owner)) store({&owner, 1}, &row);
   }
   arena_.drop(slot);
 }

@@ -6,6 +6,8 @@ namespace {
 // Only the first base of each such time is passed, so that few rows serve all workers.
 constexpr Time kPassedBaseGap = 100 * kMillisecond;
 constexpr std::size_t kTicksPerPass = 2;
+// News must spread twice: from a sample into a base, and from that to the worker.
+constexpr Time kLongestPassing = 5 * kSecond;
 
 // One that has left may have a successor, so its row here is not its row as of now.
 bool has_row_here(const Resident* resident) {
@@ -25,7 +27,7 @@ const Base* RowAnswers::newest_covered(TrackedRow& row) const {
   const std::span<const Bases::Kept> kept = context_.bases.all();
   for (std::size_t index = 0; index < kept.size(); ++index) {
     const Base& base = *kept[index].base;
-    if (kept.front().base->cut_at - base.cut_at > tuning_.passed_base_lasts) break;
+    if (kept.front().base->cut_at - base.cut_at > kLongestPassing) break;
     const bool is_first =
         index + 1 == kept.size() ||
         kept[index + 1].base->cut_at / kPassedBaseGap != base.cut_at / kPassedBaseGap;
@@ -35,14 +37,18 @@ const Base* RowAnswers::newest_covered(TrackedRow& row) const {
 }
 
 void RowAnswers::pass_base(Resident& resident, Progress& progress) {
-  if (progress.sampled.version != progress.passed.version) {
-    if (const Base* base = newest_covered(resident.row.tracked());
-        base != nullptr && base->row().covers(progress.sample)) {
-      progress.passed = progress.sampled;
+  const bool waits = progress.sampled.version != progress.passed.version;
+  const Base* base = waits ? newest_covered(resident.row.tracked()) : nullptr;
+  if (base != nullptr && base->row().covers(progress.sample)) {
+    progress.passed = progress.sampled;
+    progress.base = base->rank.id;
+    std::swap(progress.passed_sample, progress.sample);
+  } else if (waits) {
+    // A later base says more, though it is of no later moment.
+    if (base != nullptr && base->rank.id != progress.base &&
+        base->row().covers(progress.passed_sample))
       progress.base = base->rank.id;
-    } else if (context_.now - progress.sampled.at < tuning_.passed_base_lasts) {
-      return;
-    }
+    if (context_.now - progress.sampled.at < kLongestPassing) return;
   }
   if (progress.passed.version == resident.row.version()) {
     progress.passed.at = context_.now;
@@ -54,6 +60,7 @@ void RowAnswers::pass_base(Resident& resident, Progress& progress) {
   if (!context_.bases.empty_row().covers(progress.sample)) return;
   progress.passed = progress.sampled;
   progress.base = 0;
+  progress.passed_sample = progress.sample;
 }
 
 void RowAnswers::tick() {
@@ -115,7 +122,8 @@ void RowAnswers::put_list(const Ask& ask, Lane& lane) {
     Resident* resident = residents_.find(worker);
     if (!has_row_here(resident) || resident->permit().incarnation != progress.incarnation) continue;
     progress.listed_at = now;
-    if (now - progress.passed.at < tuning_.passed_base_lasts) {
+    // A machine that keeps all rows would sooner pull one than have it so old.
+    if (now - progress.passed.at < (is_of_all ? tuning_.passed_base_lasts : 2 * kLongestPassing)) {
       by_base[progress.base].push_back(dated(*resident, progress.passed));
       continue;
     }

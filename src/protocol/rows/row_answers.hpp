@@ -30,7 +30,8 @@ class RowAnswers {
     Time at = kLongAgo;
   };
   struct Progress {
-    Progress(HighsPool& pool, Incarnation of) : incarnation(of), sample(pool) {}
+    Progress(HighsPool& pool, Incarnation of)
+        : incarnation(of), sample(pool), passed_sample(pool) {}
 
     Incarnation incarnation;
     Moment changed;
@@ -40,6 +41,7 @@ class RowAnswers {
     // worker's own newest event, which travels beside any row, so that cell is left out.
     Row sample;
     Moment sampled;
+    Row passed_sample;
     Moment passed;           // The base has all that the worker knew then.
     std::uint64_t base = 0;  // 0 stands for the empty row.
   };
