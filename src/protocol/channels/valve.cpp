@@ -37,7 +37,7 @@ bool Valve::admits_on_base(TrackedRow& row) {
   spend_on_new_highs();
   // A fleet that never stops deploying always has starts spreading in some of its blocks.
   const std::size_t blocks = row.blocks_with_other_highs();
-  if (blocks <= kFreeBlocks + row.row().blocks() / 4) return !row.on_base().empty();
+  if (blocks <= kFreeBlocks + row.row().blocks() / 2) return !row.on_base().empty();
   if (!cells_.allows(context_.now) || row.on_base().empty()) return false;
   spend_cells(blocks * kCellsForABlock);
   return true;
