@@ -38,3 +38,10 @@ One run each, on a loaded host.
 - Not pulling a row for a while after a list had served it. It then grew 1.6 s old. That rule now holds only where whole rows would not fit.
 - Asking a machine seldom once it had refused. Chance still chose the rows. Now the machine that answers lets each row through once it is overdue.
 - **Giving a sample 1.5 s to find its base.** On 125 real machines of 64 workers the stalest row was 9 s old, where landmarks had 1.5, and 70 s under churn. Slowly spreading news shows the same in the simulator. A sample now has 5 s, and meanwhile its worker names each later base that it covers.
+
+## What the lists showed in other parts
+
+Idle sessions of a small fleet now carry a few bytes twice a second, and two tests failed.
+
+- A list that was lost at a relay held up the next message by over 100 ms. A lost tally could do the same. Up to 64 lazy bytes now go again in that message's own piece.
+- When every path suddenly slowed, the p99 of the next 8 s was 880 to 1,010 ms, and 645 to 725 without lists (12 seeds). All of the rise was in the first seconds, and it went when links' windows were held fixed. Shorter delays of acknowledgements and statuses, and quicker estimates of lanes and of answers, changed nothing. A window now learns a sudden delay four times as fast: 780 to 830 ms (8 seeds).

@@ -9,6 +9,7 @@ namespace {
 // that a link is not narrow, and how much it carries at least while a sign of life can wait.
 constexpr Time kEmptyFrameBytes = 300;
 constexpr Time kLongestWait = 500 * kMillisecond;
+constexpr int kSuddenWeight = 4;
 
 }  // namespace
 
@@ -18,7 +19,10 @@ void LinkWindow::note_round_trip(Time round_trip, Time sent_at, Time path, Time 
   // above that. A far quicker frame shows that the delay has gone, whatever the load.
   if (std::min(in_flight_, bytes_) <= std::min(tuning_.unloaded_bytes, capacity_ / 4) ||
       round_trip < unloaded_.smoothed() / 2) {
-    unloaded_.note(std::min(round_trip, tuning_.longest_unloaded));
+    // A delay that has come all at once is learnt sooner, or the window would collapse meanwhile.
+    const Time sample = std::min(round_trip, tuning_.longest_unloaded);
+    const bool is_sudden = sample > 2 * unloaded_.smoothed() + tuning_.queueing_target;
+    for (int weight = is_sudden ? kSuddenWeight : 1; weight != 0; --weight) unloaded_.note(sample);
   }
   if (sent_at < changed_at_) return;
   const Time target = unloaded(path) * 3 / 2 + tuning_.queueing_target;
