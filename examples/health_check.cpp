@@ -15,8 +15,10 @@ int main(int argc, char** argv) {
     std::cerr << "usage: " << argv[0] << " FLEET_FILE [MACHINE]\n";
     return kUnknown;
   }
-  const auto observer = hearsay::Observer::open(
-      {.fleet = argv[1], .machine = argc == 3 ? argv[2] : "", .timeout = 1s});
+  const auto observer = hearsay::Observer::open({.fleet = argv[1],
+                                                 .machine = argc == 3 ? argv[2] : "",
+                                                 .timeout = 1s,
+                                                 .awaits_holders = false});
   if (!observer) {
     std::cout << "UNKNOWN: " << observer.error().message() << '\n';
     return kUnknown;

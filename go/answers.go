@@ -38,7 +38,26 @@ type Coverage struct {
 	Reliable      bool
 	// The answer is right for the machines that are heard. The others may run behind a cut.
 	ReliableInView bool
+	Doubt          Doubt
 }
+
+// A Doubt says why an answer is not reliable. Later versions may add reasons.
+type Doubt uint8
+
+// The reasons.
+const (
+	DoubtNone          Doubt = C.HEARSAY_DOUBT_NONE           // It is reliable.
+	DoubtOwnAgent      Doubt = C.HEARSAY_DOUBT_OWN_AGENT      // It is down, stalled, starting or only just back.
+	DoubtMinority      Doubt = C.HEARSAY_DOUBT_MINORITY       // Fewer than half of the machines are heard.
+	DoubtAwaited       Doubt = C.HEARSAY_DOUBT_AWAITED        // Word from other machines has yet to come. Ask again.
+	DoubtExcluded      Doubt = C.HEARSAY_DOUBT_EXCLUDED       // So many are left out that the next best is not on record.
+	DoubtForgotten     Doubt = C.HEARSAY_DOUBT_FORGOTTEN      // Workers have forgotten that incarnation.
+	DoubtUnknownWorker Doubt = C.HEARSAY_DOUBT_UNKNOWN_WORKER // One that this machine lacks may change the answer.
+	DoubtKeeper        Doubt = C.HEARSAY_DOUBT_KEEPER         // Only the best keeper is in doubt.
+	DoubtDistance      Doubt = C.HEARSAY_DOUBT_DISTANCE       // Only a long round trip may put a worker past the threshold.
+)
+
+func (d Doubt) String() string { return C.GoString(C.hearsay_doubt_name(C.hearsay_doubt(d))) }
 
 func coverageOf(c C.hearsay_coverage) Coverage {
 	return Coverage{
@@ -47,6 +66,7 @@ func coverageOf(c C.hearsay_coverage) Coverage {
 		AgentAge:       time.Duration(c.agent_age_ns),
 		Reliable:       bool(c.reliable),
 		ReliableInView: bool(c.reliable_in_view),
+		Doubt:          Doubt(c.doubt),
 	}
 }
 

@@ -5,6 +5,8 @@ package hearsay
 import "C"
 
 import (
+	"context"
+	"errors"
 	"time"
 	"unsafe"
 )
@@ -16,7 +18,7 @@ type Holder struct {
 	Stamp       Stamp         // The subject's event that it knows.
 	Age         time.Duration // Since that event was first reported, or UnknownAge.
 	SendCount   uint64        // Of the subject's message that it read, or 0.
-	FeedAge     time.Duration // This machine has all that the worker's had claimed this long ago.
+	FeedAge     time.Duration // The answer has the best as of this long ago.
 	Behind      bool          // That is a second or more, so a keeper may have let go.
 }
 
@@ -30,7 +32,7 @@ type Freshest struct {
 	// It read a later message than any of Readers, but has since gone silent or restarted.
 	LostReader     *Holder
 	Earlier        Incarnation // The next incarnation before this answer's that can be asked about.
-	MachinesBehind int         // Their claims are late, and may be better.
+	MachinesBehind int         // Their word of keepers is late, and they may have better ones.
 }
 
 // FreshestOptions narrows a question. The zero value asks about the newest incarnation.
@@ -60,6 +62,55 @@ func (q *Queries) FreshestAll(options FreshestOptions) ([]Freshest, error) {
 	}, func(out **C.hearsay_freshest_all) C.hearsay_code {
 		return C.hearsay_query_freshest_all(q.queries, asked, out)
 	})
+}
+
+// ExactFreshest is the answer after every machine has been asked.
+type ExactFreshest struct {
+	Freshest
+	Unanswered []MachineID // Their workers may know more.
+}
+
+// FreshestExact asks every machine, and waits for those in reach. The answer has all that the
+// workers of those which answered knew when the call began. At the context's deadline it answers
+// with what has come, or fails with ErrTimedOut if no machine could be asked by then.
+func (q *Queries) FreshestExact(ctx context.Context, subject WorkerID, options FreshestOptions) (ExactFreshest, error) {
+	if err := ctx.Err(); err != nil {
+		return ExactFreshest{}, err
+	}
+	timeout := 10 * time.Second // The agent gives up on a machine well before that.
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < timeout {
+		timeout = time.Until(deadline)
+	}
+	if timeout <= 0 {
+		return ExactFreshest{}, context.DeadlineExceeded
+	}
+	// Asking in slices would start again with each, so a cancelled call is left to end by itself.
+	var exact ExactFreshest
+	done := make(chan error, 1)
+	asked, free := options.c()
+	go func() {
+		defer free()
+		var err error
+		exact, err = answer(q.handle, exactOf, func(out **C.hearsay_exact_freshest) C.hearsay_code {
+			return C.hearsay_query_freshest_exact(q.queries, subject.c(), asked, C.int64_t(timeout), out)
+		})
+		done <- err
+	}()
+	for ended := ctx.Done(); ; ended = nil {
+		select {
+		case err := <-done:
+			return exact, err
+		case <-ended:
+			if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return ExactFreshest{}, ctx.Err()
+			}
+		}
+	}
+}
+
+func exactOf(e *C.hearsay_exact_freshest) ExactFreshest {
+	machineOf := func(id *C.hearsay_machine_id) MachineID { return MachineID(*id) }
+	return ExactFreshest{freshestOf(&e.answer), list(e.unanswered, e.unanswered_count, machineOf)}
 }
 
 // c copies the list, since memory that C is given must not point into Go's.

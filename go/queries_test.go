@@ -33,6 +33,8 @@ func TestWhoKnowsWhat(t *testing.T) {
 	for _, winner := range []hearsay.Holder{found.Holders[0], found.Readers[0], found.Keepers[0]} {
 		f.equal([]any{winner.Worker, winner.Incarnation, winner.Stamp}, []any{w1.ID(), w1.Incarnation(), stamp})
 	}
+	exact := must(observer.FreshestExact(f.ctx, w0.ID(), hearsay.FreshestOptions{}))
+	f.equal([]any{exact.Readers[0].Worker, len(exact.Unanswered), exact.Coverage.Doubt.String()}, []any{w1.ID(), 0, "none"})
 	without := hearsay.FreshestOptions{Exclude: []hearsay.WorkerID{w2.ID(), w1.ID()}}
 	all := must(observer.FreshestAll(without))
 	f.equal([]int{len(all), len(all[0].Holders)}, []int{4, 0})

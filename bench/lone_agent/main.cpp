@@ -86,6 +86,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--churn", options.churn,
                  "The percentage of scripted workers that restart each second")
       ->check(CLI::Range(0.0, 10.0));
+  app.add_flag("--coordinators", options.has_coordinators,
+               "Ask for every worker's freshest holder, here and from another machine");
   app.add_option("--ticks", options.ticks, "Ticks a second from each scripted worker")
       ->check(CLI::Range(0.0, 10.0));
   app.add_option("--quiet", options.quiet,

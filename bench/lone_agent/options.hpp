@@ -40,6 +40,8 @@ struct Options {
   double ticks = 0;    // A second, from each scripted worker.
   double quiet = 0;    // The percentage of the scripted workers that have no events of their own.
   double asks = 0;     // Questions a second from each real worker, about the row of a receiver.
+  // One here and one on a scripted machine each keep asking `freshest` about every worker.
+  bool has_coordinators = false;
   // How long a message takes between two scripted workers. Unset: by the grid's dimensions.
   std::optional<unsigned> wait_ms;
   std::optional<unsigned> resolution_ms;

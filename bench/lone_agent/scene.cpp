@@ -79,7 +79,8 @@ Scene::Scene(const Options& options)
     return view.has_value();
   };
   if (!wait_until(opens, 60 * kSecond)) throw Failure("the agent did not start");
-  observer_ = must(Observer::open({files_.file(), machine.name}));
+  observer_ = must(
+      Observer::open({.fleet = files_.file(), .machine = machine.name, .awaits_holders = false}));
 }
 
 Process& Scene::spawn(std::string name, bool is_real, const std::function<void()>& body) {
@@ -96,6 +97,7 @@ bool Scene::wait_until(const std::function<bool()>& is_done, Time limit) {
     if (os::now() >= deadline) return false;
     os::sleep_until(std::min(deadline, os::now() + 100 * kMillisecond));
     bench::check_interrupt();
+    if (options_.has_coordinators && observer_) observer_->freshest_all();
     for (Process& process : processes_) {
       if (const std::optional<int> code = process.exit_code()) {
         throw Failure(fmt::format("{} ended early, with code {}",

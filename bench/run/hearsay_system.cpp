@@ -164,7 +164,11 @@ void HearsaySystem::run_agent(MachineId id) const {
 
 // Opened late, so that the workers are forked from a process that maps none of this.
 Queries& HearsaySystem::observer_of(Local& local) {
-  if (!local.observer) local.observer = observe(local.machine);
+  if (!local.observer)
+    local.observer = must(Observer::open({.fleet = fleet_.run_dir / "",
+                                          .machine = name_of(local.machine),
+                                          .timeout = patience_,
+                                          .awaits_holders = false}));
   return *local.observer;
 }
 

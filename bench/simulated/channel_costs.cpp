@@ -208,7 +208,7 @@ class Mirrored {
         mirror(type, body);
         if (type == Record::run)
           due_[one.machine] = std::min(due_[one.machine], context_.now + kStatusDelay);
-        if (type != Record::run && type != Record::nominations)
+        if (type != Record::run && type != Record::nomination)
           other_bytes_ += kRecordHeaderBytes + body.size();
       });
     }

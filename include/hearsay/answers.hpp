@@ -30,20 +30,34 @@ struct Owners {
   std::uint64_t version = 0;
 };
 
+/// Why an answer is not reliable. Later versions may add reasons.
+enum class Doubt : std::uint8_t {
+  none,
+  own_agent,  ///< This machine's agent is down, stalled, starting or only just back.
+  minority,   ///< It hears fewer than half of the machines.
+  /// Word from other machines has yet to come, as just after a first question or a loss. Ask again.
+  awaited,
+  excluded,        ///< So many are left out that the next best is not on record.
+  forgotten,       ///< Workers have forgotten what they knew of that incarnation.
+  unknown_worker,  ///< A worker that this machine does not have yet may change the answer.
+  keeper,          ///< The best keeper is in doubt. The holders and readers are not.
+  distance,        ///< Only a long round trip or a pause may put a worker past the threshold.
+};
+std::string_view name(Doubt doubt);
+
 /// How much of the fleet an answer rests on.
 struct Coverage {
   std::uint32_t machines_heard = 0;  ///< Within the last second, this machine included.
   std::uint32_t machines = 0;
   Duration agent_age{};  ///< Since this machine's agent last updated the answers.
-  /// False only for this machine's own troubles: its agent has been down or stalled for 250 ms, has
-  /// only just come back, or has heard fewer than half of the machines in 0.7 s. `freshest` has
-  /// further causes, and `silent` one: only a long round trip puts a worker past the threshold.
+  /// If false, `doubt` says why.
   bool reliable = false;
   /// The answer is right for the machines that are heard, however few. `silent` lists the others'
   /// workers as `machine_unheard`, and `freshest` leaves them out. They may be running behind a
   /// cut, and know more. True whenever `reliable` is, and otherwise only if another machine is
   /// heard.
   bool reliable_in_view = false;
+  Doubt doubt = Doubt::own_agent;  ///< `none` if `reliable`.
 };
 
 /// That one incarnation of a worker knew a stamp. `incarnation` is 0 if nothing is known.
@@ -60,8 +74,8 @@ struct Holder {
   Stamp stamp;                   ///< The subject's event that it knows.
   Duration age{};                ///< Since that event was first reported, or `kUnknownAge`.
   std::uint64_t send_count = 0;  ///< Of the subject's message that it read; 0 if none is known.
-  /// This machine has all that the worker's had claimed this long ago. A keeper kept the stamp
-  /// then, or later.
+  /// The answer has the best holder and reader as of this long ago. A keeper kept the stamp then,
+  /// or later.
   Duration feed_age{};
   /// That is a second or more, so a keeper may have let go. From two seconds on, a keeper is named
   /// only if it is better than all that are not so late, and the answer is then not reliable.
@@ -90,16 +104,20 @@ struct Freshest {
   /// is not left out. `age` counts from the call of `hold`. One whose stamp cannot be checked comes
   /// last, with an unknown stamp. If it claims more than the first, the answer is not reliable.
   Ranking keepers = {};
-  /// Also not reliable for a second after a better holder or a later reader was lost, and whenever
-  /// one may be missing: docs/api.md lists the cases.
   Coverage coverage;
   /// Who read a later message than any of `readers`, but has since gone silent or restarted. Its
   /// `incarnation` is 0 if no such reader is known. It is named even if it is excluded.
   Holder lost_reader;
   /// The next incarnation of the subject before this answer's that can be asked about, or 0.
   Incarnation earlier = 0;
-  /// Machines whose claims are `behind`, but which are not silent. They may have better ones.
+  /// Machines whose keepers are `behind`, but which are not silent. They may have better ones.
   std::uint32_t machines_behind = 0;
+};
+
+struct ExactFreshest {
+  Freshest answer;
+  /// The machines that did not answer, in order of id. Their workers may know more.
+  std::vector<MachineId> unanswered;
 };
 
 struct FreshestOptions {

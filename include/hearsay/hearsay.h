@@ -378,6 +378,19 @@ typedef struct hearsay_owners {
   size_t count;
   uint64_t version;
 } hearsay_owners;
+/* Later versions may add reasons. */
+typedef enum hearsay_doubt {
+  HEARSAY_DOUBT_NONE,
+  HEARSAY_DOUBT_OWN_AGENT,
+  HEARSAY_DOUBT_MINORITY,
+  HEARSAY_DOUBT_AWAITED,
+  HEARSAY_DOUBT_EXCLUDED,
+  HEARSAY_DOUBT_FORGOTTEN,
+  HEARSAY_DOUBT_UNKNOWN_WORKER,
+  HEARSAY_DOUBT_KEEPER,
+  HEARSAY_DOUBT_DISTANCE
+} hearsay_doubt;
+const char* hearsay_doubt_name(hearsay_doubt doubt);
 
 typedef struct hearsay_coverage {
   uint32_t machines_heard;
@@ -385,6 +398,7 @@ typedef struct hearsay_coverage {
   int64_t agent_age_ns;
   bool reliable;
   bool reliable_in_view;
+  hearsay_doubt doubt;
 } hearsay_coverage;
 
 typedef struct hearsay_claim {
@@ -423,6 +437,12 @@ typedef struct hearsay_freshest_all {
   const hearsay_freshest* items;
   size_t count;
 } hearsay_freshest_all;
+
+typedef struct hearsay_exact_freshest {
+  hearsay_freshest answer;
+  const hearsay_machine_id* unanswered;
+  size_t unanswered_count;
+} hearsay_exact_freshest;
 
 typedef struct hearsay_freshest_options {
   const hearsay_worker_id* exclude;
@@ -701,6 +721,10 @@ hearsay_code hearsay_query_freshest(hearsay_queries* queries, hearsay_worker_id 
 hearsay_code hearsay_query_freshest_all(hearsay_queries* queries,
                                         const hearsay_freshest_options* options,
                                         const hearsay_freshest_all** answer);
+hearsay_code hearsay_query_freshest_exact(hearsay_queries* queries, hearsay_worker_id q,
+                                          const hearsay_freshest_options* options,
+                                          int64_t timeout_ns,
+                                          const hearsay_exact_freshest** answer);
 hearsay_code hearsay_query_silent(hearsay_queries* queries, int64_t threshold_ns,
                                   hearsay_silence kind, const hearsay_silent** answer);
 hearsay_presence hearsay_query_presence(hearsay_queries* queries, hearsay_worker_id q);

@@ -1,5 +1,5 @@
-// The queries. They read this machine's shared memory: only `fetch` and `snapshot` wait for the
-// agent or the network.
+// The queries. They read this machine's shared memory: only `freshest_exact`, `fetch` and
+// `snapshot` wait for the agent or the network.
 #pragma once
 
 #include <filesystem>
@@ -43,10 +43,16 @@ class Queries {
   [[nodiscard]] virtual Claim knows(WorkerId p, WorkerId q) = 0;
 
   /// Who holds the newest knowledge of `q`, and who read its last message. Leaves out `q`, the
-  /// asker, and holders that are silent or have restarted.
+  /// asker, and holders that are silent or have restarted. Asking keeps the answer fresh for 10 s.
+  /// In a large fleet, the first after a longer pause is `Doubt::awaited`.
   [[nodiscard]] virtual Freshest freshest(WorkerId q, const FreshestOptions& options = {}) = 0;
   /// The same for every worker, in order of id.
   [[nodiscard]] virtual std::vector<Freshest> freshest_all(const FreshestOptions& options = {}) = 0;
+  /// Asks every machine, and waits for those in reach, or until the deadline. The answer has all
+  /// that the workers of those which answered knew when the call began. Fails with `timed_out` if
+  /// none could be asked in time, `unknown_worker`, `no_agent` or `forked`.
+  [[nodiscard]] virtual Result<ExactFreshest> freshest_exact(
+      WorkerId q, Deadline deadline, const FreshestOptions& options = {}) = 0;
 
   /// The newest state of `q` in reach, running or not: one whole version from `Worker::publish`.
   /// Agents answer, so no backlog delays it. Fails with `empty` if no saved version exists,
@@ -94,6 +100,9 @@ struct ObserverOptions {
   /// Whose agent to read. By default the first in the fleet file that is running on this host.
   std::string machine = {};
   Duration timeout = std::chrono::seconds(10);  ///< How long to wait for that agent.
+  /// Whether `open` asks about every worker, and waits up to 2 s more, so that a first `freshest`
+  /// is reliable. That costs every machine a little, so clear it if you will not ask.
+  bool awaits_holders = true;
 };
 
 /// The queries alone. It needs no worker name, and may sit on a machine with no workers.

@@ -12,6 +12,7 @@ from ._values import (
     Change,
     Claim,
     Coverage,
+    ExactFreshest,
     Freshest,
     Health,
     KnownBy,
@@ -130,6 +131,21 @@ class Queries(Handle):
     ) -> list[Freshest]:
         """`freshest` for every worker, in order of id."""
         return _native.freshest_all(self._handle, exclude, previous_incarnation)
+
+    def freshest_exact(
+        self,
+        q: int,
+        timeout: float = 5.0,
+        *,
+        exclude: Iterable[int] = (),
+        previous_incarnation: bool = False,
+        incarnation: int = 0,
+    ) -> ExactFreshest:
+        """`freshest` after asking every machine. It blocks, usually for one round trip, so call it
+        through `asyncio.to_thread` in a coroutine."""
+        return _native.freshest_exact(
+            self._handle, q, exclude, previous_incarnation, incarnation, float(timeout)
+        )
 
     def silent(self, threshold: float, kind: Silence = Silence.LIFE) -> Silent:
         """The workers that have been silent for at least `threshold` seconds."""

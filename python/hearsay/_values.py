@@ -37,6 +37,20 @@ class Fate(StrEnum):
     UNKNOWN = auto()
 
 
+class Doubt(StrEnum):
+    """Why an answer is not reliable. On `AWAITED`, ask again."""
+
+    NONE = auto()
+    OWN_AGENT = auto()
+    MINORITY = auto()
+    AWAITED = auto()
+    EXCLUDED = auto()
+    FORGOTTEN = auto()
+    UNKNOWN_WORKER = auto()
+    KEEPER = auto()
+    DISTANCE = auto()
+
+
 class Cause(StrEnum):
     NONE = auto()
     NEVER_STARTED = auto()
@@ -200,6 +214,7 @@ class Coverage(NamedTuple):
     agent_age: float
     reliable: bool
     reliable_in_view: bool
+    doubt: Doubt
 
 
 class Claim(NamedTuple):
@@ -236,7 +251,13 @@ class Freshest(NamedTuple):
     earlier: int = 0
     """The next incarnation of the subject before this answer's that can be asked about, or 0."""
     machines_behind: int = 0
-    """Machines that are heard, but whose claims are `behind`. They may have better ones."""
+    """Machines that are heard, but whose keepers are `behind`. They may have better ones."""
+
+
+class ExactFreshest(NamedTuple):
+    answer: Freshest
+    unanswered: list[int]
+    """The machines that did not answer. Their workers may know more."""
 
 
 class State(NamedTuple):

@@ -243,6 +243,17 @@ PyObject* freshest_all(hearsay_queries* queries, const WorkerIds& exclude,
   return result(hearsay_query_freshest_all(queries, &options, &answer), answer);
 }
 
+PyObject* freshest_exact(hearsay_queries* queries, hearsay_worker_id q, const WorkerIds& exclude,
+                         bool previous_incarnation, std::uint64_t incarnation, Time timeout) {
+  const hearsay_freshest_options options{exclude.data(), exclude.size(), previous_incarnation,
+                                         incarnation};
+  const hearsay_exact_freshest* answer = nullptr;
+  const auto ask = [&] {
+    return hearsay_query_freshest_exact(queries, q, &options, timeout.ns, &answer);
+  };
+  return result(without_gil(ask), answer);
+}
+
 PyObject* silent(hearsay_queries* queries, Time threshold, bool about_state) {
   const auto kind = about_state ? HEARSAY_SILENCE_STATE : HEARSAY_SILENCE_LIFE;
   const hearsay_silent* answer = nullptr;
@@ -375,6 +386,7 @@ PyMethodDef functions[] = {
     exported<kPlain<hearsay_query_knows_that>>("knows_that"),
     exported<freshest>("freshest"),
     exported<freshest_all>("freshest_all"),
+    exported<freshest_exact>("freshest_exact"),
     exported<silent>("silent"),
     exported<kPlain<hearsay_query_presence>>("presence"),
     exported<known_by>("known_by"),

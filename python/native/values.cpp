@@ -234,8 +234,7 @@ class FreshestMaker {
     const auto keepers = list(freshest.keepers.items, freshest.keepers.count,
                               [](const hearsay_holder& one) { return part(one); });
     // The answers of one call differ in nothing else of their coverage.
-    Owned& coverage =
-        coverages_[int{freshest.coverage.reliable} + int{freshest.coverage.reliable_in_view}];
+    Owned& coverage = coverages_[{freshest.coverage.doubt, freshest.coverage.reliable_in_view}];
     if (!coverage) coverage.reset(to_python(freshest.coverage));
     return record<"Freshest">(
         ids_.get(freshest.subject, freshest.subject, freshest.subject), ranking(freshest.holders),
@@ -266,7 +265,7 @@ class FreshestMaker {
     return holders_.get(one.worker, {subject, one.worker}, whole)();
   }
 
-  std::array<Owned, 3> coverages_;
+  std::map<std::pair<hearsay_doubt, bool>, Owned> coverages_;
   Shared<hearsay_worker_id> ids_;
   Shared<std::uint64_t> incarnations_;
   Shared<std::int64_t> ages_;
@@ -350,9 +349,9 @@ PyObject* to_python(const hearsay_owners& owners) {
 }
 
 PyObject* to_python(const hearsay_coverage& coverage) {
-  return record<"Coverage">(coverage.machines_heard, coverage.machines,
-                            seconds(coverage.agent_age_ns), coverage.reliable,
-                            coverage.reliable_in_view);
+  return record<"Coverage">(
+      coverage.machines_heard, coverage.machines, seconds(coverage.agent_age_ns), coverage.reliable,
+      coverage.reliable_in_view, enumerator<"Doubt">(hearsay_doubt_name(coverage.doubt)));
 }
 
 PyObject* to_python(const hearsay_claim& claim) {
@@ -363,6 +362,10 @@ PyObject* to_python(const hearsay_freshest& freshest) { return FreshestMaker(1).
 
 // It makes some twenty objects for each worker and no garbage, which the collector would go over
 // again and again.
+PyObject* to_python(const hearsay_exact_freshest& exact) {
+  return record<"ExactFreshest">(exact.answer, list(exact.unanswered, exact.unanswered_count));
+}
+
 PyObject* to_python(const hearsay_freshest_all& all) {
   FreshestMaker maker(all.count);
   const bool was_collecting = PyGC_Disable() != 0;

@@ -19,6 +19,7 @@ PyObject* to_python(const hearsay_owners& owners);
 PyObject* to_python(const hearsay_coverage& coverage);
 PyObject* to_python(const hearsay_claim& claim);
 PyObject* to_python(const hearsay_freshest& freshest);
+PyObject* to_python(const hearsay_exact_freshest& exact);
 PyObject* to_python(const hearsay_freshest_all& all);
 PyObject* to_python(const hearsay_presence& presence);
 PyObject* to_python(const hearsay_silent& silent);

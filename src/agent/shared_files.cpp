@@ -105,14 +105,16 @@ Result<> SharedFiles::open_doors(const Fleet& fleet) {
   if (!ask_doors_) {
     auto doors = os::AskDoors::watch(folder_.ask_doors());
     if (!doors) return fail(doors.error());
-    if (Result<> added = doors->add(kAskedAboutHolders, kAskedAboutHolders + 1); !added)
-      return added;
+    for (const AskId ask : {kAskedAboutHolders, kAskedAboutAllEarlier}) {
+      if (Result<> added = doors->add(ask, ask + 1); !added) return added;
+    }
     ask_doors_.emplace(std::move(*doors));
   }
   const std::size_t columns = std::max(doors_, columns_of(fleet));
   return ask_doors_->add(doors_, columns).map([&] {
-    // A file system may limit the links to one file. Observers then depend on the rows alone.
-    std::ignore = ask_doors_->add(kAskedForExcerpts + doors_, kAskedForExcerpts + columns);
+    // A file system may limit the links to one file. Observers must then ask about all subjects.
+    for (const AskId kind : {kAskedAboutSubject, kAskedAboutEarlier, kAskedToCanvass})
+      std::ignore = ask_doors_->add(kind + doors_, kind + columns);
     doors_ = columns;
   });
 }

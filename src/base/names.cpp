@@ -60,6 +60,11 @@ std::string_view name(Cause cause) {
   return pick(cause, {"none", "never_started", "closed", "crashed", "stalled", "machine_unheard"});
 }
 
+std::string_view name(Doubt doubt) {
+  return pick(doubt, {"none", "own_agent", "minority", "awaited", "excluded", "forgotten",
+                      "unknown_worker", "keeper", "distance"});
+}
+
 std::string_view name(Change::Kind kind) {
   return pick(kind, {"went_silent", "came_back", "started", "restarted", "missed", "closed"});
 }

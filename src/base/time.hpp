@@ -25,4 +25,12 @@ constexpr Time next_multiple(Time instant, Time period, Time ahead = 0) {
   return ((instant + ahead) / period + 1) * period - ahead;
 }
 
+// Whether a period of this length has begun since `last`. Each `id` has its own phase, so that the
+// whole fleet does not speak at once.
+constexpr bool is_new_period(Time last, Time now, Time period, std::uint64_t id) {
+  constexpr Time kPhases = 61;  // A prime, since ids often have a stride.
+  const Time phase = static_cast<Time>(id) % kPhases * period / kPhases;
+  return now >= next_multiple(last, period, phase);
+}
+
 }  // namespace hearsay

@@ -90,6 +90,7 @@ const char* hearsay_code_name(hearsay_code code) {
 }
 const char* hearsay_track_name(hearsay_track track) { return name_of<Track>(track); }
 const char* hearsay_fate_name(hearsay_fate fate) { return name_of<Fate>(fate); }
+const char* hearsay_doubt_name(hearsay_doubt doubt) { return name_of<Doubt>(doubt); }
 const char* hearsay_cause_name(hearsay_cause cause) { return name_of<Cause>(cause); }
 const char* hearsay_change_kind_name(hearsay_change_kind kind) {
   return name_of<Change::Kind>(kind);

@@ -65,7 +65,8 @@ inline hearsay_coverage to_c(const Coverage& coverage) {
           .machines = coverage.machines,
           .agent_age_ns = coverage.agent_age.count(),
           .reliable = coverage.reliable,
-          .reliable_in_view = coverage.reliable_in_view};
+          .reliable_in_view = coverage.reliable_in_view,
+          .doubt = static_cast<hearsay_doubt>(coverage.doubt)};
 }
 
 inline hearsay_claim to_c(const Claim& claim) {

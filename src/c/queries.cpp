@@ -60,6 +60,21 @@ hearsay_code hearsay_query_freshest_all(hearsay_queries* queries,
   });
 }
 
+hearsay_code hearsay_query_freshest_exact(hearsay_queries* queries, hearsay_worker_id q,
+                                          const hearsay_freshest_options* options,
+                                          int64_t timeout_ns,
+                                          const hearsay_exact_freshest** answer) {
+  return guard([&] {
+    return object(queries)
+        ->freshest_exact(q, deadline(timeout_ns), from_c(options))
+        .map([&](const ExactFreshest& exact) {
+          Answer memory;
+          *answer = memory.release(hearsay_exact_freshest{
+              to_c(exact.answer), memory.list(exact.unanswered, kToC), exact.unanswered.size()});
+        });
+  });
+}
+
 hearsay_code hearsay_query_silent(hearsay_queries* queries, int64_t threshold_ns,
                                   hearsay_silence kind, const hearsay_silent** answer) {
   return guard([&] {

@@ -19,7 +19,8 @@ Json coverage_json(const Coverage& coverage) {
                     {"machines", coverage.machines},
                     {"agent_age_ms", milliseconds(coverage.agent_age)},
                     {"reliable", coverage.reliable},
-                    {"reliable_in_view", coverage.reliable_in_view}});
+                    {"reliable_in_view", coverage.reliable_in_view},
+                    {"doubt", name(coverage.doubt)}});
 }
 
 Json presence_json(const Names& names, const Presence& presence) {

@@ -18,7 +18,7 @@ struct KnowsOptions : ViewOptions {
   std::vector<std::string> group;
 };
 
-// Asking is what makes the agent fetch a row or previews, so the first answer may be old.
+// Asking is what makes the agent fetch a row or standings, so the first answer may be old.
 template <class Ask, class IsFresh>
 auto ask_until(Ask ask, IsFresh is_fresh, Duration patience = std::chrono::milliseconds(300)) {
   using namespace std::chrono_literals;
@@ -95,6 +95,8 @@ struct FreshestQuery : ViewOptions {
   std::vector<std::string> exclude;
   bool previous = false;
   std::size_t incarnation = 0;
+  bool exact = false;
+  std::optional<Duration> timeout = std::chrono::seconds(2);
 };
 
 void print_ranking(const Names& names, const Ranking& ranking, const std::string& title) {
@@ -166,19 +168,17 @@ Exit freshest(const FreshestQuery& options) {
     return all ? observer->freshest_all(filter)
                : std::vector{observer->freshest(subject[0], filter)};
   };
-  const auto has_previews = [](const std::vector<Freshest>& some) {
+  const auto is_settled = [](const std::vector<Freshest>& some) {
     return std::ranges::none_of(some, [](const Freshest& one) {
-      return !one.holders.empty() && !one.holders[0].behind &&
-             one.holders[0].feed_age > std::chrono::milliseconds(500);
+      return one.coverage.doubt == Doubt::awaited || one.coverage.doubt == Doubt::keeper;
     });
   };
-  const auto is_settled = [&](const std::vector<Freshest>& some) {
-    return !observer->coverage().reliable_in_view ||
-           std::ranges::all_of(some, &Coverage::reliable_in_view, &Freshest::coverage);
-  };
-  // A lost holder's place is filled in a second, and the rows that a proof needs come as soon.
-  const std::vector<Freshest> answers = ask_until([&] { return ask_until(ask, has_previews); },
-                                                  is_settled, std::chrono::milliseconds(1500));
+  ExactFreshest exact;
+  if (options.exact)
+    exact = must(observer->freshest_exact(subject[0], deadline_after(options.timeout), filter));
+  const std::vector<Freshest> answers =
+      options.exact ? std::vector{exact.answer}
+                    : ask_until(ask, is_settled, options.timeout.value_or(Duration()));
 
   if (options.json) {
     for (const Freshest& answer : answers) {
@@ -186,6 +186,7 @@ Exit freshest(const FreshestQuery& options) {
       json.update(freshest_json(names, answer));
       json["published"] = published_json(names, published, answer.subject);
       json["coverage"] = coverage_json(answer.coverage);
+      if (options.exact) json["unanswered"] = names.machines(exact.unanswered);
       print_json(json);
     }
   } else if (all) {
@@ -201,9 +202,11 @@ Exit freshest(const FreshestQuery& options) {
       fmt::print("{}\n", *line);
     if (answer.earlier != 0)
       fmt::print("For the one before, add --incarnation {}\n", answer.earlier);
+    if (!exact.unanswered.empty())
+      fmt::print("Did not answer: {}\n", fmt::join(names.machines(exact.unanswered), ", "));
   }
   if (!options.json && !answers.empty() && answers.front().machines_behind != 0) {
-    fmt::print("Machines whose claims are late, and may be better than these: {}\n",
+    fmt::print("Machines whose word of keepers is late, and which may have better ones: {}\n",
                answers.front().machines_behind);
   }
   const auto unsure = std::ranges::find_if(
@@ -318,6 +321,10 @@ void add_freshest(CLI::App& app) {
                    "Ask about exactly this incarnation of it")
       ->excludes("--previous")
       ->needs("worker");
+  command
+      .add_flag("--exact", options.exact, "Ask every machine, and name those that do not answer")
+      ->needs("worker");
+  add_duration_option(command, "--timeout", options.timeout, "How long to wait for other machines");
   add_view_options(command, options);
   command.footer(
       "A holder knows the worker's newest event, perhaps at second hand. The last reader read its\n"

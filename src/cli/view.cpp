@@ -133,6 +133,21 @@ std::string describe_unheard(std::size_t unheard, std::size_t machines) {
                      fmt::group_digits(machines), unheard == 1 ? "is" : "are");
 }
 
+static std::string_view explain(Doubt doubt) {
+  switch (doubt) {
+    case Doubt::excluded:
+      return "so many are excluded that the next best is not on record";
+    case Doubt::forgotten:
+      return "workers have forgotten what they knew of that incarnation";
+    case Doubt::unknown_worker:
+      return "a worker that this machine does not have yet may change it";
+    case Doubt::keeper:
+      return "a better keeper may be missing, or cannot be checked";
+    default:
+      return "what this machine has heard so far does not settle it";
+  }
+}
+
 void warn_of(const Coverage& coverage) {
   if (coverage.reliable_in_view) {
     return warn(
@@ -159,7 +174,7 @@ Exit verdict(bool yes, const Coverage& coverage, const Names& names, Observer& o
   flush_output();
   const std::vector<WorkerId> left_out = dynamic_cast<ViewObserver&>(observer).left_out();
   warn(left_out.empty()
-           ? "this answer is not reliable: what this machine has heard so far does not settle it"
+           ? fmt::format("this answer is not reliable: {}", explain(coverage.doubt))
            : fmt::format("this answer is not reliable: the agent has no room for {}, such as "
                          "{}. Its log may say why",
                          counted(left_out.size(), "worker"), names.worker(left_out.front())));

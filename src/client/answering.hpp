@@ -3,6 +3,7 @@
 
 #include "client/arena_hold.hpp"
 #include "client/directory.hpp"
+#include "client/exact_question.hpp"
 #include "client/fetcher.hpp"
 #include "client/public_ids.hpp"
 #include "client/row_interest.hpp"
@@ -25,10 +26,10 @@ class Answering : public Interface {
     // A worker answers this from its own row.
     if (std::is_same_v<Interface, Observer>) {
       prefetch_line(reinterpret_cast<const std::byte*>(&group_of(q).leads[q % kBlockCells]));
-      prefetch(&group_of(q).previews[q % kBlockCells]);
     }
     return handle().glance([&](const ViewReader& reader, Time now) {
-      if (std::is_same_v<Interface, Observer>) interest_.note_holders(now);
+      if (std::is_same_v<Interface, Observer> && column_of(q) < kMaxWorkers)
+        interest_.name(kAskedAboutSubject + column_of(q), now);
       return stamp_of(reader.view(), q, reader.knows(column_of(q)));
     });
   }
@@ -42,29 +43,39 @@ class Answering : public Interface {
   }
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
-      interest_.note_holders(now);
       Freshest answer =
-          reader.freshest(column_of(q), by_columns(reader, options), now, want_rows(now));
+          reader.freshest(column_of(q), by_columns(reader, options), now, note_ask(now));
       if (reader.reuses_ids() || reuses_of(q) != 0) make_public(reader.view(), answer, q);
       return answer;
     });
   }
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
-      interest_.note_holders(now);
       const std::vector<WorkerId> lacking = view_.view().left_out();
       std::vector<Freshest> all =
-          reader.freshest_all(by_columns(reader, options), now, want_rows(now));
+          reader.freshest_all(by_columns(reader, options), now, note_ask(now));
       for (const WorkerId q : lacking) {
         const auto place = std::ranges::lower_bound(all, q, {}, &Freshest::subject);
         if (place != all.end() && place->subject == q) continue;
         Freshest& unknown = *all.emplace(place);
         unknown.subject = q;
         unknown.coverage = reader.coverage(now);
-        rely_only_if(unknown.coverage, false);
+        rely_only_if(unknown.coverage, false, Doubt::unknown_worker);
       }
       return in_public(reader, std::move(all));
     });
+  }
+  Result<ExactFreshest> freshest_exact(WorkerId q, Deadline deadline,
+                                       const FreshestOptions& options) final {
+    if (origin_.forked()) return fail(Errc::forked);
+    ExactQuestion question(q);
+    for (;; os::sleep_until(os::now() + kMillisecond)) {
+      const bool is_due = Clock::now() >= deadline;
+      auto result = handle().consult([&](const ViewReader& reader, Time now) {
+        return question.poll(view_, reader, by_columns(reader, options), interest_, is_due, now);
+      });
+      if (result) return std::move(*result);
+    }
   }
   Silent silent(Duration threshold, Silence kind) final {
     Silent answer = ask_about_all([&](const ViewReader& reader, Time now) {
@@ -221,10 +232,8 @@ class Answering : public Interface {
     return options;
   }
 
-  WantRows want_rows(Time now) {
-    return [this, now](std::span<const AskId> rows) {
-      interest_.note_needed(rows, view_.view(), now);
-    };
+  NoteAsk note_ask(Time now) {
+    return [this, now](AskId id) { interest_.name(id, now); };
   }
 
   // Only to prefetch from, since without the lock it may have been unmapped. A load would have to
@@ -244,7 +253,7 @@ class Answering : public Interface {
     return ask([&](const ViewReader& reader, Time now) {
       const bool has_all = view_.view().left_out().empty();
       auto answer = question(reader, now);
-      rely_only_if(answer.coverage, has_all);
+      rely_only_if(answer.coverage, has_all, Doubt::unknown_worker);
       return answer;
     });
   }

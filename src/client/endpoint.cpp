@@ -46,6 +46,7 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
           tenancy_.permit, public_id(), view.column_count(), spare.read, requests_),
       stamp_{tenancy_.permit.incarnation, 0} {
   mailbox_.header->refusals.store(0);
+  mailbox_.header->sends.store(0);
   mailbox_.header->queue_grace.store(0);
   // An earlier reader of the queue may have taken the word that some rises went unnamed.
   if (Drops& drops = mailbox_.port->drops; tenancy_.permit.binding != tenancy_.permit.incarnation &&
@@ -280,6 +281,8 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
                             .send_count = ++stats_.sent,
                             .sent_at = now + lag_,
                             .expires_at = expires_at};
+  if (track == Track::ordinary)
+    mailbox_.header->sends.store(stats_.sent, std::memory_order_relaxed);
   buffer.submit(label.bytes(track), payload);
   ledger_.note_sent(track, peer);
   tenancy_.ring_reasons |= kRingForSends;

@@ -1,7 +1,11 @@
-// Turns a column's standings into the answer to `freshest`.
+// Turns a subject's standings into the answer to `freshest`.
+//
+// One rule makes it reliable: for the first holder and the first reader that may be named, a recent
+// ceiling or floor shows that no worker without a place has more.
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
-#include "client/inquiry.hpp"
+#include "base/prefetch.hpp"
 #include "client/keepers.hpp"
 #include "client/view_reader.hpp"
 
@@ -10,173 +14,309 @@ namespace {
 
 // In subjects: enough for a table to have come from memory by its turn.
 constexpr std::size_t kLookAhead = 8;
-constexpr std::size_t kLastGeneration = std::tuple_size_v<Standings> - 1;
+constexpr Time kEndHeardWithin = 100 * kMillisecond;
+
+bool is_about_earlier(const FreshestOptions& options) {
+  return options.previous_incarnation || options.incarnation != 0;
+}
 
 // Ranks the holders of one subject after another, for one asker at one moment.
 class Judge {
  public:
-  Judge(View view, Asker* asker, const FreshestOptions& options, Time now,
-        const WantRows& want_rows)
+  Judge(View view, Asker* asker, const FreshestOptions& options, Time now, const NoteAsk& note_ask)
       : view_(view),
         asker_(asker),
         options_(options),
-        inquiry_(view, asker != nullptr ? asker->id() : kMaxWorkers, options.exclude, now,
-                 want_rows),
+        note_ask_(note_ask),
+        asker_id_(asker != nullptr ? asker->id() : kMaxWorkers),
         now_(now),
+        as_of_(view.header->pulse.load().as_of(now)),
+        threshold_(view.header->silence_threshold.load(std::memory_order_relaxed)),
         columns_(view.column_count()),
         machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed)) {}
 
-  void answer(Freshest& out) const {
+  void answer(Freshest& out) {
     const WorkerId q = out.subject;
-    if (q >= columns_) return;
+    if (q >= columns_)
+      return rely_only_if(out.coverage, q >= view_.header->columns.load(), Doubt::unknown_worker);
+    out_ = &out;
     out.machines_behind = machines_behind_;
-    rely_only_if(out.coverage, view_.header->feeds_cut_short.load(std::memory_order_acquire) == 0);
-    Evidence evidence;
-    Field& field = evidence.field;
-    if (options_.incarnation != 0) {
-      gather(out, evidence, [&](const Standings& all) {
-        return std::ranges::find(all, options_.incarnation, &Generation::incarnation) - all.begin();
-      });
-    } else if (options_.previous_incarnation) {
-      const Incarnation reported = view_.column(q).life.load().incarnation;
-      gather(out, evidence, [&](const Standings& all) {
-        const Incarnation held = all[0].incarnation;
-        return held < current_incarnation(reported, held, asker_, q) ? 0 : 1;
-      });
-    } else {
-      // If a successor comes between two of these, the same generation is found empty twice.
-      std::size_t index = 0;
-      do {
-        gather(out, evidence, [&](const Standings&) { return index; });
-      } while (field.size() == 0 && out.earlier != 0 && ++index <= kLastGeneration);
-      if (index == kLastGeneration && !inquiry_.rules_out_others(q, field))
-        rely_only_if(out.coverage, false);
-    }
+    require(view_.header->feeds_cut_short.load(std::memory_order_acquire) == 0,
+            Doubt::unknown_worker);
+    sure_at_ = now_;
+    field_.clear();
+    ceilings_from_ = now_ - kCeilingLasts - 2 * view_.transit(machine_of(q));
+    const bool is_whole = view_.read_standings(q, standings_);
+    require(is_whole, Doubt::awaited);
+    has_canvass_ = is_whole && view_.trusts(standings_.canvass, now_);
     const bool is_of_previous = options_.previous_incarnation && options_.incarnation == 0;
-    if (!is_of_previous || field.incarnation() != 0)
-      name_keepers(out, is_of_previous ? field.incarnation() : options_.incarnation);
+    const Generation* generation = !is_whole                   ? nullptr
+                                   : options_.incarnation != 0 ? weigh_named()
+                                   : is_of_previous            ? weigh_previous()
+                                                               : weigh_newest();
+    if (!is_of_previous || generation != nullptr)
+      name_keepers(is_of_previous ? generation->incarnation : options_.incarnation);
+    if (out.lost_reader.incarnation != 0) date_by_feed(age_of(sure_at_, now_), out.lost_reader);
     if (asker_ != nullptr) asker_->learn(q, out.lost_reader.stamp);
-    if (field.size() == 0) return;
-    rank(field, out);
+    if (generation == nullptr || field_.empty()) return;
+    rank(generation->incarnation);
     if (asker_ != nullptr) asker_->learn(q, out.holders[0].stamp);
   }
 
   // Starts to fetch what `answer` will need.
   void expect(std::size_t q) const {
     if (q >= columns_) return;
-    prefetch(&view_.lead(q));
-    prefetch(&view_.preview(q));
+    prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.stored_standings(q)),
+                     sizeof(Seqlock<StoredStandings>));
     prefetch(&view_.vitals(q));
-    prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.column(q)),
-                     Column::kNewestBytes + sizeof(Incarnation));
     prefetch_line(&view_.keepers(q));
   }
 
  private:
-  void name_keepers(Freshest& out, Incarnation of) const {
+  void require(bool is_sure, Doubt doubt) const { rely_only_if(out_->coverage, is_sure, doubt); }
+  [[nodiscard]] MachineId machine_of(std::size_t p) const { return view_.vitals(p).machine.load(); }
+  [[nodiscard]] bool is_excluded(std::size_t p) const {
+    return !options_.exclude.empty() && std::ranges::count(options_.exclude, p) != 0;
+  }
+  [[nodiscard]] bool is_running(std::size_t p, Incarnation incarnation) const {
+    if (incarnation == 0 || p >= columns_) return false;
+    const Vitals& vitals = view_.vitals(p);
+    if (vitals.running.load() != incarnation) return false;
+    const Time silence = as_of_ - view_.alive_at(p);
+    return silence < threshold_ || silence - view_.transit(vitals.machine.load()) < threshold_;
+  }
+  // About when that incarnation ended or fell silent. `kLongAgo` if it runs, or has had several
+  // successors, since only the last end is on record.
+  [[nodiscard]] Time lost_at(std::size_t p, Incarnation incarnation) const {
+    if (p >= columns_ || is_running(p, incarnation)) return kLongAgo;
+    const LifeRecord life = view_.column(p).life.load();
+    if (life.incarnation == incarnation) return view_.alive_at(p);
+    const bool is_last = life.incarnation == incarnation + 1 && life.phase == Phase::running;
+    return is_last ? life.last_end_at - kEndHeardWithin : kLongAgo;
+  }
+  // A claim can overtake the word of its holder's start.
+  [[nodiscard]] bool is_unannounced(std::size_t p, Incarnation incarnation) const {
+    if (view_.vitals(p).running.load() >= incarnation) return false;
+    const LifeRecord life = view_.column(p).life.load();
+    return (life.incarnation != 0 ? incarnation == life.incarnation + 1
+                                  : life.machine_epoch == 0) &&
+           as_of_ - view_.header->feeds[life.machine % kMaxMachines].keepers.load() < kHeardWithin;
+  }
+  // Nobody here can send to a worker that this machine does not have yet, so it is not named.
+  [[nodiscard]] bool is_unlisted(std::size_t p, Incarnation incarnation) const {
+    if (view_.is_retired(p) || is_excluded(p)) return false;
+    return p >= columns_ || is_unannounced(p, incarnation) ||
+           (!view_.is_member(p) && is_running(p, incarnation));
+  }
+
+  void rest_on(Time sure_at, Doubt otherwise) {
+    require(!is_unknown(sure_at), otherwise);
+    sure_at_ = std::min(sure_at_, sure_at);
+  }
+  [[nodiscard]] Time if_recent(Time ceiling_at) const {
+    return ceiling_at > ceilings_from_ ? ceiling_at : kLongAgo;
+  }
+  [[nodiscard]] Time canvassed_if(bool proves_it) const {
+    return has_canvass_ && proves_it ? standings_.canvass.at : kLongAgo;
+  }
+
+  // That no worker without a place had more than `best`, at some time `since` then. `hidden` is the
+  // doubt if the places are what is lacking.
+  void prove(const Proof& proof, std::uint64_t best, Time since, Doubt hidden) {
+    const Time sure_at =
+        std::max(if_recent(proof.capped_at(best)), canvassed_if(proof.floor <= best));
+    rest_on(sure_at >= since ? sure_at : kLongAgo, !has_canvass_ || standings_.canvass.at < since
+                                                       ? Doubt::awaited
+                                                   : proof.floor == kNoFloor ? Doubt::forgotten
+                                                                             : hidden);
+  }
+
+  // That no incarnation above this one is known and not kept. `vouched_at` is when the subject's
+  // machine ruled that out.
+  void prove_none_above(const Generation* generation, Time vouched_at) {
+    const Incarnation unplaced = standings_.canvass.omissions.unplaced;
+    rest_on(
+        std::max(if_recent(vouched_at),
+                 canvassed_if(unplaced <= (generation != nullptr ? generation->incarnation : 0))),
+        has_canvass_ && !lacks_earlier() ? Doubt::forgotten : Doubt::awaited);
+  }
+
+  // They have made way for those of other subjects, and come back when they are asked about.
+  [[nodiscard]] bool lacks_earlier() const {
+    return standings_.generations[1].incarnation <
+           view_.stored_standings(out_->subject).peek().earlier;
+  }
+
+  // Fills the field from that generation, and proves its winners. Null if none is kept there.
+  const Generation* weigh(std::size_t index) {
+    const auto& all = standings_.generations;
+    if (index == 1 && note_ask_ && (all[1].incarnation != 0 || lacks_earlier()))
+      note_ask_(kAskedAboutEarlier + out_->subject);
+    if (index == kGenerations || all[index].incarnation == 0) return nullptr;
+    const Generation& generation = all[index];
+    out_->earlier = index == 0 ? view_.stored_standings(out_->subject).peek().earlier
+                    : index + 1 < kGenerations ? all[index + 1].incarnation
+                                               : 0;
+    Holding lost;
+    Holding named;  // The most of each, whoever has it.
+    Holding unlisted;
+    Holding left_out;
+    Holding gone;
+    const auto enter = [&](const Holding& held) {
+      const std::size_t p = held.worker;
+      Holding* most = &named;
+      if (view_.is_member(p) && is_running(p, held.incarnation)) {
+        if (p == asker_id_ || is_excluded(p)) most = &left_out;
+      } else if (is_unlisted(p, held.incarnation)) {
+        most = &unlisted;
+      } else {
+        if (held.event > gone.event) gone = held;
+        if (held.send_count > lost.send_count &&
+            (view_.is_retired(p) || !is_running(p, held.incarnation)))
+          lost = held;
+        return;
+      }
+      most->event = std::max(most->event, held.event);
+      most->send_count = std::max(most->send_count, held.send_count);
+      if (most == &named) field_.push_back(&held);
+    };
+    for (const Holding& held : generation.listed()) enter(held);
+    const Holding& unplaced = generation.lost_reader;
+    if (unplaced.send_count > lost.send_count &&
+        (!is_running(unplaced.worker, unplaced.incarnation) || view_.is_retired(unplaced.worker)))
+      lost = unplaced;
+    if (lost.send_count > named.send_count && out_->lost_reader.incarnation == 0)
+      out_->lost_reader = holder_of(lost, generation.incarnation);
+    require(unlisted.event <= named.event && unlisted.send_count <= named.send_count,
+            Doubt::unknown_worker);
+    // A better holder may have told others just before it was lost.
+    require(gone.event <= named.event ||
+                (has_canvass_ && standings_.canvass.at >= lost_at(gone.worker, gone.incarnation)),
+            Doubt::awaited);
+    // The places of lost holders are filled again, unless the next best have moved on.
+    const Doubt refill = index == 0 ? Doubt::awaited : Doubt::forgotten;
+    const Time end = lost_at(out_->subject, generation.incarnation);
+    prove(generation.events, named.event, end,
+          left_out.event > named.event ? Doubt::excluded : refill);
+    prove(generation.sends, named.send_count, end,
+          left_out.send_count > named.send_count ? Doubt::excluded : Doubt::awaited);
+    return &generation;
+  }
+
+  // The newest incarnation of which a holder may be named.
+  const Generation* weigh_newest() {
+    const Generation* generation = weigh(0);
+    for (std::size_t index = 1; generation != nullptr && field_.empty(); ++index)
+      generation = weigh(index);
+    const bool is_vouched_for =
+        generation != nullptr && generation->incarnation == standings_.newest;
+    prove_none_above(generation, is_vouched_for ? standings_.newest_at : kLongAgo);
+    return generation;
+  }
+
+  const Generation* weigh_previous() {
+    const WorkerId q = out_->subject;
+    const Incarnation held = standings_.generations[0].incarnation;
+    const Incarnation current =
+        current_incarnation(view_.column(q).life.load().incarnation, held, asker_, q);
+    const Generation* generation = weigh(held < current ? 0 : 1);
+    prove_none_above(generation,
+                     generation != nullptr && generation->successor == current ? now_ : kLongAgo);
+    return generation;
+  }
+
+  const Generation* weigh_named() {
+    const auto& all = standings_.generations;
+    const Generation* found = standings_.find(options_.incarnation);
+    if (const Generation* generation = weigh(found != nullptr ? found - all.data() : kGenerations))
+      return generation;
+    const bool may_be_dropped =
+        options_.incarnation < standings_.canvass.omissions.unsure_below ||
+        (all[2].incarnation != 0 && options_.incarnation < all[1].incarnation);
+    rest_on(canvassed_if(!may_be_dropped),
+            has_canvass_ && !lacks_earlier() ? Doubt::forgotten : Doubt::awaited);
+    return nullptr;
+  }
+
+  void name_keepers(Incarnation of) const {
     Stamp proven;
     Keeping unlisted;
+    Ranking& keepers = out_->keepers;
     const bool has_best = rank_keepers(
-        view_, out.subject, of, now_,
+        view_, out_->subject, of, now_,
         [&](const Keeping& held) {
-          if (inquiry_.is_unlisted(held.keeper, held.incarnation) && held.beats(unlisted))
-            unlisted = held;
-          return inquiry_.can_be_asked(held.keeper, held.incarnation);
+          if (is_unlisted(held.keeper, held.incarnation) && held.beats(unlisted)) unlisted = held;
+          return is_running(held.keeper, held.incarnation) && view_.is_member(held.keeper) &&
+                 !is_excluded(held.keeper);
         },
-        out.keepers, proven);
-    rely_only_if(out.coverage,
-                 has_best && !is_later(unlisted, out.keepers[0].stamp, out.keepers[0].send_count));
-    if (asker_ != nullptr) asker_->learn(out.subject, proven);
+        keepers, proven);
+    require(!is_later(unlisted, keepers[0].stamp, keepers[0].send_count), Doubt::unknown_worker);
+    require(has_best, Doubt::keeper);
+    if (asker_ != nullptr) asker_->learn(out_->subject, proven);
   }
 
-  // `choose` returns the index of the generation wanted, or one past the last.
-  template <class Choose>
-  void gather(Freshest& out, Evidence& evidence, Choose choose) const {
-    const WorkerId subject = out.subject;
-    // First, since the agent empties it only once the standings have its winners.
-    bool whole = view_.lead(subject).read([&](const Lead& live) { evidence.lead = live; });
-    const Preview preview = view_.preview(subject).copy();
-    bool may_be_forgotten = false;
-    bool is_in_last_place = false;
-    whole = whole && view_.column(subject).standings.read([&](const Standings& all) {
-      static constexpr Generation kNone;
-      const auto index = static_cast<std::size_t>(choose(all));
-      out.earlier = index + 1 < all.size() ? all[index + 1].incarnation : 0;
-      may_be_forgotten = index >= all.size() && all[2].incarnation != 0 &&
-                         options_.incarnation < all[1].incarnation;
-      is_in_last_place = index == kLastGeneration;
-      inquiry_.read(index < all.size() ? all[index] : kNone, preview, evidence);
-      // Nobody has moved on from the newest, so its places are filled again.
-      if (index == 0) evidence.lost_floor = 0;
-    });
-    if (!whole || may_be_forgotten) {
-      rely_only_if(out.coverage, false);
-      return evidence.field.start(0);
-    }
-    if (evidence.has_lost_reader() && out.lost_reader.incarnation == 0)
-      name_lost_reader(evidence, out);
-    // Without its own agent's verdict, other machines may keep another there, and claim nothing.
-    if (is_in_last_place)
-      rely_only_if(out.coverage,
-                   view_.column(subject).lasting.copy().has(evidence.field.incarnation()));
-    rely_only_if(out.coverage, inquiry_.prove(subject, evidence));
+  [[nodiscard]] Holder holder_of(const Holding& held, Incarnation about) const {
+    Holder holder{.worker = static_cast<WorkerId>(held.worker),
+                  .incarnation = held.incarnation,
+                  .stamp = {about, held.event},
+                  .age = age_of(view_.if_sure(held.since()), now_),
+                  .send_count = held.send_count};
+    date_by_feed(age_of(sure_at_, now_), holder);
+    return holder;
   }
 
-  void name_lost_reader(const Evidence& evidence, Freshest& out) const {
-    const Holding& lost = evidence.lost_reader;
-    out.lost_reader = {.worker = static_cast<WorkerId>(lost.worker),
-                       .incarnation = lost.incarnation,
-                       .stamp = {evidence.field.incarnation(), lost.event},
-                       .age = age_of(view_.if_sure(lost.since()), now_),
-                       .send_count = lost.send_count};
-    if (lost.worker >= columns_) return;
-    const MachineId machine = view_.vitals(lost.worker).machine.load();
-    date_by_feed(feed_age(view_, machine, &FeedTimes::holders, now_), out.lost_reader);
-  }
-
-  void rank(const Field& field, Freshest& out) const {
-    const auto name = [&](Ranking& ranking, const Candidate& candidate) {
-      Holder& holder = ranking.entries[ranking.count++];
-      holder.worker = candidate.worker;
-      holder.incarnation = candidate.incarnation;
-      holder.stamp = {field.incarnation(), candidate.event};
-      holder.age = age_of(view_.if_sure(candidate.since), now_);
-      holder.send_count = candidate.send_count;
-      const Duration own_age = feed_age(view_, candidate.machine, &FeedTimes::holders, now_);
-      date_by_feed(std::max(own_age, field.least_age), holder);
-    };
-    Field::Order holders = field.order_by(kKnowledge);
-    keep_an_outsider(out.subject, std::span(holders).first(field.size()));
-    const Field::Order readers = field.order_by(kReading);
-    for (std::size_t place = 0; place < std::min(field.size(), Ranking::kCapacity); ++place) {
-      name(out.holders, *holders[place]);
-      if (readers[place]->send_count != 0) name(out.readers, *readers[place]);
+  void rank(Incarnation about) {
+    const std::size_t count = std::min(field_.size(), Ranking::kCapacity);
+    keep_an_outsider();
+    for (Ranking& holders = out_->holders; holders.count < count; ++holders.count)
+      holders.entries[holders.count] = holder_of(*field_[holders.count], about);
+    for (Ranking& readers = out_->readers; readers.count < count; ++readers.count) {
+      const auto rest = field_.begin() + static_cast<std::ptrdiff_t>(readers.count);
+      std::iter_swap(rest, std::ranges::max_element(rest, field_.end(), {}, &Holding::send_count));
+      if ((*rest)->send_count == 0) return;
+      readers.entries[readers.count] = holder_of(**rest, about);
     }
   }
 
   // The last place goes to the best holder that would outlive the subject's machine and the
   // winner's, unless a better place has one.
-  void keep_an_outsider(WorkerId subject, std::span<const Candidate*> order) const {
-    constexpr std::size_t kLast = Ranking::kCapacity - 1;
-    if (order.size() <= Ranking::kCapacity) return;
-    const std::size_t outsider = find_outside_holder(order, view_.vitals(subject).machine.load());
-    if (outsider > kLast && outsider < order.size()) order[kLast] = order[outsider];
+  void keep_an_outsider() {
+    if (field_.size() <= Ranking::kCapacity) return;
+    const std::array doomed{machine_of(out_->subject), machine_of(field_[0]->worker)};
+    const auto outsider = std::ranges::find_if(field_, [&](const Holding* one) {
+      return std::ranges::count(doomed, machine_of(one->worker)) == 0;
+    });
+    const auto last = field_.begin() + Ranking::kCapacity - 1;
+    if (outsider > last && outsider != field_.end()) std::iter_swap(last, outsider);
   }
 
   View view_;
   Asker* asker_;
   const FreshestOptions& options_;
-  Inquiry inquiry_;
+  const NoteAsk& note_ask_;
+  std::size_t asker_id_;
   Time now_;
+  Time as_of_;
+  Time threshold_;
   std::size_t columns_;
   std::uint32_t machines_behind_;
+
+  // Of the answer being made.
+  Freshest* out_ = nullptr;
+  Standings standings_;
+  bool has_canvass_ = false;
+  Time ceilings_from_ = 0;
+  Time sure_at_ = 0;
+  boost::container::static_vector<const Holding*, Generation::kPlaces> field_;  // Best first.
 };
 
 }  // namespace
 
 Freshest ViewReader::freshest(WorkerId q, const FreshestOptions& options, Time now,
-                              const WantRows& want_rows) const {
-  const Judge judge(view_, asker_, options, now, want_rows);
+                              const NoteAsk& note_ask) const {
+  if (note_ask && q < kMaxWorkers)
+    note_ask((is_about_earlier(options) ? kAskedAboutEarlier : kAskedAboutSubject) + q);
+  Judge judge(view_, asker_, options, now, note_ask);
   judge.expect(q);
   Freshest answer{
       .subject = q, .holders = {}, .readers = {}, .coverage = coverage(now), .lost_reader = {}};
@@ -185,8 +325,9 @@ Freshest ViewReader::freshest(WorkerId q, const FreshestOptions& options, Time n
 }
 
 std::vector<Freshest> ViewReader::freshest_all(const FreshestOptions& options, Time now,
-                                               const WantRows& want_rows) const {
-  const Judge judge(view_, asker_, options, now, want_rows);
+                                               const NoteAsk& note_ask) const {
+  if (note_ask) note_ask(is_about_earlier(options) ? kAskedAboutAllEarlier : kAskedAboutHolders);
+  Judge judge(view_, asker_, options, now, note_ask);
   const Coverage seen = coverage(now);
   const std::size_t count = view_.column_count();
   // Holders are looked up at random, and one miss after another costs more than all at once.
@@ -207,6 +348,28 @@ std::vector<Freshest> ViewReader::freshest_all(const FreshestOptions& options, T
     judge.answer(answer);
   }
   return answers;
+}
+
+std::optional<ExactFreshest> ViewReader::freshest_exact(WorkerId q, const FreshestOptions& options,
+                                                        Time asked_at, bool is_due,
+                                                        Time now) const {
+  // The one that has got furthest. It is read first, so that the answer has all that it found.
+  ExactCanvass best;
+  for (const Seqlock<ExactCanvass>& place : view_.header->exact_canvasses) {
+    const ExactCanvass one = place.copy();
+    if (one.began_at >= asked_at && one.is_about(q) &&
+        (best.count == 0 ||
+         std::tie(one.has_ended, best.began_at) > std::tie(best.has_ended, one.began_at)))
+      best = one;
+  }
+  if (best.count == 0 || (!best.has_ended && !is_due)) return std::nullopt;
+  ExactFreshest exact{freshest(q, options, now), {}};
+  for (std::size_t word = 0; word < best.unanswered.size(); ++word) {
+    for_each_bit(best.unanswered[word], [&](std::size_t bit) {
+      exact.unanswered.push_back(static_cast<MachineId>(word * 64 + bit));
+    });
+  }
+  return exact;
 }
 
 }  // namespace hearsay

@@ -90,7 +90,7 @@ void InboxReader::note_reading(const Letterhead& letter) {
     const Column& sender = letter.sender < view_.column_count()
                                ? view_.within(tenancy_.page_budget).column(letter.sender)
                                : kUnmapped;
-    contact.read_earlier.store(before, sender.standings.copy(), sender.lasting.copy());
+    contact.read_earlier.store(before, sender.lasting.copy());
   }
   // With nothing unsettled, `confirmed` moves up to this letter, so that a successor can tell which
   // were in hand. All that it passes must have been logged as gaps.

@@ -16,7 +16,7 @@ constexpr std::uint64_t kFamilyMask = ~std::uint64_t{0} >> 8;
 
 // Under `ulimit -v`, room for the largest fleet must not crowd out the mailbox and the program.
 std::size_t reserve_for(const std::filesystem::path& file) {
-  constexpr std::size_t kLeastGrowth = 4 << 20;
+  constexpr std::size_t kLeastGrowth = 12 << 20;
   rlimit limit{};
   std::error_code unknown;
   if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return kViewReserve;
@@ -36,7 +36,8 @@ Result<> check_contents(const Site& site, const os::Mapping& mapping) {
   if (magic != kViewMagic || mapping.size() < sizeof(ViewHeader)) {
     return site.no_agent("is still starting");
   }
-  const std::size_t needed = View::bytes(header->geometry, header->columns.load());
+  const std::size_t columns = header->columns.load();
+  const std::size_t needed = (columns != 0 ? View::bytes : View::memory)(header->geometry, columns);
   if (mapping.size() < needed) {
     return fail(Errc::io, fmt::format("{} is cut short: it should have {} bytes",
                                       site.folder.view().native(), needed));

@@ -22,30 +22,15 @@ class RowInterest {
   void note(WorkerId worker, Time now) {
     if (worker < kMaxWorkers) name(worker, now);
   }
-  // For rows that nobody has asked about by name, and that are of use only all together. They get a
-  // third of the arena in a round at most, so that they leave room for the others. An ask for
-  // excerpts comes alone, and takes none of it.
-  void note_needed(std::span<const AskId> rows, const View& view, Time now) {
-    if (rows.size() == 1 && rows[0] >= kAskedForExcerpts) return name(rows[0], now);
+  void name(AskId id, Time now, bool is_urgent = false) {
     if (now >= next_round_) begin_round(now);
-    const std::size_t row_bytes = blocks_for(view.column_count()) * sizeof(MatrixBlock);
-    const auto fresh = static_cast<std::size_t>(
-        std::ranges::count_if(rows, [&](WorkerId worker) { return !named_[worker]; }));
-    if (3 * (needed_ + fresh) * row_bytes > view.header->matrix_limit.load()) return;
-    needed_ += fresh;
-    for (const WorkerId worker : rows) name(worker, now);
-  }
-  void note_holders(Time now) { name(kAskedAboutHolders, now); }
-
- private:
-  void name(AskId id, Time now) {
-    if (now >= next_round_) begin_round(now);
-    if (named_[id]) return;
+    if (named_[id] && !is_urgent) return;
     named_[id] = true;
     if (board_) board_->name(id, os::now());
     if (doors_) os::AskDoors::name(doors_, id);
   }
 
+ private:
   // Well within `AnswerTuning::interest_lasts`.
   static constexpr Time kRound = 3 * kSecond;
 

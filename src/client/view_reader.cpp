@@ -58,7 +58,8 @@ Coverage coverage_of(const Pulse& pulse, Time now) {
           .machines = pulse.machines,
           .agent_age = age_of(pulse.beat, now),
           .reliable = pulse.is_reliable(now),
-          .reliable_in_view = pulse.is_reliable_in_view(now)};
+          .reliable_in_view = pulse.is_reliable_in_view(now),
+          .doubt = pulse.doubt(now)};
 }
 
 // The cause with which to list a worker whose state is not known to have been heard within the
@@ -95,8 +96,7 @@ bool may_be_listed_for_distance(const Life& life, Silence kind, Cause cause, Tim
 Stamp ViewReader::knows(WorkerId q) const {
   if (asker_ != nullptr) return asker_->knows(q);
   if (q >= view_.column_count()) return {};
-  const Preview preview = view_.preview(q).copy();
-  return std::max(best_held(view_, q), Stamp{preview.subject_incarnation, preview.holding.event});
+  return best_held(view_, q);
 }
 
 Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {
@@ -134,7 +134,7 @@ Coverage ViewReader::coverage(Time now) const {
     const bool may_have_ended = of_life && view_.vitals(q).running.load() == 0;
     if (age_of(last, now) < threshold && !may_have_ended) {
       if (of_life && last <= unsure_before && age_of(view_.earliest(last), now) >= threshold)
-        rely_only_if(answer.coverage, !view_.is_member(q));
+        rely_only_if(answer.coverage, !view_.is_member(q), Doubt::distance);
       continue;
     }
     if (!view_.is_member(q)) continue;
@@ -154,7 +154,8 @@ Coverage ViewReader::coverage(Time now) const {
     // A long list that grew by doubling would take fresh pages at every call.
     if (answer.workers.size() == kShortList) answer.workers.reserve(kShortList + count - index);
     answer.workers.push_back(entry);
-    rely_only_if(answer.coverage, !may_be_listed_for_distance(life, kind, *cause, now, threshold));
+    rely_only_if(answer.coverage, !may_be_listed_for_distance(life, kind, *cause, now, threshold),
+                 Doubt::distance);
   }
   return answer;
 }

@@ -30,13 +30,15 @@ inline Incarnation current_incarnation(Incarnation reported, Incarnation held, c
 }
 
 // For a doubt about the answer itself, which also touches the machines that are heard.
-inline void rely_only_if(Coverage& coverage, bool is_sure) {
-  coverage.reliable &= is_sure;
-  coverage.reliable_in_view &= is_sure;
+// The first such doubt is the one that is told.
+inline void rely_only_if(Coverage& coverage, bool is_sure, Doubt doubt) {
+  if (is_sure || !coverage.reliable_in_view) return;
+  coverage.reliable = coverage.reliable_in_view = false;
+  coverage.doubt = doubt;
 }
 
-// Told of the rows that one proof would need to be fresher.
-using WantRows = std::function<void(std::span<const AskId>)>;
+// Told what the agent must keep fresh for such a question.
+using NoteAsk = std::function<void(AskId)>;
 
 // As safe across threads as its asker is. The calls mean what they do in `Queries`.
 class ViewReader {
@@ -47,9 +49,15 @@ class ViewReader {
   [[nodiscard]] Stamp knows(WorkerId q) const;
   [[nodiscard]] Claim knows(WorkerId p, WorkerId q, Time now) const;
   [[nodiscard]] Freshest freshest(WorkerId q, const FreshestOptions& options, Time now,
-                                  const WantRows& want_rows = {}) const;
+                                  const NoteAsk& note_ask = {}) const;
   [[nodiscard]] std::vector<Freshest> freshest_all(const FreshestOptions& options, Time now,
-                                                   const WantRows& want_rows = {}) const;
+                                                   const NoteAsk& note_ask = {}) const;
+  // Nothing until a canvass that began after `asked_at` has ended, or has begun if the answer
+  // `is_due`.
+  [[nodiscard]] std::optional<ExactFreshest> freshest_exact(WorkerId q,
+                                                            const FreshestOptions& options,
+                                                            Time asked_at, bool is_due,
+                                                            Time now) const;
   [[nodiscard]] Silent silent(Duration threshold, Silence kind, Time now) const;
   [[nodiscard]] Presence presence(WorkerId q, Time now) const;
   [[nodiscard]] KnownBy known_by(std::span<const WorkerId> group, WorkerId q, Time now) const;

@@ -41,6 +41,7 @@ Json freshest_json(const Freshest& freshest) {
            freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()},
           {"machines_behind", freshest.machines_behind},
           {"reliable", freshest.coverage.reliable},
+          {"doubt", name(freshest.coverage.doubt)},
           {"reliable_in_view", freshest.coverage.reliable_in_view}};
 }
 

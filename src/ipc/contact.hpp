@@ -7,7 +7,7 @@
 #include "fleet/fleet.hpp"
 #include "ipc/drops.hpp"
 #include "ipc/register.hpp"
-#include "ipc/standings.hpp"
+#include "ipc/remembered.hpp"
 #include "ipc/state.hpp"
 
 namespace hearsay {
@@ -63,6 +63,14 @@ struct Reading {
   std::uint32_t ordinal = 0;
 };
 
+// The last reading of one of the sender's earlier incarnations.
+struct EarlierReading {
+  Incarnation reader = 0;
+  Remembered of;
+  std::uint64_t event = 0;
+  std::uint64_t send_count = 0;
+};
+
 using SendRegister = Register<SendState, offsetof(SendState, machine) + 4>;
 using ReadingRegister = Register<Reading, offsetof(Reading, ordinal) + sizeof(Reading::ordinal)>;
 using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::ordinal)>;
@@ -80,7 +88,7 @@ struct alignas(64) ArrivalRecord {
 };
 // Needed only after a restart, a failure or a drop.
 struct alignas(64) RareRecord {
-  std::array<ReadingRegister, 2> read_earlier;  // Worker: from the sender's previous incarnations.
+  std::array<Register<EarlierReading>, 2> read_earlier;  // Worker.
   PlaceRegister voided;      // Agent: no letter up to here may be handed over any more.
   PlaceRegister skipped;     // Worker: the last letter that it skipped or rejected.
   Register<Mark> unlogged;   // Worker: rejections up to here may have found the ring full.
@@ -131,23 +139,18 @@ struct Contact {
     [[nodiscard]] Mark last() const { return std::max(voided.load().mark, skipped.load().mark); }
   };
 
-  // A reader with a backlog can pass two restarts of its sender before its agent has looked.
   struct EarlierReadings {
-    ReadingRegister::Ref last;
-    ReadingRegister::Ref before_last;
+    Register<EarlierReading>::Ref last;
+    Register<EarlierReading>::Ref before_last;
 
-    // Of the two oldest, the one stays that the sender's standings would keep in their last place.
-    void store(const Reading& reading, const Standings& kept, const LastingLives& lasting) const {
-      const Incarnation older = before_last.live().mark.incarnation;
-      const Incarnation newer = last.live().mark.incarnation;
-      const auto is_kept = [&](Incarnation one) {
-        return std::ranges::find(kept, one, &Generation::incarnation) != kept.end();
+    void store(const Reading& reading, const LastingLives& lasting) const {
+      const auto own = [&](const EarlierReading& one) {
+        return one.reader == reading.reader ? one : EarlierReading{};
       };
-      const bool gives_way = before_last.live().reader != reading.reader ||
-                             lasting.outlasts(newer, older) ||
-                             (is_kept(newer) && !is_kept(older) && !lasting.has(older));
-      if (newer != reading.mark.incarnation && gives_way) before_last.store(last.live());
-      last.store(reading);
+      std::array kept{own(last.live()), own(before_last.live())};
+      if (kept[0].of.incarnation != reading.mark.incarnation) make_way(kept, lasting);
+      before_last.store(kept[1]);
+      last.store({reading.reader, {reading.mark.incarnation}, reading.event, reading.send_count});
     }
   };
 
@@ -223,8 +226,7 @@ struct ContactMarks {
     contact.accepted.store({binding, accepted, letters, letters});
     contact.confirmed.store(accepted);
     contact.read.store({reader, accepted, event, send_count, letters});
-    // A reading of no message stands for those that are lost.
-    if (lacks_earlier != 0) contact.read_earlier.last.store({.reader = reader, .mark = {}});
+    if (lacks_earlier != 0) contact.read_earlier.last.store({reader, {.dropped_from = 1}});
     if (has_failed == 0) return;
     const Mark failed{accepted.incarnation, accepted.number - since_failure};
     contact.drops.voided.store({failed, letters - since_failure});

@@ -55,6 +55,8 @@ struct MailboxHeader {
   alignas(64) std::atomic<Time> life;
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
   Latch<Stamp> stamp;
+  // The send count of that incarnation's last ordinary message, stored before it is submitted.
+  std::atomic<std::uint64_t> sends;
   alignas(64) std::atomic<Time> queue_grace;  // One more than its own, or 0 for the fleet's.
   // The `Permit::moves` of a held worker, if its process states that the old machine is off.
   std::atomic<std::uint32_t> takes_over;

@@ -1,4 +1,5 @@
-// The parts of the view that say who holds the newest knowledge of each worker.
+// The parts of the view that say who holds the newest knowledge of each worker, and what proves it.
+// src/protocol/holders/README.md has the invariants.
 #pragma once
 
 #include <algorithm>
@@ -16,54 +17,128 @@ struct Holding {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint64_t worker : 16 = 0;
-  std::int64_t since_ms : 48 = 0;  // When the event was first learnt, by any worker.
+  std::int64_t since_ms : 48 = kLongAgo / kMillisecond;  // No worker learnt the event before this.
 
   [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
   void set_since(Time time) { since_ms = std::max(time, kLongAgo) / kMillisecond; }
+  // A total order, so that tables which have heard the same claims keep the same ones.
+  [[nodiscard]] bool beats(const Holding& other) const {
+    if (event != other.event) return event > other.event;
+    return send_count != other.send_count ? send_count > other.send_count : worker < other.worker;
+  }
 };
 static_assert(sizeof(Holding) == 32);
-using Holdings = std::array<Holding, Ranking::kCapacity>;
 
-// The best holders and readers of one incarnation of a subject, best first.
-//
-// A living worker that is missing from a list is no better than the list's last entry, not counting
-// those that are there for their machine's sake or because others are in doubt. That holds up to
-// `claim_patience`, and not while the places of lost workers are being filled.
-struct Generation {
-  Incarnation incarnation = 0;
-  std::uint64_t best_event = 0;  // Of any holder, gone or not.
-  Holdings holders{};
-  Holdings readers{};
-  Holding lost_reader;  // The best that the agent has found to be lost.
-  // A worker that has learnt of a later incarnation can no longer claim this one, so the places of
-  // holders lost since then may stay empty. Those who would have filled them are no better than
-  // this.
-  std::uint64_t lost_floor = 0;
-  // When it last found any holder or reader to be lost. It shares a word with the two below.
-  std::int64_t lost_at_ms : 48 = kLongAgo / kMillisecond;
-  // A bit for each of those that is still in its place: the holders', and then the readers'.
-  std::uint8_t lost_places = 0;
-  bool has_doubted = false;
+// The subject itself had got no further than this by then, so neither had any worker.
+struct Ceiling {
+  std::uint64_t value = 0;
+  Time at = kLongAgo;  // `kEndOfTime` once it has ended.
+};
+// An answer may rest on a ceiling that is this old, besides its way here.
+inline constexpr Time kCeilingLasts = 2 * kSecond;
 
-  [[nodiscard]] Time lost_at() const { return Time{lost_at_ms} * kMillisecond; }
-  // Rounded up, so that no doubt ends early.
-  void note_loss(Time now) { lost_at_ms = now / kMillisecond + 1; }
+inline constexpr std::uint64_t kNoFloor = UINT64_MAX;
+
+// What is known of the workers that a generation does not list, by their events or by their sends.
+struct Proof {
+  std::array<Ceiling, 2> ceilings;  // For the winner, and for the last that an answer names.
+  // At the last canvass, none of them had more. `kNoFloor` if some had forgotten.
+  std::uint64_t floor = kNoFloor;
+  std::uint64_t next_floor = kNoFloor;  // Likewise for the one under way here.
+
+  // When it was last sure that nobody had more than this, or `kLongAgo`.
+  [[nodiscard]] Time capped_at(std::uint64_t value) const {
+    Time latest = kLongAgo;
+    for (const Ceiling& one : ceilings)
+      latest = one.value <= value ? std::max(latest, one.at) : latest;
+    return latest;
+  }
 };
 
-// While a subject is busy, a machine looks this often for what its workers knew the last time and
-// the tables still lack. Every machine reads every claim, so it grows with the number of subjects.
-inline constexpr Time kLeastClaimPatience = 600 * kMillisecond;
-constexpr Time claim_patience(std::size_t columns) {
-  return std::max(kLeastClaimPatience, static_cast<Time>(columns) * 580 * kMicrosecond);
-}
+// The best holders and readers of one incarnation of a subject.
+struct Generation {
+  // The best four holders, the last four readers, and holders on two other machines.
+  static constexpr std::size_t kPlaces = 2 * Ranking::kCapacity + 2;
+
+  Incarnation incarnation = 0;
+  Incarnation successor = 0;     // The next to start, if its machine has said so.
+  std::uint64_t best_event = 0;  // Of any holder, gone or not.
+  Proof events;
+  Proof sends;
+  Holding lost_reader;  // The best of those that have lost their places by ending.
+  std::array<Holding, kPlaces> holdings;  // Best first.
+
+  [[nodiscard]] std::span<const Holding> listed() const {
+    return {holdings.begin(), std::ranges::find(holdings, 0U, &Holding::incarnation)};
+  }
+};
+
+// The incarnations that a canvass found out less about than those which are kept.
+struct Omissions {
+  // Any that is not kept was known to nobody, unless it is below this.
+  Incarnation unsure_below = 0;
+  Incarnation unplaced = 0;  // The newest that was known, and is not kept.
+
+  void add(const Omissions& more) {
+    unsure_below = std::max(unsure_below, more.unsure_below);
+    unplaced = std::max(unplaced, more.unplaced);
+  }
+  friend bool operator==(const Omissions&, const Omissions&) = default;
+};
+
+// The last time that every machine with a living worker was asked about a subject.
+struct Canvassed {
+  Time at = 0;
+  Time good_until = 0;
+  Time cover = 0;  // Names the set of those machines: see `ViewHeader::covers_from`.
+  Omissions omissions;
+  MachineId clerk = 0;
+};
 
 // The two newest that anyone has learnt of, and then an earlier one that outlasts a crash loop.
-using Standings = std::array<Generation, 3>;
+inline constexpr std::size_t kGenerations = 3;
+
+struct StandingsHead {
+  // By the word of the subject's machine, it had no later incarnation then.
+  Incarnation newest = 0;
+  Time newest_at = 0;
+  Canvassed canvass;
+  Omissions next_omissions;  // Of the canvass under way here.
+};
+
+struct Standings : StandingsHead {
+  std::array<Generation, kGenerations> generations;
+
+  [[nodiscard]] const Generation* find(Incarnation incarnation) const {
+    const auto* found = std::ranges::find(generations, incarnation, &Generation::incarnation);
+    return incarnation != 0 && found != generations.end() ? found : nullptr;
+  }
+  [[nodiscard]] std::span<Generation> kept() {
+    return {generations.begin(), std::ranges::find(generations, 0U, &Generation::incarnation)};
+  }
+};
+
+// As the view has them. Few questions are about earlier generations, so those share a pool.
+struct StoredStandings {
+  StandingsHead head;
+  Incarnation earlier = 0;          // Of the second generation, even if that has lost its place.
+  std::uint32_t earlier_place = 0;  // From 1, or 0 for none.
+  Generation newest;
+};
+// Guarded by its subject's lock.
+struct EarlierPlace {
+  std::array<Generation, kGenerations - 1> generations;
+  std::uint32_t owner = 0;  // The subject plus 1, or 0.
+};
+constexpr std::size_t earlier_places(std::size_t columns) {
+  columns = blocks_for(columns) * kBlockCells;
+  return std::min({columns, 128 + columns / 2, std::size_t{8192}});
+}
 
 // The last incarnations of a subject that have each lived as long as the one before them here, or a
 // minute. Only the subject's own agent sees a life begin and end, so all others go by its word.
 struct LastingLives {
-  static constexpr std::size_t kCapacity = std::tuple_size_v<Standings>;
+  static constexpr std::size_t kCapacity = kGenerations;
   static constexpr std::uint16_t kLongMs = 60'000;
 
   std::array<Incarnation, kCapacity> incarnations{};  // The newest first.
@@ -100,41 +175,27 @@ struct LastingLives {
   }
 };
 
-// How many of the first holders, which are on these machines, no worker without a place can beat. A
-// table saves places for the best on two machines besides `home`, and those say nothing of the
-// rest.
-template <class Machines>
-std::size_t count_exact(const Machines& machines, MachineId home) {
-  const auto end = machines.end();
-  const auto first = std::ranges::find_if(machines, [&](MachineId one) { return one != home; });
-  const auto second =
-      std::ranges::find_if(first, end, [&](MachineId one) { return one != home && one != *first; });
-  std::ptrdiff_t count = Ranking::kCapacity;
-  for (const auto& saved : {second, first})
-    count -= saved != end && saved - machines.begin() >= count - 1 ? 1 : 0;
-  return static_cast<std::size_t>(count);
-}
-// The same while any of them is in doubt, and has places saved for its heirs too.
-inline constexpr std::size_t kLeastExact = 2;
-
-// A subject's newest event that is known to have been learnt, and its latest winners. Every machine
-// reads a claim for each event of a busy subject, and most need touch no more than this.
+// A subject's newest event that is known here to have been learnt.
 struct Lead {
   Stamp best;
-  Time learnt_at = kLongAgo;  // When a worker first learnt it.
-  // Of `best.incarnation`, the newest first. They count as part of its generation, into which the
-  // agent moves them before it changes or consults that.
-  std::array<Holding, 3> winners{};
+  Time learnt_at = kLongAgo;  // On its own machine, if no message taught it.
 };
-static_assert(sizeof(Seqlock<Lead>) == 128);
 
-// The latest claim about a subject that came only because someone here is asking. The agent decides
-// nothing by it, so that tables are alike whoever asks.
-struct Preview {
-  Incarnation subject_incarnation = 0;
-  Holding holding;
+inline constexpr std::size_t kMostCanvassed = 128;
+
+// How far a canvass for `freshest_exact` has got.
+struct ExactCanvass {
+  Time began_at = 0;
+  bool has_ended = false;
+  std::uint8_t count = 0;
+  std::array<std::uint16_t, kMostCanvassed> subjects{};
+  std::array<std::uint64_t, blocks_for(kMaxMachines)> unanswered{};
+
+  [[nodiscard]] bool is_about(WorkerId subject) const {
+    return std::ranges::count(
+               std::span(subjects).first(std::min<std::size_t>(count, kMostCanvassed)), subject) !=
+           0;
+  }
 };
-// Without previews, a busy subject's table is about this old at most.
-inline constexpr Time kUnpreviewedLag = 800 * kMillisecond;
 
 }  // namespace hearsay

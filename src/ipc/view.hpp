@@ -1,14 +1,14 @@
 // What a machine knows about the fleet. The agent writes it; workers and observers map it
 // read-only and answer their queries from it. It survives a restart of the agent.
 //
-//   | header | matrix arena | groups of columns, one column for each worker id ... |
+//   | header | matrix arena | earlier generations | groups of columns, one for each worker id ... |
 #pragma once
 
 #include <vector>
 
 #include "base/metrics.hpp"
+#include "ipc/asks.hpp"
 #include "ipc/dealings.hpp"
-#include "ipc/excerpts.hpp"
 #include "ipc/health_records.hpp"
 #include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
@@ -20,9 +20,6 @@ namespace hearsay {
 
 inline constexpr std::uint64_t kViewFamily = 0x0057'4556'5953'5248;  // "HRSYVEW"
 inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'6'} << 56);
-
-// Other holders are sought this long before one counts as silent.
-inline constexpr Time kDoubtNotice = 500 * kMillisecond;
 
 inline Duration age_of(Time then, Time now) {
   return is_unknown(then) ? kUnknownAge : Duration(std::max<Time>(0, now - then));
@@ -93,9 +90,6 @@ struct LifeRecord {
 };
 
 struct Column {
-  static constexpr std::size_t kNewestBytes = 8 + sizeof(Generation);
-
-  Seqlock<Standings> standings;
   Latch<LifeRecord> life;
   Seqlock<LastingLives> lasting;
 };
@@ -105,13 +99,13 @@ struct ColumnGroup {
   alignas(64) std::array<Vitals, kBlockCells> vitals;
   std::array<HeardBounds, kBlockCells> heard;
   std::array<Seqlock<Lead>, kBlockCells> leads;
-  std::array<Seqlock<Preview>, kBlockCells> previews;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
   std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
   std::array<Seqlock<HealthRecord>, kBlockCells> health;
   std::array<std::atomic<SetMark>, kBlockCells> set_marks;
   std::array<std::atomic<ColumnOwner>, kBlockCells> owners;
+  std::array<Seqlock<StoredStandings>, kBlockCells> standings;
 };
 
 // A queue is `kept` from the end of one reader until the next, or until its grace has run out.
@@ -174,6 +168,11 @@ struct Pulse {
   [[nodiscard]] bool is_reliable(Time now) const {
     return is_reliable_in_view(now) && state == AgentState::running && hears_most;
   }
+  [[nodiscard]] Doubt doubt(Time now) const {
+    if (state != AgentState::running || now - beat >= kAgentOverdue || listened_until != 0)
+      return Doubt::own_agent;
+    return hears_most ? Doubt::none : Doubt::minority;
+  }
 };
 
 struct ChangeEntry {
@@ -228,7 +227,6 @@ struct Tenure {
 
 // This machine has all that another had to say of each topic by these times. 0 if it has nothing.
 struct FeedTimes {
-  std::atomic<Time> holders;
   std::atomic<Time> keepers;
 };
 // A feed that is this old is behind.
@@ -249,13 +247,6 @@ struct ClockOffset {
 // A prime, since the ids of neighbours in a grid differ by multiples of its sides.
 inline constexpr std::size_t kKeptOffsets = 31;
 
-// What a client tells its agent that it asks about. A worker's id stands for its row.
-using AskId = std::uint32_t;
-inline constexpr AskId kAskedAboutHolders = kMaxWorkers;
-// Plus a subject's id, for its excerpts.
-inline constexpr AskId kAskedForExcerpts = kMaxWorkers + 1;
-inline constexpr AskId kAskIds = kAskedForExcerpts + kMaxWorkers;
-
 // What the agents of this run folder have done with the fleet record. By it, the next one can tell
 // whether its disk still has all that they answered for.
 struct RecordInventory {
@@ -270,7 +261,7 @@ struct RecordInventory {
 
 struct ViewHeader {
   static constexpr std::size_t kBytesForEachMachine =
-      sizeof(Time) + sizeof(MachineStatus) + sizeof(FeedTimes) + sizeof(Time) + 1;
+      sizeof(MachineStatus) + sizeof(FeedTimes) + 3 * sizeof(Time) + 1;
 
   std::atomic<std::uint64_t> magic;  // Stored last, when the rest is ready.
   std::uint64_t fleet_id;
@@ -320,16 +311,12 @@ struct ViewHeader {
   Seqlock<StatusBoard> status;
   IncidentRing incidents;
   alignas(64) std::atomic<std::uint32_t> machines_behind;  // In answers, with a feed that is.
-  std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
   // A bit for each topic whose feeds may have told of workers that this machine had no room for.
   std::atomic<std::uint8_t> feeds_cut_short;
-  // The tables of holders lack nothing that a machine which is heard had claimed by then.
-  std::atomic<Time> claims_as_of;
-  // Until then any table may have kept places for the heirs of holders that some machine doubts.
-  std::atomic<Time> doubts_until;
-  // The oldest feed of a machine that is not heard, and yet has workers that count as alive. 0 if
-  // there is none.
-  std::atomic<Time> unheard_claims_as_of;
+  // By clerk. Its canvasses reached every machine that counts here, if their cover is this or a
+  // later one. 0 if none did.
+  std::array<std::atomic<Time>, kMaxMachines> covers_from;
+  std::array<Seqlock<ExactCanvass>, 8> exact_canvasses;  // The latest, in turn.
   std::array<FeedTimes, kMaxMachines> feeds;
   // By machine: its workers' entries still held then. Stored after the entries of a new roll.
   std::array<std::atomic<Time>, kMaxMachines> beats;
@@ -341,8 +328,7 @@ struct ViewHeader {
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxMachines)> undecided;
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
-  std::array<Seqlock<Excerpt>, kExcerpts> excerpts;
-  Latch<RecordInventory> record;  // For the next agent.
+  Latch<RecordInventory> record;                         // For the next agent.
 
   std::array<std::uint64_t, 512> spare;  // For later releases.
 };
@@ -353,10 +339,18 @@ class View {
   explicit View(std::byte* base)
       : header(reinterpret_cast<ViewHeader*>(base)),
         arena(base + sizeof(ViewHeader)),
-        groups(reinterpret_cast<ColumnGroup*>(arena + header->geometry.matrix_bytes)) {}
+        earlier(reinterpret_cast<EarlierPlace*>(arena + header->geometry.matrix_bytes)),
+        groups(reinterpret_cast<ColumnGroup*>(earlier + earlier_places(kMaxWorkers))) {}
 
+  // The file's size.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t column_count) {
+    return memory(geometry, column_count) +
+           (earlier_places(kMaxWorkers) - earlier_places(column_count)) * sizeof(EarlierPlace);
+  }
+  // What is allocated of it.
+  static constexpr std::size_t memory(const Geometry& geometry, std::size_t column_count) {
     return sizeof(ViewHeader) + geometry.matrix_bytes +
+           earlier_places(column_count) * sizeof(EarlierPlace) +
            blocks_for(column_count) * sizeof(ColumnGroup);
   }
 
@@ -368,7 +362,7 @@ class View {
   static constexpr std::size_t worker_bytes(const Geometry& geometry, std::size_t column_count,
                                             std::size_t groups_limit) {
     const std::size_t limited = kUnlimitedBytes + groups_limit;
-    return std::min(bytes(geometry, column_count), groups_limit == 0 ? SIZE_MAX : limited);
+    return std::min(memory(geometry, column_count), groups_limit == 0 ? SIZE_MAX : limited);
   }
 
   // The same for a reader that keeps within `limit` by means of `pages`. A limit of 0 is none.
@@ -423,8 +417,24 @@ class View {
   [[nodiscard]] Seqlock<Lead>& lead(std::size_t subject) const {
     return visit(groups[subject / kBlockCells].leads[subject % kBlockCells]);
   }
-  [[nodiscard]] Seqlock<Preview>& preview(std::size_t subject) const {
-    return visit(groups[subject / kBlockCells].previews[subject % kBlockCells]);
+  [[nodiscard]] Seqlock<StoredStandings>& stored_standings(std::size_t subject) const {
+    return visit(groups[subject / kBlockCells].standings[subject % kBlockCells]);
+  }
+  // False if the agent died or stopped while it was changing them. Only the incarnation of a
+  // generation that is not kept is set.
+  bool read_standings(std::size_t subject, Standings& into) const {
+    return stored_standings(subject).read([&](const StoredStandings& stored) {
+      static_cast<StandingsHead&>(into) = stored.head;
+      into.generations[0] = stored.newest;
+      into.generations[1].incarnation = into.generations[2].incarnation = 0;
+      if (const std::size_t place = stored.earlier_place - std::size_t{1};
+          place < earlier_places(header->columns.load()))
+        std::ranges::copy(visit(earlier[place]).generations, into.generations.begin() + 1);
+    });
+  }
+  [[nodiscard]] bool trusts(const Canvassed& canvass, Time now) const {
+    const Time from = header->covers_from[canvass.clerk % kMaxMachines].load();
+    return now < canvass.good_until && from != 0 && canvass.cover >= from;
   }
   [[nodiscard]] Column& column(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].columns[worker % kBlockCells]);
@@ -575,6 +585,7 @@ class View {
 
   ViewHeader* header;
   std::byte* arena;
+  EarlierPlace* earlier;
   ColumnGroup* groups;
   PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the view.
   // Fewer for a client whose addresses are limited. Later workers count as left out.

@@ -29,12 +29,12 @@ void AskBoard::name(std::uint32_t id, Time now) const {
   const Uncancelled uncancelled;
   const Cell cell = cell_for(now);
   [[maybe_unused]] const ssize_t written =
-      pwrite(file_.get(), &cell, sizeof cell, static_cast<off_t>(id * sizeof cell));
+      pwrite(file_.get(), &cell, sizeof cell, static_cast<off_t>(place_of(id) * sizeof cell));
 }
 
 std::size_t AskBoard::take(std::span<std::uint32_t> into, Time now) {
   // Older cells were there before this reader started.
-  constexpr Cell kRecentSeconds = 5;
+  constexpr Cell kRecent = 5 * kSecond / kGrain;
   std::array<Cell, 4096> cells;
   std::size_t count = 0;
   for (std::size_t first = 0; first < kCells; first += cells.size()) {
@@ -47,8 +47,8 @@ std::size_t AskBoard::take(std::span<std::uint32_t> into, Time now) {
     for (std::size_t index = 0; changed && index < read.size() && count < into.size(); ++index) {
       if (std::exchange(taken[index], read[index]) == read[index] || read[index] < kNamed) continue;
       // A writer's clock may have passed `now`.
-      if (((cell_for(now + kSecond) - read[index]) & (kNamed - 1)) <= kRecentSeconds)
-        into[count++] = static_cast<std::uint32_t>(first + index);
+      if (((cell_for(now + kSecond) - read[index]) & (kNamed - 1)) <= kRecent)
+        into[count++] = id_at(first + index);
     }
     if (read.size() < cells.size()) break;
   }

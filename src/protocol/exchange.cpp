@@ -17,30 +17,26 @@ constexpr Time kChannelReviewGap = 5 * kMillisecond;
 Exchange::Exchange(Context& context, Network& network)
     : residents(context),
       roster(context),
-      holders(context, roster, residents),
       matrix(context, roster),
       sessions(context, network.routes, network.relay, network.extra_links, *this),
       requests(context, sessions),
       subscriptions(context, network.links, network.routes),
+      holders(context, roster, residents, sessions, clocks),
       repairs(context, requests, clocks),
       signs(context, network.link_states, residents, roster, clocks),
       health(context, residents, roster, repairs),
-      holder_feed(context, roster, holders, repairs, clocks),
-      previews(context, holders),
       piggyback(context, residents, matrix),
       row_answers(context, residents),
       pulls(context, roster, sessions, matrix, repairs, row_answers),
-      excerpts(context, roster, residents, row_answers, repairs),
       state(context, network.routes, network.record, residents, roster, sessions, requests,
             repairs),
       gossip(context, network.links, subscriptions, roster, network.relay),
-      nominations(context, residents, sessions),
       resolution(context),
       base_turns(context, residents, network.bases, resolution),
-      departures(context, holders, piggyback, nominations, resolution),
+      departures(context, holders, piggyback, resolution),
       fates(context, residents, sessions, requests),
       outbound(context, residents, roster, sessions, requests, network.extra_links, departures,
-               nominations, fates),
+               fates),
       inbound(context, residents, roster, holders, sessions,
               Expiry(context, network.routes, clocks)),
       owed_rows(context, residents, roster, requests, departures),
@@ -49,8 +45,6 @@ Exchange::Exchange(Context& context, Network& network)
   gossip.carry(Topic::life, signs);
   gossip.carry(Topic::health, health);
   gossip.carry(Topic::keepers, state.bulletin_part());
-  gossip.carry(Topic::holders, holder_feed);
-  gossip.carry(Topic::previews, previews);
   network.record_carrier.wake_session = [this](MachineId to) { sessions.wake(to, context_.now); };
 }
 
@@ -128,20 +122,13 @@ void Exchange::report_life(Resident& resident) {
   roster.update(resident.id, report);
 }
 
-// Call before any row can rise.
-void Exchange::follow_gap() {
-  if (std::exchange(awake_since_, context_.awake_since) != context_.awake_since)
-    holders.note_gap(roster.as_of());
-}
-
 void Exchange::take_interests() {
   std::array<AskId, 1024> asked;
   for (const AskId id : std::span(asked).first(context_.host.take_asked_rows(asked))) {
-    if (id >= kAskedForExcerpts) {
-      excerpts.note_interest(id - kAskedForExcerpts);
+    if (id >= kAsksOfAKind) {
+      holders.note_ask(id);
       continue;
     }
-    if (id == kAskedAboutHolders) subscriptions.note_interest(Audience::holders);
     if (id < context_.columns) pulls.note_interest(id);
   }
 }
@@ -170,7 +157,6 @@ void Exchange::follow_stays() {
 }
 
 std::uint64_t Exchange::poll(bool look_for_deaths) {
-  follow_gap();
   std::uint64_t submitted = 0;
   // Each worker has written to these since the last turn.
   for (const auto& resident : residents) {
@@ -254,7 +240,6 @@ void Exchange::tick(unsigned phase) {
   sessions.tick();
   resolution.tick();
   base_turns.tick();
-  nominations.tick();
   owed_rows.tick();
   holders.tick();
   state.tick();
@@ -262,10 +247,8 @@ void Exchange::tick(unsigned phase) {
   subscriptions.tick();
   row_answers.tick();
   requests.tick();
-  holder_feed.tick();
   health.tick();
   pulls.tick();
-  excerpts.tick();
   roster.review_gap(network_.routes);
   wait_sampler_.tick();
   gossip.tick(phase);
@@ -287,7 +270,6 @@ void Exchange::serve() {
   sessions.serve();
   subscriptions.update();
   holders.update();
-  holder_feed.update();
   gossip.update();
 }
 
@@ -301,8 +283,7 @@ Time Exchange::next_due() const {
   const Time review = roster_version_ != roster.version()
                           ? reviewed_at_ + context_.policy.claims.period(kChannelReviewGap)
                           : kEndOfTime;
-  return std::min({sessions.next_due(), outbound.next_due(), holders.next_due(),
-                   holder_feed.next_due(), gossip.next_due(), review});
+  return std::min({sessions.next_due(), outbound.next_due(), gossip.next_due(), review});
 }
 
 bool Exchange::has_told_lives() const {
@@ -360,17 +341,17 @@ bool Exchange::fill(Session& session, bool only_channels) {
   const bool state_left = state.fill(session);
   // Ahead of messages, which would take all the room of a session that is overloaded.
   const bool requests_left = requests.fill(session);
+  const bool holders_left = holders.fill(session);
   // Whichever is first can take all the room, so each is first half of the time.
   const bool versions_first = context_.random() % 2 == 0;
   bool versions_left = versions_first && state.fill_versions(session);
   const bool messages_left = fill_messages(session);
   if (!versions_first) versions_left = state.fill_versions(session);
-  return record_left || requests_left || statuses_left || state_left || messages_left ||
-         versions_left;
+  return record_left || requests_left || holders_left || statuses_left || state_left ||
+         messages_left || versions_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {
-  follow_gap();
   switch (type) {
     case Record::run:
       return inbound.on_run(session, lane, in);
@@ -395,8 +376,13 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
       return owed_rows.on_taken(session.peer, in);
     case Record::record_word:
       return network_.record_carrier.on_word(session.peer, in);
-    case Record::nominations:
-      return inbound.on_nominations(in);
+    case Record::nomination:
+    case Record::claim:
+    case Record::canvass:
+    case Record::canvass_answer:
+    case Record::wishes:
+    case Record::standings:
+      return holders.on_record(session, type, in);
     case Record::rows:
       return piggyback.on_rows(lane, in);
     case Record::repair_asks:
@@ -418,6 +404,7 @@ void Exchange::on_reset(MachineId machine) {
   state.on_reset(machine);
   outbound.on_reset(machine);
   requests.on_reset(machine);
+  holders.on_reset(machine);
   piggyback.on_reset(machine);
   network_.record_carrier.on_reset(machine);
 }

@@ -10,10 +10,9 @@
 #include "protocol/health/health_reports.hpp"
 #include "protocol/health/wait_meter.hpp"
 #include "protocol/health/wait_sampler.hpp"
-#include "protocol/holders/holder_feed.hpp"
+#include "protocol/holders/holders.hpp"
 #include "protocol/liveness/signs_of_life.hpp"
 #include "protocol/network.hpp"
-#include "protocol/rows/excerpt_pulls.hpp"
 #include "protocol/rows/row_pulls.hpp"
 #include "protocol/state/state_service.hpp"
 
@@ -56,24 +55,20 @@ class Exchange final : SessionUser {
 
   Residents residents;
   Roster roster;
-  Holders holders;
   Matrix matrix;
   Sessions sessions;
   Requests requests;
   Subscriptions subscriptions;
   OriginClocks clocks;
+  Holders holders;
   Repairs repairs;
   SignsOfLife signs;
   HealthReports health;
-  HolderFeed holder_feed;
-  HolderPreviews previews;
   RowPiggyback piggyback;
   RowAnswers row_answers;
   RowPulls pulls;
-  ExcerptPulls excerpts;
   StateService state;
   Gossip gossip;
-  Nominations nominations;
   Resolution resolution;
   BaseTurns base_turns;
   Departures departures;
@@ -92,7 +87,6 @@ class Exchange final : SessionUser {
   }
   void expect_record(MachineId machine, Record type, Reader in) override;
   bool fill_messages(Session& session);
-  void follow_gap();
   void let_go_of_lost_machines(unsigned phase);
   [[nodiscard]] bool owes_word_of_awaiting() const;
   void tell_of_awaiting();
@@ -101,7 +95,7 @@ class Exchange final : SessionUser {
 
   Context& context_;
   Network& network_;
-  ListenerRepairs listener_repairs_{context_, network_.listening, requests, repairs};
+  ListenerRepairs listener_repairs_{context_, network_.listening, requests, repairs, holders};
   WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
   WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
   std::uint64_t stays_version_ = 0;
@@ -114,7 +108,6 @@ class Exchange final : SessionUser {
   Time owed_at_ = 0;  // When it last had something to hand over.
   Time grow_again_at_ = 0;
   std::size_t held_back_from_ = 0;  // Until then, it does not try to hold this column.
-  Time awake_since_ = kLongAgo;
 };
 
 }  // namespace hearsay

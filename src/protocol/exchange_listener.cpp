@@ -13,10 +13,8 @@ void Exchange::tick_as_listener(unsigned phase) {
   take_interests();
   subscriptions.tick();
   requests.tick();
-  holder_feed.tick();
   health.tick();
   pulls.tick();
-  excerpts.tick();
   roster.review_gap(network_.routes);
   for (std::size_t machine = 0; machine < network_.routes.machine_limit(); ++machine)
     listener_repairs_.send_asks(static_cast<MachineId>(machine));

@@ -56,7 +56,7 @@ Result<SharedMemory> make(Host& host, const NodeOptions& options, Fleet fleet) {
   const Result<MemoryPlan> plan = plan_memory(fleet, options.machine, nullptr);
   if (!plan) return fail(plan.error());
   host.remove_all();
-  const Result<std::byte*> memory = host.map_view(View::bytes(plan->geometry, 0));
+  const Result<std::byte*> memory = host.map_view(View::memory(plan->geometry, 0));
   if (!memory) return fail(memory.error());
   auto& header = *reinterpret_cast<ViewHeader*>(*memory);
   header.fleet_id = options.fleet.id;

@@ -350,6 +350,14 @@ TEST_F(CApi, ABystanderLearnsWhoHoldsWhat) {
   EXPECT_EQ(all->items[3].subject, 3);
   hearsay_free(all);
 
+  const hearsay_exact_freshest* exact = nullptr;
+  ASSERT_OK(hearsay_query_freshest_exact(queries, 0, nullptr, 20'000'000'000, &exact));
+  EXPECT_EQ(exact->answer.subject, 0);
+  EXPECT_EQ(exact->unanswered_count, 0U);
+  hearsay_free(exact);
+  EXPECT_EQ(hearsay_query_freshest_exact(queries, 999, nullptr, 0, &exact), HEARSAY_UNKNOWN_WORKER);
+  EXPECT_STREQ(hearsay_doubt_name(HEARSAY_DOUBT_DISTANCE), "distance");
+
   const hearsay_known_by* known = nullptr;
   ASSERT_OK(hearsay_query_known_by(queries, group.data(), group.size(), 0, &known));
   EXPECT_EQ(known->least.incarnation, 0U);

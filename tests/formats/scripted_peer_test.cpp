@@ -86,13 +86,12 @@ class ScriptedPeer : public testing::Test {
     host.step();
   }
 
-  // Worker 1 runs, has restarted 3 times, has 4 unread, and read message 6 of worker 0 at event 1.
-  void join(std::uint64_t claims_version = 1, const Buffer& more_sections = {}) {
+  // Worker 1 runs, has restarted 3 times, and has 4 unread.
+  void join(const Buffer& more_sections = {}) {
     greet(0);
     say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}, std::uint8_t{1},
                std::uint8_t{0}));
-    say(bulletin(2, section(4, life()),
-                 section(0, piece(claims_version - 1, claims_version, reading(6))), more_sections));
+    say(bulletin(2, section(4, life()), more_sections));
   }
 
   Buffer bulletin(U8 flags, const auto&... sections) {
@@ -105,9 +104,11 @@ class ScriptedPeer : public testing::Test {
     const Buffer signs = fields(Var{1}, U8{0}, Var{20}, Var{4 << 4});
     return fields(clock(), Var{roll.size()}, roll, Var{signs.size()}, signs);
   }
+  // An extract: worker 1 has read this message of worker 0, at event 1.
   [[nodiscard]] Buffer reading(std::uint64_t send_count) const {
-    return fields(Var{1 * 4}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()), Var{1},
-                  Var{send_count}, Var{30});
+    const Buffer no_proof = fields(Var{1}, Var{0}, Var{0});
+    return fields(Var{0}, U8{0}, Var{1}, local(), Var{0}, Var{1}, no_proof, no_proof, Var{1},
+                  Var{1}, step(local(), kRemote), Var{0}, Var{send_count}, Var{32});
   }
   // Worker 1 keeps worker 0's state as of this event.
   [[nodiscard]] Buffer keeping(std::uint64_t event) const {
@@ -176,20 +177,16 @@ class ScriptedPeer : public testing::Test {
   std::uint64_t sequence_ = 0;
 };
 
-TEST_F(ScriptedPeer, BulletinsGiveLivesAndClaims) {
+TEST_F(ScriptedPeer, BulletinsGiveLives) {
   join();
   const Presence presence = queries().presence(1, host.now);
   EXPECT_EQ(presence.incarnation, kRemote);
   EXPECT_EQ(presence.cause, Cause::none);
   EXPECT_EQ(presence.restarts, 3U);
   EXPECT_EQ(presence.unread, 4U);
-  const Freshest freshest = queries().freshest(0, {}, host.now);
-  ASSERT_EQ(freshest.readers.size(), 1U);
-  EXPECT_EQ(freshest.readers[0].stamp, (Stamp{local(), 1}));
-  EXPECT_EQ(freshest.readers[0].send_count, 6U);
 
-  EXPECT_TRUE(heard(record(5, U8{0}, std::uint64_t{2})));
-  say(record(5, U8{0}, std::uint64_t{1}));
+  EXPECT_TRUE(heard(record(5, std::uint64_t{2})));
+  say(record(5, std::uint64_t{1}));
   EXPECT_TRUE(heard(fields(Var{0}, Var{host.identity().epoch}, Var{host.identity().run})));
 }
 
@@ -280,8 +277,8 @@ TEST_F(ScriptedPeer, AnExpiredMessageIsSkippedAndItsFateIsTold) {
 TEST_F(ScriptedPeer, BulletinsGiveHealth) {
   const Buffer backlog = fields(Var{5}, Var{3000}, std::int32_t{-7 * 60}, Var{1}, Var{0}, Var{4});
   const Buffer crashes = fields(step(kRemote, kRemote - 1), Var{900}, Var{500}, Var{3}, Var{3});
-  join(1, section(3, piece(0, 1, Var{1}, kRemote, Var{0}, U8{1 | 2 | 4}, Var{60'000}, backlog,
-                           crashes)));
+  join(section(3,
+               piece(0, 1, Var{1}, kRemote, Var{0}, U8{1 | 2 | 4}, Var{60'000}, backlog, crashes)));
   const Health health = queries().health(host.now);
   EXPECT_NEAR(health.busy.at(0).remaining.count(), 60 * kSecond, 100 * kMillisecond);
   EXPECT_NEAR(health.backlogs.at(0).oldest_unread.count(), 3 * kSecond, 100 * kMillisecond);
@@ -293,11 +290,11 @@ TEST_F(ScriptedPeer, BulletinsGiveHealth) {
 
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
-  say_in_session(
-      fields(record(34, U16{1}, U16{0}, kOrdinary, Binding{77}, Var{0}, Var{0}, Var{0}, Var{0}),
-             record(35, Var{1 * 4 + 1}),
-             record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12}, Var{0},
-                    difference(lane, 0, {local(), 1}))));
+  say_in_session(fields(
+      record(34, U16{1}, U16{0}, kOrdinary, Binding{77}, Var{0}, Var{0}, Var{0}, Var{0}),
+      record(35, Var{kEpoch}, clock(), Var{1}, Var{0}, U8{1}, kRemote, Var{12}, Var{2}, Var{1}),
+      record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12}, Var{0},
+             difference(lane, 0, {local(), 1}))));
   EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 12}));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 1}));
   EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, kOrdinary, Binding{77}, U8{4 * 2}, step(77, 0),
@@ -327,17 +324,31 @@ TEST_F(ScriptedPeer, ARowWhoseBaseIsNotHereIsAskedFor) {
   EXPECT_TRUE(heard(fields(U8{1}, Var{1}, Var{2 * ((kRun << 44) + 22) + 1})));
 }
 
-TEST_F(ScriptedPeer, ClaimsThatWereMissedAreAskedFor) {
-  join(5);
-  const Buffer ask = fields(U8{0}, Var{0}, Var{0});
-  ASSERT_TRUE(heard(record(37, ask)));
-  say_in_session(repair(ask, Var{5}, piece(0, 5, reading(9))));
-  say({});
+TEST_F(ScriptedPeer, ClaimsAndAnswersGiveReaders) {
+  join();
+  say_in_session(record(80, Var{kEpoch}, clock(), reading(6)));
+  const Freshest freshest = queries().freshest(0, {}, host.now);
+  ASSERT_EQ(freshest.readers.size(), 1U);
+  EXPECT_EQ(freshest.readers[0].stamp, (Stamp{local(), 1}));
+  EXPECT_EQ(freshest.readers[0].send_count, 6U);
+  say_in_session(record(82, Var{900}, U8{1}, Var{kEpoch}, clock(), reading(9)));
   EXPECT_EQ(queries().freshest(0, {}, host.now).readers[0].send_count, 9U);
 }
 
+TEST_F(ScriptedPeer, ACanvassIsAnsweredAndAWishGetsStandings) {
+  join();
+  say_in_session(run(1, 4 | 2, difference(lane, 1, {kRemote, 9}), step(0, 9), step(0, 40),
+                     kSentThen, unlabelled("hi")));
+  ASSERT_TRUE(host.worker->try_receive(host.now));
+  say_in_session(record(81, Var{77}, Var{1}, Var{0}));
+  EXPECT_TRUE(heard(fields(Var{77}, U8{1}, Var{host.identity().epoch})));
+  EXPECT_TRUE(heard(fields(Var{1}, Var{0}, step(kRemote, local()), Var{0}, Var{40})));
+  say_in_session(fields(record(80, Var{kEpoch}, clock(), reading(6)), record(83, Var{1 + 2})));
+  EXPECT_TRUE(heard(fields(Var{1}, Var{1}, step(local(), kRemote), Var{0}, Var{6})));
+}
+
 TEST_F(ScriptedPeer, APiecePastAGapCountsAtOnceAndAnOlderRepairDoesNotUndoIt) {
-  join(1, section(2, piece(0, 1, keeping(1))));
+  join(section(2, piece(0, 1, keeping(1))));
   const auto kept = [&] { return queries().freshest(0, {}, host.now).keepers[0].stamp.event; };
   EXPECT_EQ(kept(), 1U);
   say(bulletin(1, section(2, piece(2, 3, keeping(3)))));
@@ -349,10 +360,10 @@ TEST_F(ScriptedPeer, APiecePastAGapCountsAtOnceAndAnOlderRepairDoesNotUndoIt) {
 }
 
 TEST_F(ScriptedPeer, PagesThatReachTheTailMakeAFeedWholeThoughItKeepsGrowing) {
-  join(1, section(2, piece(0, 1, keeping(1))));
+  join(section(2, piece(0, 1, keeping(1))));
   const auto keeper = [&] { return queries().freshest(0, {}, host.now).keepers[0]; };
   for (const Time end = host.now + kSecond; host.now < end + 2 * kTick;)
-    say(bulletin(2, section(4, life()), section(0, piece(1, 1)), section(2, piece(2, 2))));
+    say(bulletin(2, section(4, life()), section(2, piece(2, 2))));
   say_in_session(repair(fields(U8{2}, Var{0}, Var{1}), Var{3}, piece(1, 2)));
   EXPECT_TRUE(keeper().behind) << "the page may have left out a key that moved to version 3";
   say(bulletin(1, section(2, piece(2, 3, keeping(3)))));
@@ -361,11 +372,11 @@ TEST_F(ScriptedPeer, PagesThatReachTheTailMakeAFeedWholeThoughItKeepsGrowing) {
 }
 
 TEST_F(ScriptedPeer, AKeeperIsMarkedWhileItsFeedHasAGap) {
-  join(1, section(2, piece(0, 1, keeping(1))));
+  join(section(2, piece(0, 1, keeping(1))));
   const auto ask = [&] { return queries().freshest(0, {}, host.now); };
   EXPECT_LT(ask().keepers[0].feed_age.count(), 100 * kMillisecond);
   for (const Time end = host.now + kSecond; host.now < end + 2 * kTick;)
-    say(bulletin(2, section(4, life()), section(0, piece(1, 1)), section(2, piece(2, 2))));
+    say(bulletin(2, section(4, life()), section(2, piece(2, 2))));
   EXPECT_TRUE(ask().keepers[0].behind);
   EXPECT_FALSE(ask().holders[0].behind);
   EXPECT_EQ(ask().machines_behind, 1U);
@@ -376,7 +387,7 @@ TEST_F(ScriptedPeer, AKeeperIsMarkedWhileItsFeedHasAGap) {
 // As after an agent has asked for all of a feed again: the view vouches for more than it holds. The
 // page answers an earlier ask, and is older than the changes that have come since.
 TEST_F(ScriptedPeer, AnOldPageDoesNotPutBackAKeepersClaimThatHasEnded) {
-  join(1, section(2, piece(2, 3, keeping(2))));
+  join(section(2, piece(2, 3, keeping(2))));
   host.view().header->feeds[1].keepers.store(host.now);
   const Buffer from_the_start = fields(U8{2}, Var{0}, Var{0});
   say_in_session(repair(from_the_start, Var{1}, Var{0}, Var{1}, Var{1500}, keeping(1)));
@@ -392,7 +403,7 @@ class ScriptedPeerInRetake : public ScriptedPeer {
  protected:
   // Leaves the feed at version 8.
   void crowd_out() {
-    join(1, section(2, piece(0, 1, keeping(1))));
+    join(section(2, piece(0, 1, keeping(1))));
     for (const Time end = host.now + 2 * kSecond; host.now < end;) say({});
     for (const std::uint64_t keeper : {1, 3, 4, 5, 6, 7, 8}) {
       crowd.append(fields(Var{2}, Var{keeper}, step(kEpoch, kRemote), U8{5}, step(kEpoch, kRemote),
@@ -405,9 +416,7 @@ class ScriptedPeerInRetake : public ScriptedPeer {
     for (int tick = 0; tick < 4; ++tick) say_keepers(piece(version, version));
     ASSERT_TRUE(heard(record(37, ask)));
   }
-  void say_keepers(const Buffer& news) {
-    say(bulletin(2, section(4, life()), section(0, piece(1, 1)), section(2, news)));
-  }
+  void say_keepers(const Buffer& news) { say(bulletin(2, section(4, life()), section(2, news))); }
   Holder keeper() { return queries().freshest(0, {}, host.now).keepers[0]; }
 
   const Buffer ask = fields(U8{2}, Var{0}, Var{0});
@@ -460,15 +469,15 @@ TEST_F(ScriptedPeer, RecordsThatAreNotKnownAreSkipped) {
 TEST_F(ScriptedPeer, SectionsFlagsAndFieldsThatAreNotKnownAreSkipped) {
   join();
   say(bulletin(2 | 8, section(900, "a topic"), section(4, life(), "a field"), section(9),
-               section(0, piece(1, 2, reading(7)))));
-  EXPECT_EQ(queries().freshest(0, {}, host.now).readers[0].send_count, 7U);
+               section(2, piece(0, 1, keeping(1)))));
+  EXPECT_EQ(queries().freshest(0, {}, host.now).keepers[0].stamp.event, 1U);
   say(record(12, Var{host.identity().epoch + 1}, "a field"));
   EXPECT_TRUE(host.node->failure());
 }
 
 TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   join();
-  say(record(5, U8{0}, std::uint64_t{1 << 2}));
+  say(record(5, std::uint64_t{1 << 2}));
   constexpr LinkId kOther = 2;
   const Fleet fleet = sample_fleet();
   host.node->on_connected(kOther, host.now);
@@ -485,8 +494,8 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
 }
 
 TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
-  join(5);
-  const Buffer ask = record(37, U8{0}, Var{0}, Var{0});
+  join(section(2, piece(4, 5, keeping(1))));
+  const Buffer ask = record(37, U8{2}, Var{0}, Var{0});
   ASSERT_TRUE(heard(ask));
   const std::size_t before = host.written[kLink].size();
   start_session_again();

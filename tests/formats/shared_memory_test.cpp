@@ -31,10 +31,10 @@ std::string describe_mailbox() {
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(busy_until), AT(send_lag), AT(uses_side_tracks), AT(wants_names),
             AT(awaits_outcomes), AT(flushes), AT(only_sends), AT(fresh_queue), AT(life),
-            AT(spins_until), AT(stamp), AT(queue_grace), AT(takes_over), AT(spares_urgent),
-            AT(stop_seen), AT(row_frozen), AT(worker_waits_for), AT(futex), AT(sleeps_until),
-            AT(agent_waits_for), AT(learnt), AT(state), AT(news_subjects), AT(subjects_changed_at),
-            AT(failures), AT(jumps));
+            AT(spins_until), AT(stamp), AT(sends), AT(queue_grace), AT(takes_over),
+            AT(spares_urgent), AT(stop_seen), AT(row_frozen), AT(worker_waits_for), AT(futex),
+            AT(sleeps_until), AT(agent_waits_for), AT(learnt), AT(state), AT(news_subjects),
+            AT(subjects_changed_at), AT(failures), AT(jumps));
   STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
             AT(refused_since), AT(submitted), AT(inbox_head), AT(letters_taken),
             AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox), AT(spilled_since),
@@ -59,6 +59,8 @@ std::string describe_mailbox() {
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
   STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
+  STRUCTURE(EarlierReading, AT(reader), AT(of), AT(event), AT(send_count));
+  STRUCTURE(Remembered, AT(incarnation), AT(dropped_from));
   STRUCTURE(SendRecord, AT(send));
   STRUCTURE(ArrivalRecord, AT(accepted), AT(confirmed), AT(read));
   STRUCTURE(RareRecord, AT(read_earlier), AT(voided), AT(skipped), AT(unlogged), AT(forgotten),
@@ -78,10 +80,9 @@ std::string describe_view() {
             AT(file_judged_at), AT(members), AT(optional), AT(retired), AT(left_out),
             AT(deadline_grain), AT(hidden_time), AT(unsure_time), AT(unsure_before),
             AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
-            AT(permits), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews),
-            AT(feeds_cut_short), AT(claims_as_of), AT(doubts_until), AT(unheard_claims_as_of),
-            AT(feeds), AT(beats), AT(least_transits), AT(undecided), AT(dealings), AT(offsets),
-            AT(excerpts), AT(record), AT(reuses_ids));
+            AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
+            AT(covers_from), AT(exact_canvasses), AT(feeds), AT(beats), AT(least_transits),
+            AT(undecided), AT(dealings), AT(offsets), AT(record), AT(reuses_ids));
   STRUCTURE(ColumnOwner, AT(reuses), AT(successors_first_moves), AT(first_moves),
             AT(predecessors_first_moves));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
@@ -91,10 +92,8 @@ std::string describe_view() {
   STRUCTURE(Impasse, AT(obstacle), AT(count), AT(awaited));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(wall_lead), AT(machine),
             AT(is_known));
-  STRUCTURE(Excerpt, AT(as_of), AT(machine_epoch), AT(subject), AT(machine), AT(entries));
-  STRUCTURE(Excerpt::Entry, AT(stamp), AT(incarnation), AT(worker));
-  STRUCTURE(Preview, AT(subject_incarnation), AT(holding));
-  STRUCTURE(FeedTimes, AT(holders), AT(keepers));
+  STRUCTURE(ExactCanvass, AT(began_at), AT(has_ended), AT(count), AT(subjects), AT(unanswered));
+  STRUCTURE(FeedTimes, AT(keepers));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
@@ -105,20 +104,25 @@ std::string describe_view() {
   STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(queue),
             AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),
-            AT(keepers), AT(set_marks), AT(owners));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(rows), AT(columns), AT(keepers),
+            AT(set_marks), AT(owners), AT(standings));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
             AT(quiet), AT(steady));
   STRUCTURE(HeardBounds, AT(after), AT(before));
-  STRUCTURE(Lead, AT(best), AT(learnt_at), AT(winners));
-  STRUCTURE(Column, AT(standings), AT(life), AT(lasting));
+  STRUCTURE(Lead, AT(best), AT(learnt_at));
+  STRUCTURE(Column, AT(life), AT(lasting));
   STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(awaits_successor), AT(machine_epoch),
             AT(restarts), AT(machine), AT(phase), AT(last_end_at));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
-  STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers), AT(lost_reader),
-            AT(lost_floor), AT(lost_places), AT(has_doubted));
+  STRUCTURE(StoredStandings, AT(head), AT(earlier), AT(earlier_place), AT(newest));
+  STRUCTURE(EarlierPlace, AT(generations), AT(owner));
+  STRUCTURE(StandingsHead, AT(newest), AT(newest_at), AT(canvass), AT(next_omissions));
+  STRUCTURE(Canvassed, AT(at), AT(good_until), AT(cover), AT(omissions), AT(clerk));
+  STRUCTURE(Generation, AT(incarnation), AT(successor), AT(best_event), AT(events), AT(sends),
+            AT(lost_reader), AT(holdings));
+  STRUCTURE(Proof, AT(ceilings), AT(floor), AT(next_floor));
   return text;
 }
 

@@ -119,7 +119,7 @@ void links(Bytes input) {
   Fleet fleet = sim::make_fleet(3, kWorkers);
   fleet.settings.event_resolution = Duration((options & 1) * 100 * kMillisecond);
   sim::Rig rig(fleet);
-  // Only fleets with this many ids share rows and have previews.
+  // Only fleets with this many ids share rows.
   if ((options & 64) != 0) {
     fleet.workers.push_back(sim::make_worker(300, 0));
     for (sim::Computer& computer : rig.computers) computer.install(fleet);

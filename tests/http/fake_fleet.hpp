@@ -229,6 +229,9 @@ class FakeFleet final : public Queries {
 
   // The dashboard asks none of these.
   std::vector<Freshest> freshest_all(const FreshestOptions&) override { return {}; }
+  Result<ExactFreshest> freshest_exact(WorkerId, Deadline, const FreshestOptions&) override {
+    return fail(Errc::invalid_argument);
+  }
   Result<std::unique_ptr<Watch>> watch() override { return fail(Errc::invalid_argument); }
   KnownBy known_by(std::span<const WorkerId>, WorkerId) override { return {}; }
 

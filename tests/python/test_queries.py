@@ -32,6 +32,9 @@ def test_an_observer_learns_who_holds_what(observer, w0, w1):
     assert claim == hearsay.Claim(w1.incarnation, stamp, claim.age)
     assert 0 < claim.age < float("inf")
     assert observer.freshest(0, exclude={1}).holders == []
+    exact = observer.freshest_exact(0, PATIENCE, exclude={1})
+    assert (exact.answer.subject, exact.answer.holders, exact.unanswered) == (0, [], [])
+    assert (exact.answer.coverage.doubt is hearsay.Doubt.NONE) == exact.answer.coverage.reliable
     assert [answer.subject for answer in observer.freshest_all()] == [0, 1, 2, 3]
     known = observer.known_by(iter([1, 3]), 0)
     assert (known.least.known, known.most, known.lagging) == (False, stamp, [3])

@@ -70,6 +70,25 @@ TEST_F(Asking, FreshestNamesTheLastReaderOfADeadWorker) {
   EXPECT_TRUE(eventually([&] { return best(observer->freshest(0, {not_c}).holders) == 1; }));
 }
 
+TEST_F(Asking, AnExactAnswerHasEachReaderAtOnce) {
+  for (Worker* reader : {b.get(), c.get(), b.get(), c.get()}) {
+    pass(*a, *reader);
+    const ExactFreshest exact = must(observer->freshest_exact(0, patiently()));
+    EXPECT_EQ(exact.answer.readers[0].worker, reader->id());
+    EXPECT_TRUE(exact.unanswered.empty());
+  }
+  EXPECT_EQ(must(c->freshest_exact(0, patiently())).answer.readers[0].worker, b->id());
+}
+
+TEST_F(Asking, AnExactQuestionSaysWhoDidNotAnswerOrWhyItFailed) {
+  pass(*a, *b);
+  fleet.stop(2);
+  EXPECT_EQ(must(observer->freshest_exact(0, patiently())).unanswered, std::vector<MachineId>{2});
+  EXPECT_EQ(observer->freshest_exact(999, patiently()).error().code, Errc::unknown_worker);
+  EXPECT_EQ(observer->freshest_exact(0, Clock::now()).error().code, Errc::timed_out);
+  EXPECT_EQ(c->freshest_exact(0, patiently()).error().code, Errc::no_agent);
+}
+
 TEST_F(Asking, SilenceHasItsCause) {
   const auto causes = [&] {
     std::map<WorkerId, Cause> found;
@@ -193,13 +212,26 @@ TEST(Doors, AnObserverThatCannotWriteStillTellsTheAgentWhatItAsksAbout) {
                       .settings = {.max_message_bytes = 1024, .max_state_bytes = 1024},
                       .access = {.agent_user = std::to_string(geteuid()),
                                  .observer_group = std::to_string(getegid())}});
-  const auto observer = fleet.observe(0);
+  std::ignore = fleet.open(0);
   std::filesystem::remove(fleet.run_folder(0) / "asked");
-  const auto mapping = must(
-      os::Mapping::open(fleet.run_folder(0) / "view", os::Mapping::Access::read, kViewReserve));
-  const std::atomic<bool>& is_unasked = View(mapping.data()).header->lacks_previews;
-  ASSERT_TRUE(eventually([&] { return is_unasked.load(); }));
-  EXPECT_TRUE(eventually([&] { return observer->freshest(1).holders.empty() && !is_unasked; }));
+  const auto observer = fleet.observe(0);
+  EXPECT_TRUE(eventually([&] { return observer->freshest(1).coverage.reliable; }));
+  EXPECT_TRUE(must(observer->freshest_exact(1, patiently())).answer.coverage.reliable);
+}
+
+TEST(FirstAnswer, IsAwaitedInALargeFleetUnlessAnObserverHasOpened) {
+  RunningFleet fleet({.machines = 8,
+                      .workers = 264,
+                      .settings = {.max_message_bytes = 1024, .max_state_bytes = 1024}});
+  const auto worker = fleet.open(0);
+  Doubt first = Doubt::own_agent;
+  WorkerId subject = 0;
+  ASSERT_TRUE(eventually([&] {
+    if (worker->coverage().machines_heard == 8) first = worker->freshest(++subject).coverage.doubt;
+    return first != Doubt::own_agent && first != Doubt::minority;
+  }));
+  EXPECT_EQ(first, Doubt::awaited);
+  EXPECT_NE(fleet.observe(0)->freshest(263).coverage.doubt, Doubt::awaited);
 }
 
 // Reading a hole would raise SIGBUS in a full tmpfs. To the agent, a handle that makes no call is

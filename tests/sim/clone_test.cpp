@@ -78,7 +78,7 @@ TEST_F(OutdatedClone, ItDoesNotVouchForTheOtherCopysClaims) {
   ASSERT_TRUE(sender.start_agent());
   rig.run_for(kSecond);
   const FeedTimes& times = sender.view()->header->feeds[current.machine()];
-  EXPECT_LE(std::max(times.holders.load(), times.keepers.load()), cut_at);
+  EXPECT_LE(times.keepers.load(), cut_at);
 }
 
 }  // namespace

@@ -72,7 +72,6 @@ TEST_F(Distance, AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName) {
   rig.require_delivery(kSubject, 5);
   rig.run_for(2200 * kMillisecond);
   const Freshest answer = observe(kAsker);
-  ASSERT_TRUE(answer.coverage.reliable);
   ASSERT_EQ(answer.holders[0].worker, 1);
   EXPECT_GE(answer.holders[0].feed_age.count(), 2200 * kMillisecond);
   EXPECT_TRUE(answer.holders[0].behind);

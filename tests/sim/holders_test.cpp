@@ -62,11 +62,11 @@ class RunnersUp : public FiveMachines {
     return machines;
   }
 
-  // Machine 1 fills the table, and machine 3 holds the event too, but finds no place.
+  // Machine 1 fills the table, and machine 3 holds the event too, but is not named.
   void spread_through(WorkerId first) {
     pass_on(kSubject, {first});
     pass_on(first, {1, 6, 11, 16});
-    pass_on(first, {3});
+    pass_on(first, {18});
   }
 
   void cut(std::size_t from, std::size_t to) { ++path(from, to).cuts; }
@@ -114,7 +114,7 @@ TEST_F(RunnersUp, HoldersThatAreCutOffAreReplacedBeforeTheyCountAsSilent) {
   EXPECT_EQ(holders(0), (std::set<std::size_t>{3, 4}));
 }
 
-TEST_F(RunnersUp, AnOverdueWinnerKeepsItsPlaceAndAnOverdueRunnerUpGetsItsBack) {
+TEST_F(RunnersUp, ThoseThatAreOverdueKeepTheirPlaces) {
   pass_on(kSubject, {3, 4, 1, 2, 6, 7});
   const std::set<std::size_t> best{1, 2, 6, 7};
   ASSERT_EQ(holders(0), best);
@@ -122,11 +122,7 @@ TEST_F(RunnersUp, AnOverdueWinnerKeepsItsPlaceAndAnOverdueRunnerUpGetsItsBack) {
   std::map<std::size_t, std::unique_ptr<WorkerProcess>> paused;
   for (const std::size_t worker : best) paused[worker] = std::move(rig.workers[worker]);
   rig.run_for(850 * kMillisecond);
-  ASSERT_EQ(holders(0), (std::set<std::size_t>{2, 4, 6, 7}));
-  std::set<std::size_t> placed;
-  for (const Holding& held : rig.computers[0].view()->column(kSubject).standings.peek()[0].holders)
-    placed.insert(held.worker);
-  ASSERT_EQ(placed, (std::set<std::size_t>{3, 4, 6, 7}));
+  ASSERT_EQ(holders(0), best);
 
   for (auto& [worker, process] : paused) rig.workers[worker] = std::move(process);
   rig.run_for(kSecond);
@@ -189,15 +185,14 @@ TEST_F(RunnersUp, ExcludingAWholeTableGivesTheBestOfTheOtherRows) {
   EXPECT_EQ(named, (std::vector<WorkerId>{9, 8, 4, 14}));
 }
 
-// Machine 3 is paused, so it hears of the loss and of machine 4's lesser holder in one turn.
-TEST_F(RunnersUp, ALostHoldersPlaceGoesToTheBestThoughAnotherTookItFirst) {
+TEST_F(RunnersUp, ALostHoldersPlaceGoesToTheBestThoughItsAgentIsPaused) {
   pass_on(kSubject, {4, 3, 1, 2, 6, 7});
   rig.run_for(kSecond);
   ASSERT_EQ(holders(0), (std::set<std::size_t>{1, 2, 6, 7}));
 
   rig.computers[3].pause_agent(true);
   rig.workers[1].reset();
-  ASSERT_TRUE(rig.run_until([&] { return holders(0).contains(4); }, 500 * kMillisecond));
+  ASSERT_TRUE(rig.run_until([&] { return holders(0).contains(3); }, 500 * kMillisecond));
   rig.computers[3].pause_agent(false);
   rig.run_for(kSecond);
   EXPECT_EQ(holders(0), (std::set<std::size_t>{2, 3, 6, 7}));
@@ -427,23 +422,22 @@ TEST_F(LastReader, IsNamedThoughItReadsLongAfterABusySuccessorStarted) {
 }
 
 // All the messages share one event, and nobody is left to nominate their readers.
-TEST_F(LastReader, DoesNotWaitAgainForEachEarlierReader) {
+TEST_F(LastReader, IsFoundThoughItsSubjectsAgentIsGone) {
   const std::array<WorkerId, 4> readers{1, 2, 3, 6};
   for (const WorkerId reader : readers) ASSERT_TRUE(rig.send(kSubject, reader, {}));
   rig.run_for(kSecond);
   const Incarnation lost = crash();
   rig.computers[0].kill_agent();
 
-  const Time began = now();
+  rig.computers[kAsking].asked_rows.insert(kAskedAboutSubject + kSubject);
+  Time limit = 600 * kMillisecond;  // The first must wait for a deputy.
   for (const WorkerId reader : readers) {
     ASSERT_TRUE(rig.receive(reader));
-    ASSERT_TRUE(
-        rig.run_until([&] { return last_reader(observer(kAsking), lost) == reader; }, kSecond));
+    EXPECT_TRUE(rig.run_until([&] { return last_reader(observer(kAsking), lost) == reader; },
+                              std::exchange(limit, 300 * kMillisecond)));
   }
-  EXPECT_LT(now() - began, 300 * kMillisecond);
 }
 
-// Its claims for all come twice a second, and the word that there will be no more is lost.
 class LapsedSubject : public testing::Test {
  protected:
   void SetUp() override {
@@ -452,7 +446,8 @@ class LapsedSubject : public testing::Test {
     rig.run_for(2 * kSecond);
     for (int claims = 0; claims < 3; ++claims) {
       const Stamp before = answer().holders[0].stamp;
-      while (answer().holders[0].stamp == before) {
+      for (const Time end = rig.timeline.now() + kSecond; answer().holders[0].stamp == before;) {
+        ASSERT_LT(rig.timeline.now(), end);
         rig.require_delivery(kSubject, 1);
         rig.require_delivery(kSubject, 4);
       }
@@ -460,7 +455,8 @@ class LapsedSubject : public testing::Test {
   }
   [[nodiscard]] Freshest answer(const FreshestOptions& options = {}) const {
     const Computer& asker = rig.computers.back();
-    return ViewReader(*asker.view(), nullptr).freshest(kSubject, options, asker.now());
+    return ViewReader(*asker.view(), nullptr)
+        .freshest(kSubject, options, asker.now(), [&](AskId ask) { asker.asked_rows.insert(ask); });
   }
 
   Rig rig{make_fleet(6, 6)};
@@ -490,8 +486,7 @@ TEST_F(LapsedSubject, ItsLastReaderDoesNotWaitForMoreOnceItHasASuccessor) {
   EXPECT_TRUE(rig.run_until(is_named, 400 * kMillisecond));
 }
 
-// With events so far apart, a receiver that is not nominated waits seconds before it speaks up.
-TEST(Nominations, OneThatOvertakesItsLargeMessageIsMadeAgain) {
+TEST(Nominations, DoNotOvertakeTheirLargeMessages) {
   Fleet fleet = make_fleet(3, 3);
   fleet.settings.max_message_bytes = 1 << 20;
   fleet.settings.worker_memory = 64 << 20;
@@ -509,7 +504,7 @@ TEST(Nominations, OneThatOvertakesItsLargeMessageIsMadeAgain) {
   // The channel stays busy after the first has arrived.
   while (rig.send(kSubject, 2, std::vector<std::byte>(200'000))) {
   }
-  ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, 3 * kSecond));
   const auto is_claimed = [&] {
     const Freshest answer =
         rig.workers[kSubject]->queries().freshest(kSubject, {}, rig.computers[0].now());

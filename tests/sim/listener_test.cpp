@@ -81,6 +81,7 @@ TEST_P(Listener, ItLearnsTheClaimsAndRowsFromBeforeItsBoot) {
   rig.run_for(3 * kSecond);
   boot(listener);
   ASSERT_TRUE(gets_a_view(listener));
+  listener.asked_rows.insert(kAskedAboutHolders);
   rig.run_for(kSecond);
   for (WorkerId subject = lost; subject < last; ++subject)
     EXPECT_TRUE(names(subject, subject + 1)) << subject;

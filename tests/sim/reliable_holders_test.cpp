@@ -159,25 +159,15 @@ TEST_F(ReliableHolders, ARecentEventIsNoProofOnceItsSubjectHasEnded) {
   EXPECT_EQ(answer.holders[0].worker, 10);
 }
 
-TEST_F(ReliableHolders, AnAnswerThatRestsOnAnOldRowIsNotReliable) {
+TEST_F(ReliableHolders, AnAnswerThatRestsOnAnOldCanvassIsNotReliable) {
   pass_on(kSubject, {1, 2, 5, 10, 15});
   rig.run_for(2 * kSecond);
   const Ids excluded{10, 15};
   ASSERT_TRUE(observe(4, {excluded}).coverage.reliable);
-  // A holder on any other machine would have a place.
-  const View view = *rig.computers[4].view();
-  for (const WorkerId elsewhere : {1, 2, 3, 4}) view.row(elsewhere).store({});
-  EXPECT_TRUE(observe(4, {excluded}).coverage.reliable);
-  view.row(5).store({});
-  std::vector<AskId> wanted;
-  std::ignore =
-      ViewReader(view, nullptr)
-          .freshest(kSubject, {excluded}, rig.computers[4].now(), [&](std::span<const AskId> rows) {
-            wanted.insert(wanted.end(), rows.begin(), rows.end());
-          });
-  EXPECT_EQ(wanted, (std::vector<AskId>{5, kAskedForExcerpts + kSubject}));
-  EXPECT_FALSE(observe(4, {excluded}).coverage.reliable);
-  EXPECT_TRUE(observe(4, {.exclude = Ids{15}}).coverage.reliable);
+  rig.computers[4].view()->stored_standings(kSubject).edit(
+      [&](StoredStandings& live) { live.head.canvass.good_until = rig.computers[4].now(); });
+  EXPECT_EQ(observe(4, {excluded}).coverage.doubt, Doubt::awaited);
+  EXPECT_TRUE(observe(4).coverage.reliable);
 }
 
 TEST_F(ReliableHolders, AskingDoesNotPushOutTheHolderOnAThirdMachine) {
@@ -210,8 +200,7 @@ TEST_F(ReliableHolders, APlainQuestionDoesNotReliablySkipAnIncarnationThatIsNoLo
   }
   EXPECT_FALSE(ask_as(3).coverage.reliable);
   EXPECT_FALSE(ask_as(3, {.exclude = Ids{1}}).coverage.reliable);
-  EXPECT_TRUE(ask_as(3, {.exclude = Ids{2}}).coverage.reliable);
-  EXPECT_TRUE(ask_as(3, {.exclude = Ids{1, 2}}).coverage.reliable);
+  EXPECT_EQ(ask_as(3).coverage.doubt, Doubt::forgotten);
 }
 
 TEST_F(ReliableHolders, AnIncarnationThatIsNoLongerKeptIsNotReliablyEmpty) {
@@ -255,9 +244,7 @@ TEST_F(ReliableHolders, AReaderThatWasPushedOutByOneSinceLostComesBack) {
   EXPECT_EQ(ids_of(answer.readers), Ids{2});
 }
 
-// For a while after a worker is added, agents keep places for its heirs. One that has started since
-// knows nothing of that.
-TEST_F(ReliableHolders, AMachineWithNoDoubtsAllowsForThoseOfOthers) {
+TEST_F(ReliableHolders, ANewWorkerIsNamedByAnAgentThatStartedSince) {
   rig.computers[4].kill_agent();
   const WorkerId added = add_worker(rig);
   ASSERT_TRUE(rig.computers[4].start_agent());
@@ -284,8 +271,8 @@ TEST_F(ReliableHolders, ThreeReadersMayBeLeftOutTwelveSecondsAfterAWorkerIsAdded
     EXPECT_TRUE(observe(machine, {.exclude = Ids{3, 4, added}}).coverage.reliable) << machine;
 }
 
-// Machine 2 objects to the worker until it has the file, and machine 4 reads that much later.
-TEST_F(ReliableHolders, AnObjectionThatIsReadLateLastsNoLonger) {
+// Machine 2 lacks the worker for a while, and machine 4 sleeps through that.
+TEST_F(ReliableHolders, AWorkerThatOneMachineGetsLateLeavesNoLastingDoubt) {
   const Time added_at = rig.timeline.now();
   const WorkerId added = add_worker(rig, &rig.computers[2]);
   ASSERT_TRUE(rig.run_until([&] { return rig.computers[4].view()->is_member(added); }, kSecond));
@@ -303,16 +290,16 @@ TEST_F(ReliableHolders, AnObjectionThatIsReadLateLastsNoLonger) {
     EXPECT_TRUE(observe(machine, {.exclude = Ids{3, 4, added}}).coverage.reliable) << machine;
 }
 
-// Worker 3 only ties, so nothing is claimed for it while the place is taken.
-TEST_F(ReliableHolders, ALostOutsidersPlaceIsFilledFromTheRows) {
+// Worker 18 only ties, and its agent is paused when the place comes free.
+TEST_F(ReliableHolders, ALostOutsidersPlaceIsFilledAtOnce) {
   pass_on(kSubject, {2});
   pass_on(2, {1, 6, 11});
-  pass_on(2, {3});
-  ASSERT_EQ(std::ranges::count(ids_of(observe(4).holders), 3), 0);
+  pass_on(2, {18});
+  ASSERT_EQ(std::ranges::count(ids_of(observe(4).holders), 18), 0);
   rig.computers[3].pause_agent(true);
   crash(2);
   rig.run_for(300 * kMillisecond);
-  EXPECT_EQ(std::ranges::count(ids_of(observe(4).holders), 3), 1);
+  EXPECT_EQ(std::ranges::count(ids_of(observe(4).holders), 18), 1);
 }
 
 TEST_F(ReliableHolders, ALostReaderThatHasMovedIsNamedAfterItsSubjectsReboot) {
@@ -449,7 +436,7 @@ TEST_F(ReliableHolders, TheLastReadersAreKeptWhereverTheyAre) {
   const Freshest answer = observe(3, {.exclude = Ids{10, 15}});
   EXPECT_TRUE(answer.coverage.reliable);
   EXPECT_EQ(answer.readers[0].worker, 5);
-  EXPECT_FALSE(observe(3, {.exclude = Ids{2, 5, 10, 15}}).coverage.reliable);
+  EXPECT_EQ(ids_of(observe(3, {.exclude = Ids{2, 5, 10, 15}}).readers), Ids{1});
 }
 
 TEST_F(ReliableHolders, ALostReaderIsNamedThoughTheAskerReadLater) {
@@ -474,28 +461,25 @@ TEST_F(ReliableHolders, ALostReaderIsNamedThoughItIsExcludedOrTheAskersPredecess
     EXPECT_GT(answer.lost_reader.send_count, answer.readers[0].send_count);
 }
 
-TEST_F(ReliableHolders, AQuietSubjectsAnswerWaitsASecondForAnHeir) {
+TEST_F(ReliableHolders, AQuietSubjectsNextReliableAnswerHasTheHeirs) {
   pass_on(kSubject, {1, 2, 6, 7, 3});
   crash(3);
   ASSERT_TRUE(rig.run_until([&] { return observe(4).holders[0].worker != 3; }, kSecond));
-  const Time seen_at = rig.timeline.now();
   EXPECT_TRUE(rig.run_until([&] { return observe(4).coverage.reliable; }, 5 * kSecond / 4));
-  EXPECT_GE(rig.timeline.now() - seen_at, kSecond);
   EXPECT_EQ(ids_of(observe(4).holders), (Ids{7, 6, 2, 1}));
 }
 
-// Its claims are a second late, as a starved machine's can be.
+// Machine 2 is heard, but hears neither a nomination nor a canvass.
 TEST_F(ReliableHolders, AnEndedSubjectsAnswerWaitsForEveryMachineThatIsHeard) {
   pass_on(kSubject, {1});
   ASSERT_TRUE(rig.send(kSubject, 2, {}));
+  ASSERT_TRUE(rig.send(kSubject, 7, {}));
   rig.run_for(kSecond);
-  rig.computers[2].tuning.answers.claims_per_bulletin = 0;
-  rig.computers[2].kill_agent();
-  ASSERT_TRUE(rig.computers[2].start_agent());
-  rig.run_for(3 * kSecond);
+  for (const std::size_t other : {0, 1, 3, 4})
+    rig.network.path(rig.computers[other].station, rig.computers[2].station).held = true;
   ASSERT_TRUE(rig.receive(2));
   crash(kSubject);
-  rig.run_for(kSecond);
+  rig.run_for(700 * kMillisecond);
   const Freshest answer = observe(4);
   ASSERT_EQ(ids_of(answer.readers), Ids{1});
   EXPECT_FALSE(answer.coverage.reliable);
@@ -542,19 +526,19 @@ TEST_F(ReliableVeryCoarseHolders, NorDoesOneOfAnEarlierIncarnation) {
   expect_reliable_winner(known, 2 * kSecond, {.incarnation = known.incarnation});
 }
 
-class ReliablePreviews : public ReliableHolders {
+class ReliableOnDemand : public ReliableHolders {
  protected:
   static Fleet patient_fleet() {
     Fleet fleet = with_resolution(0);
     fleet.settings.silence_threshold = Duration(30 * kSecond);
     return fleet;
   }
-  ReliablePreviews() : ReliableHolders(patient_fleet()) {
+  ReliableOnDemand() : ReliableHolders(patient_fleet()) {
     for (Computer& computer : rig.computers) computer.tuning.answers.most_columns_in_full = 0;
   }
 };
 
-TEST_F(ReliablePreviews, TheWaitForAnHeirCountsFromTheLoss) {
+TEST_F(ReliableOnDemand, TheWaitForAnHeirCountsFromTheLoss) {
   rig.computers[4].asked_rows.insert(kAskedAboutHolders);
   rig.run_for(kSecond);
   pass_on(kSubject, {1, 2});

@@ -87,7 +87,7 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
       LinkStates::State{cast_.machines[machine.id].identity, 1, place.edges}.put(link.control,
                                                                                  machine.id);
     }
-    put_subscription(link.control, Audience::all, wanted);
+    put_subscription(link.control, wanted);
     link.send_by(context_.now);
   }
 
@@ -229,7 +229,7 @@ std::span<Link* const> Neighbours::subscribed_to(MachineId origin) {
   subscribed_.clear();
   const std::size_t word = origin / kBlockCells;
   for (Link* link : links_) {
-    const auto& wants = link->peer_wants[static_cast<std::size_t>(Audience::all)];
+    const auto& wants = link->peer_wants;
     if (word < wants.size() && (wants[word] & bit_of(origin)) != 0 &&
         Subscriptions::has_room(*link))
       subscribed_.push_back(link);

@@ -5,6 +5,7 @@
 #include "bench/lone_agent/script/scripted_record.hpp"
 #include "bench/lone_agent/script/scripted_rows.hpp"
 #include "bench/lone_agent/script/uses.hpp"
+#include "protocol/gossip/feed.hpp"
 
 namespace hearsay::lone {
 namespace {
@@ -22,8 +23,8 @@ class Script final : Backstage, ScriptedSessions::User {
     context_.now = os::now();
     neighbours_.read();
     const bool was_loaded = std::exchange(cast_.is_loaded, cast_.board.is_loaded);
-    if (was_loaded && !cast_.is_loaded) claims_.nominate(Cue::last);
-    if (knowledge_.update()) claims_.nominate(Cue::more);
+    if (was_loaded && !cast_.is_loaded) claims_.name_last_readers();
+    knowledge_.update();
     churn();
     if (context_.now >= tick_at_) tick();
     record_.update();
@@ -90,8 +91,12 @@ class Script final : Backstage, ScriptedSessions::User {
         return channels_.on_tally(machine, in);
       case Record::asks:
         return channels_.on_asks(machine, in);
-      case Record::nominations:
-        return claims_.on_nominations(machine, in);
+      case Record::nomination:
+        return claims_.on_nomination(machine, in);
+      case Record::wishes:
+        return claims_.on_wishes(machine, in);
+      case Record::canvass:
+        return claims_.on_canvass(machine, in);
       case Record::record_word:
         return record_.on_word(machine, in);
       case Record::repair_asks:
@@ -107,9 +112,9 @@ class Script final : Backstage, ScriptedSessions::User {
     Lane& lane = sessions_.lane_from(machine);
     put_record(lane.out, Record::repair, [&] {
       put_repair_head(context_, ask, lane.out);
-      if (ask.topic == Topic::excerpt) return;
-      is_of_rows(ask.topic) ? put_rows(cast_, knowledge_, ask, lane)
-                            : claims_.put_repair(ask, lane.out);
+      if (is_of_rows(ask.topic)) return put_rows(cast_, knowledge_, ask, lane);
+      // The feeds stay empty.
+      Feed::put_page(0, {0, 0, context_.now}, context_.now, lane.out);
     });
   }
 
@@ -121,7 +126,7 @@ class Script final : Backstage, ScriptedSessions::User {
   ScriptedRecord record_{cast_, neighbours_, sessions_};
   ScriptedKnowledge knowledge_{cast_, neighbours_};
   ScriptedClaims claims_{cast_, sessions_, knowledge_};
-  ScriptedBulletins bulletins_{cast_, neighbours_, claims_};
+  ScriptedBulletins bulletins_{cast_, neighbours_};
   ScriptedChannels channels_{cast_, sessions_, knowledge_, claims_};
   Time tick_at_ = 0;
   Time end_at_ = 0;

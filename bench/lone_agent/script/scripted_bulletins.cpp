@@ -58,9 +58,6 @@ void ScriptedBulletins::write(MachineId machine, bool is_urgent) {
   section_.clear();
   put_lives(machine, section_);
   put_section(roll.body, index_of(Topic::life), section_.bytes());
-  section_.clear();
-  claims_.put_news(section_);
-  if (!section_.empty()) put_section(roll.body, index_of(Topic::holders), section_.bytes());
   neighbours_.note_roll(machine, edition.tag());
   for (Link* link : neighbours_.subscribed_to(machine)) {
     put_roll(*link, machine);
@@ -76,8 +73,7 @@ void ScriptedBulletins::beat() {
     if (machine == kReal) continue;
     beating_.add(machine);
     const Roll& roll = rolls_[machine];
-    if (cast_.context.now >= roll.restate_at || roll.is_loaded != cast_.is_loaded ||
-        claims_.has_news(machine))
+    if (cast_.context.now >= roll.restate_at || roll.is_loaded != cast_.is_loaded)
       write(machine, false);
   }
 }

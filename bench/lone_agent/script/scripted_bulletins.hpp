@@ -1,16 +1,15 @@
-// The scripted machines' beats, and their rolls: their workers' lives, and their news of claims.
+// The scripted machines' beats, and the rolls of their workers' lives.
 #pragma once
 
-#include "bench/lone_agent/script/scripted_claims.hpp"
+#include "bench/lone_agent/script/neighbours.hpp"
 
 namespace hearsay::lone {
 
 class ScriptedBulletins {
  public:
-  ScriptedBulletins(Cast& cast, Neighbours& neighbours, ScriptedClaims& claims)
+  ScriptedBulletins(Cast& cast, Neighbours& neighbours)
       : cast_(cast),
         neighbours_(neighbours),
-        claims_(claims),
         rolls_(cast.machines.size()),
         lasting_(cast.workers.size()) {}
 
@@ -34,7 +33,6 @@ class ScriptedBulletins {
 
   Cast& cast_;
   Neighbours& neighbours_;
-  ScriptedClaims& claims_;
   Time founded_at_ = cast_.context.now;
   std::vector<Roll> rolls_;
   std::vector<LastingLives> lasting_;

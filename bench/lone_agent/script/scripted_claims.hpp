@@ -1,9 +1,9 @@
-// The scripted machines' feeds of claims to hold fresh knowledge.
+// The scripted machines as holders of fresh knowledge, and as clerks of their own workers.
 #pragma once
 
 #include "bench/lone_agent/script/scripted_knowledge.hpp"
 #include "bench/lone_agent/script/scripted_sessions.hpp"
-#include "protocol/holders/holder_feed.hpp"
+#include "protocol/holders/clerk.hpp"
 
 namespace hearsay::lone {
 
@@ -13,47 +13,52 @@ class ScriptedClaims {
       : cast_(cast),
         sessions_(sessions),
         knowledge_(knowledge),
-        feeds_(cast.machines.size()),
-        standing_(cast.workers.size()),
-        nominated_at_(cast.workers.size()),
+        subjects_(cast.workers.size()),
         readings_(cast.machines.size() * cast.options.workers_each) {}
 
-  // For each busy worker whose claim is due. `Cue::last` says that they have stopped sending.
-  void nominate(Cue cue);
+  // The workers have stopped sending.
+  void name_last_readers();
   void tick();
   // A scripted worker has read a real one's message.
   void note_reading(WorkerId real, WorkerId reader, Stamp stamp, std::uint64_t send_count);
-  void on_nominations(MachineId machine, Reader& in);
-
-  [[nodiscard]] bool has_news(MachineId machine) const { return !feeds_[machine].news.empty(); }
-  // These two are for the machine that the cast speaks as.
-  void put_news(Buffer& out);
-  void put_repair(const Ask& ask, Buffer& out) const;
+  void on_nomination(MachineId machine, Reader& in);
+  void on_wishes(MachineId machine, Reader& in);
+  void on_canvass(MachineId machine, Reader& in);
 
  private:
-  struct OwnFeed {
-    std::uint64_t version = 0;
-    std::vector<HolderClaim> news;
+  struct Held {
+    Incarnation about = 0;
+    Holding holding;
   };
-  struct Nomination {
-    Time due = 0;
-    WorkerId subject = 0;
+  struct Subject {
+    Held best;
+    Time watched_until = 0;  // By the real machine.
+    bool has_news = false;
   };
-  [[nodiscard]] HolderClaim claim_of(WorkerId subject, WorkerId holder, Stamp stamp,
-                                     std::uint64_t send_count) const;
-  void announce(HolderClaim claim, Cue cue);
-  HolderClaim& reading(MachineId machine, WorkerId real) {
+
+  [[nodiscard]] Held claim_of(WorkerId holder, Stamp stamp, std::uint64_t send_count) const;
+  void draw_holder(WorkerId subject);
+  void nominate_real(WorkerId subject);
+  void send_standings(MachineId machine, bool is_all_due);
+  void subscribe();
+  Held& reading(MachineId machine, WorkerId real) {
     return readings_[machine * cast_.options.workers_each + cast_.options.place_of(real)];
+  }
+  template <class Write>
+  void say(MachineId machine, Record type, Write write) {
+    Buffer& out = sessions_.lane_from(machine).out;
+    cast_.speak_as(machine);
+    put_record(out, type, [&] { write(out); });
   }
 
   Cast& cast_;
+  const Context& context_ = cast_.context;
   ScriptedSessions& sessions_;
   const ScriptedKnowledge& knowledge_;
-  std::vector<OwnFeed> feeds_;
-  std::vector<HolderClaim> standing_;  // These two are by subject.
-  std::vector<Time> nominated_at_;
-  std::vector<HolderClaim> readings_;
-  std::deque<Nomination> for_real_;
+  std::vector<Subject> subjects_;
+  std::vector<Held> readings_;
+  Time ticked_at_ = 0;
+  Extract extract_;
 };
 
 }  // namespace hearsay::lone

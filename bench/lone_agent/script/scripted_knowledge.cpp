@@ -85,7 +85,7 @@ void ScriptedKnowledge::draw_ticks() {
   }
 }
 
-bool ScriptedKnowledge::update() {
+void ScriptedKnowledge::update() {
   settle();
   draw_ticks();
   const Context& context = cast_.context;
@@ -94,14 +94,11 @@ bool ScriptedKnowledge::update() {
     return instant / interval * std::ssize(busy_) +
            instant % interval * std::ssize(busy_) / interval;
   };
-  bool has_begun = false;
   for (Time turn = turns_by(std::exchange(updated_at_, context.fleet_time()));
        cast_.is_loaded && turn < turns_by(updated_at_);) {
     const auto block = static_cast<std::size_t>(++turn) % busy_.size();
     begin_wave(block, busy_[block]);
-    has_begun |= block == 0;
   }
-  return has_begun;
 }
 
 void ScriptedKnowledge::draw_arriving_row(TrackedRow& row) {

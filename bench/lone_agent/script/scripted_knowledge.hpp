@@ -13,8 +13,7 @@ class ScriptedKnowledge {
  public:
   ScriptedKnowledge(Cast& cast, Neighbours& neighbours);
 
-  // Returns whether the first block has begun an interval.
-  bool update();
+  void update();
   void tick();
 
   // An event off the schedule: a start, or a real worker's.

@@ -31,7 +31,12 @@ inline Use use_of(Record type, Reader body) {
     case roll_offers:
     case roll_asks:
       return Use::life;
-    case nominations:
+    case nomination:
+    case claim:
+    case canvass:
+    case canvass_answer:
+    case wishes:
+    case standings:
       return Use::claims;
     case repair_asks:
     case repair:

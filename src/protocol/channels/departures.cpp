@@ -196,7 +196,7 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
     context_.metrics.zone_exit_payload_bytes += payload_bytes;
   }
   if (receiver != sender.id && its_phase == Phase::running)
-    nominations_.note_sent(sender, session.peer, *last);
+    holders_.note_sent(sender, session, lane, *last);
   return true;
 }
 

@@ -3,7 +3,6 @@
 
 #include "protocol/bases/resolution.hpp"
 #include "protocol/channels/channel_wire.hpp"
-#include "protocol/channels/nominations.hpp"
 #include "protocol/channels/valve.hpp"
 #include "protocol/holders/holders.hpp"
 #include "protocol/rows/row_piggyback.hpp"
@@ -12,13 +11,8 @@ namespace hearsay {
 
 class Departures {
  public:
-  Departures(Context& context, Holders& holders, RowPiggyback& piggyback, Nominations& nominations,
-             Resolution& resolution)
-      : context_(context),
-        holders_(holders),
-        piggyback_(piggyback),
-        nominations_(nominations),
-        resolution_(resolution) {}
+  Departures(Context& context, Holders& holders, RowPiggyback& piggyback, Resolution& resolution)
+      : context_(context), holders_(holders), piggyback_(piggyback), resolution_(resolution) {}
 
   // Whether the receiver has room for the message at the channel's cursor.
   [[nodiscard]] bool has_room(const Outbox& outbox, const Channel& channel) const;
@@ -43,7 +37,6 @@ class Departures {
   Context& context_;
   Holders& holders_;
   RowPiggyback& piggyback_;
-  Nominations& nominations_;
   Resolution& resolution_;
   Valve valve_{context_};
   std::vector<WorkerId> changed_;

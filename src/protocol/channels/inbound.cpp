@@ -259,13 +259,6 @@ void Inbound::on_asks(Session& session, Reader& in) {
   }
 }
 
-void Inbound::on_nominations(Reader& in) {
-  while (!in.empty()) {
-    if (const auto [subject, cue] = take_cued(in); subject < context_.columns)
-      holders_.nominate(subject, cue);
-  }
-}
-
 bool Inbound::has_room(Port& receiver, std::size_t kept, std::size_t payload_bytes) {
   if (!receiver.inbox.has_room(payload_bytes)) return false;
   if (kept == 0) return true;
@@ -339,16 +332,13 @@ News Inbound::merge(Port& receiver, const RunHeader& run, const CodedRow* row) {
     const Raised& raised = run.knowledge == Knowledge::machine_row
                                ? receiver.row.merge_machine_row()
                                : receiver.row.merge(*row);
-    holders_.touch(raised);
     count = raised.count - raised.has(run.name.sender) -
             (receiver.id != run.name.sender && raised.has(receiver.id));
   }
   for (const Cell& cell : cells_) {
     if (!receiver.row.raise(cell.column, cell.stamp)) continue;
-    holders_.touch(cell.column);
     if (!is_party(cell.column)) ++count;
   }
-  holders_.date(receiver.resident, run.name.sender);
   // A row that covers the sender's proves that it knew nothing newer, but not that it did.
   const bool exact = !run.resent && run.knowledge != Knowledge::machine_row;
   // An agent may have died between merging a run and queueing it, so a resent one proves nothing.
@@ -510,7 +500,7 @@ void Inbound::poll(Port& port) {
   if (!senders_.empty()) port.inbox.follow_reader();
   for (const WorkerId sender : senders_) {
     heard_ = heard_in_turn_ = true;
-    if (port.track() == Track::ordinary) holders_.note_reading(sender);
+    if (port.track() == Track::ordinary) holders_.note_reading(port.resident, sender);
     if (port.awaits_status[sender]) owe_status(port, sender);
   }
   senders_.clear();

@@ -26,7 +26,6 @@ class Inbound {
   // See `OwedRows`.
   void on_owed_row(Session& session, Lane& lane, Reader& in);
   void on_asks(Session& session, Reader& in);
-  void on_nominations(Reader& in);
   // A worker of that machine waits for outcomes.
   void on_awaiting(MachineId machine);
   // One can do nothing until it has them. So for a while they leave as soon as they are known.

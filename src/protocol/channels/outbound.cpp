@@ -327,7 +327,6 @@ bool Outbound::fill(Session& session) {
     work.is_flushed = false;
     if (session.has_room(session.small())) put_record(session.small().out, Record::flushing, [] {});
   }
-  nominations_.fill(session);
   return !work.ready.empty();
 }
 
@@ -552,7 +551,6 @@ void Outbound::record_fates() {
 void Outbound::on_reset(MachineId machine) {
   apply_statuses();
   entry_for(work_, machine).tallied.clear();
-  nominations_.on_reset(machine);
   residents_.for_each_port([&](Port& sender) {
     for (const WorkerId receiver : sender.outbox.listed()) {
       Channel& channel = sender.outbox.channel(receiver);

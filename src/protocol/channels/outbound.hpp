@@ -12,8 +12,7 @@ namespace hearsay {
 class Outbound final : Requester {
  public:
   Outbound(Context& context, const Residents& residents, const Roster& roster, Sessions& sessions,
-           Requests& requests, ExtraLinks& extra_links, Departures& departures,
-           Nominations& nominations, Fates& fates)
+           Requests& requests, ExtraLinks& extra_links, Departures& departures, Fates& fates)
       : context_(context),
         residents_(residents),
         roster_(roster),
@@ -22,7 +21,6 @@ class Outbound final : Requester {
         asks_{requests.enrol(*this), requests.enrol(*this)},
         extra_links_(extra_links),
         departures_(departures),
-        nominations_(nominations),
         fates_(fates) {}
 
   // Start loading what `fill` or `on_tally` will need.
@@ -120,7 +118,6 @@ class Outbound final : Requester {
   std::array<Requests::Kind, 2> asks_;  // For each lane, so that a full one holds up only its own.
   ExtraLinks& extra_links_;
   Departures& departures_;
-  Nominations& nominations_;
   Fates& fates_;
   std::uint64_t reviews_ = 0;
   std::size_t most_tallied_ = 0;

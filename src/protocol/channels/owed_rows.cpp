@@ -50,7 +50,10 @@ void Inbound::on_owed_row(Session& session, Lane& lane, Reader& in) {
   if (receiver == nullptr || receiver->reception(run.binding) > Reception::stopping) return;
   ++context_.metrics.rows_without_message;
   holders_.absorb(receiver->resident);
+  const Stamp before = receiver->row.row().get(run.name.sender);
   merge_unnamed(*receiver, run, row);
+  if (receiver->row.row().get(run.name.sender) > before)
+    holders_.note_learnt(receiver->resident, run.name.sender);
   if (!session.has_room(lane)) return;
   put_record(lane.out, Record::row_taken, [&] {
     run.name.put(lane.out);

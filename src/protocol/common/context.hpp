@@ -36,8 +36,6 @@ struct Context : MachineContext {
 
   // A worker's row, which had that stamp of the subject, has moved on to a later incarnation.
   std::function<void(const Row& row, WorkerId subject, Stamp stamp)> on_superseded;
-  // Whether the reader may forget what it has read of that retired worker.
-  std::function<bool(WorkerId reader, WorkerId subject)> may_forget;
 
   // Moves `now` on by time that the system's clock has missed.
   std::function<void(Time)> make_up_time;
@@ -66,10 +64,5 @@ struct Context : MachineContext {
     table.resize(columns, value);
   }
 };
-
-// Whether the fleet is too large for every machine to take every claim and every report of a row.
-inline bool has_previews(const Context& context) {
-  return context.columns > context.tuning.answers.most_columns_in_full;
-}
 
 }  // namespace hearsay

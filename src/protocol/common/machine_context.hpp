@@ -81,14 +81,6 @@ struct MachineContext {
   // Between half of `span` and all of it.
   Time jitter(Time span) { return span / 2 + static_cast<Time>(random() % (span / 2 + 1)); }
 
-  // For something that many machines could say. About eight do at first, and twice as many each
-  // time that this one has `hesitated`, which it counts.
-  bool takes_turn(std::uint8_t& hesitated) {
-    if (random() % fleet.machines.size() < (8U << hesitated)) return true;
-    ++hesitated;
-    return false;
-  }
-
   [[nodiscard]] std::string machine_name(MachineId machine) const {
     const MachineEntry* entry = fleet.machine(machine);
     return entry != nullptr ? entry->name : "machine " + std::to_string(machine);

@@ -204,7 +204,7 @@ class Costs {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
     return kAgentProcessBytes + name_bytes_ + state_.agent_bytes(columns) + links_ * kBytesPerLink +
-           View::bytes(geometry, columns) - untouched_ + added_to_arena_ +
+           View::memory(geometry, columns) - untouched_ + added_to_arena_ +
            columns * kAgentColumnBytes + residents_ * resident +
            blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) + least_references(columns) +
            6 * least_buffer(columns);

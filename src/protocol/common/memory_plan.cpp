@@ -146,7 +146,7 @@ std::uint32_t mapping_limit(const MemoryPlan& plan, const Settings& settings, co
       costs.worker(used, columns) + blocks_for(kColumnsAhead) * costs.group_bytes();
   const std::size_t room =
       costs.mapped_view(used, columns) + room_under(settings.worker_memory, taken);
-  if (room >= View::bytes({.matrix_bytes = plan.matrix_bytes}, columns)) return 0;
+  if (room >= View::memory({.matrix_bytes = plan.matrix_bytes}, columns)) return 0;
   return static_cast<std::uint32_t>(room - View::kUnlimitedBytes);
 }
 

@@ -41,7 +41,7 @@ enum class Record : std::uint8_t {
   run = 32,
   statuses = 33,
   asks = 34,
-  nominations = 35,
+  nomination = 35,
   rows = 36,
   repair_asks = 37,
   repair = 38,
@@ -58,11 +58,12 @@ enum class Record : std::uint8_t {
   state_question = 50,
   state_answer = 51,
   offer = 52,
+  claim = 80,
+  canvass = 81,
+  canvass_answer = 82,
+  wishes = 83,
+  standings = 84,
 };
-
-// The machines that a bulletin is for: all, or those where someone is asking.
-enum class Audience : std::uint8_t { all, holders };
-inline constexpr std::size_t kAudiences = 2;
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;
 

@@ -66,12 +66,9 @@ class WorkBudget {
 
 struct WorkBudgets {
   WorkBudgets(const CpuTuning& tuning, const Policy& policy)
-      : rows(tuning.rows, policy.rows),
-        claims(tuning.claims, policy.claims),
-        messages(tuning.messages, policy.messages) {}
+      : rows(tuning.rows, policy.rows), messages(tuning.messages, policy.messages) {}
 
   WorkBudget rows;
-  WorkBudget claims;
   WorkBudget messages;
 };
 

@@ -7,17 +7,8 @@
 
 namespace hearsay {
 
-// The numbers are on the wire. Only repairs use those of rows and excerpts.
-enum class Topic : std::uint8_t {
-  holders,
-  row,
-  keepers,
-  health,
-  life,
-  previews,
-  excerpt,
-  row_list
-};
+// The numbers are on the wire. Only repairs use those of rows.
+enum class Topic : std::uint8_t { row = 1, keepers, health, life, row_list = 7 };
 inline constexpr std::size_t kTopics = 8;
 
 constexpr bool is_of_rows(Topic topic) { return topic == Topic::row || topic == Topic::row_list; }
@@ -27,7 +18,6 @@ constexpr std::size_t index_of(Topic topic) { return static_cast<std::size_t>(to
 struct BulletinHead {
   static constexpr unsigned kUrgent = 1;
   static constexpr unsigned kRoll = 2;
-  static constexpr unsigned kAudienceShift = 4;
 
   MachineId origin = 0;
   Edition edition;
@@ -97,8 +87,6 @@ class BulletinPart {
   virtual void take(const Source& source, Reader& in) = 0;
   // That machine's roll still held then.
   virtual void renew(MachineId /*machine*/, Dating /*beat*/) {}
-  // Shows in the view how late the machines' claims are now, as each tick does.
-  virtual void show_lateness() {}
 };
 
 }  // namespace hearsay

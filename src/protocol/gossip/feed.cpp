@@ -52,7 +52,7 @@ bool Feed::put(bool is_roll, Buffer& out) {
   // In a roll, no section stands for a feed that is empty as of now.
   if (!entries_.empty() || (is_roll && (piece.to != 0 || piece.told_until < context_.now)))
     put_piece(piece, context_.now, out);
-  put_ = {piece.to, context_.now - piece.told_until <= usual_lag() ? kEndOfTime : piece.told_until};
+  put_ = {piece.to, context_.now - piece.told_until <= kUsualLag ? kEndOfTime : piece.told_until};
   return !entries_.empty() || put_ != rolled_;
 }
 
@@ -76,7 +76,6 @@ void Feed::put_repair(const Ask& ask, const Session& session, Lane& lane) {
   Origin::Page& last = entry_for(origins_, session.peer).served;
   const std::uint64_t changes = from != 0 && from == last.to ? log_.version() - last.as_of : 0;
   entries_.clear();
-  begin_repair(entries_);
   const std::size_t enough = entries_.size() + context_.tuning.answers.repair_page_bytes;
   std::uint64_t keys = 0;
   const std::uint64_t to = log_.visit_since(
@@ -122,11 +121,10 @@ void Feed::skip_to(Origin& origin, std::uint64_t version) {
 }
 
 void Feed::extend_tail(Origin& origin, const Source& source, const Piece& piece) const {
-  if (piece.from > origin.head ||
-      (!traits_.only_rises && origin.tail_pieces.size() > kMostTailBytes)) {
+  if (piece.from > origin.head || origin.tail_pieces.size() > kMostTailBytes) {
     skip_to(origin, piece.from);
   }
-  if (traits_.only_rises || piece.entries.empty()) return;
+  if (piece.entries.empty()) return;
   origin.tail_pieces.varint(piece.to);
   origin.tail_pieces.fixed(source.written_at);
   origin.tail_pieces.sized(piece.entries);
@@ -147,11 +145,10 @@ void Feed::join_tail(Origin& origin, const Source& source) {
   skip_to(origin, origin.head);
 }
 
-// A log can grow as fast as its pages come, and then none is ever the last. Entries that only rise
-// are not the whole standing of their key, so they cannot stand in for a page.
+// A log can grow as fast as its pages come, and then none is ever the last.
 void Feed::catch_up_with_tail(Origin& origin, const Source& source) {
-  if (!origin.is_paging || traits_.only_rises || origin.paged_as_of == 0 ||
-      origin.whole < origin.tail || origin.head < origin.paged_as_of) {
+  if (!origin.is_paging || origin.paged_as_of == 0 || origin.whole < origin.tail ||
+      origin.head < origin.paged_as_of) {
     return;
   }
   origin.is_paging = false;
@@ -175,7 +172,7 @@ bool Feed::is_shown_past(const Source& source) const {
 // tail that reaches back to it could put those back.
 bool Feed::would_undo_shown(const Origin& origin, MachineId machine, std::uint64_t version,
                             const Piece& page) const {
-  if (traits_.only_rises || traits_.shown == nullptr || version >= origin.head) return false;
+  if (traits_.shown == nullptr || version >= origin.head) return false;
   // Each bulletin then renews the time that is shown.
   if (origin.lacks_no_change) return version < origin.tail;
   return page.told_until < (context_.view.header->feeds[machine].*traits_.shown).load();
@@ -200,8 +197,8 @@ void Feed::expect(MachineId machine) const {
 
 void Feed::renew(MachineId machine, Dating beat) {
   if (traits_.shown == nullptr || !keeping_up_[machine]) return;
-  if (empty_[machine]) return show(machine, beat.at - usual_lag());
-  origins_[machine].told_until = std::max(origins_[machine].told_until, beat.at - usual_lag());
+  if (empty_[machine]) return show(machine, beat.at - kUsualLag);
+  origins_[machine].told_until = std::max(origins_[machine].told_until, beat.at - kUsualLag);
   review(machine);
 }
 
@@ -216,14 +213,14 @@ void Feed::take(const Source& source, Reader& in) {
   Piece piece = take_piece(source.written_at, in);
   Origin* origin = in.ok() ? follow(source) : nullptr;
   if (origin == nullptr) return;
-  if (source.is_roll && source.written_at - piece.told_until <= usual_lag()) {
+  if (source.is_roll && source.written_at - piece.told_until <= kUsualLag) {
     keeping_up_[source.machine] = true;
     empty_[source.machine] = false;
-    piece.told_until = std::max(piece.told_until, source.beat.at - usual_lag());
+    piece.told_until = std::max(piece.told_until, source.beat.at - kUsualLag);
   }
   // The tables outlive an agent, and the next one is given old rolls. Their entries would put back
   // claims which had ended by the time shown, so they count as missed.
-  if (origin->head == 0 && !traits_.only_rises && is_shown_past(source))
+  if (origin->head == 0 && is_shown_past(source))
     piece = {piece.to, piece.to, piece.told_until, {}};
   // What was missed comes first, or the feed would age until its whole log had been taken again.
   if (origin->lacks_no_change && piece.from > origin->head) {
@@ -234,9 +231,9 @@ void Feed::take(const Source& source, Reader& in) {
   // A repair may have overtaken it: the one under way, or one that ended before a retake. So may
   // later news, if it is a roll that had to be asked for.
   const bool is_news = piece.to > origin->whole && piece.to >= origin->head;
-  if ((traits_.only_rises || is_news) && !apply(source, piece)) return in.fail();
+  if (is_news && !apply(source, piece)) return in.fail();
   if (piece.from <= origin->whole && !origin->is_paging) {
-    if (traits_.only_rises || is_news) origin->whole = std::max(origin->whole, piece.to);
+    if (is_news) origin->whole = std::max(origin->whole, piece.to);
   } else if (piece.to >= origin->head) {
     extend_tail(*origin, source, piece);
   }
@@ -280,7 +277,7 @@ void Feed::retake_since(MachineId machine, std::uint64_t version) {
   Origin& origin = entry_for(origins_, machine);
   retaking_[machine] = true;
   // What was missed comes first here too.
-  if (!traits_.only_rises && lacks_any_[machine] && !origin.lacks_no_change) {
+  if (lacks_any_[machine] && !origin.lacks_no_change) {
     origin.retaken_to = version;
     return;
   }
@@ -289,7 +286,7 @@ void Feed::retake_since(MachineId machine, std::uint64_t version) {
   origin.is_paging = true;
   origin.paged_as_of = 0;
   if (!origin.lacks_no_change) skip_to(origin, origin.head);
-  origin.lacks_no_change = !traits_.only_rises;
+  origin.lacks_no_change = true;
   lacks_any_[machine] = true;
 }
 

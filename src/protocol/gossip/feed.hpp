@@ -44,8 +44,6 @@ class Feed : public BulletinPart, Repairable {
  protected:
   struct Traits {
     Topic topic;
-    // An old entry that comes late does no harm. Otherwise entries replace their keys' last.
-    bool only_rises = false;
     // Where the view shows how recent each machine's feed is, if it does.
     std::atomic<Time> FeedTimes::*shown = nullptr;
     bool has_recaps = false;
@@ -61,8 +59,6 @@ class Feed : public BulletinPart, Repairable {
   [[nodiscard]] virtual Time placed_until() const { return told_until(); }
   // Appends the entries now under the key. False if nobody need hear of it until it changes.
   virtual bool put_standing(FeedKey key, Buffer& out) = 0;
-  // Appends any entries that have no key, and that every repair should have.
-  virtual void begin_repair(Buffer& /*out*/) {}
   virtual void take_entries(const Source& source, Reader& in) = 0;
 
   // A change that is logged outside `put_news` reaches others only as a repair.
@@ -116,8 +112,8 @@ class Feed : public BulletinPart, Repairable {
   // A version, and up to when all is told. That is `kEndOfTime` while the feed keeps up.
   using Summary = std::pair<std::uint64_t, Time>;
 
-  // Holds are noticed at each tick, and claims as they arise.
-  [[nodiscard]] Time usual_lag() const { return traits_.only_rises ? 0 : kTick; }
+  // Holds are noticed at each tick.
+  static constexpr Time kUsualLag = kTick;
   void recap(Piece& piece);
   static Piece take_piece(Time written_at, Reader& in);
   void put_repair(const Ask& ask, const Session& session, Lane& lane) final;

@@ -10,7 +10,7 @@ constexpr unsigned kLivesPhase = 3;
 constexpr Time kClockToldEvery = 2 * kSecond;
 
 // Lives come first, since the other topics name workers and count only those known to run.
-constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers, Topic::holders};
+constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers};
 
 }  // namespace
 
@@ -58,9 +58,9 @@ void Gossip::ask_for_rolls() {
   rolls_.ask([&](MachineId one) { return one != context_.self && beats_.is_overdue(one); });
 }
 
-void Gossip::pass_on(Audience audience, MachineId origin, const BulletinDating& dating, bool urgent,
-                     Bytes body, const Link* from) {
-  subscriptions_.for_each_subscriber(audience, origin, from, [&](Link& link) {
+void Gossip::pass_on(MachineId origin, const BulletinDating& dating, bool urgent, Bytes body,
+                     const Link* from) {
+  subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
     put_bulletin(link, dating, body);
     if (urgent) link.send_by(context_.now);
   });
@@ -69,17 +69,6 @@ void Gossip::pass_on(Audience audience, MachineId origin, const BulletinDating& 
 void Gossip::start_body(unsigned flags) {
   body_.clear();
   BulletinHead{context_.self, Edition::of(context_.identity, sequence_ + 1), flags}.put(body_);
-}
-
-void Gossip::write_previews() {
-  if (!context_.ready()) return;
-  section_.clear();
-  parts_[index_of(Topic::previews)]->put(false, section_);
-  start_body(BulletinHead::kUrgent | static_cast<unsigned>(Audience::holders)
-                                         << BulletinHead::kAudienceShift);
-  put_section(body_, index_of(Topic::previews), section_.bytes());
-  ++sequence_;
-  pass_on(Audience::holders, context_.self, {{context_.now}}, true, body_.bytes(), nullptr);
 }
 
 void Gossip::write(bool is_roll) {
@@ -108,7 +97,7 @@ void Gossip::write(bool is_roll) {
     keep_roll(context_.self, Edition::of(context_.identity, sequence_), dating, body_.bytes());
     beats_.note(context_.self, {dating.beat});
   }
-  pass_on(Audience::all, context_.self, dating, urgent, body_.bytes(), nullptr);
+  pass_on(context_.self, dating, urgent, body_.bytes(), nullptr);
 }
 
 // The roll that it may need is written before any link can carry it.
@@ -132,18 +121,12 @@ void Gossip::read_sections(const Source& source, Reader& in) {
     parts_[index_of(topic)]->take(source, section);
     if (!section.ok()) in.fail();
   }
-  if (Reader section(sections[index_of(Topic::previews)]);
-      in.ok() && !section.empty() && subscriptions_.is_asked(Audience::holders)) {
-    parts_[index_of(Topic::previews)]->take(source, section);
-    if (!section.ok()) in.fail();
-  }
 }
 
 // Returns whether it is news. A roll that had to be asked for may come after later bulletins.
-bool Gossip::take_edition(const BulletinHead& head, Audience audience) {
+bool Gossip::take_edition(const BulletinHead& head) {
   Origin& origin = entry_for(origins_, head.origin);
-  Edition& newest =
-      audience == Audience::all ? origin.newest : entry_for(newest_for_some_, head.origin);
+  Edition& newest = origin.newest;
   const bool is_roll = (head.flags & BulletinHead::kRoll) != 0;
   if (head.edition <= (is_roll ? origin.roll_edition : newest)) return false;
   newest = std::max(newest, head.edition);
@@ -169,13 +152,10 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   if (!in.ok() || machine == context_.self) return;
   // A machine's entries in every table have left the cache since its last bulletin.
   for (const Topic topic : kOrder) parts_[index_of(topic)]->expect(machine);
-  // An audience that only a later version knows has no subscribers here, so all must get it.
-  const std::size_t number = flags >> BulletinHead::kAudienceShift;
-  const auto audience = static_cast<Audience>(number < kAudiences ? number : 0);
   const bool is_roll = (flags & BulletinHead::kRoll) != 0;
   const bool was_asked_for = is_roll && rolls_.book_of(link).asked.has(machine);
   if (is_roll) rolls_.note_arrival(link, machine);
-  if (!take_edition(head, audience)) return;
+  if (!take_edition(head)) return;
   Source source{machine, edition, dating.written.at, dating.slack};
   if (is_roll) {
     note_word_of(machine);
@@ -187,7 +167,7 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   read_sections(source, in);
   if (!in.ok() && is_roll) rolls_.forget(machine);
   const bool urgent = (flags & BulletinHead::kUrgent) != 0 || was_asked_for;
-  if (in.ok()) pass_on(audience, machine, dating, urgent, body, &link);
+  if (in.ok()) pass_on(machine, dating, urgent, body, &link);
 }
 
 void Gossip::read_lives_again(MachineId machine) {
@@ -241,19 +221,14 @@ Time Gossip::next_due() const { return std::min({hurry_due(), urgent_at(), beats
 
 // A claim counts only where its holder is known to be running, so lives go with it if they changed.
 void Gossip::update() {
-  if (context_.now >= parts_[index_of(Topic::previews)]->urgent_at()) write_previews();
   if (context_.now >= std::min(hurry_due(), urgent_at())) write(hurried_);
   beats_.update();
   if (!std::exchange(is_count_due_, false)) return;
-  for (const Topic topic : kOrder) parts_[index_of(topic)]->show_lateness();
   count_feeds_behind();
 }
 
 bool Gossip::are_feeds_behind(MachineId machine) const {
-  const FeedTimes& times = context_.view.header->feeds[machine];
-  const Time oldest = std::min(times.holders.load(std::memory_order_relaxed),
-                               times.keepers.load(std::memory_order_relaxed));
-  return context_.now - oldest >= kFeedBehind;
+  return context_.now - context_.view.header->feeds[machine].keepers.load() >= kFeedBehind;
 }
 
 void Gossip::count_feeds_behind() const {

@@ -45,7 +45,7 @@ class Gossip {
 
   void on_bulletin(Link& link, Reader& in);
   void on_beats(Link& link, Reader& in);
-  bool take_edition(const BulletinHead& head, Audience audience);
+  bool take_edition(const BulletinHead& head);
   void note_word_of(MachineId machine);
   void read_lives_again(MachineId machine);
   void ask_for_rolls();
@@ -53,14 +53,13 @@ class Gossip {
   [[nodiscard]] Source source_of_roll(MachineId machine) const;
   [[nodiscard]] BulletinDating dating_of_roll(MachineId machine) const;
   void start_body(unsigned flags);
-  void write_previews();
   void write(bool is_roll);
   void read_sections(const Source& source, Reader& in);
   void put_bulletin(Link& link, const BulletinDating& dating, Bytes body);
   void keep_roll(MachineId machine, const Edition& edition, const BulletinDating& dating,
                  Bytes body);
-  void pass_on(Audience audience, MachineId origin, const BulletinDating& dating, bool urgent,
-               Bytes body, const Link* from);
+  void pass_on(MachineId origin, const BulletinDating& dating, bool urgent, Bytes body,
+               const Link* from);
   [[nodiscard]] bool are_feeds_behind(MachineId machine) const;
   void count_feeds_behind() const;
   [[nodiscard]] Time hurry_due() const;
@@ -75,7 +74,6 @@ class Gossip {
   Beats beats_{context_, links_, rolls_};
   std::array<BulletinPart*, kTopics> parts_{};
   std::vector<Origin> origins_;
-  std::vector<Edition> newest_for_some_;
   std::uint64_t sequence_ = 0;
   Time reviewed_at_ = 0;  // When the roll was last compared with the truth.
   Time beaten_at_ = 0;

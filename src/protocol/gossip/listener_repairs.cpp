@@ -1,13 +1,21 @@
 #include "protocol/gossip/listener_repairs.hpp"
 
 namespace hearsay {
+namespace {
+
+bool take_wishes_tag(Reader& in) {
+  return !in.empty() && Reader(in.rest()).byte() == Wish::kListenersTag && !in.take(1).empty();
+}
+
+}  // namespace
 
 ListenerRepairs::ListenerRepairs(Context& context, Listening& listening, Requests& requests,
-                                 Repairs& repairs)
+                                 Repairs& repairs, Holders& holders)
     : context_(context),
       listening_(listening),
       requests_(requests),
       repairs_(repairs),
+      holders_(holders),
       no_bases_(context.highs),
       asks_(context.self, context.tuning.transport, no_bases_) {
   listening.serve(*this);
@@ -23,9 +31,14 @@ void ListenerRepairs::send_asks(MachineId origin) {
         listening_.ask(origin, rest.first(record_size(rest)).subspan(kRecordHeaderBytes));
     }
   }
+  for (; holders_.put_question(origin, out); out.clear()) listening_.ask(origin, out.bytes());
 }
 
 void ListenerRepairs::answer(Reader& question, Buffer& out) {
+  if (take_wishes_tag(question)) {
+    out.byte(Wish::kListenersTag);
+    return holders_.answer(question, out);
+  }
   Session session(context_.self, context_.tuning.transport, no_bases_);
   repairs_.answer_at_once(session, question);
   if (const Bytes record = session.small().out.bytes(); !record.empty())
@@ -33,6 +46,7 @@ void ListenerRepairs::answer(Reader& question, Buffer& out) {
 }
 
 void ListenerRepairs::take_answer(MachineId origin, Reader& in) {
+  if (take_wishes_tag(in)) return holders_.take_answer(origin, in);
   Session session(origin, context_.tuning.transport, no_bases_);
   repairs_.on_repair(session, session.small(), in);
   // For the next page.

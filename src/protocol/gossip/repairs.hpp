@@ -9,7 +9,7 @@
 namespace hearsay {
 
 struct Ask {
-  Topic topic = Topic::holders;
+  Topic topic = Topic::row;
   WorkerId key = 0;        // Which part of the topic.
   std::uint64_t held = 0;  // The version that the asker has.
 };

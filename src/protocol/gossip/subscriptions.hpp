@@ -1,18 +1,13 @@
 // What one machine says to all travels down a tree. Each machine asks one neighbour for each other
 // machine's words, so they reach it once. The tree follows the routes, and may lose anything.
-//
-// What is only for an audience goes down only the branches that lead to one of its machines.
 #pragma once
 
 #include "protocol/routing/routes.hpp"
 
 namespace hearsay {
 
-inline void put_subscription(Buffer& out, Audience audience, ConstMasks machines) {
-  put_record(out, Record::subscription, [&] {
-    out.byte(static_cast<unsigned>(audience));
-    out.append(std::as_bytes(machines));
-  });
+inline void put_subscription(Buffer& out, ConstMasks machines) {
+  put_record(out, Record::subscription, [&] { out.append(std::as_bytes(machines)); });
 }
 
 class Subscriptions {
@@ -21,11 +16,6 @@ class Subscriptions {
       : context_(context), links_(links), routes_(routes) {}
 
   void on_subscription(Link& link, Reader& in);
-  // Someone on this machine is asking.
-  void note_interest(Audience audience);
-  [[nodiscard]] bool is_asked(Audience audience) const {
-    return context_.now < interest_until_[static_cast<std::size_t>(audience)];
-  }
   void tick();
   // Call each turn, after the routes are up to date.
   void update();
@@ -35,38 +25,26 @@ class Subscriptions {
   }
   // Visits the links that have asked for this origin and have room, except `from`.
   template <class Visit>
-  void for_each_subscriber(Audience audience, MachineId origin, const Link* from, Visit visit) {
+  void for_each_subscriber(MachineId origin, const Link* from, Visit visit) {
     if (neighbours_version_ != links_.neighbours_version()) collate();
-    for_each_bit(entry_for(origins_, origin).subscribers[static_cast<std::size_t>(audience)],
-                 [&](std::size_t place) {
-                   Link& link = *links_.neighbours()[place];
-                   if (&link != from && has_room(link)) visit(link);
-                 });
+    for_each_bit(entry_for(subscribers_, origin), [&](std::size_t place) {
+      Link& link = *links_.neighbours()[place];
+      if (&link != from && has_room(link)) visit(link);
+    });
   }
 
  private:
-  struct Origin {
-    // As places in `Links::neighbours`.
-    std::array<std::uint64_t, kAudiences> subscribers{};
-  };
-
   [[nodiscard]] std::uint64_t sources_of(MachineId machine) const;
-  [[nodiscard]] std::uint64_t sources_of(MachineId machine, std::size_t audience);
-  void subscribe(std::size_t audience);
   void subscribe();
-  void show_interest() const;
   void collate();
 
   Context& context_;
   const Links& links_;
   const Routes& routes_;
-  std::vector<Origin> origins_;
+  std::vector<std::uint64_t> subscribers_;           // By origin, as places in `Links::neighbours`.
   std::optional<std::uint64_t> neighbours_version_;  // Empty while the subscribers are out of date.
   std::uint64_t routes_version_ = 0;
   Time subscribed_at_ = 0;
-  std::array<Time, kAudiences> interest_until_{};
-  Time asked_since_ = 0;  // About holders, without a lapse.
-  bool have_audiences_changed_ = false;
   bool has_lacked_room_ = false;
   std::vector<std::uint64_t> wanted_;
 };

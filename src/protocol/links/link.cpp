@@ -14,8 +14,10 @@ void LinkClock::observe(Time sent_at, Time now) {
     window_began_ = now;
   }
   windows_[0] = std::min(windows_[0], now - sent_at);
+  sent_at_ = sent_at;
   if (now - std::exchange(observed_at_, now) > kLongestSteadyGap) {
     steady_since_ = now;
+    sent_since_ = sent_at;
     steady_transit_ = kEndOfTime;
   }
 }
@@ -28,9 +30,11 @@ void LinkClock::learn_peer_bound(Time bound, Time proven) {
   const Time age = std::max<Time>(0, this->bound() + tight_peer_bound_);
   transit_ = std::min(transit_, age);
   steady_transit_ = std::min(steady_transit_, age);
-  if (observed_at_ - steady_since_ < kSecond) return;
+  // A dead machine's last frames can trickle in over a second.
+  if (std::min(observed_at_ - steady_since_, sent_at_ - sent_since_) < kSecond) return;
   transit_ = std::exchange(steady_transit_, age);
   steady_since_ = observed_at_;
+  sent_since_ = sent_at_;
 }
 
 }  // namespace hearsay

@@ -61,6 +61,9 @@ class LinkClock {
   // Frames have kept coming since then, and this is how old the promptest of them looked.
   Time steady_since_ = 0;
   Time steady_transit_ = kEndOfTime;
+  // When the first and the last of those were sent, on the peer's clock.
+  Time sent_since_ = 0;
+  Time sent_at_ = 0;
   Time transit_ = 0;
   Time peer_bound_ = 0;
   Time tight_peer_bound_ = 0;
@@ -163,9 +166,9 @@ struct Link {
   OfferBook rolls;
   BeatBook beats;
   MachineSet states_owed;  // Link states that the peer may lack.
-  // For each audience, as bits: whose bulletins to pass on to it, and whose it was asked for.
-  std::array<std::vector<std::uint64_t>, kAudiences> peer_wants;
-  std::array<std::vector<std::uint64_t>, kAudiences> wanted;
+  // As bits: whose bulletins to pass on to it, and whose it was asked for.
+  std::vector<std::uint64_t> peer_wants;
+  std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
   std::uint64_t told_rested = 0;
   bool floors_owed = false;

@@ -110,16 +110,9 @@ void Roster::follow_fleet(const FleetNews& news) {
 
 void Roster::set_flag(WorkerId worker, Flag flag) {
   Brief& brief = briefs_[worker];
-  const bool was_silent = std::exchange(brief.flag, flag) == Flag::silent;
-  const Incarnation alive = flag == Flag::alive && !brief.retired ? lives_[worker].incarnation : 0;
-  if (std::exchange(brief.alive, alive) != alive && alive != 0) {
-    if (brief.machine == context_.self) ++revivals_here_;
-    if (revivals_.size() < context_.columns)
-      revivals_.push_back(
-          {brief.machine, was_silent && brief.last_alive == static_cast<std::uint32_t>(alive)});
-    brief.last_alive = static_cast<std::uint32_t>(alive);
-  }
-  if (alive != 0) has_living_[brief.machine] = true;
+  brief.flag = flag;
+  brief.alive = flag == Flag::alive && !brief.retired ? lives_[worker].incarnation : 0;
+  if (brief.alive != 0) has_living_[brief.machine] = true;
   if (flag == Flag::silent && (context_.view.vitals(worker).steady.load() & Steady::kLively) != 0)
     needs_roll_[brief.machine] = true;
   if (flag != Flag::silent) least_alive_at_ = std::min(least_alive_at_, quiet_since(worker));
@@ -301,7 +294,6 @@ void Roster::note_message(WorkerId worker, Incarnation incarnation, Time alive_a
   if (was_in_answers || !is_in_answers(life.machine)) return;
   // Until the next count, as for a machine that is heard again.
   context_.view.header->machines_behind.fetch_add(1);
-  show_unheard_claims();
 }
 
 void Roster::end_earlier_boots(const Life& heading) {
@@ -319,12 +311,6 @@ void Roster::end_earlier_boots(const Life& heading) {
 
 void Roster::note_heard(MachineId machine, Time written_at, Time transit) {
   const bool was_reachable = is_reachable(machine);
-  // Its workers are about to show life, before the claims that were missed have come.
-  if (lacks_claims_[machine]) {
-    std::atomic<Time>& shown = context_.view.header->unheard_claims_as_of;
-    if (shown.load() == 0 || claims_as_of(machine) < shown.load())
-      shown.store(claims_as_of(machine));
-  }
   Time& heard = entry_for(heard_at_, machine);
   heard = std::max(heard, written_at);
   context_.view.header->least_transits[machine].store(
@@ -353,31 +339,14 @@ void Roster::judge_overdue() {
   }
 }
 
-void Roster::show_unheard_claims() {
-  if (std::exchange(living_version_, version_) != version_) {
-    has_living_.reset();
-    for (const Brief& brief : briefs_) {
-      if (brief.alive == 0) continue;
-      has_living_[brief.machine] = true;
-      entry_for(heard_at_, brief.machine);
-    }
+void Roster::count_living() {
+  if (std::exchange(living_version_, version_) == version_) return;
+  has_living_.reset();
+  for (const Brief& brief : briefs_) {
+    if (brief.alive == 0) continue;
+    has_living_[brief.machine] = true;
+    entry_for(heard_at_, brief.machine);
   }
-  Time as_of = 0;
-  // Also those that this fleet file lacks.
-  for (std::size_t index = 0; index < heard_at_.size(); ++index) {
-    const auto machine = static_cast<MachineId>(index);
-    if (is_heard(machine) && !lacks_claims_[machine]) continue;
-    const Time oldest = claims_as_of(machine);
-    lacks_claims_[machine] = !is_heard(machine) || context_.now - oldest >= kFeedBehind;
-    if (has_living_[machine] && lacks_claims_[machine])
-      as_of = as_of != 0 ? std::min(as_of, oldest) : oldest;
-  }
-  context_.view.header->unheard_claims_as_of.store(as_of, std::memory_order_release);
-}
-
-Time Roster::claims_as_of(MachineId machine) const {
-  const FeedTimes& times = context_.view.header->feeds[machine];
-  return std::max<Time>(std::min(times.holders.load(), times.keepers.load()), 1);
 }
 
 // Until then, a machine that is not heard may be missing only because this agent was not listening.
@@ -398,7 +367,7 @@ void Roster::review_gap(const Routes& routes) {
   }
   const bool are_others_gone = !awaits_any && 2 * back > machines_.size() &&
                                context_.now - gap_ended_at_ >= tuning.routes_settle;
-  const bool has_heard_all = (back == machines_.size() || are_others_gone) && !are_claims_late_;
+  const bool has_heard_all = back == machines_.size() || are_others_gone;
   if (has_heard_all || context_.now >= caught_up_at_) listened_until_ = 0;
 }
 
@@ -424,7 +393,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
                                      .hears_most = hears_most,
                                      .hears_any = hears_any});
   judge_overdue();
-  show_unheard_claims();
+  count_living();
 }
 
 }  // namespace hearsay

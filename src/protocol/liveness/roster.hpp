@@ -13,12 +13,6 @@ class Routes;
 
 class Roster {
  public:
-  // A worker that has begun to count as alive.
-  struct Revival {
-    MachineId machine = 0;
-    bool was_silent = false;  // Otherwise it is a new incarnation.
-  };
-
   // Carries on from what the view holds.
   explicit Roster(Context& context) : context_(context) {}
   void grow();
@@ -45,14 +39,8 @@ class Roster {
   void note_heard(MachineId machine, Time written_at, Time transit);
   // Call each tick. Ends the wait that `note_gap` began, once the others have been heard.
   void review_gap(const Routes& routes);
-  // While it is, an agent that has had a gap has not caught up.
-  void set_claims_late(bool are_late) { are_claims_late_ = are_late; }
   // Publishes the pulse, and records who went silent or came back.
   void tick(AgentState state, std::int32_t pid);
-  // Those since the last call.
-  std::vector<Revival> take_revivals() { return std::exchange(revivals_, {}); }
-  // Shows the oldest claims of the machines that are unheard or just back, and have living workers.
-  void show_unheard_claims();
   // This agent has not been listening, so for a while silence proves nothing.
   void note_gap(Time from, Time catch_up);
 
@@ -90,6 +78,11 @@ class Roster {
   [[nodiscard]] bool is_in_answers(MachineId machine) const {
     return has_living_[machine] || is_heard(machine);
   }
+  [[nodiscard]] bool has_living(MachineId machine) const { return has_living_[machine]; }
+  // Above this machine, and all that have been heard or have living workers.
+  [[nodiscard]] std::size_t machine_limit() const {
+    return std::max(heard_at_.size(), context_.self + std::size_t{1});
+  }
   // Whether to send messages there.
   [[nodiscard]] bool is_reachable(MachineId machine) const {
     return is_heard_within(machine, unheard_timeout());
@@ -104,8 +97,6 @@ class Roster {
   [[nodiscard]] Time as_of() const { return listened_until_ != 0 ? listened_until_ : context_.now; }
   // Rises when a worker starts, ends, goes silent or comes back, or a machine is heard again.
   [[nodiscard]] std::uint64_t version() const { return version_; }
-  // Rises when one of this machine's starts or comes back.
-  [[nodiscard]] std::uint64_t revivals_here() const { return revivals_here_; }
 
  private:
   using Standing = Changes::Standing;
@@ -113,7 +104,6 @@ class Roster {
   // What claims look up, kept small enough to stay in the cache.
   struct Brief {
     Incarnation alive = 0;
-    std::uint32_t last_alive = 0;  // The low half of the last `alive` that was not 0.
     MachineId machine = 0;
     Flag flag = Flag::never_seen;
     bool retired = false;
@@ -131,7 +121,7 @@ class Roster {
   void publish(WorkerId worker, const Life& life);
   [[nodiscard]] Time quiet_since(WorkerId worker) const;
   void judge_overdue();
-  [[nodiscard]] Time claims_as_of(MachineId machine) const;
+  void count_living();
   void judge(WorkerId worker, Time as_of);
   [[nodiscard]] Standing standing(WorkerId worker, const Life& life) const;
   void tell(WorkerId worker, const Life& life, Time as_of);
@@ -143,8 +133,6 @@ class Roster {
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
   std::bitset<kMaxMachines> has_living_;  // Cleared at the first tick after the last has gone.
-  std::bitset<kMaxMachines>
-      lacks_claims_;  // It has been unheard since its feeds were last in time.
   std::uint64_t living_version_ = 0;
   std::bitset<kMaxMachines> needs_roll_;
   std::vector<std::uint64_t> epochs_;
@@ -152,10 +140,7 @@ class Roster {
   // By machine: no worker is running by the word of an earlier boot. 0 if none is running at all.
   std::vector<std::uint64_t> first_epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
-  std::vector<Revival> revivals_;
-  bool are_claims_late_ = false;
   std::uint64_t version_ = 0;
-  std::uint64_t revivals_here_ = 0;
   Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.
   Time listened_until_ = 0;
   Time gap_ended_at_ = 0;

@@ -50,9 +50,11 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
   for (Buffer* part : {&roll_, &signs_, &gist_}) part->clear();
   std::size_t count = 0;
   bool has_new_count = false;
-  // Only other machines' claims can tell a new boot when its workers were last heard.
-  has_caught_up_ |=
-      context_.identity.run != 1 || (context_.ready() && roster_.as_of() == context_.now);
+  // Only other machines can tell a new boot when its workers were last heard.
+  has_caught_up_ |= context_.identity.run != 1 ||
+                    (context_.ready() && std::ranges::all_of(residents_, [](const auto& one) {
+                       return one->testimony.has_recalled;
+                     }));
   for (const auto& resident : residents_) {
     if (!resident->is_reported_here()) continue;
     const Life life = resident->life();

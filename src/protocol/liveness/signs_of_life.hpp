@@ -25,7 +25,6 @@ class SignsOfLife final : public BulletinPart {
   void expect(MachineId machine) const override;
   void take(const Source& source, Reader& in) override;
   void renew(MachineId machine, Dating beat) override;
-  void show_lateness() override { roster_.show_unheard_claims(); }
 
  private:
   struct Origin {

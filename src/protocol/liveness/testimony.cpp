@@ -3,10 +3,8 @@
 namespace hearsay {
 namespace {
 
-// A holder's agent dates what its worker has learnt up to this much later. While the last claim is
-// fresh, it may wait for `interval_awaited` and the second instead.
+// A holder's agent dates what its worker has learnt up to this much later.
 constexpr Time kNoticeLag = 400 * kMillisecond;
-constexpr Time kLagPastInterval = 300 * kMillisecond;
 // About a second of a worker that has a new event at every tick.
 constexpr std::size_t kMostEventsSighted = 40;
 
@@ -57,6 +55,12 @@ void Testimony::note_accepted(Stamp stamp, Time left_after) {
   if (stamp >= departed_) departed_at_ = std::min(departed_at_, heard_after_);
 }
 
+void Testimony::note_recalled(Time after) {
+  if (after <= std::max(heard_after_, heard_before_)) return;
+  also_heard_after_ = std::max(also_heard_after_, after);
+  heard_before_ = std::min(after + 4 * kTick, context_.now);
+}
+
 void Testimony::note_saved(Stamp version) {
   // A new incarnation clears it, which is no news of either.
   if (std::exchange(saved_, version).value_or(version) >= version) return;
@@ -79,10 +83,7 @@ Time Testimony::made_after(Stamp event) const {
 }
 
 Time Testimony::learnt_after(const Lead& lead) const {
-  const Time wait = interval_awaited(context_) + kLagPastInterval;
-  const bool has_waited = lead.learnt_at - heard_before_ < wait;
-  const Time lag = has_waited ? std::max(wait, kNoticeLag) : kNoticeLag;
-  return std::max(lead.learnt_at - lag, made_after(lead.best));
+  return std::max(lead.learnt_at - kNoticeLag, made_after(lead.best));
 }
 
 // A query can teach another worker an event that no message has brought to anyone. Only that

@@ -10,13 +10,6 @@
 
 namespace hearsay {
 
-// How long a claim that nobody nominated waits for its subject's next event, which may be a minute
-// away.
-inline Time interval_awaited(const Context& context) {
-  return std::min(context.view.header->event_resolution.load(std::memory_order_relaxed),
-                  400 * kMillisecond);
-}
-
 class Testimony {
  public:
   // What may have become of the messages that a worker has in flight.
@@ -30,6 +23,8 @@ class Testimony {
   void note_heard(Time after);
   // The same for a message that was sent at `stamp`, and has been accepted.
   void note_accepted(Stamp stamp, Time left_after);
+  // Another machine had heard its state by about then, which a boot makes this one forget.
+  void note_recalled(Time after);
   // The newest of its versions that is saved.
   void note_saved(Stamp version);
 
@@ -50,6 +45,7 @@ class Testimony {
   [[nodiscard]] bool has_left() const { return has_left_; }
 
   const WorkerId worker;
+  bool has_recalled = false;  // The other machines have been asked for that.
 
  private:
   // The events above the last sighting's, up to `stamp`, were made after this time.

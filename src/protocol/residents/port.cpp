@@ -66,7 +66,8 @@ bool Port::is_at_rest(WorkerId worker) {
   if (read.reader == permit_.incarnation && contact.confirmed.load() < read.mark) return false;
   const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
   // Claims about the sender's earlier incarnations rest on those readings.
-  if (track() == Track::ordinary && marks.lacks_earlier != 0 && read.reader == permit_.incarnation)
+  if (track() == Track::ordinary && marks.lacks_earlier != 0 &&
+      read.reader == permit_.incarnation && !contacts.is_crowded())
     return false;
   const Mark forgotten = contact.drops.forgotten.live();
   const bool has_new_gap =
@@ -84,10 +85,7 @@ bool Port::is_at_rest(WorkerId worker) {
 // Nobody reads the outcomes of a retired worker, so its messages need not have been settled.
 bool Port::release_contact(WorkerId worker, bool is_retired) {
   if (!has_passed(mailbox.contact(worker)) || correspondent(worker).owed ||
-      grants.room_of(worker) ||
-      (is_retired
-           ? track() == Track::ordinary && context_.may_forget && !context_.may_forget(id, worker)
-           : !is_at_rest(worker)) ||
+      grants.room_of(worker) || (!is_retired && !is_at_rest(worker)) ||
       !outbox.release_channel(worker, is_retired)) {
     return false;
   }

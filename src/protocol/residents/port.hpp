@@ -64,7 +64,6 @@ class Port {
   Gaps gaps;
   Outbox outbox;
   RoomGrants grants{context_.tuning.transport};
-  Trail trail;
   // By sender: it waits for a status, so what the worker does with its messages must prompt one.
   std::vector<bool> awaits_status;
 };

@@ -25,24 +25,4 @@ struct Correspondent {
   std::uint16_t quiet_since = 0;
 };
 
-// A sender's newest message, and the newest whose receiver was nominated.
-struct Trail {
-  MachineId machine = 0;
-  Stamp stamp;
-  std::uint64_t send_count = 0;
-  Time left_at = 0;
-  Stamp nominated_stamp;
-  Time nominated_at = 0;
-  Time for_all_at = 0;  // When a nomination was last for every machine's tables.
-  bool nominated = true;
-  bool is_previewed = false;  // Its last cue promised more.
-  // A message on its way in the bulk lane, where a nomination can overtake it.
-  struct Bulk {
-    WorkerId receiver = 0;
-    Mark mark;
-  };
-  std::optional<Bulk> bulk;       // The last message, if it is one,
-  std::optional<Bulk> overtaken;  // and the same as of the last nomination.
-};
-
 }  // namespace hearsay

@@ -102,6 +102,9 @@ bool Resident::start(std::uint64_t request) {
   // The last incarnation may have died between learning a stamp and flagging it.
   for (std::size_t column = 0; permit_.incarnation != 0 && column < context_.columns; ++column)
     absorb_learnt(column);
+  const Stamp last = mailbox.header->stamp.load();
+  trail.ended = remembers && last.incarnation == permit_.incarnation ? last.incarnation : 0;
+  trail.end = {last.event, mailbox.header->sends.load()};
   permit_.request = request;
   take_number(*number);
   permit_.phase = Phase::running;

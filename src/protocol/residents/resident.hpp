@@ -1,6 +1,7 @@
 // A worker of this machine as its agent sees it, through all of its incarnations.
 #pragma once
 
+#include "protocol/holders/trail.hpp"
 #include "protocol/residents/port.hpp"
 
 namespace hearsay {
@@ -104,6 +105,7 @@ class Resident {
   const WorkerId id;
   WorkerRow row;
   Testimony testimony;
+  Trail trail;
   Time evicted_at = 0;
   // Kept by `SlowMessages`.
   double lately_read = 0;

@@ -259,6 +259,10 @@ std::vector<std::span<std::byte>> Residents::groups_between(std::size_t first,
   ColumnGroup* const groups = context_.view.groups;
   parts.push_back(
       std::as_writable_bytes(std::span(groups + blocks_for(first), groups + blocks_for(end))));
+  EarlierPlace* const earlier = context_.view.earlier;
+  if (earlier_places(first) != earlier_places(end))
+    parts.push_back(std::as_writable_bytes(
+        std::span(earlier + earlier_places(first), earlier + earlier_places(end))));
   return parts;
 }
 

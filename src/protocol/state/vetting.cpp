@@ -12,8 +12,12 @@ bool Vetting::is_reached(WorkerId subject, Stamp stamp) const {
   const auto lists_it = [&](const Keeping& one) {
     return one.is_reached != 0 && covers(one.stamp);
   };
-  const auto has_learnt_it = [&](const Generation& one) {
-    return covers({one.incarnation, one.best_event});
+  const auto has_learnt_it = [&] {
+    Standings standings;
+    const Generation* found = context_.view.read_standings(subject, standings)
+                                  ? standings.find(stamp.incarnation)
+                                  : nullptr;
+    return found != nullptr && found->best_event >= stamp.event;
   };
   const auto has_found_it = [&](const Result& one) {
     return one.subject == subject && covers(one.seen);
@@ -21,8 +25,7 @@ bool Vetting::is_reached(WorkerId subject, Stamp stamp) const {
   const Store::Version* version = store_.find(subject, stamp.incarnation);
   return covers(lookups_.last_seen(subject)) || (version != nullptr && covers(version->stamp)) ||
          std::ranges::any_of(context_.view.keepers(subject).peek().ranked, lists_it) ||
-         covers(context_.view.lead(subject).peek().best) ||
-         std::ranges::any_of(context_.view.column(subject).standings.peek(), has_learnt_it) ||
+         covers(context_.view.lead(subject).peek().best) || has_learnt_it() ||
          std::ranges::any_of(taken_, has_found_it);
 }
 

@@ -18,8 +18,6 @@ struct AnswerTuning {
   Time prompt_news = 200 * kMillisecond;
   // and after this long it takes one to which no route leads for gone.
   Time routes_settle = 500 * kMillisecond;
-  // How far a machine's claims may be behind its signs of life.
-  Time late_claims = 250 * kMillisecond;
 
   // ---- Bulletins.
 
@@ -33,22 +31,10 @@ struct AnswerTuning {
 
   // ---- Claims.
 
-  // Up to this many worker ids, every machine takes every claim and every report of a row.
+  // Up to this many worker ids, every machine follows all standings.
   std::size_t most_columns_in_full = 256;
-  // Above that, the time between a busy subject's claims that all machines take. A longer one saves
-  // them little more, and delays those who speak up when nominations fail.
-  Time claim_gap_for_all = 500 * kMillisecond;
-  // In likely cache misses, after which a review of subjects pauses: about 50 microseconds.
-  std::size_t review_effort = 512;
-  // An objection is repeated, since an agent that restarts forgets it.
-  Time objection_gap = kSecond;
-  // With `kDoubtFade` and some lag, a new worker is then in no doubt after the manual's 12 s.
-  Time objection_lasts = 9 * kSecond;
-  std::size_t claims_per_bulletin = 96;
-  // Long enough for every machine to have seen the loss of a holder that one has seen.
-  Time restate_after = 400 * kMillisecond;
-  // Claims are asked for again once a machine's times could be placed this much more exactly.
-  Time age_error = 10 * kMillisecond;
+  // A clerk's budget pays for asking one machine in this time.
+  Time canvass_time_per_ask = 2 * kMillisecond;
 
   // ---- Repair.
 

@@ -15,7 +15,6 @@ struct CpuTuning {
 
   // The bytes that each class may spend on work that could be left undone.
   Bucket rows{750 << 10, 375 << 10};
-  Bucket claims{16'000, 128'000};
   // Differences come in a burst as each interval of events begins, which this must outlast.
   Bucket messages{512 << 10, 4 << 20};
 

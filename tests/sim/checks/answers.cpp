@@ -97,14 +97,12 @@ const Lifetime& Answers::check_holder(const Questioner& asker, WorkerId q, const
 }
 
 Freshest Answers::freshest(const Questioner& asker, WorkerId q, const FreshestOptions& options) {
-  // The other computers get no previews.
-  if (asker.computer.index() % 2 == 0) asker.computer.asked_rows.insert(kAskedAboutHolders);
-  const Freshest answer =
-      asker.queries.freshest(q, options, asker.computer.now(), [&](std::span<const AskId> rows) {
-        asker.computer.asked_rows.insert(rows.begin(), rows.end());
-        reliance_.note_wanted(asker, rows, q);
-      });
+  const Freshest answer = asker.queries.freshest(q, options, asker.computer.now(), [&](AskId ask) {
+    asker.computer.asked_rows.insert(ask);
+    reliance_.note_asked(asker, ask);
+  });
   reliance_.check(asker, options, answer);
+  if (asker.life == nullptr) reliance_.ask_exactly(asker, q);
   const bool listening = health_.joined(asker.computer, asker.computer, timeline_.now());
   for (const Ranking* ranking : {&answer.holders, &answer.readers}) {
     for (const Holder& holder : *ranking) {

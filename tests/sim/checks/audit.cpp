@@ -30,7 +30,12 @@ Audit::Audit(Site& site, Tally& tally, Lives& lives, Health& health, Answers& an
   for (const Computer& computer : site.computers)
     coarsened_.push_back(computer.agent() != nullptr ? computer.agent()->metrics().rows_coarsened
                                                      : 0);
-  for (const Computer& computer : site.computers) columns_.push_back(count_columns(computer));
+  for (const Computer& computer : site.computers) {
+    columns_.push_back(count_columns(computer));
+    computer.asked_rows.insert(kAskedAboutAllEarlier);
+    for (const WorkerId worker : lives.ids())
+      computer.asked_rows.insert(kAskedAboutEarlier + worker);
+  }
   for (const WorkerId worker : lives.ids()) {
     for (const Lifetime* life : lives.of(worker)) {
       if (life->endpoint != nullptr) notes_.push_back({life, life->row, life->read});
@@ -57,7 +62,10 @@ Complaint Audit::for_each_observer(Visit visit) {
     const Questioner observer{computer, {*computer.view(), nullptr}};
     for (const WorkerEntry& subject : computer.in_force().workers) {
       if (health_.placement(subject.id).since() > started_at_ - kRecovery) continue;
-      if (Complaint complaint = visit(observer, seen, subject.id)) return complaint;
+      if (Complaint complaint = visit(observer, seen, subject.id)) {
+        site_.timeline.trace("{}", describe_standings(computer, subject.id));
+        return complaint;
+      }
     }
   }
   return std::nullopt;

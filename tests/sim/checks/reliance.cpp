@@ -6,8 +6,6 @@ namespace {
 // Besides its `feed_age`.
 constexpr Time kMostReliableLag = 2 * kSecond;
 constexpr Time kNoteGap = 250 * kMillisecond;
-// While a worker is new, a question with three left out need not be reliable.
-constexpr Time kNewFor = 12 * kSecond;
 constexpr Time kInterestLasts = 10 * kSecond;
 constexpr std::size_t kMostMoments = 24;
 
@@ -17,25 +15,61 @@ Time lag_of(const Ranking& ranking) {
 
 }  // namespace
 
-void Reliance::take_notes() {
-  if (!past_.empty() && timeline_.now() - past_.back().at < kNoteGap) return;
-  if (past_.size() == kMostMoments) past_.pop_front();
-  Moment& moment = past_.emplace_back();
-  moment.at = timeline_.now();
+std::string describe_standings(const Computer& computer, WorkerId q) {
+  const View view = *computer.view();
+  const auto age = [&](Time then) {
+    return seconds(computer.now() - std::min(then, computer.now()));
+  };
+  Standings all;
+  if (q >= view.column_count() || !view.read_standings(q, all)) return "no standings";
+  const Canvassed& canvass = all.canvass;
+  std::string text = fmt::format(
+      "newest {:x} as of {:.2f} s ago; m{} canvassed {:.2f} s ago, trusted {}, omitting {:x} and "
+      "{:x}",
+      all.newest, age(all.newest_at), canvass.clerk, age(canvass.at),
+      view.trusts(canvass, computer.now()), canvass.omissions.unsure_below,
+      canvass.omissions.unplaced);
+  for (const Generation& one : all.kept()) {
+    text += fmt::format("\n  {:x}:", one.incarnation);
+    for (const Proof* proof : {&one.events, &one.sends}) {
+      text += fmt::format(" floor {}, ceilings", static_cast<std::int64_t>(proof->floor));
+      for (const Ceiling& ceiling : proof->ceilings)
+        text += fmt::format(" {} ({:.3g} s)", ceiling.value, age(ceiling.at));
+    }
+    for (const Holding& held : one.listed())
+      text += fmt::format(" w{}:{}/{}", WorkerId(held.worker), held.event, held.send_count);
+  }
+  return text;
+}
+
+Reliance::Moment Reliance::present() const {
+  Moment moment{timeline_.now(), {}};
   for (const WorkerId worker : lives_.ids()) {
     for (const Lifetime* life : lives_.of(worker)) {
       if (life->endpoint != nullptr) moment.notes.push_back({life, life->row, life->read});
     }
   }
+  return moment;
+}
+
+void Reliance::take_notes() {
+  if (!past_.empty() && timeline_.now() - past_.back().at < kNoteGap) return;
+  if (past_.size() == kMostMoments) past_.pop_front();
+  past_.push_back(present());
+}
+
+const Reliance::Moment* Reliance::before(const Ranking& ranking) const {
+  const auto later =
+      std::ranges::upper_bound(past_, timeline_.now() - lag_of(ranking), {}, &Moment::at);
+  return later != past_.begin() ? &*std::prev(later) : nullptr;
 }
 
 std::vector<const Reliance::Note*> Reliance::nameable(const Questioner& asker,
                                                       const FreshestOptions& options, WorkerId q,
-                                                      Time ago) {
-  const auto later = std::ranges::upper_bound(past_, timeline_.now() - ago, {}, &Moment::at);
+                                                      const Moment* then) {
   std::vector<const Note*> notes;
-  if (later == past_.begin()) return notes;
-  const Moment& moment = *std::prev(later);
+  if (then == nullptr) return notes;
+  const Moment& moment = *then;
   for (const Note& note : moment.notes) {
     const WorkerId p = note.life->worker;
     // Fleet files differ about one that is new only by lacking it, which excuses no answer.
@@ -53,20 +87,21 @@ std::vector<const Reliance::Note*> Reliance::nameable(const Questioner& asker,
 
 // `about` is 0 for a question about whichever incarnation is the newest that anyone can offer.
 void Reliance::check_winner(const Questioner& asker, const FreshestOptions& options,
-                            const Freshest& answer, Incarnation about) {
+                            const Freshest& answer, Incarnation about, const Moment* then) {
   const WorkerId q = answer.subject;
-  for (const Note* note : nameable(asker, options, q, lag_of(answer.holders))) {
+  for (const Note* note : nameable(asker, options, q, then)) {
     const Stamp known = note->row[q];
     if (!known.known() || (about != 0 && known.incarnation != about)) continue;
     ++(answer.coverage.reliable ? tally_.reliable_holders : tally_.holders_in_view);
     if (answer.holders[0].stamp >= known) continue;
-    violate("wrong holder", "c{} reliably has w{} at {}, though {} has long known {}",
-            asker.computer.index(), q, answer.holders[0].stamp, note->life->label(), known);
+    violate("wrong holder", "c{} reliably has w{} at {}, though {} has long known {}; {}",
+            asker.computer.index(), q, answer.holders[0].stamp, note->life->label(), known,
+            describe_standings(asker.computer, q));
   }
 }
 
 void Reliance::check_reader(const Questioner& asker, const FreshestOptions& options,
-                            const Freshest& answer, Incarnation about) {
+                            const Freshest& answer, Incarnation about, const Moment* then) {
   const Lifetime* subject = lives_.find(answer.subject, about);
   // Workers forget what they have read of one that is retired, and this machine has not been told.
   if (subject == nullptr ||
@@ -74,14 +109,14 @@ void Reliance::check_reader(const Questioner& asker, const FreshestOptions& opti
        health_.placement(answer.subject).since() > timeline_.now() - kRecovery)) {
     return;
   }
-  for (const Note* note : nameable(asker, options, answer.subject, lag_of(answer.readers))) {
+  for (const Note* note : nameable(asker, options, answer.subject, then)) {
     const auto read = note->read.find(subject);
     if (read == note->read.end()) continue;
     ++tally_.reliable_readers;
     if (answer.readers[0].send_count >= read->second) continue;
-    violate("wrong reader", "c{} reliably has send {} of {} read, though {} has long read {}",
+    violate("wrong reader", "c{} reliably has send {} of {} read, though {} has long read {}; {}",
             asker.computer.index(), answer.readers[0].send_count, subject->label(),
-            note->life->label(), read->second);
+            note->life->label(), read->second, describe_standings(asker.computer, answer.subject));
   }
 }
 
@@ -99,17 +134,16 @@ bool Reliance::is_calm(const Computer& computer) {
          });
 }
 
-// Rows that nobody has asked about may be old. Asking gets them within a second, and for ten.
-void Reliance::note_wanted(const Questioner& asker, std::span<const AskId> rows, WorkerId q) {
+// A large fleet follows only what is asked about. Asking gets it within a second, and for ten.
+void Reliance::note_asked(const Questioner& asker, AskId ask) {
   const Time now = timeline_.now();
-  const View view = *asker.computer.view();
-  for (const WorkerId p : rows) {
-    if (p >= view.column_count()) continue;
-    auto& [first, last] = wanted_.try_emplace({asker.computer.index(), p}, now, now).first->second;
-    if (now - std::exchange(last, now) > kInterestLasts) first = now;
-    awaits_rows_ |= now - first < kSecond &&
-                    view.matrix_cell(p, q, asker.computer.now()).age.count() >= kMostReliableLag;
-  }
+  auto& [first, last] = wanted_.try_emplace({asker.computer.index(), ask}, now, now).first->second;
+  if (std::exchange(last, now) < std::max(now - kInterestLasts, asker.computer.agent_started_at))
+    first = now;
+  const bool is_large =
+      asker.computer.view()->column_count() > asker.computer.tuning.answers.most_columns_in_full ||
+      asker.computer.fleet.machines.size() > 32;
+  is_first_ |= is_large && now - first < kSecond;
 }
 
 // Saying that nothing is reliable would pass the other checks. Keepers have their own.
@@ -128,43 +162,67 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
       std::ranges::any_of(keepers.ranked, is_unchecked)) {
     return;
   }
-  // Tables have four places, and three incarnations. Past the second place only rows may tell, and
-  // they have one incarnation and need room.
+  const Doubt doubt = answer.coverage.doubt;
   const std::size_t left_out = options.exclude.size() + (asker.life != nullptr ? 1 : 0);
-  const bool has_rows =
-      lives_.of(q).size() == 1 && asker.computer.tuning.answers.most_arena_bytes == 0;
-  const bool has_new_workers = std::ranges::any_of(lives_.ids(), [&](WorkerId worker) {
-    return health_.placement(worker).since() > std::max<Time>(timeline_.now() - kNewFor, 0);
-  });
-  const std::size_t most_left_out = !has_rows || awaits_rows_ ? 1 : has_new_workers ? 2 : 3;
+  if ((is_first_ && doubt == Doubt::awaited) || left_out > (lives_.of(q).size() == 1 ? 3U : 1U))
+    return;
+  // Tables have three incarnations, and who knew an earlier one is forgotten, once it is not among
+  // its machine's three best.
   const bool is_of_newest =
       answer.holders[0].stamp.incarnation == view.lead(q).peek().best.incarnation;
-  if (left_out > most_left_out || (lives_.of(q).size() > 2 && !is_of_newest)) return;
-  // Who knew an earlier incarnation is forgotten, once it is not among the best.
-  const auto has_forgotten = [](const Generation& one) { return one.lost_floor != 0; };
-  const auto earlier = std::span(view.column(q).standings.peek()).subspan(1);
-  if (!is_of_newest && std::ranges::any_of(earlier, has_forgotten)) return;
-  // Pages as small as some seeds have can fall behind a busy feed for good.
-  if (answer.machines_behind != 0 && asker.computer.tuning.answers.repair_page_bytes < 1024) return;
+  const auto is_lost = [&](WorkerId p) {
+    return p != q && !lives_.of(p).empty() && lives_.of(p)[0]->ended_at != kEndOfTime;
+  };
+  if (!is_of_newest &&
+      (lives_.of(q).size() > 2 ||
+       (doubt != Doubt::awaited && std::ranges::count_if(lives_.ids(), is_lost) >= 2)))
+    return;
   ++tally_.calm_answers;
   tally_.calm_answers_in_view += own.reliable ? 0 : 1;
   if (answer.coverage.reliable_in_view && answer.coverage.reliable == own.reliable) return;
-  violate("unreliable", "c{} has no reliable answer about w{} in a calm fleet, with {} left out",
-          asker.computer.index(), q, left_out);
+  violate("unreliable",
+          "c{} has no reliable answer about w{} in a calm fleet, with {} left out: {}; {}",
+          asker.computer.index(), q, left_out, name(doubt), describe_standings(asker.computer, q));
 }
 
 void Reliance::check(const Questioner& asker, const FreshestOptions& options,
                      const Freshest& answer) {
   take_notes();
   check_usable(asker, options, answer);
-  awaits_rows_ = false;
+  is_first_ = false;
   if (!answer.coverage.reliable_in_view || answer.subject >= asker.computer.view()->column_count())
     return;
   const Incarnation named = answer.holders[0].stamp.incarnation;
   const Incarnation about =
       options.incarnation != 0 || !options.previous_incarnation ? options.incarnation : named;
-  if (about != 0 || !options.previous_incarnation) check_winner(asker, options, answer, about);
-  check_reader(asker, options, answer, about != 0 ? about : named);
+  if (about != 0 || !options.previous_incarnation)
+    check_winner(asker, options, answer, about, before(answer.holders));
+  check_reader(asker, options, answer, about != 0 ? about : named, before(answer.readers));
+}
+
+void Reliance::ask_exactly(const Questioner& observer, WorkerId q) {
+  const Computer& computer = observer.computer;
+  const auto open = exact_.find(computer.index());
+  if (open == exact_.end()) {
+    // Most subjects get none, or these would hide what clerks fail to find.
+    if ((q + computer.index()) % 8 != 0 || q >= computer.view()->column_count()) return;
+    computer.asked_rows.insert(kAskedToCanvass + q);
+    exact_[computer.index()] = {q, computer.now() + 1, present()};
+    return;
+  }
+  const auto& [subject, asked_at, moment] = open->second;
+  if (computer.agent_started_at < moment.at && timeline_.now() - moment.at < kRecovery) {
+    const auto exact =
+        observer.queries.freshest_exact(subject, {}, asked_at, false, computer.now());
+    if (!exact) return;
+    if (const Freshest& answer = exact->answer;
+        exact->unanswered.empty() && answer.coverage.reliable) {
+      ++tally_.exact_answers;
+      check_winner(observer, {}, answer, 0, &moment);
+      check_reader(observer, {}, answer, answer.holders[0].stamp.incarnation, &moment);
+    }
+  }
+  exact_.erase(open);
 }
 
 }  // namespace hearsay::sim

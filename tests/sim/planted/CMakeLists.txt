@@ -27,7 +27,8 @@ set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge hearsay
 
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
-add_executable(planted_test ../moved_workers_test.cpp ../named_sets_test.cpp ../owed_rows_test.cpp)
+add_executable(planted_test ../moved_workers_test.cpp ../named_sets_test.cpp ../owed_rows_test.cpp
+  ../canvasses_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 
@@ -119,7 +120,7 @@ foreach(bug original_is_no_witness wall_clock_counts stale_wall_clock)
   hearsay_expect_caught(${bug} clock ${pause_lookalikes})
 endforeach()
 hearsay_expect_caught(any_version_will_do "short age")
-hearsay_expect_caught(no_repair "stale freshest" --faults kill_agent)
+hearsay_expect_caught(changes_untold "stale freshest" "wrong holder" "wrong reader")
 hearsay_expect_caught(no_last_reader "stale freshest")
 hearsay_expect_caught(left_out_ignored "wrong reader")
 hearsay_expect_caught(no_runners_up "wrong holder")
@@ -167,6 +168,7 @@ hearsay_expect_test_fails(old_home_goes_on old_home_goes_on MovedAmongTwo.* "its
 hearsay_expect_test_fails(no_seal no_seal *MissTheirReplacement* "is denied")
 hearsay_expect_test_fails(write_off_settles_all write_off_settles_all *ForOneMemberAlone "is denied")
 hearsay_expect_test_fails(slow_source_keeps_turn slow_source_keeps_turn SlowSource.* "held up")
+hearsay_expect_test_fails(any_canvass_will_do any_canvass_will_do *CannotBeAsked* "lacks the best")
 hearsay_expect_test_fails(textbook_rows no_merge Textbook.AFew* Falsifiable)
 hearsay_expect_test_fails(textbook_news news_of_sender Textbook.AFew* "news.count == ")
 hearsay_expect_test_fails(textbook_entries entries_from_nothing Textbook.AFew* "named == wanted")

@@ -108,18 +108,24 @@ s/merge_unnamed\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored") \&\& !
 s/if \(entry\.is_excused\(\)/& || (PLANTED("minority_omits_unheard") \&\& !pulse.hears_most \&\& cause == Cause::machine_unheard)/
 s/life\.alive_at\), now\),/life.alive_at), PLANTED("ages_stand_still") ? view.header->pulse.load().as_of(now) : now),/
 
-# in protocol/holders/holders.cpp
-s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
+# in protocol/holders/own_claims.cpp
+s/read\.event\}, read\.send_count/read.event}, PLANTED("no_last_reader") ? 0 : read.send_count/
+s/into\.start\(subject, Extract::Kind::answer\);/& if (PLANTED("no_runners_up")) return;/
 
-# in client/inquiry.cpp
-s/const bool has_all = /&(!PLANTED("minority_proves_nothing") || view_.header->pulse.load().hears_most) \&\& /
-s/if \(generation\.incarnation == 0/& || (PLANTED("minority_knows_no_holder") \&\& !view_.header->pulse.load().hears_most)/
-s/if \(all\.size\(\) < kPlaces\)/if (all.size() < kPlaces || PLANTED("left_out_ignored"))/
-s/return has_all &&/return has_all \&\& (evidence.left_out.size() == 0 || !PLANTED("exclusion_is_doubt")) \&\&/
+# in protocol/holders/canvasses.cpp
+s/round\.answered\.includes\(living\)/& || PLANTED("any_canvass_will_do")/
 
-# in protocol/holders/holders_owed.cpp
-s/if \(forgotten_\.size\(\) >= context_\.columns/& || PLANTED("no_runners_up")/
-s/if \(!is_overdue\(candidate\)/& || PLANTED("no_runners_up")/
+# in protocol/holders/covers.cpp
+s/!known\.cover\.machines\.includes\(counted_\)/(& \&\& !PLANTED("any_canvass_will_do"))/
+
+# in protocol/holders/clerk.cpp
+s/^  watched\.changed\[watched\.version % /if (PLANTED("changes_untold")) return;\n&/
+
+# in client/freshest.cpp
+s/has_canvass_ = is_whole/& \&\& (!PLANTED("minority_proves_nothing") || view_.header->pulse.load().hears_most)/
+s/if \(generation == nullptr \|\| field_\.empty\(\)/& || (PLANTED("minority_knows_no_holder") \&\& !view_.header->pulse.load().hears_most)/
+s/prove\(generation\.sends, named\.send_count/prove(generation.sends, std::max(named.send_count, PLANTED("left_out_ignored") ? left_out.send_count : 0)/
+s/const Doubt refill = /require(left_out.event == 0 || !PLANTED("exclusion_is_doubt"), Doubt::excluded);\n&/
 
 # in protocol/rows/row_arena.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
@@ -137,7 +143,7 @@ s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? c
 
 # in protocol/gossip/feed.cpp
 s/if \(lacks_any_\[machine\]\) return;/if (PLANTED("gap_is_fresh")) show(machine, origin.told_until);\n&/
-s/if \(lacks_any_\.none\(\)/& || (traits_.only_rises ? PLANTED("no_repair") : PLANTED("no_keeper_repair"))/
+s/if \(lacks_any_\.none\(\)/& || PLANTED("no_keeper_repair")/
 
 # in protocol/rows/matrix.cpp
 s/entry\.owner\.version < owner\.version/(& \&\& !PLANTED("any_version_will_do"))/

@@ -15,7 +15,7 @@ std::size_t mapped_of_view(const View& view, std::size_t allocated) {
   const std::size_t limit = view.header->groups_limit.load();
   if (limit == 0) return allocated;
   const Geometry arena{.matrix_bytes = view.header->matrix_limit.load()};
-  const std::size_t in_use = std::min(allocated, View::bytes(arena, view.column_count()));
+  const std::size_t in_use = std::min(allocated, View::memory(arena, view.column_count()));
   const std::size_t kept = View::kUnlimitedBytes + std::max(limit, memory_costs::kLeastGroupsLimit);
   return allocated - (in_use - std::min(in_use, kept));
 }

@@ -1,4 +1,4 @@
-// Askers who leave the best holders out, where the matrix is no help or too large to search.
+// Askers who leave the best holders out.
 #include <ctime>
 
 #include "sim/asking_fixture.hpp"
@@ -6,17 +6,17 @@
 namespace hearsay::sim {
 namespace {
 
-// No row fits. The subject's machine has twelve workers, and holders elsewhere have the places that
+// The subject's machine has twelve workers, and holders elsewhere have the places that
 // are saved for other machines.
-class Excerpts : public Asking {
+class Exclusions : public Asking {
  protected:
   static Fleet crowded_fleet() {
     Fleet fleet = make_fleet(kMachines, 12 * kMachines);
     fleet.settings.event_resolution = Duration(0);
     return fleet;
   }
-  Excerpts() : Asking(crowded_fleet()) {
-    for (Computer& computer : rig.computers) computer.tuning.answers.most_arena_bytes = 1;
+  Exclusions() : Asking(crowded_fleet()) {
+    for (Computer& computer : rig.computers) computer.tuning.answers.most_columns_in_full = 0;
   }
   void SetUp() override {
     Asking::SetUp();
@@ -27,9 +27,8 @@ class Excerpts : public Asking {
   Freshest ask(std::size_t machine, const Ids& excluded) {
     const Computer& computer = rig.computers[machine];
     return ViewReader(*computer.view(), nullptr)
-        .freshest(kSubject, {excluded}, computer.now(), [&](std::span<const AskId> ids) {
-          computer.asked_rows.insert(ids.begin(), ids.end());
-        });
+        .freshest(kSubject, {excluded}, computer.now(),
+                  [&](AskId id) { computer.asked_rows.insert(id); });
   }
   // Whether answers are reliable within a second, and then stay so with that stamp.
   bool settles_on(Stamp best, std::size_t machine, const Ids& excluded) {
@@ -43,7 +42,7 @@ class Excerpts : public Asking {
   Stamp known_by(WorkerId worker) { return rig.endpoint(worker).knows(kSubject); }
 };
 
-TEST_F(Excerpts, FindAHolderThatHasNoPlace) {
+TEST_F(Exclusions, LeaveTheNextBest) {
   pass_on(5, {10, 15});
   for (const std::size_t machine : {0, 4}) {
     for (const Ids& excluded : {Ids{5, 10}, Ids{5, 15}, Ids{10, 15}})
@@ -51,14 +50,14 @@ TEST_F(Excerpts, FindAHolderThatHasNoPlace) {
   }
 }
 
-TEST_F(Excerpts, ShowThatThereIsNoneUntilOneLearns) {
+TEST_F(Exclusions, LeaveAWorseHolderUntilAnotherLearns) {
   pass_on(5, {10});
   EXPECT_TRUE(settles_on(known_by(2), 4, {5, 10}));
   pass_on(5, {15});
   EXPECT_TRUE(settles_on(known_by(5), 4, {5, 10}));
 }
 
-TEST_F(Excerpts, ProveNothingIfAllInThemAreLeftOut) {
+TEST_F(Exclusions, OfAllThatHaveAPlaceGiveNoWrongAnswer) {
   const Ids excluded{5, 10, 15, 20, 25, 30, 35, 40};
   pass_on(5, {10, 15, 20, 25, 30, 35, 40, 45});
   rig.run_for(2 * kSecond);
@@ -69,7 +68,7 @@ TEST_F(Excerpts, ProveNothingIfAllInThemAreLeftOut) {
   EXPECT_FALSE(rig.run_until(is_wrong, 3 * kSecond, 10 * kMillisecond));
 }
 
-TEST_F(Excerpts, ProveNothingOnceTheyAreOld) {
+TEST_F(Exclusions, ProveNothingOnceTheyAreOld) {
   pass_on(5, {10});
   ASSERT_TRUE(settles_on(known_by(2), 4, {5, 10}));
   rig.run_for(15 * kSecond);

@@ -1,4 +1,4 @@
-// Holders in a fleet large enough that only the machines that ask take every claim.
+// Holders in a fleet large enough that only the machines that ask get standings.
 #include <gtest/gtest.h>
 
 #include "sim/world/agent_process.hpp"
@@ -17,7 +17,7 @@ Fleet fleet_with(Time resolution) {
   return fleet;
 }
 
-class Previews : public testing::TestWithParam<Time> {
+class Clerks : public testing::TestWithParam<Time> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(rig.boot());
@@ -32,7 +32,6 @@ class Previews : public testing::TestWithParam<Time> {
       const auto receiver = static_cast<WorkerId>(rig.timeline.random.below(kWorkers) | 1);
       if (is_sending) std::ignore = rig.send(kSubject, receiver, {});
       rig.run_for(kStep);
-      if (reaches_asker) std::ignore = rig.send(kSubject, asker().index(), {});
       for (WorkerId reader = 1; reader < kWorkers; reader += 2) {
         if (!rig.workers[reader]) continue;
         while (const auto message = rig.receive(reader)) {
@@ -57,53 +56,41 @@ class Previews : public testing::TestWithParam<Time> {
 
   Computer& asker() { return rig.computers.back(); }
   Freshest answer() {
+    if (is_asking) asker().asked_rows.insert(kAskedAboutSubject + kSubject);
     return ViewReader(*asker().view(), nullptr).freshest(kSubject, {}, asker().now());
   }
 
   Rig rig{fleet_with(GetParam())};
   bool is_sending = true;
-  bool reaches_asker = false;  // The subject also sends to a worker there.
+  bool is_asking = true;
   std::map<Stamp, Time> first_read;
   std::uint64_t last_send = 0;
 };
 
-TEST_P(Previews, ComeOnlyWhileSomeoneAsks) {
-  // At the coarse resolution every claim is for all, and only waits for a regular bulletin.
-  const bool is_fine = GetParam() == 100 * kMillisecond;
-  const auto expect_none = [&] {
-    const Time early = run(1900 * kMillisecond);
-    EXPECT_GT(early, (is_fine ? 200 : 40) * kMillisecond);
-    // A message that happens to go to the asker's machine cuts a lag short, so the longest is rare.
-    if (!is_fine) return;
-    Time longest = early;
-    for (int round = 0; round < 20 && longest <= 400 * kMillisecond; ++round)
-      longest = run(kSecond);
-    EXPECT_GT(longest, 400 * kMillisecond);
-  };
-  expect_none();
-  asker().asked_rows.insert(kAskedAboutHolders);
-  run(kSecond);
+TEST_P(Clerks, TellOnlyWhileSomeoneAsks) {
   EXPECT_LT(run(2 * kSecond), 40 * kMillisecond);
-  EXPECT_LT(answer().holders[0].feed_age.count(), 250 * kMillisecond);
-  run(AnswerTuning().interest_lasts);
-  expect_none();
+  EXPECT_LT(answer().holders[0].feed_age.count(), 750 * kMillisecond);
+  is_asking = false;
+  run(AnswerTuning().interest_lasts + 3 * kSecond);
+  EXPECT_EQ(answer().coverage.doubt, Doubt::awaited);
+  is_asking = true;
+  run(300 * kMillisecond);
+  EXPECT_TRUE(answer().coverage.reliable);
 }
 
-TEST_P(Previews, ThatAreLostWithTheirNomineesDelayNoAnswerThatIsKnownHere) {
-  asker().asked_rows.insert(kAskedAboutHolders);
-  reaches_asker = true;
+TEST_P(Clerks, SoonPassOverNomineesThatAreLost) {
   run(1200 * kMillisecond);
-  for (std::size_t machine = 1; machine < asker().index(); machine += 2) cut_power(machine);
-  EXPECT_LT(run(kSecond), 75 * kMillisecond);
+  for (std::size_t machine = 1; machine < asker().index(); machine += 4) cut_power(machine);
+  EXPECT_LT(run(kSecond), 250 * kMillisecond);
 }
 
-TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatPauses) {
+TEST_P(Clerks, FindTheLastReaderOfOneThatPauses) {
   is_sending = false;
   run(350 * kMillisecond);
   EXPECT_EQ(answer().readers[0].send_count, last_send);
 }
 
-TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatLosesPower) {
+TEST_P(Clerks, FindTheLastReaderOfOneThatLosesPower) {
   run(380 * kMillisecond);
   is_sending = false;
   cut_power(0);
@@ -111,7 +98,7 @@ TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatLosesPower) {
   EXPECT_EQ(answer().readers[0].send_count, last_send);
 }
 
-TEST_P(Previews, TheNextReaderIsInPlaceWhenTheLastIsLostWithItsSubject) {
+TEST_P(Clerks, TheNextReaderIsInPlaceWhenTheLastIsLostWithItsSubject) {
   constexpr WorkerId kDoomed = 2;
   for (Time done = 0; done < 700 * kMillisecond; done += kStep) {
     rig.require_delivery(kSubject, kDoomed);
@@ -128,10 +115,11 @@ TEST_P(Previews, TheNextReaderIsInPlaceWhenTheLastIsLostWithItsSubject) {
 }
 
 // Each message comes just after another of the same event, so its reader is not nominated.
-TEST_P(Previews, AStarvedMachineSoonNamesItsLastReaders) {
+TEST_P(Clerks, AStarvedMachineSoonNamesItsLastReaders) {
   constexpr WorkerId kReader = 2;
   is_sending = false;
   rig.starve(rig.computers[kReader], 60);
+  asker().asked_rows.insert(kAskedAboutHolders);
   rig.run_for(4 * kSecond);
   for (const WorkerId subject : {4, 6, 8, 10}) {
     rig.require_delivery(subject, 12);
@@ -149,7 +137,7 @@ TEST_P(Previews, AStarvedMachineSoonNamesItsLastReaders) {
 
 // Every machine soon reads the successor, and its table still has the predecessor. That is no
 // reason for each to tell all others: the first second should cost about as much as a later one.
-TEST_P(Previews, ARestartSetsOffNoFloodOfClaims) {
+TEST_P(Clerks, ARestartSetsOffNoFloodOfClaims) {
   for (WorkerId id = 0; id < kWorkers / 3; ++id) rig.workers[id].reset();
   rig.run_for(2 * kSecond);
   for (WorkerId id = 0; id < kWorkers / 3; ++id)
@@ -163,10 +151,10 @@ TEST_P(Previews, ARestartSetsOffNoFloodOfClaims) {
   };
   const std::uint64_t first = bytes_of_a_second();
   const std::uint64_t later = bytes_of_a_second();
-  EXPECT_LT(first, later * 5 / 4);
+  EXPECT_LT(first, later + 1000 * kWorkers);
 }
 
-INSTANTIATE_TEST_SUITE_P(AtEachResolution, Previews,
+INSTANTIATE_TEST_SUITE_P(AtEachResolution, Clerks,
                          testing::Values(100 * kMillisecond, 500 * kMillisecond));
 
 }  // namespace

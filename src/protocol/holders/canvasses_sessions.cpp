@@ -1,0 +1,91 @@
+// The part of `Canvasses` that writes questions and answers into sessions.
+#include "protocol/holders/canvasses.hpp"
+
+namespace hearsay {
+namespace {
+
+// From all machines together. A canvass whose question finds no room fails, and is made again.
+constexpr std::size_t kMostOwedBytes = 128 << 10;
+constexpr std::size_t kMostOwed = 1024;
+
+}  // namespace
+
+void Canvasses::put_answer(const CanvassQuestion& question, Buffer& out) {
+  if (question.is_first && tables_.best(question.subject).known()) {
+    tables_.load(question.subject);
+    tables_.extract_all(question.subject, extract_);
+    extract_.put(context_.now, out);
+  }
+  own_.answer(question, extract_);
+  if (question.is_first) extract_.heard_at = context_.view.heard(question.subject).after.load();
+  if (!extract_.parts.empty() || !is_unknown(extract_.heard_at) ||
+      extract_.canvass.omissions != Omissions{})
+    extract_.put(context_.now, out);
+}
+
+// Returns whether the session had room for all that is left of `in`.
+bool Canvasses::write_answers(Session& session, std::uint64_t number, Reader& in) {
+  Buffer& out = session.small().out;
+  do {
+    if (!session.has_room(session.small())) return false;
+    const std::size_t size = put_record(out, Record::canvass_answer, [&] {
+      out.varint(number);
+      const std::size_t flag = out.size();
+      out.byte(0);
+      put_dateline(context_, out);
+      do {
+        const CanvassQuestion question = CanvassQuestion::take(in);
+        if (in.ok() && question.subject < context_.columns) put_answer(question, out);
+      } while (!in.empty() && out.size() - flag < context_.tuning.answers.repair_page_bytes);
+      out.patch(flag, static_cast<std::uint8_t>(in.empty() && in.ok()));
+    });
+    context_.count_knowledge(&Metrics::bulletin_bytes, size * session.hops);
+  } while (!in.empty());
+  return true;
+}
+
+void Canvasses::on_question(Session& session, Reader& in) {
+  const std::uint64_t number = in.varint();
+  if (!in.ok() || owed_bytes_ + in.rest().size() > kMostOwedBytes || owed_.size() == kMostOwed)
+    return;
+  const Bytes questions = in.take(in.rest().size());
+  owed_.push_back({session.peer, number, context_.now, {questions.begin(), questions.end()}});
+  owed_bytes_ += questions.size();
+  sessions_.wake(session.peer, context_.now);
+}
+
+bool Canvasses::fill(Session& session) {
+  for (Round& round : rounds_) {
+    if (!round.unwritten.has(session.peer)) continue;
+    if (!session.has_room(session.small())) return true;
+    round.unwritten.remove(session.peer);
+    session.small().out.append(round.record.bytes());
+    context_.count_knowledge(&Metrics::bulletin_bytes, round.record.size() * session.hops);
+  }
+  bool is_any_left = false;
+  std::erase_if(owed_, [&](Owed& owed) {
+    if (owed.machine != session.peer) return false;
+    Reader in(owed.questions);
+    const bool is_done = write_answers(session, owed.number, in);
+    const std::size_t used = owed.questions.size() - (is_done ? 0 : in.rest().size());
+    owed.questions.erase(owed.questions.begin(),
+                         owed.questions.begin() + static_cast<std::ptrdiff_t>(used));
+    owed_bytes_ -= used;
+    is_any_left |= !is_done;
+    return is_done;
+  });
+  return is_any_left;
+}
+
+// An answer that is owed could be taken for that to another agent's question of the same number.
+void Canvasses::on_reset(MachineId machine) {
+  std::erase_if(owed_, [&](const Owed& owed) {
+    owed_bytes_ -= owed.machine == machine ? owed.questions.size() : 0;
+    return owed.machine == machine;
+  });
+  for (Round& round : rounds_) {
+    if (round.asked.has(machine) && !round.answered.has(machine)) ask(round, machine);
+  }
+}
+
+}  // namespace hearsay

@@ -1,0 +1,89 @@
+// What this machine's workers hold of a subject. Only their own agent vouches for them.
+//
+// All of it is read from their rows and contacts when somebody asks, so learning costs nothing. The
+// exception is what a row knew of an incarnation before it learnt of a later one.
+#pragma once
+
+#include "protocol/holders/extract.hpp"
+#include "protocol/liveness/roster.hpp"
+#include "protocol/residents/residents.hpp"
+
+namespace hearsay {
+
+// A table by worker id, whose blocks are made as they are first written.
+template <class T>
+class SparseTable {
+ public:
+  [[nodiscard]] const T* find(std::size_t id) const {
+    const std::size_t block = id / kBlockCells;
+    return block < blocks_.size() && blocks_[block] ? &(*blocks_[block])[id % kBlockCells]
+                                                    : nullptr;
+  }
+  T& operator[](std::size_t id) {
+    blocks_.resize(std::max(blocks_.size(), id / kBlockCells + 1));
+    auto& block = blocks_[id / kBlockCells];
+    if (!block) block = std::make_unique<std::array<T, kBlockCells>>();
+    return (*block)[id % kBlockCells];
+  }
+
+ private:
+  std::vector<std::unique_ptr<std::array<T, kBlockCells>>> blocks_;
+};
+
+class OwnClaims {
+ public:
+  OwnClaims(Context& context, const Roster& roster, const Residents& residents)
+      : context_(context), roster_(roster), residents_(residents) {
+    context.on_superseded = std::bind_front(&OwnClaims::note_superseded, this);
+  }
+
+  // No worker learnt that stamp, or a later one, before then.
+  void date(WorkerId subject, Stamp stamp, Time left_at);
+  // All that one worker could claim.
+  void claim(const Resident& resident, WorkerId subject, Extract& into);
+  // The best few of all workers' claims that pass the bars, and how much the rest may have.
+  void answer(const CanvassQuestion& question, Extract& into);
+
+ private:
+  struct OwnClaim {
+    Incarnation about = 0;
+    Holding holding;
+    bool is_lost = false;
+  };
+  struct Dating {
+    Stamp stamp;
+    Time left_at = kLongAgo;
+  };
+  // The workers that knew most of an incarnation when they learnt of a later one.
+  struct Superseded {
+    struct Knower {
+      std::uint64_t event = 0;
+      std::uint32_t life = 0;  // The low half of its incarnation.
+      std::uint16_t worker = 0;
+    };
+    Remembered of;
+    std::uint64_t floor = 0;  // The others knew no more.
+    std::array<Knower, 3> best;
+  };
+  // Something of these incarnations may have been forgotten.
+  struct Lapse {
+    Incarnation from = 0;
+    Incarnation below = 0;
+    bool is_of_reading = false;
+  };
+
+  void note_superseded(const Row& row, WorkerId subject, Stamp stamp);
+  void gather(const Resident& resident, WorkerId subject);
+  void choose(WorkerId subject, const Bar& bar, Extract& into);
+
+  Context& context_;
+  const Roster& roster_;
+  const Residents& residents_;
+  SparseTable<Dating> datings_;
+  SparseTable<std::array<Superseded, 2>> superseded_;
+  std::vector<OwnClaim> claims_;
+  std::vector<Lapse> lapses_;
+  std::vector<Holding> chosen_;
+};
+
+}  // namespace hearsay
