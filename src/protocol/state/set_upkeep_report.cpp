@@ -39,10 +39,11 @@ Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
     return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
   if (saving_.are_all_late(resident.id)) {
-    const std::array self{context_.self};
-    return Impasse::of(StateObstacle::slow_machine, has_trial_failed_
-                                                        ? std::span<const MachineId>(self)
-                                                        : worker->set.members());
+    if (has_trial_failed_)
+      return Impasse::of(StateObstacle::slow_machine, std::array{context_.self});
+    // Too few for a trial to tell which.
+    if (record.machines_in_service < 2 * kSetSize - 1)
+      return Impasse::of(StateObstacle::slow_machine, worker->set.members());
   }
   std::vector<MachineId> slow = placement_.slow_machines();
   if (slow.empty()) return {};
