@@ -56,7 +56,7 @@ Seven real agents saved 60 KB a worker each second, and the link to the first wi
 
 The second row first looked like a full fix. But the slow machine's own four workers had taken all four of a neighbour's pulls.
 
-When both other members are late, the writer rehearses with one more machine, and passes them over only if that is quick. [A writer that is itself slow](bugs/slow-writer-blames-others.md) can still blame others, with or without that trial.
+When both other members are late, the writer rehearses with one more machine, and passes them over only if that is quick. [A writer that is itself slow](bugs/slow-writer-blames-others.md) took more.
 
 ## Anchors
 
@@ -73,6 +73,12 @@ Every agent derives them from the record and from who is heard: the next lasting
 | 1,000, 4,000 | 1.18 s, 17 | 2.19 s, 58 | 5, 10, 20 ms | 545 ms |
 
 Every set changes each time. The floors are the second that makes a machine unheard, and the hold-down of up to 2 s, which also paces the return. The last row took 20 GB, so 8,000 workers were not tried.
+
+## Restarts
+
+An orderly stop moves all of a machine's sets, and its return moves them back. On 125 real machines with 8,000 workers, a minute or so of churn with a rolling upgrade made 21,740 changes, beside 454,601 publishes.
+
+[A trial](trials/stop-keeps-its-sets.patch) left the sets alone unless a save was waiting. In a simulated rolling restart, 1 of 36 sets then changed instead of all. It lost, since a stopped machine's disk may be replaced at once, and two more lost within the second that a repair takes. A staged history showed the loss. It would be safe for an agent that knows that it is only restarting.
 
 ## Beside 0.4.0
 
