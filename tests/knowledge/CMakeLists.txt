@@ -2,7 +2,8 @@ find_library(RAPIDCHECK rapidcheck REQUIRED)
 include(GoogleTest)
 
 add_executable(knowledge_test
-  interned_test.cpp row_test.cpp difference_test.cpp difference_cost_test.cpp difference_golden_test.cpp)
+  interned_test.cpp row_test.cpp difference_test.cpp difference_cost_test.cpp difference_golden_test.cpp
+  tracked_row_test.cpp)
 target_link_libraries(knowledge_test hearsay_knowledge GTest::gtest_main ${RAPIDCHECK})
 gtest_discover_tests(knowledge_test DISCOVERY_MODE PRE_TEST)
 

@@ -28,7 +28,7 @@ set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge hearsay
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
 add_executable(planted_test ../moved_workers_test.cpp ../named_sets_test.cpp ../owed_rows_test.cpp
-  ../canvasses_test.cpp)
+  ../canvasses_test.cpp ../../knowledge/tracked_row_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 
@@ -61,7 +61,6 @@ hearsay_expect_caught(owed_row_teaches_all taught)
 hearsay_expect_caught(owed_row_unmerged untaught --machines 2 --faults isolate last_words)
 hearsay_expect_caught(no_merge knowledge)
 hearsay_expect_caught(stale_coded_row knowledge)
-hearsay_expect_caught(skip_from_any_base knowledge)
 hearsay_expect_caught(never_behind_base knowledge)
 hearsay_expect_caught(queued_without_base knowledge)
 hearsay_expect_caught(scarce,no_machine_row knowledge)
@@ -162,6 +161,8 @@ endfunction()
 
 # In random runs a later message nearly always teaches what the expired one did not.
 hearsay_expect_test_fails(owed_row_ignored owed_row_ignored ExpiredUnsent.TeachesOnce* learns_within)
+# In random runs a later base nearly always covers an earlier one.
+hearsay_expect_test_fails(skip_from_any_base skip_from_any_base TrackedRows.* raised.count)
 # In random runs the record tells an old home first.
 hearsay_expect_test_fails(old_home_goes_on old_home_goes_on MovedAmongTwo.* "its number falls")
 # Random runs seldom take a whole set away, and leave the witnesses.
