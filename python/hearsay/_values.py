@@ -195,9 +195,9 @@ class Member(NamedTuple):
     name: str
     machine: int
     machine_name: str
-    zone: str
-    group: str
-    draining: bool  # It has called `leave_group`, and not started since. It owns no key.
+    zone: str = ""
+    group: str = ""
+    draining: bool = False  # It has called `leave_group`, and not started since. It owns no key.
 
 
 class Owners(NamedTuple):
