@@ -14,11 +14,14 @@ Stamp best_held(const View& view, WorkerId q) {
   return whole && best.known() ? best : Stamp{};
 }
 
-// The report on the newest incarnation that the asker has heard of.
+// The report on the newest incarnation that the asker has heard of. What is left of an earlier
+// owner of the column says nothing of this one.
 Life current_life(const View& view, const Asker* asker, WorkerId q) {
   Life life = view.life(q);
-  const Incarnation current =
+  if (view.is_bygone(q, life.incarnation)) life = {};
+  Incarnation current =
       current_incarnation(life.incarnation, best_held(view, q).incarnation, asker, q);
+  if (view.is_bygone(q, current)) current = 0;
   const bool is_lost_too = life.phase == Phase::lost && current <= life.binding;
   if (life.incarnation != 0 && current != life.incarnation && !is_lost_too) {
     // No machine has spoken for this one, and how its predecessor ended says nothing about it.

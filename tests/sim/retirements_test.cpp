@@ -1,4 +1,6 @@
 // A retirement deletes only the state that its proposer knew of.
+#include "client/public_ids.hpp"
+#include "client/view_reader.hpp"
 #include "ipc/desks.hpp"
 #include "sim/saved_fixture.hpp"
 
@@ -50,6 +52,18 @@ class Retiring : public Saved {
 TEST_F(Retiring, AtACloseDeletesTheState) {
   EXPECT_TRUE(close_and_retire());
   EXPECT_TRUE(rig.run_until([&] { return is_retired() && keeping().empty(); }, 20 * kSecond));
+}
+
+TEST_F(Retiring, LeavesNothingThatSpeaksForTheNextOwnerOfTheColumn) {
+  ASSERT_TRUE(close_and_retire());
+  rig.run_for(kSecond);
+  const View view = *rig.computers[0].view();
+  view.header->reuses_ids.store(1);
+  view.groups[0].owners[kWorker].store({.reuses = 1, .first_moves = 1});
+  Presence presence = ViewReader(view, nullptr).presence(kWorker, rig.computers[0].now());
+  make_public(view, presence, view.id_at(kWorker));
+  EXPECT_EQ(presence.cause, Cause::machine_unheard);
+  EXPECT_EQ(presence.incarnation, 0);
 }
 
 TEST_F(Retiring, AfterTheRetentionDoesToo) {
