@@ -82,23 +82,29 @@ An orderly stop moves all of a machine's sets, and its return moves them back. O
 
 ## Beside 0.4.0
 
-Nine real agents in three zones and 18 workers that save every 200 ms, on one busy host, with an independent tester's load. Two runs of each, alternately. No answer was wrong.
+Nine real agents in three zones and 18 workers that save every 200 ms, on one busy host, with an independent tester's load. Three runs of each, alternately, given as a range. No answer was wrong.
 
 | Fault | Others' slowest save in s: 0.4.0 | Now | Sure fetches in %: 0.4.0 | Now |
 |---|---|---|---|---|
-| An agent restarts | 0.02, 0.07 | 0.02, 0.04 | 100 | 100 |
-| One machine reboots | 0.49, 0.56 | 0.44, 0.52 | 100 | 100 |
-| Two do | 0.28, 0.46 | 0.43, 0.34 | 100 | 100 |
-| A zone is lost | 0.52, 0.54 | 0.54, **1.51** | 68, 70 | 100 |
-| It returns | 0.22, 0.36 | 0.02, 0.03 | 98, 99 | 100 |
-| Three plain machines die | 0.37, 0.27 | 0.34, 0.46 | 67, 70 | 100 |
+| An agent restarts | 0.02 to 0.07 | 0.03 to 0.05 | 100 | 100 |
+| The first witness reboots | 0.50 to 0.57 | 0.48 to 0.50 | 100 | 100 |
+| Two machines do | 0.47 to 0.61 | 0.48 to 0.54 | 100 | 100 |
+| A zone is lost | 0.54 to 0.56 | 0.48 to 0.50 | 67 to 69 | 100 |
+| It returns | 0.12 to 0.35 | 0.02 to 0.06 | 98 | 100 |
+| Three plain machines die | 0.50 to 0.58 | 0.33 to 0.37 | 65 to 69 | 100 |
+| 25 reboots, kills and cuts in 100 s, the victims' own saves included | 2.3 to 2.4 | 2.2 to 2.3 | 98.8 to 98.9 | 99.2 to 99.3 |
+
+In that last row, 99.74% of saves took under a second, and now 99.84% do. The soak of an hour was not repeated.
+
+An earlier commit had two runs of each. In one, a save took 1.51 s as a zone was lost, which was not traced. It also had these:
+
+| Fault | Saves in s: 0.4.0 | Then | Sure fetches in %: 0.4.0 | Then |
+|---|---|---|---|---|
 | Three of five witnesses die | 0.52, 0.54 | **Until they return** | 2 | 0 |
 | All lose power: until all save | 1.94, 1.92 | 0.85, 0.90 | | |
 
-The 1.51 s was not traced. The soak of an hour was not repeated.
-
 ## What remains
 
-- Of the 20,000 fresh seeds that were meant, about 5,300 have run, on several commits. The sanitizers have not, nor has an upgrade of many machines.
-- No independent tester has read the code or the changed histories. Some of those still have the names of pledges and surveys.
-- Four small rules came from failing seeds, and have no staged test, since any change gives a seed another run: a member spreads what an abandoned change left on it, a rival history is a reason, advice waits after a pause, and vetting asks no witness. The shorter patience after a rehearsal came from reading, and has none either.
+- None of the cases in which 0.4.0 was more available has been shrunk. An upgrade also waits for every machine.
+- [The sweeps](seeds-that-fail.md#after-the-fleet-record) ran on several commits. An upgrade of many machines has not run.
+- Five small rules came from failing seeds, and have no staged test: a member spreads what an abandoned change left on it, a rival history or doubtful witnesses are a reason, advice waits after a pause, it names the machines of all sets together, and vetting asks no witness. The shorter patience after a rehearsal came from reading, and has none either.

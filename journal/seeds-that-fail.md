@@ -29,3 +29,24 @@ It ran 25,750 seeds, and three failed. None showed lost state or a false outcome
 | bbfd2f1 | 124000001 | 4,000 | 124001375, `held up` for 3.1 s: [fixed](bugs/sweep-starves-spilled-reader.md) |
 
 Seeds 110001195, 110001209, 111001023, 112000815 and 114100160 failed on commits in between, all but the first as `unreliable`. They were not traced.
+
+## After the fleet record
+
+Six commits ran 14,538 fresh seeds while much else was changing, and 26 failed. A few more failed in runs with chosen faults.
+
+| Check | Cause |
+|---|---|
+| `missed state` | [A backup from a fleet of one](bugs/outgrown-backup-decides-alone.md) |
+| `stale freshest`, and by its signs one `copies` | [A listener's link](bugs/listeners-link-outlasts-its-boot.md) |
+| `unsaved state` | [No file led the founding](bugs/no-file-leads-the-founding.md) |
+| `unsaved state`, three times | Most witnesses had empty disks, and a machine that had not booted gave no such reason. It does now |
+| `copies`, with chosen faults | A worker published just after its move, and no writer spread that version. Its old machine now does |
+| `order`, twice | An original's kept queue was read after its clone had read on. It cannot know, so the manual's exception grew |
+| `unreliable` in a calm fleet | Not traced. The claims' code has been replaced since |
+| `false flag` as 74 machines start | By reading only: the checks began as the last machine caught up, before its word had spread. Left as it is |
+| `reload`, six times | The simulator chose bounds that `fleet check --after` refuses |
+| `no progress` and `lost state`, twice each | Its operator gave up before the second write-off or the recovery that the manual asks for |
+| `unsaved state` among 39 | Its entries were a 64th of the real size, and so took ten changes each |
+| `cause` twice, `clock`, `unreliable` | The checks were wrong about a worker that a recovery left out, a holder that had booted, part of a greeting, and machines that only the record had |
+
+The simulator's operator used to recover the record whenever it was stuck and any witness was off, which could hide any stall. Now it takes an agent's advice and too many lost disks, or the loss of half of the witnesses.

@@ -43,14 +43,17 @@ bool States::must_survive(const Version& version) const {
     return loss != disks_lost_at_.end() && loss->second >= version.published_at;
   };
   const auto has_left_it_to_the_lost = [&](const Computer& one) {
-    if (is_lost(one) || !one.fleet.machine(one.machine())->retired) return false;
+    // The record can retire it before its own file does.
+    const Fleet& fleet = one.fleet.machine(one.machine())->retired ? one.fleet : one.in_force();
+    const MachineEntry* self = fleet.machine(one.machine());
+    if (is_lost(one) || self == nullptr || !self->retired) return false;
     const auto is_lost_member = [&](const Computer& other) {
-      const MachineEntry* entry = one.fleet.machine(other.machine());
+      const MachineEntry* entry = fleet.machine(other.machine());
       return entry != nullptr && !entry->retired && is_lost(other);
     };
     const auto lost_members = std::ranges::count_if(site_.computers, is_lost_member) +
                               (safely_emptied_at_ >= version.published_at ? 1 : 0);
-    return lost_members >= std::ranges::count(one.fleet.machines, false, &MachineEntry::retired);
+    return lost_members >= std::ranges::count(fleet.machines, false, &MachineEntry::retired);
   };
   return lost < version.copies &&
          (lost == 0 || std::ranges::none_of(site_.computers, has_left_it_to_the_lost));
