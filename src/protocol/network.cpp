@@ -113,6 +113,7 @@ void Network::release_arrivals() {
 // A listener may only ask.
 void Network::on_listeners_record(Link& link, Record type, Reader& in) {
   if (type == Record::subscription || type == Record::roll_asks) user_.on_gossip(link, type, in);
+  if (type == Record::state_asks) link_states.on_asks(link, in);
   if (type == Record::listener_word) listening.on_question(link, in);
 }
 
@@ -122,6 +123,7 @@ void Network::on_hosts_record(Link& link, Record type, Reader& in) {
     user_.on_gossip(link, type, in);
   if (type == Record::base) bases.on_base(link, in);
   if (type == Record::link_state) link_states.on_link_state(link, in);
+  if (type == Record::state_offers) link_states.on_offers(link, in);
   if (type == Record::listener_word) listening.on_answer(in);
 }
 
@@ -175,6 +177,10 @@ void Network::on_record(Link& link, Record type, Reader& in) {
       return user_.on_awaiting(link);
     case Record::link_state:
       return on_link_state(link, in);
+    case Record::state_offers:
+      return link_states.on_offers(link, in);
+    case Record::state_asks:
+      return link_states.on_asks(link, in);
     default:  // A later version's.
       return;
   }
@@ -218,6 +224,7 @@ bool Network::withdraw() {
 void Network::tick() {
   controller.publish(context_.policy, context_.now);
   links.tick();
+  link_states.ask();
   reservation.tick();
   record_carrier.tick();
   if (!context_.ready()) return listening.tick();

@@ -47,7 +47,8 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
     for (const epoll_event& event : ready) connections_.handle(event);
     connections_.tend(context_.now);
     links.reap();
-    if (Link* link = links.neighbour(kReal); link != nullptr && !std::exchange(link->briefed, true))
+    if (Link* link = links.neighbour(kReal);
+        link != nullptr && !std::exchange(link->has_own_state, true))
       brief(*link);
   }
 
@@ -70,6 +71,7 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
   Routes routes{context_, links, states};
   Relay relay{context_, links, routes, all_.pacer_};
   Subscriptions subscriptions{context_, links, routes};
+  Offers state_offers{context_, links, kStateOffers};
   Offers rolls{context_, links, kRollOffers};
   Beats beats{context_, links, rolls};
   BaseFlood bases{context_, links};
@@ -84,8 +86,7 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
       if (std::ranges::count(place.subscribers, id_) != 0)
         wanted[machine.id / kBlockCells] |= bit_of(machine.id);
       if (machine.id == kReal) continue;
-      LinkStates::State{cast_.machines[machine.id].identity, 1, place.edges}.put(link.control,
-                                                                                 machine.id);
+      state_offers.note_edition(machine.id, tag_of(cast_.machines[machine.id].identity, 1));
     }
     put_subscription(link.control, wanted);
     link.send_by(context_.now);
@@ -112,6 +113,11 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
     all_.backstage_.on_close(link);
   }
   void on_frame(Link& link) override {
+    state_offers.answer(link, [&](MachineId one) {
+      LinkStates::State{cast_.machines[one].identity, 1, cast_.grid[one].edges}.put(link.control,
+                                                                                    one);
+    });
+    state_offers.put_offers(link);
     reservation.put_owed(link);
     rolls.answer(link, [&](MachineId machine) { all_.backstage_.put_roll(link, machine); });
     bases.put_owed(link);
@@ -136,6 +142,8 @@ class Neighbours::Neighbour final : agent::LinkEvents, LinkListener {
         return bases.on_base(link, in);
       case Record::subscription:
         return subscriptions.on_subscription(link, in);
+      case Record::state_asks:
+        return state_offers.on_asks(link, in);
       case Record::roll_asks:
         return rolls.on_asks(link, in);
       default:

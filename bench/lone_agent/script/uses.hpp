@@ -44,6 +44,8 @@ inline Use use_of(Record type, Reader body) {
     case base:
       return Use::bases;
     case link_state:
+    case state_offers:
+    case state_asks:
       return Use::routing;
     case floors:
     case reserve:

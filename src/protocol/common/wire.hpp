@@ -37,6 +37,8 @@ enum class Record : std::uint8_t {
   beats = 70,
   roll_offers = 71,
   roll_asks = 72,
+  state_offers = 73,
+  state_asks = 74,
   // End to end, inside a session.
   run = 32,
   statuses = 33,

@@ -165,14 +165,14 @@ struct Link {
 
   OfferBook rolls;
   BeatBook beats;
-  MachineSet states_owed;  // Link states that the peer may lack.
+  OfferBook states;
   // As bits: whose bulletins to pass on to it, and whose it was asked for.
   std::vector<std::uint64_t> peer_wants;
   std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
   std::uint64_t told_rested = 0;
+  bool has_own_state = false;  // It has been given this machine's link state.
   bool floors_owed = false;
-  bool briefed = false;  // It has been owed every link state once.
 };
 
 }  // namespace hearsay

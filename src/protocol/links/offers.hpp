@@ -24,8 +24,13 @@ class Offers {
   void forget(MachineId machine) { held_.remove(machine); }
   // The link has brought its peer's edition, whether that was asked for or not.
   void note_arrival(Link& link, MachineId machine) const;
-  // The peer needs no offer of the edition here.
+  // The peer has the edition here.
   void note_shared(Link& link, MachineId machine) const { book_of(link).untold.remove(machine); }
+  // It is to get that edition unasked, in place of an offer.
+  void give(Link& link, MachineId machine) const {
+    book_of(link).untold.remove(machine);
+    book_of(link).owed.add(machine);
+  }
 
   // Offers what is untold, of those machines or of all. Returns the bytes.
   std::size_t put_offers(Link& link, const MachineBits* machines = nullptr);

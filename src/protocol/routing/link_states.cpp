@@ -22,19 +22,14 @@ void LinkStates::State::put(Buffer& out, MachineId origin) const {
   });
 }
 
-void LinkStates::brief_new_links() {
+void LinkStates::spread(MachineId origin, Link* from) {
+  offers_.note_edition(origin, tag_of(states_[origin].identity, states_[origin].sequence));
+  if (from != nullptr) offers_.note_shared(*from, origin);
+  if (!context_.ready()) return;
   for (Link* link : links_.neighbours()) {
-    if (std::exchange(link->briefed, true)) continue;
-    for (std::size_t origin = 0; origin < states_.size(); ++origin) {
-      link->states_owed[origin] = states_[origin].sequence != 0;
-    }
-  }
-}
-
-void LinkStates::spread(MachineId origin, const Link* from) {
-  for (Link* link : links_.neighbours()) {
-    link->states_owed[origin] = link != from;
-    if (link != from) link->send_by(context_.now + kSpreadWithin);
+    if (link == from) continue;
+    if (from == nullptr || link->dimension < from->dimension) offers_.give(*link, origin);
+    link->send_by(context_.now + kSpreadWithin);
   }
 }
 
@@ -44,15 +39,14 @@ std::optional<MachineId> LinkStates::on_link_state(Link& link, Reader& in) {
   const std::uint64_t sequence = in.varint();
   if (identity.epoch == 0 || sequence == 0) in.fail();
   if (!in.ok()) return std::nullopt;
+  offers_.note_arrival(link, origin);
   if (origin == context_.self) {
     return identity.epoch > context_.identity.epoch ? std::optional(origin) : std::nullopt;
   }
   State& state = entry_for(states_, origin);
   const auto order = std::tie(identity, sequence) <=> std::tie(state.identity, state.sequence);
-  if (order <= 0) {
-    link.states_owed[origin] = order < 0;
-    return std::nullopt;
-  }
+  if (order == 0) offers_.note_shared(link, origin);
+  if (order <= 0) return std::nullopt;
   std::vector<Edge> edges(in.below(kMaxNeighbours + 1));
   for (Edge& edge : edges) {
     edge = {take_machine(in), in.byte()};
@@ -77,11 +71,10 @@ void LinkStates::recall(MachineId machine, std::uint64_t epoch) {
 }
 
 void LinkStates::put_owed(Link& link) {
-  if (link.states_owed.none()) return;
-  for (std::size_t origin = 0; origin < states_.size(); ++origin) {
-    if (link.states_owed[origin]) states_[origin].put(link.control, static_cast<MachineId>(origin));
-  }
-  link.states_owed.reset();
+  // The peer can make no use of a new link until it has this one.
+  if (!std::exchange(link.has_own_state, true)) offers_.give(link, context_.self);
+  offers_.answer(link, [&](MachineId origin) { states_[origin].put(link.control, origin); });
+  offers_.put_offers(link);
 }
 
 void LinkStates::advertise(std::uint64_t usable, unsigned handicap) {

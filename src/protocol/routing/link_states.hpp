@@ -1,9 +1,14 @@
 // Who has a link to whom, as every machine tells every other.
+//
+// A state is sent on only along lower dimensions than it came by, which in a whole grid brings it
+// to each machine once. Every other link offers it, for those behind holes and cuts.
 #pragma once
 
-#include "protocol/links/links.hpp"
+#include "protocol/links/offers.hpp"
 
 namespace hearsay {
+
+inline constexpr Offers::Kind kStateOffers{&Link::states, Record::state_offers, Record::state_asks};
 
 class LinkStates {
  public:
@@ -39,8 +44,14 @@ class LinkStates {
   // Tells the fleet which of this machine's links work, as places in `Links::neighbours`, if that
   // is news.
   void advertise(std::uint64_t usable, unsigned handicap);
-  // Owes each new neighbour every state.
-  void brief_new_links();
+  void on_offers(Link& link, Reader& in) {
+    if (offers_.on_offers(link, in)) ask();
+  }
+  void on_asks(Link& link, Reader& in) const { offers_.on_asks(link, in); }
+  // For those that are offered. Call each tick.
+  void ask() {
+    offers_.ask([](MachineId) { return true; });
+  }
   void put_owed(Link& link);
   // Whether another machine's state has changed since the last call.
   bool take_changed() { return std::exchange(changed_, false); }
@@ -62,10 +73,11 @@ class LinkStates {
   [[nodiscard]] std::size_t size() const { return states_.size(); }
 
  private:
-  void spread(MachineId origin, const Link* from);
+  void spread(MachineId origin, Link* from);
 
   MachineContext& context_;
   const Links& links_;
+  Offers offers_{context_, links_, kStateOffers};
   std::vector<State> states_;
   bool changed_ = false;
 };

@@ -65,10 +65,7 @@ bool Routes::update() {
   const Time now = context_.now;
   const bool reordered = neighbours_version_ != links_.neighbours_version();
   neighbours_version_ = links_.neighbours_version();
-  if (reordered) {
-    own_links_changed_ = true;
-    states_.brief_new_links();
-  }
+  if (reordered) own_links_changed_ = true;
   const bool told = states_.take_changed();
   if (told || now >= offer_at_) graph_changed_ = true;
   if (reordered || told || now - graded_at_ >= kGradeGap) regrade();
