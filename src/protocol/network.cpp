@@ -36,7 +36,9 @@ Network::Network(Context& context, NetworkUser& user, Floors floors, consensus::
           [this](MachineId machine, std::uint64_t copy) { return hears_rival(machine, copy); }),
       record_carrier(context, links, routes, reservation, std::move(stored)),
       context_(context),
-      user_(user) {}
+      user_(user) {
+  reservation.identity_of = [this](MachineId machine) { return link_states.identity(machine); };
+}
 
 bool Network::hears_rival(MachineId machine, std::uint64_t copy) const {
   const Time heard_at = user_.heard_at(machine);

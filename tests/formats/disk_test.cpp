@@ -90,7 +90,7 @@ TEST(DiskFormat, TheRecordTellsTheLastRunFromALaterProposal) {
   Floors loaded;
   ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
   Buffer table;
-  loaded.put(table);
+  loaded.put(table, 0, [](MachineId) { return true; });
   Reader in(table.bytes());
   Floors told;
   ASSERT_TRUE(told.merge(in));

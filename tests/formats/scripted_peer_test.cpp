@@ -511,7 +511,7 @@ TEST_F(ScriptedPeer, AListOfRowsInAnUnknownFormIsRefused) {
 }
 
 TEST_F(ScriptedPeer, AWitnessVotes) {
-  greet(1);
+  greet(3);
   EXPECT_TRUE(
       heard(record(9, Var{0}, Var{era_of(host.identity().epoch)}, host.identity().copy, Var{0})));
   say(record(9, Var{1}, Var{900}, std::uint64_t{7}, Var{0}));

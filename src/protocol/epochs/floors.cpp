@@ -39,7 +39,7 @@ bool Floors::raise(MachineId machine, Floor floor) {
   const bool contested = floor.era == old.era && old.copy != 0 && floor.copy != old.copy;
   if (floor.era <= old.era && !contested) return false;
   entry_for(floors_, machine) = {floor.era, contested ? 0 : floor.copy};
-  ++version_;
+  entry_for(changed_in_, machine) = ++version_;
   if (contested || floor.copy != old.copy) version_of_boots_ = version_;
   return true;
 }
@@ -47,7 +47,7 @@ bool Floors::raise(MachineId machine, Floor floor) {
 bool Floors::note_run(MachineId machine, std::uint64_t epoch) {
   if (epoch <= last_run(machine) || epoch >= end_of(of(machine))) return false;
   entry_for(runs_, machine) = epoch;
-  version_of_boots_ = ++version_;
+  version_of_boots_ = entry_for(changed_in_, machine) = ++version_;
   return true;
 }
 
@@ -57,10 +57,11 @@ void Floors::propose(MachineId self, Floor floor) {
   proposal_ = floor;
 }
 
-void Floors::put(Buffer& out, std::optional<MachineId> left_out) const {
+void Floors::put(Buffer& out, std::uint64_t since,
+                 const std::function<bool(MachineId)>& is_wanted) const {
   for (std::size_t index = 0; index < floors_.size(); ++index) {
     const auto machine = static_cast<MachineId>(index);
-    if (machine == left_out || floors_[index].era == 0) continue;
+    if (floors_[index].era == 0 || changed_in_[index] <= since || !is_wanted(machine)) continue;
     put_floor(out, machine, floors_[index]);
     out.varint(last_run(machine) == 0 ? 0 : end_of(floors_[index]) - last_run(machine));
   }

@@ -3,6 +3,8 @@
 // past, such as the retired machines that no longer matter, it is the incarnation record.
 #pragma once
 
+#include <functional>
+
 #include "protocol/common/machine_list.hpp"
 
 namespace hearsay {
@@ -24,7 +26,8 @@ class Floors {
   static std::optional<Head> head_of(Bytes record);
   void save(Buffer& out, std::uint64_t fleet_id) const;
 
-  void put(Buffer& out, std::optional<MachineId> left_out = {}) const;
+  // Those that have changed since that version, and that `is_wanted`.
+  void put(Buffer& out, std::uint64_t since, const std::function<bool(MachineId)>& is_wanted) const;
   // Says whether any floor or last run rose.
   bool merge(Reader& in);
   bool raise(MachineId machine, Floor floor);
@@ -62,6 +65,7 @@ class Floors {
  private:
   std::vector<Floor> floors_;
   std::vector<std::uint64_t> runs_;
+  std::vector<std::uint64_t> changed_in_;  // Each one's version.
   MachineList accounted_for_;
   MachineId proposer_ = 0;
   Floor proposal_;

@@ -41,6 +41,7 @@ void Reservation::begin() {
   if (std::exchange(wanted_, true)) return;
   warn_at_ = context_.now + kWarnAfter;
   clock_due_at_ = context_.now + kEraLength * static_cast<Time>(kMostErasToWait);
+  if (is_witness(context_.self)) prepare_to_vote();
   if (step_ == Step::idle) start_gathering();
 }
 
@@ -49,6 +50,19 @@ std::optional<SerialRange> Reservation::take_range() { return std::exchange(rang
 void Reservation::start_gathering() {
   step_ = Step::gathering;
   contact_peers();
+}
+
+void Reservation::prepare_to_vote() {
+  if (std::exchange(gathers_all_, true)) return;
+  end_errands();
+  start_gathering();
+}
+
+void Reservation::end_errands() {
+  step_ = Step::idle;
+  for (const Peer& peer : std::exchange(peers_, {})) {
+    if (Link* link = links_.find(peer.link)) links_.close(*link);
+  }
 }
 
 // The list follows the fleet file, so a witness can be replaced while an agent waits for it.
@@ -68,7 +82,9 @@ void Reservation::contact_peers() {
 
     Link* link = links_.find(peer->link);
     if (link == nullptr) {
-      peer->link = links_.dial(machine.id, true)->id;
+      link = links_.dial(machine.id, true);
+      link->gathers_all = gathers_all_;
+      peer->link = link->id;
     } else if (link->stage == Link::Stage::open && step_ == Step::asking && !done && witness) {
       put_record(link->control, Record::reserve, [&] { link->control.varint(proposal_); });
       links_.send_frame(*link);
@@ -113,10 +129,26 @@ void Reservation::put_owed(Link& link) {
     }
   });
   if (context_.may_versions_lead) put_record(link.control, Record::versions_lead, [] {});
-  // A first proposal spreads only by votes. One that is refused, as a clone's, must leave no trace:
-  // the original would take it for a sign that the clone had run.
-  const auto left_out = context_.ready() ? std::nullopt : std::optional(context_.self);
-  put_record(link.control, Record::floors, [&] { floors_.put(link.control, left_out); });
+  put_floors(link);
+}
+
+void Reservation::put_floors(Link& link) {
+  // A link's first second brings the link states, which imply most floors.
+  const bool is_young = !link.errand && context_.now - link.since < kSecond;
+  const bool gets_others = link.errand ? link.gathers_all && !link.dialled : !is_young;
+  const auto is_wanted = [&](MachineId machine) {
+    if (machine == link.peer || !gets_others) return machine == link.peer;
+    // A first proposal spreads only by votes. One that is refused, as a clone's, must leave no
+    // trace: the original would take it for a sign that the clone had run.
+    if (link.errand) return machine != context_.self || context_.ready();
+    const Identity heard = identity_of(machine);
+    return floors_.of(machine).era != era_of(heard.epoch) ||
+           floors_.of(machine).copy != heard.copy || floors_.last_run(machine) > heard.epoch;
+  };
+  put_record(link.control, Record::floors,
+             [&] { floors_.put(link.control, link.floors_sent, is_wanted); });
+  floors_rose_ |= is_young;
+  if (!is_young) link.floors_sent = floors_.version();
 }
 
 void Reservation::on_close(const Link& link) {
@@ -171,10 +203,7 @@ void Reservation::answer(Link& link, std::uint64_t era, Verdict verdict) {
 
 // Even an agent that is no witness votes, since the asker's newer fleet file may make it one.
 void Reservation::vote(Link& link, std::uint64_t era) {
-  if (!has_gathered_) {
-    if (step_ == Step::idle) start_gathering();
-    return;
-  }
+  if (!has_gathered_) return prepare_to_vote();
   const std::uint64_t copy = link.identity.copy;
   if (hears_clone_(link.peer, copy)) return answer(link, era, Verdict::in_use);
   if (floors_.raise(link.peer, {era, copy})) floors_rose_ = true;
@@ -305,15 +334,9 @@ SerialRange Reservation::won_range() const {
 }
 
 void Reservation::advance() {
-  const auto finish = [&] {
-    step_ = Step::idle;
-    for (const Peer& peer : std::exchange(peers_, {})) {
-      if (Link* link = links_.find(peer.link)) links_.close(*link);
-    }
-  };
   if (step_ == Step::gathering && std::ranges::all_of(peers_, &Peer::gathered)) {
-    has_gathered_ = true;
-    if (!wanted_) finish();
+    has_gathered_ = gathers_all_;
+    if (!wanted_) end_errands();
     if (wanted_ && !awaits_clock()) propose();
   }
   const auto has_answered = [&](MachineId witness) {
@@ -342,12 +365,12 @@ void Reservation::advance() {
   if (2 * votes > witnesses && context_.now >= usable_at_ && clone_gone && !awaits_record()) {
     range_ = won_range();
     wanted_ = false;
-    finish();
+    end_errands();
   }
 }
 
 void Reservation::tick() {
-  if (step_ == Step::idle && !has_gathered_ && is_witness(context_.self)) start_gathering();
+  if (is_witness(context_.self)) prepare_to_vote();
   if (step_ != Step::idle) contact_peers();
   advance();
   if (wanted_ && context_.ready() && context_.now >= warn_at_) {

@@ -38,7 +38,7 @@ class Reservation {
   void on_open(Link& link);
   void on_close(const Link& link);
   void on_record(Link& link, Record type, Reader& in);
-  // Appends the table of floors to the link's next frame, if that peer has yet to get it. With it
+  // Appends the floors that the peer needs to the link's next frame, if any are owed. With them
   // go the moves that are known or listed here and are not in force, and `may_versions_lead`.
   void put_owed(Link& link);
   void tick();
@@ -46,6 +46,8 @@ class Reservation {
   // Whether the fleet record is behind that of a machine that was asked, and so may have other
   // witnesses than those that count.
   std::function<bool()> awaits_record = [] { return false; };
+  // By the link states.
+  std::function<Identity(MachineId)> identity_of = [](MachineId) { return Identity{}; };
   // It has just joined, and has no workers. Any that comes has moved, and so outranks every number
   // that it had. So this machine waits only for most of the witnesses.
   bool is_newcomer = false;
@@ -74,6 +76,9 @@ class Reservation {
   [[nodiscard]] Buffer moves_beyond_file() const;
   Peer* peer_on(const Link& link);
   void start_gathering();
+  void prepare_to_vote();
+  void end_errands();
+  void put_floors(Link& link);
   void contact_peers();
   void advance();
   [[nodiscard]] SerialRange won_range() const;
@@ -94,6 +99,7 @@ class Reservation {
   Step step_ = Step::idle;
   bool wanted_ = false;        // Otherwise it is gathering only so that it may vote.
   bool has_gathered_ = false;  // Until it has, its own disk may be an old one, so it does not vote.
+  bool gathers_all_ = false;   // Otherwise it is told only its own floor, and cannot vote.
   std::vector<Peer> peers_;
   std::uint64_t proposal_ = 0;
   std::uint64_t proposal_version_ = 0;  // The first version of `floors_` that has the proposal.

@@ -41,7 +41,7 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(context.self);
     out.varint(link.peer);
     put_identity(out, context.identity);
-    out.byte(link.errand ? 1 : 0);
+    out.byte((link.errand ? 1 : 0) | (link.gathers_all ? 2 : 0));
     out.fixed(digest);
     out.varint(context.plan.geometry.max_message_bytes);
     out.varint(context.plan.geometry.state.max_state_bytes);
@@ -67,7 +67,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const MachineId peer = take_machine(in);
   const MachineId meant = take_machine(in);
   link.identity = take_identity(in);
-  const bool errand = in.byte() != 0;
+  const unsigned errand = in.byte();
   const auto digest = in.fixed<std::uint64_t>();
   const std::uint64_t max_message_bytes = in.varint();
   const std::uint64_t max_state_bytes = in.varint();
@@ -85,7 +85,8 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const bool as_dialled = !link.dialled || peer == link.peer;
   if (!link.dialled) {
     link.peer = peer;
-    link.errand = errand;
+    link.errand = errand != 0;
+    link.gathers_all = (errand & 2) != 0;
     link.dial_time = dial_time;
   }
   if (meant != context.self || !as_dialled) {

@@ -113,7 +113,8 @@ struct Link {
   MachineId peer = 0;
   Identity identity;
   bool dialled = false;
-  bool errand = false;  // It serves a reservation, and carries nothing else.
+  bool errand = false;       // It serves a reservation, and carries nothing else.
+  bool gathers_all = false;  // An errand whose dialler needs every floor, since it is to vote.
   // Its peer has no era, and is only told things. No route leads there, or through there.
   bool to_listener = false;
   bool offered = false;  // To other machines, as a way through this one. It stays so.
@@ -171,7 +172,8 @@ struct Link {
   std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
   std::uint64_t told_rested = 0;
-  bool has_own_state = false;  // It has been given this machine's link state.
+  bool has_own_state = false;     // It has been given this machine's link state.
+  std::uint64_t floors_sent = 0;  // Their version.
   bool floors_owed = false;
 };
 
