@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/common/topology.hpp"
+#include "protocol/routing/relay.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -62,6 +63,26 @@ TEST(ZonedGrid, HasFewHolesAndNoMoreLinksThanItMust) {
       links += Topology(fleet, machine.id).neighbours().size();
     EXPECT_GT(links, machines * nominal * 95 / 100);
   }
+}
+
+TEST(ZonedFleet, NoSegmentPassesAThirdZoneWhileMachinesFailAndReturn) {
+  BusyFleet fleet({.machines = 81, .zones = 3, .rate = 200, .faulty_percent = 10});
+  std::size_t crossings = 0;
+  std::size_t astray = 0;
+  fleet.rig.network.tamper = [&](const Station& writer, std::vector<std::byte>& records) {
+    for (Bytes rest = records; !rest.empty(); rest = rest.subspan(record_size(rest))) {
+      if (static_cast<Record>(rest[0]) != Record::segment) continue;
+      const auto header = Reader(rest.subspan(kRecordHeaderBytes)).fixed<SegmentHeader>();
+      if (fleet.faulty[header.destination] || writer.machine % 3 == header.source % 3) continue;
+      ++(writer.machine % 3 == header.destination % 3 ? crossings : astray);
+    }
+  };
+  fleet.cut_power();
+  fleet.run(kSecond);
+  fleet.restore_power();
+  fleet.run(2 * kSecond);
+  EXPECT_GT(crossings, 10'000U);
+  EXPECT_EQ(astray, 0U);
 }
 
 }  // namespace

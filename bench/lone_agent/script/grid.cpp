@@ -8,7 +8,7 @@ namespace hearsay::lone {
 
 Grid::Grid(const Fleet& fleet) : places_(fleet.machines.size()) {
   constexpr std::uint8_t kWithinZone = 1;
-  constexpr std::uint8_t kBetweenZones = 4;
+  constexpr std::uint8_t kBetweenZones = 33;
   for (const MachineEntry& machine : fleet.machines) {
     const Topology topology(fleet, machine.id);
     for (const MachineId other : topology.neighbours()) {

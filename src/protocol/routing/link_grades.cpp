@@ -10,6 +10,8 @@ constexpr std::size_t kLongQueue = 128 << 10;
 constexpr Time kTimedAfter = 500 * kMillisecond;
 constexpr unsigned kCostStep = 4;
 constexpr unsigned kHighestCost = 64;
+// More than the handicaps of any way inside a zone, so that none crosses twice to avoid those.
+constexpr unsigned kZoneCost = 32;
 constexpr unsigned kLastResortCost = 255;
 
 // Costs are coarse, so that links which are much alike tie, and share the traffic.
@@ -23,9 +25,10 @@ unsigned cost_of(const MachineContext& context, const Link& link) {
       by_delay *= kCostStep;
     }
   }
+  const unsigned by_zone = link.leaves_zone ? kZoneCost : 0;
   // On a starved machine every link seems far.
-  if (context.policy.starved) by_delay = std::min<unsigned>(by_delay, link.cost);
-  return std::max(by_delay, link.leaves_zone ? kCostStep : 1);
+  return context.policy.starved ? std::clamp<unsigned>(link.cost, by_zone + 1, by_zone + by_delay)
+                                : by_zone + by_delay;
 }
 
 // The part of the time to an answer that is not distance.

@@ -94,17 +94,28 @@ Link* Relay::pick(std::uint64_t places, MachineId destination) const {
   return links_.neighbours()[nth_place(along, destination + context_.self)];
 }
 
+// Those to a zone that is neither this one nor that machine's.
+std::uint64_t Relay::links_astray(MachineId destination) const {
+  const MachineEntry* there = context_.fleet.machine(destination);
+  std::uint64_t astray = 0;
+  for (const Link* link : links_.neighbours()) {
+    const MachineEntry* peer = link->leaves_zone ? context_.fleet.machine(link->peer) : nullptr;
+    if (peer != nullptr && there != nullptr && peer->zone != there->zone) astray |= link->bit;
+  }
+  return astray;
+}
+
 // Another machine on the same line is as near to the destination as this one, and has other ways.
-Link* Relay::side_step(std::uint64_t blocked, std::uint64_t shunned) const {
+Link* Relay::side_step(std::uint64_t blocked, std::uint64_t shunned, MachineId destination) const {
   const LinkGrades& grades = routes_.grades();
   std::uint64_t good = grades.usable & ~grades.suspect & ~shunned & ~blocked;
-  if ((blocked & grades.far) == 0) {
-    // A near link that is late for a moment is still the quickest way. One that is silent may take
-    // seconds to be called down.
-    const Link& link = *links_.neighbours()[std::countr_zero(blocked)];
-    good = link.health.silent_for(context_.now) > kSilenceWorthAFarStep ? avoiding(good, grades.far)
-                                                                        : good & ~grades.far;
-  }
+  // A link that is late for a moment is still better than a far step. One that is silent may take
+  // seconds to be called down.
+  const std::uint64_t far =
+      ((blocked & grades.far) == 0 ? grades.far : 0) | links_astray(destination);
+  const Link& link = *links_.neighbours()[std::countr_zero(blocked)];
+  good = link.health.silent_for(context_.now) > kSilenceWorthAFarStep ? avoiding(good, far)
+                                                                      : good & ~far;
   if (good == 0) return nullptr;
   std::uint64_t lines = 0;
   for (unsigned dimension = 0; dimension < kMaxDimensions; ++dimension) {
@@ -123,7 +134,7 @@ Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t 
   const unsigned price = ways.is_last_hop ? context_.tuning.network.routes.last_hop_detour : 1;
   if ((ways.places & ~unfit) == 0 && affords(header, price) && header.hops < kSpareHops &&
       !context_.policy.messages.is_shed()) {
-    if (Link* beside = side_step(ways.places, came_by)) {
+    if (Link* beside = side_step(ways.places, came_by, header.destination)) {
       header.use_detours(price);
       return beside;
     }

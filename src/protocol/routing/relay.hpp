@@ -75,7 +75,9 @@ class Relay {
   [[nodiscard]] std::uint64_t bit_of_link_to(MachineId machine) const;
   [[nodiscard]] Link* pick(std::uint64_t places, MachineId destination) const;
   // A link to a machine beside those at the end of the `blocked` links, or null.
-  [[nodiscard]] Link* side_step(std::uint64_t blocked, std::uint64_t shunned) const;
+  [[nodiscard]] Link* side_step(std::uint64_t blocked, std::uint64_t shunned,
+                                MachineId destination) const;
+  [[nodiscard]] std::uint64_t links_astray(MachineId destination) const;
   // Charges any detour to the header. Null if there is no route.
   Link* choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t avoided) const;
   bool pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes date = {});
