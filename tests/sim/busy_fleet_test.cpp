@@ -65,6 +65,24 @@ TEST(ZonedGrid, HasFewHolesAndNoMoreLinksThanItMust) {
   }
 }
 
+TEST(GrowingGrid, NoMachineThatJoinsEndsALinkOfAnother) {
+  for (const auto& [founders, zones] : {std::pair(125, 3), {125, 1}, {1, 3}, {1, 1}}) {
+    Fleet fleet = make_fleet(500, 0);
+    for (MachineEntry& machine : fleet.machines) {
+      machine.zone = std::to_string(machine.id % zones);
+      machine.joined = machine.id >= founders;
+    }
+    EXPECT_LE(Topology(fleet, 0).nominal_links(), 23U);
+    while (fleet.machines.size() > 125) {
+      const Topology after(fleet, 100);
+      fleet.machines.pop_back();
+      const Topology before(fleet, 100);
+      ASSERT_TRUE(std::ranges::includes(after.neighbours(), before.neighbours()))
+          << fleet.machines.size() << " machines in " << zones << " zones";
+    }
+  }
+}
+
 TEST(ZonedFleet, NoSegmentPassesAThirdZoneWhileMachinesFailAndReturn) {
   BusyFleet fleet({.machines = 81, .zones = 3, .rate = 200, .faulty_percent = 10});
   std::size_t crossings = 0;

@@ -4,6 +4,8 @@
 #include <array>
 #include <map>
 #include <numeric>
+#include <optional>
+#include <span>
 
 namespace hearsay {
 namespace {
@@ -14,98 +16,172 @@ std::size_t power(std::size_t base, unsigned exponent) {
   return result;
 }
 
-// A place is a number whose digits, in the bases `sides`, are the coordinates. The last has no
-// limit, and the places that share it are a layer.
-struct Layout {
-  // Of the machines that are not retired, in order of id.
-  std::vector<std::pair<MachineId, std::size_t>> places;
-  std::vector<std::size_t> sides;  // Of a layer.
+std::size_t side_for(std::size_t machines, unsigned dimensions) {
+  std::size_t side = 1;
+  while (power(side, dimensions) < machines) ++side;
+  return side;
+}
+
+// Coordinates, or the sides of a box. Those that share the last coordinate are a layer.
+using Place = std::array<std::size_t, kMaxDimensions>;
+constexpr Place kOnePlace{1, 1, 1, 1};
+
+std::size_t volume(const Place& box) {
+  return std::accumulate(box.begin(), box.end(), std::size_t{1}, std::multiplies());
+}
+
+Place place_in(const Place& box, std::size_t seat) {
+  Place place{};
+  for (unsigned dimension = 0; dimension < kMaxDimensions; seat /= box[dimension++])
+    place[dimension] = seat % box[dimension];
+  return place;
+}
+
+// A zone, or a whole fleet that is not laid out by zones.
+struct Group {
+  std::vector<std::optional<MachineId>> seats;
+  std::size_t listed = 0;  // The seats that its box is made to fit: those of a fleet file.
+  Place box = kOnePlace;
+
+  void add(const MachineEntry& machine) {
+    seats.push_back(machine.retired ? std::nullopt : std::optional(machine.id));
+    if (!machine.joined) listed = seats.size();
+  }
+
+  // The last machines fill the holes. Each has its own favourites, so one more hole moves few.
+  void close_up() {
+    const std::size_t count = seats.size() - std::ranges::count(seats, std::optional<MachineId>());
+    std::vector<std::size_t> holes;
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      if (seat < count && !seats[seat]) holes.push_back(seat);
+      if (seat < count || !seats[seat]) continue;
+      const auto hole = std::ranges::min_element(holes, {}, [&](auto one) { return one ^ seat; });
+      seats[*hole] = seats[seat];
+      holes.erase(hole);
+    }
+    if (listed == seats.size()) listed = count;
+    while (3 * listed > 4 * count) listed /= 2;
+    seats.resize(count);
+  }
 };
 
-// A machine's place is its id, so that adding or retiring one moves no other. Only a grid that
-// would be a quarter holes is closed up.
-Layout lay_out_by_id(const std::vector<MachineId>& live, unsigned dimensions) {
-  const bool sparse = dimensions == 1 || 4 * live.size() < 3 * (live.back() + std::size_t{1});
+struct Layout {
+  std::vector<std::pair<MachineId, Place>> places;  // Of those that are not retired.
+  Place box = kOnePlace;
+};
+
+// Each group has layers of its own. One that is full grows by a slab on its shortest side, so a
+// machine that joins moves no other.
+Layout lay_out(std::span<const Group> groups, unsigned dimensions) {
+  const unsigned last = dimensions - 1;
+  std::size_t total = 0;
+  std::size_t largest = 1;
+  for (const Group& group : groups) {
+    total += group.seats.size();
+    largest = std::max(largest, group.seats.size());
+  }
+  const std::size_t alike = (total + largest / 2) / largest;
   Layout layout;
-  for (std::size_t rank = 0; rank < live.size(); ++rank)
-    layout.places.emplace_back(live[rank], sparse ? rank : live[rank]);
-  std::size_t side = 1;
-  while (power(side, dimensions) <= layout.places.back().second) ++side;
-  layout.sides.assign(dimensions - 1, side);
+  layout.box[last] = 0;
+  for (const Group& group : groups) {
+    Place box = group.box;
+    Place slab = box;
+    Place corner{};
+    for (std::size_t seat = 0, first = 0; seat < group.seats.size(); ++seat) {
+      if (seat == volume(box)) {
+        auto* side = std::min_element(box.data(), box.data() + last);
+        if ((box[last] + 1) * alike < *side) side = &box[last];
+        first = seat;
+        (slab = box)[side - box.data()] = 1;
+        (corner = {})[side - box.data()] = (*side)++;
+      }
+      Place place = place_in(slab, seat - first);
+      std::ranges::transform(place, corner, place.begin(), std::plus());
+      place[last] += layout.box[last];
+      if (group.seats[seat]) layout.places.emplace_back(*group.seats[seat], place);
+    }
+    box[last] += layout.box[last];
+    std::ranges::transform(box, layout.box, layout.box.begin(), std::ranges::max);
+  }
   return layout;
 }
 
-std::size_t product(const std::vector<std::size_t>& sides) {
-  return std::accumulate(sides.begin(), sides.end(), std::size_t{1}, std::multiplies());
+// A machine's seat is its id, so that retiring one moves no other. Only a grid that would be a
+// quarter holes is closed up.
+Layout lay_out_by_id(const Fleet& fleet, std::size_t live, unsigned dimensions) {
+  Group all;
+  for (const MachineEntry& machine : fleet.machines) {
+    all.seats.resize(machine.id);
+    all.add(machine);
+  }
+  while (!all.seats.back()) all.seats.pop_back();
+  all.listed = std::min(all.listed, all.seats.size());
+  if (dimensions == 1 || 4 * live < 3 * all.seats.size()) all.close_up();
+  std::fill_n(all.box.begin(), dimensions - 1, side_for(all.listed, dimensions));
+  while (volume(all.box) < std::min(all.listed, all.seats.size())) ++all.box[dimensions - 1];
+  return lay_out({&all, 1}, dimensions);
 }
 
-// Gives each zone whole layers, so that it is a grid in itself, and its traffic need not leave it.
-// Layers are sized to fit the zones, since holes leave fewer ways and put more on each relay.
-// Zones that are much smaller than a layer would need too many links for that.
-void group_by_zone(const Fleet& fleet, Layout& layout) {
+// Makes each zone a grid in itself, so that its traffic need not leave it. Layers are sized to fit
+// the zones, since holes leave fewer ways and put more on each relay. Zones that are much smaller
+// than a layer would need too many links for that.
+std::optional<Layout> lay_out_by_zone(const Fleet& fleet, std::size_t live, unsigned dimensions) {
   const auto is_elsewhere = [&](const MachineEntry& machine) {
     return machine.zone != fleet.machines.front().zone;
   };
-  if (std::ranges::none_of(fleet.machines, is_elsewhere)) return;
-  const bool keeps_holes = 4 * layout.places.size() >= 3 * fleet.machines.size();
-  std::map<std::string_view, std::vector<MachineId>> zones;
-  for (const MachineEntry& machine : fleet.machines) {
-    if (!machine.retired || keeps_holes) zones[machine.zone].push_back(machine.id);
+  if (dimensions == 1 || std::ranges::none_of(fleet.machines, is_elsewhere)) return std::nullopt;
+  std::map<std::string_view, Group> by_name;
+  for (const MachineEntry& machine : fleet.machines) by_name[machine.zone].add(machine);
+  const bool keeps_holes = 4 * live >= 3 * fleet.machines.size();
+  std::vector<Group> zones;
+  std::size_t listed = 0;
+  for (auto& [name, zone] : by_name) {
+    if (!keeps_holes) zone.close_up();
+    listed += zone.listed;
+    if (!zone.seats.empty()) zones.push_back(std::move(zone));
   }
-  if (zones.size() == 1) return;
-  const std::size_t side = layout.sides.front();
-  const std::size_t total = keeps_holes ? fleet.machines.size() : layout.places.size();
-  std::vector<std::size_t> sides(layout.sides.size(), 1);
-  for (const auto& [zone, machines] : zones) {
+  const unsigned last = dimensions - 1;
+  const std::size_t side = side_for(listed, dimensions);
+  Place layer = kOnePlace;
+  for (const Group& zone : zones) {
+    if (zone.listed == 0) continue;
     // Its share of about `side` layers. The quarter keeps zones of nearly one size alike.
-    const std::size_t layers =
-        std::max<std::size_t>(1, (4 * machines.size() * side / total + 1) / 4);
-    while (product(sides) * layers < machines.size()) ++*std::ranges::min_element(sides);
+    const std::size_t layers = std::max<std::size_t>(1, (4 * zone.listed * side / listed + 1) / 4);
+    while (volume(layer) * layers < zone.listed)
+      ++*std::min_element(layer.begin(), layer.begin() + last);
   }
-  const std::size_t layer = product(sides);
-  std::vector<std::size_t> places(fleet.machines.back().id + std::size_t{1});
-  std::size_t next = 0;
-  for (const auto& [zone, machines] : zones) {
-    for (const MachineId machine : machines) places[machine] = next++;
-    next = (next + layer - 1) / layer * layer;
+  for (Group& zone : zones) {
+    for (zone.box = layer; volume(zone.box) < zone.listed;) ++zone.box[last];
   }
-  if (next / layer > 2 * side) return;
-  layout.sides = sides;
-  for (auto& [machine, place] : layout.places) place = places[machine];
+  Layout layout = lay_out(zones, dimensions);
+  if (layout.box[last] > 2 * side_for(keeps_holes ? fleet.machines.size() : live, dimensions))
+    return std::nullopt;
+  return layout;
 }
 
 }  // namespace
 
 Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning) {
-  std::vector<MachineId> live;
+  std::size_t live = 0;
   const MachineEntry* own_entry = fleet.machine(self);
   for (const MachineEntry& machine : fleet.machines) {
-    if (!machine.retired) live.push_back(machine.id);
+    if (!machine.retired) ++live;
     elsewhere_[machine.id] = own_entry != nullptr && machine.zone != own_entry->zone;
   }
-  if (live.empty()) return;
+  if (live == 0) return;
   for (const std::size_t most : {tuning.largest_mesh, tuning.largest_square, tuning.largest_cube}) {
-    if (live.size() <= most) break;
+    if (live <= most) break;
     ++dimensions_;
   }
-  Layout layout = lay_out_by_id(live, dimensions_);
-  if (dimensions_ > 1) group_by_zone(fleet, layout);
-
-  const unsigned last = dimensions_ - 1;
-  const auto coordinates = [&](std::size_t place) {
-    std::array<std::size_t, kMaxDimensions> digits{};
-    for (unsigned dimension = 0; dimension < last; place /= layout.sides[dimension++])
-      digits[dimension] = place % layout.sides[dimension];
-    digits[last] = place;
-    return digits;
-  };
+  std::optional<Layout> layout = lay_out_by_zone(fleet, live, dimensions_);
+  if (!layout) layout = lay_out_by_id(fleet, live, dimensions_);
+  auto& places = layout->places;
+  constexpr auto kId = &std::pair<MachineId, Place>::first;
+  std::ranges::stable_sort(places, {}, kId);
   // A retired machine has no place of its own, and takes the next one's.
-  const auto own = std::ranges::lower_bound(layout.places, std::pair(self, std::size_t{0}));
-  const auto here = coordinates(own != layout.places.end() ? own->second : 0);
-  std::size_t last_layer = 0;
-  for (const auto& [machine, place] : layout.places) {
-    const auto there = coordinates(place);
-    last_layer = std::max(last_layer, there[last]);
+  const auto own = std::ranges::lower_bound(places, self, {}, kId);
+  const Place here = own != places.end() ? own->second : Place{};
+  for (const auto& [machine, there] : places) {
     unsigned differences = 0;
     unsigned along = 0;
     for (unsigned dimension = 0; dimension < dimensions_; ++dimension) {
@@ -117,8 +193,7 @@ Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning
     neighbours_.push_back(machine);
     neighbour_dimensions_.push_back(along);
   }
-  nominal_links_ = last_layer;
-  for (const std::size_t side : layout.sides) nominal_links_ += side - 1;
+  for (const std::size_t side : layout->box) nominal_links_ += side - 1;
 }
 
 bool Topology::is_neighbour(MachineId machine) const {
