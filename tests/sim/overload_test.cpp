@@ -105,6 +105,20 @@ TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {
   expect_shared(result, {{0, 8 * kMachines}, {}}, 2);
 }
 
+TEST_F(Overload, AQueueThatSpilledDrainsInAFewLongTurns) {
+  constexpr std::uint64_t kMessages = 2000;
+  start(2, 2, {});
+  const std::vector<std::byte> payload(8000);
+  std::uint64_t sent = 0;
+  const auto send_all = [&] {
+    while (sent < kMessages && rig->send(0, 1, payload)) ++sent;
+    return rig->endpoint(1).stats().unread == kMessages;
+  };
+  ASSERT_TRUE(rig->run_until(send_all, 10 * kSecond, kMillisecond));
+  rig->computers[1].processor.thousandths = 1;
+  EXPECT_EQ(load->run({}, 3 * kSecond).received, kMessages);
+}
+
 TEST_F(Overload, AMachineThatStalledGainsOnItsBacklogAtOnce) {
   constexpr std::int64_t kRate = 5000;
   start(12, 12, {});

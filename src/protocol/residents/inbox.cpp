@@ -5,8 +5,13 @@
 namespace hearsay {
 namespace {
 
-// So that draining a deep queue does not delay the machine's other workers.
-constexpr std::size_t kRefillPerTurn = 128 << 10;
+// So that draining a deep queue does not delay the machine's other workers. An agent that is
+// behind has long turns, and with no more in each, a busy queue that once spilled could never
+// drain.
+constexpr std::size_t refill_after(Time gap) {
+  constexpr Time kBytesPerMicrosecond = 64;
+  return std::max<Time>(128 << 10, gap / kMicrosecond * kBytesPerMicrosecond);
+}
 
 std::uint64_t hash_of(Bytes payload) { return XXH3_64bits(payload.data(), payload.size()); }
 
@@ -389,8 +394,9 @@ bool Inbox::refill(bool keeps_up) {
     return false;
   }
   const std::uint64_t before = state_.refilled;
+  const std::size_t most = refill_after(context_.now - std::exchange(refilled_at_, context_.now));
   while (!damaged() && spilled_bytes() != 0 && !can_advance_ && refill_one()) {
-    can_advance_ = state_.refilled - before >= kRefillPerTurn;
+    can_advance_ = state_.refilled - before >= most;
   }
   if (state_.refilled != before) mailbox_.port->inbox.store(state_);
   if (state_.refilled - discarded_ >= tuning_.spill_discard_step) discard_read();

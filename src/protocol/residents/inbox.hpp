@@ -137,6 +137,7 @@ class Inbox {
   Time give_up_at_ = 0;
   std::uint64_t void_until_ = 0;  // The ring's letters before this are void or taken.
   bool can_advance_ = false;
+  Time refilled_at_ = 0;
 
   std::size_t writing_ = 0;
   Time written_at_ = 0;  // When the last write began,
