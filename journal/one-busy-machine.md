@@ -48,6 +48,24 @@ The agent and its workers were stopped for 1 s on two cores. These are the p99 i
 **We first blamed the pace of resuming sessions**, which starts at 2.6 MB a second, and [let it start from the machine's last rate](trials/resume-at-the-last-rate.patch). Its test passed without it. A stalled agent forgives
 its own links, so none of its sessions resumes. The patch was left out.
 
+### Lasting overload
+
+Receivers have weights of 15, 3 and 1. These are mean waits in seconds, of all that one machine sent one receiver. They count only what arrived within 2 s of the load's end.
+
+| Loud host | Build | Arrived | Median | Weight 3, the worst | Weight 15, the worst | Local, the worst |
+|---|---|---|---|---|---|---|
+| Two cores that lose 60% of their time, offered 256,000 for 12 s | 0.4.0 | 9% | 7.4 | 11.4 | None arrived | 10.7 |
+| | Now | 92% | 2.7 | 2.9 | 7.2, with a fifth arriving | 0.8 |
+| The same, losing 55% | Now | All | 1.2 | 1.5 | 4.8 | 0.2 |
+| | [Oldest first](trials/oldest-channel-first.patch), twice | All, and 89% | 1.6, 4.0 | 1.9, 5.3 | 5.9, 10.5 | 0.3, 2.0 |
+| One core, offered 384,000 for 14 s | 128 KiB refilled a turn | 87% | 1.5 | 2.4 | 9.4 | 2.1 |
+| | Now | 93% | 1.1 | 1.6 | 10.1, with twice as many arriving | 0.9 |
+
+A spilled queue moved 128 KiB a turn to its ring, so in turns of 0.1 s even a receiver of weight 3 could never catch up. That now grows with the turn.
+
+**The aim of no channel above five times the median is missed for the busiest receiver.** Its waits were still growing when the load ended. Channels take equal turns, and a grant shares one ring among all senders for each round trip,
+so the shortage falls on whoever gets most. Letting a channel go first once it is twice as far behind as the others gained nothing clear, which points to the grants. We have not shown that.
+
 ### Local channels
 
 A turn looped back 128 KiB, however long it was. So local channels were the slowest on an overloaded machine, and in slots a timer limited large local messages. With a flat 1 MiB they got ten times a remote
@@ -71,4 +89,47 @@ Statuses and questions stay. They carry grants, refusals and all that follows a 
 The first tally of every run kept consecutive exceptions as one entry, and then dropped as many entries as runs. It would have called the wrong runs delivered, and `Tallies.KeepTheirPlaceAfterSeveralExceptions` now checks that.
 It also kept each run's first mark, which made an entry twice as long. The contact gives a bound on that mark, which is enough.
 
-Huge pages for the heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) gave 2.04 and 2.69 µs against 2.05 and 2.21, and were left out again.
+Huge pages for the agent's heap, by `MADV_COLLAPSE`, gave 2.67 and 2.84 µs against 2.55 and 2.85, and were left out again. This host gives shared memory none.
+
+### On a quiet host
+
+Four cores, and three runs of each in turn. Capacity is the highest rate with a p99 of 100 ms, in steps of 15%.
+
+| Thousands a second | 0.4.0 | With these changes |
+|---|---|---|
+| Capacity, 64 workers | 309, 309, 309 | 409, 409, 411 |
+| The most that arrived in any step | 373, 374, 384 | 475, 434, 481 |
+| The agent's µs a message at capacity | 3.2 | 2.3 to 2.4 |
+| A worker's | 8.2 | 2.9 to 5.7 |
+| p99 in ms, of 128 workers at 2,000 a second | 1,292, 533, 847 | 40, 56, 40 |
+| p99 in ms, of 64 at 6,000 from a cold start | 2,785, 2,248, 1,829 | 21, 48, 814 |
+
+**Twice 0.4.0's capacity was the aim, and this is 1.32 times.** The other 15 machines then filled their four cores, so it is a lower bound. Two steps further, only 327,000 to 414,000 arrived.
+On a slower host, while the ration still hung on slots, the most that arrived was 307, 321 and 406 against 205, 192 and 312, and 128 workers had a p99 of 118 to 170 ms.
+
+The agent is now a little over twice the roofline. Its profile is flat, with no function above 4%, so the next large step is threads, by local worker. That was not built.
+
+## Interfaces
+
+Microseconds, with 12 workers on the loud host, one run. The first two figures from before are of 0.4.0 on a similar host.
+
+| Call | Before | Now | Change |
+|---|---|---|---|
+| `send` and `flush` | 1,200 | 86 to 150 | A flush tells the machines that owe it outcomes, and for one delay of a status they answer at once |
+| asyncio's `fetch` and `wait_for_copies` | 1,200 to 1,400 | 140, as in C++ | For 0.8 ms it only lets other tasks run. Each time that is in vain, it is left out for twice as many calls |
+| `hearsay send`, 900 KB | 18,000 | 1,700 | It searched an unfinished line again after each read |
+| `hearsay receive`, 900 KB | 4,500 | 3,400 | It looks for control characters 32 bytes at a time |
+
+A descriptor for fetches would spare asyncio that polling, but needs another interest in every interface, and observers have no bell.
+
+| 200 KB, GB a second, in turn on the loud host | |
+|---|---|
+| Within a machine, and with 0.4.0 | 6.6, 4.3, 4.8, and 4.3, 2.0, 4.0 |
+| ZeroMQ over loopback TCP | 1.3, 1.7, 1.8 |
+| Between machines, and with OpenSSL 3.6 | 0.65, 0.82, 0.64, and 1.11, 0.77, 1.15 |
+| ZeroMQ with CURVE | 0.63, 0.47, 0.42 |
+| NATS with TLS | 0.27, 0.27, 0.32 |
+
+The aim was three times each peer. Within a machine it is 2.6 to 5.0 times. Between machines nothing was changed, and **it is missed**: [the cipher and the kernel](large-payloads.md#the-roofline) take most of the time.
+
+At light load each message wakes two agents. `hearsay agent --spin` spares that, for a core. In an earlier trial it took the p99 from 395 and 404 µs to 317 and 309, against ZeroMQ's 416 and 432. A third run had 2.5 to 2.9 ms for all three.
