@@ -11,7 +11,7 @@
 namespace hearsay {
 namespace {
 
-struct Applicant {
+struct Entrant {
   WorkerId id;
   WorkerId public_id;
   std::string title;
@@ -24,7 +24,7 @@ struct Applicant {
 };
 
 // `home` knows every name in the options.
-Applicant identify(const LocalAgent& home, const WorkerOptions& options, Role role) {
+Entrant identify(const LocalAgent& home, const WorkerOptions& options, Role role) {
   const NameTable::Entry& entry = *home.names->worker(options.name);
   NewsSubjects subjects{};
   if (options.news_about_all) subjects.fill(~std::uint64_t{0});
@@ -37,18 +37,18 @@ Applicant identify(const LocalAgent& home, const WorkerOptions& options, Role ro
       role,     options.take_over, options.fresh_queue};
 }
 
-tl::unexpected<Error> explain_hold(View view, const Applicant& applicant, MachineId holder) {
+tl::unexpected<Error> explain_hold(View view, const Entrant& entrant, MachineId holder) {
   if (holder == view.header->machine) {
-    return applicant.site.no_agent(fmt::format(
+    return entrant.site.no_agent(fmt::format(
         "waits for the fleet record before it opens {}: no worker moves or is added until all of "
         "the witnesses have started once",
-        applicant.title));
+        entrant.title));
   }
   const Status status = ViewReader(view, nullptr).status(view.time_at(os::now()));
   const bool can_change = status.metric("record_can_change") != 0;
-  return applicant.site.no_agent(fmt::format(
+  return entrant.site.no_agent(fmt::format(
       "waits for machine {} to release {}, which may still be open there: {}",
-      applicant.names.machine_name(holder), applicant.title,
+      entrant.names.machine_name(holder), entrant.title,
       can_change
           ? "start or reconnect that machine's agent; or, once the machine is off, open with "
             "take_over or run `hearsay fleet move worker` again with --force"
@@ -73,32 +73,31 @@ Result<> check_serving(View view, const Site& site, const MappedNames& machines)
 }
 
 // Why the agent cannot start this worker now, if there is a reason.
-Result<> check_agent(View view, const Applicant& applicant) {
-  const Site& site = applicant.site;
-  if (Result<> serving = check_serving(view, site, applicant.names); !serving) return serving;
-  const Latch<Permit>* permit = view.permit(applicant.id);
+Result<> check_agent(View view, const Entrant& entrant) {
+  const Site& site = entrant.site;
+  if (Result<> serving = check_serving(view, site, entrant.names); !serving) return serving;
+  const Latch<Permit>* permit = view.permit(entrant.id);
   const Permit state = permit != nullptr ? permit->load() : Permit();
-  if (state.is_held && !applicant.takes_over) return explain_hold(view, applicant, state.held_by);
+  if (state.is_held && !entrant.takes_over) return explain_hold(view, entrant, state.held_by);
   if (!state.is_held && !state.hosted) {
-    return site.no_agent(
-        fmt::format("has no mailbox for {}: its log may say why", applicant.title));
+    return site.no_agent(fmt::format("has no mailbox for {}: its log may say why", entrant.title));
   }
   return {};
 }
 
-Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
-  const os::RunFolder& folder = applicant.site.folder;
-  const auto file = folder.mailbox(applicant.id);
+Result<Seat> take_seat(View view, const Entrant& entrant, Time deadline) {
+  const os::RunFolder& folder = entrant.site.folder;
+  const auto file = folder.mailbox(entrant.id);
   const std::size_t needed = Mailbox::bytes(view.header->geometry, view.column_count());
   const auto unprepared = [&] {
-    return applicant.site.no_agent(
+    return entrant.site.no_agent(
         fmt::format("has not prepared the {} bytes of {}", needed, file.native()));
   };
   const auto explain = [&](const Error& error) {
     return error.code == Errc::io && errno == ENOENT ? unprepared() : fail(error);
   };
   auto lock =
-      os::LockFile::acquire(file, applicant.title, std::min(deadline, os::now() + os::kDyingTime),
+      os::LockFile::acquire(file, entrant.title, std::min(deadline, os::now() + os::kDyingTime),
                             os::LockFile::IfMissing::fail);
   if (!lock) return explain(lock.error());
   auto memory =
@@ -106,14 +105,14 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
   if (!memory) return explain(memory.error());
   // The locked file still has the name, so it is the one that was mapped. While it is locked, the
   // agent gives its place among the permits to no other worker.
-  const Latch<Permit>* permit = view.permit(applicant.id);
+  const Latch<Permit>* permit = view.permit(entrant.id);
   if (permit == nullptr || lock->is_unlinked() || memory->size() < needed ||
       reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
     return unprepared();
   }
   auto agent_bell = os::Bell::open(folder.agent_bell());
   if (!agent_bell) return fail(agent_bell.error());
-  auto readiness = Readiness::open(folder.bell(applicant.id));
+  auto readiness = Readiness::open(folder.bell(entrant.id));
   if (!readiness) return fail(readiness.error());
   const Mailbox mailbox(memory->data(), view.header->geometry);
   return Seat{std::move(*lock), std::move(*memory),     mailbox,
@@ -121,13 +120,12 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
 }
 
 // The request stands through a restart of the agent, as long as the shared memory does.
-Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& applicant,
-                      Time deadline) {
+Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant, Time deadline) {
   MailboxHeader& header = *seat.mailbox.header;
   // It counts only for this move, and while this process has the lock.
-  header.takes_over.store(applicant.takes_over ? seat.permit->load().moves : 0);
-  const std::uint64_t request = Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects,
-                                                  applicant.role, applicant.fresh_queue);
+  header.takes_over.store(entrant.takes_over ? seat.permit->load().moves : 0);
+  const std::uint64_t request = Endpoint::request(seat.mailbox, view.now(), entrant.news_subjects,
+                                                  entrant.role, entrant.fresh_queue);
   seat.agent_bell.ring();
   // However short the timeout, an agent that is running gets the time to answer. A signal ends
   // that extra time, so that a caller who polls in order to handle signals can do so.
@@ -145,28 +143,28 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
     if (!os::futex_wait(header.futex, seen, std::min(until, now + kLifeEvery))) until = deadline;
   }
   if (const Permit permit = seat.permit->load(); permit.is_held)
-    return explain_hold(view.view(), applicant, permit.held_by);
-  return check_agent(view.view(), applicant).and_then([&]() -> Result<> {
+    return explain_hold(view.view(), entrant, permit.held_by);
+  return check_agent(view.view(), entrant).and_then([&]() -> Result<> {
     if (const Permit permit = seat.permit->load(); permit.is_disputed) {
-      return applicant.site.no_agent(fmt::format(
+      return entrant.site.no_agent(fmt::format(
           "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
           "start or reconnect them, or take that file back",
-          applicant.title, applicant.names.machine_name(permit.disputed_by)));
+          entrant.title, entrant.names.machine_name(permit.disputed_by)));
     }
-    return applicant.site.no_agent("has not given an incarnation to " + applicant.title);
+    return entrant.site.no_agent("has not given an incarnation to " + entrant.title);
   });
 }
 
-Result<Admission> attempt(LocalAgent home, const Applicant& applicant, Time deadline) {
+Result<Admission> attempt(LocalAgent home, const Entrant& entrant, Time deadline) {
   MappedView& view = home.view;
-  if (const auto able = check_agent(view.view(), applicant); !able) return fail(able.error());
+  if (const auto able = check_agent(view.view(), entrant); !able) return fail(able.error());
   auto directory = std::make_unique<Directory>(home);
-  auto seat = take_seat(view.view(), applicant, deadline);
+  auto seat = take_seat(view.view(), entrant, deadline);
   if (!seat) return fail(seat.error());
-  const auto permitted = await_permit(view, *seat, applicant, deadline);
+  const auto permitted = await_permit(view, *seat, entrant, deadline);
   if (!permitted) return fail(permitted.error());
-  if (!view.view().is_of(applicant.public_id, seat->permit->load().incarnation))
-    return applicant.site.no_agent("has given another worker the id of " + applicant.title);
+  if (!view.view().is_of(entrant.public_id, seat->permit->load().incarnation))
+    return entrant.site.no_agent("has given another worker the id of " + entrant.title);
   return Admission{std::move(view), std::move(*seat), std::move(directory)};
 }
 
