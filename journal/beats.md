@@ -29,7 +29,7 @@ Each machine sent its workers' signs of life to every other, ten times a second.
 | Idle: ms of CPU a second | 72 | 37 | 203 | 79 |
 | Loaded: life, bytes a message | 104 | 30, with restarts | 534 | The run was overloaded |
 
-Under load, each new claim still caused a roll when these were taken.
+Under load, each new claim still caused a roll when these were taken. Without those, life takes 2.5 bytes a message among 1,000 machines with restarts.
 
 ## The price
 

@@ -39,8 +39,9 @@ One simulated run of each, with one worker, and all the listeners booting at onc
 |---|---|---|---|
 | 500 | 200 | 297 | 296 after 3 s, all after 4 s |
 | 500 | 12 | 485 | 386 after 7 s, 474 after 39 s, and not all after 54 s |
+| 500 | 12, with tips | 485 | All after 3 s |
 
-The slow tail is the search. After its first five seconds a listener tries two machines a second, at random, and few of them both run and have a place. A full host could name another, which is not built.
+The slow tail was the search. After its first five seconds a listener tries two machines a second, at random, and few of them both run and have a place. So each greeting now has a **tip**: a running machine to which its sender has a link. Most that answer are other listeners, so word spreads fast.
 
 ## What is checked
 

@@ -274,6 +274,8 @@ void Neighbours::on_segment(Reader& in) {
     cast_.counts.relays_received += 1;
     return;
   }
+  if ((header.flags & SegmentHeader::kDated) != 0)
+    in = Reader(in.rest().first(in.rest().size() - sizeof(SegmentDate)));
   cast_.counts.count(Use::sessions, size - in.rest().size());
   for (unsigned hops = cast_.grid[header.destination].hops; hops > 1;) {
     const auto destination = static_cast<MachineId>(cast_.random.below(cast_.machines.size()));

@@ -32,7 +32,8 @@ void ScriptedSessions::on_segment(SegmentHeader header, Reader& in) {
   lane.on_ack(segment.ack, cast_.context.now, timing_);
   if (segment.piece.urgency == Urgency::no_piece) return;
   if (segment.piece.offset < lane.in.received())
-    cast_.counts.count(Use::sessions, segment.piece.data.size());
+    cast_.counts.count(Use::sessions, std::min(segment.piece.data.size(),
+                                               lane.in.received() - segment.piece.offset));
   lane.in.note_arrival(segment.piece, cast_.context.now, timing_);
   lane.in.accept(segment.piece, 2 * kAllowance, [&](Record type, Bytes bytes) {
     Reader body(bytes);
