@@ -29,6 +29,6 @@ They remove the bursts. The mean gain is from the longer intervals.
 
 ## Wrong guesses
 
-- **That the budget could stay at 48 bytes.** In `whole_job`, 1,600 workers at 250 messages a second then went from 200 ms to 400, and at 30 a second from 400 to 800. The budget rose with the format, to 80.
+- **That the budget could stay at 48 bytes.** In `whole_job`, 1,600 workers at 250 messages a second then went from 200 ms to 400, and at 30 a second from 400 to 800. At 80, 500 x 8 stayed at 200 ms, with 70 bytes a difference. It is now 60, so a fleet that was near the old limit, as the first of those was, may still double once more.
 - **That twice the budget was reason enough to pass 400 ms.** 1,000 x 8 with restarts went to 800 ms, though it was exact. The step past 400 now waits until differences take two thirds of what exactness allows.
 - **That 1.6 s would help a fleet that ticks.** Ticks keep no turn, so every block always differs. Such a fleet gets coarser events and the same cost.

@@ -5,7 +5,7 @@ namespace {
 
 // Halving the intervals doubles the load, which should then still be well within the budget.
 constexpr double kLoadThatNeedsThem = 0.375;
-constexpr double kLoadThatRisksExactness = 2.5;
+constexpr double kLoadThatRisksExactness = 3.3;
 
 }  // namespace
 

@@ -23,8 +23,8 @@ struct BaseTuning {
   Time shortest_interval = 100 * kMillisecond;
   unsigned most_doublings = 4;
   // Intervals double while a machine's differences take more than the sum of these two.
-  double budget_bytes_per_message = 80;
-  double budget_bytes_per_second = 128'000;
+  double budget_bytes_per_message = 60;
+  double budget_bytes_per_second = 96'000;
   // Past so many doublings both are larger. Only a fleet that would soon lose exactness
   // should have events so long.
   unsigned ready_doublings = 2;
