@@ -23,8 +23,10 @@ class Rise {
     std::uint64_t sum = 0;
     std::uint64_t most = 0;
     for (const Computer& computer : fleet_.rig.computers) {
-      sum += read(computer) - before_[computer.index()];
-      most = std::max(most, read(computer) - before_[computer.index()]);
+      const bool is_new = computer.agent_started_at >= since_;
+      const std::uint64_t rise = read(computer) - (is_new ? 0 : before_[computer.index()]);
+      sum += rise;
+      most = std::max(most, rise);
     }
     return fmt::format("{}/{}", sum / std::ranges::count(fleet_.faulty, false), most);
   }
@@ -36,6 +38,7 @@ class Rise {
 
   const BusyFleet& fleet_;
   Figure figure_;
+  Time since_ = fleet_.rig.timeline.now();
   std::vector<std::uint64_t> before_;
 };
 
@@ -55,10 +58,11 @@ void run_second(BusyFleet& fleet, std::string_view name, double factor) {
   const auto ms = [&](std::size_t percent) { return 1e3 * seconds_in(result.wait_at(percent)); };
   const std::vector<Time>& others = result.other_waits;
   fmt::print(
-      "{:7} p50 {:.1f} p95 {:.0f} p99 {:.0f} most {:.0f} others' p99 {} refused {} failed {};",
+      "{:7} p50 {:.1f} p95 {:.0f} p99 {:.0f} most {:.0f} others' p99 {} refused {} failed {}",
       name, ms(50), ms(95), ms(99), ms(100),
       others.empty() ? 0 : others[others.size() * 99 / 100] / kMillisecond, result.refused,
       result.failed);
+  fmt::print(" unreliable {:.2f}%;", 100.0 * static_cast<double>(result.unreliable_polls) / static_cast<double>(result.polls));
   for (const auto& [label, rise] : rises) fmt::print(" {} {}", label, rise.text());
   std::map<std::uint64_t, std::size_t> cycles;
   for (const Computer& computer : fleet.rig.computers) {
@@ -100,6 +104,7 @@ int main(int argc, char** argv) {
       {"heal", [](BusyFleet& fleet) { fleet.change_cuts(-1, -1); }},
       {"mute", [](BusyFleet& fleet) { fleet.change_cuts(0, 1); }},
       {"unmute", [](BusyFleet& fleet) { fleet.change_cuts(0, -1); }},
+      {"upgrade", &BusyFleet::upgrade_batch},
       {"off", &BusyFleet::cut_power},
       {"on", &BusyFleet::restore_power}};
 

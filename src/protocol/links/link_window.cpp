@@ -8,7 +8,7 @@ namespace {
 // An empty frame and its answer, with the headers of their packets. A short round trip thus shows
 // that a link is not narrow, and how much it carries at least while a sign of life can wait.
 constexpr Time kEmptyFrameBytes = 300;
-constexpr Time kLongestWait = 500 * kMillisecond;
+constexpr Time kLongestFrameWait = 500 * kMillisecond;
 constexpr int kSuddenWeight = 4;
 
 }  // namespace
@@ -54,7 +54,7 @@ void LinkWindow::note_read(std::size_t count, Time round_trip, Time path, Time n
   carried_ = static_cast<std::size_t>(static_cast<Time>(carried_) * (span - taken) / span) + count;
   carried_ = std::min(carried_, 2 * tuning_.most_window);
   const auto shown =
-      static_cast<std::size_t>(kEmptyFrameBytes * kLongestWait / std::max(path, kMicrosecond));
+      static_cast<std::size_t>(kEmptyFrameBytes * kLongestFrameWait / std::max(path, kMicrosecond));
   capacity_ = std::max({capacity_, carried_, std::min(shown, 2 * tuning_.first_window)});
 }
 

@@ -6,6 +6,7 @@ namespace hearsay::sim {
 namespace {
 
 constexpr Time kStride = 500 * kMicrosecond;
+constexpr Time kAgentStart = 30 * kMillisecond;
 constexpr std::size_t kLargeMessage = 200'000;
 
 Fleet zoned_fleet(const BusyFleet::Options& options) {
@@ -120,6 +121,17 @@ void BusyFleet::restore_power() {
   }
 }
 
+void BusyFleet::upgrade_batch() {
+  for (std::size_t index = batches_++ % 10; index < rig.computers.size(); index += 10) {
+    Computer& computer = rig.computers[index];
+    if (computer.agent() == nullptr) continue;
+    computer.on_exit = [this, &computer](const std::optional<Error>&) {
+      rig.timeline.after(kAgentStart, [&computer] { if (!computer.start_agent()) throw std::runtime_error("an agent did not start"); });
+    };
+    computer.ask_agent_to_stop();
+  }
+}
+
 void BusyFleet::send(WorkerId sender, Result& result) {
   const WorkerId receiver = random_.pick(receivers_);
   const bool large = random_.below(10'000) < options_.weight;
@@ -154,6 +166,11 @@ BusyFleet::Result BusyFleet::run(Time duration, double factor) {
       for (Time count = (due + random_.between(0, kSecond - 1)) / kSecond; count > 0; --count)
         send(worker, result);
       receive(worker, result);
+      if (worker >= faulty.size() || !is_healthy(worker)) continue;
+      const Computer& computer = rig.computers[worker];
+      ++result.polls;
+      if (!computer.view()->header->pulse.load().is_reliable_in_view(computer.now()))
+        ++result.unreliable_polls;
     }
     return false;
   };

@@ -29,6 +29,8 @@ class BusyFleet {
   // Of messages between healthy workers, but for the last.
   struct Result : Load::Result {
     std::vector<Time> other_waits;  // Sorted.
+    std::size_t polls = 0;  // Of healthy machines' views.
+    std::size_t unreliable_polls = 0;
   };
 
   // Returns once the fleet has started and settled.
@@ -41,6 +43,8 @@ class BusyFleet {
   void change_cuts(int to_faulty, int from_faulty);
   void cut_power();
   void restore_power();
+  // Restarts the agents of the next tenth of the machines, as an upgrade does.
+  void upgrade_batch();
 
   Rig rig;
   std::vector<bool> faulty;  // By machine.
@@ -57,6 +61,7 @@ class BusyFleet {
 
   Options options_;
   Random random_;
+  std::size_t batches_ = 0;
   std::vector<bool> troubled_;       // It stalls for half of the time, or has a slow tunnel.
   std::vector<WorkerId> receivers_;  // Each as often as its weight.
   std::vector<std::unique_ptr<WorkerProcess>> starting_;
