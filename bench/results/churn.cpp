@@ -15,10 +15,10 @@ void add_churn(Summary& out, const Report& report) {
          {&worker_heard[note.subject], &machine_heard[plan.machine_of[note.subject]]})
       *first = std::min(*first, note.time);
   }
-  // The sending may end before a later one can hear anything.
-  const RunTime last_judged = std::chrono::seconds(plan.total_seconds() - 1);
+  // One that began shortly before the sending ended has taken at least the time that it had.
+  const RunTime end = std::chrono::seconds(plan.total_seconds());
   const auto raise = [&](const char* name, RunTime began, RunTime heard) {
-    if (began > last_judged) return;
+    if (end - began < std::chrono::seconds(5)) heard = std::min(heard, end);
     const double ms = heard == RunTime::max() ? kInfiniteMs : rounded(to_ms(heard - began));
     out[name] = std::max(out.value(name, 0.0), ms);
   };

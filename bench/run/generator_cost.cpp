@@ -40,6 +40,8 @@ double measure_generator(Plan plan, std::span<const MachineId> machines, std::ui
   plan.queries = false;
   plan.publish = 0;
   plan.alternate_publish = false;
+  plan.churn = plan.replace = 0;
+  plan.upgrade_batch = 0;
   plan.outages.clear();
   plan.chains.clear();
   NoSystem system;
