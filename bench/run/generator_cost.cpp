@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "bench/load/failure.hpp"
 #include "bench/results/stretch.hpp"
 #include "bench/run/host.hpp"
 
@@ -47,6 +48,8 @@ double measure_generator(Plan plan, std::span<const MachineId> machines, std::ui
   NoSystem system;
   SoloLink link(std::chrono::minutes(1));
   const Report report = run_host(plan, machines, system, link);
+  if (report.hosts.front().crashes != 0)
+    throw Failure("a process failed in the generator's dry run");
   Summary figures;
   add_stretch(figures, report, 0, 1);
   return figures["cpu_us_per_message"];

@@ -58,11 +58,12 @@ void run_second(BusyFleet& fleet, std::string_view name, double factor) {
   const auto ms = [&](std::size_t percent) { return 1e3 * seconds_in(result.wait_at(percent)); };
   const std::vector<Time>& others = result.other_waits;
   fmt::print(
-      "{:7} p50 {:.1f} p95 {:.0f} p99 {:.0f} most {:.0f} others' p99 {} refused {} failed {}",
-      name, ms(50), ms(95), ms(99), ms(100),
+      "{:7} p50 {:.1f} p95 {:.0f} p99 {:.0f} most {:.0f} others' p99 {} refused {} failed {}", name,
+      ms(50), ms(95), ms(99), ms(100),
       others.empty() ? 0 : others[others.size() * 99 / 100] / kMillisecond, result.refused,
       result.failed);
-  fmt::print(" unreliable {:.2f}%;", 100.0 * static_cast<double>(result.unreliable_polls) / static_cast<double>(result.polls));
+  fmt::print(" unreliable {:.2f}%;", 100.0 * static_cast<double>(result.unreliable_polls) /
+                                         static_cast<double>(result.polls));
   for (const auto& [label, rise] : rises) fmt::print(" {} {}", label, rise.text());
   std::map<std::uint64_t, std::size_t> cycles;
   for (const Computer& computer : fleet.rig.computers) {

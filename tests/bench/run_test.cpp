@@ -92,7 +92,8 @@ TEST(Run, RestartsWorkersAndUpgradesAgentsWithNoLossToTheRest) {
 
 TEST(Run, MovesAndRenamesWorkersAndReplacesMachinesWithNoLossToTheRest) {
   const Plan plan{.warmup = 1, .seconds = 3, .windows = 2, .rate = 50, .churn = 7, .replace = 25};
-  const Summary summary = summarise(run_here(plan, {.machines = 8, .workers = 24}, kNoGenerator));
+  const Summary summary =
+      summarise(run_here(plan, {.machines = 8, .workers = 24}, {.generator_seconds = 1}));
   EXPECT_TRUE(clean(summary)) << summary;
   // One of ten gives way to a newcomer, and the two machines had six workers.
   EXPECT_EQ(summary["restarts"], 9 + 6);

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/world/load.hpp"
+#include "sim/world/busy_fleet.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -94,6 +94,15 @@ TEST(Resuming, ThoseThatCameFirstShareThePaceWithTheRest) {
     }
   }
   EXPECT_LT(received[1], 2 * received.back());
+}
+
+TEST(Resuming, AQuickRestartIsNotPaced) {
+  BusyFleet fleet({.machines = 20, .rate = 2000, .weight = 8, .faulty_percent = 0, .tuning = {}});
+  fleet.run(kSecond);
+  fleet.upgrade_batch();
+  const BusyFleet::Result result = fleet.run(kSecond);
+  EXPECT_EQ(result.failed + result.refused, 0);
+  EXPECT_LT(result.wait_at(99), 120 * kMillisecond);
 }
 
 TEST(Resuming, ManyBacklogsArePacedAndStillArrive) {

@@ -49,7 +49,7 @@ bool Contacts::allocate_marks() {
 Result<> Contacts::allocate(std::size_t count) {
   count = std::min(count, places());
   if (count <= reserved_) return {};
-  for (const std::span<std::byte> part : mailbox_.contact_memory(0, count)) {
+  for (const std::span<std::byte> part : mailbox_.contact_memory(reserved_, count)) {
     if (Result<> made = context_.host.allocate(part); !made) return made;
   }
   reserved_ = count;

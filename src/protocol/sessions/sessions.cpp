@@ -13,6 +13,7 @@ constexpr std::size_t kRecordsExpected = 24;
 // How soon a session looks again for room on its link, at first and at last.
 constexpr Time kFirstRetry = 100 * kMicrosecond;
 constexpr Time kLastRetry = 3 * kMillisecond;
+constexpr Time kQuickRestart = 1500 * kMillisecond;
 
 }  // namespace
 
@@ -44,8 +45,13 @@ void Sessions::review_modes() {
   const auto hops = [&](MachineId machine) { return routes_.hops(machine); };
   modes_.review(routes_.machine_limit(), hops, context_.now);
   const bool is_cpu_ample = context_.policy.affordable_frames > 2 * context_.policy.assured_frames;
-  pace_.review(is_cpu_ample ? 0 : modes_.resuming(), timing_.is_strained(), context_.now,
-               timing_.tuning);
+  // After a quick restart every session resumes, and the first allowance is below the live load. It
+  // would make more of a backlog than the restart did.
+  const bool is_quick_restart =
+      last_agents_beat_ != 0 && context_.started_at - last_agents_beat_ < kQuickRestart &&
+      context_.now - context_.started_at < timing_.tuning.longest_resumption;
+  pace_.review(is_cpu_ample || is_quick_restart ? 0 : modes_.resuming(), timing_.is_strained(),
+               context_.now, timing_.tuning);
   if (modes_.is_behind()) routes_.note_behind();
 }
 

@@ -138,6 +138,7 @@ class Sessions {
   Reassembly reassembly_;
   PeerModes modes_{context_.tuning.transport};
   ResumptionPace pace_;
+  Time last_agents_beat_ = context_.view.header->pulse.live().beat;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
   std::vector<MachineId> serving_;

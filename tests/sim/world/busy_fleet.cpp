@@ -126,7 +126,9 @@ void BusyFleet::upgrade_batch() {
     Computer& computer = rig.computers[index];
     if (computer.agent() == nullptr) continue;
     computer.on_exit = [this, &computer](const std::optional<Error>&) {
-      rig.timeline.after(kAgentStart, [&computer] { if (!computer.start_agent()) throw std::runtime_error("an agent did not start"); });
+      rig.timeline.after(kAgentStart, [&computer] {
+        if (!computer.start_agent()) throw std::runtime_error("an agent did not start");
+      });
     };
     computer.ask_agent_to_stop();
   }

@@ -29,7 +29,7 @@ class BusyFleet {
   // Of messages between healthy workers, but for the last.
   struct Result : Load::Result {
     std::vector<Time> other_waits;  // Sorted.
-    std::size_t polls = 0;  // Of healthy machines' views.
+    std::size_t polls = 0;          // Of healthy machines' views.
     std::size_t unreliable_polls = 0;
   };
 
