@@ -102,7 +102,7 @@ TEST(Resuming, AQuickRestartIsNotPaced) {
   fleet.upgrade_batch();
   const BusyFleet::Result result = fleet.run(kSecond);
   EXPECT_EQ(result.failed + result.refused, 0);
-  EXPECT_LT(result.wait_at(99), 120 * kMillisecond);
+  EXPECT_LT(result.wait_at(99), 50 * kMillisecond);
 }
 
 TEST(Resuming, ManyBacklogsArePacedAndStillArrive) {
