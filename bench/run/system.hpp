@@ -44,8 +44,8 @@ class System {
   // These are called in the process that will use the handle.
   virtual std::unique_ptr<Endpoint> open(WorkerId worker) = 0;
   // Newcomers that join at once may get each other's ids.
-  virtual Joined join(WorkerId /*worker*/, MachineId /*machine*/, bool /*takes_over*/) {
-    return {};
+  virtual Joined join(WorkerId worker, MachineId /*machine*/, bool /*takes_over*/) {
+    return {worker, open(worker)};
   }
   virtual std::unique_ptr<Queries> observe(MachineId /*machine*/) { return nullptr; }
 };
