@@ -199,10 +199,10 @@ struct Slack {
   std::size_t agent_for_each_id = 0;
   bool is_frugal = false;  // Also what the agent saves by that.
 };
-constexpr Slack kSlack{.worker = 512 * kKiB, .agent = 2 * kMiB, .is_frugal = true};
+constexpr Slack kSlack{.worker = 512 * kKiB, .agent = 3 * kMiB, .is_frugal = true};
 // What shared memory has grown by since version 0.3. `hearsay fleet` counts on so much of the
 // slack, for lean mailboxes alone.
-constexpr Slack kCheckedSlack{.worker = 256 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
+constexpr Slack kCheckedSlack{.worker = 384 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
 
 Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mailboxes kind,
                     const Geometry* fixed, bool with_side_tracks = false) {
