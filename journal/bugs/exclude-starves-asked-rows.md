@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: K10, K12
-- Test: `ReliableHolders.AnAnswerThatRestsOnAnOldRowIsNotReliable` in tests/sim/reliable_holders_test.cpp
+- Test: `ReliableHolders.AnAnswerThatRestsOnAnOldCanvassIsNotReliable` in tests/sim/reliable_holders_test.cpp
 - Cost: none
 
 ## How it showed

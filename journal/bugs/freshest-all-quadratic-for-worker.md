@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: B8, K35
-- Test: `AllSubjects.CostAWorkerLittleMoreThanAnObserver` in tests/sim/excerpts_test.cpp
+- Test: `AllSubjects.CostAWorkerLittleMoreThanAnObserver` in tests/sim/exclusions_test.cpp
 - Cost: that runner-up is the best of the first eight that are found, and no longer of all
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the simulator
 - Promises: K2, K18
-- Test: `AMachineWithNoDoubtsAllowsForThoseOfOthers`, `AReaderThatWasPushedOutByOneSinceLostComesBack`, `ALossJustBeforeTheSubjectRestartsIsNotForgotten` and `AForgottenReaderOfARetiredSubjectIsNotReliablyLeftOut` in tests/sim/reliable_holders_test.cpp
+- Test: `ANewWorkerIsNamedByAnAgentThatStartedSince`, `AReaderThatWasPushedOutByOneSinceLostComesBack`, `ALossJustBeforeTheSubjectRestartsIsNotForgotten` and `AForgottenReaderOfARetiredSubjectIsNotReliablyLeftOut` in tests/sim/reliable_holders_test.cpp
 - Cost: while any machine has had doubts for half a second, and so for 12 s after workers are added, an answer that leaves out two or more needs rows. A few more claims after a loss. An answer about a retired subject is not reliable once a reading of it is forgotten
 
 ## How it showed

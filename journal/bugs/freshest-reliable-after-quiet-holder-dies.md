@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), leads
 - Promises: K22
-- Test: `ReliableHolders.AQuietSubjectsAnswerWaitsASecondForAnHeir` in tests/sim/reliable_holders_test.cpp
+- Test: `ReliableHolders.AQuietSubjectsNextReliableAnswerHasTheHeirs` in tests/sim/reliable_holders_test.cpp
 - Cost: an answer is not reliable for a second after a better holder or reader is lost
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: B8, K17, K27
-- Test: `Excerpts.*` in tests/sim/excerpts_test.cpp
+- Test: `Exclusions.*` in tests/sim/exclusions_test.cpp
 - Cost: 9 KiB in the view; while such a question is asked, a small ask to a few machines every 0.75 s; with an `observer_group`, one more name for each id in the run folder
 
 ## How it showed

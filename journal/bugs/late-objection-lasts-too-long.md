@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the simulator, seed 120003141 on 701f55d
 - Promises: K27
-- Test: `ReliableHolders.AnObjectionThatIsReadLateLastsNoLonger`
+- Test: `ReliableHolders.AWorkerThatOneMachineGetsLateLeavesNoLastingDoubt`
 - Cost: none
 
 ## Cause

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the simulator, seed 100519430 of 05039e0
 - Promises: K19
-- Test: `ReliableHolders.ALostOutsidersPlaceIsFilledFromTheRows`
+- Test: `ReliableHolders.ALostOutsidersPlaceIsFilledAtOnce`
 - Cost: a pass over one column of the matrix, for an answer that has lost a holder and has none on a third machine
 
 ## How it showed

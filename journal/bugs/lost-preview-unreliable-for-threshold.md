@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: K22, K27
-- Test: `ReliablePreviews.TheWaitForAnHeirCountsFromTheLoss` in tests/sim/reliable_holders_test.cpp
+- Test: `ReliableOnDemand.TheWaitForAnHeirCountsFromTheLoss` in tests/sim/reliable_holders_test.cpp
 - Cost: none
 
 ## How it showed

@@ -84,6 +84,12 @@ TEST_P(Clerks, SoonPassOverNomineesThatAreLost) {
   EXPECT_LT(run(kSecond), 250 * kMillisecond);
 }
 
+TEST_P(Clerks, KeepUpThoughNearlyAllReceiversAreLost) {
+  run(1200 * kMillisecond);
+  for (std::size_t machine = 1; machine < asker().index(); machine += 2) cut_power(machine);
+  EXPECT_LT(run(3 * kSecond), kSecond);
+}
+
 TEST_P(Clerks, FindTheLastReaderOfOneThatPauses) {
   is_sending = false;
   run(350 * kMillisecond);

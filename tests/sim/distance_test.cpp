@@ -72,6 +72,7 @@ TEST_F(Distance, AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName) {
   rig.require_delivery(kSubject, 5);
   rig.run_for(2200 * kMillisecond);
   const Freshest answer = observe(kAsker);
+  EXPECT_EQ(answer.coverage.doubt, Doubt::awaited);
   ASSERT_EQ(answer.holders[0].worker, 1);
   EXPECT_GE(answer.holders[0].feed_age.count(), 2200 * kMillisecond);
   EXPECT_TRUE(answer.holders[0].behind);
