@@ -24,8 +24,7 @@ This deleted the feed of holders, its previews, objections, audits and excerpts,
 |---|---|---|
 | A first answer, above 256 ids or 32 machines | Up to 0.8 s old, and reliable | `awaited` for about a round trip, and perhaps empty |
 | A late read of a dead subject's message shows after | Under 75 ms on average | The next canvass: 200 ms in a small fleet, and by its budget about 2 s among 1,000 machines |
-| Lag just after 11 of 12 receivers are lost, if the twelfth is on the asker's machine | Under 75 ms | 100 to 350 ms in three simulated runs, since nominees are tried in turn |
-| `feed_age` of a busy subject | Under 250 ms | Up to about 500 |
+| `feed_age` of a busy subject's holders | Under 250 ms | The same up to 100 machines, and about 500 from 250 |
 | A subject 2.3 s away, one way | Reliable, with that age | `awaited` |
 | Excluding the only worker that knows a dropped incarnation | Reliable | `forgotten` |
 | A boot | A repair from each machine | One canvass |
@@ -38,6 +37,7 @@ This deleted the feed of holders, its previews, objections, audits and excerpts,
 - **That one exact canvass at a time was enough.** A machine that is heard but does not answer held it for 4 s, and every other exact question timed out. Up to seven now run side by side. Only one at a time gives a subject floors.
 - **That only `freshest` used claims.** A machine that had booted learnt from them when its workers' state was last heard. Without them it would have sworn to a silence that never was. It now canvasses once.
 - **That the extra traffic was harmless in a small fleet,** where all machines follow all subjects. Urgent claims took every waiting status along. They are now urgent only while a client asks.
+- **That one nominee at a time was enough.** With 11 of 12 receivers dead, answers lagged by 100 to 350 ms. A retry now nominates all the receivers of that turn, which keeps the old limit of 75.
 - The changed traffic also made an old fault common, in 7 of 30 seeds of one test against 1. A dead machine's last frames could trickle in over a second and pass for a long way, which brought its workers back. That second must now pass on the sender's clock too.
 
 ## Memory at 40,000 ids

@@ -43,7 +43,7 @@ class Judge {
     out.machines_behind = machines_behind_;
     require(view_.header->feeds_cut_short.load(std::memory_order_acquire) == 0,
             Doubt::unknown_worker);
-    sure_at_ = now_;
+    sure_at_ = reads_sure_at_ = now_;
     field_.clear();
     ceilings_from_ = now_ - kCeilingLasts - 2 * view_.transit(machine_of(q));
     const bool is_whole = view_.read_standings(q, standings_);
@@ -56,8 +56,12 @@ class Judge {
                                                                : weigh_newest();
     if (!is_of_previous || generation != nullptr)
       name_keepers(is_of_previous ? generation->incarnation : options_.incarnation);
-    if (out.lost_reader.incarnation != 0) date_by_feed(age_of(sure_at_, now_), out.lost_reader);
+    if (out.lost_reader.incarnation != 0) date_reading(out.lost_reader);
     if (asker_ != nullptr) asker_->learn(q, out.lost_reader.stamp);
+    // An empty answer has no `feed_age` by which to admit that its subject is far away.
+    require(!field_.empty() || view_.transit(machine_of(q)) < kHeardWithin ||
+                !is_running(q, view_.vitals(q).running.load()),
+            Doubt::awaited);
     if (generation == nullptr || field_.empty()) return;
     rank(generation->incarnation);
     if (asker_ != nullptr) asker_->learn(q, out.holders[0].stamp);
@@ -198,8 +202,10 @@ class Judge {
     const Time end = lost_at(out_->subject, generation.incarnation);
     prove(generation.events, named.event, end,
           left_out.event > named.event ? Doubt::excluded : refill);
+    const Time events_sure_at = sure_at_;
     prove(generation.sends, named.send_count, end,
           left_out.send_count > named.send_count ? Doubt::excluded : Doubt::awaited);
+    reads_sure_at_ = std::min(reads_sure_at_, std::exchange(sure_at_, events_sure_at));
     return &generation;
   }
 
@@ -265,6 +271,10 @@ class Judge {
     return holder;
   }
 
+  void date_reading(Holder& reader) const {
+    date_by_feed(age_of(std::min(sure_at_, reads_sure_at_), now_), reader);
+  }
+
   void rank(Incarnation about) {
     const std::size_t count = std::min(field_.size(), Ranking::kCapacity);
     keep_an_outsider();
@@ -274,7 +284,7 @@ class Judge {
       const auto rest = field_.begin() + static_cast<std::ptrdiff_t>(readers.count);
       std::iter_swap(rest, std::ranges::max_element(rest, field_.end(), {}, &Holding::send_count));
       if ((*rest)->send_count == 0) return;
-      readers.entries[readers.count] = holder_of(**rest, about);
+      date_reading(readers.entries[readers.count] = holder_of(**rest, about));
     }
   }
 
@@ -307,6 +317,7 @@ class Judge {
   bool has_canvass_ = false;
   Time ceilings_from_ = 0;
   Time sure_at_ = 0;
+  Time reads_sure_at_ = 0;
   boost::container::static_vector<const Holding*, Generation::kPlaces> field_;  // Best first.
 };
 

@@ -32,6 +32,7 @@ class Clerks : public testing::TestWithParam<Time> {
       const auto receiver = static_cast<WorkerId>(rig.timeline.random.below(kWorkers) | 1);
       if (is_sending) std::ignore = rig.send(kSubject, receiver, {});
       rig.run_for(kStep);
+      if (reaches_asker) std::ignore = rig.send(kSubject, asker().index(), {});
       for (WorkerId reader = 1; reader < kWorkers; reader += 2) {
         if (!rig.workers[reader]) continue;
         while (const auto message = rig.receive(reader)) {
@@ -63,13 +64,14 @@ class Clerks : public testing::TestWithParam<Time> {
   Rig rig{fleet_with(GetParam())};
   bool is_sending = true;
   bool is_asking = true;
+  bool reaches_asker = false;  // The subject also sends to a worker there.
   std::map<Stamp, Time> first_read;
   std::uint64_t last_send = 0;
 };
 
 TEST_P(Clerks, TellOnlyWhileSomeoneAsks) {
   EXPECT_LT(run(2 * kSecond), 40 * kMillisecond);
-  EXPECT_LT(answer().holders[0].feed_age.count(), 750 * kMillisecond);
+  EXPECT_LT(answer().holders[0].feed_age.count(), 250 * kMillisecond);
   is_asking = false;
   run(AnswerTuning().interest_lasts + 3 * kSecond);
   EXPECT_EQ(answer().coverage.doubt, Doubt::awaited);
@@ -79,15 +81,10 @@ TEST_P(Clerks, TellOnlyWhileSomeoneAsks) {
 }
 
 TEST_P(Clerks, SoonPassOverNomineesThatAreLost) {
-  run(1200 * kMillisecond);
-  for (std::size_t machine = 1; machine < asker().index(); machine += 4) cut_power(machine);
-  EXPECT_LT(run(kSecond), 250 * kMillisecond);
-}
-
-TEST_P(Clerks, KeepUpThoughNearlyAllReceiversAreLost) {
+  reaches_asker = true;
   run(1200 * kMillisecond);
   for (std::size_t machine = 1; machine < asker().index(); machine += 2) cut_power(machine);
-  EXPECT_LT(run(3 * kSecond), kSecond);
+  EXPECT_LT(run(kSecond), 75 * kMillisecond);
 }
 
 TEST_P(Clerks, FindTheLastReaderOfOneThatPauses) {

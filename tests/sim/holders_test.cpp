@@ -1,4 +1,5 @@
 // Cases of `freshest` that random runs reach too seldom.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -436,6 +437,23 @@ TEST_F(LastReader, IsFoundThoughItsSubjectsAgentIsGone) {
     EXPECT_TRUE(rig.run_until([&] { return last_reader(observer(kAsking), lost) == reader; },
                               std::exchange(limit, 300 * kMillisecond)));
   }
+}
+
+// Expected to fail: journal/bugs/late-reads-wait-for-a-canvass.md.
+TEST_F(LastReader, DoesNotWaitAgainForEachEarlierReader) {
+  const std::array<WorkerId, 4> readers{1, 2, 3, 6};
+  for (const WorkerId reader : readers) ASSERT_TRUE(rig.send(kSubject, reader, {}));
+  rig.run_for(kSecond);
+  const Incarnation lost = crash();
+  rig.computers[0].kill_agent();
+
+  const Time began = now();
+  for (const WorkerId reader : readers) {
+    ASSERT_TRUE(rig.receive(reader));
+    ASSERT_TRUE(
+        rig.run_until([&] { return last_reader(observer(kAsking), lost) == reader; }, kSecond));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(now() - began, 300 * kMillisecond), "began");
 }
 
 class LapsedSubject : public testing::Test {

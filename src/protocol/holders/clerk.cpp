@@ -9,6 +9,11 @@ constexpr Time kNewsWaitPerMachine = 20 * kMicrosecond;
 // share of subjects has more.
 constexpr std::size_t kMostExtraItems = 32768;
 
+Time heartbeat_for(const Context& context, const Wish& wish) {
+  const Time affordable = std::ssize(context.fleet.machines) * 2 * kMillisecond;
+  return wish.is_keen ? std::clamp(affordable, 6 * kTick, kStandingsEvery) : kStandingsEvery;
+}
+
 }  // namespace
 
 Clerk::Clerk(Context& context, const Roster& roster, const Residents& residents, Sessions& sessions,
@@ -170,7 +175,7 @@ bool Clerk::fill(Session& session) {
   const auto is_due = [&](const Item& item) {
     const WorkerId subject = item.wish.subject;
     return now < item.until &&
-           (now - item.sent_at >= kStandingsEvery / 2 ||
+           (now - item.sent_at >= heartbeat_for(context_, item.wish) / 2 ||
             item.version != watched_[subject].version ||
             item.canvassed_at != context_.view.stored_standings(subject).peek().head.canvass.at);
   };
@@ -220,7 +225,7 @@ void Clerk::tick() {
     plan_canvasses();
     for (auto& [machine, subscriber] : subscribers_) {
       if (std::ranges::any_of(subscriber.items, [&](const Item& one) {
-            return now - one.sent_at >= kStandingsEvery;
+            return now - one.sent_at >= heartbeat_for(context_, one.wish);
           }))
         send_by(machine, subscriber, now);
     }

@@ -49,7 +49,7 @@ void Interests::note(AskId ask) {
 
 bool Interests::is_prompt(MachineId machine) const {
   return (machine != context_.self || context_.ready()) && sessions_.has_route(machine) &&
-         roster_.is_heard(machine) &&
+         roster_.is_in_answers(machine) &&
          roster_.heard_at(machine) + roster_.transit(machine) >= prompt_after_;
 }
 

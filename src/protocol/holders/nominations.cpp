@@ -26,8 +26,9 @@ void Nominations::nominate(Resident& sender, Session& session, Lane& lane) {
       now + pace.period(trail.is_watched ? kWatchedNominationGap : kUnwatchedNominationGap);
   if (trail.is_watched)
     trail.nominate_at = std::min(trail.nominate_at, now + 2 * kWatchedNominationGap);
-  trail.nominate_news_at =
-      trail.is_watched ? now + pace.period(trail.is_keen ? kTick : 4 * kTick) : trail.nominate_at;
+  const Time patience = std::clamp<Time>(session.round_trip(), trail.is_keen ? kTick : 4 * kTick,
+                                         kWatchedNominationGap);
+  trail.nominate_news_at = trail.is_watched ? now + pace.period(patience) : trail.nominate_at;
   const std::size_t size = put_record(lane.out, Record::nomination, [&] {
     put_dateline(context_, lane.out);
     Nomination{sender.id,   trail.receiver,      trail.is_keen,
@@ -45,7 +46,11 @@ void Nominations::note_sent(Port& sender, Session& session, Lane& lane, const En
   const bool has_reader =
       sender.track() == Track::ordinary && last.mark.incarnation == stamp.incarnation;
   const std::uint64_t send_count = has_reader ? last.send_count : 0;
-  if (stamp <= trail.stamp && send_count <= trail.send_count) return;
+  // Once a nominee has failed to claim, many may be dead, so all of one turn's receivers are tried.
+  const bool joins_retry = trail.is_keen && trail.is_nominated && trail.left_at == now &&
+                           now - trail.stamp_left_at >= kTick && stamp == trail.stamp &&
+                           stamp > tables_.best(sender.id);
+  if (!joins_retry && stamp <= trail.stamp && send_count <= trail.send_count) return;
   if (stamp != trail.stamp) trail.stamp_left_at = now;
   trail.machine = session.peer;
   trail.receiver = last.receiver;
@@ -54,7 +59,8 @@ void Nominations::note_sent(Port& sender, Session& session, Lane& lane, const En
   trail.stamp = stamp;
   trail.send_count = send_count;
   trail.left_at = now;
-  if (now >= (stamp != trail.nominated_stamp ? trail.nominate_news_at : trail.nominate_at))
+  if (joins_retry ||
+      now >= (stamp != trail.nominated_stamp ? trail.nominate_news_at : trail.nominate_at))
     nominate(sender.resident, session, lane);
 }
 
@@ -212,7 +218,7 @@ void Nominations::tick() {
     if (trail.is_nominated) continue;
     const bool runs = roster_.is_alive(sender->id, trail.stamp.incarnation);
     if (!runs || now - trail.left_at >= (trail.is_watched ? kGoneQuiet : kUnwatchedNominationGap) ||
-        (is_unclaimed && now >= trail.nominate_news_at))
+        (is_unclaimed && now >= std::max(trail.nominate_news_at, trail.left_at + kTick / 2)))
       owe(trail.machine, {Owed::What::nomination, sender->id}, true);
   }
   send_learnings();
