@@ -32,3 +32,16 @@ They remove the bursts. The mean gain is from the longer intervals.
 - **That the budget could stay at 48 bytes.** In `whole_job`, 1,600 workers at 250 messages a second then went from 200 ms to 400, and at 30 a second from 400 to 800. At 80, 500 x 8 stayed at 200 ms, with 70 bytes a difference. It is now 60, so a fleet that was near the old limit, as the first of those was, may still double once more.
 - **That twice the budget was reason enough to pass 400 ms.** 1,000 x 8 with restarts went to 800 ms, though it was exact. The step past 400 now waits until differences take two thirds of what exactness allows.
 - **That 1.6 s would help a fleet that ticks.** Ticks keep no turn, so every block always differs. Such a fleet gets coarser events and the same cost.
+
+## Afterwards
+
+Single runs on the same host, at different times.
+
+| Change | Gain |
+|---|---|
+| The usual entry is coded without branches | `knowledge` from 1.35 to 1.14 µs at 1,000 x 8, and from 1.6 to 1.3 at 5,000 x 8. That is near the noise, and other workers' rows changed with it |
+| A lazy acknowledgement waits 1 ms for each 8 machines | From 2.29 to 1.91 segments a message at 5,000 machines. Nothing up to 800 |
+| Rows stay exact while starts spread in half of their blocks, not a quarter | Not shown alone. With the quarter, 91% were exact on 125 real machines under churn. With the half, 100% among scripted ones at 0.8% restarts a second |
+
+With life as beats and claims with clerks too, side by side: 125 x 64 takes 22.9 µs where it took 32.6, and 5,000 machines take 20.7 against 11.3 for 500.
+Of that difference, `residents` has 2.7 µs, mostly for folding and unfolding contacts, and `sessions` 1.9, mostly cache misses. The scan of all sessions in each turn is about 0.2, so no timing wheel was built.

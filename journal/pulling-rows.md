@@ -38,6 +38,7 @@ One run each, on a loaded host.
 - Not pulling a row for a while after a list had served it. It then grew 1.6 s old. That rule now holds only where whole rows would not fit.
 - Asking a machine seldom once it had refused. Chance still chose the rows. Now the machine that answers lets each row through once it is overdue.
 - **Giving a sample 1.5 s to find its base.** On 125 real machines of 64 workers the stalest row was 9 s old, where landmarks had 1.5, and 70 s under churn. Slowly spreading news shows the same in the simulator. A sample now has 5 s, and meanwhile its worker names each later base that it covers.
+- Pulling a row whole once its list was 750 ms old. Lists from 5,000 machines take twice that, and the least arena there has one slot, so each pull took the base from all 40,000 workers. Where rows do not fit, one is now pulled only if its last list had no recent base for it.
 
 ## What the lists showed in other parts
 

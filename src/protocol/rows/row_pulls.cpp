@@ -37,6 +37,8 @@ void RowPulls::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane
 
 void RowPulls::take_versions() {
   for (const RowOwner& owner : owners_) {
+    if (const auto found = interests_.find(owner.worker); found != interests_.end())
+      found->second.is_served = false;
     if (!matrix_.renew(owner) && matrix_.is_wanted(owner) && keeps_all())
       missed_.insert(owner.worker);
   }
@@ -70,13 +72,10 @@ void RowPulls::take_passed(std::uint64_t base) {
   const Bases::Kept* kept = context_.bases.find(base);
   if (kept == nullptr && base != 0) return take_versions();
   kept != nullptr ? matrix_.store_base(owners_, *kept->base) : matrix_.store(owners_, nullptr);
-  // Whole rows would be fresher, but are no help if they only push each other out.
-  if (interests_.size() <= matrix_.capacity()) return;
   for (const RowOwner& owner : owners_) {
     const auto found = interests_.find(owner.worker);
     const Time age = context_.now - matrix_.owner(owner.worker).as_of;
-    if (found != interests_.end() && age < tuning_.passed_base_lasts)
-      found->second.served_at = context_.now;
+    if (found != interests_.end()) found->second.is_served = age < tuning_.passed_base_lasts;
   }
 }
 
@@ -125,7 +124,8 @@ void RowPulls::pull_those_asked_about() {
                               tuning_.most_pull_age);
   due_.clear();
   for (const auto& [worker, interest] : interests_) {
-    if (now - interest.served_at < tuning_.most_pull_age) continue;
+    // Whole rows would be fresher, but would only push out each other, or a base that serves many.
+    if (interest.is_served && interests_.size() > matrix_.capacity()) continue;
     const Time as_of = matrix_.owner(worker).as_of;
     if (now - as_of < age || now - interest.pulled_at < age / 2 ||
         roster_.life(worker).incarnation == 0 || roster_.is_retired(worker)) {

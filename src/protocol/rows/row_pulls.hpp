@@ -25,7 +25,7 @@ class RowPulls final : Repairable {
     Time until = 0;
     bool is_repeated = false;
     Time pulled_at = 0;
-    Time served_at = kLongAgo;  // When a list last made a pull needless.
+    bool is_served = false;  // The last list had a recent base for it.
   };
   struct Origin {
     Time heard_at = 0;  // As of the last tick that had rows to pull.
