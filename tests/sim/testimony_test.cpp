@@ -548,6 +548,20 @@ TEST_F(Grounds, AnEventThatOnlyAQueryTaughtCountsFromWhenItWasMade) {
   EXPECT_LT(excess, 50 * kMillisecond);
 }
 
+TEST_F(Grounds, WhatAQueryTaughtWhileItsAgentWasPausedIsNotDatedByTheEndOfThat) {
+  boot();
+  const Time learnt_at = rig->timeline.now();
+  rig->computers[1].pause_agent(true);
+  rig->endpoint(1).learn(0, rig->endpoint(0).tick(rig->computers[0].now()));
+  rig->run_for(900 * kMillisecond);
+  rig->computers[1].pause_agent(false);
+  rig->run_for(2 * kSecond);
+  const Time excess =
+      asker().presence(0, now()).unheard_for.count() - (rig->timeline.now() - learnt_at);
+  EXPECT_GE(excess, 0);
+  EXPECT_LT(excess, 800 * kMillisecond);
+}
+
 TEST_F(Grounds, ALongIntervalDoesNotAgeWhatAQueryTaught) {
   boot([](Settings& settings) { settings.event_resolution = Duration(20 * kSecond); });
   rig->require_delivery(0, 1);

@@ -104,7 +104,10 @@ void Nominations::note_learnt(const Resident& learner, WorkerId subject) {
     return;
   Learning& learning = learnings_[subject];
   if (stamp <= learning.stamp) return;
-  learning = {stamp, learner.permit().incarnation, context_.now, learner.id};
+  // It was after the last look. If a pause came between, the start of that keeps ages long enough.
+  const Time looked_at = context_.awake.ago(2 * kTick, context_.now);
+  const Time at = is_unknown(looked_at) ? context_.started_at : looked_at + 2 * kTick;
+  learning = {stamp, learner.permit().incarnation, at, learner.id};
   unsent_.add(subject);
 }
 
