@@ -15,6 +15,7 @@ class Moved : public SavedAmong<5, 5, 5> {
   void move_and_roll_back(std::size_t lister) {
     rig.run_for(3 * kSecond);
     std::vector<Disk::Record> images;
+    images.reserve(rig.computers.size());
     for (const Computer& one : rig.computers) images.push_back(one.disk.backups().back());
     give(with_move(first_file(), 0, 2), {lister});
     ASSERT_TRUE(opens_on(0, 2));

@@ -80,7 +80,7 @@ class BulletinPart {
   // the last roll's would no longer be, or this one has news. If no part says so, it is not sent.
   virtual bool put(bool is_roll, Buffer& out) = 0;
   // What it last put is now the roll.
-  virtual void note_rolled() {}
+  virtual void note_roll_made() {}
   // Starts loading what `take` will need of that machine's.
   virtual void expect(MachineId /*machine*/) const {}
   // Also called, with no bytes, for a roll that has no such section.

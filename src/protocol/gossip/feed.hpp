@@ -34,7 +34,7 @@ class Feed : public BulletinPart, Repairable {
   static void put_page(std::uint64_t version, const Piece& piece, Time now, Buffer& out);
 
   bool put(bool is_roll, Buffer& out) final;
-  void note_rolled() final { rolled_ = put_; }
+  void note_roll_made() final { rolled_ = put_; }
   void expect(MachineId machine) const final;
   void take(const Source& source, Reader& in) final;
   void renew(MachineId machine, Dating beat) final;

@@ -90,7 +90,7 @@ void Gossip::write(bool is_roll) {
   ++sequence_;
   BulletinDating dating{{now}};
   if (is_roll) {
-    for (const Topic topic : kOrder) parts_[index_of(topic)]->note_rolled();
+    for (const Topic topic : kOrder) parts_[index_of(topic)]->note_roll_made();
     restate_at_ = now + context_.jitter(restating_gap(context_));
     clock_told_at_ = now;
     dating.beat = std::max(beats_.latest(context_.self).at, now - 4 * kTick);

@@ -47,12 +47,15 @@ std::uint32_t Tables::take_earlier_place(WorkerId subject) {
 }
 
 void Tables::store(WorkerId subject) {
-  const auto& [newest, second, third] = copy_.generations;
+  const StandingsHead& head = copy_;
+  const auto& newest = copy_.generations[0];
+  const auto& second = copy_.generations[1];
+  const auto& third = copy_.generations[2];
   Seqlock<StoredStandings>& lock = context_.view.stored_standings(subject);
   std::uint32_t place = lock.peek().earlier_place;
   if (place == 0 && second.incarnation != 0) place = take_earlier_place(subject);
   lock.edit([&](StoredStandings& stored) {
-    stored = {copy_, std::max(stored.earlier, second.incarnation), place, newest};
+    stored = {head, std::max(stored.earlier, second.incarnation), place, newest};
     if (place != 0) context_.view.earlier[place - 1].generations = {second, third};
   });
   Seqlock<Lead>& lead = context_.view.lead(subject);

@@ -40,7 +40,7 @@ bool SignsOfLife::has_settled_anew(Queue& queue, const Resident& resident,
   return unread != queue.told && context_.now - queue.still_since >= kQueueSettles;
 }
 
-void SignsOfLife::note_rolled() {
+void SignsOfLife::note_roll_made() {
   std::swap(gist_, rolled_gist_);
   for (Queue& queue : queues_) queue.told = queue.unread;
 }

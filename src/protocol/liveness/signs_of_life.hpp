@@ -21,7 +21,7 @@ class SignsOfLife final : public BulletinPart {
         clocks_(clocks) {}
 
   bool put(bool is_roll, Buffer& out) override;
-  void note_rolled() override;
+  void note_roll_made() override;
   void expect(MachineId machine) const override;
   void take(const Source& source, Reader& in) override;
   void renew(MachineId machine, Dating beat) override;

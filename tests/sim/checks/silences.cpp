@@ -1,6 +1,7 @@
 #include "sim/checks/silences.hpp"
 
 #include "protocol/epochs/numbers.hpp"
+#include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
 namespace {
