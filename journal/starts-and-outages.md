@@ -39,7 +39,7 @@ As the 60% return, the p99 is 48 and then 41 ms for two seconds. We had guessed 
 
 A link between zones cost 4, and a relay that is catching up 6 more, so ways left a zone to avoid one. A step aside could also go to a third zone. Such a link now costs 33, and only a link that has been silent for 300 ms is worth a third zone.
 
-Among 1,000 machines with restarts, a message that leaves its zone takes about 210 bytes beyond its payload. Nearly half is its difference.
+Among 1,000 machines with restarts, a message that leaves its zone takes 223 to 231 bytes beyond its payload, in three runs, and 265 to 286 among 5,000. That is 1.5 times the instrument's `leaving_zone_per_message`, less the payload. Its difference is 94 or 144 of them.
 
 ## Growth
 

@@ -124,7 +124,8 @@ void Beats::put(Link& link, const MachineBits& machines, bool is_its_turn) {
   size += put_record(link.control, Record::beats, [&] {
     link.control.byte(is_its_turn ? 1 : 0);
     for (MachineBits part; const Group& group : ready_) {
-      if (!((part = group.machines) &= machines).empty())
+      (part = group.machines) &= machines;
+      if (!part.empty())
         put_group({context_.view.earliest(group.dating.at), group.dating.transit}, part);
     }
   });

@@ -70,7 +70,8 @@ bool Offers::on_offers(Link& link, Reader& in) const {
   book.unmatched -= machines;
   book.to_ask -= machines;
   machines.for_each([&](MachineId machine) {
-    if (matches(machine, entry_for(book.offered, machine) += steps.next())) return;
+    entry_for(book.offered, machine) += steps.next();
+    if (matches(machine, book.offered[machine])) return;
     book.unmatched.add(machine);
     book.to_ask.add(machine);
   });
