@@ -23,6 +23,10 @@ Removing a machine for its absence does not release its workers. A cut-off machi
 
 The leader counts absence in ten steps, each with the record's entry at that time, so nothing is stored for each worker and no wall clock is trusted. The price is that the count starts again with the leader's agent, so a `state_retention` longer than the time between upgrades never ends.
 
+## Speed
+
+In one run on one busy host, 100 agents joined a fleet of five at once, and the last had its start recorded after 1.5 s. In that fleet of five, `open` from Python took 1.0 ms at the median of 50, and 1.7 at most.
+
 ## Memory
 
 Nine processes opened 100,008 new names on three agents in 24 minutes. Each published, waited for its copies and retired. We sampled one agent each minute: its own memory stayed at 6.6 to 6.7 MB, its run folder near 65 MB, and its state folder under 1 MB. New machines were not tried at that scale.

@@ -50,3 +50,5 @@ Six commits ran 14,538 fresh seeds while much else was changing, and 26 failed. 
 | `cause` twice, `clock`, `unreliable` | The checks were wrong about a worker that a recovery left out, a holder that had booted, part of a greeting, and machines that only the record had |
 
 The simulator's operator used to recover the record whenever it was stuck and any witness was off, which could hide any stall. Now it takes an agent's advice and too many lost disks, or the loss of half of the witnesses.
+
+Of 600 fresh seeds of `--churn`, two failed, both by the traces on what the manual allows. The checks are not yet mended. In 5122 a cut-off original opened a worker below its clone's number. In 5056 one member of a set died and the other two booted, and the operator never wrote the dead one off.
