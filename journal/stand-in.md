@@ -22,3 +22,7 @@ Untrained builds at `-O2`, a round trip of 2 ms, and one run each. `6c2db0a7` ha
 - **We expected the agent's CPU to fall by a fifth, as among scripted machines. It did not move.** The agent sent 1,942 frames a second where 0.4.0 sent 1,639, so some of the saving was spent on promptness. The rest is not explained: the calm profile was lost, because that run began before the last one's leader had ended.
 - **Restarts of agents set the p99 under churn.** Each batch gave one second at 1,200 ms and one at 800, with 80 to 130 between batches. While machines were replaced it was 1,100 to 3,000 for 8 s.
 - A new machine served within 3.5 s, and 338 bytes beyond the payload left a zone with each message.
+
+## The second visit
+
+It asks whether beats and clerks lower the agent's CPU, and whether the fixes for restarts, stale rows and the grid hold on real machines.
