@@ -23,15 +23,15 @@ std::size_t side_for(std::size_t machines, unsigned dimensions) {
 }
 
 // Coordinates, or the sides of a box. Those that share the last coordinate are a layer.
-using Place = std::array<std::size_t, kMaxDimensions>;
-constexpr Place kOnePlace{1, 1, 1, 1};
+using GridPlace = std::array<std::size_t, kMaxDimensions>;
+constexpr GridPlace kOnePlace{1, 1, 1, 1};
 
-std::size_t volume(const Place& box) {
+std::size_t volume(const GridPlace& box) {
   return std::accumulate(box.begin(), box.end(), std::size_t{1}, std::multiplies());
 }
 
-Place place_in(const Place& box, std::size_t seat) {
-  Place place{};
+GridPlace place_in(const GridPlace& box, std::size_t seat) {
+  GridPlace place{};
   for (unsigned dimension = 0; dimension < kMaxDimensions; seat /= box[dimension++])
     place[dimension] = seat % box[dimension];
   return place;
@@ -41,7 +41,7 @@ Place place_in(const Place& box, std::size_t seat) {
 struct Group {
   std::vector<std::optional<MachineId>> seats;
   std::size_t listed = 0;  // The seats that its box is made to fit: those of a fleet file.
-  Place box = kOnePlace;
+  GridPlace box = kOnePlace;
 
   void add(const MachineEntry& machine) {
     seats.push_back(machine.retired ? std::nullopt : std::optional(machine.id));
@@ -66,8 +66,8 @@ struct Group {
 };
 
 struct Layout {
-  std::vector<std::pair<MachineId, Place>> places;  // Of those that are not retired.
-  Place box = kOnePlace;
+  std::vector<std::pair<MachineId, GridPlace>> places;  // Of those that are not retired.
+  GridPlace box = kOnePlace;
 };
 
 // Each group has layers of its own. One that is full grows by a slab on its shortest side, so a
@@ -84,9 +84,9 @@ Layout lay_out(std::span<const Group> groups, unsigned dimensions) {
   Layout layout;
   layout.box[last] = 0;
   for (const Group& group : groups) {
-    Place box = group.box;
-    Place slab = box;
-    Place corner{};
+    GridPlace box = group.box;
+    GridPlace slab = box;
+    GridPlace corner{};
     for (std::size_t seat = 0, first = 0; seat < group.seats.size(); ++seat) {
       if (seat == volume(box)) {
         auto* side = std::min_element(box.data(), box.data() + last);
@@ -95,7 +95,7 @@ Layout lay_out(std::span<const Group> groups, unsigned dimensions) {
         (slab = box)[side - box.data()] = 1;
         (corner = {})[side - box.data()] = (*side)++;
       }
-      Place place = place_in(slab, seat - first);
+      GridPlace place = place_in(slab, seat - first);
       std::ranges::transform(place, corner, place.begin(), std::plus());
       place[last] += layout.box[last];
       if (group.seats[seat]) layout.places.emplace_back(*group.seats[seat], place);
@@ -142,7 +142,7 @@ std::optional<Layout> lay_out_by_zone(const Fleet& fleet, std::size_t live, unsi
   }
   const unsigned last = dimensions - 1;
   const std::size_t side = side_for(listed, dimensions);
-  Place layer = kOnePlace;
+  GridPlace layer = kOnePlace;
   for (const Group& zone : zones) {
     if (zone.listed == 0) continue;
     // Its share of about `side` layers. The quarter keeps zones of nearly one size alike.
@@ -176,11 +176,11 @@ Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning
   std::optional<Layout> layout = lay_out_by_zone(fleet, live, dimensions_);
   if (!layout) layout = lay_out_by_id(fleet, live, dimensions_);
   auto& places = layout->places;
-  constexpr auto kId = &std::pair<MachineId, Place>::first;
+  constexpr auto kId = &std::pair<MachineId, GridPlace>::first;
   std::ranges::stable_sort(places, {}, kId);
   // A retired machine has no place of its own, and takes the next one's.
   const auto own = std::ranges::lower_bound(places, self, {}, kId);
-  const Place here = own != places.end() ? own->second : Place{};
+  const GridPlace here = own != places.end() ? own->second : GridPlace{};
   for (const auto& [machine, there] : places) {
     unsigned differences = 0;
     unsigned along = 0;
