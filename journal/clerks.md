@@ -18,6 +18,18 @@ Nobody knows more of a worker than it has done. So if a nominee holds what the s
 
 This deleted the feed of holders, its previews, objections, audits and excerpts, and the audiences of bulletins. The view has 1,304 bytes for each id, and a pool of at most 7.4 MiB for earlier incarnations. It had 1,840.
 
+## Figures
+
+`hearsay-lone-agent --machines 1000`, one run each, on 32 cores under a load of about 90 from other work. Before this and the other changes of this release, claims took 18 bytes a message there.
+
+| | Calm | `--churn 0.3` | Also `--coordinators` |
+|---|---|---|---|
+| Bytes of claims a message | 0.07 | 0.08 | 1.3 |
+| µs a message in `holders`, and in all | 0.08, 16.3 | 0.10, 17.1 | 2.8, 19.2 |
+| A worker's MiB | 10 | 16 | 17 |
+
+The last column is of a machine that itself asks about all 8,000 workers. One run of `hearsay bench --whole-job --churn` on 40 machines, under a load of 140, had 97.7% of `freshest` and 97.1% of `silent` usable. The target is 99%.
+
 ## What it costs
 
 | | Before | Now |

@@ -1,16 +1,10 @@
-# After a reboot, `freshest` stays in doubt while the best holders stay away
+# After several machines boot, `freshest` stays in doubt for good
 
 - Rank: 2
-- State: open
-- Found by: an independent tester (a model), knowledge
-- Promises: K27
-- Test: tests/bugs/rebooted-asker-doubts-for-good.sh, expected to fail
+- State: fixed
+- Found by: an independent tester (a model)
+- Promises: none
+- Test: `Canvassing.HoldersThatDoNotStartAfterTheirMachinesBootLeaveNoDoubt`
 - Cost: none
 
-## How it showed
-
-Three machines of seven rebooted, with a subject and its best holders, which did not start again. With all agents up for 40 s, the rebooted machines said `unknown_worker`, even to an exact question, which in one run of four also lacked the holder that was left. On another machine the exact answer was reliable, but `hearsay freshest` exited with 4. Random runs with lasting losses showed the same doubts among 7 and 34 machines.
-
-## Cause
-
-By reading: a machine that has booted knows no incarnation of those holders. `Tables::seen` and `is_unannounced` take their old claims for ones that have overtaken the word of a start, for as long as their machine is heard.
+A machine that has booted knows of no incarnation of a holder whose own machine has booted too. It took that one's old claim for one that had overtaken the word of its start. An incarnation below its machine's epoch now counts as ended, and a client waits only until that machine has reported on the worker.

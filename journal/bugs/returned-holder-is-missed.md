@@ -13,4 +13,6 @@ The best of 23 holders stalled for four seconds. For up to 175 ms after `presenc
 
 ## Cause
 
-By reading: a holder that is away loses its place without raising the floors, so the last canvass still counts as proof when it returns. The simulator allows 2 s besides `feed_age`, which the manual no longer does.
+By reading: a holder that is away loses its place without raising the floors, so the last canvass still counts as proof when it returns.
+
+Voiding every canvass when any worker returns would let one that keeps stalling spoil all answers. A fix needs a second floor, for holders that are away, which counts only after a return.

@@ -103,7 +103,7 @@ class Judge {
     if (view_.vitals(p).running.load() >= incarnation) return false;
     const LifeRecord life = view_.column(p).life.load();
     return (life.incarnation != 0 ? incarnation == life.incarnation + 1
-                                  : life.machine_epoch == 0) &&
+                                  : view_.reported_at(p) <= 0) &&
            as_of_ - view_.header->feeds[life.machine % kMaxMachines].keepers.load() < kHeardWithin;
   }
   // Nobody here can send to a worker that this machine does not have yet, so it is not named.

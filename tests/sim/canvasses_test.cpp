@@ -57,6 +57,25 @@ TEST_F(Canvassing, OneExactQuestionDoesNotWaitForAnotherThatIsHeldUp) {
   EXPECT_EQ(ids_of(exact.answer.readers), Ids{1});
 }
 
+TEST_F(Canvassing, AnExactAnswerHasTheSurvivorsOfHoldersThatAreLostMeanwhile) {
+  pass_on(kSubject, {4, 1, 2, 3, 6, 7, 8, 11, 12, 13, 16, 17, 18});
+  for (const std::size_t machine : {1, 2, 3}) cut_power(machine);
+  const ExactFreshest exact = ask_exactly(5 * kSecond);
+  EXPECT_EQ(exact.unanswered, (Machines{1, 2, 3}));
+  EXPECT_EQ(ids_of(exact.answer.readers), Ids{4});
+}
+
+TEST_F(Canvassing, HoldersThatDoNotStartAfterTheirMachinesBootLeaveNoDoubt) {
+  pass_on(kSubject, {3, 1, 2, 4, 6, 7, 9, 11, 12, 14, 16, 17, 19});
+  for (const std::size_t machine : {0, 1, 2, 4}) cut_power(machine);
+  for (const std::size_t machine : {0, 1, 2, 4}) restore_power(machine);
+  rig.run_for(6 * kSecond);
+  for (const Freshest& answer : {observe(3), observe(4), ask_exactly(kSecond).answer}) {
+    EXPECT_EQ(name(answer.coverage.doubt), "none");
+    EXPECT_EQ(ids_of(answer.readers), Ids{3});
+  }
+}
+
 TEST_F(Canvassing, AMachineThatCannotBeAskedLeavesItsSubjectsInDoubt) {
   Fleet patient = with_resolution(0);
   patient.settings.silence_threshold = Duration(20 * kSecond);

@@ -68,13 +68,13 @@ Seqlock<ExactCanvass>& Canvasses::show(std::span<const Subject> subjects) {
   return place;
 }
 
-std::size_t Canvasses::begin(std::span<const Subject> subjects, Time lasts, bool is_exact) {
+Canvasses::Round& Canvasses::open(std::span<const Subject> subjects, Time lasts) {
   covers_.review(true);
   Round fresh;
   fresh.number = ++next_number_;
   fresh.began_at = context_.now;
   fresh.lasts = lasts;
-  if (is_exact) fresh.shown = &show(subjects);
+  fresh.expected = covers_.living();
   put_record(fresh.record, Record::canvass, [&] {
     fresh.record.varint(fresh.number);
     for (const Subject subject : subjects) {
@@ -89,6 +89,25 @@ std::size_t Canvasses::begin(std::span<const Subject> subjects, Time lasts, bool
   std::ranges::sort(fresh.questions, {}, &CanvassQuestion::subject);
   Round& round = rounds_.emplace_back(std::move(fresh));
   round.answered.add(context_.self);
+  return round;
+}
+
+// The holders that set its bars may have been on the machines that did not answer. So the others
+// are asked again, with the bars that are left.
+void Canvasses::repeat(const Round& first, Seqlock<ExactCanvass>& shown) {
+  std::vector<Subject> subjects;
+  for (const WorkerId id : std::span(shown.peek().subjects).first(shown.peek().count))
+    subjects.push_back({id});
+  Round& round = open(subjects, first.lasts);
+  round.shown = &shown;
+  round.is_repeat = true;
+  first.answered.for_each_beyond(round.answered, [&](MachineId machine) { ask(round, machine); });
+}
+
+std::size_t Canvasses::begin(std::span<const Subject> subjects, Time lasts, bool is_exact) {
+  Seqlock<ExactCanvass>* const shown = is_exact ? &show(subjects) : nullptr;
+  Round& round = open(subjects, lasts);
+  round.shown = shown;
   std::size_t count = 0;
   for (std::size_t index = 0; index < roster_.machine_limit(); ++index) {
     const auto machine = static_cast<MachineId>(index);
@@ -132,7 +151,9 @@ void Canvasses::on_answer(MachineId machine, Reader& in) {
   }
   if (!in.ok() || !is_last || round == rounds_.end()) return;
   round->answered.add(machine);
-  if (!round->answered.includes(round->asked) || !is_over(*round)) return;
+  if (!round->answered.includes(round->asked) || !round->answered.includes(round->expected) ||
+      !is_over(*round))
+    return;
   finish(*round);
   rounds_.erase(round);
 }
@@ -140,6 +161,8 @@ void Canvasses::on_answer(MachineId machine, Reader& in) {
 // Also asks the machines that have come alive or into reach meanwhile.
 bool Canvasses::is_over(Round& round) {
   const Time age = context_.now - round.began_at;
+  if (round.is_repeat)
+    return round.answered.includes(round.asked) || age > kHeardWithin + 2 * round.longest_transit;
   bool awaits_any =
       age < 4 * kTick + round.longest_transit && !round.answered.includes(round.asked);
   covers_.living().for_each_beyond(round.answered, [&](MachineId machine) {
@@ -207,12 +230,19 @@ void Canvasses::show_unanswered(const Round& round, bool has_ended) const {
 }
 
 void Canvasses::tick() {
-  std::erase_if(rounds_, [&](Round& round) {
-    const bool has_ended = is_over(round);
-    show_unanswered(round, false);
-    if (has_ended) finish(round);
-    return has_ended;
-  });
+  for (auto next = rounds_.begin(); next != rounds_.end();) {
+    const auto round = next++;
+    const bool has_ended = is_over(*round);
+    show_unanswered(*round, false);
+    if (!has_ended) continue;
+    const bool needs_repeat = !round->is_repeat && !round->answered.includes(round->expected);
+    Seqlock<ExactCanvass>* const shown =
+        needs_repeat ? std::exchange(round->shown, nullptr) : nullptr;
+    finish(*round);
+    const Round first = std::move(*round);
+    rounds_.erase(round);
+    if (shown != nullptr) repeat(first, *shown);
+  }
   for (; !owed_.empty() && context_.now - owed_.front().since > kLongestCanvass; owed_.pop_front())
     owed_bytes_ -= owed_.front().questions.size();
 }

@@ -63,9 +63,11 @@ class Canvasses {
     Time began_at = 0;
     Time lasts = 0;
     Seqlock<ExactCanvass>* shown = nullptr;
+    bool is_repeat = false;
     Time longest_transit = 0;
     std::vector<CanvassQuestion> questions;  // Those that it gives floors, in order of subject.
     Buffer record;
+    MachineMask expected;  // They had living workers when it began.
     MachineMask asked;
     MachineMask unwritten;
     MachineMask answered;
@@ -80,6 +82,8 @@ class Canvasses {
 
   CanvassQuestion prepare(Subject subject, bool gives_floors);
   Seqlock<ExactCanvass>& show(std::span<const Subject> subjects);
+  Round& open(std::span<const Subject> subjects, Time lasts);
+  void repeat(const Round& first, Seqlock<ExactCanvass>& shown);
   void ask(Round& round, MachineId machine);
   void take(const Round* round, const Extract& extract);
   bool write_answers(Session& session, std::uint64_t number, Reader& in);

@@ -73,6 +73,15 @@ Tables::Seen Tables::seen(const Holding& holding) const {
   if (life.incarnation > holding.incarnation ||
       (is_reported && (life.phase != Phase::running || roster_.is_retired(worker))))
     return Seen::ended;
+  // After a boot, nobody may be left to tell of its end.
+  const std::uint64_t boot =
+      life.machine == context_.self ? context_.identity.epoch : life.machine_epoch;
+  if (!is_reported &&
+      (context_.stays.is_over(holding.worker, holding.incarnation) ||
+       holding.incarnation <
+           (std::uint64_t{context_.stays.moves_of(holding.worker)} << kMovesShift | boot) ||
+       (life.phase == Phase::lost && holding.incarnation <= life.binding)))
+    return Seen::ended;
   if (!sessions_.has_route(life.machine) && is_reported) return Seen::away;
   // A claim can overtake the word of its holder's start.
   if (!is_reported) return roster_.is_heard(life.machine) ? Seen::living : Seen::overdue;
