@@ -197,9 +197,11 @@ struct Slack {
   std::size_t worker = 0;
   std::size_t agent = 0;
   std::size_t agent_for_each_id = 0;
+  std::size_t agent_for_each_resident = 0;
   bool is_frugal = false;  // Also what the agent saves by that.
 };
-constexpr Slack kSlack{.worker = 512 * kKiB, .agent = 3 * kMiB, .is_frugal = true};
+constexpr Slack kSlack{
+    .worker = 512 * kKiB, .agent = 2 * kMiB, .agent_for_each_resident = kKiB, .is_frugal = true};
 // What shared memory has grown by since version 0.3. `hearsay fleet` counts on so much of the
 // slack, for lean mailboxes alone.
 constexpr Slack kCheckedSlack{.worker = 384 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
@@ -226,6 +228,7 @@ Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mail
   // A higher bound may bring larger rings, which it must cover too.
   Settings enough = settings;
   const std::size_t spared = slack.agent + columns * slack.agent_for_each_id +
+                             workers * slack.agent_for_each_resident +
                              (slack.is_frugal ? costs.saved_if_frugal(columns) : 0);
   for (std::size_t least = costs.agent(geometry, columns) - spared; least > enough.agent_memory;) {
     enough.agent_memory = (least + kMiB - 1) / kMiB * kMiB;
