@@ -31,12 +31,13 @@ void WaitSampler::pick(Port& sender, std::uint64_t taken_since) {
   held_.add(sample);
 }
 
-// An ample grant that is all in flight waits for the way there, and not for the queue.
+// A small grant holds a backlog up whether or not it has been used yet. An ample one that is all in
+// flight waits for the way there, and not for the queue.
 bool WaitSampler::lacks_room(const Outbox& outbox, const Channel& channel) const {
-  if (!channel.granted || channel.cursor == kNoMessage || departures_.has_room(outbox, channel))
+  if (!channel.granted || channel.cursor == kNoMessage || channel.bytes <= channel.room)
     return false;
-  return !channel.in_flight() ||
-         channel.room < ungranted_bytes(context_.tuning.transport, outbox.geometry().inbox_bytes);
+  return channel.room < ungranted_bytes(context_.tuning.transport, outbox.geometry().inbox_bytes) ||
+         (!channel.in_flight() && !departures_.has_room(outbox, channel));
 }
 
 Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
