@@ -32,12 +32,17 @@ class WaitSamples {
  public:
   WaitSamples() { items.reserve(kMost); }
 
-  // When full, one of two samples takes over the other's weight. Dropping the oldest instead would
-  // hide just the slow ones.
+  // When full, one of the two lightest neighbours takes over the other's weight. Dropping the
+  // oldest instead would hide just the slow ones. So would any two at random, since the oldest have
+  // then met the most draws.
   void add(const WaitSample& sample) {
     if (items.size() == kMost) {
-      const auto first = items.begin() + static_cast<std::ptrdiff_t>(random_() % (kMost - 1));
-      const std::uint64_t both = first[0].weight + first[1].weight;
+      const auto weight_from = [](auto one) { return one[0].weight + one[1].weight; };
+      auto first = items.begin();
+      for (auto other = first; other + 1 != items.end(); ++other) {
+        if (weight_from(other) < weight_from(first)) first = other;
+      }
+      const std::uint64_t both = weight_from(first);
       const bool first_stays = random_() % both < first[0].weight;
       first[0].weight = first[1].weight = both;
       items.erase(first_stays ? first + 1 : first);
