@@ -220,8 +220,9 @@ void Nominations::tick() {
     if (is_unclaimed && now >= trail.nominate_news_at) trail.nominate_at = now;
     if (trail.is_nominated) continue;
     const bool runs = roster_.is_alive(sender->id, trail.stamp.incarnation);
+    const bool retries_by_sending = trail.is_keen && now - trail.left_at < kTick / 2;
     if (!runs || now - trail.left_at >= (trail.is_watched ? kGoneQuiet : kUnwatchedNominationGap) ||
-        (is_unclaimed && now >= std::max(trail.nominate_news_at, trail.left_at + kTick / 2)))
+        (is_unclaimed && now >= trail.nominate_news_at && !retries_by_sending))
       owe(trail.machine, {Owed::What::nomination, sender->id}, true);
   }
   send_learnings();
