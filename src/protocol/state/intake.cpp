@@ -113,11 +113,16 @@ void Intake::note_stray(WorkerId subject) {
 
 bool Intake::has_surplus(WorkerId subject) const {
   const auto found = late_pulls_.find(subject);
-  return found != late_pulls_.end() && found->second != placement_.set_of(subject).term;
+  return found != late_pulls_.end() && found->second != placement_.set_of(subject).term &&
+         !placement_.is_writer(subject);
 }
 
 void Intake::tick() {
-  std::erase_if(late_pulls_, [&](const auto& one) { return store_.find(one.first, 0) == nullptr; });
+  std::erase_if(late_pulls_, [&](const auto& one) {
+    // The next term's writer spreads all that it has.
+    return store_.find(one.first, 0) == nullptr ||
+           (one.second != placement_.set_of(one.first).term && placement_.is_writer(one.first));
+  });
   std::erase_if(failed_at_, [&](const auto& one) { return context_.now - one.second > kSecond; });
 }
 

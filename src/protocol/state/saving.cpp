@@ -97,6 +97,9 @@ void Saving::review(WorkerId subject) {
 void Saving::on_published(Store::Key key) {
   if (Term* term = follow_term(key.first)) {
     for (Transfer& transfer : term->transfers[key.second]) transfer.is_known = true;
+    // The next set has been filled without it, and may have another writer.
+    if (store_.marks().is_promised_beyond(key.first, placement_.marked_term(key.first)))
+      on_stray_(key.first);
   } else {
     if (placement_.home_of(key.first) != context_.self) on_stray_(key.first);
     on_trouble_(key.first);
