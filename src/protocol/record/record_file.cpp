@@ -142,6 +142,8 @@ EntryNumber RecordFile::safe_entry() const {
 
 void RecordFile::update() {
   is_urgent_ |= is_third_disk() && written_entry_ != record_.entry;
+  // Until this is on disk, a blackout would bring back the need for a witness that has gone.
+  is_urgent_ |= written_entry_ < record_.seated && record_.witnesses.contains(world_.self());
   if (is_writing_ || !(is_behind_ || is_urgent_)) return;
   if ((is_urgent_ && !is_failing_) || world_.now() - written_at_ >= world_.tuning().store_gap)
     write();

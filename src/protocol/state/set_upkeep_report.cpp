@@ -67,9 +67,11 @@ void SetUpkeep::tell_operator(Impasse impasse) {
 void SetUpkeep::report() {
   std::uint64_t lacking = 0;
   std::uint64_t awaited = scattered_.size() + (record_.is_named() && store_.is_open() ? 0 : 1);
-  // A retired witness is still waited for.
+  // A retired witness is still waited for, until the others have stored that it is none.
+  if (record_.current().witnesses.contains(context_.self))
+    seated_until_ = context_.now + context_.tuning.record.store_gap;
   if (const RecordedMachine* self = record_.current().machines.find(context_.self))
-    awaited += self->retired && record_.current().witnesses.contains(self->id) ? 1 : 0;
+    awaited += self->retired && context_.now <= seated_until_ ? 1 : 0;
   bool has_lost = false;
   Impasse impasse;
   if (record_.current().entry == 0)
