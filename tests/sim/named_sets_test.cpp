@@ -303,8 +303,16 @@ TEST_F(SlowSource, KeepsNoOtherSetFromTheMachineThatCopiesFromIt) {
     rig.network.path(rig.computers[5].station, other.station).throttle = 20'000;
   for (WorkerId q = 5; q < 56; q += 7) publish(q, text_of(q, kLargest));
   rig.run_for(600 * kMillisecond);
+  const Time due = rig.timeline.now() + 3 * kSecond;
   publish(healthy, "next");
-  EXPECT_TRUE(is_copied_within(healthy, 700 * kMillisecond)) << "it is held up";
+  const auto has_heir = [&] {
+    const FleetRecord& record = rig.computer_of(healthy).agent()->record().current();
+    return !record.includes(record.workers.find(healthy)->set, static_cast<MachineId>(keepers[1]));
+  };
+  ASSERT_FALSE(has_heir());
+  EXPECT_TRUE(rig.run_until(has_heir, 700 * kMillisecond)) << "it is held up";
+  // m5 is a member too, and must pull that entry over its slow links before it gives a receipt.
+  EXPECT_TRUE(is_copied_within(healthy, due - rig.timeline.now()));
 }
 
 // The parameter is the bytes a second of m5's own link, which its four workers share.
