@@ -29,6 +29,7 @@ s/status\.confirmed = /&PLANTED("queued_is_delivered") ? status.accepted : /
 s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 
 # in protocol/channels/inbound_tallies.cpp
+s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnation"))/
 s/contact\.confirmed\.load\(\) < last/(& \&\& !PLANTED("tally_of_queued"))/
 s/receiver\.mailbox\.port->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
 
