@@ -30,7 +30,7 @@ std::string describe_standings(const Computer& computer, WorkerId q) {
       view.trusts(canvass, computer.now()), canvass.omissions.unsure_below,
       canvass.omissions.unplaced);
   for (const Generation& one : all.kept()) {
-    text += fmt::format("\n  {:x}:", one.incarnation);
+    text += fmt::format("; {:x}:", one.incarnation);
     for (const Proof* proof : {&one.events, &one.sends}) {
       text += fmt::format(" floor {}, ceilings", static_cast<std::int64_t>(proof->floor));
       for (const Ceiling& ceiling : proof->ceilings)

@@ -127,6 +127,7 @@ s/has_canvass_ = is_whole/& \&\& (!PLANTED("minority_proves_nothing") || view_.h
 s/if \(generation == nullptr \|\| field_\.empty\(\)/& || (PLANTED("minority_knows_no_holder") \&\& !view_.header->pulse.load().hears_most)/
 s/prove\(generation\.sends, named\.send_count/prove(generation.sends, std::max(named.send_count, PLANTED("left_out_ignored") ? left_out.send_count : 0)/
 s/const Doubt refill = /require(left_out.event == 0 || !PLANTED("exclusion_is_doubt"), Doubt::excluded);\n&/
+s/require\(has_best/& || PLANTED("late_keeper_is_sure")/
 
 # in protocol/rows/row_arena.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
