@@ -97,7 +97,7 @@ bool Scene::wait_until(const std::function<bool()>& is_done, Time limit) {
     if (os::now() >= deadline) return false;
     os::sleep_until(std::min(deadline, os::now() + 100 * kMillisecond));
     bench::check_interrupt();
-    if (options_.has_coordinators && observer_) observer_->freshest_all();
+    if (options_.has_coordinators && observer_) static_cast<void>(observer_->freshest_all());
     for (Process& process : processes_) {
       if (const std::optional<int> code = process.exit_code()) {
         throw Failure(fmt::format("{} ended early, with code {}",

@@ -102,6 +102,7 @@ std::string_view explain(StateObstacle obstacle) {
   return pick(
       obstacle,
       {"nothing is known to be in the way",
+       // NOLINTNEXTLINE(bugprone-suspicious-missing-comma): one text on two lines.
        "a new fleet must start all of its witnesses once: start them, or retire those that "
        "will not run, and give them up with `hearsay fleet write-off`",
        "too few witnesses are in reach: start them, give up those that are gone for good with "

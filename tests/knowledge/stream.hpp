@@ -27,7 +27,8 @@ struct Agent {
   // Lets the cutter see the row, one period on. Says whether it cut a base.
   bool offer(const PlainRow& plain) {
     const Row row = to_row(plain, pool);
-    if (!cutter.wants_cut(std::array{&row}, now += kPeriod, kPeriod, kInterval)) return false;
+    now += kPeriod;
+    if (!cutter.wants_cut(std::array{&row}, now, kPeriod, kInterval)) return false;
     const BaseRef base = cutter.cut(next_id());
     return base && bases.keep(base);
   }

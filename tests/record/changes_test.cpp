@@ -188,6 +188,7 @@ class Turnover : public RecordChanges {
   // As one entry for each of so many names.
   void for_each_name(int round, int count, const std::function<RecordChange(std::string)>& change) {
     std::vector<RecordChange> changes;
+    changes.reserve(static_cast<std::size_t>(count));
     for (int index = 0; index < count; ++index)
       changes.push_back(change(fmt::format("n{}-{}", round, index)));
     ASSERT_EQ(reasons(changes), std::vector<std::string>(changes.size()));

@@ -97,8 +97,10 @@ TEST(Resolution, BlocksOfIdsBeginTheirIntervalsInTurn) {
       if (fleet.rig.endpoint(id).knows(id) != before[id]) stepped_in[id] = step;
     }
   }
-  for (const WorkerId id : watched)
-    EXPECT_NEAR((stepped_in.at(id) - stepped_in.at(0) + 21) % 20 - 1, 4 * (id / 64), 1) << id;
+  for (const WorkerId id : watched) {
+    const WorkerId block = id / 64;
+    EXPECT_NEAR((stepped_in.at(id) - stepped_in.at(0) + 21) % 20 - 1, 4 * block, 1) << id;
+  }
 }
 
 TEST(Resolution, ThatTheFleetFileFixesNeverChanges) {

@@ -89,7 +89,8 @@ void ScriptedClaims::tick() {
     if (cast_.random.below(cast_.machines.size()) == kReal) nominate_real(id);
     if (now < subjects_[id].watched_until) draw_holder(id);
   }
-  for (MachineId machine = 0; machine < cast_.machines.size(); ++machine)
+  const auto machines = static_cast<MachineId>(cast_.machines.size());
+  for (MachineId machine = 0; machine < machines; ++machine)
     send_standings(machine, is_new_period(before, now, kStandingsEvery, machine));
   if (is_watched && is_new_period(before, now, Wish::kLasts / 3, 0)) subscribe();
 }

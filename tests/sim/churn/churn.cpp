@@ -143,6 +143,7 @@ void Churn::change_machines() {
 
 void Churn::isolate(const Computer& computer) {
   std::vector<const Computer*> others;
+  others.reserve(estate_.site.computers.size());
   for (const Computer& other : estate_.site.computers) others.push_back(&other);
   const auto change = [this, &computer, others](int by) {
     for (const Computer* other : others) {
