@@ -47,6 +47,7 @@ Exit list_owners(const GroupQuery& options) {
   const Owners owners = must(
       observe(names)->owners(options.group.value_or(""), as_bytes(options.key), options.count));
   std::vector<std::string> named;
+  named.reserve(owners.workers.size());
   for (const WorkerId owner : owners.workers) named.push_back(names.worker(owner));
   if (options.json) {
     print_json({{"owners", named}, {"version", fmt::format("{:016x}", owners.version)}});

@@ -18,7 +18,7 @@ namespace {
 class Amendments : public testing::Test {
  protected:
   Amendments() {
-    std::ofstream{folder.view()};
+    std::ofstream(folder.view()).close();
     amend(fleet, draw(400));
     test::must(files.publish(fleet, digest_of(fleet), FleetNews(fleet), 0));
   }
