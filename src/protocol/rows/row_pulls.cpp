@@ -197,7 +197,9 @@ void RowPulls::list_all() {
     const Time since = context_.now - entry_for(origins_, machine).listed_at[kAllRows];
     if (since < context_.policy.messages.period(gap)) continue;
     // Without the budget for rows, their versions still date those that have not changed.
-    const bool affords_rows = context_.budgets.rows.allows(context_.now);
+    // While rows take turns, those in a list would push out the ones whose turn it is.
+    const bool affords_rows = context_.budgets.rows.allows(context_.now) &&
+                              !(matrix_.is_full() && interests_.size() > matrix_.capacity());
     if (list(machine, kAllRows, affords_rows ? since / kMillisecond : 0)) --turns;
   }
 }
