@@ -49,7 +49,10 @@ void check_workers(const Names& names, const MachineEntry& machine, bool evicts)
 
 void check_queues(const Names& names, const Status& status) {
   for (const QueueStatus& queue : status.queues) {
-    if (queue.unread == 0) continue;
+    // The status is a moment old, and a queue ends when its worker moves or retires.
+    const WorkerEntry* worker = names.fleet().worker(column_of(queue.worker));
+    const bool is_here = worker != nullptr && !worker->retired && worker->machine == status.machine;
+    if (queue.unread == 0 || !is_here) continue;
     throw Failure(Exit::no,
                   fmt::format("worker {} has left {} here: let a successor read them, or give "
                               "them up with --force",
