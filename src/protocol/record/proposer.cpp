@@ -118,6 +118,8 @@ void Proposer::ask_again_if_stuck() {
 }
 
 std::optional<Blob> Proposer::update(bool leads) {
+  // Defeats from a spell that has ended say nothing of a live rival.
+  if (!leads) defeats_ = 0;
   const bool is_founding = record_.entry == 0;
   if (round_ && (!leads || round_->bid.entry != record_.entry + 1 ||
                  (is_founding && round_->founders != founders_for(world_))))
