@@ -52,3 +52,16 @@ Six commits ran 14,538 fresh seeds while much else was changing, and 26 failed. 
 The simulator's operator used to recover the record whenever it was stuck and any witness was off, which could hide any stall. Now it takes an agent's advice and too many lost disks, or the loss of half of the witnesses.
 
 Of 600 fresh seeds of `--churn`, two failed, both by the traces on what the manual allows. The checks are not yet mended. In 5122 a cut-off original opened a worker below its clone's number. In 5056 one member of a set died and the other two booted, and the operator never wrote the dead one off.
+
+## After clerks and beats
+
+On `9ecfb1d3`, four of nearly 1,500 fresh seeds failed. None is traced.
+
+| Seed | Check |
+|---|---|
+| 880000249 | `feed age`: claims were called a second behind without need |
+| 880000303 | `waited`: a message took 6.8 s, and said 0.4 ms |
+| 880000964 | `stale freshest`: an answer lacked what a holder had known for 3 s |
+| 880001297 | `held up`: a message took 1.7 s |
+
+One run of the lone agent among 5,000 scripted machines, on an overloaded host and an earlier commit, had 63,000 messages missing and 27,000 damaged or out of order. It is not traced either. Three runs on `9ecfb1d3` were clean.
