@@ -3,7 +3,7 @@
 ## The problem
 
 In 0.4 a copy could be on any machine, so a reader had to account for the whole fleet. Any three dead machines made fetches unsure, one slow link held others' saves for 35 s, and a bystander's backlog held a fetch for 5 s.
-Surveys, pledges, leavers and notices all existed to narrow that. The fleet record now names three machines for each worker, and those four are gone. [How it works](../docs/how-it-works.md#published-state) has the rules.
+Surveys, pledges, leavers and notices all existed to narrow that. The fleet record now names three machines for each worker, and those four are gone. [How it works](../docs/internals/how-it-works.md#published-state) has the rules.
 
 ## Choices
 

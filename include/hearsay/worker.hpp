@@ -45,7 +45,8 @@ struct Message {
   bool is_request = false;  ///< Its sender waits for a `reply`.
   std::uint64_t tag = 0;    ///< As in `SendOptions`.
   /// From its send until this receive, within a tick of the kernel. From another machine it is too
-  /// long by up to the way's round trip and 2 ms a hop, or `kUnknownAge` just after a start.
+  /// long by up to the way's round trip and 2 ms a hop. It can be `kUnknownAge` just after a start,
+  /// or once a newer clone of that machine has been heard.
   Duration waited{};
 };
 
@@ -230,7 +231,9 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<Reply> request(WorkerId peer, Bytes payload, Deadline deadline,
                                               std::uint64_t tag = 0) = 0;
   /// Its first half, for many requests at once. It refuses as `try_send` does, and with `no_room`
-  /// while `kMostRequests` are open. Their replies count as the program's own memory.
+  /// while `kMostRequests` are open. Their replies count as the program's own memory. They are
+  /// numbered among the urgent messages. Once 18,000 outcomes are unread, a `delivered` range of
+  /// those may span requests, and says nothing of them.
   [[nodiscard]] virtual Result<MessageId> try_request(WorkerId peer, Bytes payload,
                                                       Deadline deadline, std::uint64_t tag = 0) = 0;
   static constexpr std::size_t kMostRequests = 65536;

@@ -20,6 +20,8 @@ constexpr Time kAskAgainAfter = 100 * kMillisecond;
 // In a wide outage every machine asks, and each answer is a whole record.
 constexpr Time kFirstScoutingGap = 2 * kSecond;
 constexpr Time kLongestScoutingGap = 60 * kSecond;
+// Each that is off takes a second to ask.
+constexpr std::size_t kMostAcquaintances = 3;
 
 // If so, it was removed in between.
 bool is_another(const MachineEntry& before, const MachineEntry& now) {
@@ -69,9 +71,15 @@ class Joiner {
 
  private:
   Result<> read_options();
+  [[nodiscard]] auto stored_record(const Fleet& fleet) const {
+    const std::string bytes = RecordDisk(file_.parent_path()).read().value_or("");
+    return consensus::load_record_file(as_bytes(bytes), fleet.id);
+  }
   [[nodiscard]] bool has_record(const Fleet& fleet) const;
+  [[nodiscard]] std::vector<Address> some_acquaintances(const Fleet& fleet) const;
   [[nodiscard]] bool is_as_given(const Fleet& fleet) const;
   Result<MachineEntry> introduce(const SocketAddress& member, const SocketAddress& own);
+  Result<Welcome> ask_around();
   [[nodiscard]] Result<Papers> keep(Welcome welcome) const;
 
   const JoinOptions& options_;
@@ -106,10 +114,22 @@ Result<> Joiner::read_options() {
 }
 
 bool Joiner::has_record(const Fleet& fleet) const {
-  const std::string bytes = RecordDisk(file_.parent_path()).read().value_or("");
-  const auto stored = consensus::load_record_file(as_bytes(bytes), fleet.id);
+  const auto stored = stored_record(fleet);
   const RecordedMachine* own = stored ? stored->record.machines.find(machine_.name) : nullptr;
   return own != nullptr && !own->removed && own->id == fleet.machine(machine_.name)->id;
+}
+
+std::vector<Address> Joiner::some_acquaintances(const Fleet& fleet) const {
+  std::vector<Address> known;
+  const auto stored = stored_record(fleet);
+  if (!stored) return known;
+  for (const RecordedMachine& other : stored->record.machines) {
+    if (other.retired || other.name == machine_.name) continue;
+    if (const Result<Address> address = parse_address(other.address)) known.push_back(*address);
+  }
+  std::ranges::shuffle(known, std::minstd_rand(static_cast<unsigned>(os::now())));
+  known.resize(std::min(known.size(), kMostAcquaintances));
+  return known;
 }
 
 bool Joiner::is_as_given(const Fleet& fleet) const {
@@ -146,6 +166,19 @@ Result<MachineEntry> Joiner::introduce(const SocketAddress& member, const Socket
   if (machine.metrics == machine.listen)
     return fail(Errc::invalid_argument, "metrics need a port of their own");
   return machine;
+}
+
+// The members that it was given may have left long ago, so it also tries those of its record.
+Result<Welcome> Joiner::ask_around() {
+  const auto introduce_to = [this](const SocketAddress& member) {
+    return std::bind_front(&Joiner::introduce, this, member);
+  };
+  Result<Welcome> welcome = ask_each(members_, key_file_, introduce_to, false);
+  if (welcome || welcome.error().code != Errc::no_agent || !earlier_) return welcome;
+  Result<Welcome> second = ask_each(some_acquaintances(*earlier_), key_file_, introduce_to, false);
+  if (!second) return welcome;
+  const Result<Fleet> theirs = parse_fleet(second->fleet_file, file_);
+  return std::move(theirs && theirs->id == earlier_->id ? second : welcome);
 }
 
 Result<Papers> Joiner::keep(Welcome welcome) const {
@@ -188,11 +221,8 @@ Result<Papers> Joiner::join() {
     if (kept && access(os::RunFolder{earlier_->run_dir_of(own)}.view().c_str(), F_OK) == 0)
       return std::move(*kept);
   }
-  const auto introduce_to = [this](const SocketAddress& member) {
-    return std::bind_front(&Joiner::introduce, this, member);
-  };
   for (const Time until = os::time_after(options_.timeout);;) {
-    Result<Welcome> welcome = ask_each(members_, key_file_, introduce_to, false);
+    Result<Welcome> welcome = ask_around();
     if (welcome) return keep(std::move(*welcome));
     if (kept && welcome.error().code != Errc::name_in_use) return std::move(*kept);
     if (!welcome.error().retryable() || os::now() >= until) return fail(welcome.error());

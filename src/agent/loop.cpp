@@ -165,14 +165,15 @@ Result<> Loop::listen_and_start(Parts& parts) {
   if (!run_lock) return fail(run_lock.error());
   auto options = describe_host(folders_);
   if (!options) return fail(options.error());
-  if (const Fleet& file = parts.loaded.fleet;
-      machine_.id != file.machines.front().id || unlink(mark_of_novelty(file).c_str()) != 0)
-    options->tuning.record.founding_wait = 3 * kSecond;
+  const bool is_new = unlink(mark_of_novelty(parts.loaded.fleet, machine_).c_str()) == 0;
+  options->tuning.record.founding_wait = 3 * kSecond;
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);
   options->given_record = as_bytes(parts.given_record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
+  if (RecordService& service = host_.node().record(); is_new && service.current().entry == 0)
+    std::ignore = service.recover();
   file_read_at_ = parts.loaded.version.current_at;
   host_.keep_copy(parts.loaded.file, std::move(parts.loaded.text));
 

@@ -14,6 +14,8 @@
 #include "fleet/save.hpp"
 #include "fleet/text.hpp"
 #include "os/accounts.hpp"
+#include "os/clock.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -166,7 +168,9 @@ std::string move_workers(Fleet& fleet, const Options& options) {
     if (worker.machine == home && !(options.force && worker.moves != 0)) {
       throw Failure(Exit::usage, fmt::format("{} is already on {}", name, options.machine));
     }
-    if (std::exchange(worker.machine, home) != home) ++worker.moves;
+    // By the clock, since the record may have raised late moves beyond what this file knows.
+    if (std::exchange(worker.machine, home) != home)
+      worker.moves = moves_after(worker.moves, era_at(os::wall_clock()));
     worker.takes_over = options.force;
   }
   return fmt::format("Moved {} to {}. {}", fmt::join(options.names, ", "), options.machine,
@@ -289,6 +293,11 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
     warn(fmt::format("published state will be kept on only {}", counted(left, "machine")));
 }
 
+void warn_about_joiners(const Fleet& before, const Fleet& fleet) {
+  if (before.is_joinable() && !fleet.is_joinable() && fleet.machines_in_service() < 3)
+    warn("if the fleet has any machine that this file lacks, it needs `joinable = true`");
+}
+
 // Each agent looks them up on its own host. A host that runs none shows nothing about those.
 void check_groups(const Fleet& fleet) {
   const auto runs_here = [&](const MachineEntry& machine) {
@@ -320,6 +329,7 @@ Exit check(const Options& options) {
     must(check_capacity_after(before, fleet));
     check_groups(fleet);
     warn_about_state(before, fleet);
+    warn_about_joiners(before, fleet);
     if (before.access.agent_user.empty() && !fleet.access.agent_user.empty())
       warn("agents take this file only if they run as " + fleet.access.agent_user);
   }

@@ -129,16 +129,31 @@ Exit recover(const ViewOptions& options) {
   if (!comes_to(*agent, 3s, is_unsound) || comes_to(*agent, 3s, is_record_sound))
     throw Failure(Exit::no, "there is nothing to recover: most of the witnesses are heard");
   const std::uint64_t before = agent->status().metric("record_entry");
-  if (before == 0) throw Failure(Exit::no, "this machine has no fleet record to recover from");
+  if (before == 0 && agent->status().machines.size() >= kSetSize)
+    throw Failure(Exit::no, "this machine has no fleet record to recover from");
 
   const std::filesystem::path order = names.agent().view.site().folder.recovery_order();
   must(write_config(order, "", Readers::anyone, Outlasts::process));
   const bool is_done = comes_to(*agent, 10s, [&](const Status& status) {
-    return status.metric("record_entry") / kLineageSpan > before / kLineageSpan;
+    const std::uint64_t entry = status.metric("record_entry");
+    return before == 0 ? entry != 0 : entry / kLineageSpan > before / kLineageSpan;
   });
   unlink(order.c_str());
-  if (!is_done) throw Failure(Exit::timed_out, "the agent has not recovered; its log may say why");
+  if (!is_done) {
+    throw Failure(Exit::timed_out,
+                  before == 0
+                      ? "the fleet is founded once this has been run on each of its machines"
+                      : "the agent has not recovered; its log may say why");
+  }
+  if (before == 0) {
+    fmt::print("Founded the fleet record.\n");
+    return Exit::ok;
+  }
 
+  // Machines that had no era before the recovery are heard only once they have one.
+  comes_to(*agent, 2s, [](const Status& status) {
+    return std::ranges::all_of(status.machines, &MachineStatus::heard);
+  });
   std::vector<std::string> witnesses;
   std::vector<std::string> unheard;
   for (const MachineStatus& machine : agent->status().machines) {
@@ -158,8 +173,9 @@ Exit finalize(const ViewOptions& options) {
   const Names names(options.fleet, options.machine);
   const auto agent = observe(names);
   const std::uint64_t before = agent->status().metric("fleet_level");
+  const Time began = names.agent().view.view().time_at(os::now());
   const Result<> raised = os::retry_until(os::time_after(5s), Errc::no_agent, [&] {
-    return apply(names.agent().view, {.wish = ApplicationForm::Wish::finalize});
+    return apply(names.agent().view, {.wish = ApplicationForm::Wish::finalize, .began = began});
   });
   if (!raised && raised.error().code == Errc::bad_config)
     throw Failure(Exit::no, raised.error().detail);
@@ -205,7 +221,9 @@ void add_record_commands(CLI::App& fleet) {
   add_machine_option(recovery.app, recovery.options.machine);
   recovery.app.footer(
       "By running this, on one machine, you state that the witnesses which it does not hear are\n"
-      "switched off. If they run on behind a cut, each side can deny what the other saves.");
+      "switched off. If they run on behind a cut, each side can deny what the other saves.\n"
+      "A joinable fleet of one or two machines needs it whenever all have booted. There you state\n"
+      "that no other machine has joined.");
 }
 
 }  // namespace hearsay::cli

@@ -94,6 +94,11 @@ Exit run(const Options& options) {
         "  hearsay agent -f {} --machine NAME\n",
         options.fleet);
   }
+  if (fleet.is_joinable() && fleet.machines.size() < 3) {
+    fmt::print(
+        "Until it has three machines, it runs workers after a boot, or a first start on another\n"
+        "host, only once you have run: hearsay fleet recover\n");
+  }
   return Exit::ok;
 }
 

@@ -1,5 +1,5 @@
 // What lets a snapshot show that it is whole: the manifest of a folder, and the seal of a line.
-// docs/formats/snapshot.md describes both.
+// docs/internals/formats/snapshot.md describes both.
 #pragma once
 
 #include <filesystem>

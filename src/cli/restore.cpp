@@ -146,13 +146,13 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
 // Under a stamp below the saved one, whatever the worker went on to save would look older than the
 // backup, and a later run would replace it. So no flag allows that. Moves rank above any clock.
 Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const State& current) {
-  const std::uint64_t moves = saved.stamp.incarnation >> kMovesShift;
+  const Moves moves = least_moves_of(saved.stamp.incarnation);
   std::string detail =
       fmt::format("{}. To restore it, give it moves = {} in the fleet file",
-                  moves > own >> kMovesShift
+                  moves > least_moves_of(own)
                       ? "the fleet file lacks a move that the snapshot has"
                       : "the saved stamp is ahead of the clock that its machine booted with",
-                  moves + 1);
+                  moves_after(moves, era_of(saved.stamp.incarnation)));
   if (current.stamp.known()) detail += ", but that gives up its version, which may be newer";
   return {"failed", current.stamp, detail, Exit::no_view};
 }

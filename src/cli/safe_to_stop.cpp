@@ -111,7 +111,9 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   StopAdvice advice;
   const bool is_retired =
       std::ranges::count(status.machines, status.machine, &MachineStatus::machine) == 0;
-  if (status.state == AgentState::waiting) {
+  if (status.state == AgentState::waiting && status.waiting_for.empty()) {
+    advice.obstacles.emplace_back("Its agent has not finished starting.");
+  } else if (status.state == AgentState::waiting) {
     advice.obstacles.push_back(fmt::format("Its agent has not finished starting: it waits for {}.",
                                            fmt::join(names.machines(status.waiting_for), ", ")));
   } else if (!status.coverage.reliable && !is_retired) {

@@ -218,7 +218,7 @@ class SavedReader {
     }
     if (worker->retired) return warn(name + " is retired, so its state is left out");
     // With more moves than the worker has made, a line that names no fleet is taken for another's.
-    if (!seal_ && stamp.incarnation >> kMovesShift > worker->moves) stamp = {};
+    if (!seal_ && least_moves_of(stamp.incarnation) > worker->moves) stamp = {};
     if (bytes) (states[worker->id] = state_at(stamp)).bytes = wanted_(worker->id) ? *bytes : "";
     if (unsure) doubt(*worker, stamp, kWasOutOfReach);
   }

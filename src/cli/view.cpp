@@ -85,7 +85,7 @@ std::string Names::home_of(WorkerId id) const {
 bool Names::has_moved_since(const Presence& presence) const {
   const WorkerEntry* entry = fleet().worker(presence.worker);
   return entry != nullptr && presence.incarnation != 0 &&
-         presence.incarnation >> kMovesShift < entry->moves;
+         presence.incarnation < first_incarnation_of(entry->moves);
 }
 
 std::string Names::home_of(const Presence& presence) const {

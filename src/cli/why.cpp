@@ -53,8 +53,9 @@ Exit run(const Options& options) {
     lines.insert(lines.begin() + 1, *line);
   if (const Status asked = observer->status();
       asked.state == AgentState::waiting && !asked.coverage.reliable_in_view) {
-    lines = {fmt::format("Nothing is known of {} yet: the agent of {} waits for the witnesses {}.",
-                         worker.name, names.machine(asked.machine),
+    lines = {fmt::format("Nothing is known of {} yet: the agent of {} waits for {}{}.", worker.name,
+                         names.machine(asked.machine),
+                         asked.waiting_for.empty() ? "its start to be recorded" : "the witnesses ",
                          fmt::join(names.machines(asked.waiting_for), ", "))};
   } else if (found.presence.cause != Cause::machine_unheard &&
              std::ranges::count(agents, names.home_id(worker.id), &Status::machine) == 0) {

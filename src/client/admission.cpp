@@ -56,6 +56,29 @@ tl::unexpected<Error> explain_hold(View view, const Entrant& entrant, MachineId 
             "given them up"));
 }
 
+// Why an agent that hosts the worker has not started it.
+tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Permit& permit) {
+  const Site& site = entrant.site;
+  if (permit.is_disputed) {
+    return site.no_agent(fmt::format(
+        "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
+        "start or reconnect them, or take that file back",
+        entrant.title, entrant.names.machine_name(permit.disputed_by)));
+  }
+  if (serial_of(permit.incarnation) + 1 >= view.header->tenure.load().range.end) {
+    return site.no_agent(fmt::format(
+        "has no incarnation left for {}, which has started thousands of times while too few "
+        "witnesses answer: start or reconnect them, and have its supervisor back off",
+        entrant.title));
+  }
+  if (is_late(permit.moves)) {
+    return site.no_agent(fmt::format(
+        "waits for the witnesses to record incarnations for {}: start or reconnect them",
+        entrant.title));
+  }
+  return site.no_agent("has not given an incarnation to " + entrant.title);
+}
+
 Result<> check_serving(View view, const Site& site, const MappedNames& machines) {
   const Time now = view.time_at(os::now());
   const Pulse pulse = view.header->pulse.load();
@@ -66,7 +89,11 @@ Result<> check_serving(View view, const Site& site, const MappedNames& machines)
     for (const MachineId witness : ViewReader(view, nullptr).status(now).waiting_for) {
       names.push_back(machines.machine_name(witness));
     }
-    if (names.empty()) return site.no_agent("is waiting for its start to be recorded");
+    if (names.empty()) {
+      return site.no_agent(
+          "is waiting for its start to be recorded: its log says if that takes `hearsay fleet "
+          "recover`");
+    }
     return site.no_agent(fmt::format("is waiting for witnesses: {}", fmt::join(names, ", ")));
   }
   return {};
@@ -145,13 +172,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
   if (const Permit permit = seat.permit->load(); permit.is_held)
     return explain_hold(view.view(), entrant, permit.held_by);
   return check_agent(view.view(), entrant).and_then([&]() -> Result<> {
-    if (const Permit permit = seat.permit->load(); permit.is_disputed) {
-      return entrant.site.no_agent(fmt::format(
-          "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
-          "start or reconnect them, or take that file back",
-          entrant.title, entrant.names.machine_name(permit.disputed_by)));
-    }
-    return entrant.site.no_agent("has not given an incarnation to " + entrant.title);
+    return explain_wait(view.view(), entrant, seat.permit->load());
   });
 }
 

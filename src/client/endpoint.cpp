@@ -253,7 +253,8 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
     mailbox_.on(track).note_refused(peer, now);
     return fail(Errc::outcomes_unread);
   }
-  if (label.is_request && !requests_.make_room(now)) return fail(Errc::no_room);
+  if (label.is_request && !(requests_.make_room(now) && ledger_.make_room_for_request()))
+    return fail(Errc::no_room);
   SendBuffer& buffer = half(track).buffer;
   const std::size_t length = label.bytes(track).size() + payload.size();
   if (!(copy > 1 ? buffer.make_room_for_copy(peer, length, channels_)
@@ -271,16 +272,17 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
   }
   refused_at_.reset();
   note_event(now);
-  buffer.next_envelope() = {.length = static_cast<std::uint32_t>(length),
-                            .reuses = reuses_of(receiver) % 256U,
-                            .receiver = peer,
-                            .copy = copy,
-                            .label = static_cast<std::uint16_t>(label.bits()),
-                            .mark = {incarnation(), number},
-                            .event = stamp_.event,
-                            .send_count = ++stats_.sent,
-                            .sent_at = now + lag_,
-                            .expires_at = expires_at};
+  buffer.next_envelope() = {
+      .length = static_cast<std::uint32_t>(length),
+      .reuses = reuses_of(receiver) % 256U,
+      .receiver = peer,
+      .copy = copy,
+      .label = static_cast<std::uint16_t>(label.bits()),
+      .mark = {incarnation(), number},
+      .event = stamp_.event,
+      .send_count = ++stats_.sent,
+      .sent_at = now + lag_,
+      .expires_at = track == Track::reply ? expiry_of_reply(receiver, label.answers) : expires_at};
   if (track == Track::ordinary)
     mailbox_.header->sends.store(stats_.sent, std::memory_order_relaxed);
   buffer.submit(label.bytes(track), payload);

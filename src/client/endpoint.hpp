@@ -189,6 +189,7 @@ class Endpoint final : public Asker {
   [[nodiscard]] bool may_hold(WorkerId q, Stamp stamp) const;
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, const Postage& postage,
                            std::uint16_t copy, Spare spare);
+  [[nodiscard]] Time expiry_of_reply(WorkerId asker, Mark request) const;
   // Above every event and version so far.
   [[nodiscard]] std::uint64_t next_free_number() const;
   Stamp begin_event(std::uint64_t number, Time now);

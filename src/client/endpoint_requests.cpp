@@ -11,6 +11,16 @@ Result<Postage> Endpoint::postage_of_reply(const MessageId& request) const {
                  .label = {.answers = {request.incarnation, request.number}}};
 }
 
+// A reply that its asker has no room for would otherwise hold its blocks for as long as that lives.
+// A deadline from another machine is early by up to the way's round trip.
+[[gnu::noinline]] Time Endpoint::expiry_of_reply(WorkerId asker, Mark request) const {
+  constexpr Time kMargin = kSecond;
+  const Time deadline =
+      half(Track::urgent)
+          .reader.deadline_of({asker, public_id(), request.incarnation, request.number});
+  return deadline == kEndOfTime ? kEndOfTime : deadline + kMargin;
+}
+
 // Those that nobody waits for are taken too, or they would fill the ring.
 void Endpoint::take_replies(Time now) {
   if (mailbox_.tracks_in_use() == 1) return;

@@ -132,6 +132,20 @@ Result<LocalAgent> Finder::first_of(std::span<const std::string> machines) const
   return fail(error);
 }
 
+// A machine that the file lacks may have joined, with a run folder of its own or on another host.
+std::optional<Result<LocalAgent>> Finder::joiner(const std::string& machine) const {
+  Site usual = site(machine);
+  usual.folder = {std::filesystem::path(kJoinersRunDir) / machine};
+  if (Result<LocalAgent> found = LocalAgent::open(usual)) return found;
+  const Result<LocalAgent> any = first_of(folders());
+  if (!any) return hints() && hints()->is_joinable() ? std::optional(any) : std::nullopt;
+  if (any->names->fleet().machine(machine) == nullptr) return std::nullopt;
+  return site(machine).no_agent(
+      fmt::format("is not running on this host (looked in {}); ask on its own host, or give its "
+                  "--run-dir in place of the fleet file",
+                  run_dir_.native()));
+}
+
 Result<LocalAgent> Finder::agent(const std::string& machine) const {
   const auto no_such_machine = [&](const std::filesystem::path& where) {
     return fail(Errc::invalid_argument,
@@ -145,7 +159,7 @@ Result<LocalAgent> Finder::agent(const std::string& machine) const {
         hints()->machine(machine) != nullptr) {
       return named;
     }
-    return no_such_machine(file_);
+    return joiner(machine).value_or(no_such_machine("the fleet"));
   }
   const std::vector<std::string> here = folders();
   Result<LocalAgent> any = first_of(here);
@@ -204,7 +218,7 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
   const std::vector<std::string> here = folders();
   const std::string* asked = nullptr;
   std::optional<Error> obstacle;
-  std::uint16_t moves = 0;
+  Moves moves = 0;
   for (const std::string& folder : here) {
     Result<LocalAgent> agent = open(folder);
     if (!agent) continue;

@@ -37,6 +37,8 @@ class Finder {
   [[nodiscard]] std::vector<std::string> folders() const;
   [[nodiscard]] Result<LocalAgent> open(std::string_view machine) const;
   [[nodiscard]] Result<LocalAgent> first_of(std::span<const std::string> machines) const;
+  // Nothing if the fleet has no such machine.
+  [[nodiscard]] std::optional<Result<LocalAgent>> joiner(const std::string& machine) const;
   [[nodiscard]] tl::unexpected<Error> lacks(const LocalAgent& agent,
                                             const std::string& worker) const;
 

@@ -35,6 +35,17 @@ class Judge {
         columns_(view.column_count()),
         machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed)) {}
 
+  // No ceiling or canvass from before that time proves anything.
+  void demand_proofs_since(Time time) { proofs_since_ = time; }
+
+  Freshest answer_about(WorkerId q, const Coverage& coverage) {
+    expect(q);
+    Freshest one{
+        .subject = q, .holders = {}, .readers = {}, .coverage = coverage, .lost_reader = {}};
+    answer(one);
+    return one;
+  }
+
   void answer(Freshest& out) {
     const WorkerId q = out.subject;
     if (q >= columns_)
@@ -45,10 +56,12 @@ class Judge {
             Doubt::unknown_worker);
     sure_at_ = reads_sure_at_ = now_;
     field_.clear();
-    ceilings_from_ = now_ - kCeilingLasts - 2 * view_.transit(machine_of(q));
+    // A nomination, its claim and the standings each go that way, and one may have to go again.
+    ceilings_from_ = now_ - kCeilingLasts - 4 * view_.transit(machine_of(q));
     const bool is_whole = view_.read_standings(q, standings_);
     require(is_whole, Doubt::awaited);
     has_canvass_ = is_whole && view_.trusts(standings_.canvass, now_);
+    has_canvass_ &= standings_.canvass.at >= proofs_since_;
     const bool is_of_previous = options_.previous_incarnation && options_.incarnation == 0;
     const Generation* generation = !is_whole                   ? nullptr
                                    : options_.incarnation != 0 ? weigh_named()
@@ -118,7 +131,7 @@ class Judge {
     sure_at_ = std::min(sure_at_, sure_at);
   }
   [[nodiscard]] Time if_recent(Time ceiling_at) const {
-    return ceiling_at > ceilings_from_ ? ceiling_at : kLongAgo;
+    return ceiling_at > ceilings_from_ && ceiling_at >= proofs_since_ ? ceiling_at : kLongAgo;
   }
   [[nodiscard]] Time canvassed_if(bool proves_it) const {
     return has_canvass_ && proves_it ? standings_.canvass.at : kLongAgo;
@@ -127,10 +140,11 @@ class Judge {
   // That no worker without a place had more than `best`, at some time `since` then. `hidden` is the
   // doubt if the places are what is lacking.
   void prove(const Proof& proof, std::uint64_t best, Time since, Doubt hidden) {
-    const Time sure_at =
-        std::max(if_recent(proof.capped_at(best)), canvassed_if(proof.floor <= best));
-    rest_on(sure_at >= since ? sure_at : kLongAgo, !has_canvass_ || standings_.canvass.at < since
-                                                       ? Doubt::awaited
+    const Time sure_at = std::max(if_recent(proof.capped_at(best)),
+                                  canvassed_if(view_.floor_of(proof, standings_.canvass) <= best));
+    const bool awaits_canvass =
+        !has_canvass_ || standings_.canvass.at < since || proof.floor <= best;
+    rest_on(sure_at >= since ? sure_at : kLongAgo, awaits_canvass            ? Doubt::awaited
                                                    : proof.floor == kNoFloor ? Doubt::forgotten
                                                                              : hidden);
   }
@@ -310,6 +324,7 @@ class Judge {
   Time threshold_;
   std::size_t columns_;
   std::uint32_t machines_behind_;
+  Time proofs_since_ = kLongAgo;
 
   // Of the answer being made.
   Freshest* out_ = nullptr;
@@ -327,12 +342,7 @@ Freshest ViewReader::freshest(WorkerId q, const FreshestOptions& options, Time n
                               const NoteAsk& note_ask) const {
   if (note_ask && q < kMaxWorkers)
     note_ask((is_about_earlier(options) ? kAskedAboutEarlier : kAskedAboutSubject) + q);
-  Judge judge(view_, asker_, options, now, note_ask);
-  judge.expect(q);
-  Freshest answer{
-      .subject = q, .holders = {}, .readers = {}, .coverage = coverage(now), .lost_reader = {}};
-  judge.answer(answer);
-  return answer;
+  return Judge(view_, asker_, options, now, note_ask).answer_about(q, coverage(now));
 }
 
 std::vector<Freshest> ViewReader::freshest_all(const FreshestOptions& options, Time now,
@@ -374,7 +384,10 @@ std::optional<ExactFreshest> ViewReader::freshest_exact(WorkerId q, const Freshe
       best = one;
   }
   if (best.count == 0 || (!best.has_ended && !is_due)) return std::nullopt;
-  ExactFreshest exact{freshest(q, options, now), {}};
+  const NoteAsk no_note;
+  Judge judge(view_, asker_, options, now, no_note);
+  judge.demand_proofs_since(asked_at);
+  ExactFreshest exact{judge.answer_about(q, coverage(now)), {}};
   for (std::size_t word = 0; word < best.unanswered.size(); ++word) {
     for_each_bit(best.unanswered[word], [&](std::size_t bit) {
       exact.unanswered.push_back(static_cast<MachineId>(word * 64 + bit));

@@ -50,8 +50,7 @@ bool may_have_news(const View& view, std::size_t q, Time now) {
 // The count of a loop begins again with each move and boot, of which no report tells. So does that
 // of restarts, and any later start is of another stay or epoch.
 bool are_still_counted(const CrashRecord& crashes, const Life& life) {
-  return life.restarts != 0 &&
-         crashes.incarnation >> kMovesShift >= life.incarnation >> kMovesShift &&
+  return life.restarts != 0 && crashes.incarnation >= first_incarnation_of(life.stay) &&
          serial_of(crashes.incarnation) >= life.machine_epoch;
 }
 

@@ -171,17 +171,19 @@ News InboxReader::news_of(const Letterhead& letter) {
   const bool may_have_expired = letter.lifetime != 0 && view_.is_unsure(letter.arrived_at) &&
                                 letter.expires_at() - view_.header->unsure_time.load() <= now;
   const WorkerId from = view_.id_at(letter.sender, letter.mark.incarnation);
-  return Message{
-      .id = {from, public_id(), letter.mark.incarnation, letter.mark.number, mailbox_.track},
-      .sender = from,
-      .stamp = {letter.mark.incarnation, letter.event},
-      .send_count = letter.send_count,
-      .news = news,
-      .payload = last_payload_,
-      .may_have_expired = may_have_expired,
-      .is_request = label.is_request,
-      .tag = label.tag,
-      .waited = letter.way.plus(std::max<Time>(now - letter.arrived_at, 0))};
+  const MessageId id{from, public_id(), letter.mark.incarnation, letter.mark.number,
+                     mailbox_.track};
+  if (label.is_request && id.track == Track::urgent) deadlines_.note(id, letter.expires_at());
+  return Message{.id = id,
+                 .sender = from,
+                 .stamp = {letter.mark.incarnation, letter.event},
+                 .send_count = letter.send_count,
+                 .news = news,
+                 .payload = last_payload_,
+                 .may_have_expired = may_have_expired,
+                 .is_request = label.is_request,
+                 .tag = label.tag,
+                 .waited = letter.way.plus(std::max<Time>(now - letter.arrived_at, 0))};
 }
 
 bool InboxReader::may_have_received(const MessageId& message) const {

@@ -1,6 +1,7 @@
 // The worker's side of one port's queue: taking its letters, and settling them.
 #pragma once
 
+#include "client/request_deadlines.hpp"
 #include "client/tenancy.hpp"
 #include "client/unconfirmed.hpp"
 
@@ -20,6 +21,7 @@ class InboxReader {
   Result<Message> try_receive(Time now);
   // The request that the last message answers, if it is a reply.
   [[nodiscard]] Mark last_answered() const { return last_answered_; }
+  [[nodiscard]] Time deadline_of(const MessageId& request) const { return deadlines_.of(request); }
   [[nodiscard]] std::optional<Bytes> payload_in_hand() const;
 
   Result<> confirm(const MessageId& message);
@@ -72,6 +74,7 @@ class InboxReader {
   Mark last_answered_;
   std::vector<News::Entry> news_entries_;
   Unconfirmed unconfirmed_;
+  RequestDeadlines deadlines_{mailbox_.track};
 };
 
 }  // namespace hearsay

@@ -16,7 +16,7 @@ constexpr std::size_t kMostOutcomesAtOnce =
     kOutcomeRuns * (std::tuple_size_v<decltype(NumberJumps::newest)> + 3);
 // More than the agent's table holds.
 constexpr std::size_t kMostUntaken = 36'000;
-// A run ends at an urgent message that is no request, and stays until its outcome is read.
+// A run ends at an urgent message that is no request, and stays until its outcome is reported.
 constexpr std::size_t kMostRequestRuns = 4096;
 constexpr std::size_t kMostTargetBytes = 1 << 20;
 
@@ -139,6 +139,13 @@ void Ledger::note_reported(Book& book, WorkerId peer, Mark last) {
                       request_runs_.upper_bound({peer, last.number}));
 }
 
+bool Ledger::make_room_for_request() {
+  Book& book = books_[index_of(Track::urgent)];
+  const std::size_t most = book.channels.size() + kMostRequestRuns;
+  if (request_runs_.size() >= most) report_unasked(book);
+  return request_runs_.size() < most;
+}
+
 void Ledger::note_request(WorkerId peer, std::uint64_t number) {
   auto run = request_runs_.extract({peer, number - 1});
   if (run.empty()) {
@@ -226,8 +233,8 @@ bool Ledger::report_waiting(Book& book) {
   return any && ranges.size() == kMostWaitingAtOnce;
 }
 
-void Ledger::collect(bool report) {
-  for (Book& book : books()) collect(book, report);
+void Ledger::collect() {
+  for (Book& book : books()) collect(book, false);
 }
 
 void Ledger::collect(Book& book, bool report) {
@@ -311,12 +318,13 @@ std::uint64_t Ledger::next_number(Track track, WorkerId receiver) {
   const WorkerId peer = column_of(receiver);
   look_for_failures(track);
   Book& book = books_[index_of(track)];
-  if (track == Track::urgent && request_runs_.size() >= book.channels.size() + kMostRequestRuns)
-    return 0;
   if (peer >= book.channels.size()) book.channels.resize(peer + std::size_t{1});
   Channel& channel = book.channels[peer];
   if (channel.reuses != reuses_of(receiver)) turn_to(book, receiver);
-  if (channel.is_far_behind) update(book, peer, false);
+  if (channel.is_far_behind) {
+    if (track != Track::ordinary) report_unasked(book);
+    update(book, peer, false);
+  }
   make_room(book, peer);
   const bool is_refused = channel.unread_failures >= kMaxUnreadFailures || channel.is_far_behind;
   return is_refused ? 0 : channel.sent + 1;
@@ -335,7 +343,7 @@ bool Ledger::has_outcomes() {
 
 // A report that failed half way would be made again, and the channels after it not at all.
 void Ledger::reserve_for_report() {
-  delivered_.reserve(kOutcomeRuns);
+  delivered_.reserve(kOutcomeRuns + growing_.size());
   failures_.reserve(kMostOutcomesAtOnce);
 }
 
@@ -348,21 +356,55 @@ bool Ledger::can_report() {
   }
 }
 
+// Requests cut the urgent messages between them into ranges of their own. If nobody reads those,
+// they must not pile up. Returns whether the outcome is now in a range that spans requests.
+bool Ledger::join_across_requests(const Outcome& outcome) {
+  const bool is_delivered = outcome.fate == Fate::delivered;
+  const auto range = growing_.find(outcome.last.receiver);
+  if (range == growing_.end()) {
+    if (!is_delivered || delivered_.size() < kMostUntaken / 2) return false;
+    try {
+      growing_.emplace(outcome.last.receiver, outcome);
+    } catch (const std::bad_alloc&) {
+      return false;
+    }
+  } else if (is_delivered) {
+    range->second.last = outcome.last;
+  } else {
+    delivered_.add(range->second);
+    growing_.erase(range);
+  }
+  return is_delivered;
+}
+
 void Ledger::report(const Outcome& outcome) {
+  if (outcome.last.track == Track::urgent && join_across_requests(outcome)) return;
   outcome.fate == Fate::delivered ? delivered_.add(outcome) : failures_.add(outcome);
 }
 
+void Ledger::report_listed(Book& book) {
+  collect(book, true);
+  for (; !book.unreported.empty(); book.unreported.pop_back()) {
+    reserve_for_report();
+    update(book, book.unreported.back(), true);
+    book.channels[book.unreported.back()].listed = false;
+  }
+  while (read_ && report_waiting(book)) {
+  }
+  book.mailbox.clear_refused();
+}
+
 void Ledger::report_listed() {
-  collect(true);
-  for (Book& book : books()) {
-    for (; !book.unreported.empty(); book.unreported.pop_back()) {
-      reserve_for_report();
-      update(book, book.unreported.back(), true);
-      book.channels[book.unreported.back()].listed = false;
-    }
-    while (read_ && report_waiting(book)) {
-    }
-    book.mailbox.clear_refused();
+  for (Book& book : books()) report_listed(book);
+}
+
+// Requests and replies have no outcomes for the program, so it cannot be expected to read any.
+void Ledger::report_unasked(Book& book) {
+  try {
+    if (untaken() < kMostUntaken) report_listed(book);
+  } catch (const std::bad_alloc&) {
+    // The rest stays where it is, and the send is refused.
+    return;
   }
 }
 
@@ -385,6 +427,8 @@ std::vector<Outcome> Ledger::outcomes() {
   found.reserve(untaken());
   if (has_failures) failures_.take(found);
   delivered_.move_to(found);
+  for (const auto& [receiver, range] : growing_) found.push_back(range);
+  growing_.clear();
   if (has_failures) std::ranges::sort(found, {}, &Outcome::first);
   return found;
 }

@@ -30,6 +30,8 @@ class Ledger {
   // public id, as outcomes have.
   std::uint64_t next_number(Track track, WorkerId receiver);
   void note_sent(Track track, WorkerId peer);
+  // False while too many requests that lie between urgent messages have no outcome.
+  bool make_room_for_request();
   // The next urgent message's outcome goes to the open requests alone. That of a reply goes
   // nowhere.
   void note_request(WorkerId peer, std::uint64_t number);
@@ -48,7 +50,9 @@ class Ledger {
   // Takes in all that the agent knows, for the next call of `outcomes`.
   void report_listed();
   // How many wait for a call of `outcomes`, having left their rings.
-  [[nodiscard]] std::size_t untaken() const { return delivered_.size() + failures_.untaken(); }
+  [[nodiscard]] std::size_t untaken() const {
+    return delivered_.size() + growing_.size() + failures_.untaken();
+  }
   // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
   // `outcomes`, which from now on leaves the channels to the successor.
   void close();
@@ -98,7 +102,7 @@ class Ledger {
   [[nodiscard]] std::uint64_t last_to_flush(const Book& book, WorkerId peer) const;
   void note_reported(Book& book, WorkerId peer, Mark last);
   // Looks at the channels that the agent has settled further.
-  void collect(bool report = false);
+  void collect();
   void collect(Book& book, bool report);
   void make_room(Book& book, WorkerId peer);
   void turn_to(Book& book, WorkerId receiver);
@@ -106,7 +110,10 @@ class Ledger {
   void update(Book& book, WorkerId peer, bool report);
   void reserve_for_report();
   [[nodiscard]] bool can_report();
+  bool join_across_requests(const Outcome& outcome);
   void report(const Outcome& outcome);
+  void report_listed(Book& book);
+  void report_unasked(Book& book);
   bool report_waiting(Book& book);
   void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;
@@ -129,6 +136,8 @@ class Ledger {
   std::map<std::pair<WorkerId, std::uint64_t>, std::uint64_t> request_runs_;
   Failures failures_;
   PackedOutcomes delivered_;  // Reported, but not yet taken.
+  // The same for each receiver's newest urgent messages, once very many wait.
+  std::map<WorkerId, Outcome> growing_;
   bool closing_ = false;
   bool closed_ = false;
 

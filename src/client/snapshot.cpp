@@ -91,6 +91,11 @@ Result<> DeskSnapshot::follow_view() {
 
 tl::unexpected<Error> DeskSnapshot::explain_timeout() const {
   const Pulse pulse = visit_->view.view().header->pulse.load();
+  if (pulse.state == AgentState::waiting) {
+    return fail(Errc::timed_out,
+                "the deadline passed: this machine's agent is not serving, and its log says if it "
+                "waits for witnesses or for `hearsay fleet recover`");
+  }
   const bool serving =
       pulse.state == AgentState::running && visit_->view.now() - pulse.beat < kHeardWithin;
   return fail(Errc::timed_out, !serving ? "the deadline passed: this machine's agent is not serving"

@@ -14,22 +14,39 @@ Stamp best_held(const View& view, WorkerId q) {
   return whole && best.known() ? best : Stamp{};
 }
 
-// The report on the newest incarnation that the asker has heard of. What is left of an earlier
-// owner of the column says nothing of this one.
+// What is left of an earlier owner of the column says nothing of this one. But a machine that
+// reports on the column, and does not name that owner, has seen neither start.
+Life life_of_next_owner(const Life& last) {
+  if (last.is_firsthand()) return {};
+  return {
+      .machine_heard_at = last.machine_heard_at, .transit = last.transit, .machine = last.machine};
+}
+
+// No machine has spoken for this one, and how its predecessor ended says nothing about it. But only
+// the predecessor's boot can draw the very next number, and had not done so by its last report.
+Life life_of_successor(const Life& last, Incarnation successor) {
+  Life life{.alive_at = last.alive_at,
+            .heard_after = last.heard_after,
+            .restarts = last.restarts + 1,
+            .phase = Phase::running};
+  if (!last.is_firsthand() || successor != last.incarnation + 1) return life;
+  life.alive_at = std::max(last.alive_at, last.machine_heard_at);
+  life.machine_heard_at = life.heard_before = last.machine_heard_at;
+  life.transit = last.transit;
+  life.machine = last.machine;
+  return life;
+}
+
+// The report on the newest incarnation that the asker has heard of.
 Life current_life(const View& view, const Asker* asker, WorkerId q) {
   Life life = view.life(q);
-  if (view.is_bygone(q, life.incarnation)) life = {};
+  if (view.is_bygone(q, life.incarnation)) life = life_of_next_owner(life);
   Incarnation current =
       current_incarnation(life.incarnation, best_held(view, q).incarnation, asker, q);
   if (view.is_bygone(q, current)) current = 0;
   const bool is_lost_too = life.phase == Phase::lost && current <= life.binding;
-  if (life.incarnation != 0 && current != life.incarnation && !is_lost_too) {
-    // No machine has spoken for this one, and how its predecessor ended says nothing about it.
-    life = {.alive_at = life.alive_at,
-            .heard_after = life.heard_after,
-            .restarts = life.restarts + 1,
-            .phase = Phase::running};
-  }
+  if (life.incarnation != 0 && current != life.incarnation && !is_lost_too)
+    life = life_of_successor(life, current);
   life.incarnation = current;
   return life;
 }

@@ -10,6 +10,7 @@
 #include "fleet/keys.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
+#include "os/procfs.hpp"
 
 namespace hearsay {
 namespace {
@@ -99,11 +100,13 @@ Result<> write_new_fleet(const std::filesystem::path& file, const Fleet& fleet) 
       })
       .and_then([&] { return save_fleet(fleet, file); })
       .map([&] {
-        // It only saves a wait, and any other folder may be meant for another user or host.
-        if (fleet.machines.size() < 3 && fleet.access.agent_user.empty() &&
-            fleet.state_dir.parent_path() == folder_of(file) &&
-            mkdir(fleet.state_dir.c_str(), 0700) == 0)
-          std::ofstream{mark_of_novelty(fleet)};
+        // Any other folder may be meant for another user or host.
+        if (fleet.machines.size() >= 3 || !fleet.access.agent_user.empty() ||
+            fleet.state_dir.parent_path() != folder_of(file) ||
+            mkdir(fleet.state_dir.c_str(), 0700) != 0)
+          return;
+        for (const MachineEntry& machine : fleet.machines)
+          std::ofstream{mark_of_novelty(fleet, machine)};
       });
 }
 
@@ -113,13 +116,18 @@ Result<Fleet> create_fleet(const std::filesystem::path& file, const FleetPlan& p
   });
 }
 
+std::filesystem::path mark_of_novelty(const Fleet& fleet, const MachineEntry& machine) {
+  return fleet.state_dir /
+         (".new-" + machine.name + "-" + std::to_string(os::boot_id().value_or(0)));
+}
+
 void remove_fleet_data(const Fleet& fleet) {
   std::error_code ignored;
   for (const MachineEntry& machine : fleet.machines) {
     std::filesystem::remove_all(fleet.state_dir_of(machine), ignored);
     std::filesystem::remove_all(fleet.run_dir_of(machine), ignored);
+    std::filesystem::remove(mark_of_novelty(fleet, machine), ignored);
   }
-  std::filesystem::remove(mark_of_novelty(fleet), ignored);
   // Only if empty: the two folders may be shared with other things.
   std::filesystem::remove(fleet.state_dir, ignored);
   std::filesystem::remove(fleet.run_dir, ignored);

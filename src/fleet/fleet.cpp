@@ -55,6 +55,12 @@ Fleet Fleet::with_entries_of(Fleet other) const {
           written};
 }
 
+bool Fleet::is_joinable() const {
+  const auto has_joined = [](const MachineEntry& one) { return one.joined && !one.retired; };
+  return settings.joinable.value_or(machines_in_service() >= 3 ||
+                                    std::ranges::any_of(machines, has_joined));
+}
+
 std::size_t Fleet::machines_in_service() const {
   return static_cast<std::size_t>(std::ranges::count(machines, false, &MachineEntry::retired));
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/moves.hpp"
 #include "base/worker_ids.hpp"
 #include "fleet/group_name.hpp"
 
@@ -15,8 +16,6 @@ namespace hearsay {
 // highest values of 16 bits to mean "none".
 inline constexpr std::size_t kMaxWorkers = 65024;
 inline constexpr std::size_t kMaxMachines = 8192;
-// The count of a worker's moves is the top ten bits of its incarnations.
-inline constexpr std::uint32_t kMaxMoves = 1023;
 inline constexpr std::size_t kDefaultWitnesses = 5;
 inline constexpr std::int64_t kFleetFormat = 1;
 
@@ -34,6 +33,7 @@ struct Settings {
   std::optional<unsigned> agent_cpu;                   // In percent of one core.
   Duration remove_after = std::chrono::minutes(10);
   std::optional<Duration> state_retention;  // Unset: for ever.
+  std::optional<bool> joinable;             // Unset: as `Fleet::is_joinable` says.
 
   friend bool operator==(const Settings&, const Settings&) = default;
 };
@@ -78,7 +78,7 @@ struct WorkerEntry {
   bool joined = false;
   std::string name;
   MachineId machine = 0;
-  std::uint32_t moves = 0;  // Rises whenever `machine` changes.
+  Moves moves = 0;  // Rises whenever `machine` changes.
   bool retired = false;
   bool optional = false;    // It is not silent before it starts, or after it closes.
   bool takes_over = false;  // Only in a file: its last move need not wait for its old machine.
@@ -129,6 +129,9 @@ struct Fleet {
 
   // How many are not retired.
   [[nodiscard]] std::size_t machines_in_service() const;
+  // Of a file: whether machines that it lacks may join. If not, it shows how large the fleet can
+  // be.
+  [[nodiscard]] bool is_joinable() const;
 
   [[nodiscard]] std::filesystem::path state_dir_of(const MachineEntry& entry) const;
   [[nodiscard]] std::filesystem::path run_dir_of(const MachineEntry& entry) const;

@@ -173,8 +173,10 @@ Settings read_settings(const Section& section) {
     if (!section.has(field.name)) continue;
     // A bare number is passed on as text, so that the error explains the missing unit.
     const auto* number = section.at(field.name).as_integer();
-    const std::string text =
-        number != nullptr ? std::to_string(number->get()) : std::string(section.text(field.name));
+    const auto* flag = section.at(field.name).as_boolean();
+    const std::string text = number != nullptr ? std::to_string(number->get())
+                             : flag != nullptr ? std::string(flag->get() ? "true" : "false")
+                                               : std::string(section.text(field.name));
     section.check(field.name, field.set(settings, text));
   }
   if (const auto valid = check_settings(settings); !valid) section.refuse(valid.error().detail);
@@ -283,7 +285,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
       .joined = entry.flag("joined"),
       .name = std::string(entry.name()),
       .machine = home->second->id,
-      .moves = entry.count("moves", kMaxMoves),
+      .moves = entry.has("moves") ? entry.number<Moves>("moves", kMovesLimit - 1) : 0,
       .retired = entry.flag("retired"),
       .optional = entry.flag("optional"),
       .edits = entry.count("edits", INT32_MAX),
@@ -294,7 +296,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
   }
   // It names its move, so that it cannot be left standing for the next.
   worker.takes_over =
-      entry.has("take_over") && entry.count("take_over", worker.moves) == worker.moves;
+      entry.has("take_over") && entry.number<Moves>("take_over", worker.moves) == worker.moves;
   if (home->second->retired && !worker.retired && !may_outlast(worker, *home->second)) {
     entry.refuse_key("machine", quote(home_name) + " is retired; move or retire this worker");
   }

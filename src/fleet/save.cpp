@@ -68,7 +68,8 @@ std::string format_settings(const Settings& settings) {
     const std::string value = field.get(settings);
     if (value.empty()) continue;
     if (value == field.get(Settings{})) text += "# ";
-    text += std::string(field.name) + " = " + toml_string(value) + '\n';
+    const bool is_flag = value == "true" || value == "false";
+    text += std::string(field.name) + " = " + (is_flag ? value : toml_string(value)) + '\n';
   }
   return text;
 }

@@ -46,7 +46,7 @@ Result<> check_entry(std::string_view kind, const Entry& before, const Entry* af
 
 Result<> check_moves(const WorkerEntry& before, const WorkerEntry& after) {
   const bool moved = after.machine != before.machine;
-  const std::uint32_t least = before.moves + (moved ? 1 : 0);
+  const Moves least = before.moves + (moved ? 1 : 0);
   if (after.moves >= least) return {};
   return refuse("worker " + quote(before.name) +
                 (moved ? " changed machine" : " has moved before") +

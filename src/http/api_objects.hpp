@@ -1,4 +1,5 @@
-// The objects of which the dashboard's answers are made. docs/monitoring.md lists their fields.
+// The objects of which the dashboard's answers are made. docs/reference/monitoring.md lists their
+// fields.
 #pragma once
 
 #include "http/api.hpp"

@@ -35,6 +35,7 @@ struct ApplicationForm {
   FixedText<64> name;
   Incarnation incarnation = 0;  // The one that retires, or leaves its group.
   FixedText<64> group = {};     // The one to enter, also for a name that is new.
+  Time began = 0;               // When the command that finalizes did. It may ask many times.
   Time until = 0;               // Of its lease, which no other form in that place has had.
 
   [[nodiscard]] std::uint64_t checksum() const {
@@ -44,7 +45,7 @@ struct ApplicationForm {
     return sum;
   }
 };
-static_assert(sizeof(ApplicationForm) == 152);
+static_assert(sizeof(ApplicationForm) == 160);
 
 struct ApplicationPlace {
   // Client.
@@ -54,7 +55,7 @@ struct ApplicationPlace {
   // Agent. The two after it are final once this is `asked`.
   std::atomic<std::uint64_t> answered;
   Errc refusal;  // 0 for none.
-  FixedText<207> reason;
+  FixedText<199> reason;
 };
 static_assert(sizeof(ApplicationPlace) == 384);
 

@@ -33,6 +33,8 @@ struct Steady {
   static constexpr std::uint8_t kLively = 2;      // It has shown life within `kLifeLag`.
   static constexpr std::uint8_t kHeard = 4;       // Its state has been heard within `kHeardLag`,
   static constexpr std::uint8_t kMayBeHeard = 8;  // or may have been.
+  // The report is from the boot that ran it, which would tell of a successor. Not on the wire.
+  static constexpr std::uint8_t kFirsthand = 16;
 
   static constexpr Time kLifeLag = 150 * kMillisecond;
   static constexpr Time kHeardLag = 300 * kMillisecond;
@@ -57,6 +59,7 @@ struct Life {
   Phase phase = Phase::never_started;
   bool awaits_successor = false;  // Its queue takes messages meanwhile.
   std::uint8_t steady = 0;
+  Moves stay = 0;  // The worker's moves when it drew `incarnation`.
 
   // Makes it a report as of that beat of its machine.
   void advance_to(Time beat) {
@@ -67,6 +70,7 @@ struct Life {
       heard_after = std::max(heard_after, beat - Steady::kHeardLag);
     if ((steady & Steady::kMayBeHeard) != 0) heard_before = std::max(heard_before, beat);
   }
+  [[nodiscard]] bool is_firsthand() const { return (steady & Steady::kFirsthand) != 0; }
   // Orders the reports on one worker.
   [[nodiscard]] std::pair<Incarnation, bool> progress() const {
     return {std::max(incarnation, binding), phase == Phase::closed || phase == Phase::crashed};

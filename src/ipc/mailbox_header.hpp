@@ -59,7 +59,7 @@ struct MailboxHeader {
   std::atomic<std::uint64_t> sends;
   alignas(64) std::atomic<Time> queue_grace;  // One more than its own, or 0 for the fleet's.
   // The `Permit::moves` of a held worker, if its process states that the old machine is off.
-  std::atomic<std::uint32_t> takes_over;
+  std::atomic<Moves> takes_over;
   std::atomic<Incarnation>
       spares_urgent;  // Stored before a `stopping` that leaves that track open.
 

@@ -44,7 +44,8 @@ struct Proof {
   std::array<Ceiling, 2> ceilings;  // For the winner, and for the last that an answer names.
   // At the last canvass, none of them had more. `kNoFloor` if some had forgotten.
   std::uint64_t floor = kNoFloor;
-  std::uint64_t next_floor = kNoFloor;  // Likewise for the one under way here.
+  // The same for workers that were silent, and may come back with what they had.
+  std::uint64_t away_floor = 0;
 
   // When it was last sure that nobody had more than this, or `kLongAgo`.
   [[nodiscard]] Time capped_at(std::uint64_t value) const {
@@ -93,6 +94,8 @@ struct Canvassed {
   Time cover = 0;  // Names the set of those machines: see `ViewHeader::covers_from`.
   Omissions omissions;
   MachineId clerk = 0;
+  // Since then a silent holder has lost its place here, though its clerk may still list it.
+  bool has_dropped_away = false;
 };
 
 // The two newest that anyone has learnt of, and then an earlier one that outlasts a crash loop.
@@ -103,7 +106,6 @@ struct StandingsHead {
   Incarnation newest = 0;
   Time newest_at = 0;
   Canvassed canvass;
-  Omissions next_omissions;  // Of the canvass under way here.
 };
 
 struct Standings : StandingsHead {
@@ -112,6 +114,9 @@ struct Standings : StandingsHead {
   [[nodiscard]] const Generation* find(Incarnation incarnation) const {
     const auto* found = std::ranges::find(generations, incarnation, &Generation::incarnation);
     return incarnation != 0 && found != generations.end() ? found : nullptr;
+  }
+  [[nodiscard]] std::size_t index_of(const Generation& own) const {
+    return static_cast<std::size_t>(&own - generations.data());
   }
   [[nodiscard]] std::span<Generation> kept() {
     return {generations.begin(), std::ranges::find(generations, 0U, &Generation::incarnation)};

@@ -85,6 +85,7 @@ struct LifeRecord {
   Phase phase = Phase::never_started;
   bool awaits_successor = false;
   Time last_end_at = kLongAgo;  // When this machine last heard that an incarnation had ended.
+  Moves stay = 0;
 
   [[nodiscard]] bool takes_messages() const { return phase == Phase::running || awaits_successor; }
 };
@@ -104,7 +105,7 @@ struct ColumnGroup {
   std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
   std::array<Seqlock<HealthRecord>, kBlockCells> health;
   std::array<std::atomic<SetMark>, kBlockCells> set_marks;
-  std::array<std::atomic<ColumnOwner>, kBlockCells> owners;
+  std::array<SharedColumnOwner, kBlockCells> owners;
   std::array<Seqlock<StoredStandings>, kBlockCells> standings;
 };
 
@@ -131,11 +132,12 @@ struct Permit {
   StoredWorker worker = 0;
   Phase phase = Phase::never_started;
   bool hosted = false;       // The mailbox exists, and the fleet file puts the worker here.
-  std::uint16_t moves = 0;   // In any incarnation that it draws. If not `hosted`, the most known.
   bool is_held = false;      // It has moved here, but may still be open on `held_by`.
   bool is_disputed = false;  // The file of `disputed_by` has a later move, so it may not start.
   MachineId held_by = 0;
   MachineId disputed_by = 0;
+  Moves moves = 0;  // For any incarnation that it draws. If not `hosted`, the most known.
+  Moves stay = 0;   // Those for which it drew `incarnation`.
   CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;
@@ -316,6 +318,7 @@ struct ViewHeader {
   // By clerk. Its canvasses reached every machine that counts here, if their cover is this or a
   // later one. 0 if none did.
   std::array<std::atomic<Time>, kMaxMachines> covers_from;
+  std::atomic<Time> returned_at;  // When a worker last came back from silence.
   std::array<Seqlock<ExactCanvass>, 8> exact_canvasses;  // The latest, in turn.
   std::array<FeedTimes, kMaxMachines> feeds;
   // By machine: its workers' entries still held then. Stored after the entries of a new roll.
@@ -436,6 +439,12 @@ class View {
     const Time from = header->covers_from[canvass.clerk % kMaxMachines].load();
     return now < canvass.good_until && from != 0 && canvass.cover >= from;
   }
+  // The most that a living worker without a place had at that canvass.
+  [[nodiscard]] std::uint64_t floor_of(const Proof& proof, const Canvassed& canvass) const {
+    const bool counts_away =
+        proof.away_floor > proof.floor && header->returned_at.load() >= canvass.at;
+    return counts_away ? proof.away_floor : proof.floor;
+  }
   [[nodiscard]] Column& column(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].columns[worker % kBlockCells]);
   }
@@ -521,7 +530,8 @@ class View {
                 .machine = record.machine,
                 .phase = record.phase,
                 .awaits_successor = record.awaits_successor,
-                .steady = steady};
+                .steady = steady,
+                .stay = record.stay};
     result.advance_to(beat);
     return result;
   }
@@ -540,7 +550,7 @@ class View {
   }
   // Whether it is of a worker that the column had before.
   [[nodiscard]] bool is_bygone(WorkerId column, Incarnation incarnation) const {
-    return incarnation != 0 && incarnation >> kMovesShift < owner(column).first_moves;
+    return incarnation != 0 && incarnation < owner(column).first;
   }
 
   // Null unless the worker has a mailbox on this machine.

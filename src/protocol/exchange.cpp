@@ -37,8 +37,7 @@ Exchange::Exchange(Context& context, Network& network)
       fates(context, residents, sessions, requests),
       outbound(context, residents, roster, sessions, requests, network.extra_links, departures,
                fates),
-      inbound(context, residents, roster, holders, sessions,
-              Expiry(context, network.routes, clocks)),
+      inbound(context, residents, roster, holders, sessions, Expiry(context, sessions, clocks)),
       owed_rows(context, residents, roster, requests, departures),
       context_(context),
       network_(network) {
@@ -77,6 +76,8 @@ bool Exchange::grow_for_peer(std::size_t columns) {
 
 Result<> Exchange::follow_fleet(const FleetNews& news, bool has_new_plan) {
   if (Result<> followed = residents.follow_fleet(news, has_new_plan); !followed) return followed;
+  // First, so that no asker sees a new member of which nothing is said.
+  signs.follow_fleet(news);
   roster.follow_fleet(news);
   resolution.follow_fleet();
   news.machines.empty() ? size_streams(context_) : base_turns.follow_fleet();
@@ -228,7 +229,7 @@ void Exchange::tick(unsigned phase) {
     // ran.
     if (resident->knows_of_clone(network_.reservation.own_floor()))
       network_.give_way("one of its workers");
-    if (resident->wants_new_range()) network_.reservation.begin();
+    if (resident->wants_new_range()) network_.reservation.begin(resident->least_era());
   }
   residents.sweep();
   // Side tracks have taken back what the rows had borrowed.

@@ -81,10 +81,10 @@ std::string describe_view() {
             AT(deadline_grain), AT(hidden_time), AT(unsure_time), AT(unsure_before),
             AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
             AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
-            AT(covers_from), AT(exact_canvasses), AT(feeds), AT(beats), AT(least_transits),
-            AT(undecided), AT(dealings), AT(offsets), AT(record), AT(reuses_ids));
-  STRUCTURE(ColumnOwner, AT(reuses), AT(successors_first_moves), AT(first_moves),
-            AT(predecessors_first_moves));
+            AT(covers_from), AT(returned_at), AT(exact_canvasses), AT(feeds), AT(beats),
+            AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(record),
+            AT(reuses_ids));
+  STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested));
   STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead));
@@ -102,7 +102,7 @@ std::string describe_view() {
   STRUCTURE(QueueRecord, AT(left_at), AT(grace), AT(idle_since), AT(phase), AT(had_letters),
             AT(idle_readers));
   STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(queue),
-            AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
+            AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves), AT(stay));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(rows), AT(columns), AT(keepers),
             AT(set_marks), AT(owners), AT(standings));
@@ -113,16 +113,17 @@ std::string describe_view() {
   STRUCTURE(Column, AT(life), AT(lasting));
   STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(awaits_successor), AT(machine_epoch),
-            AT(restarts), AT(machine), AT(phase), AT(last_end_at));
+            AT(restarts), AT(machine), AT(phase), AT(last_end_at), AT(stay));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
   STRUCTURE(StoredStandings, AT(head), AT(earlier), AT(earlier_place), AT(newest));
   STRUCTURE(EarlierPlace, AT(generations), AT(owner));
-  STRUCTURE(StandingsHead, AT(newest), AT(newest_at), AT(canvass), AT(next_omissions));
-  STRUCTURE(Canvassed, AT(at), AT(good_until), AT(cover), AT(omissions), AT(clerk));
+  STRUCTURE(StandingsHead, AT(newest), AT(newest_at), AT(canvass));
+  STRUCTURE(Canvassed, AT(at), AT(good_until), AT(cover), AT(omissions), AT(clerk),
+            AT(has_dropped_away));
   STRUCTURE(Generation, AT(incarnation), AT(successor), AT(best_event), AT(events), AT(sends),
             AT(lost_reader), AT(holdings));
-  STRUCTURE(Proof, AT(ceilings), AT(floor), AT(next_floor));
+  STRUCTURE(Proof, AT(ceilings), AT(floor), AT(away_floor));
   return text;
 }
 

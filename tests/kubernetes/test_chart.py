@@ -9,6 +9,7 @@ import pytest
 from pods import Pod, eventually, sh
 
 INSTALL = "helm install hearsay ops/kubernetes/chart --set image=hearsay"
+LONG = "node." * 49  # Names that differ only past the 63 characters of a machine's.
 
 
 def test_the_server_refuses_a_bad_manifest(cluster):
@@ -59,7 +60,7 @@ def test_no_message_is_lost(cluster):
 
     template = cluster.get("statefulset", "hearsay")
     witnesses = [Pod(cluster, template, f"hearsay-{number}", "lasting") for number in range(5)]
-    first_agent, sender = add_node(cluster, "first.internal", "a")
+    first_agent, sender = add_node(cluster, LONG + "first", "a")
     agent, collector = add_node(cluster, "second.internal", "a")
     shard = Pod(cluster, cluster.get("statefulset", "shard"), "shard-0", agent.node).ready()
     names, stop = (collector.name, shard.name), threading.Event()
@@ -68,7 +69,7 @@ def test_no_message_is_lost(cluster):
     with ThreadPoolExecutor() as threads:
         sending = threads.submit(send_until, stop, sender, names)
         try:
-            spot_agent, spot_collector = add_node(cluster, "spot.internal", "spot")
+            spot_agent, spot_collector = add_node(cluster, LONG + "spot", "spot")
             eventually(lambda: hears(witnesses[0]) == (8, 8))
 
             witnesses = [witness.replace() for witness in witnesses]

@@ -252,8 +252,7 @@ TEST_F(Turnover, StaysSmallThrough100000NamesAnd10000Machines) {
     rest();
   }
   EXPECT_EQ(record.machines.size(), 4U + 10);
-  // An id serves 512 workers.
-  EXPECT_EQ(record.workers.size(), 3U + 200);
+  EXPECT_EQ(record.workers.size(), 3U + 100);
 }
 
 }  // namespace

@@ -250,6 +250,25 @@ TEST(RecordKeepers, AnAgentKnowsThatItsRecordHasGoneBack) {
   EXPECT_TRUE(fleet.run_until([&] { return !fleet[6].keeper->has_regressed(); }));
 }
 
+TEST(RecordKeepers, NobodyWaitsForEntriesThatEveryWitnessHasLost) {
+  Settled fleet(7);
+  fleet.timeline.run_for(10 * kSecond);
+  const Indices others{0, 1, 2, 3, 4, 5};
+  std::vector<RecordFiles> earlier;
+  earlier.reserve(fleet.members.size());
+  for (const Member& member : fleet.members) earlier.push_back(member.disk);
+  fleet[6].is_disk_failing = true;
+  for (int count = 0; count < 30; ++count) ASSERT_TRUE(fleet.decides(6));
+  fleet[6].kill();
+  fleet[6].is_disk_failing = false;
+  fleet.switch_off(others);
+  for (Member& member : fleet.members) member.disk.restore(earlier[member.index].backups().back());
+  fleet.switch_on(others);
+  fleet[6].start();
+  ASSERT_TRUE(fleet[6].keeper->has_regressed());
+  EXPECT_TRUE(fleet.run_until([&] { return !fleet[6].keeper->has_regressed(); }));
+}
+
 TEST(RecordKeepers, AnEntryThatOnlyItsDeadLeaderKnewIsFoundAgain) {
   Settled fleet(5);
   for (const Member& other : fleet.members) fleet.cut(fleet[0], other, true);

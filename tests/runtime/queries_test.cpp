@@ -140,6 +140,8 @@ TEST_F(Asking, AChannelThatRefusesSendsIsStuckUntilItsOutcomesAreRead) {
     EXPECT_EQ(code_of(a->flush(patiently())), Errc::undelivered);
   }
   EXPECT_EQ(code_of(a->try_send(1, {})), Errc::outcomes_unread);
+  // The status is empty until the agent first writes it.
+  ASSERT_TRUE(eventually([&] { return !observer->status().stuck_totals.empty(); }));
   ASSERT_TRUE(eventually([&] { return refused() == 1; }));
   const Status status = observer->status();
   EXPECT_EQ(status.stuck.at(0).receiver, 1);

@@ -1,5 +1,4 @@
 // No verdict on a worker rests on the length of the way to it.
-#include <gtest/gtest-spi.h>
 
 #include "sim/asking_fixture.hpp"
 
@@ -74,8 +73,7 @@ TEST_F(Distance, AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName) {
   rig.require_delivery(kSubject, 5);
   rig.run_for(2200 * kMillisecond);
   const Freshest answer = observe(kAsker);
-  // Expected to fail: journal/bugs/very-far-subject-is-awaited.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.coverage.reliable), "reliable");
+  EXPECT_TRUE(answer.coverage.reliable);
   ASSERT_EQ(answer.holders[0].worker, 1);
   EXPECT_GE(answer.holders[0].feed_age.count(), 2200 * kMillisecond);
   EXPECT_TRUE(answer.holders[0].behind);

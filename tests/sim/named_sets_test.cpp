@@ -304,15 +304,43 @@ TEST_F(SlowSource, KeepsNoOtherSetFromTheMachineThatCopiesFromIt) {
   for (WorkerId q = 5; q < 56; q += 7) publish(q, text_of(q, kLargest));
   rig.run_for(600 * kMillisecond);
   const Time due = rig.timeline.now() + 3 * kSecond;
-  publish(healthy, "next");
+  const Stamp next = publish(healthy, "next");
+  const CopySet set =
+      rig.computer_of(healthy).agent()->record().current().workers.find(healthy)->set;
   const auto has_heir = [&] {
-    const FleetRecord& record = rig.computer_of(healthy).agent()->record().current();
-    return !record.includes(record.workers.find(healthy)->set, static_cast<MachineId>(keepers[1]));
+    return std::ranges::any_of(rig.computers, [&](const Computer& one) {
+      return std::ranges::count(set.members(), one.machine()) == 0 &&
+             has_synced(one, healthy, next);
+    });
   };
   ASSERT_FALSE(has_heir());
   EXPECT_TRUE(rig.run_until(has_heir, 700 * kMillisecond)) << "it is held up";
-  // m5 is a member too, and must pull that entry over its slow links before it gives a receipt.
+  // m5 is a member too, so the change waits for its slow answers or its replacement.
   EXPECT_TRUE(is_copied_within(healthy, due - rig.timeline.now()));
+}
+
+using ReusedColumn = SavedAmong<6>;
+
+TEST_F(ReusedColumn, SavesThoughItsAgentRestartsWithTheLastOwnersRecord) {
+  Computer& home = rig.computers[5];
+  const auto make = [&](const RecordChange& change) {
+    home.agent()->use_record(
+        [&](RecordService& record) { record.propose(change, home.now() + kSecond, {}); });
+    rig.run_for(kSecond);
+  };
+  make(AddWorker{{.joined = true, .name = "old", .machine = 5}, true});
+  make(RetireWorker{1, home.agent()->record().current().workers.find("old")->revision});
+  rig.run_for(home.tuning.record.id_rest + 5 * kSecond);
+  const auto before = home.disk.record();
+  make(AddWorker{{.joined = true, .name = "new", .machine = 5}, true});
+  ASSERT_EQ(home.in_force().worker("new")->id, 1U);
+  rig.workers.emplace_back();
+  ASSERT_TRUE(opens_on(1, 5));
+  home.kill_agent();
+  home.disk.restore(before);
+  ASSERT_TRUE(rig.endpoint(1).publish(as_bytes("first"), home.now()));
+  ASSERT_TRUE(home.start_agent());
+  EXPECT_TRUE(is_copied_within(1, 5 * kSecond));
 }
 
 // The parameter is the bytes a second of m5's own link, which its four workers share.

@@ -201,6 +201,16 @@ TEST_F(SavedOnTwo, AddedMachinesDenyNothingThatTheFirstTwoSaved) {
   rig.run_for(10 * kSecond);
   cut_power(0);
   cut_power(1);
+  rig.run_for(15 * kSecond);
+  // They are no members until one of the first two has the file, and must found nothing either.
+  EXPECT_TRUE(fetch(2, 0).out_of_reach);
+
+  rig.computers[1].install(fleet);
+  boot(0);
+  boot(1);
+  rig.run_for(10 * kSecond);
+  cut_power(0);
+  cut_power(1);
   rig.run_for(2 * kSecond);
   EXPECT_EQ(fetch(2, 0).stamp, stamp);
 

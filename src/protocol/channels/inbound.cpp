@@ -381,8 +381,10 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
+  // A reply expires only at its sender: one that has come counts, however late it is taken.
+  const bool expires = run.expiring && receiver.track() != Track::reply;
   if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
-      (run.expiring && !expiry_.can_place(session.peer))) {
+      (expires && !expiry_.can_place(session.peer))) {
     // If the one before did not fit, another try can wait until the sender asks.
     if (!context_.is_outgrown()) receiver.correspondent(sender).turned_away = true;
     return 0;
@@ -406,7 +408,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
     letter.flags.label = head.label;
     letter.event = head.event;
     letter.send_count = head.send_count;
-    if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, head.expiry);
+    if (expires) letter.lifetime = expiry_.lifetime(session.peer, head.expiry);
     Bytes payload = in.take(head.length);
     if (!in.ok()) break;
     // A repeat teaches nothing, since no letter would tell of that. What the next run leaves out as
@@ -473,7 +475,7 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   if (fits && context_.stays.is_over(run.name.sender, run.first.incarnation) &&
       lacks_mark(residents_.receiver_of(run.name), run)) {
     if (run.tallied) list_tallied({.channel = run.name}, session.peer, in);
-    const Mark successor{Incarnation{context_.stays.moves_of(run.name.sender)} << kMovesShift, 0};
+    const Mark successor{first_incarnation_of(context_.stays.moves_of(run.name.sender)), 0};
     answer_once(session, {run.name, run.binding, Reception::open, successor});
     return sessions_.wake(session.peer, context_.now);
   }

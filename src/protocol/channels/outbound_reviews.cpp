@@ -23,14 +23,17 @@ constexpr Time kWaitForWrittenOff = 5 * kSecond;
 bool Outbound::fail_expired(Port& sender, WorkerId receiver) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
-  if (channel.state.settled < channel.state.accepted) return true;
+  // Nobody is told the fate of a reply, so it need not be found out.
+  const bool needs_fates = sender.track() != Track::reply;
+  if (needs_fates && channel.state.settled < channel.state.accepted) return true;
   const Mark last = outbox.last_expired(channel);
   if (last == Mark{}) return true;
-  if (channel.bound()) {
+  if (needs_fates && channel.bound()) {
     fates_.ask({sender.id, receiver, sender.track()}, channel.state.machine);
     return true;
   }
-  if (!outbox.settle(receiver, last, Fate::not_delivered)) return false;
+  if (!outbox.settle(receiver, last, needs_fates ? Fate::not_delivered : Fate::unknown))
+    return false;
   outbox.commit(receiver);
   channel.give_up_flight();
   return true;
@@ -47,7 +50,7 @@ Time Outbound::judged_at() const {
 bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
   const MachineId machine = channel.state.machine;
   if (!channel.bound() ||
-      roster_.life(receiver).binding >> kMovesShift <= channel.state.binding >> kMovesShift ||
+      first_incarnation_of(roster_.life(receiver).stay) <= channel.state.binding ||
       roster_.is_reachable(machine) || sessions_.has_route(machine) ||
       !roster_.can_be_sent_to(receiver)) {
     return false;

@@ -45,6 +45,11 @@ struct MachineContext {
   Level level = tuning.record.levels.oldest;  // The fleet's. Write nothing that needs a later one.
   // The first three in service by this machine's own file, which the record may lack.
   std::vector<MachineId> first_listed;
+  bool is_joinable = false;  // By that file too.
+  // Whether all that are running may be machines which this one has never heard of.
+  bool may_lack_members = false;
+  // The least entry that a machine with an era has greeted this one with.
+  std::uint64_t vouched_entry = UINT64_MAX;
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead
   // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
   bool may_versions_lead = false;

@@ -94,9 +94,9 @@ void IncidentLog::add(IncidentEntry entry) {
 // A worker's total starts again with each boot of its machine, and with each move.
 void IncidentLog::begin_count_for(WorkerId worker, Incarnation crashed) {
   Told& told = workers_[worker];
-  const std::uint64_t epoch = roster_.life(worker).machine_epoch;
-  if (told.crashed >> kMovesShift != crashed >> kMovesShift ||
-      (crashed != told.crashed && serial_of(told.crashed) < epoch)) {
+  const LifeRecord& life = roster_.life(worker);
+  if (!may_share_a_stay(told.crashed, crashed, context_.stays.moves_of(worker)) ||
+      (crashed != told.crashed && serial_of(told.crashed) < life.machine_epoch)) {
     told.crashes = 0;
   }
 }
@@ -145,7 +145,7 @@ std::uint32_t IncidentLog::count_restarts(const ChangeEntry& change) {
     told.restarts = life.restarts;
     return 0;
   }
-  const bool is_same_count = last >> kMovesShift == change.incarnation >> kMovesShift &&
+  const bool is_same_count = may_share_a_stay(last, change.incarnation, life.stay) &&
                              serial_of(last) >= life.machine_epoch;
   const std::uint32_t next = is_same_count ? told.restarts + 1 : 0;
   told.restarts = life.incarnation == change.incarnation ? std::max(next, life.restarts) : next;

@@ -4,6 +4,7 @@
 
 #include <hearsay/health.hpp>
 
+#include "base/assert.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/common/machine_context.hpp"
 
@@ -43,6 +44,7 @@ class WaitSamples {
         if (weight_from(other) < weight_from(first)) first = other;
       }
       const std::uint64_t both = weight_from(first);
+      HEARSAY_ASSERT(both != 0);
       const bool first_stays = random_() % both < first[0].weight;
       first[0].weight = first[1].weight = both;
       items.erase(first_stays ? first + 1 : first);

@@ -37,7 +37,7 @@ class Canvasses {
     return std::ranges::count(rounds_, nullptr, &Round::shown) < kMostRounds;
   }
   [[nodiscard]] bool is_idle() const { return rounds_.empty(); }
-  // Only one at a time can give a subject floors.
+  // If so, a further canvass gives it floors only if it is exact.
   [[nodiscard]] bool is_asking_about(WorkerId subject) const;
   // Its result is good for `lasts`. Returns how many machines it asks.
   std::size_t begin(std::span<const Subject> subjects, Time lasts, bool is_exact);
@@ -52,6 +52,8 @@ class Canvasses {
   void on_answer(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
 
+  // Before the answer is made, so that nothing falls between the two.
+  std::function<void(MachineId asker, const CanvassQuestion&)> on_asked;
   std::function<void(WorkerId subject)> on_canvassed;
   std::function<void(WorkerId subject, Time at)> on_heard;
 
@@ -80,9 +82,9 @@ class Canvasses {
     std::vector<std::byte> questions;
   };
 
-  CanvassQuestion prepare(Subject subject, bool gives_floors);
+  CanvassQuestion prepare(Subject subject, bool is_exact, Findings* findings);
   Seqlock<ExactCanvass>& show(std::span<const Subject> subjects);
-  Round& open(std::span<const Subject> subjects, Time lasts);
+  Round& open(std::span<const Subject> subjects, Time lasts, Seqlock<ExactCanvass>* shown);
   void repeat(const Round& first, Seqlock<ExactCanvass>& shown);
   void ask(Round& round, MachineId machine);
   void take(const Round* round, const Extract& extract);

@@ -35,7 +35,9 @@ bool Canvasses::write_answers(Session& session, std::uint64_t number, Reader& in
       put_dateline(context_, out);
       do {
         const CanvassQuestion question = CanvassQuestion::take(in);
-        if (in.ok() && question.subject < context_.columns) put_answer(question, out);
+        if (!in.ok() || question.subject >= context_.columns) continue;
+        on_asked(session.peer, question);
+        put_answer(question, out);
       } while (!in.empty() && out.size() - flag < context_.tuning.answers.repair_page_bytes);
       out.patch(flag, static_cast<std::uint8_t>(in.empty() && in.ok()));
     });

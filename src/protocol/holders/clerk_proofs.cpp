@@ -108,6 +108,8 @@ Clerk::Need Clerk::need_of(WorkerId subject, const Watched& watched, Time cycle)
       has_holder |= !ladder.rungs.empty();
       if (value == &Holding::event && ladder.at(0) < generation.holdings[0].event)
         weigh(false, false, false);
+      if (context_.view.floor_of(*proof, standings.canvass) > std::max(proof->floor, ladder.at(0)))
+        need = Need::urgent;
       weigh(
           proof->capped_at(ladder.at(0)) >
               now - (runs && residents_.find(subject) != nullptr ? kWinnerOverdue : kLastClaimDue),

@@ -53,6 +53,8 @@ class MachineMask {
   std::vector<std::uint64_t> words_;
 };
 
+inline constexpr Time kLongestCanvass = 4 * kSecond;
+
 // Within an edition it only shrinks, so it holds for every canvass of that edition.
 struct Cover {
   std::uint64_t edition = 0;
@@ -70,6 +72,10 @@ class Covers {
   // For `Canvassed::cover`, or 0 if that clerk has told of none.
   [[nodiscard]] Time name_of_latest(MachineId clerk) const {
     return clerk < clerks_.size() ? clerks_[clerk][0].name : 0;
+  }
+  // If not, no canvass by that clerk stays trusted when a worker of the machine comes back.
+  [[nodiscard]] bool has(MachineId clerk, MachineId machine) const {
+    return clerk < clerks_.size() && clerks_[clerk][0].cover.machines.has(machine);
   }
   // The machines with a worker that counts as alive.
   [[nodiscard]] const MachineMask& living() const { return living_; }

@@ -27,6 +27,7 @@ Time take_past(Time written_at, Reader& in) {
 
 void put_proof(const Proof& proof, Time now, Buffer& out) {
   out.varint(proof.floor + 1);
+  out.varint(proof.away_floor > proof.floor ? proof.away_floor : 0);
   for (const Ceiling& ceiling : proof.ceilings) {
     put_instant(ceiling.at, now, out);
     if (!is_unknown(ceiling.at)) out.varint(ceiling.value);
@@ -35,6 +36,7 @@ void put_proof(const Proof& proof, Time now, Buffer& out) {
 
 void take_proof(Time written_at, Reader& in, Proof& proof) {
   proof.floor = in.varint() - 1;
+  proof.away_floor = in.varint();
   for (Ceiling& ceiling : proof.ceilings) {
     const bool is_given = Reader(in.rest()).varint() != 0;
     ceiling.at = take_instant(written_at, in);
@@ -136,7 +138,7 @@ void CanvassQuestion::put(Buffer& out) const {
     out.varint(bar.event);
     out.varint(bar.send_count);
     out.varint(bar.lost_send_count);
-    out.byte(bar.is_narrow ? 1 : 0);
+    out.byte((bar.is_narrow ? 1 : 0) + (bar.awaits_reads ? 2 : 0));
   }
 }
 
@@ -147,7 +149,10 @@ CanvassQuestion CanvassQuestion::take(Reader& in) {
   question.is_first = both % 2 != 0;
   question.bars.resize(both / 2);
   for (Bar& bar : question.bars) {
-    bar = {in.fixed<Incarnation>(), in.varint(), in.varint(), in.varint(), in.byte() != 0};
+    bar = {in.fixed<Incarnation>(), in.varint(), in.varint(), in.varint()};
+    const unsigned flags = in.byte();
+    bar.is_narrow = (flags & 1) != 0;
+    bar.awaits_reads = (flags & 2) != 0;
     if (bar.incarnation == 0) in.fail();
   }
   return question;

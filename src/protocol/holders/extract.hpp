@@ -67,7 +67,8 @@ struct Bar {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint64_t lost_send_count = 0;
-  bool is_narrow = false;  // It also asks for each machine's best holder.
+  bool is_narrow = false;     // It also asks for each machine's best holder.
+  bool awaits_reads = false;  // And for a claim whenever more is read: see `LateReads`.
 };
 
 struct CanvassQuestion {

@@ -45,19 +45,23 @@ void OwnClaims::gather(const Resident& resident, WorkerId subject) {
   if (!known.known() || resident.id == subject) return;
   const Incarnation life = resident.permit().incarnation;
   const bool is_alive = roster_.is_alive(resident.id, life);
+  const bool is_away = !is_alive && roster_.life(resident.id).phase == Phase::running &&
+                       !roster_.is_retired(resident.id);
   const Dating* dating = datings_.find(subject);
   const std::size_t first = claims_.size();
   const auto add = [&](Incarnation holder, Stamp stamp, std::uint64_t send_count) {
     const bool is_lost = !is_alive || holder != life;
+    const bool may_return = is_away && holder == life;
     if (holder == 0 || !stamp.known() || stamp.event == 0 || stamp > known ||
-        (is_lost && send_count == 0))
+        (is_lost && !may_return && send_count == 0))
       return;
     for (OwnClaim& claim : std::span(claims_).subspan(first)) {
       if (claim.about != stamp.incarnation || claim.holding.incarnation != holder) continue;
       claim.holding.send_count = std::max(claim.holding.send_count, send_count);
       return;
     }
-    claims_.push_back({stamp.incarnation, {holder, stamp.event, send_count, resident.id}, is_lost});
+    claims_.push_back(
+        {stamp.incarnation, {holder, stamp.event, send_count, resident.id}, is_lost, may_return});
     if (dating != nullptr && dating->stamp.incarnation == stamp.incarnation &&
         dating->stamp <= stamp)
       claims_.back().holding.set_since(dating->left_at);
@@ -96,7 +100,10 @@ void OwnClaims::claim(const Resident& resident, WorkerId subject, Extract& into)
   lapses_.clear();
   gather(resident, subject);
   into.start(subject);
-  for (const OwnClaim& claim : claims_) into.add_part(claim.about).add(claim.holding);
+  for (const OwnClaim& claim : claims_) {
+    if (!claim.is_lost || claim.holding.send_count != 0)
+      into.add_part(claim.about).add(claim.holding);
+  }
 }
 
 void OwnClaims::choose(WorkerId subject, const Bar& bar, Extract& into) {
@@ -104,8 +111,12 @@ void OwnClaims::choose(WorkerId subject, const Bar& bar, Extract& into) {
   Holding lost{.send_count = bar.lost_send_count};
   Holding best;
   chosen_.clear();
-  for (const auto& [about, holding, is_lost] : claims_) {
+  for (const auto& [about, holding, is_lost, may_return] : claims_) {
     if (about != bar.incarnation) continue;
+    if (may_return) {
+      part.events.away_floor = std::max(part.events.away_floor, holding.event);
+      part.sends.away_floor = std::max(part.sends.away_floor, holding.send_count);
+    }
     if (is_lost) {
       if (holding.send_count > lost.send_count) lost = holding;
     } else if (holding.event > bar.event || holding.send_count > bar.send_count) {
@@ -141,7 +152,10 @@ void OwnClaims::choose(WorkerId subject, const Bar& bar, Extract& into) {
     if (from <= bar.incarnation && bar.incarnation < below)
       (is_of_reading ? part.sends : part.events).floor = kNoFloor;
   }
-  if (part.holdings.empty() && part.events.floor <= bar.event && part.sends.floor <= bar.send_count)
+  // So that an incarnation of which only silent workers know gets a place for its floors.
+  if (bar.event == 0 && part.holdings.empty()) part.best_event = part.events.away_floor;
+  if (part.holdings.empty() && std::max(part.events.floor, part.events.away_floor) <= bar.event &&
+      std::max(part.sends.floor, part.sends.away_floor) <= bar.send_count)
     into.parts.pop_back();
 }
 

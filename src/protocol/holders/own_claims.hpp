@@ -49,6 +49,7 @@ class OwnClaims {
     Incarnation about = 0;
     Holding holding;
     bool is_lost = false;
+    bool may_return = false;  // It is lost only by its silence.
   };
   struct Dating {
     Stamp stamp;

@@ -7,9 +7,9 @@ void take_ceilings(const Proof& from, Proof& into) {
   if (from.capped_at(UINT64_MAX) >= into.capped_at(UINT64_MAX)) into.ceilings = from.ceilings;
 }
 
-void raise_floors(Proof& proof, std::uint64_t value) {
-  proof.floor = std::max(proof.floor, value);
-  proof.next_floor = std::max(proof.next_floor, value);
+void raise_to(const Holding& holding, std::uint64_t& events, std::uint64_t& sends) {
+  events = std::max(events, holding.event);
+  sends = std::max(sends, holding.send_count);
 }
 
 }  // namespace
@@ -34,11 +34,13 @@ std::uint32_t Tables::take_earlier_place(WorkerId subject) {
       if (tries < places && (has_place_for_each || roster_.machine_of(owner) == context_.self))
         continue;
       Seqlock<StoredStandings>& loser = context_.view.stored_standings(owner);
-      loser.edit([was_torn = loser.torn()](StoredStandings& stored) {
+      loser.edit([&, was_torn = loser.torn()](StoredStandings& stored) {
         if (was_torn) stored = {};
         stored.earlier_place = 0;
         stored.head.canvass.omissions.add({stored.earlier + 1, stored.earlier});
-        stored.head.next_omissions.add({stored.earlier + 1, stored.earlier});
+        for_each_findings(static_cast<WorkerId>(owner), [&](Findings& next) {
+          next.omissions.add({stored.earlier + 1, stored.earlier});
+        });
       });
     }
     place.owner = subject + 1U;
@@ -78,8 +80,7 @@ Tables::Seen Tables::seen(const Holding& holding) const {
       life.machine == context_.self ? context_.identity.epoch : life.machine_epoch;
   if (!is_reported &&
       (context_.stays.is_over(holding.worker, holding.incarnation) ||
-       holding.incarnation <
-           (std::uint64_t{context_.stays.moves_of(holding.worker)} << kMovesShift | boot) ||
+       holding.incarnation < incarnation_of(context_.stays.moves_of(holding.worker), boot) ||
        (life.phase == Phase::lost && holding.incarnation <= life.binding)))
     return Seen::ended;
   if (!sessions_.has_route(life.machine) && is_reported) return Seen::away;
@@ -87,6 +88,28 @@ Tables::Seen Tables::seen(const Holding& holding) const {
   if (!is_reported) return roster_.is_heard(life.machine) ? Seen::living : Seen::overdue;
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   return context_.view.life(worker).has_stalled(threshold) ? Seen::away : Seen::overdue;
+}
+
+void Tables::raise_floors(WorkerId subject, Generation& generation, const Holding& lost) {
+  raise_to(lost, generation.events.floor, generation.sends.floor);
+  for_each_findings(subject, [&](Findings& next) {
+    auto& [events, sends] = next.parts[copy_.index_of(generation)];
+    raise_to(lost, events.floor, sends.floor);
+  });
+}
+
+// The return of a machine that a canvass did not cover voids that canvass anyway.
+void Tables::raise_away_floors(WorkerId subject, Generation& generation, const Holding& away) {
+  const MachineId machine = roster_.machine_of(away.worker);
+  if (covers_.has(copy_.canvass.clerk, machine))
+    raise_to(away, generation.events.away_floor, generation.sends.away_floor);
+  for_each_findings(subject, [&](Findings& next) {
+    auto& [events, sends] = next.parts[copy_.index_of(generation)];
+    if (context_.now - roster_.heard_at(machine) < kLongestCanvass)
+      raise_to(away, events.away_floor, sends.away_floor);
+  });
+  copy_.canvass.has_dropped_away |=
+      away.event > generation.events.floor || away.send_count > generation.sends.floor;
 }
 
 Ladder Tables::ladder(const Generation& generation, std::uint64_t Holding::*value) const {
@@ -118,7 +141,7 @@ bool Tables::is_wide(WorkerId subject, const Generation& generation) const {
   return std::popcount(outsiders(subject, generation.listed())) == 2;
 }
 
-bool Tables::note_lost(Generation& generation, const Holding& lost) const {
+bool Tables::note_lost(WorkerId subject, Generation& generation, const Holding& lost) {
   const Holding& last = generation.lost_reader;
   const bool is_back = last.incarnation != 0 && seen(last) == Seen::living;
   if (lost.send_count <= (is_back ? 0 : last.send_count)) return false;
@@ -126,15 +149,14 @@ bool Tables::note_lost(Generation& generation, const Holding& lost) const {
   if (is_back && std::ranges::none_of(generation.listed(), [&](const Holding& one) {
         return one.worker == last.worker;
       })) {
-    raise_floors(generation.events, last.event);
-    raise_floors(generation.sends, last.send_count);
+    raise_floors(subject, generation, last);
   }
   generation.lost_reader = lost;
   return true;
 }
 
 // Returns the worker that has lost its place.
-WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup) const {
+WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup) {
   const unsigned needed =
       outsiders(subject, {lineup.data(), lineup.size()}) | ((1U << Ranking::kCapacity) - 1);
   const auto worth = [&](std::size_t index) {
@@ -156,11 +178,9 @@ WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup)
   }
   const Holding lost = lineup[loser];
   lineup.erase(lineup.begin() + static_cast<std::ptrdiff_t>(loser));
-  if (least.first != Seen::living) note_lost(generation, lost);
-  if (least.first > Seen::away) {
-    raise_floors(generation.events, lost.event);
-    raise_floors(generation.sends, lost.send_count);
-  }
+  if (least.first != Seen::living) note_lost(subject, generation, lost);
+  if (least.first == Seen::away) raise_away_floors(subject, generation, lost);
+  if (least.first > Seen::away) raise_floors(subject, generation, lost);
   return lost.worker;
 }
 
@@ -182,20 +202,26 @@ bool Tables::enter(WorkerId subject, Generation& generation, Holding fresh) {
   }
   lineup.insert(std::ranges::find_if(lineup, [&](const Holding& one) { return fresh.beats(one); }),
                 fresh);
-  const std::uint64_t lost_before = generation.lost_reader.send_count;
+  // A holding that gets no place still changes these, and subscribers must be told.
+  const auto traces = [&] {
+    return std::array{generation.lost_reader.send_count, generation.events.floor,
+                      generation.sends.floor, generation.events.away_floor,
+                      generation.sends.away_floor};
+  };
+  const auto before = traces();
   const bool is_placed =
       lineup.size() <= Generation::kPlaces || evict(subject, generation, lineup) != fresh.worker ||
       std::ranges::any_of(lineup, [&](const Holding& one) {
         return one.worker == fresh.worker && one.incarnation == fresh.incarnation;
       });
   std::ranges::copy(lineup, generation.holdings.begin());
-  return is_placed || generation.lost_reader.send_count != lost_before;
+  return is_placed || traces() != before;
 }
 
-void Tables::omit(Incarnation incarnation, bool is_known) {
+void Tables::omit(WorkerId subject, Incarnation incarnation, bool is_known) {
   const Omissions omitted{incarnation + 1, is_known ? incarnation : 0};
   copy_.canvass.omissions.add(omitted);
-  copy_.next_omissions.add(omitted);
+  for_each_findings(subject, [&](Findings& next) { next.omissions.add(omitted); });
 }
 
 Generation* Tables::place(WorkerId subject, Incarnation incarnation, bool is_known) {
@@ -206,18 +232,25 @@ Generation* Tables::place(WorkerId subject, Incarnation incarnation, bool is_kno
   const auto floor = [&](const Omissions& omissions) {
     return incarnation < omissions.unsure_below ? kNoFloor : 0;
   };
-  const Proof proof{{}, floor(copy_.canvass.omissions), floor(copy_.next_omissions)};
+  const Proof proof{{}, floor(copy_.canvass.omissions)};
+  const auto push_down = [&](std::size_t from) {
+    all[from + 1] = all[from];
+    for_each_findings(subject, [&](Findings& next) { next.parts[from + 1] = next.parts[from]; });
+  };
   // The last place goes to the new one, or to the one that it pushes down, only if that has lasted.
   const Incarnation rival = index == 2 ? incarnation : all[1].incarnation;
   if (all[2].incarnation == 0 ||
       context_.view.column(subject).lasting.peek().outlasts(rival, all[2].incarnation)) {
-    if (all[2].incarnation != 0) omit(all[2].incarnation, true);
-    all[2] = all[1];
+    if (all[2].incarnation != 0) omit(subject, all[2].incarnation, true);
+    push_down(1);
   } else {
-    omit(rival, is_known || index != 2);
+    omit(subject, rival, is_known || index != 2);
     if (index == 2) return nullptr;
   }
-  if (index == 0) all[1] = all[0];
+  if (index == 0) push_down(0);
+  for_each_findings(subject, [&](Findings& next) {
+    next.parts[index] = {{floor(next.omissions)}, {floor(next.omissions)}};
+  });
   all[index] = {.incarnation = incarnation,
                 .events = proof,
                 .sends = proof,

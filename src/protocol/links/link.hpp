@@ -79,7 +79,8 @@ struct Link {
     dialling,
     greeting,
     comparing_names,
-    estranged,  // The ends give an id to different names. Only the record crosses, to settle that.
+    estranged,  // The ends disagree on who is in the fleet. Only the record crosses, to settle
+                // that.
     enrolling,  // The peer is not yet a member.
     open,
     closed,
@@ -137,8 +138,9 @@ struct Link {
   // it.
   Time echo_shift = 0;
   bool peer_presses = false;  // Its window is filling, so it needs answers at once.
-  Time doubted_at = 0;        // When it was last down, or did badly soon after being down or new.
-  Time used_at = 0;           // When it last brought a segment, or was `direct`.
+  Time down_at = 0;
+  Time doubted_at = 0;      // When it last did badly soon after being down or new.
+  Time used_at = 0;         // When it last brought a segment, or was `direct`.
   Time told_wall_lead = 0;  // This machine's wall clock minus its system clock, as the peer has it.
   Time peer_clock_shift = 0;
   Time peer_cycle = 0;  // Of its slots, or 0 if it has CPU to spare.

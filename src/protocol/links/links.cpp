@@ -1,5 +1,6 @@
 #include "protocol/links/links.hpp"
 
+#include "base/assert.hpp"
 #include "protocol/links/greeting.hpp"
 
 namespace hearsay {
@@ -233,9 +234,16 @@ void Links::handle_hello(Link& link, Reader& in) {
   }
   if (link.dialled) context_.host.confirm_dial(link.id);
   if (hello->acquaintance != link.peer || link.identity.epoch != 0) tip_ = hello->acquaintance;
+  if (link.identity.epoch != 0)
+    context_.vouched_entry = std::min(context_.vouched_entry, hello->entry);
   // Whoever is dialled must have an era. A dialler without one is a listener.
-  if (!link.errand && (link.dialled ? link.identity : context_.identity).epoch == 0)
-    return close(link);
+  if (!link.errand && (link.dialled ? link.identity : context_.identity).epoch == 0) {
+    // It may need the dialler's record to learn whom to ask for one.
+    const bool carries_record =
+        link.dialled ? hello->entry < context_.furthest_entry
+                     : hello->entry > context_.furthest_entry && context_.may_lack_members;
+    return carries_record ? estrange(link) : close(link);
+  }
   link.to_listener = !link.errand && link.identity.epoch == 0;
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
@@ -357,6 +365,7 @@ bool Links::displaces(const Link& fresh, const Link& old) const {
 // However many others dial this machine, its own neighbours find a place. A listener takes any that
 // is free, until a machine with an era needs it.
 bool Links::make_place_for(const Link& link) {
+  HEARSAY_ASSERT(neighbour_count_ + listeners_.size() <= kMaxNeighbours);
   const bool is_full = neighbour_count_ + listeners_.size() == kMaxNeighbours;
   if (link.to_listener) return !is_full;
   const Topology& topology = context_.topology;

@@ -11,15 +11,13 @@ bool has_skipped_a_start(const Life& known, std::uint32_t restarts, const Life& 
   if (known.incarnation == 0 && known.machine_heard_at == 0) return false;
   // The count is lost if its new machine speaks for it, and this agent then restarts.
   if (next.incarnation == known.incarnation + 1) return false;
-  const std::uint64_t known_moves = known.incarnation >> kMovesShift;
-  const std::uint64_t moves = next.incarnation >> kMovesShift;
   // Nothing says whether it ran in a stay between the two.
-  if (known.incarnation != 0 && moves > known_moves + 1) return true;
+  if (known.incarnation != 0 && may_have_stays_between(known.stay, next.stay)) return true;
   // A machine to which the worker is moving may have spoken for it since.
   const bool is_same_boot = known.machine == next.machine
                                 ? known.machine_epoch == next.machine_epoch
                                 : serial_of(known.incarnation) >= next.machine_epoch;
-  const bool is_same_count = known.incarnation != 0 && is_same_boot && known_moves == moves;
+  const bool is_same_count = known.incarnation != 0 && is_same_boot && known.stay == next.stay;
   return next.restarts > (is_same_count ? restarts + 1 : 0);
 }
 
@@ -38,7 +36,7 @@ void Roster::grow() {
     briefs_.emplace_back();
     Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
     // This agent may be given an older roll than the last one had.
-    life.steady = 0;
+    life.steady &= Steady::kFirsthand;
     publish(worker, life);
     const bool alive =
         life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
@@ -141,7 +139,7 @@ void Roster::publish_signs(WorkerId worker, const Life& life) const {
 void Roster::unvouch(WorkerId worker, MachineId machine) const {
   if (briefs_[worker].machine != machine) return;
   Life life = context_.view.life(worker);
-  life.steady = 0;
+  life.steady &= Steady::kFirsthand;
   publish_signs(worker, life);
 }
 
@@ -156,14 +154,19 @@ void Roster::publish(WorkerId worker, const Life& life) {
   publish_signs(worker, life);
   vitals.running.store(life.phase == Phase::running ? life.incarnation : 0,
                        std::memory_order_release);
-  context_.stays.note(worker, life.incarnation >> kMovesShift);
+  context_.stays.note(worker, life.stay);
   LifeRecord& record = lives_[worker];
   const bool has_ended = record.phase == Phase::running &&
                          (life.incarnation != record.incarnation || life.phase != Phase::running);
-  record = {life.incarnation,      life.binding,
-            life.machine_epoch,    life.restarts,
-            life.machine,          life.phase,
-            life.awaits_successor, has_ended ? context_.now : record.last_end_at};
+  record = {life.incarnation,
+            life.binding,
+            life.machine_epoch,
+            life.restarts,
+            life.machine,
+            life.phase,
+            life.awaits_successor,
+            has_ended ? context_.now : record.last_end_at,
+            life.stay};
   context_.view.column(worker).life.store(lives_[worker]);
   briefs_[worker].machine = life.machine;
   note_epoch(record);
@@ -192,6 +195,7 @@ void Roster::judge(WorkerId worker, Time as_of) {
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   const Flag before = briefs_[worker].flag;
   if (life.may_show_life(as_of, threshold)) {
+    if (before == Flag::silent) context_.view.header->returned_at.store(context_.now);
     set_flag(worker, Flag::alive);
   } else if (before != Flag::never_seen || as_of - threshold >= quiet_since(worker)) {
     set_flag(worker, Flag::silent);
@@ -208,6 +212,7 @@ bool Roster::update(WorkerId worker, Life report) {
       report.machine != known.machine && report.machine_heard_at < known.machine_heard_at)
     return false;
   report.heard_after = std::max(report.heard_after, known.heard_after);
+  if (report.incarnation != 0) report.steady |= Steady::kFirsthand;
   if (!is_current) {
     // What follows from such a report depends on the time, the fleet and the claims.
     if (report.incarnation == 0) needs_roll_[report.machine] = true;
@@ -215,7 +220,7 @@ bool Roster::update(WorkerId worker, Life report) {
     // no longer tells of it. Any other machine's word is out of date.
     const WorkerEntry* entry = context_.fleet.worker(worker);
     const bool has_moved_there = entry != nullptr && entry->machine == report.machine &&
-                                 known.incarnation >> kMovesShift < entry->moves &&
+                                 known.incarnation < first_incarnation_of(entry->moves) &&
                                  !known.is_machine_heard(report.machine_heard_at);
     if (report.incarnation != 0 || (report.machine != known.machine && !has_moved_there))
       return false;
@@ -240,7 +245,8 @@ bool Roster::update(WorkerId worker, Life report) {
     // Only a claim may have told of its last incarnation, for which no agent will ever speak.
     const Incarnation held = context_.view.lead(worker).peek().best.incarnation;
     if (entry != nullptr && entry->machine == latest.machine && held > known.progress().first &&
-        held < (std::uint64_t{entry->moves} << kMovesShift | latest.machine_epoch)) {
+        held < std::max(first_incarnation_of(entry->moves),
+                        incarnation_of(entry->moves, latest.machine_epoch))) {
       report.binding = held;
       report.phase = Phase::lost;
     }
@@ -266,6 +272,7 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   const Brief& brief = briefs_[worker];
   if (brief.machine != report.machine) return false;
   Life signs = report;
+  signs.steady |= context_.view.vitals(worker).steady.load() & Steady::kFirsthand;
   const bool started = brief.flag == Flag::alive || lives_[worker].incarnation != 0;
   signs.alive_at = started ? std::max(report.alive_at, alive_at(worker)) : alive_at(worker);
   signs.heard_after = std::max(report.heard_after, context_.view.heard_after(worker));
@@ -319,7 +326,11 @@ void Roster::note_heard(MachineId machine, Time written_at, Time transit) {
 }
 
 void Roster::note_gap(Time from, Time catch_up) {
-  if (listened_until_ == 0) listened_until_ = from;
+  if (listened_until_ == 0) {
+    const Pulse last = context_.view.header->pulse.live();
+    knew_who_was_gone_ = last.hears_most && last.listened_until == 0;
+    listened_until_ = from;
+  }
   gap_ended_at_ = context_.now;
   caught_up_at_ = std::max(caught_up_at_, context_.now + catch_up);
 }
@@ -349,6 +360,13 @@ void Roster::count_living() {
   }
 }
 
+// It was unheard just before this agent's gap. Any agent may lack word of so recent a return.
+bool Roster::was_just_gone(MachineId machine) const {
+  const Time last_beat = context_.view.header->beats[machine].load() + transit(machine);
+  return knew_who_was_gone_ && context_.now - listened_until_ < kHeardWithin &&
+         listened_until_ - last_beat >= kHeardWithin;
+}
+
 // Until then, a machine that is not heard may be missing only because this agent was not listening.
 // Link states soon say which machines are gone, and those need not be waited for.
 void Roster::review_gap(const Routes& routes) {
@@ -360,13 +378,14 @@ void Roster::review_gap(const Routes& routes) {
       std::max(gap_ended_at_, context_.now - tuning.prompt_news) - tuning.prompt_news;
   std::size_t back = 0;
   bool awaits_any = false;
+  const bool have_routes_settled = context_.now - gap_ended_at_ >= tuning.routes_settle;
   for (const MachineId machine : machines_) {
     const bool is_back = heard_at(machine) > back_after;
     back += is_back ? 1 : 0;
-    awaits_any |= !is_back && routes.hops(machine) != 0;
+    awaits_any |=
+        !is_back && (routes.hops(machine) != 0 || !(have_routes_settled || was_just_gone(machine)));
   }
-  const bool are_others_gone = !awaits_any && 2 * back > machines_.size() &&
-                               context_.now - gap_ended_at_ >= tuning.routes_settle;
+  const bool are_others_gone = !awaits_any && 2 * back > machines_.size();
   const bool has_heard_all = back == machines_.size() || are_others_gone;
   if (has_heard_all || context_.now >= caught_up_at_) listened_until_ = 0;
 }
@@ -392,6 +411,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
                                      .state = state,
                                      .hears_most = hears_most,
                                      .hears_any = hears_any});
+  context_.view.header->beats[context_.self].store(context_.now, std::memory_order_release);
   judge_overdue();
   count_living();
 }

@@ -113,6 +113,7 @@ class Roster {
     const Time age = context_.now - heard_at(machine);
     return heard_at(machine) != 0 && (age < span || age - transit(machine) < span);
   }
+  [[nodiscard]] bool was_just_gone(MachineId machine) const;
   void resume_changes();
   void review_epochs();
   void note_epoch(const LifeRecord& life);
@@ -143,6 +144,7 @@ class Roster {
   std::uint64_t version_ = 0;
   Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.
   Time listened_until_ = 0;
+  bool knew_who_was_gone_ = false;  // At that time.
   Time gap_ended_at_ = 0;
   Time caught_up_at_ = 0;
 };

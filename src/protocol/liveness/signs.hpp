@@ -45,7 +45,7 @@ inline void put_life_section(Buffer& out, Time now, Bytes roll, Bytes signs, uns
 inline WorkerId take_signs(Reader& in, const Source& roll, Life& life) {
   const Time written_at = roll.written_at;
   const WorkerId worker = take_worker(in);
-  life.steady = in.byte();
+  life.steady = in.byte() & ~Steady::kFirsthand;
   if ((life.steady & Steady::kVouched) == 0) life.steady = 0;
   life.alive_at = written_at - take_age(in);
   const std::uint64_t head = in.below(std::uint64_t{1} << 36);

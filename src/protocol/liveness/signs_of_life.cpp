@@ -95,14 +95,59 @@ void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
     context_.view.header->undecided[machine / kBlockCells].fetch_xor(bit_of(machine));
 }
 
+// One that has ever moved may be running on the machine that it came from.
+bool SignsOfLife::is_unreported(const WorkerEntry& entry) const {
+  const View& view = context_.view;
+  const Incarnation known = roster_.life(entry.id).incarnation;
+  if (entry.retired || first_incarnation_of(entry.moves) != view.owner(entry.id).first ||
+      (known != 0 && !view.is_bygone(entry.id, known))) {
+    return false;
+  }
+  if (entry.machine == context_.self) return context_.ready() && !view.is_member(entry.id);
+  // The roster refuses a report on a reused column that comes before its entry.
+  return entry.machine < origins_.size() && origins_[entry.machine].is_whole &&
+         (known != 0 || std::ranges::count(origins_[entry.machine].workers, entry.id) == 0);
+}
+
+void SignsOfLife::report_unstarted(const WorkerEntry& entry) {
+  const bool is_here = entry.machine == context_.self;
+  roster_.update(entry.id, {.machine_heard_at = roster_.heard_at(entry.machine),
+                            .machine_epoch = is_here ? context_.identity.epoch
+                                                     : origins_[entry.machine].roll_epoch,
+                            .machine = entry.machine,
+                            .steady = Steady::kVouched});
+  unreported_[entry.id] = entry.machine;
+}
+
+std::vector<WorkerId> SignsOfLife::unvouch_unreported(MachineId machine) {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, home] : unreported_) {
+    if (home == machine) workers.push_back(worker);
+  }
+  for (const WorkerId worker : workers) {
+    roster_.unvouch(worker, machine);
+    unreported_.erase(worker);
+  }
+  return workers;
+}
+
+void SignsOfLife::follow_fleet(const FleetNews& news) {
+  for (const WorkerEntry& entry : news.workers) {
+    if (const auto old = unreported_.extract(entry.id)) roster_.unvouch(entry.id, old.mapped());
+    if (is_unreported(entry)) report_unstarted(entry);
+  }
+}
+
 // Returns whether the roster took all of it.
 bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader roll, Reader signs) {
   // Later beats must say nothing of a worker that this roll lacks, or of another agent's.
-  std::vector<WorkerId>& workers = origins_[source.machine].workers;
-  for (const WorkerId worker : workers) roster_.unvouch(worker, source.machine);
-  workers.clear();
+  Origin& origin = origins_[source.machine];
+  for (const WorkerId worker : origin.workers) roster_.unvouch(worker, source.machine);
+  origin.workers.clear();
+  origin.is_whole = false;
   context_.view.header->beats[source.machine].store(source.beat.at);
   bool taken = true;
+  bool has_room = true;
   while (!signs.empty()) {
     Life life = heading;
     const WorkerId worker = take_signs(signs, source, life);
@@ -112,6 +157,8 @@ bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader ro
     if (worker < context_.columns) lasting = context_.view.column(worker).lasting.peek();
     if (life.phase != Phase::never_started) {
       life.incarnation = roll.step(life.machine_epoch);
+      life.stay = least_moves_of(life.incarnation);
+      if (is_late(life.stay)) life.stay = roll.below<Moves>(kMovesLimit);
       const std::uint64_t queue = roll.varint();
       life.binding = life.incarnation - (queue >> 1);
       life.awaits_successor = (queue & 1) != 0;
@@ -121,10 +168,10 @@ bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader ro
     if (!roll.ok() || !signs.ok()) return false;
     if (!context_.grow_to_hold(worker)) {
       roster_.set_needs_roll(source.machine, true);
-      taken = false;
+      has_room = false;
       continue;
     }
-    workers.push_back(worker);
+    origin.workers.push_back(worker);
     context_.view.column(worker).lasting.edit([&](LastingLives& live) { live = lasting; });
     if (const LifeRecord& known = roster_.life(worker);
         known.incarnation != 0 && known.machine == life.machine) {
@@ -132,7 +179,8 @@ bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader ro
     }
     taken &= roster_.update(worker, life);
   }
-  return taken;
+  origin.is_whole = has_room;
+  return taken && has_room;
 }
 
 // Returns whether the roster took all of them.
@@ -187,8 +235,15 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Life heading{.machine_heard_at = as_of, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash != origin.roll || !read_signs(source, heading, signs)) {
+    const std::vector<WorkerId> unreported = unvouch_unreported(machine);
     origin.roll = read_roll(source, heading, Reader(roll), signs) ? hash : 0;
     if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
+    for (const WorkerId worker : unreported) {
+      const WorkerEntry* entry = context_.fleet.worker(worker);
+      if (entry != nullptr && is_unreported(*entry)) report_unstarted(*entry);
+    }
+  } else {
+    context_.view.header->beats[machine].store(source.beat.at, std::memory_order_release);
   }
   if (!is_undecided) show_undecided(machine, false);
 }

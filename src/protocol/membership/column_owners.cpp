@@ -21,13 +21,14 @@ void ColumnOwners::publish(WorkerId column) {
   ColumnOwner owner;
   if (const RecordedWorker* worker = record_.current().workers.find(column)) {
     owner = {worker->reuses,
-             static_cast<std::uint16_t>(worker->has_spare_id() ? worker->moves + 1 : 0),
-             worker->first_moves, worker->predecessors_first_moves};
+             worker->has_spare_id() ? first_incarnation_of(worker->next_moves()) : 0,
+             first_incarnation_of(worker->first_moves),
+             first_incarnation_of(worker->predecessors_first_moves)};
   } else if (const WorkerEntry* listed = context_.fleet.worker(column)) {
     owner.reuses = listed->reuses;
   }
   if (owner == ColumnOwner()) return;
-  std::atomic<ColumnOwner>& shown =
+  SharedColumnOwner& shown =
       context_.view.groups[column / kBlockCells].owners[column % kBlockCells];
   // The last agent may have had a later record.
   const ColumnOwner before = shown.load();

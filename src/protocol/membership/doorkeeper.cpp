@@ -23,7 +23,13 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const MachineEntry& mac
   const Result<> able = check_can_propose(record_).and_then(
       [&] { return record_.hears_enough_witnesses() ? Result<>() : ruling_on({}); });
   if (!is_member && !able) return fail(able.error());
-  if (known == nullptr || (known->removed && known->joined)) return AddMachine{machine, true};
+  if (known == nullptr || (known->removed && known->joined)) {
+    if (context_.is_joinable) return AddMachine{machine, true};
+    return fail(Errc::bad_config,
+                fmt::format("machine {} lets no new machine join: put `joinable = true` under "
+                            "[settings] in its fleet file",
+                            context_.machine_name(context_.self)));
+  }
   if (known->retired && !known->joined) {
     return fail(
         Errc::invalid_argument,
@@ -72,6 +78,7 @@ Result<Welcome> Doorkeeper::welcome_for(const std::string& name) const {
     MachineEntry& own = file.machines.emplace_back(machine->as_listed());
     own.joined = true;
     own.witness = own.retired = own.written_off = false;
+    if (!context_.is_joinable) file.settings.joinable = false;
   }
   // A relative path would mean nothing there, and the default is too hard to find without a file.
   if (!file.written.run_dir.starts_with('/') || file.run_dir == default_run_dir(file.id))

@@ -17,6 +17,7 @@ void Handovers::follow(const RecordNews& news) {
   const bool was_lacking =
       std::exchange(lacks_record_, record.entry == 0 || record_.has_regressed());
   context_.stays.newly_moved.clear();
+  if (news.is_all_new) context_.stays.grants.clear();
   if (lacks_record_) return follow_fleet();
   const auto note = [&](const RecordedWorker& worker) {
     const std::optional<MachineId> holder = holder_of(worker);
@@ -30,6 +31,9 @@ void Handovers::follow(const RecordNews& news) {
     if (worker.machine == context_.self && !is_held && worker.moves != 0 &&
         worker.revision == record.entry && record.entry != 1)
       context_.stays.newly_moved.insert(worker.id);
+    context_.stays.grants.erase(worker.id);
+    if (worker.machine == context_.self && !worker.retired && is_late(worker.moves))
+      context_.stays.grants[worker.id] = {worker.moves, worker.last_era};
     if (arrives || holder == context_.self) {
       moving_.insert(worker.id);
     } else {
@@ -68,6 +72,22 @@ std::optional<RecordChange> Handovers::next_step(const RecordedWorker& worker) c
   return ReleaseWorker{worker.id, worker.moves, {context_.self, admitted}};
 }
 
+void Handovers::propose(WorkerId worker, RecordChange change) {
+  proposed_.insert(worker);
+  record_.propose(std::move(change), context_.now + kSecond,
+                  [this, worker](const ChangeOutcome&) { proposed_.erase(worker); });
+}
+
+// As soon as the machine has an era, so that a later start needs no witnesses.
+void Handovers::extend_stays() {
+  if (!context_.ready()) return;
+  for (const auto& [id, grant] : context_.stays.grants) {
+    const std::uint64_t era = era_of(context_.view.header->tenure.live().range.end - 1);
+    if (era > grant.last_era && era >= first_era_of(grant.stay) && !proposed_.contains(id))
+      propose(id, ExtendStay{id, grant.stay, era});
+  }
+}
+
 void Handovers::review_listed_moves() {
   ListedMoves& listed = context_.stays.listed;
   if (context_.now < review_at_) return;
@@ -88,12 +108,10 @@ void Handovers::update() {
   }
   for (const WorkerId id : moving_) {
     if (proposed_.contains(id)) continue;
-    std::optional<RecordChange> step = next_step(*record_.current().workers.find(id));
-    if (!step) continue;
-    proposed_.insert(id);
-    record_.propose(std::move(*step), context_.now + kSecond,
-                    [this, id](const ChangeOutcome&) { proposed_.erase(id); });
+    if (std::optional<RecordChange> step = next_step(*record_.current().workers.find(id)))
+      propose(id, std::move(*step));
   }
+  extend_stays();
 }
 
 }  // namespace hearsay

@@ -1,4 +1,4 @@
-// Keeps a moved worker from being open on two machines.
+// Keeps a moved worker from being open on two machines, and its stays from sharing numbers.
 //
 // The record has the machine that a worker left. That one releases it once it has evicted it, and
 // only then may the new one let it open. No clock can stand in for that, since a queue is read with
@@ -29,6 +29,8 @@ class Handovers {
   [[nodiscard]] std::optional<MachineId> holder_of(const RecordedWorker& worker) const;
   void follow(const RecordNews& news);
   [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
+  void propose(WorkerId worker, RecordChange change);
+  void extend_stays();
   void review_listed_moves();
 
   Context& context_;

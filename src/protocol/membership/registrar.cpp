@@ -49,24 +49,12 @@ Registrar::Step Registrar::add(const ApplicationForm& form) const {
   return check_room().map([&] { return std::optional<RecordChange>(std::move(addition)); });
 }
 
-// Its incarnations can count no further move. It is removed, as after an absence, to be added anew.
-Registrar::Step Registrar::give_up_id(const RecordedWorker& worker) const {
-  if (worker.set.term != 0) {
-    return fail(Errc::bad_config,
-                fmt::format("its id has no moves left: fetch its state, run `hearsay fleet retire "
-                            "worker {}`, join, and publish that state",
-                            worker.name));
-  }
-  return add({.name = FixedText<64>(worker.name)}).map([&](const auto&) {
-    return std::optional<RecordChange>(RetireWorker{worker.id, worker.revision, 0});
-  });
-}
-
 Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) const {
   const FleetRecord& record = record_.current();
   const RecordedMachine& home =
       *record.machines.find(record.is_held(worker) ? *worker.held_by : worker.machine);
   const bool is_heard = home.id == context_.self || roster_.is_reachable(home.id);
+  const Life life = worker.id < context_.columns ? context_.view.life(worker.id) : Life();
   if (!takes_over && !home.written_off) {
     if (!is_heard) {
       return fail(Errc::no_agent,
@@ -74,16 +62,15 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) c
                               "that, or once it is off, open with take_over",
                               home.name));
     }
-    const Life life = worker.id < context_.columns ? context_.view.life(worker.id) : Life();
     const bool has_started =
         life.incarnation != 0 && !context_.stays.is_over(worker.id, life.incarnation);
     if (has_started ? life.phase == Phase::running : worker.revision > old_entry_)
       return fail(Errc::name_in_use, "it is already running on machine " + home.name);
   }
-  if (worker.moves == kMaxMoves && worker.joined) return give_up_id(worker);
   EditWorker edit{worker.revision, worker.as_listed(), takes_over};
   edit.worker.machine = context_.self;
-  ++edit.worker.moves;
+  // A recovery may have lost an era that it has run in.
+  edit.worker.moves = moves_after(worker.moves, era_of(life.incarnation));
   return check_room().map([&] { return std::optional<RecordChange>(std::move(edit)); });
 }
 
@@ -146,8 +133,17 @@ void Registrar::end_drains() {
   }
 }
 
-// One that is unheard may have gone back to its earlier release.
-Registrar::Step Registrar::finalize() const {
+void Registrar::ask_levels() {
+  if (std::exchange(is_asking_levels_, true)) return;
+  record_.propose(AskLevels(), context_.now + 5 * kSecond,
+                  [this, at = context_.now](const ChangeOutcome& outcome) {
+                    is_asking_levels_ = false;
+                    if (outcome.kind == ChangeOutcome::Kind::made) levels_asked_at_ = at;
+                  });
+}
+
+// What a machine said before the command began counts for nothing: it may have gone back since.
+Registrar::Step Registrar::finalize(Time began) {
   const FleetRecord& record = record_.current();
   const auto is_ahead = [&](const RecordedMachine& one) {
     return !one.retired && one.newest_level > record.level;
@@ -160,15 +156,22 @@ Registrar::Step Registrar::finalize() const {
       return fail(Errc::no_agent,
                   "machine " + machine.name + " is unheard: start it, or retire it");
   }
-  return RaiseLevel{static_cast<Level>(record.level + 1)};
+  if (levels_asked_at_ < began) {
+    ask_levels();
+    return fail(ruling_on({}).error());
+  }
+  const RaiseLevel raise{static_cast<Level>(record.level + 1)};
+  if (const std::optional<ChangeRefusal> refusal = refusal_of(record, raise))
+    return fail(ruling_on({.kind = ChangeOutcome::Kind::refused, .refusal = *refusal}).error());
+  return raise;
 }
 
-Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
+Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   using Wish = ApplicationForm::Wish;
   if (form.wish > ApplicationForm::kLastWish)
     return fail(Errc::incompatible, "the agent is older than this library: upgrade it");
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
-  if (form.wish == Wish::finalize) return finalize();
+  if (form.wish == Wish::finalize) return finalize(form.began);
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
   if (form.wish == Wish::retire) return retire(worker, form.incarnation);
@@ -182,11 +185,6 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
     return fail(Errc::unknown_worker, "it is retired, and a fleet file's names are not reused");
   if (worker->machine == context_.self) return std::nullopt;
   return move(*worker, form.wish == Wish::take_over);
-}
-
-void Registrar::ask_again(const ApplicationPlace& place) {
-  taken_[static_cast<std::size_t>(&place - board_->places.data())] = 0;
-  --posted_;
 }
 
 void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
@@ -210,10 +208,8 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
   }
   const std::size_t arrives = form.wish <= ApplicationForm::Wish::take_over ? 1 : 0;
   arrivals_ += arrives;
-  const bool has_next_step = std::holds_alternative<RetireWorker>(**step);
-  record_.propose(std::move(**step), deadline, [=, this, &place](const ChangeOutcome& outcome) {
+  record_.propose(std::move(**step), deadline, [=, this](const ChangeOutcome& outcome) {
     arrivals_ -= arrives;
-    if (has_next_step && ruling_on(outcome)) return ask_again(place);
     rule(ruling_on(outcome));
   });
 }

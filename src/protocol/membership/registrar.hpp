@@ -25,15 +25,14 @@ class Registrar {
   using Step = Result<std::optional<RecordChange>>;
 
   void take_up(ApplicationPlace& place, const ApplicationForm& form);
-  void ask_again(const ApplicationPlace& place);
-  [[nodiscard]] Step step_for(const ApplicationForm& form) const;
+  [[nodiscard]] Step step_for(const ApplicationForm& form);
   [[nodiscard]] Step add(const ApplicationForm& form) const;
-  [[nodiscard]] Step give_up_id(const RecordedWorker& worker) const;
   [[nodiscard]] Step move(const RecordedWorker& worker, bool takes_over) const;
   [[nodiscard]] Step retire(const RecordedWorker* worker, Incarnation incarnation) const;
   [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
   [[nodiscard]] Step leave_group(const RecordedWorker* worker, Incarnation incarnation) const;
-  [[nodiscard]] Step finalize() const;
+  [[nodiscard]] Step finalize(Time began);
+  void ask_levels();
   [[nodiscard]] Result<> check_is_current(const RecordedWorker* worker,
                                           Incarnation incarnation) const;
   void end_drains();
@@ -52,6 +51,8 @@ class Registrar {
   EntryNumber old_entry_ = 0;
   EntryNumber sampled_entry_ = 0;
   Time sampled_at_ = kLongAgo;
+  Time levels_asked_at_ = kLongAgo;  // When it proposed the last `AskLevels` that was made.
+  bool is_asking_levels_ = false;
 };
 
 }  // namespace hearsay

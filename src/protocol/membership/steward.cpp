@@ -48,6 +48,21 @@ void prefer_listed_addresses(MachineEntry& machine, const Fleet& file) {
     machine.take_addresses_of(*listed);
 }
 
+// Whether a machine that has lost its disk would take these one or two for the whole fleet.
+bool states_small_fleet(const Fleet& file) {
+  return !file.is_joinable() && file.machines_in_service() < kSetSize &&
+         std::ranges::any_of(file.machines, &MachineEntry::witness);
+}
+
+Result<> check_lists_all(const Fleet& file, const Fleet& in_force) {
+  for (const MachineEntry& machine : in_force.machines) {
+    if (machine.retired || file.machine(machine.id) != nullptr) continue;
+    return fail(Errc::bad_config, "a file of one or two machines that lacks " + machine.name +
+                                      " needs `joinable = true` under [settings]");
+  }
+  return {};
+}
+
 }  // namespace
 
 Fleet members_of(const FleetRecord& record) {
@@ -113,6 +128,7 @@ Result<std::vector<RecordChange>> Steward::check(const Fleet& file) const {
 }
 
 void Steward::note_first_listed() {
+  context_.is_joinable = file_.is_joinable();
   context_.first_listed.clear();
   for (const MachineEntry& machine : file_.machines) {
     if (!machine.retired && context_.first_listed.size() < kSetSize)
@@ -125,6 +141,8 @@ Result<> Steward::take_file(Fleet file) {
   Result<> taken =
       is_before_record() ? check_successor(in_force, file) : check_same_setup(in_force, file);
   if (taken) taken = check_same_names(in_force, file, Age::any);
+  if (taken && states_small_fleet(file) && !states_small_fleet(file_))
+    taken = check_lists_all(file, in_force);
   if (taken && is_record_usable()) taken = check(file).map([](const auto&) {});
   if (taken)
     taken =
@@ -143,11 +161,11 @@ Result<> Steward::take_file(Fleet file) {
 }
 
 void Steward::list_moves() {
-  ListedMoves::Moves moves;
+  ListedMoves::List moves;
   for (const WorkerEntry& worker : file_.workers) {
     const WorkerEntry* recorded = record_.current().workers.find(worker.id);
     if (worker.moves > (recorded != nullptr ? recorded->moves : 0))
-      moves.push_back({worker.id, static_cast<std::uint16_t>(worker.moves)});
+      moves.push_back({worker.id, worker.moves});
   }
   context_.stays.listed.set(context_.self, std::move(moves));
 }
@@ -165,8 +183,8 @@ Fleet Steward::wanted_fleet() const {
   const auto has_opened_here = [&](const WorkerEntry& worker) {
     if (worker.machine != context_.self) return false;
     const Latch<Permit>* permit = context_.view.permit(worker.id);
-    const Incarnation last = permit != nullptr ? permit->load().incarnation : 0;
-    return last != 0 && last >> kMovesShift == worker.moves;
+    const Permit last = permit != nullptr ? permit->load() : Permit();
+    return last.incarnation != 0 && last.stay == worker.moves;
   };
   for (const WorkerEntry& worker : file_.workers) {
     // Clients may have been told of it already.
@@ -252,9 +270,25 @@ void Steward::follow_record() {
           done.error().message());
 }
 
+// One or two witnesses that lose their disks have only their files to show that the fleet grew.
+bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) const {
+  const MachineList& witnesses = record_.current().witnesses;
+  return witnesses.size() < kSetSize && !witnesses.contains(context_.self) &&
+         std::ranges::any_of(changes, [](const RecordChange& change) {
+           return std::holds_alternative<AddMachine>(change);
+         });
+}
+
 void Steward::review_file() {
   review_at_ = kEndOfTime;
   Result<std::vector<RecordChange>> changes = check(file_);
+  if (changes && must_leave_to_witnesses(*changes)) {
+    review_at_ = context_.now + kRetryAfter / 8;
+    if (context_.now < explain_at_) return;
+    explain_at_ = context_.now + 60 * kSecond;
+    return context_.host.log(LogLevel::info,
+                             "a fleet of one or two machines grows only by a file on one of those");
+  }
   if (changes && (!changes->empty() || proposals_ != 0)) {
     // Whatever comes of these, the next review finds it in the record.
     for (RecordChange& change : *changes) {

@@ -36,6 +36,7 @@ class Steward {
   [[nodiscard]] bool follow_entry(const RecordNews& news);
   void note_first_listed();
   void follow_record();
+  [[nodiscard]] bool must_leave_to_witnesses(const std::vector<RecordChange>& changes) const;
   void review_file();
   void list_moves();
   void note_taken_up();

@@ -77,8 +77,8 @@ class Editor {
     if (old == nullptr) return;
     record_.spare_ids.erase({old->revision, old->id});
     worker.reuses = std::max<std::uint16_t>(worker.reuses, old->reuses + 1);
-    worker.first_moves = static_cast<std::uint16_t>(old->moves + 1);
-    worker.moves = std::max<std::uint32_t>(worker.moves, worker.first_moves);
+    worker.first_moves = old->next_moves();
+    worker.moves = std::max(worker.moves, worker.first_moves);
     worker.predecessors_first_moves = old->first_moves;
     news_.sets.push_back(worker.id);
   }
@@ -120,7 +120,9 @@ class Editor {
     if (!record_.is_held(worker)) worker.held_by = worker.machine;
     if (change.takes_over || worker.held_by == change.worker.machine) worker.held_by.reset();
     if (!worker.retired) --record_.machines.edit(worker.machine).workers;
+    const Moves least = change.worker.moves > worker.moves ? worker.next_moves() : 0;
     static_cast<WorkerEntry&>(worker) = change.worker;
+    worker.moves = std::max(worker.moves, least);
     worker.revision = entry_;
     news_.workers.push_back(worker.id);
     if (worker.retired) {
@@ -148,8 +150,16 @@ class Editor {
 
   void make(const RestIds& change) { record_.rested = change.through; }
 
+  void make(const AskLevels& /*change*/) {
+    record_.levels_asked = entry_;
+    for (const RecordedMachine& machine : record_.machines)
+      record_.machines.edit(machine.id).owes_level = true;
+  }
+
   void make(const DeclareLevel& change) {
-    record_.machines.edit(change.machine).newest_level = change.newest;
+    RecordedMachine& machine = record_.machines.edit(change.machine);
+    machine.newest_level = change.newest;
+    machine.owes_level = false;
   }
 
   void make(const RaiseLevel& change) { record_.level = change.level; }
@@ -157,6 +167,12 @@ class Editor {
   void make(const ReleaseWorker& change) {
     record_.workers.edit(change.worker).held_by.reset();
     news_.workers.push_back(change.worker);
+  }
+
+  void make(const ExtendStay& change) {
+    RecordedWorker& worker = record_.workers.edit(change.worker);
+    worker.last_era = std::max(worker.last_era, change.era);
+    news_.workers.push_back(worker.id);
   }
 
   void make(const AdmitLife& change) {

@@ -38,7 +38,8 @@ struct AddWorker {
 };
 
 // These two expect that revision, and replace every field. A name never changes, a retirement or a
-// write-off is for good, and `moves` must rise if the worker's machine changes.
+// write-off is for good, and `moves` must rise if the worker's machine changes. If it rises, it
+// becomes at least `next_moves`.
 struct EditMachine {
   EntryNumber revision = 0;
   MachineEntry machine;
@@ -65,8 +66,15 @@ struct AdmittedMachine {
 // The machine that holds a moved worker no longer has it open, and will not open it again.
 struct ReleaseWorker {
   WorkerId worker = 0;
-  std::uint32_t moves = 0;
+  Moves moves = 0;
   AdmittedMachine holder;
+};
+
+// Lets a late stay draw from eras up to that one. Expects the worker to have those moves.
+struct ExtendStay {
+  WorkerId worker = 0;
+  Moves moves = 0;
+  std::uint64_t era = 0;
 };
 
 // Expects the recorded life to be an earlier one.
@@ -83,7 +91,7 @@ struct ReplaceSet {
   EntryNumber term = 0;
   std::vector<AdmittedMachine> members;  // `kSetSize` in service, or all of a smaller fleet.
   std::optional<AdmittedMachine> writer = {};
-  std::uint32_t moves = 0;
+  Moves moves = 0;
 };
 
 // Seats one witness or unseats one, since the majorities that reserve eras must overlap. Expects
@@ -113,13 +121,18 @@ struct RestIds {
   EntryNumber through = 0;
 };
 
-// An agent repeats it until the record is right about it.
+// Has every machine declare its level afresh, since its agent may have gone back a release.
+struct AskLevels {};
+
+// An agent repeats it until the record is right about it. Expects `FleetRecord::levels_asked`.
 struct DeclareLevel {
   MachineId machine = 0;
   Level newest = 0;
+  EntryNumber asked = 0;
 };
 
 // Expects the level before, and every machine that the fleet counts on to have declared this one.
+// None that is in service may owe its level.
 struct RaiseLevel {
   Level level = 0;
 };
@@ -128,9 +141,10 @@ struct RaiseLevel {
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
-using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
-                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
-                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel>;
+using RecordChange =
+    std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
+                 ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
+                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {
@@ -164,7 +178,7 @@ struct RecordNews {
   bool has_new_witnesses = false;
   std::vector<MachineId> machines = {};  // Added or edited.
   std::vector<MachineId> lives = {};
-  std::vector<WorkerId> workers = {};  // Added, edited or released.
+  std::vector<WorkerId> workers = {};  // Added, edited, released or given an era.
   std::vector<WorkerId> sets = {};
 };
 

@@ -1,6 +1,7 @@
 #include "protocol/record/encoding.hpp"
 
 #include "ipc/view.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay::consensus {
 
@@ -23,7 +24,7 @@ void fields(auto& io, Is<WorkerEntry> auto& worker) {
   io.number(worker.id, kMaxWorkers);
   io.text(worker.name);
   io.number(worker.machine, kMaxMachines);
-  io.number(worker.moves, std::uint64_t{1} << 32);
+  io.number(worker.moves);
   io.number(worker.edits, std::uint64_t{1} << 32);
   io.flags(worker.retired, worker.optional, worker.joined);
   io.number(worker.reuses, 1 << 16);
@@ -42,7 +43,7 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   io.life(machine.life);
   io.number(machine.admitted);
   io.random(machine.disk);
-  io.flags(machine.may_keep_strays);
+  io.flags(machine.may_keep_strays, machine.owes_level);
   io.number(machine.newest_level, 1 << 16);
 }
 
@@ -53,7 +54,7 @@ void fields(auto& io, Is<CopySet> auto& set) {
   for (auto& member : std::span(set.places).first(set.size)) io.number(member, kMaxMachines);
   io.flags(set.has_writer);
   io.number(set.writer, kMaxMachines);
-  io.number(set.moves, std::uint64_t{1} << 32);
+  io.number(set.moves);
 }
 
 void fields(auto& io, Is<RecordedWorker> auto& worker) {
@@ -61,9 +62,10 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
   io.number(worker.revision);
   fields(io, worker.set);
   io.maybe(worker.held_by, [&](auto& machine) { io.number(machine, kMaxMachines); });
+  if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
   if (worker.reuses == 0) return;
-  io.number(worker.first_moves, kMaxMoves + 1);
-  io.number(worker.predecessors_first_moves, kMaxMoves + 1);
+  io.number(worker.first_moves, kMovesLimit);
+  io.number(worker.predecessors_first_moves, kMovesLimit);
 }
 
 void fields(auto& io, Is<FleetRecord> auto& record) {
@@ -75,6 +77,7 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
   io.number(record.seated);
   io.number(record.rested);
   io.number(record.level, 1 << 16);
+  io.number(record.levels_asked);
   io.list(record.machines, kMaxMachines);
   io.list(record.workers, kMaxWorkers);
 }
@@ -126,8 +129,14 @@ void fields(auto& io, Is<AdmittedMachine> auto& machine) {
 
 void fields(auto& io, Is<ReleaseWorker> auto& change) {
   io.number(change.worker, kMaxWorkers);
-  io.number(change.moves, std::uint64_t{1} << 32);
+  io.number(change.moves);
   fields(io, change.holder);
+}
+
+void fields(auto& io, Is<ExtendStay> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.moves);
+  io.number(change.era, kEraLimit);
 }
 
 void fields(auto& io, Is<AdmitLife> auto& change) {
@@ -141,7 +150,7 @@ void fields(auto& io, Is<ReplaceSet> auto& change) {
   io.number(change.term);
   io.list(change.members, kSetSize);
   io.maybe(change.writer, [&](auto& writer) { fields(io, writer); });
-  io.number(change.moves, std::uint64_t{1} << 32);
+  io.number(change.moves);
 }
 
 void fields(auto& io, Is<ChangeWitness> auto& change) {
@@ -164,9 +173,12 @@ void fields(auto& io, Is<RemoveMachine> auto& change) {
 
 void fields(auto& io, Is<RestIds> auto& change) { io.number(change.through); }
 
+void fields(auto& /*io*/, Is<AskLevels> auto& /*change*/) {}
+
 void fields(auto& io, Is<DeclareLevel> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.number(change.newest, 1 << 16);
+  io.number(change.asked);
 }
 
 void fields(auto& io, Is<RaiseLevel> auto& change) { io.number(change.level, 1 << 16); }

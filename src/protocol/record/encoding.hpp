@@ -1,4 +1,5 @@
-// The bytes of the record, its entries and its words. docs/formats/record.md describes them.
+// The bytes of the record, its entries and its words. docs/internals/formats/record.md describes
+// them.
 #pragma once
 
 #include "protocol/record/words.hpp"

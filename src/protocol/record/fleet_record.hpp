@@ -36,6 +36,7 @@ struct RecordedMachine : MachineEntry {
   bool may_keep_strays = false;  // It is a member of every scattered set.
   std::uint16_t workers = 0;     // How many it has that are not retired.
   Level newest_level = 0;        // That its agent has, if it has said so. Otherwise the fleet's.
+  bool owes_level = false;       // It has not said so since `FleetRecord::levels_asked`.
 
   // That life began because its disk had long failed or hung, and ends once it works.
   [[nodiscard]] bool lacks_disk() const { return admitted != 0 && disk == 0; }
@@ -51,8 +52,8 @@ struct CopySet {
   std::array<MachineId, kSetSize> places = {};
   std::uint8_t size = 0;
   bool has_writer = false;
-  MachineId writer = 0;     // It was the worker's machine when the term began.
-  std::uint32_t moves = 0;  // The worker's, then.
+  MachineId writer = 0;  // It was the worker's machine when the term began.
+  Moves moves = 0;       // The worker's, then.
 
   [[nodiscard]] std::span<const MachineId> members() const { return {places.data(), size}; }
   // After an upgrade or a recovery, copies may be on any machine that `may_keep_strays`.
@@ -67,11 +68,15 @@ struct RecordedWorker : WorkerEntry {
   std::optional<MachineId> held_by = {};  // It moved from there, and may still be open there.
   // Its `moves` when it was given its id, and those of the worker before it. A reuse counts as a
   // move, so these tell whose an incarnation is.
-  std::uint16_t first_moves = 0;
-  std::uint16_t predecessors_first_moves = 0;
+  Moves first_moves = 0;
+  Moves predecessors_first_moves = 0;
+  std::uint64_t last_era = 0;  // The highest that a late stay of it may have drawn from.
 
-  // Whether its id can go to another, once it has rested. Each gets half of the moves at least.
-  [[nodiscard]] bool has_spare_id() const { return joined && retired && moves < kMaxMoves / 2; }
+  [[nodiscard]] Moves next_moves() const { return moves_after(moves, last_era); }
+  // Whether its id can go to another, once it has rested. The last count of reuses means none.
+  [[nodiscard]] bool has_spare_id() const {
+    return joined && retired && reuses + 1 < UINT16_MAX && next_moves() < kMovesLimit;
+  }
   [[nodiscard]] const WorkerEntry& as_listed() const { return *this; }
   friend bool operator==(const RecordedWorker&, const RecordedWorker&) = default;
 };
@@ -81,8 +86,9 @@ struct FleetRecord {
   std::uint64_t mark = 0;     // That entry's.
   std::uint64_t lineage = 0;  // Random, from the first entry or the last recovery.
   Level level = kFirstLevel;
-  MachineList witnesses;   // They decide the next entry.
-  EntryNumber seated = 0;  // The entry that last changed them.
+  EntryNumber levels_asked = 0;  // The entry of the last `AskLevels`.
+  MachineList witnesses;         // They decide the next entry.
+  EntryNumber seated = 0;        // The entry that last changed them.
   Roll<RecordedMachine> machines;
   Roll<RecordedWorker> workers;
   // Ids that were given up by this entry may be reused. An agent that lacks it is talked to about

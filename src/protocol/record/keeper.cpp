@@ -63,7 +63,13 @@ MachineList Keeper::witnesses_in_doubt() const {
 }
 
 Result<> Keeper::recover() {
-  if (current().entry == 0) return fail(Errc::no_agent, "this machine has no fleet record yet");
+  if (current().entry == 0) {
+    if (is_catching_up() || founders_for(world_).size() >= kSetSize)
+      return fail(Errc::no_agent, "this machine has no fleet record yet");
+    is_new_fleet_ = true;
+    wake();
+    return {};
+  }
   if (spreading_.is_behind())
     return fail(Errc::no_agent, "this machine is still catching up with the fleet record");
   const RecordedMachine* self = current().machines.find(world_.self());
@@ -101,25 +107,64 @@ bool Keeper::may_be_outgrown() const {
          });
 }
 
-MachineList Keeper::unmet_founders() const {
+MachineList Keeper::referees() const {
   // A recovery is the operator's word that the others are gone.
   if (!may_be_outgrown() || (current().entry > kLineageSpan && current().entry % kLineageSpan == 1))
     return {};
-  MachineList founders;
-  for (const MachineId machine : world_.first_listed()) founders.insert(machine);
-  std::erase_if(founders, [&](MachineId id) {
+  MachineList machines = current().witnesses;
+  for (const MachineId id : world_.first_listed()) {
     const RecordedMachine* known = current().machines.find(id);
-    return current().witnesses.contains(id) || id == world_.self() ||
-           (known != nullptr && known->retired) || spreading_.is_level_with(id);
+    if (known == nullptr || !known->retired) machines.insert(id);
+  }
+  return machines;
+}
+
+MachineList Keeper::unmet_founders() const {
+  MachineList founders = referees();
+  std::erase_if(founders, [&](MachineId id) {
+    return current().witnesses.contains(id) || id == world_.self() || spreading_.is_level_with(id);
   });
   return founders;
 }
 
+bool Keeper::awaits_recovery() const {
+  if (!world_.is_joinable() || (current().entry == 0 && is_new_fleet_)) return false;
+  const MachineList disks = current().entry == 0 ? founders_for(world_) : referees();
+  return disks.contains(world_.self()) && disks.size() < kSetSize;
+}
+
+bool Keeper::doubts_fleets_size() const {
+  if (awaits_recovery() || !unmet_founders().empty()) return true;
+  // Of three disks, one has the latest record. Of two, only the other's file may show a growth.
+  const MachineList machines = referees();
+  return machines.size() < kSetSize && std::ranges::any_of(machines, [&](MachineId id) {
+           return id != world_.self() && !current().witnesses.contains(id);
+         });
+}
+
 bool Keeper::may_be_a_branch() const {
+  if (awaits_recovery()) return true;
   const bool is_early = world_.now() - started_at_ < world_.tuning().founding_wait;
-  if (current().entry == 0) return is_early && founders_for(world_).size() < kSetSize;
-  return (current().witnesses.size() < kSetSize && rivals() != 0) ||
-         (is_early && may_be_outgrown()) || !unmet_founders().empty();
+  if (current().entry != 0) {
+    return (current().witnesses.size() < kSetSize && rivals() != 0) ||
+           (is_early && may_be_outgrown()) || !unmet_founders().empty();
+  }
+  MachineList founders = founders_for(world_);
+  if (founders.size() < kSetSize) return is_early && !is_new_fleet_;
+  // The leader's file may be an older one, with fewer.
+  std::erase_if(founders, [&](MachineId id) { return !world_.in_reach(id); });
+  return founders.size() < kSetSize;
+}
+
+void Keeper::advise() {
+  if (world_.now() < advise_at_) return;
+  const bool is_stuck =
+      (is_ready() ? awaits_recovery() : doubts_fleets_size()) && !is_catching_up();
+  advise_at_ = world_.now() + (is_stuck ? 60 : 3) * kSecond;
+  if (!is_stuck) return;
+  world_.warn(
+      "this machine waits, since it cannot tell after a boot whether its fleet of one or two has "
+      "grown: start the other machines, and if none is left to start, run hearsay fleet recover");
 }
 
 bool Keeper::leads() const {
@@ -141,7 +186,7 @@ void Keeper::on_word(MachineId from, Word word) {
   wake();
   std::visit(Overloads{[&](Petition& petition) { docket_.on_petition(from, std::move(petition)); },
                        [&](Bid& bid) {
-                         if (bid.entry != 1 || !is_catching_up())
+                         if ((bid.entry != 1 || !is_catching_up()) && !may_be_a_branch())
                            acceptor_.on_bid(from, std::move(bid));
                        },
                        [&](Vote& vote) { proposer_.on_vote(from, std::move(vote)); },
@@ -213,12 +258,20 @@ void Keeper::take_arrival() {
   for (const auto& [entry, bytes] : entries) advance(entry, bytes);
 }
 
+bool Keeper::has_regressed_for_good() {
+  if (!has_regressed()) return false;
+  const Question asked = questions_.ask(world_.now() + kRetryGap);
+  if (asked_if_lost_ == 0) asked_if_lost_ = asked;
+  return is_confirmed(asked_if_lost_);
+}
+
 // What the record needs of this agent for its own sake.
 std::optional<RecordChange> Keeper::next_chore() {
   const FleetRecord& record = current();
   const RecordedMachine* self = record.machines.find(world_.self());
   // Its sets must not answer for themselves either.
   if (is_named() && may_be_a_branch()) file_.begin_new_life();
+  if (is_named() && has_regressed_for_good()) file_.begin_new_life();
   if (is_named() && self->disk != file_.disk() &&
       (self->lacks_disk() || record.witnesses.contains(self->id)))
     file_.begin_new_life();
@@ -259,6 +312,7 @@ void Keeper::update() {
   if (is_ready()) questions_.update();
   spreading_.update();
   file_.update();
+  advise();
 }
 
 }  // namespace hearsay::consensus

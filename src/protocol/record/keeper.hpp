@@ -28,6 +28,8 @@ class Keeper final : public RecordService {
 
   // The record has admitted a later life of this machine, so this one must stop.
   [[nodiscard]] bool is_replaced() const;
+  // Whether the fleet may have outgrown the one or two witnesses that this disk and file show.
+  [[nodiscard]] bool doubts_fleets_size() const;
   [[nodiscard]] std::size_t rivals() const { return spreading_.rivals(); }
 
   [[nodiscard]] const FleetRecord& current() const override { return history_.record(); }
@@ -57,16 +59,23 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool is_ready() const { return life().epoch != 0; }
   // Whether all of its one or two witnesses have booted, perhaps from backups.
   [[nodiscard]] bool may_be_outgrown() const;
-  // If so, the machines of the file that could show it, and have not been heard.
+  // If so, they and the machines of the file that could show it.
+  [[nodiscard]] MachineList referees() const;
+  // Those of the latter that have not been heard.
   [[nodiscard]] MachineList unmet_founders() const;
+  // Whether fewer than three disks say how large the fleet is, and the file sets no bound.
+  [[nodiscard]] bool awaits_recovery() const;
   // Whether one or two lost disks could have split this history off from a fleet that has grown.
   [[nodiscard]] bool may_be_a_branch() const;
   [[nodiscard]] bool leads() const;
+  void advise();
   void advance(const RecordEntry& entry, Bytes bytes);
   void replace(FleetRecord record);
   void announce(const RecordNews& news);
   void take_arrival();
   void begin_new_lineage();
+  // Whether this machine once had entries that the witnesses have lost too.
+  [[nodiscard]] bool has_regressed_for_good();
   [[nodiscard]] std::optional<RecordChange> next_chore();
 
   Surroundings& world_;
@@ -84,10 +93,13 @@ class Keeper final : public RecordService {
   std::deque<Listener> listeners_;
   bool is_due_ = true;
   Time started_at_ = world_.now();
+  Time advise_at_ = started_at_ + 3 * kSecond;
   Time updated_at_ = kLongAgo;
   Time seats_seen_at_ = kLongAgo;
+  Question asked_if_lost_ = 0;
   bool has_chore_ = false;
   bool must_recover_ = false;
+  bool is_new_fleet_ = false;  // By the operator's word.
 };
 
 }  // namespace hearsay::consensus

@@ -20,7 +20,7 @@ RecordCarrier::RecordCarrier(Context& context, Links& links, const Routes& route
       reservation_(reservation),
       keeper_(std::make_unique<consensus::Keeper>(static_cast<Surroundings&>(*this),
                                                   std::move(stored))) {
-  reservation_.awaits_record = [this] { return keeper_->is_catching_up(); };
+  reservation_.awaits_record = [this] { return keeper_->is_catching_up() || is_in_doubt(); };
   follow();
   keeper_->listen([this](const RecordNews&) { follow(); });
 }
@@ -29,10 +29,20 @@ RecordCarrier::~RecordCarrier() = default;
 
 RecordService& RecordCarrier::service() const { return *keeper_; }
 bool RecordCarrier::is_replaced() const { return keeper_->is_replaced(); }
-void RecordCarrier::update() { keeper_->update(); }
 bool RecordCarrier::is_due() const { return keeper_->is_due(); }
 void RecordCarrier::on_open(const Link& link) { keeper_->on_open(link.id, link.peer); }
 void RecordCarrier::on_close(const Link& link) { keeper_->on_close(link.id); }
+
+// A machine that has an era is past such doubt, so its record settles the matter.
+bool RecordCarrier::is_in_doubt() const {
+  return !context_.ready() && keeper_->current().entry < context_.vouched_entry &&
+         keeper_->doubts_fleets_size();
+}
+
+void RecordCarrier::update() {
+  keeper_->update();
+  context_.may_lack_members = context_.furthest_entry == 0 || is_in_doubt();
+}
 
 void RecordCarrier::follow() {
   const FleetRecord& record = keeper_->current();
@@ -69,6 +79,12 @@ std::optional<Identity> RecordCarrier::in_reach(MachineId machine) const {
   if (machine == context_.self) return context_.identity;
   if (routes_.hops(machine) == 0) return std::nullopt;
   return routes_.identity(machine);
+}
+
+// As at a boot. No set names the new life, and the marks' terms may be those of a lost history.
+void RecordCarrier::on_new_life() {
+  for (std::size_t subject = 0; subject < context_.view.column_count(); ++subject)
+    context_.view.set_mark(subject).store({});
 }
 
 void RecordCarrier::store(const StoreJob& job, Stores::Then then) {

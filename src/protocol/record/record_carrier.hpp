@@ -45,6 +45,7 @@ class RecordCarrier final : consensus::Surroundings {
     std::size_t sent = 0;       // Of the first.
   };
 
+  [[nodiscard]] bool is_in_doubt() const;
   void follow();
 
   [[nodiscard]] MachineId self() const override { return context_.self; }
@@ -55,6 +56,7 @@ class RecordCarrier final : consensus::Surroundings {
   [[nodiscard]] std::span<const MachineId> first_listed() const override {
     return context_.first_listed;
   }
+  [[nodiscard]] bool is_joinable() const override { return context_.is_joinable; }
   [[nodiscard]] const Fleet& file() const override { return context_.fleet; }
   [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override;
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;
@@ -64,6 +66,7 @@ class RecordCarrier final : consensus::Surroundings {
   [[nodiscard]] Latch<RecordInventory>& inventory() const override {
     return context_.view.header->record;
   }
+  void on_new_life() override;
 
   Context& context_;
   Links& links_;

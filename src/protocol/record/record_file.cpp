@@ -106,13 +106,21 @@ RecordFile::RecordFile(Surroundings& world, const StoredRecord& stored, const Fl
   const bool is_intact = inventory.writes == 0 ||
                          (stored.writer == inventory.writer && stored.writes >= inventory.writes);
   if (inventory.disk != disk_ || !is_intact) {
-    if (inventory.disk != 0) ++inventory.renewals;
+    if (inventory.disk != 0) begin_new_life();
+    inventory = world_.inventory().live();
     inventory.disk = disk_;
     inventory.writer = world_.random();
     inventory.writes = 0;
     world_.inventory().store(inventory);
   }
   if (stored.writer == inventory.writer) writes_ = stored.writes;
+}
+
+void RecordFile::begin_new_life() {
+  RecordInventory inventory = world_.inventory().live();
+  ++inventory.renewals;
+  world_.inventory().store(inventory);
+  world_.on_new_life();
 }
 
 std::uint64_t RecordFile::disk() const {

@@ -38,7 +38,7 @@ class RecordFile {
   [[nodiscard]] bool has_strays() const { return has_strays_; }
   // Its epoch is 0 until the agent is ready.
   [[nodiscard]] MachineLife life() const;
-  void begin_new_life() { ++world_.inventory().live().renewals; }
+  void begin_new_life();
 
   void note_entry(Bytes entry);
   void note_new_record() { needs_snapshot_ = is_behind_ = true; }

@@ -69,8 +69,9 @@ class RecordService {
 
   // The operator's statement that the witnesses out of reach are off for good. Starts a new lineage
   // from this agent's record, at the next turn, with witnesses that are in reach. An agent that
-  // waits for witnesses has only itself. Fails with `no_agent` while it has no record or is
-  // catching up, and with `invalid_argument` on a machine that is not in service.
+  // waits for witnesses has only itself. With no record and fewer than three founders, it states
+  // that the fleet is new. Otherwise it fails with `no_agent` while it has no record or is catching
+  // up, and with `invalid_argument` on a machine that is not in service.
   virtual Result<> recover() = 0;
 };
 

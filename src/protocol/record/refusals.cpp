@@ -68,12 +68,16 @@ Verdict check_fields(const MachineEntry& machine) {
   return refuse(invalid, "machine {} must be retired to be written off", machine.name);
 }
 
+// Only a fleet file can bring them near their end.
+Verdict refuse_moves(const WorkerEntry& worker) {
+  return refuse(full, "the moves of worker {} must stay below {}", worker.name, kMovesLimit);
+}
+
 Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
   if (const Result<> named = worker.group.empty() ? Result<>() : check_name(worker.group.text());
       !named)
     return ChangeRefusal{invalid, named.error().detail};
-  if (worker.moves > kMaxMoves)
-    return refuse(full, "worker {} cannot move more than {} times", worker.name, kMaxMoves);
+  if (worker.moves >= kMovesLimit) return refuse_moves(worker);
   if (worker.retired) return check_known(record.machines, worker.machine);
   const RecordedWorker* old = record.workers.find(worker.name);
   if (old != nullptr && !old->retired && old->machine == worker.machine) return {};
@@ -151,6 +155,7 @@ Verdict check(const FleetRecord& record, const EditWorker& change) {
   const RecordedWorker& old = *record.workers.find(worker.id);
   if (const auto least = old.moves + (worker.machine != old.machine ? 1 : 0); worker.moves < least)
     return refuse(invalid, "worker {} needs moves = {} or more", old.name, least);
+  if (worker.moves > old.moves && old.next_moves() >= kMovesLimit) return refuse_moves(worker);
   return check_place(record, worker);
 }
 
@@ -176,7 +181,11 @@ Verdict check(const FleetRecord& record, const RestIds& change) {
   return refuse(outdated, "those ids have rested already, or are not yet free");
 }
 
+Verdict check(const FleetRecord& /*record*/, const AskLevels& /*change*/) { return {}; }
+
 Verdict check(const FleetRecord& record, const DeclareLevel& change) {
+  if (change.asked != record.levels_asked)
+    return refuse(outdated, "the levels were asked for meanwhile");
   return check_known(record.machines, change.machine);
 }
 
@@ -185,6 +194,10 @@ Verdict check(const FleetRecord& record, const RaiseLevel& change) {
     return refuse(outdated, "the fleet is at level {}", record.level);
   std::vector<std::string_view> behind;
   for (const RecordedMachine& machine : record.machines) {
+    if (machine.owes_level && !machine.retired)
+      return refuse(outdated,
+                    "machine {} has not said which release it has: start it, or retire it",
+                    machine.name);
     if (machine.newest_level < change.level && !machine.written_off && !machine.removed &&
         (!machine.retired || record.witnesses.contains(machine.id) ||
          record.is_in_any_set(machine.id)))
@@ -202,6 +215,13 @@ Verdict check(const FleetRecord& record, const ReleaseWorker& change) {
   if (worker.moves != change.moves || worker.held_by != change.holder.id)
     return refuse(outdated, "worker {} was moved or released meanwhile", worker.name);
   return check_life(record, change.holder);
+}
+
+Verdict check(const FleetRecord& record, const ExtendStay& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  const RecordedWorker& worker = *record.workers.find(change.worker);
+  if (worker.moves == change.moves && is_late(worker.moves)) return {};
+  return refuse(outdated, "worker {} has moved", worker.name);
 }
 
 Verdict check(const FleetRecord& record, const AdmitLife& change) {

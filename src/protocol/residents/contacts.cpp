@@ -91,8 +91,7 @@ bool Contacts::add(WorkerId worker) {
     std::ranges::fill(part, std::byte{});
   // A message was sent as its receiver retired. What that one had sent must still be refused.
   if (is_forgotten(worker)) {
-    const Incarnation successor = Incarnation{context_.view.owner(worker).successors_first_moves}
-                                  << kMovesShift;
+    const Incarnation successor = context_.view.owner(worker).successors_first;
     mailbox_.contact_at(slot).accepted.store(
         successor != 0 ? Accepted{.mark = {successor, 0}}
                        : Accepted{.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});

@@ -249,8 +249,7 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   for (std::uint32_t index = channel.head;
        fate != Fate::delivered && index != kNoMessage && messages_[index].envelope.mark <= last;
        index = messages_[index].next) {
-    if (messages_[index].envelope.mark > state.accepted)
-      messages_[index].left_after_ms = Waiting::kNoNews;
+    if (messages_[index].envelope.mark > state.accepted) give_up_news(receiver, messages_[index]);
   }
   state.settled = last;
   state.accepted = std::max(state.accepted, last);

@@ -107,7 +107,8 @@ class Outbox {
  public:
   struct Debt {
     WorkerId receiver = 0;
-    bool has_waited = false;  // For `OwedRows`.
+    bool has_waited = false;     // For `OwedRows`.
+    Time left_after = kLongAgo;  // Of the last message that was given up on its way.
   };
 
   Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool fresh);
@@ -285,6 +286,8 @@ class Outbox {
   std::span<Debt> debts();
   // The receiver has taken one that left after all messages up to `through` were sent.
   void note_row_taken(WorkerId receiver, Mark through);
+  // By then it had accepted those up to this mark, which may include one that was given up.
+  void note_late_acceptance(WorkerId receiver, Mark accepted);
   // Whether the worker has left this machine, so that nobody may ever read its outcomes.
   void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
   // The reasons to wake the worker that have come up since the last call.
@@ -313,6 +316,8 @@ class Outbox {
   void cover_block(std::uint32_t block);
   bool open_channel(WorkerId receiver);
   void list_debt(WorkerId receiver);
+  Debt* debt_to(WorkerId receiver);
+  void give_up_news(WorkerId receiver, Waiting& message);
   void owe_for_expired(WorkerId receiver, Mark last = kLastMark);
   bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);
   bool record_waiting(WorkerId receiver);

@@ -8,10 +8,35 @@ void Outbox::list_debt(WorkerId receiver) {
   if (place == debts_.end() || place->receiver != receiver) debts_.insert(place, {receiver});
 }
 
+Outbox::Debt* Outbox::debt_to(WorkerId receiver) {
+  const auto place = std::ranges::lower_bound(debts_, receiver, {}, &Debt::receiver);
+  return place != debts_.end() && place->receiver == receiver ? &*place : nullptr;
+}
+
+// The question about its fate can overtake a copy, which then teaches though it is never read.
+void Outbox::give_up_news(WorkerId receiver, Waiting& message) {
+  const std::int16_t left_after_ms = std::exchange(message.left_after_ms, Waiting::kNoNews);
+  Debt* debt = debt_to(receiver);
+  if (debt == nullptr || left_after_ms == Waiting::kNoNews ||
+      message.envelope.mark > channel(receiver).state.left) {
+    return;
+  }
+  debt->left_after = message.envelope.sent_at + left_after_ms * kMillisecond;
+}
+
+void Outbox::note_late_acceptance(WorkerId receiver, Mark accepted) {
+  Debt* debt = debt_to(receiver);
+  if (debt == nullptr || is_unknown(debt->left_after) || accepted != state_of(receiver).accepted)
+    return;
+  testimony.note_heard(std::exchange(debt->left_after, kLongAgo));
+}
+
 // The debt is stored before the fate, which a new agent may find without any further store.
 void Outbox::owe_for_expired(WorkerId receiver, Mark last) {
   Channel& channel = this->channel(receiver);
   if (!any_expire_ || channel.state.owes_row != 0 || receiver == testimony.worker) return;
+  // Nobody was promised what a reply teaches unless it comes in time.
+  if (mailbox_.track == Track::reply) return;
   for (std::uint32_t index = channel.head; index != kNoMessage; index = messages_[index].next) {
     const Envelope& envelope = messages_[index].envelope;
     if (envelope.mark > last) return;

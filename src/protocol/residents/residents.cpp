@@ -83,7 +83,8 @@ Result<> Residents::admit(WorkerId worker) {
                   .binding = old.binding,
                   .restarts = old.restarts,
                   .worker = column_of(worker),
-                  .phase = old.phase == Phase::running ? Phase::crashed : old.phase});
+                  .phase = old.phase == Phase::running ? Phase::crashed : old.phase,
+                  .stay = old.stay});
     mailbox.header->state.has_buffers.store(geometry.state.has_buffers);
     if (!geometry.state.has_buffers)
       context_.host.release({mailbox.published(0), mailbox.published(2)});
@@ -98,8 +99,7 @@ Result<> Residents::admit(WorkerId worker) {
   // What the last agent had heard.
   if (const Permit& permit = resident.permit();
       permit.is_disputed && permit.disputed_by != context_.self)
-    context_.stays.listed.add(permit.disputed_by,
-                              {worker, static_cast<std::uint16_t>(permit.moves + 1)});
+    context_.stays.listed.add(permit.disputed_by, {worker, permit.moves + 1});
   return {};
 }
 
@@ -151,14 +151,13 @@ bool Residents::follow_stay(Resident& resident) {
   const bool is_home = belongs(resident.id) && !context_.stays.is_outdated(*entry);
   // A first entry or a recovery can lack a move that the worker runs by. The record then makes it
   // again, and that must not end the worker.
-  const bool has_arrived = is_home && permit.hosted && permit.phase == Phase::running &&
-                           permit.incarnation >> kMovesShift == entry->moves;
+  const bool has_arrived =
+      is_home && permit.hosted && permit.phase == Phase::running && permit.stay == entry->moves;
   const auto holder =
       is_home && !has_arrived ? context_.stays.holder_of(resident.id) : std::nullopt;
   const bool may_run = is_home && !holder;
   // One that went away and came back while this machine was not told must start afresh.
-  const bool is_over =
-      is_home && permit.phase == Phase::running && permit.incarnation >> kMovesShift < entry->moves;
+  const bool is_over = is_home && permit.phase == Phase::running && permit.stay < entry->moves;
   const bool is_evicted = permit.hosted && (is_over || !may_run);
   if (is_evicted) resident.evict();
   if (!holder) resident.end_hold();

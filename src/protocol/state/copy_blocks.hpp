@@ -2,7 +2,7 @@
 //
 // The file is a row of equal blocks. Each says which part of which version it holds and has its own
 // checksum, so the file needs no index, a torn write harms no neighbour, and any block that is not
-// part of a wanted version is free. docs/formats/disk.md draws the layout.
+// part of a wanted version is free. docs/internals/formats/disk.md draws the layout.
 #pragma once
 
 #include <compare>

@@ -75,6 +75,7 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   if (!store_.takes_copies() || subject >= context_.columns) return Compliance::unable;
   const EntryNumber term = placement_.set_of(subject).term;
   const EntryNumber marked_term = std::max(question.term, placement_.marked_term(subject));
+  store_.marks().forget_between(subject, marked_term, record_.current().entry);
   if (term > question.term || store_.marks().of(subject).term > marked_term)
     return Compliance::outdated;
   if (term < question.term || !record_.is_named() || !store_.is_open() ||

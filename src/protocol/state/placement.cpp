@@ -97,8 +97,7 @@ MachineId Placement::home_of(WorkerId subject) const {
   const WorkerEntry* listed = context_.fleet.worker(subject);
   if (entry == nullptr || (listed != nullptr && listed->moves > entry->moves)) entry = listed;
   if (subject >= context_.columns) return entry != nullptr ? entry->machine : context_.self;
-  const bool is_current =
-      entry != nullptr && roster_.life(subject).incarnation >> kMovesShift <= entry->moves;
+  const bool is_current = entry != nullptr && roster_.life(subject).stay <= entry->moves;
   return is_current ? entry->machine : roster_.life(subject).machine;
 }
 

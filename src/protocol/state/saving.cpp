@@ -59,7 +59,7 @@ void Saving::tell_publisher(WorkerId subject, const CopySet& set, Stamp saved) {
   if (publisher == nullptr || saved.incarnation != publisher->permit().incarnation) return;
   // The record may lack a move or a growth that the fleet file has.
   const std::size_t listed = std::min(kSetSize, context_.fleet.machines_in_service());
-  if (saved.incarnation >> kMovesShift != set.moves ||
+  if (publisher->permit().stay != set.moves ||
       (set.size < kSetSize && set.size < std::max(placement_.wanted(), listed))) {
     return;
   }

@@ -1,4 +1,5 @@
-// What agents say to each other about published state. docs/formats/wire.md has the bytes.
+// What agents say to each other about published state. docs/internals/formats/wire.md has the
+// bytes.
 #pragma once
 
 #include "ipc/view.hpp"

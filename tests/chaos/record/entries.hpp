@@ -37,8 +37,10 @@ struct Position {
 enum class Call : Word { none, open, send, receive, tick, outcomes, close };
 // An `unattributed` answer names no holder: a change from a `Watch`, or an observer's `knows(q)`.
 // A `followed` one is of `knows(p, q)` for a row that the worker keeps asking about, and may be
-// empty.
-enum class Query : Word { knows, holder, reader, known_by, unattributed, followed };
+// empty. So may a `repeated` one, which is asked 1 to 5 s after an answer that was old or empty.
+// A `best` one is the first stamp, if any, of a `freshest` that is reliable in view and excludes
+// nobody. It must lack nothing that was known as long ago as its age.
+enum class Query : Word { knows, holder, reader, known_by, unattributed, followed, repeated, best };
 enum class Role : Word { worker, agent };
 
 struct Opening {

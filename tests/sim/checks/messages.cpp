@@ -223,7 +223,7 @@ void Messages::check_order(const Channel& way, const SentMessage& message) const
     const WorkerEntry* entry = where.in_force().worker(message.id.sender);
     const bool knows_of_move = entry != nullptr && !where.has_unread_fleet &&
                                where.fleet_read_at < message.reader->permitted_at &&
-                               entry->moves > message.id.incarnation >> kMovesShift;
+                               first_incarnation_of(entry->moves) > message.id.incarnation;
     const bool comparable = last->reader == message.reader || knows_of_move ||
                             last->sender->mailbox_file == message.sender->mailbox_file;
     if (comparable && last->id > message.id) {

@@ -73,8 +73,8 @@ std::vector<const Reliance::Note*> Reliance::nameable(const Questioner& asker,
   for (const Note& note : moment.notes) {
     const WorkerId p = note.life->worker;
     // Fleet files differ about one that is new only by lacking it, which excuses no answer.
-    const bool has_stayed = note.life->incarnation >> kMovesShift == 0 &&
-                            !health_.has_left(*note.life) && note.life->lively_since <= moment.at &&
+    const bool has_stayed = note.life->stay == 0 && !health_.has_left(*note.life) &&
+                            note.life->lively_since <= moment.at &&
                             health_.joined(*note.life->computer, asker.computer, moment.at);
     if (p != q && (asker.life == nullptr || p != asker.life->worker) &&
         std::ranges::count(options.exclude, p) == 0 &&

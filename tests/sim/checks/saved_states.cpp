@@ -8,23 +8,8 @@
 namespace hearsay::sim {
 namespace {
 
-WorkerId subject_of(const CopyFile::Block& block) {
-  constexpr std::size_t kSubjectAt = 20;
-  return Reader(Bytes(*block).subspan(kSubjectAt)).fixed<StoredWorker>();
-}
-
 bool serves_in(const Fleet& fleet, const Computer& computer) {
   return computer.serving() && !fleet.machine(computer.machine())->retired;
-}
-
-// Whether a power loss now would leave that version, or a later one, on the computer.
-bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
-  CopyScan scan(computer.fleet.id);
-  for (const CopyFile::Block& block : computer.disk.copies.synced()) {
-    if (block && subject_of(block) == subject) std::ignore = scan.feed(*block);
-  }
-  const std::vector<CopyScan::Copy> copies = scan.finish();
-  return !copies.empty() && copies.back().label.stamp >= stamp;
 }
 
 }  // namespace

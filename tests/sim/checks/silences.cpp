@@ -71,14 +71,13 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
 void Silences::check_skip(const Questioner& asker, const Change& before, const Change& change,
                           bool says_missed) const {
   const Lifetime* started = lives_.find(change.worker, change.incarnation);
+  const Lifetime* last = lives_.find(change.worker, before.incarnation);
   // It may have run in a stay of which nobody will ever tell.
   const bool has_skipped_stay =
-      before.incarnation != 0 &&
-      change.incarnation >> kMovesShift > (before.incarnation >> kMovesShift) + 1;
+      last != nullptr && started != nullptr && may_have_stays_between(last->stay, started->stay);
   bool has_skipped = has_skipped_stay;
   // Only a machine that has not rebooted meanwhile can have counted it.
   bool was_counted = has_skipped_stay;
-  const Lifetime* last = lives_.find(change.worker, before.incarnation);
   const std::set<const Lifetime*>& told = watchers_.at(asker.computer.view_file).told;
   for (const Lifetime* life : lives_.of(change.worker)) {
     // While one copy of a machine was heard, the other may have started it under lower numbers.

@@ -9,16 +9,30 @@ std::string label_of(const MessageId& id) {
 
 }  // namespace
 
-void Annals::opened(const std::string& name, const Endpoint& endpoint) {
+void Annals::opened(const std::string& name, const Endpoint& endpoint, Moves moves,
+                    std::size_t computer) {
   const WorkerId id = endpoint.public_id();
   const auto [named, is_new] = names_.emplace(id, name);
   if (named->second != name) violate("ids", "{} has the id of {}", name, named->second);
   tally.workers_joined += is_new ? 1 : 0;
   tally.ids_reused += is_new && reuses_of(id) != 0 ? 1 : 0;
-  Stay& stay = stays_[{column_of(id), endpoint.incarnation() >> kMovesShift}];
-  if (stay.last != 0 && (stay.worker != id || stay.last >= endpoint.incarnation()))
+  Stay& stay = stays_[{column_of(id), first_incarnation_of(moves)}];
+  // A stay's later computers are clones, and an original need only differ from those.
+  const auto rules_out = [&](const auto& drawn) {
+    return drawn.first == endpoint.incarnation() ||
+           (drawn.first > endpoint.incarnation() && drawn.second <= computer);
+  };
+  if (!stay.computers.empty() &&
+      (stay.worker != id || std::ranges::any_of(stay.computers, rules_out)))
     violate("incarnation", "{} has numbers that were used before", name);
-  stay = {id, endpoint.incarnation()};
+  stay.worker = id;
+  stay.computers[endpoint.incarnation()] = computer;
+  const auto overlap = [](const auto& one, const auto& next) {
+    return std::pair(one.first.first, one.second.computers.rbegin()->first) >= next.first;
+  };
+  if (endpoint.incarnation() < first_incarnation_of(moves) ||
+      std::ranges::adjacent_find(stays_, overlap) != stays_.end())
+    violate("incarnation", "{} shares its numbers with another stay", name);
 }
 
 void Annals::received(const Message& message, WorkerId reader) {
@@ -45,8 +59,15 @@ void Annals::told(const Outcome& outcome) {
 }
 
 void Annals::known(WorkerId subject, Stamp stamp) const {
-  const auto stay = stays_.find({column_of(subject), stamp.incarnation >> kMovesShift});
-  if (stamp.known() && stay != stays_.end() && stay->second.worker != subject)
+  auto stay = stays_.upper_bound({column_of(subject), stamp.incarnation});
+  if (!stamp.known() || stay == stays_.begin()) return;
+  const auto [column, first] = (--stay)->first;
+  // It may be of a later stay, in which no process has finished opening.
+  const Moves moves = least_moves_of(stamp.incarnation);
+  const bool is_of_stay = is_late(moves)
+                              ? stamp.incarnation <= stay->second.computers.rbegin()->first
+                              : moves == least_moves_of(first);
+  if (column == column_of(subject) && is_of_stay && stay->second.worker != subject)
     violate("overstated", "a stamp of {:#x} counts for {:#x}", stay->second.worker, subject);
 }
 

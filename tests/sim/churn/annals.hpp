@@ -12,7 +12,7 @@ namespace hearsay::sim {
 
 class Annals {
  public:
-  void opened(const std::string& name, const Endpoint& endpoint);
+  void opened(const std::string& name, const Endpoint& endpoint, Moves moves, std::size_t computer);
   void sent(const MessageId& id) { messages_.try_emplace(id); }
   // A payload is its message's id as the sender had it, but for the number.
   void received(const Message& message, WorkerId reader);
@@ -38,11 +38,11 @@ class Annals {
   };
   struct Stay {
     WorkerId worker = 0;
-    Incarnation last = 0;
+    std::map<Incarnation, std::size_t> computers = {};  // Where each was drawn.
   };
 
   std::map<WorkerId, std::string> names_;
-  std::map<std::pair<StoredWorker, std::uint64_t>, Stay> stays_;
+  std::map<std::pair<StoredWorker, Incarnation>, Stay> stays_;  // By where each begins.
   std::map<MessageId, Sent> messages_;
   std::map<WorkerId, Stamp> saved_;
 };

@@ -10,7 +10,7 @@ namespace {
 
 class Churn {
  public:
-  explicit Churn(std::uint64_t seed) : estate_(seed, annals.tally) {}
+  Churn(std::uint64_t seed, bool late_stays) : estate_(seed, late_stays, annals.tally) {}
 
   void run();
 
@@ -59,13 +59,9 @@ void Churn::step_tenants() {
   for (Tenant& tenant : tenants_) {
     // Its supervisor can tell when a machine is off for good.
     const RecordedWorker* worker = estate_.record().workers.find(tenant.name());
-    const auto runs = [&](MachineId machine) {
-      return std::ranges::any_of(estate_.site.computers, [&](const Computer& one) {
-        return one.machine() == machine && !estate_.is_scrapped(one);
-      });
-    };
     const bool is_stuck = worker != nullptr && !worker->retired && !tenant.is_open() &&
-                          !runs(worker->held_by.value_or(worker->machine)) && random_.one_in(50);
+                          !estate_.runs(worker->held_by.value_or(worker->machine)) &&
+                          random_.one_in(50);
     if (!tenant.is_over() && (is_stuck || estate_.is_scrapped(tenant.computer()))) {
       if (is_stuck) taken_over_.insert(tenant.name());
       tenant.move_to(any_computer(), is_stuck);
@@ -254,6 +250,7 @@ void Churn::run() {
   for (Tenant& tenant : tenants_) tenant.is_quiet = true;
   const auto is_settled = [&] {
     estate_.write_off_the_dead();
+    estate_.vouch_for_small_fleet();
     return !unsettled();
   };
   if (!timeline.run_until(is_settled, 40 * kSecond, 100 * kMillisecond))
@@ -266,8 +263,8 @@ void Churn::run() {
 
 }  // namespace
 
-Report simulate_churn(std::uint64_t seed, bool tracing) {
-  Churn churn(seed);
+Report simulate_churn(std::uint64_t seed, bool late_stays, bool tracing) {
+  Churn churn(seed, late_stays);
   churn.timeline.tracing = tracing;
   Report report;
   try {

@@ -96,7 +96,8 @@ void Tenant::open() {
   id_ = opens_as_;
   computer_->timeline.trace("{} opens on c{} as {:#x}, {:#x}", name_, computer_->index(), opens_as_,
                             endpoint().incarnation());
-  annals_.opened(name_, endpoint());
+  annals_.opened(name_, endpoint(), process_->view().permit(entry->id)->load().stay,
+                 computer_->index());
   on_open(*this);
 }
 

@@ -41,7 +41,7 @@ if(HEARSAY_SANITIZE)
   set(scarce_seeds 10)
 endif()
 add_test(NAME Simulator.Scarce COMMAND ${planted} --count ${scarce_seeds})
-set_tests_properties(Simulator.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarce)
+set_tests_properties(Simulator.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarce COST 100)
 
 # The simulator must catch the bug by the check that is meant for it. It stops once it has,
 # which is sooner if it is given the faults that the bug needs.

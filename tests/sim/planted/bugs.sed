@@ -14,7 +14,7 @@ s/timestamp_ = piece\.timestamp;/if (PLANTED("no_offset_check") \&\& held_.empty
 
 # in protocol/epochs/reservation.cpp
 s/floors_\.saved_version\(\) >= proposal_version_/(& || PLANTED("number_before_sync"))/
-s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
+s/era_at\(context_\.host\.wall_clock\(\)\)/(PLANTED("no_clock_floor") ? 0 : &)/
 
 # in protocol/channels/inbound.cpp
 s/\+\+context_\.metrics\.messages_repeated;/& if (PLANTED("repeat_teaches")) merge(receiver, run, row);/

@@ -29,7 +29,7 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
 // Whether its own file has that incarnation's move, or it has been joined for a while to a machine
 // where that is in force, or every other witness had it in force or in its file when it booted.
 bool Cluster::must_know_of_move(const Computer& computer, const Lifetime& higher) {
-  const std::uint64_t moves = higher.incarnation >> kMovesShift;
+  const Moves moves = higher.stay;
   if (computer.in_force().worker(higher.worker)->moves >= moves) return false;
   const auto has_had_it_since = [&](const Computer& other, const Fleet& known, Time instant) {
     const WorkerEntry* entry = known.worker(higher.worker);

@@ -1,6 +1,7 @@
 #include "sim/world/computer.hpp"
 
 #include "protocol/common/memory_costs.hpp"
+#include "protocol/state/copy_blocks.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
@@ -198,6 +199,20 @@ void Computer::step() {
   const std::optional<Error> failure = agent_->failure();
   kill_agent();
   on_exit(failure);
+}
+
+WorkerId subject_of(const CopyFile::Block& block) {
+  constexpr std::size_t kSubjectAt = 20;
+  return Reader(Bytes(*block).subspan(kSubjectAt)).fixed<StoredWorker>();
+}
+
+bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
+  CopyScan scan(computer.fleet.id);
+  for (const CopyFile::Block& block : computer.disk.copies.synced()) {
+    if (block && subject_of(block) == subject) std::ignore = scan.feed(*block);
+  }
+  const std::vector<CopyScan::Copy> copies = scan.finish();
+  return !copies.empty() && copies.back().label.stamp >= stamp;
 }
 
 }  // namespace hearsay::sim

@@ -25,8 +25,8 @@ class Rig : public Site {
 
   // Until `network.tamper` is cleared. `to` must be the only neighbour that `from` reaches.
   void lose_bulletins(const Computer& from, const Computer& to);
-  // Likewise, on every link.
-  void lose_records(Record type);
+  // Likewise, on every link, or on those out of one computer.
+  void lose_records(Record type, const Computer* from = nullptr);
 
   // From now on its agent is stalled for this share of the time, up to 0.2 s at once.
   void starve(Computer& computer, Time percent);

@@ -31,8 +31,12 @@ spec:
         - name: agent
           {{- include "hearsay.container" $ | nindent 10 }}
           command:
-            - hearsay
-            - agent
+            - sh
+            - -c
+            - |
+              {{- include "hearsay.nameMachine" $ | nindent 14 }}
+              exec hearsay agent "$@"
+            - sh
             - --join={{ include "hearsay.witnesses" $ }}
             - --key=/etc/hearsay-key/fleet.key
             - --state-dir=/var/lib/hearsay
@@ -44,13 +48,18 @@ spec:
             - --short-lived
             {{- end }}
           env:
-            - name: HEARSAY_MACHINE
+            - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
           lifecycle:
             # A drained node leaves the fleet. One with workers or queues refuses, and so stays.
             preStop:
               exec:
-                command: [sh, -c, "hearsay leave --timeout 45s || true"]
+                command:
+                  - sh
+                  - -c
+                  - |
+                    {{- include "hearsay.nameMachine" $ | nindent 20 }}
+                    hearsay leave --timeout 45s || true
           volumeMounts:
             - {name: key, mountPath: /etc/hearsay-key, readOnly: true}
             - {name: run, mountPath: /run/hearsay}
