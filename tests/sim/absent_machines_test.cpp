@@ -1,7 +1,7 @@
 // Promise 8 while machines stay away: those that restart catch up wherever that can be known.
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::absent_machines_test {
 namespace {
 
 class Absent : public Saved {
@@ -442,4 +442,4 @@ TEST_P(SmallFleet, AMachineThatHearsNoMajorityGivesItsVersionAndVouchesForNone) 
 INSTANTIATE_TEST_SUITE_P(Of, SmallFleet, testing::Values(2, 3, 4));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::absent_machines_test

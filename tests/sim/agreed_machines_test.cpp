@@ -2,7 +2,7 @@
 // its witnesses are back, whatever the file has changed.
 #include "sim/lookalikes_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::agreed_machines_test {
 namespace {
 
 using LookalikesOfFourWithThreeWitnesses = Lookalikes<4, 3>;
@@ -277,4 +277,4 @@ TEST_F(LookalikesOfNine, AMachineThatMissedAChangeAwaitsOnlyAWitnessAfterAPowerL
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::agreed_machines_test

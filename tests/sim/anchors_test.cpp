@@ -2,7 +2,7 @@
 #include "protocol/common/state_plan.hpp"
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::anchors_test {
 namespace {
 
 // Twelve machines in three zones, of which the first few are lasting.
@@ -74,4 +74,4 @@ TEST_F(OneAnchor, TakesNoMoreThanItsShareAndTheRestAreCounted) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::anchors_test

@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::bases_test {
 namespace {
 
 constexpr WorkerId kWorkers = 270;
@@ -175,4 +175,4 @@ TEST_F(FallingBehind, ALaneStopsNamingBasesThatWouldBeGone) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::bases_test

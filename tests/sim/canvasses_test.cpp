@@ -1,7 +1,7 @@
 // Exact answers, the reasons for doubts, and how far one machine's trouble reaches.
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::canvasses_test {
 namespace {
 
 class Canvassing : public Asking {
@@ -235,4 +235,4 @@ TEST_F(Canvassing, AnUnreliableAnswerSaysWhy) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::canvasses_test

@@ -4,7 +4,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::clone_test {
 namespace {
 
 class OutdatedClone : public testing::Test {
@@ -126,4 +126,4 @@ TEST(NewerClone, ItsClockDoesNotDateTheOriginalsMessages) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::clone_test

@@ -3,7 +3,7 @@
 
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::crowded_keepers_test {
 namespace {
 
 class CrowdedKeepers : public Asking {
@@ -228,4 +228,4 @@ TEST_F(CrowdedKeepers, AnAgeCanBeLongerThanTheAskersUptime) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::crowded_keepers_test

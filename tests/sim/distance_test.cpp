@@ -2,7 +2,7 @@
 
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::distance_test {
 namespace {
 
 // The asker's machine is 4. Machines 0 and 3 are always beside it.
@@ -159,4 +159,4 @@ TEST_F(HeldFrames, InTwoBatchesBringNoneBack) {
 INSTANTIATE_TEST_SUITE_P(Moments, HeldFrames, testing::Range(10, 110, 10));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::distance_test

@@ -5,7 +5,7 @@
 #include "ipc/desks.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::early_word_test {
 namespace {
 
 class EarlyWord : public testing::Test {
@@ -114,4 +114,4 @@ TEST_F(EarlyWord, ASuccessorBeganAfterTheLastReportOnItsPredecessor) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::early_word_test

@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::health_test {
 namespace {
 
 using Kind = Incident::Kind;
@@ -449,4 +449,4 @@ TEST_F(HealthOfAFleet, TheHistoryHasStallsAndCutsWithTheirTimes) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::health_test

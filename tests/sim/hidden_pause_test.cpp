@@ -1,7 +1,7 @@
 // A machine counts the time that its neighbours show its clock to have missed, and no other.
 #include "sim/pause_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::hidden_pause_test {
 namespace {
 
 TEST_P(HiddenPause, AgesCountIt) {
@@ -289,4 +289,4 @@ TEST_P(HiddenPause, AnOriginalThatIsHeardAgainAfterItsCloneShowsNone) {
 INSTANTIATE_TEST_SUITE_P(Machines, HiddenPause, testing::Values(0, 1));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::hidden_pause_test

@@ -7,7 +7,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::holders_test {
 namespace {
 
 // Worker w is on machine w % 5.
@@ -530,4 +530,4 @@ TEST(Nominations, DoNotOvertakeTheirLargeMessages) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::holders_test

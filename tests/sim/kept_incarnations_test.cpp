@@ -1,7 +1,7 @@
 // What `freshest` still knows of a subject's earlier incarnations, and of readers that have ended.
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::kept_incarnations_test {
 namespace {
 
 class KeptIncarnations : public Asking {
@@ -322,4 +322,4 @@ TEST_F(KeptIncarnations, ASubjectsMachineThatLearnsLateOfALostReaderPassesItOn) 
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::kept_incarnations_test

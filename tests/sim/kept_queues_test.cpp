@@ -1,7 +1,7 @@
 // A backlog outlives its reader.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::kept_queues_test {
 namespace {
 
 constexpr WorkerId kReader = 0;
@@ -354,4 +354,4 @@ TEST_F(KeptQueue, TeachesTheSuccessorAndNotTheReaderThatEnded) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::kept_queues_test

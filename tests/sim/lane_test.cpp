@@ -8,7 +8,7 @@
 #include "protocol/sessions/send_stream.hpp"
 #include "sim/world/random.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lane_test {
 namespace {
 
 constexpr std::size_t kPiece = 4 << 10;
@@ -259,4 +259,4 @@ TEST_F(Lanes, RecordsOfAnySizeComeWholeAndInOrderOverAnyPath) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lane_test

@@ -5,7 +5,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::large_plans_test {
 namespace {
 
 // To the least number of MiB at which it still fits.
@@ -79,4 +79,4 @@ TEST(LargePlans, SamplesGiveWayWhenRowsShareNoHighs) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::large_plans_test

@@ -5,7 +5,7 @@
 #include "ipc/desks.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::late_stays_test {
 namespace {
 
 class LateStays : public testing::Test {
@@ -115,4 +115,4 @@ TEST_F(LateStays, NumbersRiseThoughTheLastMachinesClockWasAhead) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::late_stays_test

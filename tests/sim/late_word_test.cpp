@@ -1,7 +1,7 @@
 // Promise 8 when word of a retirement, a start or a change of witnesses has not come everywhere.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::late_word_test {
 namespace {
 
 template <std::size_t MachineCount, std::size_t WitnessCount, std::size_t WorkerCount = 1>
@@ -195,4 +195,4 @@ TEST_F(ShunnedMajority, SavesOnceTheHoldersAreWrittenOff) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::late_word_test

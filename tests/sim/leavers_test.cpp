@@ -6,7 +6,7 @@
 
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::leavers_test {
 namespace {
 
 class Leaving : public Saved {
@@ -327,4 +327,4 @@ TEST_P(LeavingAtRandom, EveryMachineThatComesBackCatchesUp) {
 INSTANTIATE_TEST_SUITE_P(Seed, LeavingAtRandom, testing::ValuesIn(leaving_seeds()));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::leavers_test

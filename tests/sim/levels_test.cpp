@@ -2,7 +2,7 @@
 #include "ipc/applications.hpp"
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::levels_test {
 namespace {
 
 constexpr Levels kOld{kFirstLevel, kFirstLevel};
@@ -111,4 +111,4 @@ TEST_F(Upgrade, RefusesToSkipARelease) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::levels_test

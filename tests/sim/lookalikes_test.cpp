@@ -2,7 +2,7 @@
 // must wait, and that they do not wait otherwise.
 #include "sim/lookalikes_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lookalikes_test {
 namespace {
 
 TEST_F(LookalikesOfThree, AMachineAddedBehindACutGivesACloneNoMajority) {
@@ -316,4 +316,4 @@ TEST_F(LookalikesOfFive, AMajorityThatIsReplacedWhileItRunsSplitsNoFleet) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lookalikes_test

@@ -2,7 +2,7 @@
 // on.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lost_history_test {
 namespace {
 
 using LostHistory = SavedAmong<6, 5, 6>;
@@ -25,4 +25,4 @@ TEST_F(LostHistory, LeavesNoTermInTheWayOfANewSet) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lost_history_test

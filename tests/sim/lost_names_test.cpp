@@ -1,7 +1,7 @@
 // A recovery from a record that lacks a worker, whose saved state is on the machines that are off.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lost_names_test {
 namespace {
 
 class LostName : public SavedAmong<7, 5, 7> {
@@ -78,4 +78,4 @@ TEST_F(LostName, KeepsItsStateFromTheNextOwnerOfItsId) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lost_names_test

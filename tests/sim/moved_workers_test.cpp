@@ -1,7 +1,7 @@
 // A worker that has moved must not go on, or start again, where an older fleet file puts it.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::moved_workers_test {
 namespace {
 
 class Moved : public SavedAmong<5, 5, 5> {
@@ -540,4 +540,4 @@ TEST_F(ReplacedMachines, StopOnTheirReturnThoughAllWhoHeardTheReplacementHaveBoo
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::moved_workers_test

@@ -4,7 +4,7 @@
 #include "protocol/record/record_service.hpp"
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::named_sets_test {
 namespace {
 
 // Three zones of six machines, with two workers each. Machine m is in zone m % 3.
@@ -389,4 +389,4 @@ TEST_P(SetsOfThree, AFirstSaveIsFoundOnTheOneDiskThatIsLeft) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::named_sets_test

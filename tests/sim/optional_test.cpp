@@ -4,7 +4,7 @@
 #include "client/view_reader.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::optional_test {
 namespace {
 
 using Ids = std::vector<WorkerId>;
@@ -136,4 +136,4 @@ TEST_F(OptionalWorkers, AreSilentOnceTheyAreRequiredAgain) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::optional_test

@@ -1,7 +1,7 @@
 // A backup can bring back the time when one or two machines decided the record alone.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::outgrown_backups_test {
 namespace {
 
 class OutgrownBackup : public SavedAmong<1> {
@@ -184,4 +184,4 @@ TEST_F(OutgrownPair, RefusesToBeCalledAPairAgain) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::outgrown_backups_test

@@ -4,7 +4,7 @@
 #include "protocol/residents/room_grants.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::overload_test {
 namespace {
 
 class Overload : public testing::Test {
@@ -280,4 +280,4 @@ TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::overload_test

@@ -6,7 +6,7 @@
 #include "protocol/control/wake_ration.hpp"
 #include "sim/world/lone_context.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::pacer_test {
 namespace {
 
 class Pacing : public testing::Test {
@@ -235,4 +235,4 @@ INSTANTIATE_TEST_SUITE_P(Cores, PingPong,
                          testing::Combine(testing::Values(1, 2, 8), testing::Values(1, 2, 8)));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::pacer_test

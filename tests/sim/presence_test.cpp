@@ -4,7 +4,7 @@
 #include "client/view_reader.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::presence_test {
 namespace {
 
 using Kind = Change::Kind;
@@ -343,4 +343,4 @@ TEST_F(PresenceOfAWorker, ARestartOfTheAskersAgentRepeatsNoChange) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::presence_test

@@ -6,7 +6,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::record_test {
 namespace {
 
 bool is_named(const Computer& computer) { return computer.agent()->record().is_named(); }
@@ -108,4 +108,4 @@ TEST(RecordInAgents, TheLargestIsFoundedAndReplacedWithinItsShareOfTheMemoryPlan
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::record_test

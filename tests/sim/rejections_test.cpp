@@ -1,7 +1,7 @@
 // A rejected message is `unknown` to its sender, and costs no other message its exact fate.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::rejections_test {
 namespace {
 
 constexpr WorkerId kReader = 0;
@@ -196,4 +196,4 @@ TEST_F(Rejecting, ForASenderThatReadsNoOutcomeCostsAnotherNoneAndOneShortWait) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::rejections_test

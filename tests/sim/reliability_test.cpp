@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::reliability_test {
 namespace {
 
 constexpr WorkerId kMachines = 20;
@@ -199,4 +199,4 @@ TEST(OldBulletins, OneFromBeforeAWorkersStartDoesNotPassForAReboot) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::reliability_test

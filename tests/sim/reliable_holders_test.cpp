@@ -1,7 +1,7 @@
 // A reliable `freshest` names the best holder and reader, whoever asks and whoever is lost.
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::reliable_holders_test {
 namespace {
 
 // To machine 1. It has yet to be started.
@@ -627,4 +627,4 @@ TEST_F(PatientFleet, NoAnswerIsReliableWhileAWorkerIsNeitherHeardNorSilent) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::reliable_holders_test

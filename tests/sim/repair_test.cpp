@@ -5,7 +5,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::repair_test {
 namespace {
 
 class Repair : public testing::Test {
@@ -221,4 +221,4 @@ TEST_F(DirectLinks, DoNotSwampASmallMachineAmongLargeOnes) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::repair_test

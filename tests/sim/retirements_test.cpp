@@ -4,7 +4,7 @@
 #include "ipc/desks.hpp"
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::retirements_test {
 namespace {
 
 // The worker's set is machines 7 to 9, and the witnesses are 0 to 4.
@@ -104,4 +104,4 @@ TEST_F(Retiring, SparesAWorkerThatSavesThoughNobodyHearsOfItsLife) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::retirements_test

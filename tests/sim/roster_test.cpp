@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::roster_test {
 namespace {
 
 // The silence is noticed between two ticks, so as of the agent's last pulse the worker was alive.
@@ -119,4 +119,4 @@ TEST(Roster, AMessageDoesNotLeaveForAWorkerOfABootThatIsKnownToBeOver) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::roster_test

@@ -11,7 +11,7 @@
 #include "sim/world/load.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::rows_test {
 namespace {
 
 constexpr std::size_t kMachines = 12;
@@ -418,4 +418,4 @@ TEST_F(RowsInLittleMemory, AnEventSpreadsOnlyByMessages) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::rows_test

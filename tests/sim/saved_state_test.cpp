@@ -1,7 +1,7 @@
 // Promise 8, one fault at a time.
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::saved_state_test {
 namespace {
 
 TEST_F(Saved, EveryVersionSurvivesAPowerLossOfAllMachinesTheMomentItIsSaved) {
@@ -507,4 +507,4 @@ TEST_F(Saved, TheFileHoldsLittleMoreThanWhatIsKept) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::saved_state_test

@@ -1,7 +1,7 @@
 // Whether the other witnesses could do without this machine, which `--safe-to-stop` prints.
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::spare_witnesses_test {
 namespace {
 
 // With m4 away, m0 needs each of the other three.
@@ -42,4 +42,4 @@ TEST_F(SpareWitnesses, DoNotIncludeADiskThatHangsOverAnothersBoot) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::spare_witnesses_test

@@ -8,7 +8,7 @@
 #include "protocol/epochs/witnesses.hpp"
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::split_fleets_test {
 namespace {
 
 template <std::size_t MachineCount, std::size_t WitnessCount>
@@ -169,4 +169,4 @@ TEST(SplitFleets, NeitherSideDeniesWhatTheOtherHasSaved) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::split_fleets_test

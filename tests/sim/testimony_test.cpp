@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::testimony_test {
 namespace {
 
 constexpr std::size_t kMachines = 20;
@@ -650,4 +650,4 @@ TEST_F(Grounds, AStarvedAgentElsewhereLeavesTheCheckOnStateUsable) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::testimony_test

@@ -11,19 +11,32 @@ endforeach()
 list(TRANSFORM sources REPLACE "^# in " "")
 list(REMOVE_DUPLICATES sources)
 
-add_library(hearsay_planted OBJECT)
-foreach(source IN LISTS sources)
-  string(REPLACE / _ copy ${source})
-  add_custom_command(OUTPUT ${copy}
-    COMMAND sed -E ${script_options} ${PROJECT_SOURCE_DIR}/src/${source} > ${copy}
-    DEPENDS ${scripts} ${PROJECT_SOURCE_DIR}/src/${source})
-  target_sources(hearsay_planted PRIVATE ${copy})
+# The linker can replace only whole objects, and one may hold several files. So each layer is built
+# again whole.
+add_library(hearsay_planted INTERFACE)
+foreach(layer protocol knowledge client)
+  set(target hearsay_planted_${layer})
+  add_library(${target} OBJECT)
+  get_property(files TARGET hearsay_${layer} PROPERTY SOURCES)
+  foreach(file IN LISTS files)
+    file(RELATIVE_PATH source ${PROJECT_SOURCE_DIR}/src ${file})
+    if(source IN_LIST sources)
+      list(REMOVE_ITEM sources ${source})
+      string(REPLACE / _ copy ${source})
+      add_custom_command(OUTPUT ${copy}
+        COMMAND sed -E ${script_options} ${file} > ${copy} DEPENDS ${scripts} ${file})
+      set(file ${copy})
+    endif()
+    target_sources(${target} PRIVATE ${file})
+  endforeach()
+  target_compile_options(${target} PRIVATE -g0 -include sim/planted/planted.hpp)
+  target_link_libraries(${target} PRIVATE hearsay_protocol hearsay_client)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON)
+  target_sources(hearsay_planted INTERFACE $<TARGET_OBJECTS:${target}>)
 endforeach()
-target_compile_options(hearsay_planted PRIVATE -g0 -include sim/planted/planted.hpp)
-target_link_libraries(hearsay_planted PRIVATE hearsay_protocol hearsay_client)
-# The linker can replace only whole objects.
-set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge hearsay_client
-  PROPERTIES UNITY_BUILD OFF)
+if(sources)
+  message(FATAL_ERROR "These are in no layer that is planted: ${sources}")
+endif()
 
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
