@@ -43,6 +43,11 @@ class SharedFiles {
   [[nodiscard]] std::shared_ptr<void> remove_all();
 
   [[nodiscard]] bool is_open(WorkerId worker) const;
+  [[nodiscard]] bool has(const std::string& name) const {
+    std::error_code error;
+    return name.find('/') == std::string::npos &&
+           std::filesystem::exists(folder_.path / name, error);
+  }
   void wake_futex(WorkerId worker) const;
   void ring_bell(WorkerId worker) const;
   void wake_desks() const;

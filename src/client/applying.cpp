@@ -1,6 +1,8 @@
 #include "client/applying.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "ipc/desks.hpp"
 #include "os/clock.hpp"
@@ -18,6 +20,28 @@ std::string wish_in_words(const ApplicationForm& form, const std::string& machin
 
 }  // namespace
 
+void Applicant::RemoveFolder::operator()(const std::filesystem::path* folder) const {
+  rmdir(folder->c_str());
+  delete folder;
+}
+
+void Applicant::post() {
+  using enum ApplicationForm::Wish;
+  const Time now = view_.now();
+  form_.until = now + ApplicationBoard::kLease;
+  warrant_.reset();
+  if (form_.wish == join || form_.wish == take_over || form_.wish == finalize) {
+    // The agent says so if one is needed and this user cannot make it.
+    const std::filesystem::path folder = view_.site().folder.path / form_.warrant();
+    if (mkdir(folder.c_str(), S_IRWXU) == 0) warrant_.reset(new std::filesystem::path(folder));
+  }
+  DesksHeader& header = Desks{desks_->data(), view_.view().header->geometry.state}.header();
+  application_ = Application::post(header.applications, form_, now);
+  if (!application_) return;
+  until_ = application_->until();
+  bell_->ring();
+}
+
 Result<> Applicant::await_ruling(bool waits) {
   // The agent wakes the desks without raising their futex, so a wake-up can be missed.
   constexpr Time kLookEvery = 10 * kMillisecond;
@@ -30,13 +54,7 @@ Result<> Applicant::await_ruling(bool waits) {
       if (const std::optional<Result<>> ruling = application_->take_ruling()) return *ruling;
     }
     if (is_over) return fail(Errc::no_agent, "the agent is not responding");
-    if (!application_) {
-      application_ = Application::post(header.applications, form_, view_.now());
-      if (application_) {
-        until_ = application_->until();
-        bell_->ring();
-      }
-    }
+    if (!application_) post();
     if (!waits) return fail(Errc::timed_out);
     os::futex_wait(header.futex, header.futex.load(), os::now() + kLookEvery);
   }

@@ -29,38 +29,72 @@ bool Janitor::is_outage_wide() const {
   return !pulse.is_reliable(context_.now) || (unheard > 1 && 4 * unheard >= pulse.machines);
 }
 
-bool Janitor::is_gone(const RecordedWorker& worker) const {
-  if (!worker.joined || worker.retired || worker.id >= context_.columns) return false;
-  const Life life = context_.view.life(worker.id);
-  if ((life.phase == Phase::running || life.awaits_successor) && roster_.is_reachable(life.machine))
-    return false;
-  return absence_.is_past(worker.revision, life.alive_at) &&
-         (worker.set.term == 0 || retention_.is_past(worker.revision, life.alive_at));
+void Janitor::watch_workers() {
+  for (const RecordedWorker& worker : record_.current().workers) {
+    if (!worker.joined || worker.retired || worker.id >= context_.columns) {
+      absentees_.erase(worker.id);
+      continue;
+    }
+    const Life life = context_.view.life(worker.id);
+    if (life.phase == Phase::running && roster_.is_reachable(life.machine)) {
+      absentees_.erase(worker.id);
+      continue;
+    }
+    const auto [one, is_new] = absentees_.try_emplace(worker.id);
+    // Just before this step, so that the step counts.
+    if (is_new || !one->second.is_of(life))
+      one->second = {
+          .incarnation = life.incarnation, .since = context_.now - 1, .phase = life.phase};
+  }
 }
 
-// A worker that is back can save before it is heard, so word of its life gets the time to come.
-bool Janitor::has_stopped_saving(WorkerId worker, Stamp newest) {
-  Seen& seen = versions_.try_emplace(worker, Seen{newest, context_.now}).first->second;
-  if (seen.newest != newest) seen = {newest, context_.now};
-  return !newest.known() || context_.now - seen.since >= kHeardWithin;
+void Janitor::note(WorkerId worker, const Retirements::Findings& findings) {
+  const auto found = absentees_.find(worker);
+  if (found == absentees_.end()) return;
+  Absentee& absentee = found->second;
+  absentee.is_surveyed = true;
+  absentee.has_home_told |= findings.has_home_told;
+  if (findings.newest <= absentee.newest) return;
+  absentee.newest = findings.newest;
+  absentee.newest_since = context_.now;
+}
+
+bool Janitor::is_gone(const RecordedWorker& worker) const {
+  const auto found = absentees_.find(worker.id);
+  if (found == absentees_.end()) return false;
+  const Absentee& absentee = found->second;
+  const Life life = context_.view.life(worker.id);
+  if (!absentee.is_surveyed || !absentee.is_of(life)) return false;
+  Time since = std::max(absentee.since, absentee.newest_since);
+  // Its machine may have been heard between two steps, and may have a version that no set has.
+  if (life.phase == Phase::running || life.awaits_successor)
+    since = std::max(since, roster_.heard_at(life.machine));
+  if (!absentee.has_home_told) since = std::max(since, roster_.heard_at(worker.machine));
+  return absence_.is_past(worker.revision, since) &&
+         (!absentee.newest.known() ||
+          retention_.is_past(worker.revision, std::max(since, lowest_since_)));
 }
 
 void Janitor::retire_workers() {
   const FleetRecord& record = record_.current();
+  const Time deadline = context_.now + kPatience;
   std::size_t left = std::max(kLeastWorkersAtOnce, record.workers.size() / kShareAtOnce);
-  const auto is_still_gone = [this](const RecordedWorker& worker, Stamp newest) {
-    return is_gone(worker) && has_stopped_saving(worker.id, newest);
+  std::size_t surveys_left = left;
+  const auto is_still_gone = [this](const RecordedWorker& worker, const auto& findings) {
+    note(worker.id, findings);
+    return is_gone(worker);
   };
-  for (const RecordedWorker& worker : record.workers) {
-    if (!is_gone(worker)) {
-      versions_.erase(worker.id);
-    } else if (left != 0) {
+  for (const auto& [id, absentee] : absentees_) {
+    const RecordedWorker& worker = *record.workers.find(id);
+    if (!absentee.is_surveyed) {
+      if (surveys_left != 0 &&
+          retirements_.survey(worker, deadline, std::bind_front(&Janitor::note, this, id)))
+        --surveys_left;
+    } else if (left != 0 && is_gone(worker)) {
       const std::string news = fmt::format(
           "removed worker {}, which had been away for {}", worker.name,
-          worker.set.term != 0 ? "state_retention, and its saved state" : "remove_after");
-      if (retirements_.begin(worker, context_.now + kPatience, is_still_gone,
-                             logging(context_.host, news)))
-        --left;
+          absentee.newest.known() ? "state_retention, and its saved state" : "remove_after");
+      if (retirements_.begin(worker, deadline, is_still_gone, logging(context_.host, news))) --left;
     }
   }
 }
@@ -113,12 +147,17 @@ void Janitor::tick() {
     remove_machines();
     rest_ids();
   }
+  const MachineList& witnesses = record_.current().witnesses;
+  const bool is_lowest = !witnesses.empty() && *witnesses.begin() == context_.self;
+  lowest_since_ = is_lowest ? std::min(lowest_since_, now.time) : kEndOfTime;
   if (is_outage_wide()) return;
   retention_.advance(passed, settings.state_retention.value_or(Duration::max()).count(), now);
-  if (absence_.advance(passed, settings.remove_after.count(), now) && record_.is_leader()) {
-    retire_machines();
-    retire_workers();
-  }
+  if (!absence_.advance(passed, settings.remove_after.count(), now)) return;
+  if (!is_lowest && !record_.is_leader()) return absentees_.clear();
+  watch_workers();
+  if (!record_.is_leader()) return;
+  retire_machines();
+  retire_workers();
 }
 
 }  // namespace hearsay

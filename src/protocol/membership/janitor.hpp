@@ -4,6 +4,9 @@
 // Every agent counts the time, and the record's leader acts. Time does not count while much of the
 // fleet is unheard, and only a small part of the fleet goes at once. So an outage, or a fault of
 // the leader's own, removes nobody.
+//
+// A worker's absence counts from when this agent first saw it, never from a time in a report: the
+// worker may have been idle then, or have run since while this agent was cut off.
 #pragma once
 
 #include "protocol/liveness/roster.hpp"
@@ -21,14 +24,24 @@ class Janitor {
   void tick();
 
  private:
-  struct Seen {
-    Stamp newest;
+  struct Absentee {
+    Incarnation incarnation = 0;  // This and `phase` are of the last report on it.
     Time since = 0;
+    Stamp newest = {};  // Of its versions, and when that was first read.
+    Time newest_since = 0;
+    Phase phase = Phase::never_started;
+    bool is_surveyed = false;
+    bool has_home_told = false;
+
+    [[nodiscard]] bool is_of(const Life& life) const {
+      return life.incarnation == incarnation && life.phase == phase;
+    }
   };
 
   [[nodiscard]] bool is_outage_wide() const;
   [[nodiscard]] bool is_gone(const RecordedWorker& worker) const;
-  bool has_stopped_saving(WorkerId worker, Stamp newest);
+  void watch_workers();
+  void note(WorkerId worker, const Retirements::Findings& findings);
   void retire_machines();
   void retire_workers();
   void remove_machines();
@@ -43,7 +56,9 @@ class Janitor {
   Horizon absence_;
   Horizon retention_;
   Horizon rest_;
-  std::map<WorkerId, Seen> versions_;  // Of the workers that seem gone.
+  std::map<WorkerId, Absentee> absentees_;  // Only while this agent may remove them.
+  // Since when this has been the lowest witness, whose `state_retention` alone counts.
+  Time lowest_since_ = kEndOfTime;
 };
 
 }  // namespace hearsay

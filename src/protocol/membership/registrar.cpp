@@ -15,6 +15,13 @@ void give_ruling(ApplicationPlace& place, std::uint64_t checksum, const Result<>
   place.answered.store(checksum);
 }
 
+Time posted_at(const ApplicationForm& form) { return form.until - ApplicationBoard::kLease; }
+
+bool is_meant(const RecordedWorker* worker, const ApplicationForm& form) {
+  return worker != nullptr && !worker->retired &&
+         (form.worker == ApplicationForm::kByName || form.worker == worker->public_id());
+}
+
 }  // namespace
 
 Result<> Registrar::open() {
@@ -49,41 +56,59 @@ Registrar::Step Registrar::add(const ApplicationForm& form) const {
   return check_room().map([&] { return std::optional<RecordChange>(std::move(addition)); });
 }
 
-Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) const {
+Result<> Registrar::check_warrant(const ApplicationForm& form, std::string_view deed) const {
+  if (context_.fleet.access.worker_group.empty() || context_.host.has_warrant(form.warrant()))
+    return {};
+  return fail(Errc::io, fmt::format("only the agent's user and root may {}", deed));
+}
+
+Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationForm& form) const {
+  if (!worker.joined) {
+    const Result<> allowed = check_warrant(form, "move a fleet file's worker from another machine");
+    if (!allowed) return fail(allowed.error());
+  }
   const FleetRecord& record = record_.current();
   const RecordedMachine& home =
       *record.machines.find(record.is_held(worker) ? *worker.held_by : worker.machine);
+  const bool takes_over = form.wish == ApplicationForm::Wish::take_over;
   const bool is_heard = home.id == context_.self || roster_.is_reachable(home.id);
   const Life life = worker.id < context_.columns ? context_.view.life(worker.id) : Life();
-  if (!takes_over && !home.written_off) {
-    if (!is_heard) {
-      return fail(Errc::no_agent,
-                  fmt::format("it may still be open on machine {}, which is unheard: reconnect "
-                              "that, or once it is off, open with take_over",
-                              home.name));
-    }
+  if (!home.written_off && !is_heard && !takes_over) {
+    return fail(Errc::no_agent,
+                fmt::format("it may still be open on machine {}, which is unheard: reconnect "
+                            "that, or once it is off, open with take_over",
+                            home.name));
+  }
+  if (!home.written_off && is_heard) {
     const bool has_started =
         life.incarnation != 0 && !context_.stays.is_over(worker.id, life.incarnation);
-    if (has_started ? life.phase == Phase::running : worker.revision > old_entry_)
+    const bool runs =
+        has_started ? life.phase == Phase::running : !takes_over && worker.revision > old_entry_;
+    // A worker or a machine that has just died, or been cut off, still counts as heard.
+    const Time heard_for = roster_.heard_at(home.id) + roster_.transit(home.id) - posted_at(form);
+    if (runs && (!takes_over || heard_for > ApplicationBoard::kRulingTime / 2))
       return fail(Errc::name_in_use, "it is already running on machine " + home.name);
+    if (runs || heard_for < 0)
+      return fail(Errc::timed_out, "it may still be open on machine " + home.name);
   }
-  EditWorker edit{worker.revision, worker.as_listed(), takes_over};
+  EditWorker edit{worker.revision, worker.as_listed(), takes_over && !is_heard};
   edit.worker.machine = context_.self;
   // A recovery may have lost an era that it has run in.
   edit.worker.moves = moves_after(worker.moves, era_of(life.incarnation));
   return check_room().map([&] { return std::optional<RecordChange>(std::move(edit)); });
 }
 
-Result<> Registrar::check_is_current(const RecordedWorker* worker, Incarnation incarnation) const {
-  const bool is_here = worker != nullptr && !worker->retired && worker->machine == context_.self;
+Result<> Registrar::check_is_current(const RecordedWorker* worker,
+                                     const ApplicationForm& form) const {
+  const bool is_here = is_meant(worker, form) && worker->machine == context_.self;
   const Latch<Permit>* permit = is_here ? context_.view.permit(worker->id) : nullptr;
-  if (permit != nullptr && permit->load().incarnation == incarnation) return {};
+  if (permit != nullptr && permit->load().incarnation == form.incarnation) return {};
   return fail(Errc::evicted, "it has moved, retired or started again");
 }
 
-Registrar::Step Registrar::retire(const RecordedWorker* worker, Incarnation incarnation) const {
-  if (worker == nullptr || worker->retired) return std::nullopt;
-  if (const Result<> current = check_is_current(worker, incarnation); !current)
+Registrar::Step Registrar::retire(const RecordedWorker* worker, const ApplicationForm& form) const {
+  if (!is_meant(worker, form)) return std::nullopt;
+  if (const Result<> current = check_is_current(worker, form); !current)
     return fail(current.error());
   return RetireWorker{worker->id, worker->revision, worker->set.term};
 }
@@ -104,14 +129,19 @@ Registrar::Step Registrar::enter_group(const RecordedWorker* worker,
 }
 
 Registrar::Step Registrar::leave_group(const RecordedWorker* worker,
-                                       Incarnation incarnation) const {
-  if (const Result<> current = check_is_current(worker, incarnation); !current)
+                                       const ApplicationForm& form) const {
+  if (const Result<> current = check_is_current(worker, form); !current)
     return fail(current.error());
   if (worker->group.empty()) return fail(Errc::invalid_argument, "it is in none");
-  if (worker->drainer == incarnation) return std::nullopt;
+  if (worker->drainer == form.incarnation) return std::nullopt;
   EditWorker edit{worker->revision, worker->as_listed()};
-  edit.worker.drainer = incarnation;
+  edit.worker.drainer = form.incarnation;
   return edit;
+}
+
+bool Registrar::only_sends(WorkerId worker) const {
+  const Result<std::byte*> memory = context_.host.map_mailbox(worker, sizeof(MailboxHeader));
+  return memory && Mailbox(*memory, context_.plan.geometry).header->only_sends.load() != 0;
 }
 
 // A worker is back in its group once it has started again. Its `open` does not ask for that: a
@@ -123,7 +153,7 @@ void Registrar::end_drains() {
     const Permit permit = latch.load();
     const RecordedWorker* worker = record_.current().workers.find(WorkerId{permit.worker});
     if (permit.phase != Phase::running || worker == nullptr || worker->retired ||
-        worker->drainer == 0 || worker->drainer >= permit.incarnation)
+        worker->drainer == 0 || worker->drainer >= permit.incarnation || only_sends(worker->id))
       continue;
     EditWorker edit{worker->revision, worker->as_listed()};
     edit.worker.drainer = 0;
@@ -171,11 +201,12 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   if (form.wish > ApplicationForm::kLastWish)
     return fail(Errc::incompatible, "the agent is older than this library: upgrade it");
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
-  if (form.wish == Wish::finalize) return finalize(form.began);
+  if (form.wish == Wish::finalize)
+    return check_warrant(form, "finalize").and_then([&] { return finalize(form.began); });
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
-  if (form.wish == Wish::retire) return retire(worker, form.incarnation);
-  if (form.wish == Wish::leave_group) return leave_group(worker, form.incarnation);
+  if (form.wish == Wish::retire) return retire(worker, form);
+  if (form.wish == Wish::leave_group) return leave_group(worker, form);
   if (form.wish == Wish::enter_group) return enter_group(worker, form.group.text());
   const RecordedMachine* self = record_.current().machines.find(context_.self);
   if (self == nullptr) return fail(Errc::no_agent, "the fleet has not yet taken up this machine");
@@ -184,23 +215,22 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   if (worker->retired)
     return fail(Errc::unknown_worker, "it is retired, and a fleet file's names are not reused");
   if (worker->machine == context_.self) return std::nullopt;
-  return move(*worker, form.wish == Wish::take_over);
+  return move(*worker, form);
 }
 
-void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
+void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, Step step) {
   const auto rule = [this, &place, checksum = form.checksum()](const Result<>& ruling) {
     give_ruling(place, checksum, ruling);
     context_.host.wake_desks();
   };
-  Step step = step_for(form);
   if (!step || !*step) return rule(step.map([](const auto&) {}));
   if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const Time deadline = context_.now + ApplicationBoard::kRulingTime;
   if (form.wish == ApplicationForm::Wish::retire) {
     if (!retirements_.begin(
             *record_.current().workers.find(form.name.text()), deadline,
-            [this, form](const RecordedWorker& worker, Stamp) {
-              return retire(&worker, form.incarnation).has_value();
+            [this, form](const RecordedWorker& worker, const Retirements::Findings&) {
+              return retire(&worker, form).has_value();
             },
             [rule](const ChangeOutcome& outcome) { rule(ruling_on(outcome)); }))
       rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
@@ -220,14 +250,25 @@ void Registrar::update() {
     old_entry_ = std::exchange(sampled_entry_, record_.current().entry);
     end_drains();
   }
-  if (const std::uint64_t posted = board_->posted.load(); std::exchange(posted_, posted) == posted)
-    return;
+  const std::uint64_t posted = board_->posted.load();
+  if (!std::exchange(is_any_put_off_, false) && posted_ == posted) return;
+  posted_ = posted;
   for (std::size_t index = 0; index < taken_.size(); ++index) {
     ApplicationPlace& place = board_->places[index];
     const std::uint64_t asked = place.asked.load();
     if (std::exchange(taken_[index], asked) == asked || place.answered.load() == asked) continue;
     const ApplicationForm form = place.form;
-    if (form.checksum() == asked && context_.now < form.until) take_up(place, form);
+    if (form.checksum() != asked || context_.now >= form.until) continue;
+    Step step = step_for(form);
+    if (!step && step.error().code == Errc::timed_out) {
+      if (std::abs(context_.now - posted_at(form)) < ApplicationBoard::kRulingTime) {
+        taken_[index] = 0;
+        is_any_put_off_ = true;
+        continue;
+      }
+      step.error().code = Errc::no_agent;
+    }
+    take_up(place, form, std::move(step));
   }
 }
 

@@ -1,7 +1,7 @@
 // Rules on what this machine's processes apply for: that a worker join here, or retire.
 //
-// A join never evicts a worker that is heard to run elsewhere, and moves none that its machine
-// could not release, unless it takes over. So one that is refused has changed nothing.
+// No join evicts a worker that is heard to run elsewhere. Unless it takes over, it moves none that
+// its machine could not release. So one that is refused has changed nothing.
 #pragma once
 
 #include "ipc/applications.hpp"
@@ -21,20 +21,22 @@ class Registrar {
   void update();
 
  private:
-  // Nothing if the record is already as the form wishes.
+  // Nothing if the record is already as the form wishes. `timed_out` if it is too soon to say.
   using Step = Result<std::optional<RecordChange>>;
 
-  void take_up(ApplicationPlace& place, const ApplicationForm& form);
+  void take_up(ApplicationPlace& place, const ApplicationForm& form, Step step);
   [[nodiscard]] Step step_for(const ApplicationForm& form);
   [[nodiscard]] Step add(const ApplicationForm& form) const;
-  [[nodiscard]] Step move(const RecordedWorker& worker, bool takes_over) const;
-  [[nodiscard]] Step retire(const RecordedWorker* worker, Incarnation incarnation) const;
+  [[nodiscard]] Step move(const RecordedWorker& worker, const ApplicationForm& form) const;
+  [[nodiscard]] Step retire(const RecordedWorker* worker, const ApplicationForm& form) const;
   [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
-  [[nodiscard]] Step leave_group(const RecordedWorker* worker, Incarnation incarnation) const;
+  [[nodiscard]] Step leave_group(const RecordedWorker* worker, const ApplicationForm& form) const;
   [[nodiscard]] Step finalize(Time began);
   void ask_levels();
   [[nodiscard]] Result<> check_is_current(const RecordedWorker* worker,
-                                          Incarnation incarnation) const;
+                                          const ApplicationForm& form) const;
+  [[nodiscard]] Result<> check_warrant(const ApplicationForm& form, std::string_view deed) const;
+  [[nodiscard]] bool only_sends(WorkerId worker) const;
   void end_drains();
   [[nodiscard]] Result<> check_room() const;
 
@@ -52,6 +54,7 @@ class Registrar {
   EntryNumber sampled_entry_ = 0;
   Time sampled_at_ = kLongAgo;
   Time levels_asked_at_ = kLongAgo;  // When it proposed the last `AskLevels` that was made.
+  bool is_any_put_off_ = false;
   bool is_asking_levels_ = false;
 };
 

@@ -11,8 +11,13 @@ namespace hearsay {
 
 class Retirements {
  public:
-  // Asked once the set is sealed, with its newest version: whether the worker is still to go.
-  using Consent = std::function<bool(const RecordedWorker&, Stamp newest)>;
+  // What its set and its machine have of a worker.
+  struct Findings {
+    Stamp newest;
+    bool has_home_told = false;
+  };
+  // Asked once the set is sealed: whether the worker is still to go.
+  using Consent = std::function<bool(const RecordedWorker&, const Findings&)>;
 
   Retirements(const Context& context, RecordService& record, StateQuestions& questions)
       : context_(context), record_(record), questions_(questions) {}
@@ -20,6 +25,9 @@ class Retirements {
   // False, with no call of `done`, if the set cannot be sealed now.
   bool begin(const RecordedWorker& worker, Time deadline, Consent consent,
              RecordService::Done done);
+  // Only reads, and seals nothing. There is no call unless enough of the set answers in time.
+  bool survey(const RecordedWorker& worker, Time deadline,
+              std::function<void(const Findings&)> on_read);
   void tick();
 
  private:
@@ -29,9 +37,13 @@ class Retirements {
     Consent consent;
     RecordService::Done done;
     SetReading reading;
+    MachineId home = 0;
+    bool has_home_told = false;
     std::uint64_t question = 0;
   };
 
+  bool read(const RecordedWorker& worker, StateQuestion::Purpose purpose, Time deadline,
+            Consent consent, RecordService::Done done);
   Sealing take(WorkerId worker);
   void on_answer(WorkerId worker, MachineId machine, const StateAnswer* answer);
   void conclude(Sealing sealing);

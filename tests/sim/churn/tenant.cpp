@@ -181,7 +181,10 @@ void Tenant::step() {
   if (stage_ == Stage::gone) return;
   if (!computer_->view() || process_->view().header != computer_->view()->header) return end(false);
   if (stage_ == Stage::open) return endpoint().evicted() ? end(false) : work();
-  const auto ruling = apply({Wish::retire, FixedText<64>(name_), endpoint().incarnation()});
+  const auto ruling = apply({.wish = Wish::retire,
+                             .name = FixedText<64>(name_),
+                             .incarnation = endpoint().incarnation(),
+                             .worker = opens_as_});
   if (ruling && (*ruling || ruling->error().code != Errc::no_agent)) end(false);
 }
 

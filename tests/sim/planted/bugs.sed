@@ -220,4 +220,4 @@ s/hello->entry < link\.told_rested/(& \&\& !PLANTED("rows_pass_entries"))/
 s/serial = worker\.joined/& \&\& !PLANTED("namesake_inherits")/
 
 # in protocol/membership/janitor.cpp
-s/\(worker\.set\.term == 0 \|\|/& PLANTED("state_is_no_reason") ||/
+s/\(!absentee\.newest\.known\(\) \|\|/& PLANTED("state_is_no_reason") ||/

@@ -1,0 +1,70 @@
+// An application changes only the worker that it means, and evicts none that is heard.
+#include "sim/joined_fixture.hpp"
+
+namespace hearsay::sim::applications_test {
+namespace {
+
+using Applications = JoinedAmong<7>;
+
+TEST_F(Applications, ARetirementThatIsAskedForAgainSparesANamesake) {
+  ASSERT_TRUE(joins(6, "job"));
+  const ApplicationForm form = form_of(Wish::retire, "job", kJoiner);
+  close(kJoiner);
+  ASSERT_TRUE(apply(6, form));
+  ASSERT_TRUE(joins(6, "job"));
+  ASSERT_EQ(rig.endpoint(kJoiner + 1).incarnation(), form.incarnation);
+  const Stamp saved = publish_and_wait(kJoiner + 1, "precious");
+  EXPECT_TRUE(apply(6, form));
+  rig.run_for(2 * kSecond);
+  EXPECT_FALSE(rig.endpoint(kJoiner + 1).evicted());
+  expect_sure(0, kJoiner + 1, saved);
+}
+
+TEST_F(Applications, ATakeOverIsRefusedWhileTheWorkerIsHeardRunning) {
+  ASSERT_TRUE(joins(6, "job"));
+  rig.run_for(kSecond);
+  const ApplicationForm form{Wish::take_over, FixedText<64>("job")};
+  const Result<> ruling = apply(5, form);
+  EXPECT_TRUE(!ruling && ruling.error().code == Errc::name_in_use);
+  EXPECT_FALSE(rig.endpoint(kJoiner).evicted());
+
+  // Its machine counts as heard for a second more, which must not end the attempt.
+  power_off({6});
+  rig.run_for(10 * kMillisecond);
+  Result<> later = apply(5, form);
+  for (int tries = 0; tries < 3 && !later && later.error().code == Errc::no_agent; ++tries)
+    later = apply(5, form);
+  EXPECT_TRUE(later);
+  EXPECT_TRUE(opens_on(kJoiner, 5));
+}
+
+TEST_F(Applications, AJoinSparesAWorkerThatRestartedBehindAFreshCut) {
+  ASSERT_TRUE(joins(6, "job"));
+  close(kJoiner);
+  rig.run_for(2 * kSecond);
+  isolate(6);
+  ASSERT_TRUE(opens_on(kJoiner, 6));
+  rig.run_for(100 * kMillisecond);
+  EXPECT_FALSE(apply(5, {Wish::join, FixedText<64>("job")}));
+  for (std::size_t other = 0; other < 6; ++other) rig.mend(rig.computers[6], rig.computers[other]);
+  rig.run_for(3 * kSecond);
+  EXPECT_FALSE(rig.endpoint(kJoiner).evicted());
+}
+
+TEST_F(Applications, AnIncarnationThatOnlySendsEndsNoDrain) {
+  ASSERT_TRUE(apply(6, {Wish::join, FixedText<64>("job"), 0, FixedText<64>("pool")}));
+  ASSERT_TRUE(joins(6, "job"));
+  ASSERT_TRUE(apply(6, form_of(Wish::leave_group, "job", kJoiner)));
+  close(kJoiner);
+  rig.workers[kJoiner] = std::make_unique<WorkerProcess>(rig.computers[6], kJoiner);
+  rig.workers[kJoiner]->role = Role::only_sends;
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[kJoiner]->try_open(); }, kSecond));
+  rig.run_for(2 * kSecond);
+  EXPECT_NE(record_of(0).workers.find(kJoiner)->drainer, 0U);
+  ASSERT_TRUE(opens_on(kJoiner, 6));
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(record_of(0).workers.find(kJoiner)->drainer, 0U);
+}
+
+}  // namespace
+}  // namespace hearsay::sim::applications_test
