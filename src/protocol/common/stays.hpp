@@ -6,6 +6,7 @@
 // starts.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -99,6 +100,8 @@ class Stays {
     return grant != grants.end() && grant->second.stay == stay &&
            number >= first_incarnation_of(stay) && era_of(number) <= grant->second.last_era;
   }
+  // Whether the last version of a worker that has moved away is still on its way to its set.
+  std::function<bool(WorkerId)> is_handing_over_state;
 
  private:
   std::map<WorkerId, MachineId> holders_;

@@ -68,6 +68,8 @@ std::optional<RecordChange> Handovers::next_step(const RecordedWorker& worker) c
     return EditWorker{worker.revision, worker.as_listed(), true};
   }
   if (!record_.is_named() || (permit != nullptr && permit->load().hosted)) return std::nullopt;
+  // The worker may resume from its set as soon as it is released.
+  if (context_.stays.is_handing_over_state(worker.id)) return std::nullopt;
   const EntryNumber admitted = record_.current().machines.find(context_.self)->admitted;
   return ReleaseWorker{worker.id, worker.moves, {context_.self, admitted}};
 }

@@ -36,11 +36,16 @@ void Lookups::begin_round(Lookup& lookup) {
     on_answer(lookup, one, answer);
   });
   round.began_at = context_.now;
+  round.owner = placement_.owner_of(lookup.subject);
   round.home = placement_.home_of(lookup.subject);
   round.reading = SetReading(record_.current(), set);
   round.giver = first_giver(round.home, set);
   if (round.giver) questions_.ask(round.question, *round.giver, lookup.most_bytes);
   questions_.ask_members(round.question, round.reading);
+  const RecordedWorker* worker = record_.current().workers.find(lookup.subject);
+  if (worker != nullptr && !worker->retired && record_.current().is_held(*worker) &&
+      questions_.ask(round.question, *worker->held_by))
+    round.last_home = worker->held_by;
   watched_.insert(lookup.number);
 }
 
@@ -93,6 +98,9 @@ std::optional<Impasse> Lookups::judge(Lookup& lookup) {
   Round& round = lookup.round;
   const SetReading& reading = round.reading;
   const Time waited = context_.now - round.began_at;
+  if (waited < tuning_.answer_timeout &&
+      questions_.awaits_any(round.question, [&](MachineId one) { return one == round.last_home; }))
+    return std::nullopt;
   if (reading.are_all_open()) return Impasse{};
   if (!reading.is_enough()) {
     if (waited < tuning_.answer_timeout &&
@@ -131,7 +139,9 @@ void Lookups::advance(Lookup& lookup) {
   }
   // Bytes that are on their way are waited for, or over a slow link none might ever arrive.
   const bool is_outdated = !round.reading.are_all_open() &&
-                           placement_.set_of(lookup.subject).term != round.reading.set().term;
+                           (placement_.set_of(lookup.subject).term != round.reading.set().term ||
+                            placement_.owner_of(lookup.subject) != round.owner ||
+                            placement_.home_of(lookup.subject) != round.home);
   const std::optional<Impasse> verdict = is_outdated ? std::nullopt : judge(lookup);
   if (round.giver) return;
   if (is_outdated) return start_again(lookup);

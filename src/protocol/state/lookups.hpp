@@ -62,9 +62,11 @@ class Lookups {
   struct Round {
     std::uint64_t question = 0;  // 0 until it has begun, which it may do from `began_at` on.
     Time began_at = 0;
+    Owner owner = kAnyOwner;
     MachineId home = 0;
-    std::optional<MachineId> giver = {};  // It has been asked for the bytes,
-    Stamp expected = {};                  // and had said that it has this.
+    std::optional<MachineId> last_home = {};  // It has yet to release the worker.
+    std::optional<MachineId> giver = {};      // It has been asked for the bytes,
+    Stamp expected = {};                      // and had said that it has this.
     SetReading reading = {};
     FixedList<Synced, kSetSize + 1> synced{};
     RecordService::Question confirmation = 0;

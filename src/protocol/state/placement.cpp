@@ -27,14 +27,26 @@ void Placement::follow_machines() {
   review_anchors();
 }
 
+std::size_t Placement::place_of(MachineId home) const {
+  const auto next = std::ranges::lower_bound(ring_, ring_order(home), {}, &Place::order);
+  return next != ring_.end() ? static_cast<std::size_t>(next - ring_.begin()) : 0;
+}
+
 void Placement::review_anchors() {
   if (!has_short_lived_) return;
+  std::map<MachineId, std::size_t> left_behind;
+  for (const RecordedMachine& machine : record().machines) {
+    if (machine.retired && machine.workers != 0)
+      left_behind[ring_[place_of(machine.id)].machine] += machine.workers;
+  }
   bool has_changed = false;
   for (Place& place : ring_) {
     const RecordedMachine& machine = *record().machines.find(place.machine);
     const bool can_anchor = !machine.short_lived && can_keep(machine.id);
     has_changed |= std::exchange(place.can_anchor, can_anchor) != can_anchor;
-    has_changed |= std::exchange(place.workers, machine.workers) != machine.workers;
+    const auto more = left_behind.find(machine.id);
+    const std::size_t workers = machine.workers + (more != left_behind.end() ? more->second : 0);
+    has_changed |= std::exchange(place.workers, workers) != workers;
   }
   if (has_changed) assign_anchors();
 }
@@ -102,21 +114,25 @@ MachineId Placement::home_of(WorkerId subject) const {
 }
 
 Placement::Machines Placement::around(MachineId home, const Test& usable) const {
-  const auto start = static_cast<std::size_t>(
-      std::ranges::lower_bound(ring_, ring_order(home), {}, &Place::order) - ring_.begin());
+  if (ring_.empty()) return {};
+  const std::size_t start = place_of(home);
   Machines machines{};
   FixedList<std::size_t, kSetSize> zones{};
   const auto has = [](const auto& list, auto item) {
     return std::ranges::count(list.span(), item) != 0;
   };
   const auto take = [&](const Place& place) {
-    if (has(machines, place.machine) || !usable(place.machine)) return;
+    if (has(machines, place.machine) || !usable(place.machine)) return false;
     machines.push(place.machine);
     if (!has(zones, place.zone)) zones.push(place.zone);
+    return true;
   };
-  if (start < ring_.size() && ring_[start].anchor != nullptr) {
-    take(ring_[start]);
-    take(*ring_[start].anchor);
+  if (const Place& first = ring_[start]; first.anchor != nullptr) {
+    bool is_anchored = (take(first) && first.can_anchor) || take(*first.anchor);
+    for (std::size_t step = 1; step < ring_.size() && !is_anchored; ++step) {
+      const Place& place = ring_[(start + step) % ring_.size()];
+      is_anchored = place.can_anchor && take(place);
+    }
   }
   for (const bool new_zones_only : {true, false}) {
     for (std::size_t step = 0; step < ring_.size() && machines.count < wanted(); ++step) {

@@ -15,6 +15,7 @@
 #include "protocol/liveness/roster.hpp"
 #include "protocol/record/record_service.hpp"
 #include "protocol/routing/routes.hpp"
+#include "protocol/state/owners.hpp"
 
 namespace hearsay {
 
@@ -36,6 +37,9 @@ class Placement {
 
   [[nodiscard]] const FleetRecord& record() const { return record_.current(); }
   [[nodiscard]] CopySet set_of(WorkerId subject) const;
+  [[nodiscard]] Owner owner_of(WorkerId subject) const {
+    return owner_of_column(record(), context_.fleet, subject);
+  }
   // What marks go by. Before a first set it is above the terms of whoever had the id earlier.
   [[nodiscard]] EntryNumber marked_term(WorkerId subject) const;
   // Whether the machine's recorded life is the one that the set counts on.
@@ -92,7 +96,7 @@ class Placement {
     std::uint64_t order = 0;
     MachineId machine = 0;
     std::size_t zone = 0;
-    std::size_t workers = 0;
+    std::size_t workers = 0;  // Also those of the retired machines that it stands for.
     bool can_anchor = false;
     const Place* anchor = nullptr;
   };
@@ -103,6 +107,8 @@ class Placement {
     std::set<WorkerId> subjects;
   };
 
+  // Its own place in the ring, or the next if it has left. The ring must not be empty.
+  [[nodiscard]] std::size_t place_of(MachineId home) const;
   void assign_anchors();
 
   const Context& context_;

@@ -22,6 +22,10 @@ std::array<Stamp, 2> whole_stamps(const StateHeader& header) {
   return stamps;
 }
 
+bool has_news(const Resident& resident) {
+  return resident.seen.changes != resident.mailbox.header->state.changes.load();
+}
+
 }  // namespace
 
 void Publications::take(Resident& resident, std::size_t index) {
@@ -96,14 +100,18 @@ void Publications::poll() {
 }
 
 bool Publications::is_behind() const {
-  return std::ranges::any_of(residents_, [&](const auto& resident) {
-    return resident->seen.changes != resident->mailbox.header->state.changes.load();
-  });
+  return std::ranges::any_of(residents_, [](const auto& resident) { return has_news(*resident); });
 }
 
 bool Publications::is_any_untaken() const {
   return std::ranges::any_of(residents_,
                              [](const auto& resident) { return resident->seen.untaken.known(); });
+}
+
+bool Publications::is_taking(WorkerId subject) const {
+  const Resident* resident = residents_.find(subject);
+  return resident != nullptr &&
+         (has_news(*resident) || (resident->seen.untaken.known() && !store_.is_failing()));
 }
 
 void Publications::tick() {

@@ -72,6 +72,11 @@ void Saving::tell_publisher(WorkerId subject, const CopySet& set, Stamp saved) {
 void Saving::review(WorkerId subject) {
   waiting_.erase(subject);
   Term* term = follow_term(subject);
+  if (term != nullptr || store_.find(subject, 0) == nullptr) {
+    unsaved_.erase(subject);
+  } else if (placement_.home_of(subject) == context_.self) {
+    unsaved_.insert(subject);
+  }
   if (term == nullptr) return;
   std::erase_if(term->transfers, [&](const auto& entry) {
     const Store::Version* version = store_.find(subject, entry.first);
@@ -85,6 +90,7 @@ void Saving::review(WorkerId subject) {
     tell_publisher(subject, term->set, saved);
     if (saved < version->stamp) {
       waiting_.insert(subject);
+      unsaved_.insert(subject);
     } else if (version->is_pending() && store_.is_failing() &&
                !placement_.record().includes(term->set, context_.self)) {
       // This disk will not take it soon, and later versions need its room. A member keeps it, since
@@ -97,14 +103,32 @@ void Saving::review(WorkerId subject) {
 void Saving::on_published(Store::Key key) {
   if (Term* term = follow_term(key.first)) {
     for (Transfer& transfer : term->transfers[key.second]) transfer.is_known = true;
-    // The next set has been filled without it, and may have another writer.
-    if (store_.marks().is_promised_beyond(key.first, placement_.marked_term(key.first)))
-      on_stray_(key.first);
   } else {
-    if (placement_.home_of(key.first) != context_.self) on_stray_(key.first);
+    unsaved_.insert(key.first);
     on_trouble_(key.first);
   }
   review(key.first);
+}
+
+Sightings Saving::available(WorkerId subject) const {
+  Sightings all;
+  for (const auto& [key, version] : store_.versions_of(subject)) {
+    if (store_.is_available(version)) all.add({version.stamp});
+  }
+  return all;
+}
+
+void Saving::on_handed_over(WorkerId subject, const Sightings& goals) {
+  if (goals.cover(available(subject))) unsaved_.erase(subject);
+}
+
+// The disk of a machine that is written off counts as empty.
+bool Saving::is_left_behind(WorkerId subject) const {
+  if (!unsaved_.contains(subject)) return false;
+  const RecordedWorker* worker = placement_.record().workers.find(subject);
+  const RecordedMachine* self = placement_.record().machines.find(context_.self);
+  return worker != nullptr && !worker->retired && worker->machine != context_.self &&
+         self != nullptr && !self->written_off && available(subject).count != 0;
 }
 
 // Only a copy that has been confirmed shows that a machine is quick.

@@ -101,8 +101,12 @@ void SetChanges::propose(Change& change) {
   if (home.admitted != 0) replacement.writer = {home.id, home.admitted};
   change.step = Step::proposing;
   record_.propose(std::move(replacement), context_.now + context_.tuning.state.answer_timeout,
-                  [this, subject, question = change.question](const ChangeOutcome& outcome) {
-                    context_.metrics.sets_changed += outcome.kind == ChangeOutcome::Kind::made;
+                  [this, subject, question = change.question,
+                   goals = change.goals](const ChangeOutcome& outcome) {
+                    if (outcome.kind == ChangeOutcome::Kind::made) {
+                      ++context_.metrics.sets_changed;
+                      saving_.on_handed_over(subject, goals);
+                    }
                     const auto found = changes_.find(subject);
                     if (found != changes_.end() && found->second.question == question)
                       end(found->second, End::failed);
@@ -116,8 +120,13 @@ void SetChanges::end_trial(Change& change) {
 
 void SetChanges::time_out(Change& change) {
   if (change.plan.is_trial) return end(change, End::no_quicker);
+  // If saves are slow too, and no other machine has finished, the slow link may be this one's.
+  const bool is_own_fault =
+      saving_.patience(change.plan.subject) > context_.tuning.state.slow_after &&
+      std::ranges::all_of(change.ready,
+                          [&](const AdmittedMachine& one) { return one.id == context_.self; });
   for (const MachineId member : change.plan.members.span()) {
-    if (change.step == Step::copying &&
+    if (change.step == Step::copying && !is_own_fault &&
         std::ranges::count(change.ready, member, &AdmittedMachine::id) == 0)
       placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
   }

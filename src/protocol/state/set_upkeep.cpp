@@ -53,8 +53,8 @@ Placement::Machines SetUpkeep::guardians(const RecordedWorker& worker) const {
 }
 
 bool SetUpkeep::has_part_in(const RecordedWorker& worker) const {
-  return !worker.retired &&
-         (worker.machine == context_.self || is_among(guardians(worker).span(), context_.self));
+  return !worker.retired && (worker.machine == context_.self || saving_.is_left_behind(worker.id) ||
+                             is_among(guardians(worker).span(), context_.self));
 }
 
 bool SetUpkeep::leads(const RecordedWorker& worker) const {
@@ -95,7 +95,19 @@ bool SetUpkeep::has_lost_some(const RecordedWorker& worker) const {
 }
 
 bool SetUpkeep::has_surplus(const RecordedWorker& worker) const {
-  return intake_.has_surplus(worker.id) && is_among(worker.set.members(), context_.self);
+  return saving_.is_left_behind(worker.id) ||
+         (intake_.has_surplus(worker.id) && is_among(worker.set.members(), context_.self));
+}
+
+// Without the witnesses no worker is released either.
+bool SetUpkeep::is_handing_over(WorkerId subject) const {
+  if (!saving_.is_left_behind(subject)) return false;
+  const auto found = cares_.find(subject);
+  if (found == cares_.end()) return true;
+  const Care& care = found->second;
+  const Impasse impasse = care.impasse ? care.impasse : care.unreadable;
+  return !impasse || impasse.obstacle == StateObstacle::too_few_witnesses ||
+         context_.now - care.need_since < tuning_.slow_after;
 }
 
 // Whether it takes a new term to save again, even with the same members.

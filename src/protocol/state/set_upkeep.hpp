@@ -3,7 +3,8 @@
 //
 // A set's leader is its worker's machine, or else the first member that is heard. It mends a set at
 // once, and moves a sound one to better machines after a hold-down. Another member acts at once on
-// what only it can know, and on anything else once the leader has had its time.
+// what only it can know, and on anything else once the leader has had its time. The machine that a
+// worker has left makes one change of its own, if it may have a version that the set lacks.
 #pragma once
 
 #include "protocol/state/intake.hpp"
@@ -25,6 +26,8 @@ class SetUpkeep {
   void tick();
   // The agent is about to stop, so it leaves its sets. Says whether it has done what it can.
   bool leave();
+  // Whether a version that a moved worker has left here can be expected to reach its set soon.
+  [[nodiscard]] bool is_handing_over(WorkerId subject) const;
 
  private:
   enum class Need : std::uint8_t { none, improvement, repair };

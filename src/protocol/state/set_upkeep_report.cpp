@@ -7,7 +7,7 @@ namespace hearsay {
 bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
   const CopySet& set = worker.set;
   return !is_term_spent(worker) && !saving_.is_overdue(worker.id) &&
-         (set.term == 0 || set.size >= placement_.wanted()) &&
+         !saving_.is_left_behind(worker.id) && (set.term == 0 || set.size >= placement_.wanted()) &&
          std::ranges::all_of(set.members(), [&](MachineId one) {
            return placement_.can_keep(one) && placement_.has_route(one) &&
                   !context_.lost_copies[one];

@@ -14,17 +14,18 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       tables_(context, roster, placement_),
       vetting_(context, store_, lookups_),
       claims_(context, residents, roster, repairs, tables_, vetting_),
-      saving_(
-          context, residents, sessions, store_, placement_,
-          [this](WorkerId subject) { upkeep_.look_at(subject); },
-          [this](WorkerId subject) { intake_.note_stray(subject); }),
+      saving_(context, residents, sessions, store_, placement_,
+              [this](WorkerId subject) { upkeep_.look_at(subject); }),
       receipts_(context, sessions, record, store_),
       publications_(context, residents, store_, saving_, claims_),
       intake_(context, record, placement_, store_, questions_, [this] { answers_.wake_askers(); }),
       answers_(context, sessions, record, store_, publications_, intake_),
       upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
-      dropping_(context, record, placement_, store_),
+      dropping_(context, record, placement_, store_, saving_, intake_),
       retirements_(context, record, questions_) {
+  context.stays.is_handing_over_state = [this](WorkerId worker) {
+    return publications_.is_taking(worker) || upkeep_.is_handing_over(worker);
+  };
   record.listen([this](const RecordNews& news) { follow_record(news); });
 }
 
@@ -105,6 +106,7 @@ void StateService::tick() {
   fetches_.tick();
   lookups_.tick();
   context_.failing_disks[context_.self] = store_.is_failing() || context_.is_record_failing;
+  context_.metrics.copies_unclaimed = store_.count_unclaimed();
   context_.metrics.copy_file_bytes = store_.file_bytes();
 }
 

@@ -5,6 +5,7 @@
 #include "ipc/view.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/record/fleet_record.hpp"
+#include "protocol/state/copy_blocks.hpp"
 
 namespace hearsay {
 
@@ -80,6 +81,7 @@ struct StateQuestion {
   Incarnation incarnation = 0;  // Of the version to give; 0 for the newest.
   std::uint64_t most_bytes = 0;
   Sightings goals = {};
+  Owner owner = kAnyOwner;  // The worker that the asker has in that column.
 
   [[nodiscard]] bool hands_over() const { return purpose >= Purpose::rehearse; }
   void put(Buffer& out) const;

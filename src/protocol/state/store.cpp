@@ -17,10 +17,11 @@ std::vector<Store::Key> Store::keys_of(WorkerId subject) const {
   return {keys.begin(), keys.end()};
 }
 
-bool Store::is_obsolete(Key key) const {
-  if (context_.view.is_bygone(key.first, key.second)) return true;
+// One that was let go is synced elsewhere. One that cannot be read may be nowhere.
+bool Store::is_outlived(Key key) const {
   const auto later = std::ranges::count_if(versions_of(key.first), [&](const auto& entry) {
-    return entry.first > key && (entry.second.written.stamp.known() || entry.second.is_missing());
+    const Version& one = entry.second;
+    return entry.first > key && !one.is_unreadable && (one.synced().known() || one.is_missing());
   });
   return std::cmp_greater_equal(later, kKeptIncarnations);
 }
@@ -31,14 +32,19 @@ bool Store::has(WorkerId subject, Stamp stamp) const {
   return (version->is_missing() ? version->synced() : version->stamp) >= stamp;
 }
 
-// An earlier version cannot take the place of a missing one, which would then be forgotten.
+// Only a stand-in takes the place of a later version that is missing, and so is forgotten.
 bool Store::wants(WorkerId subject, Stamp stamp) const {
   const Version* version = find(subject, stamp.incarnation);
-  return !has(subject, stamp) && (version == nullptr || version->stamp <= stamp);
+  if (has(subject, stamp)) return false;
+  return version == nullptr ||
+         stamp >= (version->stand_in.known() ? version->stand_in : version->stamp);
 }
 
 std::size_t Store::index_bytes() const {
-  return versions_.size() * version_index_bytes(context_.plan.geometry.state);
+  const StateGeometry& geometry = context_.plan.geometry.state;
+  const std::size_t unclaimed =
+      2 * sizeof(Copy) + copy_blocks_for(geometry.max_state_bytes) * sizeof(BlockList::value_type);
+  return versions_.size() * version_index_bytes(geometry) + unclaimed_.size() * unclaimed;
 }
 
 void Store::change(Key key, const std::function<void(Version&)>& edit) {
@@ -48,6 +54,7 @@ void Store::change(Key key, const std::function<void(Version&)>& edit) {
   cached_bytes_ -= version.cached ? version.length : 0;
   pending_bytes_[static_cast<std::size_t>(version.source)] -= was_pending ? version.length : 0;
   edit(version);
+  if (!version.is_missing()) version.stand_in = {};
   const bool is_pending = version.is_pending();
   cached_bytes_ += version.cached ? version.length : 0;
   pending_bytes_[static_cast<std::size_t>(version.source)] += is_pending ? version.length : 0;
@@ -123,7 +130,7 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes by
   return Verdict::kept;
 }
 
-void Store::erase(Key key) {
+void Store::unlist(Key key) {
   if (!versions_.contains(key)) return;
   change(key, [&](Version& version) {
     release(version);
@@ -134,20 +141,39 @@ void Store::erase(Key key) {
   changed_.push_back(key);
 }
 
-void Store::drop(Key key) {
-  erase(key);
-  is_blanking_due_ = true;
+void Store::drop(Key key, Grounds grounds) {
+  const RecordedWorker* worker = record_.current().workers.find(key.first);
+  const CopySet set = worker != nullptr ? worker->set : CopySet();
+  HEARSAY_ASSERT(grounds != Grounds::not_a_member ||
+                 (set.size != 0 && !record_.current().includes(set, context_.self)));
+  // The rest leave no synced successor here.
+  if (grounds != Grounds::outlived && grounds != Grounds::unsaved)
+    marks_.doubt(key.first, grounds == Grounds::not_a_member ? set.term : 0);
+  // The next scan would find the others again.
+  is_blanking_due_ |= grounds != Grounds::outlived && grounds != Grounds::damaged;
+  unlist(key);
+}
+
+void Store::admit_stand_in(Key key, Stamp saved) {
+  Stamp& stand_in = versions_.at(key).stand_in;
+  stand_in = stand_in.known() ? std::min(stand_in, saved) : saved;
+}
+
+void Store::forget_missing(Key key) {
+  if (!versions_.at(key).synced().known()) return drop(key, Grounds::unsaved);
+  change(key, [](Version& version) { version.take_label(version.written); });
+  changed_.push_back(key);
 }
 
 void Store::let_go(Key key) {
   change(key, [](Version& version) { version.cached.reset(); });
   changed_.push_back(key);
-  drop_obsolete(key.first);
+  drop_outlived(key.first);
 }
 
-void Store::drop_obsolete(WorkerId subject) {
-  while (!versions_of(subject).empty() && is_obsolete(versions_of(subject).begin()->first))
-    erase(versions_of(subject).begin()->first);
+void Store::drop_outlived(WorkerId subject) {
+  while (!versions_of(subject).empty() && is_outlived(versions_of(subject).begin()->first))
+    drop(versions_of(subject).begin()->first, Grounds::outlived);
 }
 
 std::optional<Bytes> Store::read(Key key) {

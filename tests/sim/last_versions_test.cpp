@@ -1,0 +1,50 @@
+// A version that nobody waited for is lost only with its machine, not by a move or a restart.
+#include "sim/joined_fixture.hpp"
+
+namespace hearsay::sim::last_versions_test {
+namespace {
+
+class LastVersions : public JoinedAmong<9> {
+ protected:
+  static constexpr std::size_t kOldHome = 8;
+  static constexpr std::size_t kNewHome = 2;
+
+  // Every machine is asked all the while.
+  void expect_to_move_along(Stamp last) {
+    close(kJoiner);
+    const ApplicationForm form{Wish::join, FixedText<64>("mover")};
+    while (!apply(kNewHome, form)) rig.run_for(kMillisecond);
+    for (const Computer& asker : rig.computers) expect_not_denied(asker.index(), kJoiner, last);
+    ASSERT_TRUE(opens_on(kJoiner, kNewHome));
+    expect_sure(kNewHome, kJoiner, last);
+    rig.run_for(8 * kSecond);
+    expect_sure(kNewHome, kJoiner, last);
+    EXPECT_EQ(keeping(), members_of(kJoiner));
+    EXPECT_FALSE(keeping().contains(kOldHome));
+  }
+};
+
+TEST_F(LastVersions, OneThatOnlyItsOldMachineHasMovesWithItsWorker) {
+  ASSERT_TRUE(joins(kOldHome, "mover"));
+  publish_and_wait(kJoiner, "first");
+  rig.run_for(kSecond);
+  for (const std::size_t member : members_of(kJoiner))
+    rig.computers[member].disk.hung_until = rig.timeline.now() + 600 * kMillisecond;
+  for (const Computer& other : rig.computers) {
+    if (other.index() != kOldHome)
+      rig.network.path(rig.computers[kOldHome].station, other.station).extra_delay = kMillisecond;
+  }
+  publish(kJoiner, "second");
+  rig.run_for(10 * kMillisecond);
+  expect_to_move_along(publish(kJoiner, "last"));
+}
+
+TEST_F(LastVersions, SoDoesOneOfAWorkerThatHasNoSetYet) {
+  ASSERT_TRUE(joins(kOldHome, "mover"));
+  rig.run_for(kSecond);
+  rig.computers[kOldHome].disk.hung_until = rig.timeline.now() + 600 * kMillisecond;
+  expect_to_move_along(publish(kJoiner, "only"));
+}
+
+}  // namespace
+}  // namespace hearsay::sim::last_versions_test
