@@ -71,7 +71,7 @@ func (a *aggregator) tend(stamp hearsay.Stamp) bool {
 	// A prompt that fails is made good by the next.
 	a.w.TrySendToAll(prompted, must(json.Marshal(question{Kind: askToKeep, Subject: self})),
 		hearsay.SendOptions{Urgent: true, Expires: time.Now().Add(roundTime)})
-	readOutcomes(a.w, func(hearsay.Fate, uint64) {})
+	readOutcomes(a.w, func(hearsay.Outcome) {})
 	return len(behind) == 0 || len(prompted) == 0 && len(behind) < len(keepersOf(a.w, self))
 }
 

@@ -18,6 +18,7 @@ type question struct {
 	Subject hearsay.WorkerID
 	At      cursor
 	Prefix  string
+	Members roll // As the asker sees them, so that all who answer count the same gifts.
 }
 
 const (
@@ -76,7 +77,7 @@ func (k *keeper) answer(_ hearsay.WorkerID, q question) (any, error) {
 	if q.Kind == askPage {
 		return t.pageAt(q.At, k.w), nil
 	}
-	return t.summarise(q.Prefix), nil
+	return t.summarise(q.Prefix, q.Members), nil
 }
 
 func (k *keeper) refresh(subject hearsay.WorkerID) {

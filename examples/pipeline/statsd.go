@@ -48,16 +48,32 @@ func readLines(client net.Conn, samples chan<- row) {
 	defer client.Close()
 	lines := bufio.NewScanner(client)
 	for lines.Scan() {
-		key, rest, _ := strings.Cut(lines.Text(), ":")
-		text, _, whole := strings.Cut(rest, "|")
-		value, err := strconv.ParseFloat(text, 64)
-		if err != nil || !whole || math.IsNaN(value) || math.IsInf(value, 0) || len(key) > maxKeyBytes {
-			log.Printf("%.80q is not key:number|type, with a key of up to %d bytes", lines.Text(), maxKeyBytes)
-			continue
+		if sample, isValid := parseLine(lines.Text()); isValid {
+			samples <- sample
+		} else {
+			log.Printf("%.80q is not key:number|type[|@rate], with a key of up to %d bytes", lines.Text(), maxKeyBytes)
 		}
-		samples <- row{key, [replicas]uint64{1, 1}, uint64(time.Now().UnixNano()), value}
 	}
 	if err := lines.Err(); err != nil {
 		log.Print("statsd: ", err)
 	}
+}
+
+func parseLine(line string) (sample row, isValid bool) {
+	key, rest, _ := strings.Cut(line, ":")
+	fields := strings.Split(rest, "|")
+	value, err := strconv.ParseFloat(fields[0], 64)
+	rate := 1.0
+	for _, field := range fields {
+		if err == nil && strings.HasPrefix(field, "@") {
+			rate, err = strconv.ParseFloat(field[1:], 64)
+		}
+	}
+	one := tally{Count: [replicas]uint64{1, 1}, Time: uint64(time.Now().UnixNano()), Last: value}
+	if len(fields) > 1 && fields[1] == "c" {
+		one.Sum = [replicas]float64{value / rate, value / rate}
+	}
+	// No comparison holds for NaN. The bound on a counter keeps every sum finite, as JSON needs.
+	isInRange := math.Abs(value) <= math.MaxFloat64 && math.Abs(one.Sum[0]) <= math.MaxUint64 && rate > 0 && rate <= 1
+	return row{key: key, own: one}, err == nil && len(fields) > 1 && isInRange && len(key) <= maxKeyBytes
 }

@@ -1,0 +1,130 @@
+"""The example pipeline's totals stay exact when a scale-in or a move meets other trouble."""
+
+import shutil
+import signal
+import socket
+import time
+
+import pytest
+from conftest import eventually
+from pipeline_rig import INGESTS
+
+LEAVER, OWNER = "aggregator-0", "aggregator-1"
+
+pytest_plugins = ["pipeline_rig"]
+
+
+def fill(rig, **options):
+    rig.start(**options)
+    rig.feed(10_000, series=10_000)
+    assert rig.tally() == {}
+    # A deploy waits until all that was read is confirmed, and only that must survive a crash.
+    for name in LEAVER, OWNER:
+        deploy(rig, name)
+
+
+def deploy(rig, name, how=signal.SIGTERM):
+    rig.stop(name, how)
+    rig.worker(name).wait_for("running")
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_scale_in_waits_for_an_owner_whose_machine_is_off(rig, shell, crashes):
+    fill(rig)
+    rig.destroy_machine_of(OWNER)
+    eventually(lambda: shell.cause(OWNER, rig.homes[LEAVER]) == "machine_unheard")
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    rig.workers[LEAVER].wait_for("handing over: ")
+    if crashes:
+        deploy(rig, LEAVER, signal.SIGKILL)
+    rig.machine("spare", 1)
+    rig.worker(OWNER, "spare", "-take-over").wait_for("running")
+    if not crashes:
+        assert rig.workers[LEAVER].finish() == 0
+    assert "lost" not in rig.tally()
+
+
+def test_a_hand_over_that_is_cut_short_counts_nothing_twice(rig):
+    fill(rig)
+    senders = rig.query("pipeline.batches")["Rows"]
+    rig.workers[OWNER].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    eventually(lambda: rig.query("pipeline.batches")["Rows"] == senders + 4)
+    assert rig.tally() == {}
+    rig.stop(LEAVER, signal.SIGKILL)
+    rig.workers[OWNER].send_signal(signal.SIGCONT)
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+    deploy(rig, LEAVER)
+    assert rig.tally() == {}
+    # The keys have other owners at its second try, and the third passes gifts on.
+    for name in OWNER, LEAVER, "aggregator-2":
+        rig.stop(name, signal.SIGUSR1)
+        assert rig.tally() == {}
+
+
+def test_a_scale_in_that_is_stopped_exits_with_1_and_loses_nothing(rig):
+    fill(rig)
+    senders = rig.query("pipeline.batches")["Rows"]
+    rig.workers[OWNER].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    eventually(lambda: rig.query("pipeline.batches")["Rows"] > senders)
+    rig.workers[LEAVER].terminate()
+    assert rig.workers[LEAVER].finish() == 1
+    rig.workers[OWNER].send_signal(signal.SIGCONT)
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_nothing_waits_at_an_ingest_for_an_aggregator_that_moves(rig):
+    rig.start()
+    rig.stop(LEAVER, signal.SIGUSR2)
+    rig.feed(10_000)
+    eventually(lambda: sum(one["accepted"] for one in rig.stats()) == rig.sent)
+    rig.stop(INGESTS[0])
+    rig.worker(INGESTS[0], "m4").wait_for("running")
+    rig.worker(LEAVER, "m4").wait_for("running")
+    assert "lost" not in rig.tally()
+
+
+def test_a_scale_in_waits_for_an_ingest_whose_agent_is_away(rig, shell):
+    fill(rig, flags="-give-up 1m", settings="--delivery-timeout 1min")
+    home = rig.homes[INGESTS[0]]
+    shell.agents[home].terminate()
+    shell.agents[home].finish()
+    rig.feed(2_000)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    time.sleep(4)
+    shell.start_agents(home)
+    assert rig.workers[LEAVER].finish() == 0
+    assert rig.tally() == {}
+
+
+def test_the_coordinator_orders_a_start_after_a_reboot(rig, shell):
+    rig.start()
+    home = rig.homes[OWNER]
+    shell.agents[home].kill()
+    shell.agents[home].finish()
+    rig.stop(OWNER, signal.SIGKILL)
+    shutil.rmtree(f"{rig.run_dir}/{home}")
+    rig.machine(home, 1)
+    rig.obey(f"start {OWNER}")
+
+
+def test_a_coordinator_that_never_heard_a_machine_orders_a_take_over(rig):
+    rig.start()
+    rig.stop("coordinator")
+    rig.destroy_machine_of(OWNER)
+    rig.machine("spare", 1)
+    rig.worker("coordinator", "spare", "-give-up 3s")
+    rig.obey(f"take-over {OWNER}")
+
+
+def test_counters_are_summed_by_their_values_and_rates(rig):
+    rig.start()
+    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
+        link.sendall(b"api.a:5|c\napi.a:7|c\napi.b:2|c|@0.25\napi.c:9|g\napi.d:1|c|@0\n")
+    rig.sent = 4
+    assert rig.tally() == {}
+    assert rig.query()["Sum"] == [20, 20]
+    rig.workers[INGESTS[0]].wait_for("api.d:1|c|@0")
