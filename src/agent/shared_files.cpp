@@ -83,8 +83,10 @@ const os::Mapping& SharedFiles::mapping_of(std::span<std::byte> part) const {
 
 void SharedFiles::release(std::span<std::byte> part) {
   if (part.empty()) return;
-  if (!view_ || !view_->contains(part.data())) return mapping_of(part).release(part);
-  View(view_->data()).header->arena_round.fetch_add(1);
+  const bool is_of_arena = view_ && view_->contains(part.data()) &&
+                           part.data() < view().arena + view().header->geometry.matrix_bytes;
+  if (!is_of_arena) return mapping_of(part).release(part);
+  view().header->arena_round.fetch_add(1);
   view_->unmap_pages(part);
   release_arena();
 }

@@ -27,7 +27,7 @@ class SharedFiles {
   Result<std::byte*> map_state(std::size_t bytes);
   // The mapping that a part of shared memory is in.
   [[nodiscard]] const os::Mapping& mapping_of(std::span<std::byte> part) const;
-  // A part of the view is released only once no client can be about to read it: see `ArenaHold`.
+  // A part of the arena is released only once no client can be about to read it: see `ArenaHold`.
   void release(std::span<std::byte> part);
   // Call often.
   void tend(Time now) {

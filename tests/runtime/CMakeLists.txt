@@ -1,5 +1,5 @@
 # The system layer and the agent's parts, each without the protocol.
-add_executable(runtime_parts_test amendments_test.cpp
+add_executable(runtime_parts_test amendments_test.cpp shared_files_test.cpp
   os_test.cpp tls_test.cpp connections_test.cpp spill_files_test.cpp
   conversation_test.cpp copy_file_test.cpp cpu_test.cpp unconfirmed_test.cpp)
 target_link_libraries(runtime_parts_test PRIVATE
@@ -29,7 +29,7 @@ add_test(NAME runtime.WithTheBootClockBehind COMMAND sh -c
   "${in_time_namespace} --monotonic 100000 \"$0\" \"$1\""
   $<TARGET_FILE:runtime_test> --gtest_filter=Deadlines.*)
 set_tests_properties(runtime.AfterASuspend runtime.WithTheBootClockBehind
-  PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
+  PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300 COST 100)
 
 if(NOT HEARSAY_SANITIZE)
   add_executable(runtime_allocation_test allocation_test.cpp)
