@@ -38,6 +38,11 @@ class Scene:
         return int(found[1]), found[2]
 
 
+def saved_on(shell, worker):
+    published = shell.json(f"freshest {worker}", None)["published"]
+    return published["machines"] if published else []
+
+
 def other(keeper):
     return "w2" if keeper == "w3" else "w3"
 
@@ -108,7 +113,8 @@ def test_the_coordinator_looks_again_when_a_worker_that_was_only_unheard_has_cra
     coordinator = shell.start("fleet.toml w0", "example_coordinator")
     subject = shell.start("fleet.toml w1 --publish", "example_worker")
     coordinator.wait_for("watching 2 workers")
-    shell.until("fetch w1")
+    # A fetch succeeds as soon as m1 alone has a version.
+    eventually(lambda: len(saved_on(shell, "w1")) == 3)
     shell.agents["m1"].send_signal(signal.SIGSTOP)
     eventually(lambda: shell.cause("w1") == "machine_unheard")
     coordinator.wait_for("recovered w1")
@@ -166,8 +172,8 @@ def test_the_coordinator_recovers_a_life_that_began_and_ended_while_it_did_not_l
 
 def test_the_coordinator_waits_for_a_state_that_is_out_of_reach(shell):
     def keepers():
-        published = shell.json("freshest w6", None)["published"]
-        return published and len(published["machines"]) == 3 and published["machines"]
+        machines = saved_on(shell, "w6")
+        return len(machines) == 3 and machines
 
     shell.boot("--machines 7 --workers 7")
     subject = shell.start("fleet.toml w6 --publish", "example_worker")
