@@ -10,7 +10,10 @@ export JOBS
 NEED = scripts/install-packages
 UNPACK = scripts/unpack-program $(BUILD)/tools
 CMAKE = cmake -G Ninja -S . --log-level=WARNING $(CMAKE_FLAGS)
-CONFIGURE = $(CMAKE) -B $(BUILD) -DHEARSAY_PROFILE=
+# Eight files are compiled as one, which reads and instantiates each header far less often. Two files
+# of a target that use the same private name then clash: rename one.
+UNTRAINED = -DHEARSAY_PROFILE= -DCMAKE_UNITY_BUILD=ON
+CONFIGURE = $(CMAKE) -B $(BUILD) $(UNTRAINED)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
 
 .PHONY: build build-quick build-all test test-bugs test-install test-systems test-upgrade demo chaos compare package format lint clean
@@ -21,7 +24,8 @@ build:
 	@$(NEED) build
 	$(CMAKE) -B $(BUILD)/training -DHEARSAY_BUILD_TESTS=OFF -DHEARSAY_PROFILE=record
 	cmake --build $(BUILD)/training --parallel $(JOBS) --target profile
-	$(CMAKE) -B $(BUILD) -DHEARSAY_BUILD_TESTS=OFF -DHEARSAY_PROFILE=$(abspath $(BUILD))/training
+	$(CMAKE) -B $(BUILD) -DHEARSAY_BUILD_TESTS=OFF -DCMAKE_UNITY_BUILD=OFF \
+	  -DHEARSAY_PROFILE=$(abspath $(BUILD))/training
 	$(COMPILE)
 
 # The same without a profile, which takes half as long, and works with any compiler.
@@ -39,7 +43,8 @@ build-all:
 test: build-all
 	@$(UNPACK) promtool promtool prometheus
 	@$(UNPACK) prometheus prometheus
-	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600 $(CTEST_FLAGS)
+	scripts/isolated ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure \
+	  --no-tests=error --timeout 600 $(CTEST_FLAGS)
 
 # The open bugs, each of which is expected to show.
 test-bugs: build-all
@@ -49,7 +54,7 @@ test-bugs: build-all
 # Each way of installing, and the programs in the README and the docs.
 test-install: build-all
 	@$(NEED) package install
-	tests/install/run $(BUILD)
+	scripts/isolated tests/install/run $(BUILD)
 
 # The other supported release of Debian, and the other architecture.
 test-systems:
@@ -59,14 +64,14 @@ test-systems:
 # A loaded fleet takes a stand-in for the next release, one agent at a time.
 test-upgrade: build-all
 	tests/upgrade/make-next $(BUILD)/next
-	tests/upgrade/run $(BUILD) $(BUILD)/next
+	scripts/isolated tests/upgrade/run $(BUILD) $(BUILD)/next
 
 demo: build-quick
 	$(BUILD)/bin/hearsay demo
 
 # Real processes under faults, with every promise checked.
 chaos: build-all
-	tests/chaos/run $(BUILD)
+	scripts/isolated tests/chaos/run $(BUILD)
 
 # The same load through Hearsay and through other libraries.
 compare: build
@@ -85,10 +90,12 @@ format:
 	@$(NEED) format
 	scripts/format
 
+# scripts/tidy says why it has this name.
+LINTED = $(BUILD)/UnifiedSource
 lint:
 	@$(NEED) build test python format lint
-	$(CONFIGURE) -DHEARSAY_BUILD_TESTS=ON
-	status=0; for check in 'format --check' lint 'vet $(BUILD)' 'tidy $(BUILD)'; do \
+	$(CMAKE) -B $(LINTED) $(UNTRAINED) -DHEARSAY_BUILD_TESTS=ON
+	status=0; for check in 'format --check' lint 'vet $(LINTED)' 'tidy $(LINTED)'; do \
 	  scripts/$$check || status=1; \
 	done; exit $$status
 

@@ -1,8 +1,17 @@
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite IN LISTS suites)
   cmake_path(GET suite STEM name)
-  add_test(NAME cli.${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${suite})
-  set_tests_properties(cli.${name} PROPERTIES
+  # The longest suites start first, so that none is left running alone at the end.
+  file(SIZE ${suite} size)
+  set(processes 1)
+  set(spread "")
+  if(name MATCHES "joining|one_file|pipeline|restore")
+    set(processes 3)
+    set(spread -n ${processes})
+  endif()
+  add_test(NAME cli.${name}
+    COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${spread} ${suite})
+  set_tests_properties(cli.${name} PROPERTIES COST ${size} PROCESSORS ${processes}
     ENVIRONMENT "HEARSAY_BIN=$<TARGET_FILE_DIR:hearsay_program>;SANITIZERS=${HEARSAY_SANITIZE}")
 endforeach()
 

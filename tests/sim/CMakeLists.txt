@@ -22,11 +22,13 @@ target_link_libraries(hearsay-sim PRIVATE hearsay_sim_run)
 set(pause_lookalikes --machines 3
   --faults clone_machine step_clock power_loss isolate cut_pair pause_agent kill_agent)
 if(HEARSAY_SANITIZE MATCHES address)
-  add_test(NAME Simulator.Seeds COMMAND hearsay-sim --jobs 2 --count 20)
+  foreach(seed RANGE 1 20)
+    add_test(NAME Simulator.Seed${seed} COMMAND hearsay-sim --jobs 1 --seed ${seed} --count 1)
+  endforeach()
 elseif(NOT HEARSAY_SANITIZE)
-  foreach(first RANGE 1 1000 125)
+  foreach(first RANGE 1 1000 50)
     add_test(NAME Simulator.SeedsFrom${first}
-      COMMAND hearsay-sim --jobs 1 --seed ${first} --count 125)
+      COMMAND hearsay-sim --jobs 1 --seed ${first} --count 50)
   endforeach()
   add_test(NAME Simulator.Turnover COMMAND hearsay-sim --jobs 1 --count 100 --faults
     replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)

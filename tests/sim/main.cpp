@@ -49,7 +49,8 @@ struct Slot {
 
 [[noreturn]] void run_child(Slot& slot, const Options& options) {
   std::signal(SIGTERM, SIG_DFL);
-  const rlimit limit{kMostCpuSeconds, kMostCpuSeconds};
+  // The lower limit's signal names the cause, where the higher one's says only "Killed".
+  const rlimit limit{kMostCpuSeconds, kMostCpuSeconds + 1};
   setrlimit(RLIMIT_CPU, &limit);
   // So that a crash loses none of the trace.
   if (options.trace) setvbuf(stdout, nullptr, _IOLBF, 0);
