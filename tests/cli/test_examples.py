@@ -253,3 +253,25 @@ def test_the_coordinator_recovers_lives_that_published_while_its_agent_was_down(
     live("w2", 1)
     shell.start_agents("m0")
     eventually(lambda: all(line in coordinator.text() for line in lines))
+
+
+def test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent(shell):
+    def best_keeper():
+        keepers = shell.json("freshest w1 -m m0", None)["keepers"]
+        sent = shell.json("status -m m1", None)["metrics"]["messages_sent"]
+        return [one["send_count"] for one in keepers] == [sent, sent - 1] and keepers[0]
+
+    shell.boot("--machines 4 --workers 4")
+    keepers = {name: shell.start(f"fleet.toml {name}", "example_worker") for name in ["w2", "w3"]}
+    subject = shell.start("fleet.toml w1 w2 w3", "example_worker")
+    subject.wait_for("sent state 20 ")
+    subject.kill()
+    eventually(lambda: shell.cause("w1") == "crashed")
+    best = eventually(best_keeper)
+    keepers[best["worker"]].send_signal(signal.SIGSTOP)
+    eventually(lambda: shell.json("freshest w1 -m m0", None)["lost_reader"])
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    coordinator.wait_for("recovered w1")
+    assert "a newer one may be out of reach" in coordinator.text()
+    keepers[best["worker"]].send_signal(signal.SIGCONT)
+    coordinator.wait_for(f"recovered w1 at state {best['send_count']} from {best['worker']}\n")
