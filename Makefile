@@ -49,7 +49,7 @@ test: build-all
 # The open bugs, each of which is expected to show.
 test-bugs: build-all
 	@$(NEED) bugs
-	JOBS=6 tests/bugs/run $(BUILD)
+	tests/bugs/run $(BUILD)
 
 # Each way of installing, and the programs in the README and the docs.
 test-install: build-all

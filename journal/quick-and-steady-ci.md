@@ -49,6 +49,18 @@ CI failed once in the busy half of `asan`, which passed here, and only the end o
 
 The simulator ends a seed after 300 s of CPU. Under ASan, seed 5 of `scarce` takes 245 s here, and CI's host took about 1.45 times as long over each step. That is the likely cause, though not a proven one. The limit is now five times as long with sanitizers, and the log ends with whatever failed.
 
+## A test that measured the host
+
+`Fd.NeverStallsALoopThatReadsOneMessageAWakeUp` failed in all three builds of one CI run, at about 81,000 of its 100,000 messages in 90 s. It inferred lost rings from the total time, and so allowed about 900.
+It now takes the alarm out of the descriptor, so that one lost ring stops it for good. With one ring in a thousand dropped on purpose, which the old form allowed, it failed at message 5,607. Counting the wake-ups by the alarm was the other option, but those depend on the host too.
+
+## Batches everywhere
+
+Parsing was 69% of one protocol file's compilation. Three targets were barred from unity builds, since the planted simulator replaced single objects and the simulator's tests shared private names. It now builds its three layers again whole, and each test file has a namespace.
+On a loaded host the protocol's 155 files took 1,233 s alone, and 315 to 808 s in batches.
+
+The linter takes the same batches: 34 s for eight files, where one of them alone took 13. Its analyzer skips included files unless the path has `UnifiedSource` in it, and two checks see only the main file, so files that they concern also go alone. A planted null dereference, unused alias and unused `using` were each reported.
+
 ## Two failures by chance that are not traced
 
 Each came once on `b280cae9`, and not in over 120 runs of that test alone.
