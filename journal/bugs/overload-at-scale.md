@@ -11,18 +11,18 @@
 
 None of these is shown to be mended.
 
-These were seen [on 125 real machines](stand-in.md) of two cores. They have no test.
+These were seen [on 125 real machines](../stand-in.md) of two cores. They have no test.
 
 - With 64 workers a machine, the stalest row was 9 s old, and 69 s under churn. Restarting a tenth of the agents made the p99 about a second, for two seconds.
 - With 128 workers a machine, the fleet fell ever further behind, and messages failed. With 64, they failed under churn, and in one calm run where some machines had lost half of their CPU.
 - Under churn, one poll in ten was unusable. Among machines that were short of CPU, up to a third were when calm.
 
-These were seen [on 500 one-core machines](restarting-an-agent.md). They have no test.
+These were seen [on 500 one-core machines](../restarting-an-agent.md). They have no test.
 
-- A recorded fault run left the two busiest receivers up to 8 s behind, still so about 30 s after the last fault. It [could not show](pulling-rows.md#rows-that-are-left-over) whether rows that are asked about keep up.
-- Under churn with 8 workers each, some receivers never caught up, and messages between healthy workers were refused or failed. [The likely cause](falling-behind.md) is mended on one host.
+- A recorded fault run left the two busiest receivers up to 8 s behind, still so about 30 s after the last fault. It [could not show](../pulling-rows.md#rows-that-are-left-over) whether rows that are asked about keep up.
+- Under churn with 8 workers each, some receivers never caught up, and messages between healthy workers were refused or failed. [The likely cause](../falling-behind.md) is mended on one host.
 
-These were seen on real machines with 0.3.0 or earlier, and have not been run there since. They have no test. [The journal](known-at-0.3.0.md) has each.
+These were seen on real machines with 0.3.0 or earlier, and have not been run there since. They have no test. [The journal](../known-at-0.3.0.md) has each.
 
 - A recorded fault run on 1,000 one-core machines failed: healthy channels stalled for up to 52 s, and some messages ended `unknown`.
 - On 500 machines, one healthy receiver fell 9 to 12 s behind with no fault, and a few fetches failed while a third of the machines had no power.

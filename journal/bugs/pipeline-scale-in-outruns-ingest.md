@@ -11,7 +11,7 @@
 
 **Takes** Plain use: the autoscaler scales in during a rolling restart of agents. The agent is back in 3 s, within `delivery_timeout`.
 
-**Promise** O8: "scaling (`SIGUSR1`) lose[s] nothing". docs/operations.md: "no message fails if it is back within `delivery_timeout`".
+**Promise** O8: "scaling (`SIGUSR1`) lose[s] nothing". operations.md: "no message fails if it is back within `delivery_timeout`".
 
 **Seen** [9168, 9723] of 10,700, and 66 batches `not_delivered`: 3 of 3. With one after the other, none: 3 of 3.
 

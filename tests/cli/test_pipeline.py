@@ -7,7 +7,7 @@ import os
 import signal
 import socket
 
-from conftest import BIN, eventually
+from conftest import eventually
 from pipeline_rig import INGESTS
 
 BACKLOG = int(os.environ.get("PIPELINE_BACKLOG", 40_000))
