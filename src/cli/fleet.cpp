@@ -239,8 +239,8 @@ std::string retire_machine(Fleet& fleet, const Options& options) {
   machine.retired = true;
   machine.witness = false;
   return fmt::format(
-      "Retired {0} and {1}. Its agent hands its copies of published state on: "
-      "stop it when `hearsay status -m {0} --safe-to-stop` allows.",
+      "Retired {0} and {1}. Once that is in force, its agent hands its copies of published state "
+      "on: then stop it when `hearsay status -m {0} --safe-to-stop` allows.",
       machine.name, counted(workers, "worker"));
 }
 

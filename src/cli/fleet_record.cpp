@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "cli/view.hpp"
+#include "cli/confirmation.hpp"
 #include "client/applying.hpp"
 #include "fleet/save.hpp"
 #include "os/clock.hpp"
@@ -58,16 +58,30 @@ std::optional<std::filesystem::path> kept_copy_of(const std::filesystem::path& f
   return std::nullopt;
 }
 
-std::string with_running_fleet(const std::string& text, const ViewOptions& options) {
+// Empty if the agent's fleet is the running one.
+std::string doubt_about(Names& names) {
+  const Status status = observe(names)->status();
+  if (status.metric("record_entry") == 0) {
+    warn("the fleet has no record yet, so this is what the agent's own file says");
+    return "";
+  }
+  if (may_confirm(names)) return confirm_by(names, deadline_after(5s)).doubt;
+  return status.coverage.reliable ? "" : "its view is not reliable";
+}
+
+Exit print_with_running_fleet(const std::string& text, const ViewOptions& options) {
   const Fleet file = must(parse_fleet(text, options.fleet));
   const Finder finder = Finder::by({file.id, file.run_dir, file.access}, options.fleet);
-  const Names names(finder, must(finder.agent(options.machine)));
-  const std::uint64_t entry = observe(names)->status().metric("record_entry");
-  if (entry == 0) warn("the fleet has no record yet, so this is what the agent's own file says");
+  Names names(finder, must(finder.agent(options.machine)));
+  const std::string doubt = doubt_about(names);
   Fleet fleet =
       without_joiners(file.with_entries_of(names.agent().names->fleet()), &WorkerEntry::retired);
   for (MachineEntry& machine : fleet.machines) machine.witness &= !machine.retired;
-  return patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet));
+  fmt::print("{}",
+             patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet)));
+  if (doubt.empty()) return Exit::ok;
+  warn("the running fleet may have more than this agent knows, since " + doubt);
+  return Exit::no_view;
 }
 
 // As much as a run folder tells.
@@ -93,7 +107,7 @@ Exit show(const ViewOptions& options) {
     text = must(read_config(copy.value_or(options.fleet), Readers::anyone));
   }
   try {
-    text = with_running_fleet(text, options);
+    return print_with_running_fleet(text, options);
   } catch (const Failure&) {
     if (is_emptied) {
       fmt::print("{}", text);
@@ -101,8 +115,6 @@ Exit show(const ViewOptions& options) {
     }
     throw;
   }
-  fmt::print("{}", text);
-  return Exit::ok;
 }
 
 // Whether the status comes to satisfy `is_so` in that time.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/command.hpp"
+#include "cli/confirmation.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/saved_states.hpp"
@@ -43,7 +44,7 @@ Order compare(const SavedState& saved, Stamp current, const Options& options) {
   if (saved.stamp <= current) return Order::not_later;
   const std::uint64_t era = era_of(current.incarnation);
   const bool is_from_before = era <= era_of(saved.stamp.incarnation);
-  if (is_from_before && saved.names_fleet) return Order::later;
+  if (is_from_before && saved.names_worker) return Order::later;
   if (!is_from_before && start_of_era(era) > saved.taken_at) return Order::unsure;
   return options.saved.unchecked ? Order::later : Order::seems_later;
 }
@@ -159,14 +160,19 @@ Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const S
 
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
+  // Under a new stamp, an old state would pass for the newest.
+  if (!saved.doubt.empty())
+    return {"failed", {}, saved.doubt + "; --unchecked takes what is there", Exit::no_view};
   try {
-    const auto worker = open_worker(
-        {.fleet = options.fleet, .name = name, .join = is_orphan(fleet, fleet.worker(name)->id)},
-        Role::only_sends, options.timeout);
+    const WorkerEntry* entry = fleet.worker(name);
+    const bool joins = entry == nullptr || entry->retired || is_orphan(fleet, entry->id);
+    const auto worker = open_worker({.fleet = options.fleet, .name = name, .join = joins},
+                                    Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
+      if (entry == nullptr || worker->id() != entry->id) saved.stamp = {};
       if (saved.stamp.incarnation >= worker->incarnation()) {
-        if (saved.names_fleet) return refuse_lower_stamp(saved, worker->incarnation(), current);
+        if (saved.names_worker) return refuse_lower_stamp(saved, worker->incarnation(), current);
         saved.stamp = {};  // It may be another fleet's.
       }
       if (auto left = reason_to_leave(fleet, saved, current, options)) return *left;
@@ -183,33 +189,48 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
   }
 }
 
-void print_results(const Names& names, const std::map<WorkerId, Restoration>& results, bool json) {
+using NamedRestorations = std::vector<std::pair<std::string, Restoration>>;
+
+Exit report_restorations(const NamedRestorations& results, bool json) {
   Table table({"WORKER", "RESULT", "VERSION", ""});
-  for (const auto& [id, done] : results) {
+  for (const auto& [name, done] : results) {
     if (json) {
-      print_json({{"worker", names.worker(id)},
+      print_json({{"worker", name},
                   {"result", done.result},
                   {"stamp", stamp_json(done.stamp)},
                   {"detail", done.detail}});
     } else {
-      table.add({names.worker(id), std::string(done.result),
-                 done.stamp.known() ? describe(done.stamp) : "-", done.detail});
+      table.add({name, std::string(done.result), done.stamp.known() ? describe(done.stamp) : "-",
+                 done.detail});
     }
   }
   if (!table.empty()) table.print();
+  Exit code = Exit::ok;
+  std::map<std::string_view, std::size_t> counts;
+  for (const auto& [name, done] : results) {
+    ++counts[done.result];
+    code = std::max(code, done.code);
+  }
+  if (const std::size_t count = counts["elsewhere"]; count != 0)
+    warn(counted(count, "state") + " can only be restored on other hosts");
+  if (const std::size_t count = counts["failed"]; count != 0)
+    warn(counted(count, "state") + " could not be restored");
+  return code;
 }
 
 Exit restore(const Options& options) {
   const Deadline deadline = deadline_after(options.timeout);
   const Finder finder = must(Finder::at(options.fleet));
-  const Names names(finder, must(os::retry_until(os::to_time(deadline), Errc::no_agent,
-                                                 [&] { return finder.agent(options.machine); })));
+  Names names(finder, must(os::retry_until(os::to_time(deadline), Errc::no_agent,
+                                           [&] { return finder.agent(options.machine); })));
+  const Confirmation confirmed = confirm_by(names, deadline_after(options.timeout));
   const Fleet& fleet = names.fleet();
-  ThisHost host = await_agents(names, options.machine, deadline);
+  ThisHost host = await_agents(names, options.machine, deadline_after(options.timeout));
   const auto is_local = [&](WorkerId id) {
     return host.running.contains(fleet.worker(id)->machine) || is_orphan(fleet, id);
   };
-  const auto saved = read_saved_states(options.saved, fleet, is_local);
+  const SavedStates all = read_saved_states(options.saved, fleet, confirmed.lineage, is_local);
+  const std::map<WorkerId, SavedState>& saved = all.members;
 
   // Opening a worker needs it stopped, so it is done only where needed.
   std::map<WorkerId, Restoration> results = find_those_to_leave(names, saved, host, options);
@@ -224,31 +245,23 @@ Exit restore(const Options& options) {
     }
     if (!is_local(id) && !host.has(fleet.worker(id)->machine))
       return {"elsewhere", {}, "run this on " + names.home_of(id)};
-    // Under a new stamp, an old state would pass for the newest.
-    if (!state.doubt.empty())
-      return {"failed", {}, state.doubt + "; --unchecked takes what is there", Exit::no_view};
-    if (is_local(id)) return restore_one(fleet, names.worker(id), state, options);
+    if (is_local(id) || !state.doubt.empty())
+      return restore_one(fleet, names.worker(id), state, options);
     return {"failed",
             {},
             "the agent of " + names.home_of(id) + " may belong on this host, but was not running",
             Exit::no_view};
   };
-  for (const auto& [id, state] : saved) {
-    if (!results.contains(id)) results[id] = settle(id, state);
-  }
-
-  print_results(names, results, options.json);
-  Exit code = Exit::ok;
-  std::map<std::string_view, std::size_t> counts;
-  for (const auto& [id, done] : results) {
-    ++counts[done.result];
-    code = std::max(code, done.code);
-  }
-  if (const std::size_t count = counts["elsewhere"]; count != 0)
-    warn(counted(count, "state") + " can only be restored on other hosts");
-  if (const std::size_t count = counts["failed"]; count != 0)
-    warn(counted(count, "state") + " could not be restored");
-  return code;
+  NamedRestorations named;
+  named.reserve(saved.size() + all.departed.size());
+  for (const auto& [id, state] : saved)
+    named.emplace_back(names.worker(id), results.contains(id) ? results.at(id) : settle(id, state));
+  for (const auto& [name, state] : all.departed)
+    named.emplace_back(name, restore_one(fleet, name, state, options));
+  const Exit code = report_restorations(named, options.json);
+  if (confirmed.doubt.empty()) return code;
+  warn("this host may have other workers than these, since " + confirmed.doubt);
+  return std::max(code, Exit::no_view);
 }
 
 }  // namespace

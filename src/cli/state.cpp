@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "cli/command.hpp"
+#include "cli/confirmation.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/published.hpp"
@@ -64,11 +65,25 @@ struct FetchQuery : ViewOptions {
   std::optional<Duration> timeout = kStateTimeout;
 };
 
+// A name that has retired may have joined again, unknown to the agent.
+Result<State> fetch_by_name(Names& names, const FetchQuery& options) {
+  for (const Deadline deadline = deadline_after(options.timeout);;) {
+    const WorkerEntry* worker = names.fleet().worker(options.worker);
+    if (worker != nullptr && !worker->retired) {
+      Result<State> state =
+          observe(names)->fetch(worker->id, deadline, {.incarnation = options.incarnation});
+      if (state || state.error().code != Errc::unknown_worker || Clock::now() >= deadline)
+        return state;
+    }
+    if (const std::string doubt = confirm(names, deadline).doubt; !doubt.empty())
+      return fail(Errc::out_of_reach, "no such worker is known here, but " + doubt);
+    active_worker(names.fleet(), options.worker);
+  }
+}
+
 Exit fetch_state(const FetchQuery& options) {
-  const Names names(options.fleet, options.machine);
-  const WorkerId id = names.id_of(options.worker);
-  const Result<State> state = observe(names)->fetch(id, deadline_after(options.timeout),
-                                                    {.incarnation = options.incarnation});
+  Names names(options.fleet, options.machine);
+  const Result<State> state = fetch_by_name(names, options);
   if (!state) {
     const Error& error = state.error();
     if (error.code != Errc::empty && error.code != Errc::out_of_reach) throw Failure(error);

@@ -62,6 +62,9 @@ struct MachineEntry {
   bool joined = false;   // By itself. It may then be removed if it stays away, and its id reused.
   bool removed = false;  // It is retired, has nothing to hand on, and is refused.
   std::uint16_t reuses = 0;  // How many machines had its id before.
+  // Only in a fleet in force that follows the record. There `witness` is the seat, and this the
+  // mark.
+  bool marked = false;
 
   void take_addresses_of(const MachineEntry& other) {
     address = other.address;
@@ -150,6 +153,10 @@ Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& fi
 // higher count, or the file's if the counts are equal. The exception is a worker's machine.
 MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed);
 WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed);
+
+// Whether the line retires the worker on a machine that it has left. That may be meant only for the
+// workers of that machine, and a retirement deletes saved state.
+bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed);
 
 // Whether a running agent can take the id, paths and settings of `next`. Fails with `bad_config`.
 Result<> check_same_setup(const Fleet& current, const Fleet& next);

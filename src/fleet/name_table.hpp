@@ -27,7 +27,7 @@ class NameTable {
     std::uint64_t end = 0;     // Of this part.
   };
   struct Entry {
-    enum Flag : std::uint8_t {
+    enum Flag : std::uint16_t {
       kRetired = 1,
       kOptional = 2,
       kWitness = 4,
@@ -36,6 +36,7 @@ class NameTable {
       kJoined = 32,
       kRemoved = 64,
       kDraining = 128,
+      kMarked = 256,
     };
 
     // Its name, and further lines: a machine's address, listen, metrics and zone, or a worker's

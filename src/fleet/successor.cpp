@@ -81,6 +81,10 @@ MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) 
   return later;
 }
 
+bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed) {
+  return listed.retired && listed.machine != in_force.machine && listed.moves <= in_force.moves;
+}
+
 WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
   WorkerEntry later = in_force;
   if (in_force.retired) return later;
@@ -93,7 +97,7 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
     later.group = listed.group;
     later.edits = listed.edits;
   }
-  later.retired = listed.retired;
+  later.retired = listed.retired && !retires_at_old_home(in_force, listed);
   later.takes_over =
       listed.takes_over && listed.moves == later.moves && listed.machine == later.machine;
   return later;

@@ -9,6 +9,9 @@ endforeach()
 # Seventy agents take too much memory under a sanitizer.
 set_tests_properties(cli.test_relays PROPERTIES LABELS no_sanitizer)
 
+add_executable(joining_worker joining_worker.cpp)
+target_link_libraries(joining_worker PRIVATE Hearsay::hearsay)
+
 add_executable(exiting_host exiting_host.cpp)
 target_link_libraries(exiting_host PRIVATE Hearsay::hearsay PkgConfig::openssl)
 if(TARGET hearsay-shared)

@@ -46,7 +46,12 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
   }
   if (Result<> same = check_same_id("worker", listed, *found); !same || found->retired) return same;
   const WorkerEntry& recorded = *found;
-  if (listed.moves == recorded.moves && listed.machine != recorded.machine && !listed.retired) {
+  if (retires_at_old_home(recorded, listed)) {
+    return contradiction(fmt::format("the file retires worker {} on {}, but it has moved to {}",
+                                     listed.name, home.name,
+                                     record.machines.find(recorded.machine)->name));
+  }
+  if (listed.moves == recorded.moves && listed.machine != recorded.machine) {
     return contradiction(fmt::format(
         "worker {} is on {} with moves = {}, so elsewhere it needs moves = {} or more", listed.name,
         record.machines.find(recorded.machine)->name, listed.moves, listed.moves + 1));

@@ -14,19 +14,45 @@ void insert_by_id(std::vector<Entry>& entries, const Entry& entry) {
   entries.insert(std::ranges::lower_bound(entries, entry.id, {}, &Entry::id), entry);
 }
 
-// Tells clients of the workers that the record has beyond the fleet in force, and of those that
-// neither has any more.
+bool lags_behind(const WorkerEntry* in_force, const WorkerEntry& recorded) {
+  if (in_force == nullptr || in_force->retired) return !recorded.retired;
+  return recorded.retired || in_force->reuses != recorded.reuses ||
+         in_force->moves < recorded.moves;
+}
+
+// Tells clients of the columns in which the fleet in force is behind the record, and of the workers
+// that neither has any more.
 void mark_differences(const View& view, const Fleet& in_force, const FleetRecord& record) {
-  std::array<std::uint64_t, blocks_for(kMaxWorkers)> recorded{};
+  std::array<std::uint64_t, blocks_for(kMaxWorkers)> behind{};
   std::array<std::uint64_t, blocks_for(kMaxWorkers)> listed{};
-  for (const WorkerEntry& worker : record.workers)
-    recorded[worker.id / kBlockCells] |= worker.retired ? 0 : bit_of(worker.id);
+  for (const WorkerEntry& worker : record.workers) {
+    if (lags_behind(in_force.worker(worker.id), worker))
+      behind[worker.id / kBlockCells] |= bit_of(worker.id);
+  }
   for (const WorkerEntry& worker : in_force.workers)
     listed[worker.id / kBlockCells] |= bit_of(worker.id);
   for (std::size_t block = 0; block < listed.size(); ++block) {
-    view.header->left_out[block].store(recorded[block] & ~listed[block]);
+    view.header->left_out[block].store(behind[block]);
     view.header->members[block].fetch_and(listed[block]);
   }
+}
+
+// Leaves out what takes most room: further blocks of columns, and newcomers to this machine.
+Fleet without_growth(Fleet wanted, const Fleet& in_force, MachineId self) {
+  const std::size_t blocks = std::max<std::size_t>(blocks_for(columns_of(in_force)), 1);
+  std::vector<WorkerEntry> workers;
+  for (WorkerEntry& worker : wanted.workers) {
+    if (worker.id >= blocks * kBlockCells) break;
+    const WorkerEntry* old = in_force.worker(worker.id);
+    const bool was_here = old != nullptr && !old->retired && old->machine == self;
+    if (worker.machine != self || worker.retired || was_here) {
+      workers.push_back(std::move(worker));
+    } else if (old != nullptr) {
+      workers.push_back(*old);
+    }
+  }
+  wanted.workers = std::move(workers);
+  return wanted;
 }
 
 // Whether the run folder may have anything under an id that `next` gives to another name.
@@ -260,6 +286,11 @@ void Steward::follow_record() {
   const Result<> done =
       is_first || fleet != context_.fleet ? in_force_.replace(std::move(fleet)) : Result<>();
   context_.has_record = done || !is_first;
+  // Otherwise one entry that does not fit would keep out all later ones.
+  if (!done && !is_first) {
+    Fleet part = without_growth(wanted_fleet(), context_.fleet, context_.self);
+    if (part != context_.fleet) std::ignore = in_force_.replace(std::move(part));
+  }
   mark_differences(context_.view, context_.fleet, record_.current());
   const Time retry_at = done ? kEndOfTime : context_.now + kRetryAfter;
   if (std::exchange(retry_at_, retry_at) != kEndOfTime || done) return;

@@ -38,7 +38,7 @@ void Lookups::begin_round(Lookup& lookup) {
   round.began_at = context_.now;
   round.home = placement_.home_of(lookup.subject);
   round.reading = SetReading(record_.current(), set);
-  round.giver = first_giver(round.home, set);
+  if (lookup.subject != kRecordSubject) round.giver = first_giver(round.home, set);
   if (round.giver) questions_.ask(round.question, *round.giver, lookup.most_bytes);
   questions_.ask_members(round.question, round.reading);
   watched_.insert(lookup.number);
@@ -147,6 +147,10 @@ void Lookups::advance(Lookup& lookup) {
     return start_again(lookup);
   }
   if (!verdict) return;
+  if (lookup.subject == kRecordSubject) {
+    lookup.found.stamp = {record_.current().lineage, record_.current().entry};
+    return finish(lookup, *verdict);
+  }
   if (verdict->obstacle == StateObstacle::set_out_of_reach && round.reading.awaits_scan())
     return start_again(lookup, tuning_.set_review_gap);
   // A copy can reach the disk before the entry that names its set, so a new agent may have one that
