@@ -145,12 +145,13 @@ def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
 
 def test_a_machine_is_not_safe_to_stop_while_its_retirement_waits(shell):
     found_five(shell, "--workers 1")
-    assert "It is not retired" in shell.until("status -m m4 --safe-to-stop")
+    yes = shell.until("status -m m4 --safe-to-stop")
     text = (shell.folder / "fleet.toml").read_text()
     line = next(line for line in text.splitlines() if line.startswith("m4 = "))
     retired = line.replace(", witness = true", "").replace(" }", ", retired = true }")
     (shell.folder / "next.toml").write_text(text.replace(line, retired))
     assert "not yet taken up" in shell.run("status -m m4 --safe-to-stop -f next.toml", 1)
+    assert "It is not retired" in yes
 
 
 def test_a_machine_with_no_room_for_one_worker_follows_the_others(shell):
@@ -171,3 +172,23 @@ def test_a_machine_with_no_room_for_one_worker_follows_the_others(shell):
     work(shell, "m1", "a", "save=precious")
     assert shell.until("fetch a -m m0") == "precious"
     assert "no room" in shell.run("fetch late -m m0", 4)
+
+
+def test_a_file_does_not_pass_for_listing_a_worker_that_has_joined(shell):
+    found(shell, "--machines 3 --workers 1")
+    work(shell, "m0", "a", "save=precious")
+    file, draft = shell.folder / "fleet.toml", shell.folder / "draft.toml"
+    draft.write_text(file.read_text() + 'a = { id = 1, machine = "m0" }\n')
+    draft.rename(file)
+    shell.agents["m0"].wait_for("worker a has joined by itself")
+
+
+def test_a_restore_by_unconfirmed_names_does_not_succeed(shell):
+    found_five(shell, "--workers 1")
+    shell.run("publish --as w0 precious")
+    shell.until("snapshot")
+    back_up(shell)
+    kill(shell, "m4")
+    shell.run("fleet move worker w0 --to m4")
+    return_alone(shell, "m4")
+    assert "may have other workers" in shell.run("restore saved.jsonl -m m4 --timeout 8s", 4)

@@ -15,6 +15,11 @@ tl::unexpected<Error> contradiction(std::string_view cause) {
 }
 
 Result<> check_same_id(std::string_view kind, const auto& listed, const auto& recorded) {
+  // What a file lists is never removed for its absence, but that one would be.
+  if (recorded.joined && !listed.joined && !listed.retired) {
+    return contradiction(
+        fmt::format("{} {} has joined by itself, so a file cannot add it", kind, listed.name));
+  }
   if (listed.id == recorded.id) return {};
   return contradiction(
       fmt::format("{} {} has id {}, not {}", kind, listed.name, recorded.id, listed.id));
