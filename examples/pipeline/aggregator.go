@@ -53,6 +53,7 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 	for running.Err() == nil && member.Err() == nil && staying.Err() == nil {
 		a.readRound()
 	}
+	a.awaitCopy()
 	retiring := member.Err() != nil
 	if retiring && a.awaitTurn(running) || staying.Err() != nil {
 		a.leave()
@@ -107,6 +108,17 @@ func (a *aggregator) readRound() (count int, drained bool) {
 		a.rounds <- round{stamp, last}
 	}
 	return count, drained
+}
+
+// awaitCopy reads on for as long as the table would end with this process.
+func (a *aggregator) awaitCopy() {
+	self, round := a.w.ID(), a.table.lastRound()
+	for tries := 0; len(a.table.rows) > 0 && len(lacking(a.w, self, round)) == len(keepersOf(a.w, self)); tries++ {
+		if tries == 10 {
+			log.Print("it stays until another aggregator keeps its table")
+		}
+		a.readRound()
+	}
 }
 
 func (a *aggregator) readAll() {

@@ -76,6 +76,18 @@ def test_a_scale_in_that_is_stopped_exits_with_1_and_loses_nothing(rig):
     assert rig.tally() == {}
 
 
+def test_the_last_aggregator_stays_until_another_keeps_its_table(rig):
+    fill(rig)
+    for number in range(1, 6):
+        rig.stop(f"aggregator-{number}", signal.SIGUSR1)
+    rig.workers[LEAVER].terminate()
+    rig.workers[LEAVER].wait_for("it stays")
+    rig.worker(OWNER).wait_for("running")
+    assert rig.workers[LEAVER].finish() == 0
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+
+
 def test_nothing_waits_at_an_ingest_for_an_aggregator_that_moves(rig):
     rig.start()
     rig.stop(LEAVER, signal.SIGUSR2)
