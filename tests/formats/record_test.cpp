@@ -101,6 +101,8 @@ TEST_F(RecordFormat, ACutOrAFlippedBitCostsTheFramesFromThereOn) {
 TEST_F(RecordFormat, ALaterFormatAndAnotherFleetAreToldApart) {
   EXPECT_EQ(load_record_file(stored.bytes(), 1).error().code, Errc::io);
   stored.patch(8, kRecordFormat + 1);
+  EXPECT_EQ(load(stored.bytes()).error().code, Errc::io) << "only damage changes that alone";
+  stored.patch(20, ~(kRecordFormat + 1));
   EXPECT_EQ(load(stored.bytes()).error().code, Errc::incompatible);
 }
 

@@ -20,7 +20,8 @@ inline std::vector<RecordEntry> sample_entries() {
        ChangeWitness{1, 1, true}},
       {EditWorker{2, moved}, ReplaceSet{300, 0, {{0, 1}, {1, 2}}, {{0, 1}}, 2}, NoChange()},
       {ReleaseWorker{300, 2, {1, 2}}, EditMachine{2, gone}, DeclareLevel{0, 7}, DeclareLevel{1, 7},
-       RaiseLevel{7}, AskLevels(), EditWorker{1, late}, ExtendStay{0, kFirstLateMoves, 9}}};
+       RaiseLevel{7}, AskLevels(), EditWorker{1, late}, ExtendStay{0, kFirstLateMoves, 9},
+       ReportDisk{{0, 1}, 0}, Settle{{0, 1}, {5}, true}}};
   std::vector<RecordEntry> entries;
   for (const std::vector<RecordChange>& batch : changes) {
     const std::uint64_t count = entries.size();
@@ -55,7 +56,7 @@ inline std::vector<Tidings> sample_tidings(const FleetRecord& record) {
   FleetRecord after = record;
   apply_entry(after, next);
   const Blob snapshot = encode(after);
-  return {Position{after.entry, after.lineage, after.mark}, Pull{1, record.entry, 20},
+  return {position_of(after), Pull{1, record.entry, 20},
           Part{after.entry, snapshot.size(), 0, snapshot}, Entries{{{encode(next)}}},
           Drafted{{{0xd1}, {0xd2}}}};
 }

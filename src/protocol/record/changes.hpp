@@ -3,6 +3,7 @@
 // result on every machine.
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "protocol/record/fleet_record.hpp"
@@ -30,11 +31,14 @@ struct FoundFleet {
 struct AddMachine {
   MachineEntry machine;
   bool takes_any_id = false;
+  bool is_lost = false;  // A recovery lacked it, and it may keep copies.
 };
 struct AddWorker {
   WorkerEntry worker;
   bool takes_any_id = false;
   std::vector<WorkerId> avoided = {};  // Its machine still has their last owners' mailboxes.
+  // Given only for one that a recovery lacked. That may be on a retired machine which it outlasts.
+  Owner owner = kAnyOwner;
 };
 
 // These two expect that revision, and replace every field. A name never changes, a retirement or a
@@ -43,6 +47,7 @@ struct AddWorker {
 struct EditMachine {
   EntryNumber revision = 0;
   MachineEntry machine;
+  bool dismisses = false;  // If it is retired, that is an operator's wish.
 };
 struct EditWorker {
   EntryNumber revision = 0;
@@ -82,6 +87,20 @@ struct AdmitLife {
   MachineId machine = 0;
   MachineLife life;
   std::uint64_t disk = 0;
+};
+
+// The machine's disk works, or if that is 0, has long failed or hung. Its life goes on, since it
+// has forgotten nothing.
+struct ReportDisk {
+  AdmittedMachine machine;
+  std::uint64_t disk = 0;
+};
+
+// The record has all that it can take of the earlier records on the machine's disk.
+struct Settle {
+  AdmittedMachine machine;
+  std::vector<WorkerId> ownerless = {};  // The ids of copies that the record overlooks.
+  bool has_told_all = false;             // Of those.
 };
 
 // Expects the set to have that term, each machine to be in that life, and any writer to be the
@@ -144,7 +163,7 @@ struct NoChange {};
 using RecordChange =
     std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
                  ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
-                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels>;
+                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {
@@ -170,6 +189,7 @@ struct RecordEntry {
   std::uint64_t follows = 0;  // The mark of the entry before.
   std::uint64_t mark = 0;     // Random, so that two histories cannot pass for one.
   std::vector<Proposal> proposals;
+  std::uint32_t format = kRecordFormat;  // Its changes keep the meaning that they had in that.
 };
 
 // What differs from the record before. An id may come twice.
@@ -194,7 +214,10 @@ std::optional<ChangeRefusal> refusal_of(const FleetRecord& record, const RecordC
 AppliedEntry apply_entry(FleetRecord& record, const RecordEntry& entry);
 
 // Starts a new lineage, in which those machines are the witnesses, no life is admitted yet, and
-// every set is scattered. They must be in the record.
-void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList& witnesses);
+// every set is scattered. They must be in the record. It outranks the rivals, each of which is
+// given with its highest entry.
+using Rivals = std::map<Origin, EntryNumber>;
+void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList& witnesses,
+                   const Rivals& rivals = {});
 
 }  // namespace hearsay

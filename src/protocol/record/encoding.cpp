@@ -2,8 +2,15 @@
 
 #include "ipc/view.hpp"
 #include "protocol/epochs/numbers.hpp"
+#include "protocol/record/first_format.hpp"
 
 namespace hearsay::consensus {
+
+// Of all but entries, only the newest is written.
+void any_format(auto& io) {
+  std::uint32_t format = kRecordFormat;
+  io.format(format);
+}
 
 // ---- The record.
 
@@ -43,8 +50,11 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   io.life(machine.life);
   io.number(machine.admitted);
   io.random(machine.disk);
-  io.flags(machine.may_keep_strays, machine.owes_level);
+  io.flags(machine.may_keep_strays);
   io.number(machine.newest_level, 1 << 16);
+  if (!io.has_format(2)) return;
+  io.flags(machine.owes_level, machine.is_dismissed, machine.is_disk_failing, machine.may_have_past,
+           machine.may_have_ownerless, machine.keeps_ownerless);
 }
 
 void fields(auto& io, Is<CopySet> auto& set) {
@@ -62,14 +72,26 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
   io.number(worker.revision);
   fields(io, worker.set);
   io.maybe(worker.held_by, [&](auto& machine) { io.number(machine, kMaxMachines); });
-  if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
+  if (io.has_format(2)) {
+    io.random(worker.owner);
+    io.number(worker.added);
+    io.flags(worker.has_had_set, worker.is_restored);
+    if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
+  }
   if (worker.reuses == 0) return;
   io.number(worker.first_moves, kMovesLimit);
   io.number(worker.predecessors_first_moves, kMovesLimit);
 }
 
+void fields(auto& io, Is<Origin> auto& origin) { io.random(origin.lineage); }
+
+void fields(auto& io, Is<Ancestor> auto& ancestor) {
+  io.random(ancestor.lineage);
+  io.number(ancestor.last);
+}
+
 void fields(auto& io, Is<FleetRecord> auto& record) {
-  io.constant(kRecordFormat);
+  any_format(io);
   io.number(record.entry);
   io.random(record.mark);
   io.random(record.lineage);
@@ -77,7 +99,14 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
   io.number(record.seated);
   io.number(record.rested);
   io.number(record.level, 1 << 16);
-  io.number(record.levels_asked);
+  if (io.has_format(2)) {
+    io.number(record.levels_asked);
+    fields(io, record.origin);
+    io.list(record.overruled, kMostAncestors);
+    io.list(record.ancestors, kMostAncestors);
+    io.flags(record.is_upgraded);
+    io.list(record.ownerless_ids, kMaxWorkers);
+  }
   io.list(record.machines, kMaxMachines);
   io.list(record.workers, kMaxWorkers);
 }
@@ -103,17 +132,20 @@ void fields(auto& io, Is<FoundFleet> auto& change) {
 void fields(auto& io, Is<AddMachine> auto& change) {
   fields(io, change.machine);
   io.flags(change.takes_any_id);
+  if (io.has_format(2)) io.flags(change.is_lost);
 }
 
 void fields(auto& io, Is<AddWorker> auto& change) {
   fields(io, change.worker);
   io.flags(change.takes_any_id);
   io.list(change.avoided, kMaxWorkers);
+  if (io.has_format(2)) io.random(change.owner);
 }
 
 void fields(auto& io, Is<EditMachine> auto& change) {
   io.number(change.revision);
   fields(io, change.machine);
+  if (io.has_format(2)) io.flags(change.dismisses);
 }
 
 void fields(auto& io, Is<EditWorker> auto& change) {
@@ -143,6 +175,17 @@ void fields(auto& io, Is<AdmitLife> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.life(change.life);
   io.random(change.disk);
+}
+
+void fields(auto& io, Is<ReportDisk> auto& change) {
+  fields(io, change.machine);
+  io.random(change.disk);
+}
+
+void fields(auto& io, Is<Settle> auto& change) {
+  fields(io, change.machine);
+  io.flags(change.has_told_all);
+  io.list(change.ownerless, kMaxWorkers);
 }
 
 void fields(auto& io, Is<ReplaceSet> auto& change) {
@@ -178,7 +221,7 @@ void fields(auto& /*io*/, Is<AskLevels> auto& /*change*/) {}
 void fields(auto& io, Is<DeclareLevel> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.number(change.newest, 1 << 16);
-  io.number(change.asked);
+  if (io.has_format(2)) io.number(change.asked);
 }
 
 void fields(auto& io, Is<RaiseLevel> auto& change) { io.number(change.level, 1 << 16); }
@@ -189,7 +232,7 @@ void fields(auto& io, Is<Proposal> auto& proposal) {
 }
 
 void fields(auto& io, Is<RecordEntry> auto& entry) {
-  io.constant(kRecordFormat);
+  io.format(entry.format);
   io.number(entry.number);
   io.random(entry.follows);
   io.random(entry.mark);
@@ -210,7 +253,7 @@ void fields(auto& io, Is<Voice> auto& voice) {
 }
 
 void fields(auto& io, Is<Petition> auto& petition) {
-  io.constant(kRecordFormat);
+  any_format(io);
   io.random(petition.lineage);
   io.number(petition.basis);
   io.machines(petition.written_off);
@@ -252,6 +295,8 @@ void fields(auto& io, Is<Position> auto& position) {
   io.number(position.entry);
   io.random(position.lineage);
   io.random(position.mark);
+  fields(io, position.origin);
+  io.list(position.overruled, kMostAncestors);
 }
 
 void fields(auto& io, Is<Pull> auto& pull) {
@@ -285,7 +330,7 @@ Blob encode(const Tidings& tidings) { return pack(tidings); }
 
 std::optional<FleetRecord> decode_record(Bytes bytes) {
   std::optional<FleetRecord> record = unpack<FleetRecord>(bytes);
-  if (!record) return std::nullopt;
+  if (!record || !std::ranges::is_sorted(record->ownerless_ids)) return std::nullopt;
   Roll<RecordedMachine>& machines = record->machines;
   const auto is_known = [&](MachineId id) { return machines.find(id) != nullptr; };
   if (!std::ranges::all_of(record->witnesses, is_known)) return std::nullopt;
@@ -299,6 +344,7 @@ std::optional<FleetRecord> decode_record(Bytes bytes) {
   }
   record->machines_in_service =
       static_cast<std::size_t>(std::ranges::count(machines, false, &MachineEntry::retired));
+  if (Reader(bytes).varint() == 1) first_format::complete(*record, {.is_all_new = true});
   return record;
 }
 

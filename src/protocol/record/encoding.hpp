@@ -6,9 +6,6 @@
 
 namespace hearsay::consensus {
 
-// Every snapshot, entry and petition starts with it. A later format may add fields and changes, and
-// its readers then walk those only where the bytes have that format.
-inline constexpr std::uint32_t kRecordFormat = 1;
 // Above what the most machines and workers take with the longest texts.
 inline constexpr std::size_t kMostSnapshotBytes = 16 << 20;
 

@@ -21,7 +21,7 @@ Keeper::Keeper(Surroundings& world, StoredRecord stored)
     : world_(world),
       history_(std::exchange(stored.record, {}), world.tuning().tail_bytes),
       pledge_(std::exchange(stored.pledge, {})),
-      file_(world, stored, history_.record(), pledge_) {}
+      file_(world, std::move(stored), history_.record(), pledge_) {}
 
 bool Keeper::has_regressed() const { return current().entry < world_.inventory().live().entry; }
 
@@ -236,16 +236,7 @@ void Keeper::advance(const RecordEntry& entry, Bytes bytes) {
 }
 
 void Keeper::replace(FleetRecord record) {
-  if (current().entry != 0 &&
-      (record.lineage != current().lineage || has_gone_back(current(), record))) {
-    std::vector<RecordChange> lost = lost_changes(current(), record);
-    if (!lost.empty()) {
-      world_.warn(
-          "the fleet record was recovered without " + std::to_string(lost.size()) +
-          " of the machines, workers and moves that this machine knew: it proposes them again");
-    }
-    for (RecordChange& change : lost) propose(std::move(change), kEndOfTime, {});
-  }
+  if (has_gone_back(current(), record)) file_.keep_superseded(current());
   history_.replace(std::move(record));
   file_.note_new_record();
   announce({.is_all_new = true});
@@ -254,7 +245,7 @@ void Keeper::replace(FleetRecord record) {
 
 void Keeper::take_arrival() {
   auto [record, entries] = spreading_.take_arrival();
-  if (record && spreading_.is_ahead({record->entry, record->lineage})) replace(std::move(*record));
+  if (record && outranks(position_of(*record), current())) replace(std::move(*record));
   for (const auto& [entry, bytes] : entries) advance(entry, bytes);
 }
 
@@ -272,9 +263,9 @@ std::optional<RecordChange> Keeper::next_chore() {
   // Its sets must not answer for themselves either.
   if (is_named() && may_be_a_branch()) file_.begin_new_life();
   if (is_named() && has_regressed_for_good()) file_.begin_new_life();
-  if (is_named() && self->disk != file_.disk() &&
+  if (is_named() && self->lacks_disk() != (file_.disk() == 0) &&
       (self->lacks_disk() || record.witnesses.contains(self->id)))
-    file_.begin_new_life();
+    return ReportDisk{{self->id, self->admitted}, file_.disk()};
   if (!is_named() && self != nullptr && !is_replaced())
     return AdmitLife{world_.self(), life(), file_.disk()};
   if (acceptor_.is_left_waiting()) return NoChange();
@@ -307,6 +298,7 @@ void Keeper::update() {
               [this](const ChangeOutcome&) { has_chore_ = false; });
     }
   }
+  past_.update();
   acceptor_.update();
   if (!petitions_.is_empty()) petitions_.update(is_ready());
   if (is_ready()) questions_.update();

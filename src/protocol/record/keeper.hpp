@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/record/acceptor.hpp"
+#include "protocol/record/past.hpp"
 #include "protocol/record/petitions.hpp"
 #include "protocol/record/proposer.hpp"
 #include "protocol/record/questions.hpp"
@@ -36,6 +37,8 @@ class Keeper final : public RecordService {
   [[nodiscard]] EntryNumber safe_entry() const override { return file_.safe_entry(); }
   [[nodiscard]] bool has_regressed() const override;
   [[nodiscard]] bool is_catching_up() const override;
+  [[nodiscard]] bool has_past() const override { return file_.first_superseded() != nullptr; }
+  void note_ownerless(std::vector<WorkerId> ids) override { past_.note_ownerless(std::move(ids)); }
   [[nodiscard]] bool is_drafted(const WorkerEntry& worker) const override {
     return drafts_.is_agreed(worker);
   }
@@ -90,6 +93,7 @@ class Keeper final : public RecordService {
   Questions questions_{world_, history_};
   Spreading spreading_{world_, history_};
   Seats seats_{world_, history_.record()};
+  Past past_{world_, *this, file_};
   std::deque<Listener> listeners_;
   bool is_due_ = true;
   Time started_at_ = world_.now();

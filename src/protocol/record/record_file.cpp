@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "protocol/record/history.hpp"
 
-//   file:   | magic: 8 | format: 4 | fleet id: 8 | frame ... |
+//   file:   | magic: 8 | format: 4 | fleet id: 8 | the format, inverted: 4 | frame ... |
 //   frame:  | checksum: 8 | length: 4 | disk: 8 | writer: 8 | writes | has strays: 1 | item ... |
 //   item:   | kind: 1 | length | bytes |
 //
@@ -18,7 +18,7 @@ namespace {
 constexpr std::uint64_t kRecordMagic = 0x4443'4552'5953'5248;  // "HRSYRECD"
 constexpr std::size_t kFrameHeadBytes = 12;
 
-enum class Item : std::uint8_t { snapshot, entry, pledge };
+enum class Item : std::uint8_t { snapshot, entry, pledge, superseded };
 
 void put_item(Buffer& out, Item kind, Bytes bytes) {
   out.fixed(kind);
@@ -48,6 +48,8 @@ bool take_item(Item kind, Bytes bytes, StoredRecord& stored) {
     return value.has_value();
   };
   if (kind == Item::snapshot) return assign(stored.record, decode_record(bytes));
+  if (kind == Item::superseded)
+    return assign(stored.superseded.emplace_back(), decode_record(bytes));
   if (kind == Item::pledge) return assign(stored.pledge, unpack<Pledge>(bytes));
   const std::optional<RecordEntry> entry = decode_entry(bytes);
   if (kind != Item::entry || !entry || !is_next(stored.record, entry->number, entry->follows))
@@ -76,12 +78,15 @@ Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
   if (file.empty()) return stored;
   Reader in(file);
   if (in.fixed<std::uint64_t>() != kRecordMagic) return damaged();
-  if (const auto format = in.fixed<std::uint32_t>(); format > kRecordFormat) {
+  const auto format = in.fixed<std::uint32_t>();
+  const auto owning_fleet = in.fixed<std::uint64_t>();
+  if (format != 1 && in.fixed<std::uint32_t>() != ~format) return damaged();
+  if (format > kRecordFormat) {
     return fail(Errc::incompatible,
                 fmt::format("the fleet record has format {}, and this version reads up to {}",
                             format, kRecordFormat));
   }
-  if (in.fixed<std::uint64_t>() != fleet_id && in.ok())
+  if (owning_fleet != fleet_id && in.ok())
     return fail(Errc::io, "the stored fleet record belongs to another fleet");
   for (std::uint64_t before = fleet_id; !in.empty();) {
     const auto checksum = in.fixed<std::uint64_t>();
@@ -93,13 +98,14 @@ Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
   return stored;
 }
 
-RecordFile::RecordFile(Surroundings& world, const StoredRecord& stored, const FleetRecord& record,
+RecordFile::RecordFile(Surroundings& world, StoredRecord stored, const FleetRecord& record,
                        const Pledge& pledge)
     : world_(world),
       record_(record),
       pledge_(pledge),
       disk_(stored.disk != 0 ? stored.disk : world.random() | 1),
       has_strays_(stored.has_strays),
+      superseded_(std::move(stored.superseded)),
       // Without the file, the next agent would take this one's state folder for an old release's.
       is_urgent_(stored.disk == 0) {
   RecordInventory inventory = world_.inventory().live();
@@ -139,6 +145,11 @@ void RecordFile::note_entry(Bytes entry) {
   if (!needs_snapshot_) put_item(entries_, Item::entry, entry);
 }
 
+void RecordFile::forget_first_superseded() {
+  superseded_.erase(superseded_.begin());
+  note_new_record();
+}
+
 std::uint64_t RecordFile::note_pledge() {
   is_urgent_ = true;
   return writes_ + 1;
@@ -164,6 +175,7 @@ void RecordFile::write() {
     out.fixed(kRecordMagic);
     out.fixed(kRecordFormat);
     out.fixed(checksum_ = world_.file().id);
+    out.fixed(~kRecordFormat);
   }
   const std::size_t frame = out.size();
   out.fixed(std::array<std::byte, kFrameHeadBytes>());
@@ -172,6 +184,9 @@ void RecordFile::write() {
   out.varint(++writes_);
   out.byte(has_strays_ ? 1 : 0);
   is_whole ? put_item(out, Item::snapshot, encode(record_)) : out.append(entries_.bytes());
+  for (const FleetRecord& old : superseded_) {
+    if (is_whole) put_item(out, Item::superseded, encode(old));
+  }
   if (pledge_.entry > record_.entry) put_item(out, Item::pledge, pack(pledge_));
 
   const Bytes body = out.bytes().subspan(frame + kFrameHeadBytes);

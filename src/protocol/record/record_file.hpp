@@ -21,6 +21,8 @@ struct StoredRecord {
   std::uint64_t writer = 0;  // Stands for the life that wrote last,
   std::uint64_t writes = 0;  // which had then written so often.
   bool has_strays = false;   // The state folder was in use before it had this file.
+  // Those that it had before recoveries, and that `record` has yet to absorb.
+  std::vector<FleetRecord> superseded = {};
 };
 
 // Takes every frame before the first that is not whole. Fails with `io` if that leaves nothing or
@@ -30,7 +32,7 @@ Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id);
 class RecordFile {
  public:
   // It writes the record and the pledge as they are when a write begins.
-  RecordFile(Surroundings& world, const StoredRecord& stored, const FleetRecord& record,
+  RecordFile(Surroundings& world, StoredRecord stored, const FleetRecord& record,
              const Pledge& pledge);
 
   // 0 while no write has succeeded for long.
@@ -42,6 +44,12 @@ class RecordFile {
 
   void note_entry(Bytes entry);
   void note_new_record() { needs_snapshot_ = is_behind_ = true; }
+  // Call before the record is replaced. The two are written together.
+  void keep_superseded(const FleetRecord& record) { superseded_.push_back(record); }
+  [[nodiscard]] const FleetRecord* first_superseded() const {
+    return superseded_.empty() ? nullptr : &superseded_.front();
+  }
+  void forget_first_superseded();
   // Returns the number of a write that will have the pledge, and the record before it.
   std::uint64_t note_pledge();
   [[nodiscard]] bool has_synced(std::uint64_t write) const { return synced_ >= write; }
@@ -61,6 +69,7 @@ class RecordFile {
   const Pledge& pledge_;
   std::uint64_t disk_;
   bool has_strays_;
+  std::vector<FleetRecord> superseded_;
 
   Buffer entries_;  // As items of the next frame.
   // What a new agent reads may end in a torn frame, or not be synced. So may what a failure leaves.

@@ -37,6 +37,11 @@ class RecordService {
   // Whether it lacks an entry that a neighbour had when they met. With no record, also for a while
   // after one had any. It ends however busy the record is.
   [[nodiscard]] virtual bool is_catching_up() const = 0;
+  // Whether this disk has a record from before a recovery that is not yet absorbed. Its copies may
+  // then be those of workers that `current` lacks, so it must not answer for a scattered set.
+  [[nodiscard]] virtual bool has_past() const = 0;
+  // Call once every copy on the disk is known, with the ids of those that have no owner.
+  virtual void note_ownerless(std::vector<WorkerId> ids) = 0;
   // Until there is a record: whether most witnesses began with that worker on this machine.
   [[nodiscard]] virtual bool is_drafted(const WorkerEntry& worker) const = 0;
   // Calls it after each change of `current`, and before the `Done` of any proposal in that. Also,

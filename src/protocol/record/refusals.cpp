@@ -73,7 +73,7 @@ Verdict refuse_moves(const WorkerEntry& worker) {
   return refuse(full, "the moves of worker {} must stay below {}", worker.name, kMovesLimit);
 }
 
-Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
+Verdict check_place(const FleetRecord& record, const WorkerEntry& worker, bool is_lost = false) {
   if (const Result<> named = worker.group.empty() ? Result<>() : check_name(worker.group.text());
       !named)
     return ChangeRefusal{invalid, named.error().detail};
@@ -83,7 +83,8 @@ Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
   if (old != nullptr && !old->retired && old->machine == worker.machine) return {};
   // The file that founds a fleet may be what an earlier one had come to.
   if (const MachineEntry* home = record.machines.find(worker.machine);
-      record.entry == 0 && home != nullptr && home->retired && may_outlast(worker, *home))
+      (record.entry == 0 || is_lost) && home != nullptr && home->retired &&
+      may_outlast(worker, *home))
     return {};
   if (Verdict refusal = check_in_service(record.machines, worker.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(worker.machine);
@@ -117,19 +118,19 @@ Verdict check(const FleetRecord& record, const AddMachine& change) {
 }
 
 Verdict check(const FleetRecord& record, const AddWorker& change) {
-  // After a recovery, a reuse that was lost is made again.
-  if (const RecordedWorker* last = record.workers.find(change.worker.id);
-      !change.takes_any_id && last != nullptr && last->has_spare_id() &&
-      last->reuses < change.worker.reuses && last->moves < change.worker.moves) {
-    const Verdict refusal = check_new(record.workers, change.worker, last->id, kMaxWorkers);
-    return refusal ? refusal : check_place(record, change.worker);
+  const bool is_lost = change.owner != kAnyOwner;
+  const RecordedWorker* last = record.workers.find(change.worker.id);
+  std::optional<std::size_t> any_id;
+  if (change.takes_any_id) {
+    any_id = record.next_worker_id(change.worker, change.avoided);
+  } else if (last == nullptr ? is_lost
+                             : last->has_spare_id() && last->reuses < change.worker.reuses &&
+                                   last->moves < change.worker.moves) {
+    // After a recovery, a lost reuse of a name or an id is made again.
+    any_id = change.worker.id;
   }
-  const Verdict refusal = check_new(
-      record.workers, change.worker,
-      change.takes_any_id ? std::optional(record.next_worker_id(change.worker, change.avoided))
-                          : std::nullopt,
-      kMaxWorkers);
-  return refusal ? refusal : check_place(record, change.worker);
+  const Verdict refusal = check_new(record.workers, change.worker, any_id, kMaxWorkers);
+  return refusal ? refusal : check_place(record, change.worker, is_lost);
 }
 
 Verdict check(const FleetRecord& record, const EditMachine& change) {
@@ -231,6 +232,16 @@ Verdict check(const FleetRecord& record, const AdmitLife& change) {
   if (change.life > machine.life || (change.life == machine.life && machine.admitted == 0))
     return {};
   return refuse(outdated, "machine {} has that life already, or a later one", machine.name);
+}
+
+Verdict check(const FleetRecord& record, const ReportDisk& change) {
+  return check_life(record, change.machine);
+}
+
+Verdict check(const FleetRecord& record, const Settle& change) {
+  if (Verdict refusal = check_life(record, change.machine)) return refusal;
+  const RecordedMachine& machine = *record.machines.find(change.machine.id);
+  return machine.removed ? refuse(retired, "machine {} has been removed", machine.name) : Verdict();
 }
 
 Verdict check(const FleetRecord& record, const ReplaceSet& change) {

@@ -11,6 +11,20 @@ constexpr Time kRecordAwaitedFor = 10 * kSecond;
 
 constexpr std::uint64_t recoveries_before(EntryNumber entry) { return entry / kLineageSpan; }
 
+// Recoveries of two foundings say nothing of which is the later.
+bool succeeds(const Position& later, const Position& earlier) {
+  return recoveries_before(later.entry) > recoveries_before(earlier.entry) &&
+         (later.origin == earlier.origin ||
+          std::ranges::count(later.overruled, earlier.origin) != 0);
+}
+
+// Whether no recovery stands between the two.
+bool are_peers(const Position& one, const Position& other) {
+  return !succeeds(one, other) && !succeeds(other, one);
+}
+
+}  // namespace
+
 // Lives only rise within one history, and a second history begins by admitting new ones.
 bool forgets_a_life(const FleetRecord& record, const FleetRecord& later) {
   return later.lineage == record.lineage && later.entry > record.entry &&
@@ -21,22 +35,20 @@ bool forgets_a_life(const FleetRecord& record, const FleetRecord& later) {
          });
 }
 
-}  // namespace
-
-bool Spreading::is_ahead(const Position& position) const {
-  return position.entry > record_.entry &&
-         (record_.entry == 0 || position.lineage == record_.lineage ||
-          recoveries_before(position.entry) > recoveries_before(record_.entry));
+bool outranks(const Position& position, const FleetRecord& record) {
+  return position.entry > record.entry &&
+         (record.entry == 0 || position.lineage == record.lineage ||
+          succeeds(position, position_of(record)));
 }
 
 // A recovery on either side ends it.
 bool Spreading::is_rival(const Neighbour& neighbour) const {
   return record_.entry != 0 && neighbour.rival_of == record_.lineage &&
-         recoveries_before(neighbour.position.entry) == recoveries_before(record_.entry);
+         are_peers(neighbour.position, position_of(record_));
 }
 
 bool Spreading::is_source(const Neighbour& neighbour) const {
-  return is_ahead(neighbour.position) && !is_rival(neighbour);
+  return outranks(neighbour.position, record_) && !is_rival(neighbour);
 }
 
 bool Spreading::is_behind() const {
@@ -62,6 +74,9 @@ std::size_t Spreading::rivals() const {
 }
 
 void Spreading::note_rival(Neighbour& neighbour) {
+  if (const Position& there = neighbour.position;
+      there.origin != record_.origin && rivals_met_.size() < kMostAncestors)
+    rivals_met_[there.origin] = std::max(rivals_met_[there.origin], there.entry);
   if (std::exchange(neighbour.rival_of, record_.lineage) == record_.lineage) return;
   const MachineEntry* entry = world_.file().machine(neighbour.machine);
   world_.warn(fmt::format(
@@ -71,7 +86,7 @@ void Spreading::note_rival(Neighbour& neighbour) {
 }
 
 void Spreading::tell_position(LinkId link) {
-  if (record_.entry != 0) world_.tell(link, Position{record_.entry, record_.lineage, record_.mark});
+  if (record_.entry != 0) world_.tell(link, position_of(record_));
 }
 
 void Spreading::on_open(LinkId link, MachineId machine) {
@@ -158,8 +173,7 @@ void Spreading::pull() {
   std::vector<LinkId> sources;
   for (auto& [link, neighbour] : neighbours_) {
     const Position& there = neighbour.position;
-    if (record_.entry != 0 && there.entry != 0 &&
-        recoveries_before(there.entry) == recoveries_before(record_.entry) &&
+    if (record_.entry != 0 && there.entry != 0 && are_peers(there, position_of(record_)) &&
         (there.lineage != record_.lineage ||
          (there.entry == record_.entry && there.mark != record_.mark)))
       note_rival(neighbour);
@@ -181,6 +195,7 @@ void Spreading::pull() {
 
 void Spreading::update() {
   const Time now = world_.now();
+  if (recoveries_before(told_) != recoveries_before(record_.entry)) rivals_met_.clear();
   if (std::exchange(told_, record_.entry) != record_.entry) {
     for (const auto& [link, neighbour] : neighbours_) tell_position(link);
     may_be_behind_ = true;

@@ -75,7 +75,13 @@ struct Position {
   EntryNumber entry = 0;
   std::uint64_t lineage = 0;
   std::uint64_t mark = 0;
+  Origin origin = {};
+  std::vector<Origin> overruled = {};
 };
+
+inline Position position_of(const FleetRecord& record) {
+  return {record.entry, record.lineage, record.mark, record.origin, record.overruled};
+}
 
 // Asks for one piece, which is `Entries` or a `Part`.
 struct Pull {
