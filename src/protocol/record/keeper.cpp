@@ -91,7 +91,7 @@ void Keeper::begin_new_lineage() {
     if (machine.witness) witnesses.insert(machine.id);
   }
   FleetRecord record = current();
-  begin_lineage(record, world_.random(), witnesses);
+  begin_lineage(record, world_.random(), witnesses, spreading_.rivals_met());
   replace(std::move(record));
 }
 
