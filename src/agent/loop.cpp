@@ -165,15 +165,16 @@ Result<> Loop::listen_and_start(Parts& parts) {
   if (!run_lock) return fail(run_lock.error());
   auto options = describe_host(folders_);
   if (!options) return fail(options.error());
-  const bool is_new = unlink(mark_of_novelty(parts.loaded.fleet, machine_).c_str()) == 0;
+  novelty_ = mark_of_novelty(parts.loaded.fleet, machine_);
+  const bool is_new = access(novelty_.c_str(), F_OK) == 0;
+  options->tuning.record.check_gap = 2 * kSecond;
   options->tuning.record.founding_wait = 3 * kSecond;
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);
   options->given_record = as_bytes(parts.given_record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
-  if (RecordService& service = host_.node().record(); is_new && service.current().entry == 0)
-    std::ignore = service.recover();
+  if (is_new) host_.node().record().note_novelty();
   file_read_at_ = parts.loaded.version.current_at;
   host_.keep_copy(parts.loaded.file, std::move(parts.loaded.text));
 
@@ -223,6 +224,8 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
     host_.tend(now);
     const Wait wait = node.turn(now);
     if (node.failure()) break;
+    if (!novelty_.empty() && node.record().current().entry != 0)
+      unlink(std::exchange(novelty_, {}).c_str());
     if (file_read_at_ != 0 && node.has_judged_file())
       host_.files().view().header->file_judged_at.store(std::exchange(file_read_at_, 0));
     if (const auto taken = take_input(wait); !taken) failure_ = taken.error();

@@ -102,7 +102,9 @@ class RunningNode final : public Node, NetworkUser {
     // Otherwise a worker that has just closed would count as lost with its machine.
     const bool has_told_lives = !context_.ready() || exchange_.has_told_lives();
     const bool has_told_outcomes = !context_.ready() || exchange_.hand_over_outcomes();
-    return network_.withdraw() && is_handed_over && has_told_lives && has_told_outcomes;
+    const bool is_recorded = network_.record_carrier.hand_over();
+    return network_.withdraw() && is_recorded && is_handed_over && has_told_lives &&
+           has_told_outcomes;
   }
   void stop(Time now) override {
     advance(now);

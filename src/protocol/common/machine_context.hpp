@@ -48,6 +48,8 @@ struct MachineContext {
   bool is_joinable = false;  // By that file too.
   // Whether all that are running may be machines which this one has never heard of.
   bool may_lack_members = false;
+  // Whether the machines that it knows may be few of the fleet's, unless it hears three.
+  bool needs_third_disk = false;
   // The least entry that a machine with an era has greeted this one with.
   std::uint64_t vouched_entry = UINT64_MAX;
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead

@@ -191,6 +191,8 @@ void Links::on_bytes(LinkId id, Bytes bytes) {
   if (link == nullptr) return;
   link->health.note_heard(context_.now);
   link->bytes_read += bytes.size();
+  // A large fleet's names may take any time over a narrow link.
+  if (link->stage == Link::Stage::comparing_names) link->since = context_.now;
   if (!feed(*link, link->in, bytes, [&](Record type, Reader& in) { handle(*link, type, in); })) {
     ++context_.metrics.malformed_input;
     context_.warn("closed the link to " + context_.machine_name(link->peer) +

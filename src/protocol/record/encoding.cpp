@@ -250,6 +250,7 @@ void fields(auto& io, Is<Ballot> auto& ballot) {
 void fields(auto& io, Is<Voice> auto& voice) {
   io.life(voice.life);
   io.random(voice.disk);
+  io.flags(voice.is_file_ahead);
 }
 
 void fields(auto& io, Is<Petition> auto& petition) {

@@ -21,13 +21,15 @@ Keeper::Keeper(Surroundings& world, StoredRecord stored)
     : world_(world),
       history_(std::exchange(stored.record, {}), world.tuning().tail_bytes),
       pledge_(std::exchange(stored.pledge, {})),
-      file_(world, std::move(stored), history_.record(), pledge_) {}
+      file_(world, std::move(stored), history_.record(), pledge_) {
+  if (const MachineEntry* self = world.file().machine(world.self())) reuses_ = self->reuses;
+}
 
 bool Keeper::has_regressed() const { return current().entry < world_.inventory().live().entry; }
 
 bool Keeper::is_replaced() const {
   const RecordedMachine* self = current().machines.find(world_.self());
-  return self != nullptr && is_ready() && self->life > life();
+  return self != nullptr && is_ready() && self->life > life() && self->reuses <= reuses_;
 }
 
 void Keeper::propose(RecordChange change, Time deadline, Done done) {
@@ -53,13 +55,34 @@ bool Keeper::hears_enough_other_witnesses(const MachineList& unfit) const {
 
 MachineList Keeper::witnesses_in_doubt() const {
   const bool is_founded = current().entry != 0;
-  MachineList witnesses = is_founded ? current().witnesses : founders_for(world_);
+  MachineList witnesses = is_founded ? current().witnesses : electors_for(world_);
   std::erase_if(witnesses, [&](MachineId id) {
     return is_founded ? is_heard_named(*current().machines.find(id), world_)
                       : world_.in_reach(id).has_value();
   });
   for (const MachineId machine : unmet_founders()) witnesses.insert(machine);
   return witnesses;
+}
+
+MachineList Keeper::witnesses_in_the_way() const {
+  MachineList absent = witnesses_in_doubt();
+  std::erase_if(absent, [&](MachineId id) {
+    const RecordedMachine* machine = current().machines.find(id);
+    return world_.in_reach(id) || (machine != nullptr && machine->written_off);
+  });
+  return absent.empty() ? witnesses_in_doubt() : absent;
+}
+
+bool Keeper::hears_only_doubtful_disks() const {
+  if (!world_.is_joinable() || is_named()) return false;
+  if (current().entry == 0) return !is_new_fleet_;
+  return current().witnesses.size() >= kSetSize && !hears_named_witness();
+}
+
+bool Keeper::hears_named_witness() const {
+  return std::ranges::any_of(current().witnesses, [&](MachineId id) {
+    return is_heard_named(*current().machines.find(id), world_);
+  });
 }
 
 Result<> Keeper::recover() {
@@ -100,11 +123,7 @@ bool Keeper::is_catching_up() const {
 }
 
 bool Keeper::may_be_outgrown() const {
-  const FleetRecord& record = current();
-  return record.entry != 0 && record.witnesses.size() < kSetSize &&
-         std::ranges::none_of(record.witnesses, [&](MachineId id) {
-           return is_heard_named(*record.machines.find(id), world_);
-         });
+  return current().entry != 0 && current().witnesses.size() < kSetSize && !hears_named_witness();
 }
 
 MachineList Keeper::referees() const {
@@ -164,7 +183,13 @@ void Keeper::advise() {
   if (!is_stuck) return;
   world_.warn(
       "this machine waits, since it cannot tell after a boot whether its fleet of one or two has "
-      "grown: start the other machines, and if none is left to start, run hearsay fleet recover");
+      "grown: start the other machines, and if none is left to start, run hearsay fleet recover. "
+      "If it is to stay so small, put `joinable = false` under [settings] in its files");
+}
+
+Time Keeper::phase_time() const {
+  constexpr Time kLongest = 2 * kSecond;
+  return std::min(std::max(file_.sync_time(), proposer_.phase_time()), kLongest);
 }
 
 bool Keeper::leads() const {
@@ -175,8 +200,11 @@ bool Keeper::leads() const {
   }
   const auto first = std::ranges::find(world_.file().machines, true, &MachineEntry::witness);
   if (first == world_.file().machines.end() || is_catching_up()) return false;
+  // The first witness may be waiting for a machine that only this file has written off.
+  const bool knows_better = world_.now() - started_at_ > kSecond &&
+                            std::ranges::any_of(world_.file().machines, &MachineEntry::written_off);
   // Files may disagree on the first witness, so that none would lead.
-  return (first->id == world_.self() ||
+  return (first->id == world_.self() || knows_better ||
           (world_.self() < first->id && *founders_for(world_).begin() == world_.self())) &&
          witnesses_in_doubt().empty();
 }
@@ -266,9 +294,9 @@ std::optional<RecordChange> Keeper::next_chore() {
   if (is_named() && self->lacks_disk() != (file_.disk() == 0) &&
       (self->lacks_disk() || record.witnesses.contains(self->id)))
     return ReportDisk{{self->id, self->admitted}, file_.disk()};
-  if (!is_named() && self != nullptr && !is_replaced())
+  if (!is_named() && self != nullptr && self->life <= life() && self->reuses <= reuses_)
     return AdmitLife{world_.self(), life(), file_.disk()};
-  if (acceptor_.is_left_waiting()) return NoChange();
+  if (acceptor_.is_left_waiting(phase_time())) return NoChange();
   if (world_.now() - seats_seen_at_ < kRetryGap && record.seated != record.entry) return {};
   seats_seen_at_ = world_.now();
   if (!record.witnesses.contains(world_.self())) return {};
@@ -287,7 +315,8 @@ void Keeper::update() {
   if (std::exchange(must_recover_, false)) begin_new_lineage();
   if (drafts_.update()) announce({});
   docket_.prune();
-  if (const std::optional<Blob> decided = proposer_.update(leads())) {
+  if (const std::optional<Blob> decided =
+          proposer_.update(leads(), acceptor_.rival_heard_at() + 3 * phase_time())) {
     if (const std::optional<RecordEntry> entry = decode_entry(*decided)) advance(*entry, *decided);
     wake();
   }

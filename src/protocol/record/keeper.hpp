@@ -20,6 +20,8 @@ class Keeper final : public RecordService {
   // Whether `update` has something to do at once.
   [[nodiscard]] bool is_due() const { return is_due_; }
   void wake() { is_due_ = true; }
+  // As in `RecordFile`.
+  bool flush() { return file_.flush(); }
 
   void on_word(MachineId from, Word word);
   void on_open(LinkId link, MachineId machine);
@@ -31,6 +33,9 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool is_replaced() const;
   // Whether the fleet may have outgrown the one or two witnesses that this disk and file show.
   [[nodiscard]] bool doubts_fleets_size() const;
+  // Whether it hears only machines that have booted, and that would know nothing of the fleet's
+  // growth if they had lost their disks.
+  [[nodiscard]] bool hears_only_doubtful_disks() const;
   [[nodiscard]] std::size_t rivals() const { return spreading_.rivals(); }
 
   [[nodiscard]] const FleetRecord& current() const override { return history_.record(); }
@@ -56,10 +61,13 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool hears_enough_witnesses() const override;
   [[nodiscard]] bool hears_enough_other_witnesses(const MachineList& unfit) const override;
   [[nodiscard]] MachineList witnesses_in_doubt() const override;
+  [[nodiscard]] MachineList witnesses_in_the_way() const override;
+  void note_novelty() override { is_new_fleet_ = true; }
   Result<> recover() override;
 
  private:
   [[nodiscard]] bool is_ready() const { return life().epoch != 0; }
+  [[nodiscard]] bool hears_named_witness() const;
   // Whether all of its one or two witnesses have booted, perhaps from backups.
   [[nodiscard]] bool may_be_outgrown() const;
   // If so, they and the machines of the file that could show it.
@@ -70,6 +78,8 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool awaits_recovery() const;
   // Whether one or two lost disks could have split this history off from a fleet that has grown.
   [[nodiscard]] bool may_be_a_branch() const;
+  // How long a phase of Paxos probably takes.
+  [[nodiscard]] Time phase_time() const;
   [[nodiscard]] bool leads() const;
   void advise();
   void advance(const RecordEntry& entry, Bytes bytes);
@@ -95,6 +105,7 @@ class Keeper final : public RecordService {
   Seats seats_{world_, history_.record()};
   Past past_{world_, *this, file_};
   std::deque<Listener> listeners_;
+  std::uint16_t reuses_ = 0;  // Of this machine's id, when the agent started.
   bool is_due_ = true;
   Time started_at_ = world_.now();
   Time advise_at_ = started_at_ + 3 * kSecond;

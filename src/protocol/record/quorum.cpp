@@ -7,6 +7,7 @@ struct Count {
   std::size_t answered = 0;
   std::size_t named = 0;
   std::size_t empty = 0;
+  bool is_any_file_ahead = false;
 };
 
 Count count_voices(const FleetRecord& record, const Voices& voices,
@@ -16,6 +17,7 @@ Count count_voices(const FleetRecord& record, const Voices& voices,
     const RecordedMachine& witness = *record.machines.find(id);
     if (const auto voice = voices.find(id); voice != voices.end()) {
       ++count.answered;
+      count.is_any_file_ahead |= voice->second.is_file_ahead;
       if (record.is_named(id, voice->second.life)) ++count.named;
       if (witness.disk != 0 && witness.disk != voice->second.disk) ++count.empty;
     } else if (witness.written_off || written_off.contains(id)) {
@@ -24,6 +26,12 @@ Count count_voices(const FleetRecord& record, const Voices& voices,
     }
   }
   return count;
+}
+
+bool is_heard_in_life(const RecordedMachine& machine, const Surroundings& world) {
+  const std::optional<Identity> heard = world.in_reach(machine.id);
+  return heard && machine.admitted != 0 && heard->epoch == machine.life.epoch &&
+         heard->copy == machine.life.copy;
 }
 
 }  // namespace
@@ -35,7 +43,18 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
   const bool needs_three = adds_machine || record.machines_in_service > kSetSize;
   if (2 * count.named > all && (!needs_three || count.answered >= kSetSize)) return true;
   return count.answered == all && all != 0 &&
-         (2 * count.empty <= all || count.empty < std::min(kSetSize, all));
+         (2 * count.empty <= all ||
+          (count.empty < std::min(kSetSize, all) && !count.is_any_file_ahead));
+}
+
+bool is_backed(const FleetRecord& record, const Voices& promises, const MachineList& written_off,
+               const RecordChange& change) {
+  if (std::holds_alternative<AddMachine>(change))
+    return are_enough(record, promises, written_off, true);
+  const auto* seat = std::get_if<ChangeWitness>(&change);
+  if (seat == nullptr || seat->sits || refusal_of(record, change)) return true;
+  return promises.size() - promises.count(seat->machine) >=
+         std::min({kSetSize, record.machines_in_service, record.witnesses.size() - 1});
 }
 
 MachineList founders_for(const Surroundings& world) {
@@ -55,18 +74,40 @@ MachineList founders_for(const Surroundings& world) {
   return founders;
 }
 
+MachineList electors_for(const Surroundings& world) {
+  MachineList electors;
+  for (const MachineEntry& machine : world.file().machines) {
+    if (electors.size() < kSetSize && !machine.retired) electors.insert(machine.id);
+  }
+  electors.merge(founders_for(world));
+  return electors;
+}
+
+bool is_file_ahead(const FleetRecord& record, const Surroundings& world) {
+  const std::span<const MachineId> listed = world.first_listed();
+  const RecordedMachine* self = record.machines.find(world.self());
+  if (listed.empty() || self == nullptr || self->joined) return false;
+  const auto is_new = [&](MachineId id) { return record.machines.find(id) == nullptr; };
+  const auto is_passed_over = [&](MachineId id) {
+    const RecordedMachine& witness = *record.machines.find(id);
+    return !witness.retired && !witness.joined && std::ranges::count(listed, id) == 0 &&
+           (listed.size() < kSetSize || id < listed.back());
+  };
+  return std::ranges::any_of(listed, is_new) ||
+         std::ranges::any_of(record.witnesses, is_passed_over);
+}
+
 bool is_heard_named(const RecordedMachine& machine, const Surroundings& world) {
-  const std::optional<Identity> heard = world.in_reach(machine.id);
-  return heard && machine.admitted != 0 && !machine.lacks_disk() &&
-         heard->epoch == machine.life.epoch && heard->copy == machine.life.copy;
+  return !machine.lacks_disk() && is_heard_in_life(machine, world);
 }
 
 Voices expected_voices(const FleetRecord& record, const Surroundings& world) {
   Voices voices;
   for (const MachineId id : record.witnesses) {
     const RecordedMachine& witness = *record.machines.find(id);
+    // Its disk may work again, and it takes an entry to say so.
     if (world.in_reach(id))
-      voices[id] = {is_heard_named(witness, world) ? witness.life : MachineLife(), witness.disk};
+      voices[id] = {is_heard_in_life(witness, world) ? witness.life : MachineLife(), witness.disk};
   }
   return voices;
 }

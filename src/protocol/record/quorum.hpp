@@ -14,12 +14,24 @@ using Voices = std::map<MachineId, Voice>;
 // entry may fit on those whose disks are empty or are written off, in the record or in the list.
 //
 // Two of three are enough only in a fleet that stays at three machines, where each has every copy.
+// They may have replaced the third, so its disk alone is not enough if a file says that they did.
 bool are_enough(const FleetRecord& record, const Voices& voices,
                 const MachineList& written_off = {}, bool adds_machine = false);
+
+// Whether so many have promised that the change may go into an entry. A fleet must not grow by a
+// vote that cannot end, nor give up a seat until enough of those that stay have synced the record.
+bool is_backed(const FleetRecord& record, const Voices& promises, const MachineList& written_off,
+               const RecordChange& change);
 
 // Those that must all vote for the first entry, and become its witnesses: the ones that the file
 // marks, and the lowest others to make three, so that two empty disks cannot found a second fleet.
 MachineList founders_for(const Surroundings& world);
+// All that must vote for it: also the three oldest machines, of which one has any earlier release's
+// folder, whichever are marked.
+MachineList electors_for(const Surroundings& world);
+
+// Whether this machine's file has replaced one of the record's first three machines.
+bool is_file_ahead(const FleetRecord& record, const Surroundings& world);
 
 // What the witnesses in reach would probably answer with.
 Voices expected_voices(const FleetRecord& record, const Surroundings& world);

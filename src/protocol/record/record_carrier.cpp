@@ -9,6 +9,12 @@ namespace {
 constexpr std::size_t kWordPieceBytes = 4 << 10;
 // An honest neighbour pulls one piece at a time. One that asks and never reads gets no more.
 constexpr std::size_t kMostQueuedTidings = 1 << 20;
+constexpr Time kLongestHandOver = 200 * kMillisecond;
+
+bool is_of_snapshot(const consensus::Tidings& tidings) {
+  const auto* pull = std::get_if<consensus::Pull>(&tidings);
+  return pull != nullptr ? pull->offset != 0 : std::holds_alternative<consensus::Part>(tidings);
+}
 
 }  // namespace
 
@@ -42,6 +48,12 @@ bool RecordCarrier::is_in_doubt() const {
 void RecordCarrier::update() {
   keeper_->update();
   context_.may_lack_members = context_.furthest_entry == 0 || is_in_doubt();
+  context_.needs_third_disk = keeper_->hears_only_doubtful_disks();
+}
+
+bool RecordCarrier::hand_over() {
+  hand_over_until_ = std::min(hand_over_until_, context_.now + kLongestHandOver);
+  return keeper_->flush() || context_.now >= hand_over_until_;
 }
 
 void RecordCarrier::follow() {
@@ -104,6 +116,9 @@ void RecordCarrier::tell(LinkId id, const consensus::Tidings& tidings) {
 
 void RecordCarrier::on_tidings(const Link& link, Reader& in) {
   std::optional<consensus::Tidings> tidings = consensus::decode_tidings(in.rest());
+  // Such links have short lives, and the next would begin the snapshot again.
+  if (tidings && is_of_snapshot(*tidings) && (link.errand || link.stage == Link::Stage::estranged))
+    links_.find(link.id)->since = context_.now;
   if (!tidings || !keeper_->on_tidings(link.id, std::move(*tidings))) in.fail();
 }
 

@@ -27,6 +27,9 @@ class RecordCarrier final : consensus::Surroundings {
   void update();
   [[nodiscard]] bool is_due() const;
   void tick();
+  // Call before each turn of an agent that is to stop. True once the record is on the disk, or it
+  // has waited long enough.
+  bool hand_over();
 
   void on_open(const Link& link);
   void on_close(const Link& link);
@@ -75,6 +78,7 @@ class RecordCarrier final : consensus::Surroundings {
   std::map<MachineId, Outbox> outboxes_;
   std::weak_ptr<const consensus::Blob> last_word_;  // The witnesses share one bid.
   std::map<MachineId, Buffer> partial_words_;
+  Time hand_over_until_ = kEndOfTime;
   std::unique_ptr<consensus::Keeper> keeper_;
 };
 

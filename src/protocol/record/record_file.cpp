@@ -159,13 +159,39 @@ EntryNumber RecordFile::safe_entry() const {
   return is_third_disk() ? synced_entry_ : record_.entry;
 }
 
+Time RecordFile::sync_time() const {
+  const bool is_under_way = unsynced_since_ && !is_failing_;
+  return std::max(sync_time_, is_under_way ? world_.now() - written_at_ : 0);
+}
+
 void RecordFile::update() {
   is_urgent_ |= is_third_disk() && written_entry_ != record_.entry;
   // Until this is on disk, a blackout would bring back the need for a witness that has gone.
   is_urgent_ |= written_entry_ < record_.seated && record_.witnesses.contains(world_.self());
-  if (is_writing_ || !(is_behind_ || is_urgent_)) return;
+  if (is_writing_) return;
+  if (!is_behind_ && !is_urgent_) {
+    if (world_.now() - checked_at_ >= world_.tuning().check_gap) check();
+    return;
+  }
   if ((is_urgent_ && !is_failing_) || world_.now() - written_at_ >= world_.tuning().store_gap)
     write();
+}
+
+bool RecordFile::flush() {
+  if (!std::exchange(is_stopping_, true)) checked_at_ = kLongAgo;
+  is_urgent_ |= is_behind_;
+  update();
+  return !is_writing_;
+}
+
+// An append of nothing fails as any other would.
+void RecordFile::check() {
+  is_writing_ = true;
+  checked_at_ = world_.now();
+  world_.store({.file = StoredFile::fleet_record, .appends = true}, [this](const Result<>& result) {
+    is_writing_ = false;
+    if (!result) on_stored(result);
+  });
 }
 
 void RecordFile::write() {
@@ -210,6 +236,7 @@ void RecordFile::on_stored(const Result<>& result) {
   if (result) {
     synced_ = world_.inventory().live().writes = writes_;
     synced_entry_ = written_entry_;
+    sync_time_ = world_.now() - written_at_;
     unsynced_since_.reset();
     return;
   }

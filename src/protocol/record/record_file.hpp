@@ -55,12 +55,17 @@ class RecordFile {
   [[nodiscard]] bool has_synced(std::uint64_t write) const { return synced_ >= write; }
   // As in `RecordService`.
   [[nodiscard]] EntryNumber safe_entry() const;
+  // How long the last write took, or the present one has.
+  [[nodiscard]] Time sync_time() const;
 
   void update();
+  // For an agent that is to stop. Returns whether no more can be done to have all on the disk.
+  bool flush();
 
  private:
   // So small a fleet decides an entry on two disks, and this may not be one of them.
   [[nodiscard]] bool is_third_disk() const { return record_.machines_in_service <= kSetSize; }
+  void check();
   void write();
   void on_stored(const Result<>& result);
 
@@ -78,7 +83,10 @@ class RecordFile {
   bool is_urgent_ = false;
   bool is_writing_ = false;
   bool is_failing_ = false;
+  bool is_stopping_ = false;
   Time written_at_ = kLongAgo;
+  Time checked_at_ = world_.now();
+  Time sync_time_ = 0;
   std::optional<Time> unsynced_since_;
   std::uint64_t writes_ = 0;
   std::uint64_t synced_ = 0;

@@ -71,7 +71,11 @@ class RecordService {
   // Those that have no route, or are heard in a life that is not yet admitted. Also any
   // machine of the file that must be heard first.
   [[nodiscard]] virtual MachineList witnesses_in_doubt() const = 0;
+  // Of those, the ones to tell an operator of: if any is absent, none that runs.
+  [[nodiscard]] virtual MachineList witnesses_in_the_way() const = 0;
 
+  // This machine's folder is as `init` left it, so the fleet has never had a record.
+  virtual void note_novelty() = 0;
   // The operator's statement that the witnesses out of reach are off for good. Starts a new lineage
   // from this agent's record, at the next turn, with witnesses that are in reach. An agent that
   // waits for witnesses has only itself. With no record and fewer than three founders, it states

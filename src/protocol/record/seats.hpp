@@ -20,7 +20,7 @@ class Seats {
   [[nodiscard]] bool is_gone(const RecordedMachine& witness) const;
   [[nodiscard]] std::ptrdiff_t witnesses_in(const std::string& zone) const;
   [[nodiscard]] const RecordedMachine* best_candidate() const;
-  [[nodiscard]] const RecordedMachine& worst_witness() const;
+  [[nodiscard]] std::vector<MachineId> worst_first() const;
   [[nodiscard]] bool can_spare(MachineId witness) const;
 
   const Surroundings& world_;

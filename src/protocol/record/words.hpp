@@ -21,6 +21,7 @@ struct Ballot {
 struct Voice {
   MachineLife life;
   std::uint64_t disk = 0;
+  bool is_file_ahead = false;
 };
 
 // ---- Between any two machines.

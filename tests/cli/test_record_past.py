@@ -1,0 +1,92 @@
+"""What a disk has from an earlier release, or from before a recovery, is not forgotten."""
+
+import re
+import shutil
+
+from conftest import eventually
+from test_joining import found, join, leave, metric
+from test_record import kill, record_of, settled_entry
+from test_released_state import MACHINES, init_as, rename_fleet, unpack
+
+
+def switch_off(shell, *machines):
+    kill(shell, *machines)
+    for machine in machines:
+        shutil.rmtree(f"{shell.fleet()['run_dir']}/{machine}")
+
+
+def test_a_record_of_the_first_format_opens_whole_with_its_open_vote(shell):
+    """w0 has moved, `job` has retired and joined again, and `voted` is on each disk as a vote."""
+    shell.run("init --machines 4 --workers 3 --state-dir disk")
+    rename_fleet(shell, "6352caba69a18020")
+    unpack(shell, "record-1")
+    shell.start_agents(*MACHINES, "m3")
+    settled_entry(shell)
+    assert shell.until("fetch job -m m0") == "of job"
+    assert shell.until("fetch w0 -m m2") == "latest"
+    assert shell.until("fetch w0 -m m3 --incarnation 418188031568002") == "earlier"
+    assert shell.until("fetch w1 -m m0") == "x" * 5000
+    shell.until("fetch voted -m m1", 1)
+    assert re.search(r'(?m)^w0 = .*machine = "m1"', shell.run("fleet show -m m0"))
+    assert all("damaged" not in agent.err.read_text() for agent in shell.agents.values())
+
+
+def test_a_worker_that_the_upgrades_file_lacked_keeps_its_state_without_its_machines_disk(shell):
+    init_as(shell, "9c4e02a23a72efdb")
+    unpack(shell, "0.4.0")
+    shutil.rmtree(shell.folder / "disk" / "m1")
+    file = shell.folder / "fleet.toml"
+    right = file.with_suffix(".new")
+    right.write_text(file.read_text())
+    file.write_text(re.sub(r"(?m)^w[12] = .*$", "", file.read_text()))
+    shell.start_agents(*MACHINES)
+    assert shell.until("fetch w0 -m m1") == "latest"
+    right.rename(file)
+    eventually(lambda: "\nw1 = " in shell.run("fleet show -m m1", None))
+    assert "no published state" not in shell.run("fetch w1 -m m1", None)
+    assert shell.until("fetch w1 -m m1") == "x" * 5000
+
+
+def test_releases_that_know_of_no_record_refuse_the_folder(shell):
+    """They read incarnation records up to format 2."""
+    init_as(shell, "9c4e02a23a72efdb")
+    unpack(shell, "0.4.0")
+    shell.start_agents(*MACHINES)
+    settled_entry(shell)
+    for machine in MACHINES:
+        head = (shell.folder / "disk" / machine / "incarnations").read_bytes()
+        assert int.from_bytes(head[16:20], "little") > 2
+
+
+def test_an_idle_agent_replaces_a_record_that_is_removed_or_overwritten(shell):
+    shell.boot("--machines 3")
+    settled_entry(shell)
+    shell.run("publish --as w0 saved")
+    removed, overwritten = record_of(shell, "m0"), record_of(shell, "m1")
+    removed.unlink()
+    with overwritten.open("r+b") as file:
+        file.write(b"rot")
+    eventually(removed.exists)
+    eventually(lambda: overwritten.read_bytes().startswith(b"HRSYRECD"))
+
+
+def test_machines_that_had_joined_bring_back_what_a_recovery_lacked(shell):
+    found(shell, "--machines 3 --workers 1")
+    join(shell, "a", "b", "c")
+    leave(shell, "m2")
+    eventually(lambda: all(metric(shell, name, "record_seated") for name in shell.agents))
+    shell.run("publish --as w0 first")
+    switch_off(shell, "m0", "m1")
+    file = "-f fleet.state/a/fleet.toml"
+    shell.run(f"fleet add worker late --on a {file}")
+    shell.until(f"publish --as late precious {file}")
+    switch_off(shell, "a", "b", "c")
+    # As if it had joined, no file lists it.
+    listed = shell.folder / "fleet.state" / "a" / "fleet.toml"
+    listed.write_text(re.sub(r"(?m)^late = .*$", "", listed.read_text()))
+
+    shell.start_agents("m0", "m1")
+    shell.until("fleet recover -m m0")
+    settled_entry(shell)
+    join(shell, "a", "b", "c")
+    assert shell.until("fetch late -m m0") == "precious"
