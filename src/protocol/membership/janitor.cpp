@@ -86,7 +86,8 @@ void Janitor::retire_workers() {
   };
   for (const auto& [id, absentee] : absentees_) {
     const RecordedWorker& worker = *record.workers.find(id);
-    if (!absentee.is_surveyed) {
+    if (!absentee.is_surveyed ||
+        (!absentee.has_home_told && roster_.is_reachable(worker.machine))) {
       if (surveys_left != 0 &&
           retirements_.survey(worker, deadline, std::bind_front(&Janitor::note, this, id)))
         --surveys_left;
@@ -112,6 +113,15 @@ void Janitor::retire_machines() {
     --left;
     propose(retirement_of(machine),
             fmt::format("retired machine {}, which had been away for remove_after", machine.name));
+  }
+}
+
+// It has no copies, and may itself be what makes an outage look wide.
+void Janitor::retire_unstarted_machines() {
+  for (const RecordedMachine& machine : record_.current().machines) {
+    if (machine.joined && !machine.retired && machine.life.epoch == 0 && !machine.may_keep_strays &&
+        unstarted_.is_past(machine.revision, roster_.heard_at(machine.id)))
+      propose(retirement_of(machine), "retired machine " + machine.name + ", which never started");
   }
 }
 
@@ -150,6 +160,8 @@ void Janitor::tick() {
   const MachineList& witnesses = record_.current().witnesses;
   const bool is_lowest = !witnesses.empty() && *witnesses.begin() == context_.self;
   lowest_since_ = is_lowest ? std::min(lowest_since_, now.time) : kEndOfTime;
+  if (unstarted_.advance(passed, settings.remove_after.count(), now) && record_.is_leader())
+    retire_unstarted_machines();
   if (is_outage_wide()) return;
   retention_.advance(passed, settings.state_retention.value_or(Duration::max()).count(), now);
   if (!absence_.advance(passed, settings.remove_after.count(), now)) return;

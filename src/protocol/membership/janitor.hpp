@@ -43,6 +43,7 @@ class Janitor {
   void watch_workers();
   void note(WorkerId worker, const Retirements::Findings& findings);
   void retire_machines();
+  void retire_unstarted_machines();
   void retire_workers();
   void remove_machines();
   void rest_ids();
@@ -54,6 +55,7 @@ class Janitor {
   Retirements& retirements_;
   Time ticked_at_ = context_.now;
   Horizon absence_;
+  Horizon unstarted_;  // The same span, which goes on in an outage.
   Horizon retention_;
   Horizon rest_;
   std::map<WorkerId, Absentee> absentees_;  // Only while this agent may remove them.

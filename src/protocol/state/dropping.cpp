@@ -2,18 +2,21 @@
 
 namespace hearsay {
 
-// A worker's own machine answers for it, and may have versions that are yet to be saved.
 bool Dropping::is_needless(const RecordedWorker& worker) const {
-  return worker.retired ||
-         (worker.set.size != 0 && !record_.current().includes(worker.set, context_.self) &&
-          !intake_.is_under_way(worker.id) && !saving_.is_left_behind(worker.id) &&
-          !store_.marks().is_promised_beyond(worker.id, worker.set.term) &&
-          worker.machine != context_.self && placement_.home_of(worker.id) != context_.self);
+  if (worker.retired) return true;
+  const FleetRecord& record = record_.current();
+  // A worker's own machine answers for it, and may have versions that are yet to be saved.
+  if ((worker.machine == context_.self || placement_.home_of(worker.id) == context_.self) &&
+      (!record.machines.find(context_.self)->retired || saving_.has_unsaved(worker.id)))
+    return false;
+  return worker.set.size != 0 && !record.includes(worker.set, context_.self) &&
+         !store_.marks().is_promised_beyond(worker.id, worker.set.term) &&
+         !intake_.is_under_way(worker.id) && !saving_.is_left_behind(worker.id);
 }
 
 bool Dropping::may_unread_blocks_matter() const {
   const FleetRecord& record = record_.current();
-  if (record.awaits_lost_changes()) return true;
+  if (record_.has_past()) return true;
   return std::ranges::any_of(record.workers, [&](const RecordedWorker& worker) {
     return !worker.retired && store_.marks().of(worker.id).is_whole == 0 &&
            (record.includes(worker.set, context_.self) ||

@@ -128,7 +128,7 @@ std::optional<Impasse> Lookups::judge(Lookup& lookup) {
     return std::nullopt;
   }
   return Impasse::of(has_record ? StateObstacle::too_few_witnesses : StateObstacle::no_record,
-                     record_.witnesses_in_doubt());
+                     record_.witnesses_in_the_way());
 }
 
 void Lookups::advance(Lookup& lookup) {

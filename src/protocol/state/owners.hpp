@@ -2,13 +2,12 @@
 #pragma once
 
 #include "protocol/record/fleet_record.hpp"
-#include "protocol/state/copy_blocks.hpp"
 
 namespace hearsay {
 
 // By the record, or else by the fleet in force. `kAnyOwner` if no worker is known to have it.
 inline Owner owner_of_column(const FleetRecord& record, const Fleet& fleet, WorkerId column) {
-  if (const RecordedWorker* worker = record.workers.find(column)) return owner_of(*worker);
+  if (const RecordedWorker* worker = record.workers.find(column)) return worker->owner;
   const WorkerEntry* listed = fleet.worker(column);
   return listed != nullptr ? owner_of(*listed) : kAnyOwner;
 }

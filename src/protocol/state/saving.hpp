@@ -36,6 +36,7 @@ class Saving {
   void tick();
   void pass_over_late_members(WorkerId subject, Time patience);
 
+  [[nodiscard]] bool has_unsaved(WorkerId subject) const { return unsaved_.contains(subject); }
   // Whether the worker has moved away, and may have left a version here that its set lacks.
   [[nodiscard]] bool is_left_behind(WorkerId subject) const;
   // Whether some version lacks a receipt.

@@ -42,8 +42,25 @@ void SetChanges::read(Change& change) {
 void SetChanges::on_read(Change& change, MachineId machine, const StateAnswer* answer) {
   answer != nullptr ? change.reading.note(record_.current(), machine, answer->stock)
                     : change.reading.note_silence(record_.current(), machine);
+  if (answer != nullptr && machine != context_.self &&
+      answer->stock.standing >= Stock::Standing::sealed &&
+      record_.current().is_named(change.reading.set(), machine, answer->stock.life)) {
+    change.has_other_told = true;
+    for (const Stock::Version& one : answer->stock.versions.span())
+      change.of_others.add({one.stamp});
+  }
   if (questions_.awaits_any(change.question, [&](MachineId one) { return one == context_.self; }))
     return;
+  // The set may have those already, even by a change of this machine's whose outcome it missed.
+  const WorkerId subject = change.plan.subject;
+  if (saving_.is_left_behind(subject) &&
+      change.reading.set().moves == record_.current().workers.find(subject)->moves) {
+    saving_.on_handed_over(subject, change.of_others);
+    if (!saving_.is_left_behind(subject)) return end(change, End::superseded);
+    if (change.plan.rehearses && !change.has_other_told &&
+        questions_.awaits_any(change.question, [](MachineId) { return true; }))
+      return;
+  }
   if (change.reading.can_be_copied()) {
     change.goals = change.reading.available();
     copy(change);

@@ -25,7 +25,7 @@ class SetChanges {
     Time patience = 0;  // For each step, unless saves take as long.
   };
   enum class End : std::uint8_t {
-    superseded,   // The term is over, by this change or another.
+    superseded,   // The term is over, by this change or another, or needs none.
     passed_over,  // One of the new members would not do.
     timed_out,
     outrun,      // By a trial, so the late members are passed over.
@@ -63,6 +63,8 @@ class SetChanges {
     std::uint64_t question = 0;
     SetReading reading = {};
     Sightings goals = {};
+    Sightings of_others = {};  // What named members other than this machine have.
+    bool has_other_told = false;
     bool have_goals_risen = false;
     bool has_copied_before = false;
     std::vector<AdmittedMachine> ready = {};

@@ -150,7 +150,7 @@ bool SetUpkeep::is_turn(const RecordedWorker& worker, const Care& care) const {
 Impasse SetUpkeep::impasse_of(const RecordedWorker& worker, const Placement::Machines& best) const {
   const FleetRecord& record = record_.current();
   if (!record_.hears_enough_witnesses() || !record_.is_named())
-    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
   std::vector<MachineId> awaited;
   if (best.count < placement_.wanted()) {
     for (const RecordedMachine& machine : record.machines) {

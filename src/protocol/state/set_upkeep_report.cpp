@@ -26,17 +26,18 @@ bool SetUpkeep::may_record_be_stuck() const {
 Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
   const FleetRecord& record = record_.current();
   if (!resident.permit().hosted || store_.find(resident.id, 0) == nullptr) return {};
-  if (record.entry == 0) return Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
+  if (record.entry == 0)
+    return Impasse::of(StateObstacle::no_record, record_.witnesses_in_the_way());
   const RecordedWorker* worker = record.workers.find(resident.id);
   const auto care = cares_.find(resident.id);
   if (worker == nullptr || care == cares_.end() || worker->machine != context_.self ||
       worker->moves != resident.permit().moves) {
     return record_.hears_enough_witnesses()
                ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
-               : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+               : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
   }
   if (!is_sound(*worker) && may_record_be_stuck())
-    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
   if (saving_.are_all_late(resident.id)) {
     if (has_trial_failed_)
@@ -75,7 +76,7 @@ void SetUpkeep::report() {
   bool has_lost = false;
   Impasse impasse;
   if (record_.current().entry == 0)
-    impasse = Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
+    impasse = Impasse::of(StateObstacle::no_record, record_.witnesses_in_the_way());
   for (const auto& [subject, care] : cares_) {
     const RecordedWorker& worker = *record_.current().workers.find(subject);
     lacking += is_sound(worker) ? 0 : 1;

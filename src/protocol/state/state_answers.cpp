@@ -20,6 +20,9 @@ void StateAnswers::on_question(MachineId machine, Reader& in) {
 Stock::Standing StateAnswers::standing(const StateQuestion& question) const {
   using enum Stock::Standing;
   if (!store_.is_open()) return store_.is_scanning() ? scanning : blind;
+  if (const RecordedWorker* worker = record_.current().workers.find(question.subject);
+      record_.has_past() && (worker == nullptr || worker->set.is_scattered()))
+    return scanning;
   if (store_.marks().of(question.subject).is_whole == 0)
     return store_.is_blind() ? blind : doubtful;
   return store_.marks().is_open(question.subject, question.term) ? open : sealed;

@@ -6,6 +6,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
                            Residents& residents, const Roster& roster, Sessions& sessions,
                            Requests& requests, Repairs& repairs)
     : context_(context),
+      record_(record),
       store_(context, record),
       placement_(context, roster, routes, record),
       questions_(context, requests, placement_),
@@ -69,6 +70,8 @@ void StateService::follow_store() {
     const Store::Version* version = store_.find(key.first, key.second);
     context_.may_versions_lead |= version != nullptr && !version->is_event;
   }
+  if (!store_.is_blind() && !std::exchange(has_told_of_ownerless_, true))
+    record_.note_ownerless(store_.ownerless_columns());
   if (!has_worked && changed.empty()) return;
   publications_.retry();
   receipts_.wake_askers();

@@ -5,7 +5,6 @@
 #include "ipc/view.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/record/fleet_record.hpp"
-#include "protocol/state/copy_blocks.hpp"
 
 namespace hearsay {
 

@@ -92,9 +92,10 @@ Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes,
   if (!wants(subject, stamp)) return Verdict::kept;
   if (owner_of_id(subject) == kAnyOwner) return Verdict::full;
   // After a restart, the record can lack the entry that gave a mailbox's column to its worker.
-  if (const WorkerEntry* entry = context_.fleet.worker(subject);
-      source == Source::mailbox && record_.has_regressed() && entry != nullptr &&
-      owner_of(*entry) != owner_of_id(subject))
+  const WorkerEntry* listed = context_.fleet.worker(subject);
+  const WorkerEntry* recorded = record_.current().workers.find(subject);
+  if (source == Source::mailbox && record_.has_regressed() && listed != nullptr &&
+      recorded != nullptr && owner_of(*listed) != owner_of(*recorded))
     return Verdict::busy;
   const Version* old = find(subject, stamp.incarnation);
   const std::size_t memory = context_.plan.store_bytes;

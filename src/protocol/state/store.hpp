@@ -159,6 +159,8 @@ class Store {
   // Rises whenever a synced version turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
+  // The columns of the copies that name no owner, in order.
+  [[nodiscard]] std::vector<WorkerId> ownerless_columns() const;
   [[nodiscard]] std::size_t count_unclaimed() const { return unclaimed_.size(); }
   [[nodiscard]] std::size_t file_bytes() const { return is_used_.size() * kCopyBlockBytes; }
 

@@ -34,6 +34,16 @@ bool Store::has_column_outlived(const CopyLabel& label, bool was_claimed) const 
          label.stamp.incarnation < first_incarnation_of(heir->first_moves);
 }
 
+std::vector<WorkerId> Store::ownerless_columns() const {
+  std::set<WorkerId> columns;
+  for (const auto& [key, version] : versions_) {
+    if (!version.blocks.empty() && version.written.owner == kAnyOwner) columns.insert(key.first);
+  }
+  for (auto [one, end] = unclaimed_.equal_range(kAnyOwner); one != end; ++one)
+    columns.insert(one->second.label.subject);
+  return {columns.begin(), columns.end()};
+}
+
 void Store::set_aside(Copy copy) {
   if (copy.blocks.empty()) return;
   mark(copy.blocks, true);

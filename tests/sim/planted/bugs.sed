@@ -216,7 +216,7 @@ s/shown\.store\(owner\)/shown.store(PLANTED("every_stamp_counts") ? ColumnOwner{
 s/(if \(rested > context_\.furthest_entry\) return) false/\1 PLANTED("rows_pass_entries")/
 s/hello->entry < link\.told_rested/(& \&\& !PLANTED("rows_pass_entries"))/
 
-# in protocol/state/copy_blocks.cpp
+# in protocol/record/owner.cpp
 s/serial = worker\.joined/& \&\& !PLANTED("namesake_inherits")/
 
 # in protocol/membership/janitor.cpp

@@ -34,7 +34,7 @@ bool Rig::run_until(const std::function<bool()>& done, Time limit, Time stride) 
   const auto show_life_and_look = [&] {
     for (std::size_t id = 0; id < workers.size(); ++id) {
       if (workers[id] && workers[id]->has_endpoint() && idle_worker != id)
-        endpoint(id).show_life(computer_of(id).now());
+        endpoint(id).show_life(workers[id]->computer().now());
     }
     return done();
   };
