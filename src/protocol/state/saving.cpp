@@ -194,7 +194,8 @@ void Saving::tick() {
   for (const WorkerId subject : std::exchange(waiting_, {})) {
     review(subject);
     if (!is_waiting(subject)) continue;
-    pass_over_late_members(subject, patience(subject));
+    // If even the quickest is late, this machine's link may be choked, and then shares unevenly.
+    pass_over_late_members(subject, (are_all_late(subject) ? kMuchSlower : 1) * patience(subject));
     on_trouble_(subject);
   }
 }

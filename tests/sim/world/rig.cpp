@@ -81,7 +81,8 @@ void Rig::lose_records(Record type, const Computer* from) {
 }
 
 Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload, const Postage& postage) {
-  Result<MessageId> id = endpoint(from).try_send(to, payload, computer_of(from).now(), postage);
+  Result<MessageId> id =
+      endpoint(from).try_send(to, payload, workers[from]->computer().now(), postage);
   workers[from]->ring_if_needed();
   return id;
 }
