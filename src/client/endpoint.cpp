@@ -80,6 +80,7 @@ void Endpoint::heed_agent(Time now) {
     const std::uint32_t version = port.contacts_version.load();
     if (version == port.contacts_seen.load(std::memory_order_relaxed)) continue;
     ledger_.set_aside_retired(view_);
+    half(track).reader.set_aside_retired();
     port.contacts_seen.store(version);
   }
   if (!is_closing_) take_replies(now);

@@ -159,7 +159,7 @@ class Endpoint final : public Asker {
     Half(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
         : port(*mailbox.port),
           buffer(mailbox, tenancy.view.column_count(), spare),
-          reader(tenancy, mailbox) {}
+          reader(tenancy, mailbox, spare) {}
 
     PortHeader& port;
     SendBuffer buffer;

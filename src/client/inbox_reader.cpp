@@ -13,8 +13,8 @@ Result<> not_received() {
 
 }  // namespace
 
-InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox)
-    : tenancy_(tenancy), mailbox_(mailbox) {
+InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
+    : tenancy_(tenancy), mailbox_(mailbox), retired_(mailbox, spare) {
   mailbox_.port->letters_taken.store(start_.letters_before);
   mailbox_.port->inbox_head.store(head_);
   mailbox_.port->inbox_taken.store(head_);
@@ -81,6 +81,27 @@ const std::byte* InboxReader::take_letter() {
   return mailbox_.inbox + offset;
 }
 
+// Moves what is in hand from the contact's last sender out of the contact. A retired sender may
+// still run behind a cut, so `confirmed` passes those messages only as a gap.
+[[gnu::noinline]] void InboxReader::set_aside(WorkerId column) {
+  const Contact contact = mailbox_.contact_at(mailbox_.slot(column));
+  const Reading read = contact.read.live();
+  const Mark confirmed = contact.confirmed.live();
+  if (read.reader != incarnation() || confirmed >= read.mark) return;
+  const WorkerId sender = hearsay::public_id(column, read.reuses);
+  retired_.add({incarnation(), confirmed, read.mark, sender});
+  note_rejected(sender, confirmed, read.mark);
+  contact.confirmed.store(read.mark);
+}
+
+void InboxReader::set_aside_retired() {
+  for (WorkerId column = 0; has_unsettled() && column < view_.column_count(); ++column) {
+    if (view_.is_retired(column) && mailbox_.slot(column) != 0 &&
+        mailbox_.contact(column).read.live().reuses <= view_.owner(column).reuses)
+      set_aside(column);
+  }
+}
+
 void InboxReader::note_reading(const Letterhead& letter) {
   const Contact contact = mailbox_.contact(letter.sender);
   const Reading before = contact.read.live();
@@ -92,6 +113,7 @@ void InboxReader::note_reading(const Letterhead& letter) {
                                : kUnmapped;
     contact.read_earlier.store(before, sender.lasting.copy());
   }
+  if (before.reuses != letter.reuses) set_aside(letter.sender);
   // With nothing unsettled, `confirmed` moves up to this letter, so that a successor can tell which
   // were in hand. All that it passes must have been logged as gaps.
   const Mark confirmed = contact.confirmed.live();
@@ -101,9 +123,10 @@ void InboxReader::note_reading(const Letterhead& letter) {
       log_rejection(mailbox_, letter.sender, confirmed, before.mark);
     contact.confirmed.store(previous);
   }
-  unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},
+  unconfirmed_.add(letter.public_sender(), before.reader == incarnation() ? before.mark : Mark{},
                    letter.mark);
-  contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal});
+  contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal,
+                      reuses_of(letter.public_sender())});
   pass_letter();
 }
 
@@ -119,8 +142,7 @@ const std::byte* InboxReader::take_live_letter(Letterhead& letter, Time& now) {
     std::memcpy(&letter, place, sizeof letter);
     if (!may_be_dropped(mailbox_, letter)) return place;
     now = tenancy_.exact(now);
-    if (!skip_if_dropped(mailbox_, letter, view_.id_at(letter.sender, letter.mark.incarnation),
-                         place, now)) {
+    if (!skip_if_dropped(mailbox_, letter, place, now)) {
       if (is_gap_log_full(mailbox_)) tenancy_.ring_reasons |= kRingForSends;
       return place;
     }
@@ -170,7 +192,7 @@ News InboxReader::news_of(const Letterhead& letter) {
   last_answered_ = label.answers;
   const bool may_have_expired = letter.lifetime != 0 && view_.is_unsure(letter.arrived_at) &&
                                 letter.expires_at() - view_.header->unsure_time.load() <= now;
-  const WorkerId from = view_.id_at(letter.sender, letter.mark.incarnation);
+  const WorkerId from = letter.public_sender();
   const MessageId id{from, public_id(), letter.mark.incarnation, letter.mark.number,
                      mailbox_.track};
   if (label.is_request && id.track == Track::urgent) deadlines_.note(id, letter.expires_at());
@@ -200,7 +222,7 @@ bool InboxReader::may_have_received(const MessageId& message) const {
 
 Result<> InboxReader::confirm(const MessageId& message) {
   if (!may_have_received(message)) return not_received();
-  const WorkerId sender = column_of(message.sender);
+  const WorkerId sender = message.sender;
   const Mark mark{message.incarnation, message.number};
   if (tenancy_.confirm == Confirm::manual) {
     unconfirmed_.remove_through(sender, mark);
@@ -213,7 +235,7 @@ Result<> InboxReader::confirm(const MessageId& message) {
 
 Result<> InboxReader::reject(const MessageId& message) {
   if (!may_have_received(message)) return not_received();
-  const WorkerId sender = column_of(message.sender);
+  const WorkerId sender = message.sender;
   const Mark mark{message.incarnation, message.number};
   if (!unconfirmed_.remove(sender, mark)) return {};
   note_rejected(sender, {mark.incarnation, mark.number - 1}, mark);
@@ -229,7 +251,7 @@ void InboxReader::reject_oldest_run() {
 }
 
 void InboxReader::note_rejected(WorkerId sender, Mark after, Mark through) {
-  log_rejection(mailbox_, sender, after, through);
+  log_rejection(mailbox_, column_of(sender), after, through);
   if (is_gap_log_full(mailbox_)) tenancy_.ring_reasons |= kRingForSends;
 }
 
@@ -238,15 +260,18 @@ bool InboxReader::has_room_to_reject() const { return free_gap_places(mailbox_) 
 // Raises the channel's `confirmed` mark to just before its oldest unsettled message. A rejection
 // must be noted first, or a crash in between would give `delivered`.
 void InboxReader::release_settled(WorkerId sender) {
-  const ContactSlot slot = mailbox_.slot(sender);
-  if (slot == 0) return;
-  const Contact contact = mailbox_.contact_at(slot);
-  const Mark mark = unconfirmed_.before_oldest(sender).value_or(contact.read.live().mark);
+  const std::optional<Mark> through = unconfirmed_.before_oldest(sender);
+  if (!retired_.empty()) retired_.settle(sender, through);
+  const Contact contact = mailbox_.contact_at(mailbox_.slot(column_of(sender)));
+  const Reading read = contact.read.live();
+  // What an earlier reader had in hand, or another owner of the column has sent, is not settled.
+  if (read.reader != incarnation() || read.reuses != reuses_of(sender)) return;
+  const Mark mark = through.value_or(read.mark);
   if (mark > contact.confirmed.live()) contact.confirmed.store(mark);
   if (unconfirmed_.empty())
     mailbox_.port->letters_settled.store(start_.letters_before + letters_passed_,
                                          std::memory_order_release);
-  note_heard(sender);
+  note_heard(column_of(sender));
   tenancy_.ring_reasons |= kRingForRest;
 }
 
@@ -267,20 +292,30 @@ void InboxReader::list_left_unsettled(std::vector<Outcome>& ranges,
                                       Incarnation& last_reader) const {
   // Nothing was ever read from a new mailbox, and looking would only make its pages resident.
   if (head_ == 0) return;
-  for (std::size_t column = 0; column < view_.column_count(); ++column) {
-    const auto sender = static_cast<WorkerId>(column);
-    const Contact contact = mailbox_.contact(sender);
+  const auto list = [&](const UnsettledRange& range, bool may_be_listed) {
+    if (range.reader < last_reader) return;
+    if (std::exchange(last_reader, range.reader) != range.reader) ranges.clear();
+    if (range.after >= range.last) return;
+    const MessageId first{range.sender, public_id(), range.after.incarnation,
+                          range.after.number + 1, mailbox_.track};
+    const MessageId last{range.sender, public_id(), range.last.incarnation, range.last.number,
+                         mailbox_.track};
+    for (Outcome& listed : may_be_listed ? std::span(ranges) : std::span<Outcome>()) {
+      if (listed.last.sender != last.sender || listed.last.track != last.track) continue;
+      listed.first = first;
+      return;
+    }
+    ranges.push_back({first, last, Fate::unknown});
+  };
+  for (WorkerId column = 0; column < view_.column_count(); ++column) {
+    const Contact contact = mailbox_.contact(column);
     const Reading read = contact.read.live();
-    if (read.reader < last_reader) continue;
-    if (std::exchange(last_reader, read.reader) != read.reader) ranges.clear();
-    const Mark settled = contact.confirmed.live();
-    if (settled >= read.mark) continue;
-    const Mark first = {settled.incarnation, settled.number + 1};
-    const WorkerId from = view_.id_at(sender, read.mark.incarnation);
-    ranges.push_back({{from, public_id(), first.incarnation, first.number, mailbox_.track},
-                      {from, public_id(), read.mark.incarnation, read.mark.number, mailbox_.track},
-                      Fate::unknown});
+    list(
+        {read.reader, contact.confirmed.live(), read.mark, hearsay::public_id(column, read.reuses)},
+        false);
   }
+  // A sender's later messages may be in its contact again.
+  for (const UnsettledRange& range : retired_.inherited()) list(range, true);
 }
 
 // There must be a next letter.

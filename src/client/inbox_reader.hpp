@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/request_deadlines.hpp"
+#include "client/retired_senders.hpp"
 #include "client/tenancy.hpp"
 #include "client/unconfirmed.hpp"
 
@@ -11,7 +12,7 @@ namespace hearsay {
 class InboxReader {
  public:
   // Begins where the agent has said.
-  InboxReader(Tenancy& tenancy, const Mailbox& mailbox);
+  InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare);
 
   [[nodiscard]] bool has_message();
   // Whether a receive has anything to do.
@@ -29,6 +30,8 @@ class InboxReader {
   void reject_oldest_run();
   [[nodiscard]] bool has_room_to_reject() const;
   [[nodiscard]] bool has_unsettled() const { return !unconfirmed_.empty(); }
+  // Lets go of the contacts of retired senders, which the agent wants back.
+  void set_aside_retired();
 
   // Call before the first receive.
   void list_left_unsettled(std::vector<Outcome>& ranges, Incarnation& last_reader) const;
@@ -48,10 +51,12 @@ class InboxReader {
   void prefetch_next_contact() const;
   const std::byte* take_letter();
   const std::byte* take_live_letter(Letterhead& letter, Time& now);
+  void set_aside(WorkerId column);
   void note_reading(const Letterhead& letter);
   void pass_letter();
   News news_of(const Letterhead& letter);
   [[nodiscard]] bool may_have_received(const MessageId& message) const;
+  // These two take a public id.
   void note_rejected(WorkerId sender, Mark after, Mark through);
   void release_settled(WorkerId sender);
   [[nodiscard]] bool blocks_inbox() const;
@@ -74,6 +79,7 @@ class InboxReader {
   Mark last_answered_;
   std::vector<News::Entry> news_entries_;
   Unconfirmed unconfirmed_;
+  RetiredSenders retired_;
   RequestDeadlines deadlines_{mailbox_.track};
 };
 

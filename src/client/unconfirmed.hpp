@@ -12,9 +12,9 @@
 
 namespace hearsay {
 
-// It never has more than `kMostSpans` entries plus one for each sender, whatever the program leaves
-// unconfirmed. Up to there it is exact. Past it, entries are merged into sums, and the messages of
-// a sum count as confirmed only once all of them are.
+// Senders go by their public ids. It never has more than `kMostSpans` entries plus one for each
+// sender, whatever the program leaves unconfirmed. Up to there it is exact. Past it, entries are
+// merged into sums, and the messages of a sum count as confirmed only once all of them are.
 class Unconfirmed {
  public:
   static constexpr std::size_t kMostSpans = 4096;

@@ -61,7 +61,19 @@ struct Reading {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint32_t ordinal = 0;
+  std::uint32_t reuses = 0;  // Of the sender. It matters only while anything is unsettled.
 };
+
+// What a reader has yet to settle of a retired sender, once their contact has moved on.
+struct UnsettledRange {
+  Incarnation reader = 0;  // 0 if the place is free.
+  Mark after;
+  Mark last;
+  WorkerId sender = 0;  // Its public id.
+};
+using UnsettledRegister =
+    Register<UnsettledRange, offsetof(UnsettledRange, sender) + sizeof(WorkerId)>;
+inline constexpr std::size_t kUnsettledPlaces = 4096;
 
 // The last reading of one of the sender's earlier incarnations.
 struct EarlierReading {
@@ -72,7 +84,7 @@ struct EarlierReading {
 };
 
 using SendRegister = Register<SendState, offsetof(SendState, machine) + 4>;
-using ReadingRegister = Register<Reading, offsetof(Reading, ordinal) + sizeof(Reading::ordinal)>;
+using ReadingRegister = Register<Reading>;
 using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::ordinal)>;
 
 // A contact has both channels with one other worker. Its three parts lie in three arrays, so that
@@ -187,10 +199,11 @@ struct ContactMarks {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint32_t letters = 0;
-  std::uint32_t since_failure : 29 = 0;  // The messages up to `accepted` that were delivered.
+  std::uint32_t since_failure : 28 = 0;  // The messages up to `accepted` that were delivered.
   std::uint32_t has_failed : 1 = 0;
   std::uint32_t is_blurred : 1 = 0;     // The worker had failures to read.
   std::uint32_t lacks_earlier : 1 = 0;  // `reader` had read from an earlier sender too.
+  std::uint32_t owes_row : 1 = 0;       // As in `SendState`.
 
   // `reported` is how far the worker has read its outcomes.
   static ContactMarks of(const Contact& contact, Mark reported) {
@@ -206,7 +219,8 @@ struct ContactMarks {
     const Mark failed = contact.confirmed.load() < taken.mark ? taken.mark : contact.drops.last();
     marks.has_failed = failed != Mark{};
     const Mark from = std::clamp(failed, Mark{taken.mark.incarnation, 0}, taken.mark);
-    marks.since_failure = std::min<std::uint64_t>(taken.mark.number - from.number, (1U << 29) - 1);
+    marks.since_failure = std::min<std::uint64_t>(taken.mark.number - from.number, (1U << 28) - 1);
+    marks.owes_row = sent.owes_row;
     const unsigned newest = (sent.runs - 1U) % kOutcomeRuns;
     marks.is_blurred =
         sent.runs != 0 && sent.settled > reported &&
@@ -221,6 +235,7 @@ struct ContactMarks {
   void unfold(const Contact& contact) const {
     SendState sent{settled, settled, settled, sent_to};
     sent.runs = is_blurred;
+    sent.owes_row = owes_row;
     contact.send.store(sent);
     if (is_blurred != 0) contact.runs.fates[0] = Fate::unknown;
     contact.accepted.store({binding, accepted, letters, letters});

@@ -45,7 +45,7 @@ struct Geometry {
             .max_message_bytes = most,
             .failure_places = 0,
             .gap_places = 128,
-            .contact_slots = 384,
+            .contact_slots = 5120,
             .label_bytes = Label::most_bytes(Track::reply)};
   }
 

@@ -5,8 +5,8 @@
 //   | two tables of outcomes for each port |
 //
 // A port is | its header | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
-// states | contacts |. That of a side track has no overflow or states, and ends with its own groups
-// and marks.
+// states | contacts | unsettled |. That of a side track has no overflow or states, and ends with
+// its own groups and marks.
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
@@ -46,13 +46,16 @@ class Mailbox {
         arrivals(contacts, geometry.contact_slots, sizeof(SendRecord), !geometry.is_compact()),
         rarities(contacts, geometry.contact_slots, sizeof(SendRecord) + sizeof(ArrivalRecord),
                  !geometry.is_compact()),
+        unsettled(
+            reinterpret_cast<UnsettledRegister*>(contacts + geometry.contact_slots * kContactBytes),
+            kUnsettledPlaces),
         groups(reinterpret_cast<IdGroup*>(base + bytes(layout, 0))),
         marks(reinterpret_cast<MarksRegister*>(base + bytes(layout, kMaxWorkers))),
         tables(base + tables_offset(layout, index_of(track)),
                base + tables_offset(layout, index_of(track) + 1)),
         peers_(reinterpret_cast<std::byte*>(groups) + offsetof(IdGroup, ordinary)) {
     if (track == Track::ordinary) return;
-    peers_ = contacts + geometry.contact_slots * kContactBytes;
+    peers_ = contacts + geometry.contact_slots * kContactBytes + unsettled.size_bytes();
     peers_stride_ = sizeof(PeerGroup);
     marks = reinterpret_cast<MarksRegister*>(&peers(kMaxWorkers));
   }
@@ -266,6 +269,8 @@ class Mailbox {
   ContactParts<SendRecord> sendings;
   ContactParts<ArrivalRecord> arrivals;
   ContactParts<RareRecord> rarities;
+  // Worker, which allocates them as it needs them. The agent never reads them.
+  std::span<UnsettledRegister> unsettled;
   IdGroup* groups;
   // Agent, by worker id. They lie past the groups of the largest fleet, and are allocated only once
   // a contact is folded.
@@ -306,7 +311,8 @@ class Mailbox {
     if (index == 0) return first;
     const std::size_t side = side_memory(layout, kMaxWorkers, layout.side().contact_slots);
     return first + contacts_offset(layout) + layout.contact_slots * kContactBytes +
-           (index - 1) * ((side + 63) / 64 * 64);
+           (index - 1) * ((side + 63) / 64 * 64) +
+           index * kUnsettledPlaces * sizeof(UnsettledRegister);
   }
 
   std::byte* peers_;

@@ -60,11 +60,12 @@ struct MailboxHeader {
   alignas(64) std::atomic<Time> queue_grace;  // One more than its own, or 0 for the fleet's.
   // The `Permit::moves` of a held worker, if its process states that the old machine is off.
   std::atomic<Moves> takes_over;
-  std::atomic<Incarnation>
-      spares_urgent;  // Stored before a `stopping` that leaves that track open.
+  // Stored before a `stopping` that leaves that track open, and cleared by a later full stop.
+  std::atomic<Incarnation> spares_urgent;
 
   // Agent.
   std::atomic<Incarnation> stop_seen;
+  std::atomic<Incarnation> urgent_stop_seen;
   // The last incarnation after whose end the row went on rising. All that it knew is in `learnt`.
   std::atomic<Incarnation> row_frozen;
 
@@ -96,6 +97,7 @@ struct PortHeader {
   // Since when it refuses sends on any channel because it has not read their outcomes, or 0. Such a
   // channel may have no message under way, so its agent could not tell that it is stuck.
   std::atomic<Time> refused_since;
+  std::uint32_t unsettled_places;  // It has allocated so many of `Mailbox::unsettled`.
   alignas(64) std::atomic<std::uint64_t> submitted;   // The tail of the submission ring.
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;

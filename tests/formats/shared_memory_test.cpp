@@ -32,22 +32,21 @@ std::string describe_mailbox() {
             AT(refusals), AT(busy_until), AT(send_lag), AT(uses_side_tracks), AT(wants_names),
             AT(awaits_outcomes), AT(flushes), AT(only_sends), AT(fresh_queue), AT(life),
             AT(spins_until), AT(stamp), AT(sends), AT(queue_grace), AT(takes_over),
-            AT(spares_urgent), AT(stop_seen), AT(row_frozen), AT(worker_waits_for), AT(futex),
-            AT(sleeps_until), AT(agent_waits_for), AT(learnt), AT(state), AT(news_subjects),
-            AT(subjects_changed_at), AT(failures), AT(jumps));
+            AT(spares_urgent), AT(stop_seen), AT(urgent_stop_seen), AT(row_frozen),
+            AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(learnt),
+            AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures), AT(jumps));
   STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
-            AT(refused_since), AT(submitted), AT(inbox_head), AT(letters_taken),
-            AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox), AT(spilled_since),
-            AT(start), AT(releases), AT(send_limit), AT(send_reserved), AT(send_ring),
-            AT(contacts_used), AT(contacts_version), AT(fates_logged), AT(gaps_logged),
-            AT(agent_redo), AT(worker_redo), AT(failures_settled), AT(heard), AT(settled),
-            AT(drops));
+            AT(refused_since), AT(unsettled_places), AT(submitted), AT(inbox_head),
+            AT(letters_taken), AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox),
+            AT(spilled_since), AT(start), AT(releases), AT(send_limit), AT(send_reserved),
+            AT(send_ring), AT(contacts_used), AT(contacts_version), AT(fates_logged),
+            AT(gaps_logged), AT(agent_redo), AT(worker_redo), AT(failures_settled), AT(heard),
+            AT(settled), AT(drops));
   STRUCTURE(QueueStart, AT(position), AT(letters_before));
   STRUCTURE(Envelope, AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at),
             AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(news_count), AT(way), AT(flags),
-            AT(counted), AT(mark), AT(event), AT(send_count), AT(arrived_at), AT(ordinal),
-            AT(lifetime));
+            AT(counted), AT(mark), AT(event), AT(arrived_at), AT(ordinal), AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
             AT(spilled_letters), AT(binding), AT(last), AT(last_sender), AT(damaged), AT(staged));
   STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(used));
@@ -58,7 +57,8 @@ std::string describe_mailbox() {
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine));
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
-  STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
+  STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count), AT(ordinal), AT(reuses));
+  STRUCTURE(UnsettledRange, AT(reader), AT(after), AT(last), AT(sender));
   STRUCTURE(EarlierReading, AT(reader), AT(of), AT(event), AT(send_count));
   STRUCTURE(Remembered, AT(incarnation), AT(dropped_from));
   STRUCTURE(SendRecord, AT(send));
@@ -234,6 +234,8 @@ std::string describe_values() {
          dump_value("a latch, after storing aa", latch) +
          dump_value("a seqlock, after storing bb", seqlock) +
          dump_value("an envelope of copy 3 and label 2", Envelope{.copy = 3, .label = 2}) +
+         dump_value("a letterhead of send count 3 and reuses 2",
+                    Letterhead{.send_count = 3, .reuses = 2}) +
          dump_value("flags of newer, with entries and label 2",
                     Letterhead::Flags{News::Verdict::newer, false, true, 2}) +
          dump_value("spans of 1 ms, 1 s and unknown",

@@ -397,7 +397,10 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
   const std::size_t kept = grants.has_accounts() && !had_turn ? grants.kept_from(sender) : 0;
   std::size_t used = 0;
   std::size_t refused = 0;
-  Letterhead letter{.sender = column_of(sender), .mark = run.first, .arrived_at = context_.now};
+  Letterhead letter{.sender = column_of(sender),
+                    .mark = run.first,
+                    .reuses = context_.view.owner(sender).reuses_at(run.first.incarnation),
+                    .arrived_at = context_.now};
   std::uint64_t queued = 0;
   MessageHead head = MessageHead::before(run);
   const Geometry& geometry = receiver.mailbox.geometry;

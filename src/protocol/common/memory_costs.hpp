@@ -54,6 +54,8 @@ inline constexpr std::size_t kWorkerBlockBytes = 12;
 // As many channels again may wait for their receivers, and have only their heap.
 inline constexpr std::size_t kLeastContactPool = 3072;
 inline constexpr std::size_t kWaitingChannelBytes = 136;
+// A side track is sure of this many. It takes more only while it needs them.
+inline constexpr std::size_t kSideContactPool = 384;
 // A block, with its ticket, its place in the ring and its link.
 inline constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
 // A worker's queries touch at least this much of the view before it unmaps what it has seen.
@@ -208,6 +210,8 @@ class Costs {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
     contacts_ = commitments.contacts;
+    side_growth_ = commitments.side_growth;
+    most_side_growth_ = commitments.most_side_growth;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
@@ -217,7 +221,7 @@ class Costs {
     const std::size_t running =
         state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
         mapped_view(geometry, columns) - untouched_ + columns * kWorkerColumnBytes +
-        most_blocks * kWorkerBlockBytes +
+        most_blocks * kWorkerBlockBytes + most_side_growth_ * kContactBytes +
         side_tracks(columns, kWorkerSideColumnBytes, 0, kWorkerBlockBytes) +
         (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
@@ -240,11 +244,13 @@ class Costs {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
     return {.view = View::memory(geometry, columns) - untouched_ + added_to_arena_,
-            .mailboxes = residents_ * shared + blocks_owed * kSharedBlockBytes,
+            .mailboxes = residents_ * shared + blocks_owed * kSharedBlockBytes +
+                         side_growth_ * kContactBytes,
             .process = kAgentProcessBytes,
             .links = links_ * kBytesPerLink,
             .fleet = name_bytes_ + columns * kAgentColumnBytes + further_tables(columns),
-            .residents = residents_ * heap + blocks_owed * kResidentBlockBytes,
+            .residents = residents_ * heap + blocks_owed * kResidentBlockBytes +
+                         side_growth_ * kResidentContactBytes,
             .state = state_.agent_bytes(columns),
             .references = least_references(columns),
             .buffers = 6 * least_buffer(columns)};
@@ -319,7 +325,19 @@ class Costs {
   }
   // They fold once half are in use.
   [[nodiscard]] std::size_t side_contacts(std::size_t columns) const {
-    return std::min<std::size_t>(2 * peers(columns), Geometry().side().contact_slots);
+    return std::min<std::size_t>(2 * peers(columns), kSideContactPool);
+  }
+  // What the worker's bound allows each of its side tracks, and what the agent's has left for all.
+  [[nodiscard]] std::size_t most_side_contacts(const Geometry& geometry,
+                                               std::size_t columns) const {
+    const std::size_t room = room_under(settings_.worker_memory, worker(geometry, columns));
+    return side_contacts(columns) +
+           (most_side_growth_ + room / kContactBytes) / (kTracks.size() - 1);
+  }
+  [[nodiscard]] std::size_t spare_side_contacts(const Geometry& geometry,
+                                                std::size_t columns) const {
+    return room_under(settings_.agent_memory, agent(geometry, columns)) /
+           (kContactBytes + kResidentContactBytes);
   }
   [[nodiscard]] bool folds_contacts(std::size_t columns) const {
     const std::size_t extra = columns * sizeof(MarksRegister) + pool_ * kWaitingChannelBytes;
@@ -387,6 +405,8 @@ class Costs {
   std::size_t links_;
   bool has_side_tracks_;
   std::size_t side_marks_ = 0;
+  std::size_t side_growth_ = 0;
+  std::size_t most_side_growth_ = 0;
   std::size_t row_columns_ = 0;
   std::size_t groups_limit_ = kLeastGroupsLimit;
   std::size_t added_to_arena_ = 0;

@@ -24,8 +24,9 @@ void put_letterhead(const Letterhead& letter, std::byte* place) {
     (copy_words<sizeof fields>(&fields, place + offset(&fields)), ...);
   };
   put(letter.length, letter.sender, letter.news_count, letter.way, letter.flags, letter.counted,
-      letter.mark, letter.event, letter.send_count, letter.arrived_at, letter.ordinal,
-      letter.lifetime);
+      letter.mark, letter.event, letter.arrived_at, letter.ordinal, letter.lifetime);
+  constexpr std::size_t kBitFields = offsetof(Letterhead, event) + sizeof letter.event;
+  copy_words<8>(reinterpret_cast<const std::byte*>(&letter) + kBitFields, place + kBitFields);
 }
 
 }  // namespace

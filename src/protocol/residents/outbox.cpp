@@ -32,6 +32,9 @@ Outbox::Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool 
     // The last agent may have died before it said so.
     if (state.settled != Mark{}) mailbox.port->settled.mark(receiver);
   }
+  for (WorkerId receiver = 0; contacts.has_marks() && receiver < context.columns; ++receiver) {
+    if (stored_state(receiver).owes_row != 0) list_debt(receiver);
+  }
   mailbox.port->failures_settled.fetch_add(1);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> submitted;
   for (std::uint32_t block = 0; usable_.has(block); ++block) {
@@ -108,7 +111,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
 bool Outbox::release_channel(WorkerId receiver, bool for_good) {
   const SendState state = state_of(receiver);
   if (is_listed_[receiver] || table_.count(receiver) != 0 ||
-      (for_good ? state.settled > mailbox_.reported(receiver).load() : state.owes_row != 0))
+      (for_good && state.settled > mailbox_.reported(receiver).load()))
     return false;
   if (places_[receiver] != 0) free_places_.push_back(std::exchange(places_[receiver], 0));
   return true;

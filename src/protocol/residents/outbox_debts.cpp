@@ -56,9 +56,20 @@ std::span<Outbox::Debt> Outbox::debts() {
     if (is_held_[receiver] && !channel(receiver).in_flight()) owe_for_expired(receiver);
   }
   std::erase_if(debts_, [&](const Debt& debt) {
-    return state_of(debt.receiver).owes_row == 0 || contacts_.is_retired(debt.receiver);
+    return state_of(debt.receiver).owes_row == 0 ||
+           (contacts_.is_retired(debt.receiver) && clear_debt(debt.receiver));
   });
   return debts_;
+}
+
+// False if its contact is folded, and there is no place for that now.
+bool Outbox::clear_debt(WorkerId receiver) {
+  if (!take_contact(receiver)) return false;
+  SendState state = state_of(receiver);
+  state.owes_row = 0;
+  if (places_[receiver] != 0) channel(receiver).state.owes_row = 0;
+  publish(receiver, state);
+  return true;
 }
 
 // A message that was given up since that row left may have been sent since, too.
@@ -67,11 +78,8 @@ void Outbox::note_row_taken(WorkerId receiver, Mark through) {
        index != kNoMessage && messages_[index].envelope.mark <= through;
        index = messages_[index].next)
     messages_[index].has_taught = true;
-  SendState state = state_of(receiver);
-  if (state.owes_row == 0 || through < state.accepted) return;
-  state.owes_row = 0;
-  if (places_[receiver] != 0) channel(receiver).state.owes_row = 0;
-  publish(receiver, state);
+  const SendState state = state_of(receiver);
+  if (state.owes_row != 0 && through >= state.accepted) clear_debt(receiver);
 }
 
 }  // namespace hearsay

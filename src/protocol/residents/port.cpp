@@ -58,12 +58,16 @@ bool Port::has_passed(const Contact& contact) const {
          inbox.letters_left() == 0 || contact.drops.skipped.load().mark >= accepted.mark;
 }
 
-// Whether the worker will write nothing more to the contact until another letter comes, and whoever
-// has failures to learn of from it has had the time.
+// Whether the last reader has yet to settle a message that only this contact tells a successor of.
+bool Port::has_in_hand(const Contact& contact) const {
+  const Reading read = contact.read.load();
+  return read.reader == permit_.incarnation && contact.confirmed.load() < read.mark;
+}
+
+// Whether whoever has failures to learn of from the contact has had the time.
 bool Port::is_at_rest(WorkerId worker) {
   const Contact contact = mailbox.contact(worker);
   const Reading read = contact.read.load();
-  if (read.reader == permit_.incarnation && contact.confirmed.load() < read.mark) return false;
   const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
   // Claims about the sender's earlier incarnations rest on those readings.
   if (track() == Track::ordinary && marks.lacks_earlier != 0 &&
@@ -79,14 +83,14 @@ bool Port::is_at_rest(WorkerId worker) {
   const auto ticks = static_cast<std::uint16_t>(context_.now / kTick);
   if (std::exchange(other.traffic, traffic) != traffic) other.quiet_since = ticks;
   return static_cast<std::uint16_t>(ticks - other.quiet_since) * kTick >= kFailuresKeptFor &&
-         contacts.is_crowded();
+         contacts.is_crowded() && (marks.is_blurred == 0 || contacts.is_awaited());
 }
 
-// Nobody reads the outcomes of a retired worker, so its messages need not have been settled.
+// The worker must have nothing more to write to the contact until another letter comes.
 bool Port::release_contact(WorkerId worker, bool is_retired) {
-  if (!has_passed(mailbox.contact(worker)) || correspondent(worker).owed ||
-      grants.room_of(worker) || (!is_retired && !is_at_rest(worker)) ||
-      !outbox.release_channel(worker, is_retired)) {
+  if (!has_passed(mailbox.contact(worker)) || has_in_hand(mailbox.contact(worker)) ||
+      correspondent(worker).owed || grants.room_of(worker) ||
+      (!is_retired && !is_at_rest(worker)) || !outbox.release_channel(worker, is_retired)) {
     return false;
   }
   correspondent(worker) = {};
@@ -96,8 +100,7 @@ bool Port::release_contact(WorkerId worker, bool is_retired) {
 }
 
 void Port::take_back_contacts() {
-  contacts.take_back(permit_.phase == Phase::running,
-                     std::bind_front(&Port::release_contact, this));
+  contacts.take_back(permit_, std::bind_front(&Port::release_contact, this));
 }
 
 }  // namespace hearsay

@@ -46,6 +46,7 @@ class Port {
  private:
   bool add_contact(WorkerId sender);
   [[nodiscard]] bool has_passed(const Contact& contact) const;
+  [[nodiscard]] bool has_in_hand(const Contact& contact) const;
   bool is_at_rest(WorkerId worker);
   bool release_contact(WorkerId worker, bool is_retired);
 

@@ -184,6 +184,14 @@ std::size_t Residents::side_marks() const {
   return ports;
 }
 
+std::size_t Residents::side_growth(const Resident& resident) const {
+  std::size_t count = 0;
+  for (const Port* side : resident.ports().subspan(1))
+    count += std::max(side->contacts.reserved(), context_.plan.side_contacts) -
+             context_.plan.side_contacts;
+  return count;
+}
+
 Commitments Residents::commitments() const {
   Commitments now{.columns = context_.columns, .side_marks = side_marks()};
   const std::size_t in_plan =
@@ -194,6 +202,8 @@ Commitments Residents::commitments() const {
     now.departed += belongs(resident->id) ? 0 : 1;
     if (resident->ordinary.contacts.reserved() > in_plan)
       now.contacts = std::max(now.contacts, resident->ordinary.contacts.reserved());
+    now.side_growth += side_growth(*resident);
+    now.most_side_growth = std::max(now.most_side_growth, side_growth(*resident));
     now.send_extents.push_back(send_limits_.extent(*resident, context_.plan.send_blocks));
   }
   return now;
@@ -344,8 +354,11 @@ void Residents::sweep() {
     return resident->ordinary.contacts.reserved() >
            std::max(planned_for_.contacts, context_.plan.contacts);
   });
+  std::size_t growth = 0;
+  for (const auto& resident : all_) growth += side_growth(*resident);
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
                        planned_for_.side_marks == side_marks() &&
+                       planned_for_.side_growth == growth &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
   if (!settled && commitments() != planned_for_) {
     replan(commitments());

@@ -67,6 +67,7 @@ class Residents {
   [[nodiscard]] Commitments commitments() const;
   void replan(const Commitments& commitments);
   [[nodiscard]] std::size_t side_marks() const;
+  [[nodiscard]] std::size_t side_growth(const Resident& resident) const;
   Result<> share_memory();
   Result<> admit_waiting();
   void release_ahead();

@@ -1,0 +1,132 @@
+// Requests and drains end, and say truly how.
+#include "sim/channel_fixture.hpp"
+
+namespace hearsay::sim::ending_waits_test {
+namespace {
+
+constexpr WorkerId kServer = 0;
+constexpr WorkerId kAsker = 1;
+
+class EndingWaits : public Channels {
+ protected:
+  void SetUp() override { start(make_fleet(3, 2)); }
+  Endpoint& server() { return rig->endpoint(kServer); }
+  // It has no deadline, and the server has it in hand.
+  MessageId ask() {
+    const MessageId request =
+        rig->send(kAsker, kServer, {}, Endpoint::postage_of_request(kEndOfTime, 0)).value();
+    rig->run_for(100 * kMillisecond);
+    EXPECT_EQ(server().try_receive(computer(kServer).now()).value().id, request);
+    return request;
+  }
+  MessageId settled(const MessageId& id, bool is_done = true) {
+    EXPECT_TRUE(is_done ? server().confirm(id) : server().reject(id));
+    rig->workers[kServer]->ring_if_needed();
+    rig->run_for(200 * kMillisecond);
+    return id;
+  }
+  void answer(const MessageId& request) {
+    EXPECT_TRUE(rig->send(kServer, kAsker, {}, server().postage_of_reply(request).value()));
+  }
+  std::string_view result_of(const MessageId& request, Time limit = kSecond) {
+    Result<Reply> reply;
+    const auto has_ended = [&] {
+      reply = rig->endpoint(kAsker).try_take_reply(request, computer(kAsker).now());
+      return reply || reply.error().code != Errc::empty;
+    };
+    rig->run_until(has_ended, limit, 20 * kMillisecond);
+    return reply ? "reply" : name(reply.error().code);
+  }
+  void restart_server() {
+    rig->workers[kServer].reset();
+    rig->workers[kServer] = open(kServer, kServer);
+  }
+};
+
+TEST_F(EndingWaits, RejectedRequestsFailBehindAnUnreadUrgentOutcome) {
+  ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent}));
+  ASSERT_EQ(read(kServer, 1, kSecond), 1U);
+  ASSERT_TRUE(
+      rig->send(kAsker, kServer, {}, Endpoint::postage_of_request(computer(kAsker).now(), 0)));
+  rig->run_for(kSecond);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_EQ(result_of(settled(ask(), false)), "unanswered") << round;
+    const MessageId request = settled(ask());
+    answer(request);
+    ASSERT_EQ(result_of(request), "reply");
+  }
+}
+
+TEST_F(EndingWaits, AConfirmedRequestWaitsForAsLongAsItsServerWorks) {
+  const MessageId request = settled(ask());
+  EXPECT_EQ(result_of(request, 30 * kSecond), "empty");
+  restart_agent(kServer);
+  restart_agent(kAsker);
+  EXPECT_EQ(result_of(request, 30 * kSecond), "empty");
+  answer(request);
+  rig->workers[kServer].reset();
+  EXPECT_EQ(result_of(request), "reply");
+}
+
+TEST_F(EndingWaits, AConfirmedRequestFailsOnceItsServerHasEnded) {
+  const MessageId request = settled(ask());
+  restart_server();
+  const MessageId later = settled(ask());
+  EXPECT_EQ(result_of(request, 10 * kSecond), "unanswered");
+  EXPECT_EQ(result_of(later, 10 * kSecond), "empty");
+  rig->workers[kServer].reset();
+  computer(kServer).power_off();
+  EXPECT_EQ(result_of(later, 10 * kSecond), "unanswered");
+}
+
+// The asker sleeps through the cut, so only the server can tell.
+TEST_F(EndingWaits, ARequestWhoseReplyWasGivenUpFailsAndNoOther) {
+  const MessageId slow = settled(ask());
+  const MessageId request = settled(ask());
+  rig->idle_worker = kAsker;
+  isolate(kAsker);
+  rig->run_for(3 * kSecond);
+  answer(request);
+  rig->run_for(20 * kSecond);
+  for (const std::size_t other : {0, 2}) rig->mend(computer(kAsker), computer(other));
+  rig->run_for(3 * kSecond);
+  EXPECT_EQ(result_of(request, 10 * kSecond), "unanswered");
+  answer(slow);
+  EXPECT_EQ(result_of(slow), "reply");
+}
+
+TEST_F(EndingWaits, ADrainWithMoreGapsThanItsLogHoldsEndsWithoutItsAgent) {
+  for (int number = 0; number < 3000; ++number)
+    send(kAsker, kServer, 1, number % 2 == 0 ? kEndOfTime : kSecond);
+  rig->run_for(2 * kSecond);
+  computer(kServer).kill_agent();
+  server().stop_receiving();
+  const auto is_over = [&] { return !rig->receive(kServer) && server().drained(); };
+  ASSERT_TRUE(rig->run_until(is_over, 10 * kSecond));
+  EXPECT_EQ(name(rig->receive(kServer).error().code), "no_agent");
+}
+
+TEST_F(EndingWaits, AFullStopAfterAnOrdinaryOneKeepsUrgentMessagesAtTheirSenders) {
+  for (const From from : {From::ordinary, From::any}) {
+    server().stop_receiving(Drain::last_on_machine, from);
+    rig->workers[kServer]->ring_if_needed();
+    ASSERT_TRUE(rig->run_until([&] { return server().drained(from); }, kSecond));
+  }
+  ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent}));
+  rig->run_for(kSecond);
+  restart_server();
+  EXPECT_EQ(read(kServer, 1, 2 * kSecond), 1U);
+}
+
+TEST_F(EndingWaits, AFailedStartDoesNotShortenTheGraceOfAnEmptyQueue) {
+  ASSERT_TRUE(server().set_queue_grace(Duration(60 * kSecond)));
+  restart_server();
+  rig->workers[kServer].reset();
+  send(kAsker, kServer);
+  rig->run_for(30 * kSecond);
+  restart_server();
+  EXPECT_EQ(read(kServer, 1, kSecond), 1U);
+}
+
+}  // namespace
+}  // namespace hearsay::sim::ending_waits_test
