@@ -76,6 +76,13 @@ tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Perm
         "waits for the witnesses to record incarnations for {}: start or reconnect them",
         entrant.title));
   }
+  if (permit.queue.phase == QueuePhase::kept && !entrant.fresh_queue) {
+    return site.no_agent(
+        fmt::format("has not given an incarnation to {}: after a pause, it hands over a kept queue "
+                    "only once it "
+                    "hears most of the witnesses, so reconnect them, or open with fresh_queue",
+                    entrant.title));
+  }
   return site.no_agent("has not given an incarnation to " + entrant.title);
 }
 
@@ -130,8 +137,8 @@ Result<Seat> take_seat(View view, const Entrant& entrant, Time deadline) {
   auto memory =
       os::Mapping::open(file, os::Mapping::Access::write, mailbox_reserve(view.header->geometry));
   if (!memory) return explain(memory.error());
-  // The locked file still has the name, so it is the one that was mapped. While it is locked, the
-  // agent gives its place among the permits to no other worker.
+  // The locked file still has the name, so it is the one that was mapped. Until the agent removes
+  // it, its place among the permits goes to no other worker.
   const Latch<Permit>* permit = view.permit(entrant.id);
   if (permit == nullptr || lock->is_unlinked() || memory->size() < needed ||
       reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
@@ -161,7 +168,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
     const Permit permit = seat.permit->load();
-    if (permit.request == request) return {};
+    if (permit.request == request && permit.worker == entrant.id) return {};
     if (!permit.hosted && !(permit.is_held && header.takes_over.load() == permit.moves))
       until = std::min(until, os::now() + kLifeEvery);
     const Time now = os::now();

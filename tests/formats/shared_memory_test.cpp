@@ -82,8 +82,7 @@ std::string describe_view() {
             AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
             AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
             AT(covers_from), AT(returned_at), AT(exact_canvasses), AT(feeds), AT(beats),
-            AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(record),
-            AT(reuses_ids));
+            AT(least_transits), AT(dealings), AT(offsets), AT(record), AT(reuses_ids));
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested));

@@ -14,7 +14,7 @@ class Crowd : public Channels {
 
   void SetUp() override {
     fleet = make_fleet(8, Workers);
-    fleet.settings.max_message_bytes = 64 << 10;
+    fleet.settings = {.agent_memory = 1 << 30};
     rig = std::make_unique<Rig>(fleet);
     computer(0).tuning.residents.most_contacts = Places;
     ASSERT_TRUE(rig->boot(20 * kSecond));

@@ -9,7 +9,11 @@ constexpr WorkerId kAsker = 1;
 
 class EndingWaits : public Channels {
  protected:
-  void SetUp() override { start(make_fleet(3, 2)); }
+  void SetUp() override {
+    Fleet file = make_fleet(3, 3);
+    file.settings = {};
+    start(file);
+  }
   Endpoint& server() { return rig->endpoint(kServer); }
   // It has no deadline, and the server has it in hand.
   MessageId ask() {
@@ -55,6 +59,17 @@ TEST_F(EndingWaits, RejectedRequestsFailBehindAnUnreadUrgentOutcome) {
     answer(request);
     ASSERT_EQ(result_of(request), "reply");
   }
+}
+
+TEST_F(EndingWaits, AJobInHandAtOneServerStopsNoRequestToAnother) {
+  const auto ask_worker = [&](WorkerId worker) {
+    return rig->send(kAsker, worker, {}, Endpoint::postage_of_request(kEndOfTime, 0));
+  };
+  rig->workers[kServer].reset();
+  rig->workers[kServer] = open(kServer, kServer, Confirm::individual);
+  while (rig->send(kAsker, kServer, {}, {.track = Track::urgent}) && ask_worker(kServer))
+    ASSERT_EQ(read(kServer, 2, kSecond), 2U);
+  EXPECT_TRUE(ask_worker(2));
 }
 
 TEST_F(EndingWaits, AConfirmedRequestWaitsForAsLongAsItsServerWorks) {

@@ -208,7 +208,7 @@ void Outbound::expect_way(const Outbox& outbox, WorkerId receiver) const {
 
 std::uint64_t Outbound::poll(Port& sender) {
   Outbox& outbox = sender.outbox;
-  const std::uint64_t count = outbox.untaken();
+  const std::uint64_t count = outbox.due_in_turn();
   if (count == 0) return 0;
   const std::size_t unexpected = count > kMostExpected ? count : 0;
   // A stream's one channel is in the cache already.

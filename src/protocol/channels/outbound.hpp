@@ -101,7 +101,7 @@ class Outbound final : Requester {
   void apply(const Noted& noted);
   void group_by_sender();
   void review(Port& sender, WorkerId receiver);
-  bool fail_expired(Port& sender, WorkerId receiver);
+  bool fail_hopeless(Port& sender, WorkerId receiver);
   [[nodiscard]] Time judged_at() const;
   [[nodiscard]] Time timed_out_before() const {
     return judged_at() - context_.fleet.settings.delivery_timeout.count();

@@ -18,15 +18,16 @@ constexpr Time kWaitForWrittenOff = 5 * kSecond;
 
 }  // namespace
 
-// Fails the messages at the front that have expired without leaving, and asks about those that
-// left. Returns false if the record of outcomes is full.
-bool Outbound::fail_expired(Port& sender, WorkerId receiver) {
+// Fails the messages at the front that have not left, and have expired or are for a retired worker.
+// Asks about those that expired after they left. Returns false if the record of outcomes is full.
+bool Outbound::fail_hopeless(Port& sender, WorkerId receiver) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   // Nobody is told the fate of a reply, so it need not be found out.
   const bool needs_fates = sender.track() != Track::reply;
   if (needs_fates && channel.state.settled < channel.state.accepted) return true;
-  const Mark last = outbox.last_expired(channel);
+  const Mark last = std::max(outbox.last_expired(channel),
+                             channel.bound() ? Mark{} : outbox.last_for_retired(receiver));
   if (last == Mark{}) return true;
   if (needs_fates && channel.bound()) {
     fates_.ask({sender.id, receiver, sender.track()}, channel.state.machine);
@@ -63,10 +64,13 @@ bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
          std::max(timed_out_before(), is_gone ? judged_at() - kWaitForWrittenOff : kLongAgo);
 }
 
+// A worker that sends to a column's next owner has taken the last one's open messages as `unknown`.
 // Returns false if the record of outcomes is full.
 bool Outbound::give_up_stranded(Port& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
-  if (!is_stranded(channel, receiver)) return true;
+  if (!channel.bound() ||
+      !(is_stranded(channel, receiver) || sender.outbox.has_turned_to_successor(receiver)))
+    return true;
   if (!sender.outbox.settle(receiver, channel.state.left, Fate::unknown)) return false;
   sender.outbox.commit(receiver);
   channel.give_up_flight();
@@ -100,7 +104,7 @@ bool Outbound::expire(Port& sender, WorkerId receiver, Time since, bool unreacha
 void Outbound::review(Port& sender, WorkerId receiver) {
   const Time now = context_.now;
   Channel& channel = sender.outbox.channel(receiver);
-  if (!give_up_stranded(sender, receiver) || !fail_expired(sender, receiver))
+  if (!give_up_stranded(sender, receiver) || !fail_hopeless(sender, receiver))
     channel.record_full = true;
   const MachineId machine = machine_of(channel, receiver);
   std::optional<Obstacle> found = obstacle(sender, channel, receiver);

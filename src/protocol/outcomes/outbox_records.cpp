@@ -44,6 +44,8 @@ bool Outbox::keep_fate(WorkerId receiver, Mark last, Fate fate) {
     // A new agent takes the ring to reach to where the channel's first range starts.
     publish(receiver, state);
   }
+  // A worker that looks only when something fails must empty the ring for this one.
+  if (fate != Fate::delivered) settled_some_ = failed_some_ = true;
   if (table_.add({state.settled, last, receiver, fate})) return true;
   if (!is_abandoned_ && !channel.gives_way) return false;
   // Waiting would hold the channel for ever, so the newest run takes these in.

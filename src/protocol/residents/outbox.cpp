@@ -6,6 +6,7 @@ namespace hearsay {
 namespace {
 
 constexpr std::uint32_t kPlacesAhead = 48;
+constexpr Time kMostAheadOfTurn = 2 * kMillisecond;
 
 }  // namespace
 
@@ -131,6 +132,21 @@ std::uint64_t Outbox::untaken() const {
   return count <= ring_ ? count : 0;
 }
 
+std::uint64_t Outbox::due_in_turn() {
+  std::uint64_t count = untaken();
+  if (count == 0) return 0;
+  const std::uint64_t earlier = std::exchange(submitted_by_last_turn_, taken_ + count);
+  const Time latest = context_.now + kMostAheadOfTurn +
+                      std::clamp<Time>(mailbox_.header->send_lag.load(), 0, kSecond);
+  for (; count != 0 && taken_ + count > earlier; --count) {
+    Time sent_at = 0;
+    if (const std::uint32_t block = block_ahead(count - 1); usable_.has(block))
+      std::memcpy(&sent_at, mailbox_.block(block) + offsetof(Envelope, sent_at), sizeof sent_at);
+    if (sent_at <= latest) break;
+  }
+  return count;
+}
+
 [[gnu::flatten]] WorkerId Outbox::take() {
   const std::uint32_t place = next_place_;
   const std::uint32_t block = mailbox_.submissions[place];
@@ -234,6 +250,27 @@ Mark Outbox::last_expired(const Channel& channel) const {
     last = messages_[index].envelope.mark;
   }
   return last;
+}
+
+Mark Outbox::last_for_retired(WorkerId receiver) const {
+  const Channel& channel = channels_[places_[receiver]];
+  const WorkerEntry* owner = channel.head != kNoMessage ? context_.fleet.worker(receiver) : nullptr;
+  Mark last;
+  if (owner == nullptr || (!owner->retired && owner->reuses == 0)) return last;
+  for (std::uint32_t index = channel.head; index != kNoMessage; index = messages_[index].next) {
+    const Envelope& envelope = messages_[index].envelope;
+    // It may be for the next owner, of which this machine has yet to hear.
+    const auto owners_since = static_cast<std::int8_t>(owner->reuses - envelope.reuses);
+    if (owners_since < (owner->retired ? 0 : 1)) break;
+    last = envelope.mark;
+  }
+  return last;
+}
+
+bool Outbox::has_turned_to_successor(WorkerId receiver) const {
+  const Channel& channel = channels_[places_[receiver]];
+  return channel.head != kNoMessage && context_.view.is_bygone(receiver, channel.state.binding) &&
+         messages_[channel.tail].envelope.reuses == context_.view.owner(receiver).reuses % 256U;
 }
 
 bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {

@@ -115,6 +115,9 @@ class Outbox {
 
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
+  // How many of them this turn may take. Call it once a turn. One that was sent well after the turn
+  // read its clock, as during a pause, waits for the next: this one would date it too early.
+  std::uint64_t due_in_turn();
   // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense or
   // must wait for room for its channel.
   WorkerId take();
@@ -253,6 +256,10 @@ class Outbox {
   [[nodiscard]] bool any_expire() const { return any_expire_; }
   // The last of the messages at the channel's front that have all expired, if any.
   [[nodiscard]] Mark last_expired(const Channel& channel) const;
+  // The same for those whose receiver has retired.
+  [[nodiscard]] Mark last_for_retired(WorkerId receiver) const;
+  // Whether its newest message is for a later owner of the column than that of its binding.
+  [[nodiscard]] bool has_turned_to_successor(WorkerId receiver) const;
   // Every open channel, and perhaps some that no longer are.
   [[nodiscard]] const std::vector<WorkerId>& listed() const { return listed_; }
   // Takes the channels that rest off that list.
@@ -353,6 +360,7 @@ class Outbox {
   std::vector<Waiting> messages_;  // By first block, so they lie in the same order as those.
   std::uint32_t ring_;
   std::uint64_t taken_;
+  std::uint64_t submitted_by_last_turn_ = 0;
   std::uint32_t next_place_ = 0;  // `taken_`, as a place in the ring.
   std::uint64_t releases_;
   std::uint64_t blocks_held_ = 0;

@@ -88,13 +88,18 @@ void Resident::end(Phase phase) {
   save_queue();
 }
 
-bool Resident::start(std::uint64_t request) {
+bool Resident::start(std::uint64_t request, bool may_have_clone) {
+  // The successor reuses the buffers, so their last version must be in the store, if that works.
+  if (seen.changes != mailbox.header->state.changes.load() ||
+      (seen.untaken.known() && !context_.failing_disks[context_.self]))
+    return false;
   const std::optional<std::uint64_t> number = draw_number();
   if (!number || !context_.host.is_open(id)) return false;
   const Moves stay = std::max(context_.fleet.worker(id)->moves, permit_.stay);
   // A worker that has been on another machine meanwhile has left records there.
   const bool remembers = permit_.first_binding != 0 && stay == permit_.stay;
   if (has_queue() && (!remembers || mailbox.header->fresh_queue.load() != 0)) end_queue();
+  if (may_have_clone && unread() != 0 && mailbox.header->only_sends.load() == 0) return false;
   row.thaw();
   if (permit_.incarnation != 0) ++permit_.restarts;
   // Other machines may have seen it elsewhere meanwhile, and cannot tell what an old count had.
@@ -117,16 +122,21 @@ bool Resident::start(std::uint64_t request) {
   return true;
 }
 
+bool Resident::has_new_urgent_stop() const {
+  return stopping_ && mailbox.header->spares_urgent.load() != permit_.incarnation &&
+         mailbox.header->urgent_stop_seen.load() != permit_.incarnation;
+}
+
 bool Resident::life_changed() const {
   const MailboxHeader& header = *mailbox.header;
   if (header.request.load() != request_seen_) return true;
   const Incarnation current = permit_.incarnation;
   return permit_.phase == Phase::running &&
          (header.closed.load() == current || (!stopping_ && header.stopping.load() == current) ||
-          (is_reading() && header.done_reading.load() == current));
+          has_new_urgent_stop() || (is_reading() && header.done_reading.load() == current));
 }
 
-bool Resident::follow_life(bool look_for_death) {
+bool Resident::follow_life(bool look_for_death, bool may_have_clone) {
   if (!look_for_death && !life_changed()) return false;
   MailboxHeader& header = *mailbox.header;
   const Time shown = std::clamp<Time>(header.life.load(), 0, context_.now);
@@ -156,11 +166,15 @@ bool Resident::follow_life(bool look_for_death) {
       header.stop_seen.store(permit_.incarnation);
       wake_for(kWakeAll);
     }
+    if (has_new_urgent_stop()) {
+      header.urgent_stop_seen.store(permit_.incarnation);
+      wake_for(kWakeAll);
+    }
     if (is_reading() && header.done_reading.load() == permit_.incarnation) {
       leave_queue();
       save_queue();
     }
-  } else if (requested && permit_.hosted && start(request_seen_)) {
+  } else if (requested && permit_.hosted && start(request_seen_, may_have_clone)) {
     alive_at_ = shown;
     // A request can outlast its process by any time, and that process has not stalled.
     if (context_.now - shown > kLeastStall && !context_.host.is_open(id)) end(Phase::crashed);

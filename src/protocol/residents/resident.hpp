@@ -40,8 +40,9 @@ class Resident {
   }
 
   // Ends and starts incarnations and queues. `look_for_death` costs a system call if the worker is
-  // idle. Returns whether the permit or the reception changed.
-  bool follow_life(bool look_for_death);
+  // idle. While the machine `may_have_clone`, nobody takes over unread letters. Returns whether the
+  // permit or the reception changed.
+  bool follow_life(bool look_for_death, bool may_have_clone);
   // Whether `follow_life` has something new to see.
   [[nodiscard]] bool life_changed() const;
   // The fleet no longer puts the worker here. What it sent is still delivered.
@@ -122,7 +123,8 @@ class Resident {
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
   void take_number(Incarnation number);
   void end(Phase phase);
-  bool start(std::uint64_t request);
+  bool start(std::uint64_t request, bool may_have_clone);
+  [[nodiscard]] bool has_new_urgent_stop() const;
   void save_permit();
   void leave_queue();
   void save_queue();

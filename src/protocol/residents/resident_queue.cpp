@@ -39,9 +39,9 @@ void Resident::leave_queue() {
   if (!permit_.hosted) queue.phase = QueuePhase::ended;
   if (queue.phase != QueuePhase::read) return;
   const MailboxHeader& header = *mailbox.header;
-  const bool was_idle = queue.had_letters && std::ranges::all_of(queues(), [](Port* each) {
-                          return each->inbox.is_at_start();
-                        });
+  const bool took_none =
+      std::ranges::all_of(queues(), [](Port* each) { return each->inbox.is_at_start(); });
+  const bool was_idle = queue.had_letters && took_none;
   queue.idle_readers = was_idle ? std::min<int>(queue.idle_readers + 1, kMostIdleReaders) : 0;
   if (!was_idle) queue.idle_since = context_.now;
   const Settings& settings = context_.fleet.settings;
@@ -49,7 +49,7 @@ void Resident::leave_queue() {
   // One that ends before it has read or set anything must not shorten its predecessor's wait.
   const Time usual = settings.queue_grace.value_or(settings.delivery_timeout).count();
   queue.grace = own > 0 ? std::min(own - 1, Worker::kLongestQueueGrace.count())
-                        : std::max(usual, was_idle ? queue.grace : 0);
+                        : std::max(usual, took_none ? queue.grace : 0);
   queue.left_at = context_.now;
   const bool is_hopeless =
       queue.idle_readers == kMostIdleReaders && queue.idle_since <= grace_over_for();

@@ -9,6 +9,10 @@ bool Residents::belongs(WorkerId worker) const {
   if (const Resident* resident = find(worker);
       resident != nullptr && context_.view.is_bygone(worker, resident->permit().incarnation))
     return false;
+  return is_placed_here(worker);
+}
+
+bool Residents::is_placed_here(WorkerId worker) const {
   const WorkerEntry* entry = context_.fleet.worker(worker);
   return entry != nullptr && entry->machine == context_.self && !entry->retired &&
          !context_.fleet.machine(context_.self)->retired;
@@ -327,11 +331,21 @@ void Residents::sweep() {
   };
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
     // Nobody will read the outcomes, so messages that are in their queues need nothing more.
-    const bool needed =
-        resident->permit().hosted || belongs(resident->id) ||
-        std::ranges::any_of(resident->ports(), is_busy) ||
-        context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
-    if (needed || context_.host.is_open(resident->id)) return false;
+    if (resident->permit().hosted || belongs(resident->id)) return false;
+    // Its column's next owner has come here.
+    const bool is_in_the_way = is_placed_here(resident->id);
+    if (std::ranges::any_of(resident->ports(), is_busy)) {
+      if (is_in_the_way) {
+        context_.warn(
+            "worker " + context_.fleet.worker(resident->id)->name +
+            " waits until a retired worker's messages have left the mailbox that it needs");
+      }
+      return false;
+    }
+    const Time kept_for = 2 * context_.fleet.settings.delivery_timeout.count();
+    if (!is_in_the_way &&
+        (context_.now - resident->evicted_at < kept_for || context_.host.is_open(resident->id)))
+      return false;
     forget(*resident);
     if (belongs(resident->id)) waiting_.push_back(resident->id);
     return true;

@@ -59,6 +59,7 @@ class Residents {
                                                                  std::size_t end) const;
   Result<> allocate_groups(std::size_t columns) const;
   [[nodiscard]] bool belongs(WorkerId worker) const;
+  [[nodiscard]] bool is_placed_here(WorkerId worker) const;
   [[nodiscard]] Latch<Permit>* permit_for(WorkerId worker) const;
   Result<> allocate(const Mailbox& mailbox, bool fresh) const;
   Result<> fit_to_plan(Resident& resident);
