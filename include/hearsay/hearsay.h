@@ -276,7 +276,9 @@ typedef struct hearsay_send_options {
   int64_t lifetime_ns; /* With HEARSAY_SEND_EXPIRING. */
   uint64_t tag;
 } hearsay_send_options;
-enum { HEARSAY_SEND_EXPIRING = 1, HEARSAY_SEND_URGENT = 2 };
+/* With the third in place of the first, `lifetime_ns` is the moment of expiry on CLOCK_MONOTONIC. A
+ * pause of the caller cannot put that off. */
+enum { HEARSAY_SEND_EXPIRING = 1, HEARSAY_SEND_URGENT = 2, HEARSAY_SEND_EXPIRING_AT = 4 };
 /* The calls above, with all options. `options` may be null. */
 hearsay_code hearsay_worker_try_send_with(hearsay_worker* worker, hearsay_worker_id peer,
                                           const void* payload, size_t size,
@@ -345,6 +347,13 @@ hearsay_stats hearsay_worker_stats(hearsay_worker* worker);
 hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns);
 hearsay_code hearsay_worker_wait_for_message_from(hearsay_worker* worker, hearsay_from from,
                                                   int64_t timeout_ns);
+/* `timeout_ns` is for the wait for room. The options' expiry is the request's deadline. */
+hearsay_code hearsay_worker_send_request(hearsay_worker* worker, hearsay_worker_id peer,
+                                         const void* payload, size_t size, int64_t timeout_ns,
+                                         const hearsay_send_options* options,
+                                         hearsay_message_id* request);
+hearsay_code hearsay_worker_wait_for_result(hearsay_worker* worker, hearsay_message_id request,
+                                            int64_t timeout_ns);
 /* HEARSAY_EMPTY if there is none. */
 hearsay_code hearsay_worker_next_finished_request(hearsay_worker* worker,
                                                   hearsay_message_id* request);

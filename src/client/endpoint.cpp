@@ -83,7 +83,9 @@ void Endpoint::heed_agent(Time now) {
     half(track).reader.set_aside_retired();
     port.contacts_seen.store(version);
   }
-  if (!is_closing_) take_replies(now);
+  if (is_closing_) return;
+  take_replies(now);
+  if (requests_.has_endless() || !ledger_.replies().empty()) end_hopeless_waits(now);
 }
 
 Stamp Endpoint::knows(WorkerId q) const {
@@ -241,7 +243,8 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
 [[gnu::flatten]] Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,
                                                     const Postage& postage, std::uint16_t copy,
                                                     Spare spare) {
-  const auto& [expires_at, track, label] = postage;
+  const auto& [expires_at, track, label, due] = postage;
+  refused_at_.reset();
   if (index_of(track) >= halves_.size() || payload.size() > half(track).buffer.most_payload_bytes())
     return fail(why_it_cannot_carry(track));
   if (!may_send_to(receiver)) return fail(Errc::unknown_worker);
@@ -254,8 +257,7 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
     mailbox_.on(track).note_refused(peer, now);
     return fail(Errc::outcomes_unread);
   }
-  if (label.is_request && !(requests_.make_room(now) && ledger_.make_room_for_request()))
-    return fail(Errc::no_room);
+  if (track != Track::ordinary && !make_room_to_follow(peer, postage)) return fail(Errc::no_room);
   SendBuffer& buffer = half(track).buffer;
   const std::size_t length = label.bytes(track).size() + payload.size();
   if (!(copy > 1 ? buffer.make_room_for_copy(peer, length, channels_)
@@ -266,24 +268,19 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
     return fail(Errc::no_room);
   }
   const MessageId sent{public_id(), receiver, incarnation(), number, track};
-  // Before it is sent, in case there is no memory for these.
-  if (label.is_request) {
-    requests_.add(sent, expires_at);
-    ledger_.note_request(peer, number);
-  }
-  refused_at_.reset();
+  // Before it is sent, in case there is no memory for that.
+  const Time expiry = track != Track::ordinary ? begin_to_follow(sent, postage) : expires_at;
   note_event(now);
-  buffer.next_envelope() = {
-      .length = static_cast<std::uint32_t>(length),
-      .reuses = reuses_of(receiver) % 256U,
-      .receiver = peer,
-      .copy = copy,
-      .label = static_cast<std::uint16_t>(label.bits()),
-      .mark = {incarnation(), number},
-      .event = stamp_.event,
-      .send_count = ++stats_.sent,
-      .sent_at = now + lag_,
-      .expires_at = track == Track::reply ? expiry_of_reply(receiver, label.answers) : expires_at};
+  buffer.next_envelope() = {.length = static_cast<std::uint32_t>(length),
+                            .reuses = reuses_of(receiver) % 256U,
+                            .receiver = peer,
+                            .copy = copy,
+                            .label = static_cast<std::uint16_t>(label.bits()),
+                            .mark = {incarnation(), number},
+                            .event = stamp_.event,
+                            .send_count = ++stats_.sent,
+                            .sent_at = now + lag_,
+                            .expires_at = expiry};
   if (track == Track::ordinary)
     mailbox_.header->sends.store(stats_.sent, std::memory_order_relaxed);
   buffer.submit(label.bytes(track), payload);

@@ -20,6 +20,7 @@ struct Postage {
   Time expires_at = kEndOfTime;
   Track track = Track::ordinary;
   Label label = {};
+  std::optional<Time> due = {};  // A request's deadline, if its caller waits by another clock.
 };
 
 // The calls mean what they do in `Worker`.
@@ -75,7 +76,7 @@ class Endpoint final : public Asker {
     return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
            live_permit_->read([&](const Permit& permit) {
              return permit.incarnation != tenancy_.permit.incarnation ||
-                    permit.phase != Phase::running;
+                    permit.worker != tenancy_.permit.worker || permit.phase != Phase::running;
            });
   }
 
@@ -100,7 +101,10 @@ class Endpoint final : public Asker {
     return {deadline, Track::urgent, {.tag = tag, .is_request = true}};
   }
   [[nodiscard]] Result<Postage> postage_of_reply(const MessageId& request) const;
-  Result<Reply> try_take_reply(const MessageId& request, Time now);
+  // `own_now` is on the clock of `Postage::due`, if that is another.
+  Result<Reply> try_take_reply(const MessageId& request, Time now,
+                               std::optional<Time> own_now = std::nullopt);
+  [[nodiscard]] bool awaits_reply(const MessageId& request, Time own_now);
   std::optional<MessageId> next_finished_request();
   OpenRequests& requests() { return requests_; }
 
@@ -185,6 +189,14 @@ class Endpoint final : public Asker {
   void explain_end_of_drain(Error& error, From from) const;
   void take_replies(Time now);
   void follow_requests();
+  [[nodiscard]] Life life_of(WorkerId peer) const {
+    return view_.within(tenancy_.page_budget).life(column_of(peer));
+  }
+  [[nodiscard]] bool make_room_to_follow(WorkerId peer, const Postage& postage);
+  // Returns when the message expires.
+  Time begin_to_follow(const MessageId& sent, const Postage& postage);
+  void end_hopeless_waits(Time now);
+  void tell_of_lost_replies(Time now);
   [[nodiscard]] Error why_it_cannot_carry(Track track) const;
   [[nodiscard]] bool may_hold(WorkerId q, Stamp stamp) const;
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, const Postage& postage,
@@ -218,6 +230,7 @@ class Endpoint final : public Asker {
   std::optional<std::uint64_t> refused_at_;
   Track refused_on_ = Track::ordinary;
 
+  Time waits_reviewed_at_ = 0;  // By the agent's pulse, so that its absence does not count.
   bool is_closing_ = false;
   unsigned urgent_in_a_row_ = 0;
   std::vector<Outcome> left_unsettled_;

@@ -333,10 +333,11 @@ void InboxReader::stop_at(Time time) {
       time == kEndOfTime ? UINT64_MAX : mailbox_.port->inbox.load().letters - start_.letters_before;
 }
 
-// Without an agent, nothing comes back from the disk.
-bool InboxReader::drained(bool is_final, bool awaits_disk) const {
+// Without an agent, nothing comes back from the disk, and the log of gaps stays full.
+bool InboxReader::drained(bool is_final, bool awaits_agent) const {
   const InboxState inbox = mailbox_.port->inbox.load();
-  return letters_passed_ >= letters_to_pass_ || (!awaits_disk && head_ >= inbox.tail) ||
+  return letters_passed_ >= letters_to_pass_ ||
+         (!awaits_agent && (head_ >= inbox.tail || is_gap_log_full(mailbox_))) ||
          (is_final && inbox.letters <= start_.letters_before + letters_passed_);
 }
 

@@ -38,7 +38,7 @@ class InboxReader {
   // Leaves to a successor all that arrives from then on, or with `kEndOfTime` nothing.
   void stop_at(Time time);
   // `is_final` if the agent will queue nothing more.
-  [[nodiscard]] bool drained(bool is_final, bool awaits_disk) const;
+  [[nodiscard]] bool drained(bool is_final, bool awaits_agent) const;
   [[nodiscard]] std::uint64_t unread() const;
 
  private:

@@ -107,10 +107,10 @@ void Ledger::split_around_requests(WorkerId peer, Mark after, Mark last, Emit em
 
 // Turns a span of marks into outcomes: inherited failures, then this incarnation's part.
 template <class Visit>
-void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate,
-                   Visit visit) const {
+void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) {
   const Track track = book.mailbox.track;
-  if (track == Track::reply) return;
+  if (track == Track::reply)
+    return replies_.note_fate(peer, last.incarnation == incarnation_ ? last.number : 0, fate);
   const auto range = [&](Mark from, Mark to, Fate its_fate) {
     const WorkerId receiver = public_id(peer, book.channels[peer].reuses);
     return Outcome{{self_, receiver, from.incarnation, from.number + 1, track},
@@ -139,11 +139,15 @@ void Ledger::note_reported(Book& book, WorkerId peer, Mark last) {
                       request_runs_.upper_bound({peer, last.number}));
 }
 
-bool Ledger::make_room_for_request() {
+bool Ledger::make_room_for_request(WorkerId peer) {
   Book& book = books_[index_of(Track::urgent)];
-  const std::size_t most = book.channels.size() + kMostRequestRuns;
-  if (request_runs_.size() >= most) report_unasked(book);
-  return request_runs_.size() < most;
+  const auto has_room = [&] {
+    return request_runs_.size() < kMostRequestRuns ||
+           request_runs_.contains({peer, std::uint64_t{book.channels[peer].sent}}) ||
+           request_runs_.lower_bound({peer, 0}) == request_runs_.lower_bound({peer + 1, 0});
+  };
+  if (!has_room()) report_unasked(book);
+  return has_room();
 }
 
 void Ledger::note_request(WorkerId peer, std::uint64_t number) {
@@ -208,10 +212,10 @@ void Ledger::count_failure(const Outcome& failure) {
 
 // Carries on from the rings into the agent's table. The agent drops what is `reported`. Returns
 // whether there may be more.
-bool Ledger::report_waiting(Book& book) {
+bool Ledger::report_waiting(Book& book, std::optional<WorkerId> only) {
   const std::vector<FateRange> ranges =
       read_waiting_outcomes(book.mailbox, read_, [&](const FateRange& range) {
-        return range.peer < book.channels.size() &&
+        return range.peer < book.channels.size() && range.peer == only.value_or(range.peer) &&
                range.through > book.mailbox.reported(range.peer).live();
       });
   bool any = false;
@@ -285,6 +289,12 @@ void Ledger::look_for_failures(Track track) {
   if (std::exchange(book.failures_settled, failures) != failures) collect(book, false);
 }
 
+std::uint64_t Ledger::settled_through(Track track, WorkerId peer) {
+  Book& book = books_[index_of(track)];
+  collect(book, false);
+  return book.channels[peer].settled;
+}
+
 // A channel's outcomes name one receiver at a time, so what is still open with the id's last owner
 // ends here.
 [[gnu::noinline]] void Ledger::turn_to(Book& book, WorkerId receiver) {
@@ -301,11 +311,24 @@ void Ledger::look_for_failures(Track track) {
              .listed = channel.listed};
 }
 
+// Reports every fate that the agent has for the channel. The agent moves them from its table to the
+// ring meanwhile, so none is left only if the table has nothing new, and then the ring has not.
+void Ledger::report_known(Book& book, WorkerId peer) {
+  const auto reported = book.mailbox.reported(peer);
+  Mark before;
+  do {
+    before = reported.live();
+    if (read_ && book.mailbox.contact(peer).send.load().runs >= kOutcomeRuns)
+      report_waiting(book, peer);
+    reserve_for_report();
+    update(book, peer, true);
+  } while (reported.live() != before);
+}
+
 // Reports the channel's outcomes up to there, with `unknown` for those that have none.
 void Ledger::give_up(Book& book, WorkerId peer, Mark last) {
   const auto reported = book.mailbox.reported(peer);
-  reserve_for_report();
-  update(book, peer, true);
+  report_known(book, peer);
   reserve_for_report();
   split(book, peer, reported.load(), last, Fate::unknown, [&](const Outcome& outcome) {
     report(outcome);

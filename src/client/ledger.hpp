@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "client/awaited_replies.hpp"
 #include "client/failures.hpp"
 #include "client/open_requests.hpp"
 #include "client/waiting_outcomes.hpp"
@@ -30,12 +31,17 @@ class Ledger {
   // public id, as outcomes have.
   std::uint64_t next_number(Track track, WorkerId receiver);
   void note_sent(Track track, WorkerId peer);
-  // False while too many requests that lie between urgent messages have no outcome.
-  bool make_room_for_request();
+  // False while too many requests that lie between urgent messages have no outcome, and some of
+  // them are to this column.
+  bool make_room_for_request(WorkerId peer);
   // The next urgent message's outcome goes to the open requests alone. That of a reply goes
-  // nowhere.
+  // to `replies`.
   void note_request(WorkerId peer, std::uint64_t number);
   void look_for_failures(Track track);
+  // The number up to which the messages to that column have outcomes. Some must have been sent.
+  std::uint64_t settled_through(Track track, WorkerId peer);
+  [[nodiscard]] AwaitedReplies& replies() { return replies_; }
+  void follow_replies() { collect(books_[index_of(Track::reply)], false); }
 
   [[nodiscard]] bool has_outcomes();
   // If memory runs out, all is left for the next call.
@@ -106,6 +112,7 @@ class Ledger {
   void collect(Book& book, bool report);
   void make_room(Book& book, WorkerId peer);
   void turn_to(Book& book, WorkerId receiver);
+  void report_known(Book& book, WorkerId peer);
   void give_up(Book& book, WorkerId peer, Mark last);
   void update(Book& book, WorkerId peer, bool report);
   void reserve_for_report();
@@ -114,7 +121,7 @@ class Ledger {
   void report(const Outcome& outcome);
   void report_listed(Book& book);
   void report_unasked(Book& book);
-  bool report_waiting(Book& book);
+  bool report_waiting(Book& book, std::optional<WorkerId> only = std::nullopt);
   void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;
   void keep_target();
@@ -123,7 +130,7 @@ class Ledger {
   template <class Emit>
   void split_around_requests(WorkerId peer, Mark after, Mark last, Emit emit) const;
   template <class Visit>
-  void split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const;
+  void split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate, Visit visit);
 
   std::vector<Book> books_;
   OpenRequests& requests_;
@@ -134,6 +141,7 @@ class Ledger {
   NumberJumps jumps_;
   // Runs of requests whose outcomes are not all reported: the first number, by receiver and last.
   std::map<std::pair<WorkerId, std::uint64_t>, std::uint64_t> request_runs_;
+  AwaitedReplies replies_;
   Failures failures_;
   PackedOutcomes delivered_;  // Reported, but not yet taken.
   // The same for each receiver's newest urgent messages, once very many wait.

@@ -281,7 +281,7 @@ Result<> SeatedWorker::reject() {
 
 bool SeatedWorker::has_unsettled(From from) {
   if (origin_.forked()) return false;
-  const std::lock_guard lock(mutex_);
+  const Call call(*this, Call::RoughTime{});
   return endpoint_.has_unsettled(from);
 }
 
@@ -295,8 +295,13 @@ Result<> SeatedWorker::busy_for(Duration span) {
 
 Result<> SeatedWorker::hold(WorkerId q, Stamp stamp) {
   return while_open([&](Call& call) -> Result<> {
-    // The column's next owner may have a hold there, which this must not clear.
-    if (!view_.view().is_of(q)) return stamp.known() ? fail(Errc::unknown_worker) : Result<>();
+    if (const View view = view_.view(); !view.is_of(q)) {
+      if (stamp.known()) return fail(Errc::unknown_worker);
+      // The column's next owner may have a hold there, which this must not clear.
+      if (column_of(q) >= view.column_count() ||
+          !view.is_of(q, seat_.mailbox.hold(column_of(q)).load().stamp.incarnation))
+        return {};
+    }
     return endpoint_.hold(column_of(q), stamp, call.view_time());
   });
 }
