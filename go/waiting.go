@@ -94,9 +94,12 @@ func inSlices(ctx context.Context, attempt func(time.Duration) error) error {
 // gives the last attempt's error, which says what was missing.
 func askPatiently(ctx context.Context, attempt func() error) error {
 	// A killed process keeps its worker's name until the kernel has taken its memory apart.
-	dying := time.Now().Add(time.Second)
+	var dying time.Time
 	for rest := time.Millisecond; ; {
 		err := attempt()
+		if errors.Is(err, ErrNameInUse) && dying.IsZero() {
+			dying = time.Now().Add(time.Second)
+		}
 		if !errors.Is(err, ErrNoAgent) && !(errors.Is(err, ErrNameInUse) && time.Now().Before(dying)) {
 			return err
 		}

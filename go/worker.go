@@ -54,9 +54,11 @@ type Worker struct {
 	receivers [3]line // By From.
 	requests  openRequests
 	copying   sync.Mutex // Each receive ends the last payload's life, so that must be copied first.
+	rejecting sync.Mutex
 	arrival   *C.hearsay_message
 	closing   atomic.Bool
 
+	flushes      atomic.Int32 // Under way.
 	flushFailure atomic.Value // The words of the last ErrUndelivered that a flush gave.
 }
 

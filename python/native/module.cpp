@@ -104,14 +104,15 @@ PyObject* try_send(hearsay_worker* worker, hearsay_worker_id peer, const Payload
   return result_unless(HEARSAY_NO_ROOM, code, id);
 }
 
-hearsay_send_options send_options(Time lifetime, std::uint64_t tag, bool urgent) {
-  const unsigned flags = HEARSAY_SEND_EXPIRING | (urgent ? HEARSAY_SEND_URGENT : 0);
-  return {sizeof(hearsay_send_options), flags, lifetime.ns, tag};
+// `time.monotonic` reads CLOCK_MONOTONIC.
+hearsay_send_options send_options(Time expires_at, std::uint64_t tag, bool urgent) {
+  const unsigned flags = HEARSAY_SEND_EXPIRING_AT | (urgent ? HEARSAY_SEND_URGENT : 0);
+  return {sizeof(hearsay_send_options), flags, expires_at.ns, tag};
 }
 
 PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload, Time timeout,
-               Time lifetime, std::uint64_t tag, bool urgent) {
-  const hearsay_send_options options = send_options(lifetime, tag, urgent);
+               Time expires_at, std::uint64_t tag, bool urgent) {
+  const hearsay_send_options options = send_options(expires_at, tag, urgent);
   hearsay_message_id id{};
   const auto call = [&] {
     return hearsay_worker_send_with(worker, peer, payload.view.buf, payload.view.len, timeout.ns,
@@ -122,8 +123,8 @@ PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& pa
 
 // Gives an id or the name of a code for each peer, and the first refusal's message.
 PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payload& payload,
-                      Time timeout, Time lifetime, std::uint64_t tag, bool urgent) {
-  const hearsay_send_options options = send_options(lifetime, tag, urgent);
+                      Time timeout, Time expires_at, std::uint64_t tag, bool urgent) {
+  const hearsay_send_options options = send_options(expires_at, tag, urgent);
   std::vector<hearsay_sent> sent(peers.size());
   const auto call = [&] {
     return hearsay_worker_send_to_all_with(worker, peers.data(), peers.size(), payload.view.buf,
@@ -141,21 +142,20 @@ PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payl
   return PyTuple_Pack(2, results.get(), why.get());
 }
 
-PyObject* try_request(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload,
-                      Time timeout, std::uint64_t tag) {
+PyObject* send_request(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload,
+                       Time timeout, Time expires_at, std::uint64_t tag) {
+  const hearsay_send_options options = send_options(expires_at, tag, true);
   hearsay_message_id id{};
-  const auto code = hearsay_worker_try_request(worker, peer, payload.view.buf, payload.view.len,
-                                               timeout.ns, tag, &id);
-  return result_unless(HEARSAY_NO_ROOM, code, id);
+  const auto call = [&] {
+    return hearsay_worker_send_request(worker, peer, payload.view.buf, payload.view.len, timeout.ns,
+                                       &options, &id);
+  };
+  return result_unless(HEARSAY_TIMED_OUT, is_instant(timeout) ? call() : without_gil(call), id);
 }
 
-PyObject* wait_for_reply(hearsay_worker* worker, hearsay_message_id request, Time timeout) {
-  const hearsay_reply* reply = nullptr;
-  const auto wait = [&] {
-    return hearsay_worker_wait_for_reply(worker, request, timeout.ns, &reply);
-  };
-  const auto code = timeout.ns == 0 ? wait() : without_gil(wait);
-  return result_unless(HEARSAY_EMPTY, code, reply);
+PyObject* wait_for_result(hearsay_worker* worker, hearsay_message_id request, Time timeout) {
+  return finished(
+      without_gil([&] { return hearsay_worker_wait_for_result(worker, request, timeout.ns); }));
 }
 
 PyObject* next_finished_request(hearsay_worker* worker) {
@@ -192,9 +192,18 @@ PyObject* set_queue_grace(hearsay_worker* worker, Time grace) {
   return result(hearsay_worker_set_queue_grace(worker, grace.ns));
 }
 
-PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout) {
+PyObject* flush_first(PyObject* handle, std::uint64_t count, Time timeout) {
+  hearsay_worker* worker = nullptr;
+  if (!read(handle, worker)) return nullptr;
   const auto flush = [&] { return hearsay_worker_flush_first(worker, count, timeout.ns); };
-  return finished(timeout.ns == 0 ? flush() : without_gil(flush));
+  const hearsay_code code = timeout.ns == 0 ? flush() : without_gil(flush);
+  if (code == HEARSAY_UNDELIVERED) flush_failure_of(handle) = hearsay_last_error();
+  return finished(code);
+}
+
+PyObject* flush_failure(PyObject* handle) {
+  hearsay_worker* worker = nullptr;
+  return read(handle, worker) ? PyUnicode_FromString(flush_failure_of(handle).c_str()) : nullptr;
 }
 
 PyObject* try_retire(hearsay_worker* worker) { return finished(hearsay_worker_try_retire(worker)); }
@@ -350,8 +359,8 @@ PyMethodDef functions[] = {
     exported<kPlain<hearsay_worker_incarnation>>("incarnation"),
     exported<kPlain<hearsay_worker_max_message_bytes>>("max_message_bytes"),
     exported<kPlain<hearsay_worker_max_urgent_bytes>>("max_urgent_bytes"),
-    exported<try_request>("try_request"),
-    exported<wait_for_reply>("wait_for_reply"),
+    exported<send_request>("send_request"),
+    exported<wait_for_result>("wait_for_result"),
     exported<kPlain<hearsay_worker_cancel_request>>("cancel_request"),
     exported<next_finished_request>("next_finished_request"),
     exported<reply>("reply"),
@@ -375,6 +384,7 @@ PyMethodDef functions[] = {
     exported<kPlain<hearsay_worker_retire_at_close>>("retire_at_close"),
     exported<busy_for>("busy_for"),
     exported<flush_first>("flush_first"),
+    exported<flush_failure>("flush_failure"),
     exported<kPlain<hearsay_worker_begin_close>>("begin_close"),
     exported<try_retire>("try_retire"),
     exported<close>("close"),
