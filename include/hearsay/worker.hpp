@@ -310,7 +310,8 @@ class Worker : public Queries {
   static constexpr Duration kLongestQueueGrace = std::chrono::hours(24);
   /// What the last incarnation that received anything on this machine left unsettled, as one
   /// `unknown` range for each channel. None is delivered again. A range ends with the last message
-  /// that was received, and may also cover some that were dropped, or settled out of turn.
+  /// that was received, and may also cover some that were dropped, or settled out of turn. It
+  /// names up to 4,096 retired senders on each track.
   [[nodiscard]] virtual std::vector<Outcome> left_unsettled() const = 0;
   /// Waits until every message sent before the call has an outcome. Fails with `timed_out`,
   /// with `outcomes_unread` if too many failures are unread for the rest to come, or

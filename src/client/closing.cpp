@@ -154,7 +154,6 @@ Result<> SeatedWorker::apply_for(Call& call, ApplicationForm::Wish wish, Deadlin
     if (code != Errc::timed_out && (code != Errc::no_agent || Clock::now() >= deadline))
       return ruling;
     call.nap(nap);
-    pthread_testcancel();
     if (const auto obstacle = stage != Stage::closed ? call.obstacle(stage) : std::nullopt)
       return fail(*obstacle);
   }

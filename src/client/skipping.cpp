@@ -19,8 +19,8 @@ bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std
   // The agent voids a channel and then looks at `inbox_taken`, which was moved before this. It
   // ends a purge only after voiding all that the purge covers.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  const auto purge =
-      Purges::covering(drops.purges.load(), letter.public_sender(), letter.arrived_at);
+  const Purges::Orders orders = drops.purges.load();
+  const auto purge = Purges::covering(orders, letter.public_sender(), letter.arrived_at);
   const bool is_void = letter.mark <= contact.drops.voided.load().mark;
   if (purge || is_void || std::max(now, letter.arrived_at) >= letter.expires_at()) {
     if (purge && !is_void && is_first_to_count(mailbox.inbox + (place - mailbox.inbox)))

@@ -1,0 +1,20 @@
+# Go: a message is received after its `Expires` if its sender was paused
+
+- Rank: 1
+- State: fixed
+- Found by: an independent tester (a model), the clients
+- Promises: M23, O4
+- Test: `TestAnExpiryReachesCAsAMoment` in go/times_test.go, and `test_a_pause_in_a_send_does_not_put_off_the_expiry` in tests/python/test_held_up_calls.py
+- Cost: a flag in the C API, and three more readings of the clock for each Go send that expires
+
+## How it showed
+
+A sender was paused in the middle of sends, and 12 messages were received up to 410 ms after their `Expires`.
+
+## Cause
+
+Go turned the moment into a span, and C added that to a later reading of the clock. Requests and Python did the same.
+
+## Fix
+
+Both pass a moment on `CLOCK_MONOTONIC`, by [the rule](../rules/waits-take-nothing.md).
