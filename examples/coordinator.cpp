@@ -41,6 +41,7 @@ struct Recovery {
   bool is_late = false;         // And has been called so.
   std::string told;             // The last answer, which was not the final one.
   std::string told_by_keeper;   // Likewise.
+  std::uint64_t best_state = 0;
   // What `freshest` said as this round began.
   bool is_ranking_reliable = false;
   bool has_lost_reader = false;
@@ -111,11 +112,15 @@ class Coordinator {
     Recovery& recovery = found->second;
     if (note.kind == "have") {
       const bool is_first = !recovery.unanswered.empty() && recovery.unanswered[0] == keeper;
+      recovery.unanswered.clear();
       const bool is_best = is_first && recovery.is_ranking_reliable;
       const bool is_newest = is_best && !recovery.has_lost_reader;
-      tell(note.subject, recovery.told_by_keeper,
-           std::to_string(note.state) + " from " + name_of(keeper) +
-               (is_newest ? doubt_about(found->first) : kMayBeStale));
+      recovery.best_state = std::max(recovery.best_state, note.state);
+      if (note.state == recovery.best_state) {
+        tell(note.subject, recovery.told_by_keeper,
+             std::to_string(note.state) + " from " + name_of(keeper) +
+                 (is_newest ? doubt_about(found->first) : kMayBeStale));
+      }
       if (is_newest || (is_best && !may_have_silent_keeper(note.subject))) recoveries_.erase(found);
     } else if (note.kind == "none") {
       std::erase(recovery.unanswered, keeper);

@@ -55,8 +55,11 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 	}
 	a.awaitCopy()
 	retiring := member.Err() != nil
-	if retiring && a.awaitTurn(running) || staying.Err() != nil {
+	if retiring || staying.Err() != nil {
 		a.leave()
+		if retiring {
+			a.awaitTurn(running, k)
+		}
 		check(w.StopReceiving(hearsay.FromOrdinary))
 		a.readAll()
 	} else if *drain {

@@ -73,18 +73,12 @@ func (a *aggregator) tryToHandOver(ctx context.Context) error {
 		return err
 	}
 	members := must(a.w.Group(aggregators))
-	for _, other := range members {
-		// A row has room for one gift.
-		if other.Draining && other.ID < a.w.ID() {
-			return errors.New(other.Name + " goes first")
-		}
-	}
 	a.w.Flush(ctx) // So that the next tells only of this try.
 
 	// The roll has no tag. It voids what any earlier try has left, whoever owned the keys then.
 	present := rollOf(members)
 	for _, other := range members {
-		if other.Draining {
+		if other.ID == a.w.ID() {
 			continue
 		}
 		if _, err := a.w.Send(ctx, other.ID, must(json.Marshal(present))); err != nil {
@@ -103,17 +97,30 @@ func (a *aggregator) tryToHandOver(ctx context.Context) error {
 	return a.w.Flush(ctx)
 }
 
-// awaitTurn reads on while another is leaving, since that one may be handing over to this.
-func (a *aggregator) awaitTurn(ctx context.Context) bool {
-	for ctx.Err() == nil {
-		isFree := true
+// awaitTurn reads on until no other leaver can be handing over, since a row has room for one gift.
+// The lower id is first, unless the other has begun. It gives up only if the context ends.
+func (a *aggregator) awaitTurn(ctx context.Context, k *keeper) {
+	for ; ctx.Err() == nil; a.readRound() {
+		k.giving.Store(true) // Before it looks at the members.
+		isFirst := true
 		for _, other := range must(a.w.Group(aggregators)) {
-			isFree = isFree && !other.Draining
+			if isFirst && other.Draining && other.ID != a.w.ID() {
+				isFirst, _ = call[bool](a.w, other.ID, question{Kind: askToYield})
+			}
 		}
-		if isFree {
-			return true
+		if k.giving.Store(isFirst); isFirst {
+			return
 		}
-		a.readRound()
+	}
+}
+
+// yieldsTo holds from then on, since each later look will see that the asker is leaving.
+func (k *keeper) yieldsTo(asker hearsay.WorkerID) bool {
+	members, _ := k.w.Group(aggregators)
+	for _, member := range members {
+		if member.ID == asker {
+			return member.Draining && asker < k.w.ID() && !k.giving.Load()
+		}
 	}
 	return false
 }

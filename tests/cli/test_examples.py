@@ -259,11 +259,11 @@ def test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent(shel
     def best_keeper():
         keepers = shell.json("freshest w1 -m m0", None)["keepers"]
         sent = shell.json("status -m m1", None)["metrics"]["messages_sent"]
-        return [one["send_count"] for one in keepers] == [sent, sent - 1] and keepers[0]
+        return [one["send_count"] for one in keepers] == [sent, sent - 1, sent - 2] and keepers[0]
 
-    shell.boot("--machines 4 --workers 4")
-    keepers = {name: shell.start(f"fleet.toml {name}", "example_worker") for name in ["w2", "w3"]}
-    subject = shell.start("fleet.toml w1 w2 w3", "example_worker")
+    shell.boot("--machines 5 --workers 5")
+    keepers = {f"w{n}": shell.start(f"fleet.toml w{n}", "example_worker") for n in [2, 3, 4]}
+    subject = shell.start("fleet.toml w1 w2 w3 w4", "example_worker")
     subject.wait_for("sent state 20 ")
     subject.kill()
     eventually(lambda: shell.cause("w1") == "crashed")
@@ -273,5 +273,8 @@ def test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent(shel
     coordinator = shell.start("fleet.toml w0", "example_coordinator")
     coordinator.wait_for("recovered w1")
     assert "a newer one may be out of reach" in coordinator.text()
+    eventually(lambda: coordinator.text().count("asking") >= 4)
+    states = [int(state) for state in re.findall(r"w1 at state (\d+)", coordinator.text())]
+    assert states == sorted(states)
     keepers[best["worker"]].send_signal(signal.SIGCONT)
     coordinator.wait_for(f"recovered w1 at state {best['send_count']} from {best['worker']}\n")

@@ -88,6 +88,55 @@ def test_the_last_aggregator_stays_until_another_keeps_its_table(rig):
     assert rig.tally() == {}
 
 
+def test_a_second_leaver_waits_for_a_hand_over_that_it_had_not_heard_of(rig, shell):
+    fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
+    first, agent = "aggregator-5", shell.agents[rig.homes[LEAVER]]
+    agent.send_signal(signal.SIGSTOP)
+    for name in LEAVER, first:
+        rig.workers[name].send_signal(signal.SIGUSR1)
+    time.sleep(1)
+    agent.send_signal(signal.SIGCONT)
+    assert rig.workers[first].finish() == rig.workers[LEAVER].finish() == 0
+    assert rig.tally() == {}
+
+
+def test_a_leaver_that_waits_for_its_turn_drops_the_gifts_of_a_failed_try(rig, shell):
+    fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
+    senders = rig.query("pipeline.batches")["Rows"]
+    rig.workers[OWNER].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    eventually(lambda: rig.query("pipeline.batches")["Rows"] == senders + 4)
+    rig.stop(LEAVER, signal.SIGKILL)
+    rig.workers[OWNER].send_signal(signal.SIGCONT)
+    rig.worker(LEAVER).wait_for("running")
+
+    # Each asks to leave before it can hear of the other, and then waits for the ingest.
+    both = LEAVER, "aggregator-2"
+    held = [*(shell.agents[rig.homes[name]] for name in both), rig.workers[INGESTS[0]]]
+    for process in held:
+        process.send_signal(signal.SIGSTOP)
+    for name in both:
+        rig.workers[name].send_signal(signal.SIGUSR1)
+    for process in held:
+        time.sleep(1)
+        process.send_signal(signal.SIGCONT)
+    assert [rig.workers[name].finish() for name in both] == [0, 0]
+    assert rig.tally() == {}
+
+
+def test_a_leaver_keeps_a_table_that_has_no_other_keeper(rig):
+    fill(rig, flags="-give-up 1m")
+    for number in range(2, 6):
+        rig.stop(f"aggregator-{number}", signal.SIGUSR1)
+    rig.workers[INGESTS[0]].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    time.sleep(3)  # A keeper that is not needed lets go after one.
+    deploy(rig, OWNER, signal.SIGKILL)
+    rig.workers[INGESTS[0]].send_signal(signal.SIGCONT)
+    assert rig.workers[LEAVER].finish() == 0
+    assert rig.tally() == {}
+
+
 def test_nothing_waits_at_an_ingest_for_an_aggregator_that_moves(rig):
     rig.start()
     rig.stop(LEAVER, signal.SIGUSR2)
