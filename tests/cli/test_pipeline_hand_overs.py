@@ -23,6 +23,10 @@ def fill(rig, **options):
         deploy(rig, name)
 
 
+def by_id(shell):
+    return [one["worker"] for one in shell.json("members aggregator -m m0")["members"]]
+
+
 def deploy(rig, name, how=signal.SIGTERM):
     rig.stop(name, how)
     rig.worker(name).wait_for("running")
@@ -90,28 +94,30 @@ def test_the_last_aggregator_stays_until_another_keeps_its_table(rig):
 
 def test_a_second_leaver_waits_for_a_hand_over_that_it_had_not_heard_of(rig, shell):
     fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
-    first, agent = "aggregator-5", shell.agents[rig.homes[LEAVER]]
+    second, *_, first = by_id(shell)
+    agent = shell.agents[rig.homes[second]]
     agent.send_signal(signal.SIGSTOP)
-    for name in LEAVER, first:
+    for name in second, first:
         rig.workers[name].send_signal(signal.SIGUSR1)
     time.sleep(1)
     agent.send_signal(signal.SIGCONT)
-    assert rig.workers[first].finish() == rig.workers[LEAVER].finish() == 0
+    assert rig.workers[first].finish() == rig.workers[second].finish() == 0
     assert rig.tally() == {}
 
 
 def test_a_leaver_that_waits_for_its_turn_drops_the_gifts_of_a_failed_try(rig, shell):
     fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
+    leaver, owner, other, *_ = by_id(shell)
     senders = rig.query("pipeline.batches")["Rows"]
-    rig.workers[OWNER].send_signal(signal.SIGSTOP)
-    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    rig.workers[owner].send_signal(signal.SIGSTOP)
+    rig.workers[leaver].send_signal(signal.SIGUSR1)
     eventually(lambda: rig.query("pipeline.batches")["Rows"] == senders + 4)
-    rig.stop(LEAVER, signal.SIGKILL)
-    rig.workers[OWNER].send_signal(signal.SIGCONT)
-    rig.worker(LEAVER).wait_for("running")
+    rig.stop(leaver, signal.SIGKILL)
+    rig.workers[owner].send_signal(signal.SIGCONT)
+    rig.worker(leaver).wait_for("running")
 
     # Each asks to leave before it can hear of the other, and then waits for the ingest.
-    both = LEAVER, "aggregator-2"
+    both = leaver, other
     held = [*(shell.agents[rig.homes[name]] for name in both), rig.workers[INGESTS[0]]]
     for process in held:
         process.send_signal(signal.SIGSTOP)

@@ -70,3 +70,4 @@ endforeach()
 
 # Only so that clang-tidy knows their flags.
 add_library(hearsay_models OBJECT EXCLUDE_FROM_ALL record.cpp reuse.cpp sets.cpp)
+set_target_properties(hearsay_models PROPERTIES UNITY_BUILD OFF)
