@@ -9,6 +9,10 @@ bool Residents::belongs(WorkerId worker) const {
   if (const Resident* resident = find(worker);
       resident != nullptr && context_.view.is_bygone(worker, resident->permit().incarnation))
     return false;
+  return is_placed_here(worker);
+}
+
+bool Residents::is_placed_here(WorkerId worker) const {
   const WorkerEntry* entry = context_.fleet.worker(worker);
   return entry != nullptr && entry->machine == context_.self && !entry->retired &&
          !context_.fleet.machine(context_.self)->retired;
@@ -184,6 +188,14 @@ std::size_t Residents::side_marks() const {
   return ports;
 }
 
+std::size_t Residents::side_growth(const Resident& resident) const {
+  std::size_t count = 0;
+  for (const Port* side : resident.ports().subspan(1))
+    count += std::max(side->contacts.reserved(), context_.plan.side_contacts) -
+             context_.plan.side_contacts;
+  return count;
+}
+
 Commitments Residents::commitments() const {
   Commitments now{.columns = context_.columns, .side_marks = side_marks()};
   const std::size_t in_plan =
@@ -194,6 +206,8 @@ Commitments Residents::commitments() const {
     now.departed += belongs(resident->id) ? 0 : 1;
     if (resident->ordinary.contacts.reserved() > in_plan)
       now.contacts = std::max(now.contacts, resident->ordinary.contacts.reserved());
+    now.side_growth += side_growth(*resident);
+    now.most_side_growth = std::max(now.most_side_growth, side_growth(*resident));
     now.send_extents.push_back(send_limits_.extent(*resident, context_.plan.send_blocks));
   }
   return now;
@@ -317,11 +331,21 @@ void Residents::sweep() {
   };
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
     // Nobody will read the outcomes, so messages that are in their queues need nothing more.
-    const bool needed =
-        resident->permit().hosted || belongs(resident->id) ||
-        std::ranges::any_of(resident->ports(), is_busy) ||
-        context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
-    if (needed || context_.host.is_open(resident->id)) return false;
+    if (resident->permit().hosted || belongs(resident->id)) return false;
+    // Its column's next owner has come here.
+    const bool is_in_the_way = is_placed_here(resident->id);
+    if (std::ranges::any_of(resident->ports(), is_busy)) {
+      if (is_in_the_way) {
+        context_.warn(
+            "worker " + context_.fleet.worker(resident->id)->name +
+            " waits until a retired worker's messages have left the mailbox that it needs");
+      }
+      return false;
+    }
+    const Time kept_for = 2 * context_.fleet.settings.delivery_timeout.count();
+    if (!is_in_the_way &&
+        (context_.now - resident->evicted_at < kept_for || context_.host.is_open(resident->id)))
+      return false;
     forget(*resident);
     if (belongs(resident->id)) waiting_.push_back(resident->id);
     return true;
@@ -344,8 +368,11 @@ void Residents::sweep() {
     return resident->ordinary.contacts.reserved() >
            std::max(planned_for_.contacts, context_.plan.contacts);
   });
+  std::size_t growth = 0;
+  for (const auto& resident : all_) growth += side_growth(*resident);
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
                        planned_for_.side_marks == side_marks() &&
+                       planned_for_.side_growth == growth &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
   if (!settled && commitments() != planned_for_) {
     replan(commitments());

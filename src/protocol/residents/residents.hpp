@@ -59,6 +59,7 @@ class Residents {
                                                                  std::size_t end) const;
   Result<> allocate_groups(std::size_t columns) const;
   [[nodiscard]] bool belongs(WorkerId worker) const;
+  [[nodiscard]] bool is_placed_here(WorkerId worker) const;
   [[nodiscard]] Latch<Permit>* permit_for(WorkerId worker) const;
   Result<> allocate(const Mailbox& mailbox, bool fresh) const;
   Result<> fit_to_plan(Resident& resident);
@@ -67,6 +68,7 @@ class Residents {
   [[nodiscard]] Commitments commitments() const;
   void replan(const Commitments& commitments);
   [[nodiscard]] std::size_t side_marks() const;
+  [[nodiscard]] std::size_t side_growth(const Resident& resident) const;
   Result<> share_memory();
   Result<> admit_waiting();
   void release_ahead();
