@@ -137,7 +137,11 @@ Result<> SeatedWorker::leave_group(Deadline deadline) {
 Result<> SeatedWorker::try_to_apply(const Call& call, std::optional<Applicant>& attempt,
                                     ApplicationForm::Wish wish) {
   if (view_.removed(call.now)) return fail(Errc::evicted);
-  if (!attempt) attempt.emplace(view_, ApplicationForm{wish, FixedText<64>(name_), incarnation()});
+  if (!attempt)
+    attempt.emplace(view_, ApplicationForm{.wish = wish,
+                                           .name = FixedText<64>(name_),
+                                           .incarnation = incarnation(),
+                                           .worker = id()});
   Result<> ruling = attempt->proceed(false);
   if (ruling || ruling.error().code != Errc::timed_out) attempt.reset();
   return ruling;

@@ -83,6 +83,14 @@ def test_by_default_only_the_agents_user_gets_in(host):
     assert not host.may("worker", "-r", host.run_folder / "view")
 
 
+def test_only_the_agents_user_and_root_may_finalize(host):
+    host.boot(ACCESS)
+    assert "only the agent's user" in host.run("worker", "fleet finalize", 7)
+    assert "already" in host.run("agent", "fleet finalize")
+    assert "already" in host.shell.run("fleet finalize")
+    assert not list(host.run_folder.glob("warrant*"))
+
+
 def test_one_group_runs_workers_and_another_only_asks(host):
     host.boot(ACCESS)
     host.exchange()

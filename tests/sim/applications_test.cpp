@@ -38,6 +38,20 @@ TEST_F(Applications, ATakeOverIsRefusedWhileTheWorkerIsHeardRunning) {
   EXPECT_TRUE(opens_on(kJoiner, 5));
 }
 
+TEST_F(Applications, WithoutAWarrantAGroupMovesOnlyWorkersThatJoined) {
+  Fleet file = first_file();
+  file.access = {.agent_user = "0", .worker_group = "4100"};
+  install(file);
+  ASSERT_TRUE(joins(6, "job"));
+  close(0);
+  close(kJoiner);
+  rig.run_for(2 * kSecond);
+  const Result<> ruling = apply(5, {Wish::join, FixedText<64>("w0")});
+  EXPECT_TRUE(!ruling && ruling.error().code == Errc::io);
+  EXPECT_EQ(record_of(5).workers.find("w0")->machine, 0);
+  EXPECT_TRUE(joins(5, "job"));
+}
+
 TEST_F(Applications, AJoinSparesAWorkerThatRestartedBehindAFreshCut) {
   ASSERT_TRUE(joins(6, "job"));
   close(kJoiner);

@@ -1,5 +1,6 @@
 // A copy is freed only on evidence, and a machine vouches only for the worker that it is asked
 // about.
+#include "protocol/common/memory_plan.hpp"
 #include "sim/joined_fixture.hpp"
 
 namespace hearsay::sim::kept_copies_test {
@@ -106,6 +107,62 @@ TEST_F(KeptCopies, ANewMemberKeepsTheFirstVersionUntilTheLastHasCome) {
   power_off({*members.rbegin()});
   publish(0, text_of(9, kLargest));
   EXPECT_TRUE(is_copied_within(0, 30 * kSecond));
+}
+
+TEST_F(KeptCopies, ARetiredMachineKeepsNoneForItsOwnWorkerOnceItIsSaved) {
+  ASSERT_TRUE(joins(8, "job"));
+  const Stamp saved = publish_and_wait(kJoiner, "precious");
+  close(kJoiner);
+  make(0, retirement_of(*record_of(0).machines.find(MachineId{8})), 6 * kSecond);
+  EXPECT_EQ(metrics(8).copies_kept, 0U);
+  expect_sure(0, kJoiner, saved);
+}
+
+using WholeSets = SavedAmong<14, 5, 9>;
+
+TEST_F(WholeSets, AreNotSealedByARestartJustAfterTheWitnessesAreLost) {
+  ASSERT_EQ(keepers_of(8).size(), 3U);
+  ASSERT_EQ(keeping(), (Machines{7, 8, 9}));
+  part({0, 1, 2, 3, 4}, {5, 6, 7, 8, 9, 10, 11, 12, 13});
+  rig.computers[9].ask_agent_to_stop();
+  ASSERT_TRUE(rig.run_until([&] { return rig.computers[9].agent() == nullptr; }, 3 * kSecond));
+  ASSERT_TRUE(rig.computers[9].start_agent());
+  rig.run_for(3 * kSecond);
+  expect_sure(7, 8, publish_and_wait(8, "next"));
+}
+
+// Five machines that are full of workers, at the least `agent_memory` that holds those.
+class FullIndex : public Saved {
+ protected:
+  static constexpr WorkerId kWorkers = 200;
+
+  FullIndex() : Saved(file()) {}
+  static Fleet file() {
+    Fleet fleet = make_fleet(5, kWorkers);
+    fleet.settings.max_message_bytes = 1024;
+    fleet.settings.agent_memory = 16 << 20;
+    const auto fits = [&] {
+      const auto plan = plan_memory(fleet, 0, nullptr);
+      return plan && plan->geometry.state.has_buffers;
+    };
+    while (!fits()) fleet.settings.agent_memory += 256 << 10;
+    return fleet;
+  }
+};
+
+TEST_F(FullIndex, StillTakesTheCopiesOfTwoLostMachines) {
+  for (std::size_t life = 0; life < kKeptIncarnations; ++life) {
+    for (WorkerId q = 0; q < kWorkers; ++q) {
+      rig.workers[q].reset();
+      rig.workers[q] = std::make_unique<WorkerProcess>(rig.computer_of(q), q);
+      ASSERT_TRUE(rig.run_until([&] { return rig.workers[q]->try_open(); }, kSecond));
+      publish(q, "x");
+    }
+    rig.run_for(kSecond);
+  }
+  for (const std::size_t machine : {3, 4}) cut_power(machine);
+  rig.run_for(5 * kSecond);
+  for (WorkerId q = 0; q < kWorkers; ++q) ASSERT_EQ(fetch(0, q).copies, 3) << "w" << q;
 }
 
 using UnsavedAndUnreadable = SavedAmong<3, 3, 6>;

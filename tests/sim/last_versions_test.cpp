@@ -46,5 +46,21 @@ TEST_F(LastVersions, SoDoesOneOfAWorkerThatHasNoSetYet) {
   expect_to_move_along(publish(kJoiner, "only"));
 }
 
+using LastVersionsOfMany = SavedAmong<3, 3, 120>;
+
+TEST_F(LastVersionsOfMany, ASuccessorDoesNotOverwriteOneThatWaitsForRoom) {
+  std::map<WorkerId, Stamp> last;
+  for (WorkerId q = 0; q < 120; q += 3) publish_and_wait(q, "first");
+  rig.computers[0].disk.hung_until = rig.timeline.now() + 600 * kMillisecond;
+  for (WorkerId q = 0; q < 120; q += 3) last[q] = publish(q, text_of(q, kLargest));
+  for (const auto& [q, stamp] : last) {
+    ASSERT_TRUE(opens_on(q, 0));
+    publish(q, "x");
+    publish(q, "y");
+  }
+  rig.run_for(3 * kSecond);
+  for (const auto& [q, stamp] : last) EXPECT_EQ(fetch(1, q, stamp.incarnation).stamp, stamp);
+}
+
 }  // namespace
 }  // namespace hearsay::sim::last_versions_test

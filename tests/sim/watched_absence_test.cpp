@@ -77,6 +77,49 @@ TEST_F(WatchedAbsence, IsJudgedByTheLowestWitnessEvenWhileThatRestarts) {
   EXPECT_FALSE(is_removed_within(kRemoveAfter));
 }
 
+TEST_F(WatchedAbsence, IsNotCompletedBehindACut) {
+  const Stamp saved = publish_and_wait(kJoiner, "precious");
+  close(kJoiner);
+  rig.run_for(kRetention - 2 * kSecond);
+  isolate(kHome);
+  ASSERT_TRUE(opens_on(kJoiner, kHome));
+  rig.run_for(2 * kRemoveAfter);
+  for (std::size_t other = 0; other < kHome; ++other)
+    rig.mend(rig.computers[kHome], rig.computers[other]);
+  EXPECT_FALSE(is_removed_within(kRemoveAfter));
+  expect_sure(0, kJoiner, saved);
+}
+
+TEST_F(WatchedAbsenceOfThree, OfAWorkerThatARecoveryLacksIsForgotten) {
+  retire(kHome, kJoiner);
+  rig.computers[1].kill_agent();
+  ASSERT_TRUE(joins(kHome, "job"));
+  close(kJoiner + 1);
+  rig.run_for(kSecond);
+  const RecordedWorker& second = *record_of(0).workers.find(kJoiner + 1);
+  make(0, RetireWorker{second.id, second.revision}, 20 * kMillisecond);
+  for (const std::size_t machine : {0, 2}) rig.computers[machine].pause_agent(true);
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.run_for(3 * kSecond);
+  recover_on(1);
+  rig.run_for(kSecond);
+  for (const std::size_t machine : {0, 2}) rig.computers[machine].pause_agent(false);
+  rig.run_for(2 * kRemoveAfter);
+  EXPECT_TRUE(rig.computers[0].serving());
+  EXPECT_EQ(record_of(0).lineage, record_of(1).lineage);
+}
+
+TEST_F(WatchedAbsenceOfThree, SparesOneThatLeftItsUnsavedVersionOnAnotherMachine) {
+  rig.computers[1].kill_agent();
+  const Stamp version = publish(kJoiner, "unsaved");
+  close(kJoiner);
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(joins(0, "job"));
+  expect_sure(0, kJoiner, version);
+  close(kJoiner);
+  EXPECT_FALSE(is_removed_within(kRetention - kRemoveAfter, 0));
+}
+
 TEST_F(WatchedAbsenceOfThree, EndsAWorkerWhoseSetARecoveryMadeOfNothing) {
   install(file_with(3600 * kSecond));
   recover_on(0);
@@ -94,6 +137,18 @@ TEST_F(WatchedAbsenceOfThree, SparesOneWhoseFirstVersionCannotBeSavedYet) {
   ASSERT_TRUE(rig.computers[1].start_agent());
   rig.run_for(3 * kSecond);
   expect_sure(1, kJoiner, version);
+}
+
+using WatchedAbsenceOfTwo = WatchedAbsenceAmong<2>;
+
+TEST_F(WatchedAbsenceOfTwo, RetiresAJoinerThatNeverStartedThoughItIsTheThird) {
+  const std::string address = "ghost.invalid:7000";
+  make(0,
+       AddMachine{{.name = "ghost", .address = address, .listen = address, .joined = true}, true});
+  EXPECT_FALSE(record_of(0).machines.find("ghost")->retired);
+  rig.run_for(2 * kRemoveAfter);
+  EXPECT_TRUE(record_of(0).machines.find("ghost")->retired);
+  publish_and_wait(kJoiner, "precious");
 }
 
 }  // namespace

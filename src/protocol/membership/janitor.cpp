@@ -30,11 +30,17 @@ bool Janitor::is_outage_wide() const {
 }
 
 void Janitor::watch_workers() {
-  for (const RecordedWorker& worker : record_.current().workers) {
-    if (!worker.joined || worker.retired || worker.id >= context_.columns) {
-      absentees_.erase(worker.id);
-      continue;
-    }
+  const FleetRecord& record = record_.current();
+  const auto may_go = [&](const RecordedWorker& worker) {
+    return worker.joined && !worker.retired && worker.id < context_.columns;
+  };
+  // A recovered record may lack a worker, or have another in its column.
+  std::erase_if(absentees_, [&](const auto& one) {
+    const RecordedWorker* worker = record.workers.find(one.first);
+    return worker == nullptr || worker->owner != one.second.owner || !may_go(*worker);
+  });
+  for (const RecordedWorker& worker : record.workers) {
+    if (!may_go(worker)) continue;
     const Life life = context_.view.life(worker.id);
     if (life.phase == Phase::running && roster_.is_reachable(life.machine)) {
       absentees_.erase(worker.id);
@@ -43,8 +49,10 @@ void Janitor::watch_workers() {
     const auto [one, is_new] = absentees_.try_emplace(worker.id);
     // Just before this step, so that the step counts.
     if (is_new || !one->second.is_of(life))
-      one->second = {
-          .incarnation = life.incarnation, .since = context_.now - 1, .phase = life.phase};
+      one->second = {.owner = worker.owner,
+                     .incarnation = life.incarnation,
+                     .since = context_.now - 1,
+                     .phase = life.phase};
   }
 }
 
@@ -53,7 +61,7 @@ void Janitor::note(WorkerId worker, const Retirements::Findings& findings) {
   if (found == absentees_.end()) return;
   Absentee& absentee = found->second;
   absentee.is_surveyed = true;
-  absentee.has_home_told |= findings.has_home_told;
+  absentee.has_home_told = findings.has_home_told;
   if (findings.newest <= absentee.newest) return;
   absentee.newest = findings.newest;
   absentee.newest_since = context_.now;
@@ -66,10 +74,14 @@ bool Janitor::is_gone(const RecordedWorker& worker) const {
   const Life life = context_.view.life(worker.id);
   if (!absentee.is_surveyed || !absentee.is_of(life)) return false;
   Time since = std::max(absentee.since, absentee.newest_since);
-  // Its machine may have been heard between two steps, and may have a version that no set has.
+  // Its machine may have been heard between two steps.
   if (life.phase == Phase::running || life.awaits_successor)
     since = std::max(since, roster_.heard_at(life.machine));
-  if (!absentee.has_home_told) since = std::max(since, roster_.heard_at(worker.machine));
+  // Only its machine knows of a restart in place, or of a version that no set has.
+  const bool is_home_unheard = !roster_.is_reachable(worker.machine) &&
+                               !record_.current().machines.find(worker.machine)->written_off;
+  if (!absentee.has_home_told || is_home_unheard)
+    since = std::max(since, roster_.heard_at(worker.machine));
   return absence_.is_past(worker.revision, since) &&
          (!absentee.newest.known() ||
           retention_.is_past(worker.revision, std::max(since, lowest_since_)));

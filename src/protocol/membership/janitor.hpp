@@ -25,13 +25,14 @@ class Janitor {
 
  private:
   struct Absentee {
+    Owner owner = kAnyOwner;
     Incarnation incarnation = 0;  // This and `phase` are of the last report on it.
     Time since = 0;
     Stamp newest = {};  // Of its versions, and when that was first read.
     Time newest_since = 0;
     Phase phase = Phase::never_started;
     bool is_surveyed = false;
-    bool has_home_told = false;
+    bool has_home_told = false;  // In the last reading.
 
     [[nodiscard]] bool is_of(const Life& life) const {
       return life.incarnation == incarnation && life.phase == phase;

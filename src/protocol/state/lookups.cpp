@@ -42,10 +42,8 @@ void Lookups::begin_round(Lookup& lookup) {
   if (lookup.subject != kRecordSubject) round.giver = first_giver(round.home, set);
   if (round.giver) questions_.ask(round.question, *round.giver, lookup.most_bytes);
   questions_.ask_members(round.question, round.reading);
-  const RecordedWorker* worker = record_.current().workers.find(lookup.subject);
-  if (worker != nullptr && !worker->retired && record_.current().is_held(*worker) &&
-      questions_.ask(round.question, *worker->held_by))
-    round.last_home = worker->held_by;
+  round.earlier_homes = placement_.earlier_homes(lookup.subject);
+  for (const MachineId one : round.earlier_homes.span()) questions_.ask(round.question, one);
   watched_.insert(lookup.number);
 }
 
@@ -98,8 +96,9 @@ std::optional<Impasse> Lookups::judge(Lookup& lookup) {
   Round& round = lookup.round;
   const SetReading& reading = round.reading;
   const Time waited = context_.now - round.began_at;
-  if (waited < tuning_.answer_timeout &&
-      questions_.awaits_any(round.question, [&](MachineId one) { return one == round.last_home; }))
+  if (waited < tuning_.answer_timeout && questions_.awaits_any(round.question, [&](MachineId one) {
+        return std::ranges::count(round.earlier_homes.span(), one) != 0;
+      }))
     return std::nullopt;
   if (reading.are_all_open()) return Impasse{};
   if (!reading.is_enough()) {

@@ -64,9 +64,9 @@ class Lookups {
     Time began_at = 0;
     Owner owner = kAnyOwner;
     MachineId home = 0;
-    std::optional<MachineId> last_home = {};  // It has yet to release the worker.
-    std::optional<MachineId> giver = {};      // It has been asked for the bytes,
-    Stamp expected = {};                      // and had said that it has this.
+    Placement::Machines earlier_homes{};
+    std::optional<MachineId> giver = {};  // It has been asked for the bytes,
+    Stamp expected = {};                  // and had said that it has this.
     SetReading reading = {};
     FixedList<Synced, kSetSize + 1> synced{};
     RecordService::Question confirmation = 0;

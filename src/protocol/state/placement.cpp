@@ -113,6 +113,16 @@ MachineId Placement::home_of(WorkerId subject) const {
   return is_current ? entry->machine : roster_.life(subject).machine;
 }
 
+Placement::Machines Placement::earlier_homes(WorkerId subject) const {
+  const RecordedWorker* worker = record().workers.find(subject);
+  if (worker == nullptr || worker->retired || worker->moves == worker->first_moves) return {};
+  Machines homes =
+      around(worker->machine, [&](MachineId one) { return can_keep(one) && has_route(one); });
+  if (homes.count == wanted()) homes = {};
+  if (record().is_held(*worker)) homes.push(*worker->held_by);
+  return homes;
+}
+
 Placement::Machines Placement::around(MachineId home, const Test& usable) const {
   if (ring_.empty()) return {};
   const std::size_t start = place_of(home);

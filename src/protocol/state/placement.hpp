@@ -58,6 +58,10 @@ class Placement {
   // Unless the fleet file, or news of the worker, tells of a later move.
   [[nodiscard]] MachineId home_of(WorkerId subject) const;
 
+  // Those that it may have left a version on: one that has yet to release it, and while no set can
+  // be made, the few that run.
+  [[nodiscard]] Machines earlier_homes(WorkerId subject) const;
+
   // ---- Choosing.
 
   // Fewer than `wanted` if too few machines are `usable`.

@@ -16,14 +16,18 @@ bool Retirements::survey(const RecordedWorker& worker, Time deadline,
   return read(worker, StateQuestion::Purpose::read, deadline, never, [](const ChangeOutcome&) {});
 }
 
-// The worker's machine is asked too, since it may have a version that it could not save.
+// The worker's machines are asked too, since they may have a version that they could not save.
 bool Retirements::read(const RecordedWorker& worker, StateQuestion::Purpose purpose, Time deadline,
                        Consent consent, RecordService::Done done) {
   const WorkerId id = worker.id;
   if (sealings_.contains(id) || !questions_.has_room_for(worker.set)) return false;
-  Sealing& sealing = sealings_[id] = {
-      {id, worker.revision, worker.set.term}, deadline,      std::move(consent), std::move(done),
-      {record_.current(), worker.set},        worker.machine};
+  Sealing& sealing = sealings_[id] = {{id, worker.revision, worker.set.term},
+                                      deadline,
+                                      std::move(consent),
+                                      std::move(done),
+                                      {record_.current(), worker.set},
+                                      worker.machine,
+                                      placement_.earlier_homes(id)};
   sealing.question = questions_.begin({.subject = id,
                                        .term = worker.set.term,
                                        .purpose = purpose,
@@ -33,8 +37,10 @@ bool Retirements::read(const RecordedWorker& worker, StateQuestion::Purpose purp
   const auto is_any_awaited = [&] {
     return questions_.awaits_any(sealing.question, [](MachineId) { return true; });
   };
-  if (sealing.reading.is_enough() || is_any_awaited())
+  if (sealing.reading.is_enough() || is_any_awaited()) {
     questions_.ask(sealing.question, sealing.home);
+    for (const MachineId one : sealing.earlier_homes.span()) questions_.ask(sealing.question, one);
+  }
   if (is_any_awaited()) return true;
   Sealing unasked = take(id);
   if (!unasked.reading.is_enough()) return false;
@@ -53,9 +59,11 @@ void Retirements::on_answer(WorkerId worker, MachineId machine, const StateAnswe
   SetReading& reading = sealing.reading;
   answer != nullptr ? reading.note(record_.current(), machine, answer->stock)
                     : reading.note_silence(record_.current(), machine);
-  const auto is_home = [&](MachineId one) { return one == sealing.home; };
-  sealing.has_home_told |=
-      is_home(machine) && answer != nullptr && answer->stock.standing != Stock::Standing::scanning;
+  const auto is_home = [&](MachineId one) {
+    return one == sealing.home || std::ranges::count(sealing.earlier_homes.span(), one) != 0;
+  };
+  sealing.has_home_told |= machine == sealing.home && answer != nullptr &&
+                           answer->stock.standing != Stock::Standing::scanning;
   if (reading.is_enough() && !questions_.awaits_any(sealing.question, is_home))
     conclude(take(worker));
 }

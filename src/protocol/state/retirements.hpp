@@ -19,8 +19,9 @@ class Retirements {
   // Asked once the set is sealed: whether the worker is still to go.
   using Consent = std::function<bool(const RecordedWorker&, const Findings&)>;
 
-  Retirements(const Context& context, RecordService& record, StateQuestions& questions)
-      : context_(context), record_(record), questions_(questions) {}
+  Retirements(const Context& context, RecordService& record, const Placement& placement,
+              StateQuestions& questions)
+      : context_(context), record_(record), placement_(placement), questions_(questions) {}
 
   // False, with no call of `done`, if the set cannot be sealed now.
   bool begin(const RecordedWorker& worker, Time deadline, Consent consent,
@@ -38,6 +39,7 @@ class Retirements {
     RecordService::Done done;
     SetReading reading;
     MachineId home = 0;
+    Placement::Machines earlier_homes{};
     bool has_home_told = false;
     std::uint64_t question = 0;
   };
@@ -50,6 +52,7 @@ class Retirements {
 
   const Context& context_;
   RecordService& record_;
+  const Placement& placement_;
   StateQuestions& questions_;
   std::map<WorkerId, Sealing> sealings_;
 };

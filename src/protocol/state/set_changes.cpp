@@ -32,6 +32,14 @@ void SetChanges::ask(Change& change, Step step, StateQuestion::Purpose purpose) 
 // This machine is asked too, since it may have versions that it has not yet been able to save.
 void SetChanges::read(Change& change) {
   using Purpose = StateQuestion::Purpose;
+  if (!change.plan.rehearses && std::exchange(change.plan.asks_witnesses, false)) {
+    questions_.end(std::exchange(change.question, 0));
+    change.step = Step::confirming;
+    change.step_began_at = context_.now;
+    change.confirmation =
+        record_.ask_if_latest(context_.now + context_.tuning.state.answer_timeout);
+    return;
+  }
   change.reading = SetReading(record_.current(), change.reading.set());
   change.goals = {};
   ask(change, Step::reading, change.plan.rehearses ? Purpose::read : Purpose::seal);
@@ -148,6 +156,12 @@ void SetChanges::time_out(Change& change) {
       placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
   }
   end(change, End::timed_out);
+}
+
+void SetChanges::serve() {
+  for (auto& [subject, change] : changes_) {
+    if (change.step == Step::confirming && record_.is_confirmed(change.confirmation)) read(change);
+  }
 }
 
 void SetChanges::review() {

@@ -20,6 +20,8 @@ class SetChanges {
     Placement::Machines members{};
     // The set still saves, so the copying is first tried without a seal.
     bool rehearses = false;
+    // It may save again as it is, so the witnesses must answer first: only they can end a seal.
+    bool asks_witnesses = false;
     // Only the rehearsal is wanted, to learn whether these are quicker than the present members.
     bool is_trial = false;
     Time patience = 0;  // For each step, unless saves take as long.
@@ -53,14 +55,17 @@ class SetChanges {
   void begin(const Plan& plan);
   // Call when the record has changed, and each tick.
   void review();
+  // Call each turn.
+  void serve();
 
  private:
-  enum class Step : std::uint8_t { reading, copying, proposing };
+  enum class Step : std::uint8_t { confirming, reading, copying, proposing };
   struct Change {
     Plan plan;
     Step step = Step::reading;
     Time step_began_at = 0;
     std::uint64_t question = 0;
+    RecordService::Question confirmation = 0;
     SetReading reading = {};
     Sightings goals = {};
     Sightings of_others = {};  // What named members other than this machine have.

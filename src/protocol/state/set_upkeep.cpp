@@ -190,6 +190,7 @@ void SetUpkeep::review(WorkerId subject) {
   changes_.begin({.subject = subject,
                   .members = best,
                   .rehearses = care.need == Need::improvement,
+                  .asks_witnesses = !is_term_spent(*worker),
                   .patience = tuning_.slow_after << care.timeouts});
 }
 
@@ -239,6 +240,7 @@ void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& 
 }
 
 void SetUpkeep::serve() {
+  changes_.serve();
   if (due_.empty()) return;
   for (const WorkerId subject : std::exchange(due_, {})) review(subject);
 }

@@ -44,7 +44,12 @@ std::size_t Store::index_bytes() const {
   const StateGeometry& geometry = context_.plan.geometry.state;
   const std::size_t unclaimed =
       2 * sizeof(Copy) + copy_blocks_for(geometry.max_state_bytes) * sizeof(BlockList::value_type);
-  return versions_.size() * version_index_bytes(geometry) + unclaimed_.size() * unclaimed;
+  // Half is for the saving of a version, which only its worker's own machine does.
+  static_assert(sizeof(Version) <= version_index_bytes({}) / 4);
+  const std::size_t own = std::min<std::size_t>(
+      versions_.size(), kKeptIncarnations * context_.view.header->residents.load());
+  return (versions_.size() + own) * version_index_bytes(geometry) / 2 +
+         unclaimed_.size() * unclaimed;
 }
 
 void Store::change(Key key, const std::function<void(Version&)>& edit) {
@@ -99,7 +104,11 @@ Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes,
     return Verdict::busy;
   const Version* old = find(subject, stamp.incarnation);
   const std::size_t memory = context_.plan.store_bytes;
-  if (source == Source::peer && (is_full_for(key) || bytes > memory / 2)) return Verdict::full;
+  if (source == Source::peer && (is_full_for(key) || bytes > memory / 2)) {
+    if (!std::exchange(has_been_full_, true))
+      context_.warn("there is no room for more of other machines' state: raise agent_memory");
+    return Verdict::full;
+  }
   const auto share = static_cast<std::size_t>(source);
   const bool replaces = old != nullptr && old->is_pending() && old->source == source;
   const std::size_t taken = pending_bytes_[share] - (replaces ? old->length : 0);

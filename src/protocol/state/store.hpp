@@ -230,6 +230,7 @@ class Store {
 
   bool is_open_ = false;
   bool is_closing_ = false;
+  bool has_been_full_ = false;
   Time closed_at_;
   bool has_failed_ = false;
   std::size_t failed_blocks_ = 0;  // Of the first version that the disk last refused.

@@ -41,6 +41,7 @@ void Judge::after_step(Computer& computer) {
   lives.drop_ended_permits(computer);
   health.notice(computer);
   states.notice_damage(computer);
+  states.notice_drops(computer);
   states.notice_fleet(computer);
   records.after_step(computer);
   notice_clocks(computer);

@@ -71,13 +71,13 @@ void Annals::known(WorkerId subject, Stamp stamp) const {
     violate("overstated", "a stamp of {:#x} counts for {:#x}", stay->second.worker, subject);
 }
 
-void Annals::saved(WorkerId worker, Stamp version) {
-  saved_[worker] = std::max(saved_of(worker), version);
+void Annals::saved(WorkerId worker, Stamp version, Time published_at) {
+  saved_[worker] = std::max(saved_[worker], std::pair(version, published_at));
 }
 
 Stamp Annals::saved_of(WorkerId worker) const {
   const auto found = saved_.find(worker);
-  return found != saved_.end() ? found->second : Stamp{};
+  return found != saved_.end() ? found->second.first : Stamp{};
 }
 
 void Annals::fetched(WorkerId subject, const State& state, Stamp least) {

@@ -18,11 +18,13 @@ class Annals {
   void received(const Message& message, WorkerId reader);
   void told(const Outcome& outcome);
   void known(WorkerId subject, Stamp stamp) const;
-  void saved(WorkerId worker, Stamp version);
+  void saved(WorkerId worker, Stamp version, Time published_at);
   // A state is its worker's id. `least` was saved before the fetch began.
   void fetched(WorkerId subject, const State& state, Stamp least);
 
   [[nodiscard]] Stamp saved_of(WorkerId worker) const;
+  // Of that version.
+  [[nodiscard]] Time published_at(WorkerId worker) const { return saved_.at(worker).second; }
   [[nodiscard]] bool was_received(const MessageId& id) const {
     return messages_.at(id).is_received;
   }
@@ -44,7 +46,7 @@ class Annals {
   std::map<WorkerId, std::string> names_;
   std::map<std::pair<StoredWorker, Incarnation>, Stay> stays_;  // By where each begins.
   std::map<MessageId, Sent> messages_;
-  std::map<WorkerId, Stamp> saved_;
+  std::map<WorkerId, std::pair<Stamp, Time>> saved_;
 };
 
 }  // namespace hearsay::sim

@@ -1,6 +1,7 @@
 // A run in which machines and workers come and go by themselves, amid faults.
 #include <list>
 
+#include "sim/checks/drop_watch.hpp"
 #include "sim/churn/estate.hpp"
 #include "sim/churn/tenant.hpp"
 #include "sim/run/simulation.hpp"
@@ -29,6 +30,7 @@ class Churn {
   void strike();
   void strike_disk();
   void check_removals();
+  void check_drops(const Computer& computer);
   Complaint unsettled();
   void require_delivery();
   void require_saves();
@@ -39,6 +41,8 @@ class Churn {
   std::set<std::string> taken_over_;
   std::set<MachineId> cloned_;  // A copy can release a worker that the other still runs.
   std::set<WorkerId> retiring_;
+  std::set<WorkerId> removed_;  // For their absence, with saved state.
+  DropWatch drops_;
   std::size_t names_used_ = 0;
 
  public:
@@ -183,9 +187,27 @@ void Churn::strike() {
 
 void Churn::check_removals() {
   for (const auto& [id, name] : annals.names()) {
-    if (annals.saved_of(id).known() && !is_listed(id) && !retiring_.contains(id) &&
-        !estate_.settings.state_retention)
-      violate("lost state", "{} was removed with its saved state", name);
+    if (!annals.saved_of(id).known() || is_listed(id) || retiring_.contains(id) ||
+        !removed_.insert(id).second)
+      continue;
+    const Time age = timeline.now() - annals.published_at(id);
+    if (age < estate_.settings.state_retention.value_or(Duration::max()).count())
+      violate("lost state", "{} was removed with state of {:.3f} s ago", name, seconds(age));
+  }
+}
+
+void Churn::check_drops(const Computer& computer) {
+  for (const WorkerId column : drops_.after_step(computer)) {
+    const RecordedWorker* worker = estate_.record().workers.find(column);
+    if (worker == nullptr || worker->retired) continue;
+    const Stamp saved = annals.saved_of(worker->public_id());
+    if (!saved.known()) continue;
+    const std::size_t lost = std::ranges::count_if(estate_.disks_lost_at, [&](Time at) {
+      return at >= annals.published_at(worker->public_id());
+    });
+    const std::size_t disks = count_synced(estate_.site, column, saved);
+    if (disks + lost < std::min(kSetSize, estate_.fewest_in_service))
+      violate("dropped state", "c{} leaves {} on {} disks", computer.index(), worker->name, disks);
   }
 }
 
@@ -239,6 +261,7 @@ void Churn::run() {
       if (&tenant.computer() == &computer) tenant.end(false);
     }
   };
+  estate_.after_step = [this](const Computer& computer) { check_drops(computer); };
   step_tenants();
   const auto calm = random_.pick<std::uint64_t>({8, 25, estate_.loses_disks ? 15U : 1000U});
   while (timeline.now() < 25 * kSecond) {

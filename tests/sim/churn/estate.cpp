@@ -41,6 +41,8 @@ Computer& Estate::add_computer(MachineId machine, const Fleet& file) {
     records_.after_step(computer);
     const FleetRecord& own = computer.agent()->record().current();
     if (own.entry > record_.entry && !computer.is_agent_dying) record_ = own;
+    if (own.entry != 0) fewest_in_service = std::min(fewest_in_service, own.machines_in_service);
+    after_step(computer);
   };
   start_agent(computer, kMillisecond);
   return computer;
@@ -154,6 +156,7 @@ void Estate::lose_disk(Computer& computer, Time downtime) {
       site.timeline.random.one_in(2) ? 0 : site.timeline.random.below(backups.size());
   site.timeline.trace("c{} gets backup {} of {}", computer.index(), age, backups.size());
   computer.disk.restore(backups[age]);
+  disks_lost_at.push_back(site.timeline.now());
   computer.disk.copies.replace(age == 0 ? CopyFile::Image() : computer.disk.copies.any_backup());
   tally_.witnesses_lost += record_.witnesses.count(computer.machine());
   site.timeline.after(downtime, [this, &computer] { restore_power(computer); });

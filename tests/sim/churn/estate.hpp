@@ -43,6 +43,9 @@ class Estate {
   const std::size_t least_machines = loses_disks ? 5 : 1;
   Settings settings = small_settings();
   std::function<void(Computer&)> before_power_loss;
+  std::function<void(const Computer&)> after_step;
+  std::vector<Time> disks_lost_at;
+  std::size_t fewest_in_service = SIZE_MAX;  // That any record has had.
 
  private:
   Computer& add_computer(MachineId machine, const Fleet& file);

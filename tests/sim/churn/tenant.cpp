@@ -166,7 +166,7 @@ void Tenant::work() {
   ask(other);
   fetch(other);
   if (unsaved_.known() && endpoint().state().is_copied(unsaved_))
-    annals_.saved(opens_as_, std::exchange(unsaved_, {}));
+    annals_.saved(opens_as_, std::exchange(unsaved_, {}), published_at_);
   if (publishes_ && !unsaved_.known() && random_.one_in(30)) {
     unsaved_ =
         endpoint().publish(std::as_bytes(std::span(&opens_as_, 1)), computer_->now()).value();

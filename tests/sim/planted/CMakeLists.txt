@@ -155,6 +155,7 @@ hearsay_expect_caught(never_passed_over "unsaved state" --machines 5 --faults fu
 hearsay_expect_caught(files_hold_no_start reused --machines 4 --faults old_disk move_worker)
 hearsay_expect_caught(move_waits_for_nobody "two homes" --machines 5 --faults move_worker isolate)
 hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
+hearsay_expect_caught(members_drop "dropped state" --churn)
 hearsay_expect_caught(replies_overlap "garbled state")
 hearsay_expect_caught(repeat_teaches taught --machines 3 --faults kill_agent)
 hearsay_expect_caught(entries_of_sender "named news")
