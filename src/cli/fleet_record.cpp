@@ -38,10 +38,31 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
   }
 }
 
+void drop_removed_machines(Fleet& fleet, const std::function<bool(const MachineEntry&)>& may_go) {
+  std::set<MachineId> homes;
+  for (const WorkerEntry& worker : fleet.workers) homes.insert(worker.machine);
+  std::erase_if(fleet.machines, [&](const MachineEntry& one) {
+    return one.joined && one.removed && !homes.contains(one.id) && may_go(one);
+  });
+}
+
+Fleet without_departed(Fleet fleet) {
+  std::erase_if(fleet.workers, [](const WorkerEntry& one) { return one.joined && one.retired; });
+  drop_removed_machines(fleet, &MachineEntry::removed);
+  for (MachineEntry& machine : fleet.machines) {
+    machine.witness &= !machine.retired;
+    machine.marked = false;
+  }
+  return fleet;
+}
+
 // The newest copy that an agent of this host keeps of the file, if its state folder is in a usual
 // place. Nothing else says where that is, once the file is empty.
 std::optional<std::filesystem::path> kept_copy_of(const std::filesystem::path& file) {
   const std::filesystem::path folder = folder_of(file);
+  // The file of a machine that has joined is in its state folder.
+  if (auto beside = folder / kept_copy_name(file); os::FileVersion::of(beside).size > 0)
+    return beside;
   std::map<std::int64_t, std::filesystem::path> by_age;
   for (const std::filesystem::path& state_dir :
        {folder / (file.stem().native() + ".state"), folder / "fleet.state",
@@ -74,9 +95,7 @@ Exit print_with_running_fleet(const std::string& text, const ViewOptions& option
   const Finder finder = Finder::by({file.id, file.run_dir, file.access}, options.fleet);
   Names names(finder, must(finder.agent(options.machine)));
   const std::string doubt = doubt_about(names);
-  Fleet fleet =
-      without_joiners(file.with_entries_of(names.agent().names->fleet()), &WorkerEntry::retired);
-  for (MachineEntry& machine : fleet.machines) machine.witness &= !machine.retired;
+  const Fleet fleet = without_departed(file.with_entries_of(names.agent().names->fleet()));
   fmt::print("{}",
              patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet)));
   if (doubt.empty()) return Exit::ok;
@@ -86,12 +105,15 @@ Exit print_with_running_fleet(const std::string& text, const ViewOptions& option
 
 // As much as a run folder tells.
 Fleet setup_of(const Names& names) {
+  warn(
+      "a run folder does not show [access] or most settings, so those are the defaults: for the "
+      "fleet's own, give a fleet file, which a machine that has joined keeps in its state folder");
   return {.id = names.fleet().id,
           .key_file = "fleet.key",
           .state_dir = "fleet.state",
           .run_dir = names.agent().view.site().folder.path.parent_path(),
           .settings = names.fleet().settings,
-          .machines = without_joiners({.machines = names.fleet().machines}, {}).machines};
+          .machines = without_departed({.machines = names.fleet().machines}).machines};
 }
 
 Exit show(const ViewOptions& options) {
@@ -200,9 +222,17 @@ Exit finalize(const ViewOptions& options) {
 
 }  // namespace
 
-std::optional<Fleet> fleet_in_force(const std::string& file) {
-  const auto agent = Finder::at(file).and_then([](const Finder& found) { return found.agent(""); });
-  return agent ? std::optional(agent->names->fleet()) : std::nullopt;
+std::optional<RunningFleet> running_fleet(const std::string& file) {
+  auto agent = Finder::at(file).and_then([](const Finder& found) { return found.agent(""); });
+  if (!agent) return std::nullopt;
+  const ViewHeader& view = *agent->view.view().header;
+  RunningFleet running{agent->names->fleet(), view.record.load().entry != 0,
+                       view.file_judged_at.load() >= os::FileVersion::of(file).changed_at};
+  for (MachineEntry& machine : running.fleet.machines) {
+    const bool is_marked = std::exchange(machine.marked, false);
+    if (running.has_record) machine.witness = is_marked;
+  }
+  return running;
 }
 
 Fleet brought_up_to_date(Fleet file, const Fleet& in_force) {
@@ -211,14 +241,18 @@ Fleet brought_up_to_date(Fleet file, const Fleet& in_force) {
   return file;
 }
 
-Fleet without_joiners(Fleet fleet, const std::function<bool(const WorkerEntry&)>& is_needless) {
-  std::erase_if(fleet.workers, [&](const auto& one) { return one.joined && is_needless(one); });
-  std::set<MachineId> homes;
-  for (const WorkerEntry& worker : fleet.workers) homes.insert(worker.machine);
-  std::erase_if(fleet.machines, [&](const MachineEntry& one) {
-    return one.joined && one.removed && !homes.contains(one.id);
+Fleet without_joiners(Fleet file, const RunningFleet& running) {
+  if (!running.has_record) return file;
+  const auto is_recorded = [](const auto& listed, const auto* in_force) {
+    return in_force != nullptr && listed == *in_force;
+  };
+  std::erase_if(file.workers, [&](const WorkerEntry& one) {
+    return one.joined && is_recorded(one, running.fleet.worker(one.id));
   });
-  return fleet;
+  drop_removed_machines(file, [&](const MachineEntry& one) {
+    return is_recorded(one, running.fleet.machine(one.id));
+  });
+  return file;
 }
 
 void add_record_commands(CLI::App& fleet) {

@@ -134,21 +134,42 @@ class Writer {
   std::map<StateObstacle, std::vector<MachineId>> obstacles_;  // The first of each kind.
 };
 
+std::vector<WorkerId> ids_in_service(const Fleet& fleet) {
+  std::vector<WorkerId> ids;
+  for (const WorkerEntry& worker : fleet.workers) {
+    if (!worker.retired) ids.push_back(worker.id);
+  }
+  return ids;
+}
+
+// Of all that the names then have. Null if there are none.
+std::unique_ptr<StateStream> open_stream(Names& names, Observer& observer, Deadline deadline) {
+  for (;; names.reload()) {
+    const std::vector<WorkerId> ids = ids_in_service(names.fleet());
+    if (ids.empty()) return nullptr;
+    auto stream = observer.snapshot(kNever, {.workers = ids});
+    // Otherwise one has just retired.
+    if (stream || stream.error().code != Errc::unknown_worker || Clock::now() >= deadline)
+      return must(std::move(stream));
+    os::sleep_until(os::now() + kMillisecond);
+  }
+}
+
 Exit take_snapshot(const Options& options) {
   Names names(options.fleet, options.machine);
   Confirmation list = confirm(names, deadline_after(options.timeout));
   const auto observer = observe(names);
+  const auto stream = open_stream(names, *observer, deadline_after(options.timeout));
   const std::map<WorkerId, std::string> missing = find_missing(names, options);
-  std::vector<WorkerId> ids;
-  for (const WorkerEntry& worker : names.fleet().workers) {
-    if (!worker.retired) ids.push_back(worker.id);
-  }
+  const std::vector<WorkerId> ids = ids_in_service(names.fleet());
   Writer writer(options, names, std::move(list), ids.size() + missing.size());
-  if (!ids.empty()) {
+  for (std::size_t left = ids.size(); left != 0; --left) {
     // Time that is spent on writing, as into a slow pipe, is no wait for the keepers.
-    const auto snapshot = must(observer->snapshot(kNever, {.workers = ids}));
-    while (const auto state = must(snapshot->next(deadline_after(options.timeout))))
-      writer.add(names.worker(state->worker), *state);
+    Result<std::optional<State>> next = stream->next(deadline_after(options.timeout));
+    // The only worker has retired meanwhile.
+    if (!next && next.error().code == Errc::unknown_worker) next = State{.worker = ids.front()};
+    const State state = must(std::move(next)).value();
+    writer.add(names.worker(state.worker), state);
   }
   for (const auto& [id, name] : missing) writer.add(name, {.worker = id, .out_of_reach = true});
   return writer.finish();

@@ -46,6 +46,7 @@ std::string NameTable::format(std::uint64_t fleet_id, std::uint64_t digest, cons
                        one.id, one.id, one.reuses, 0, one.edits,
                        flags_of({{one.retired, Entry::kRetired},
                                  {one.witness, Entry::kWitness},
+                                 {one.marked, Entry::kMarked},
                                  {one.short_lived, Entry::kShortLived},
                                  {one.written_off, Entry::kWrittenOff},
                                  {one.joined, Entry::kJoined},
@@ -191,7 +192,8 @@ Fleet NameTable::fleet() const {
                               .edits = entry.edits,
                               .joined = entry.has(Entry::kJoined),
                               .removed = entry.has(Entry::kRemoved),
-                              .reuses = entry.reuses});
+                              .reuses = entry.reuses,
+                              .marked = entry.has(Entry::kMarked)});
   }
   for (const Entry* next = worker_from(0); next != nullptr; next = worker_from(next->id + 1)) {
     const Entry& entry = *next;

@@ -1,8 +1,8 @@
 // Opens workers with `join`, which no command does, and takes each through the steps given.
 //
-//   joining_worker FLEET NAME[,NAME...] [save=TEXT | retire | take_over | stay]...
+//   joining_worker FLEET NAME[,NAME...] [save=TEXT | send | drain | retire | take_over | stay]...
 //
-// With `stay` they close only at the end of standard input.
+// `send` sends worker 0 a message. With `stay` they close only at the end of standard input.
 #include <algorithm>
 #include <hearsay/worker.hpp>
 #include <iostream>
@@ -46,6 +46,8 @@ int main(int argc, char** argv) {
       const Result<> saved = step.starts_with("save=") ? save(worker, step.substr(5)) : Result<>();
       if (!saved) return report(saved.error());
     }
+    if (has("send") && !worker.send(0, as_bytes("text"))) return 1;
+    if (has("drain")) worker.stop_receiving();
     if (has("retire")) worker.retire_at_close();
   }
   std::cout << "all are open\n" << std::flush;

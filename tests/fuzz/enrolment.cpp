@@ -18,19 +18,19 @@ std::vector<std::byte> harmed_body(const Buffer& record, Reader& script) {
 void enrolment(Bytes input) {
   Reader script(input);
   Buffer asked;
-  put_enrolment(asked, {.name = "m7",
-                        .address = "host.example:7400",
-                        .listen = "[::1]:7400",
-                        .metrics = "127.0.0.1:9400",
-                        .zone = "east"});
+  put_enrolment(asked, {.machine = {.name = "m7",
+                                    .address = "host.example:7400",
+                                    .listen = "[::1]:7400",
+                                    .metrics = "127.0.0.1:9400",
+                                    .zone = "east"},
+                        .fleet_id = 7});
   const std::vector<std::byte> question = harmed_body(asked, script);
   Reader in(question);
-  if (const Result<MachineEntry> machine = take_enrolment(in, Levels().newest);
-      machine && in.ok()) {
+  if (const Result<Enrolment> taken = take_enrolment(in, Levels().newest); taken && in.ok()) {
     Buffer again;
-    put_enrolment(again, *machine);
+    put_enrolment(again, *taken);
     Reader back(again.bytes().subspan(kRecordHeaderBytes));
-    if (take_enrolment(back, Levels().newest) != *machine)
+    if (take_enrolment(back, Levels().newest) != *taken)
       sim::violate("garbled", "an enrolment that was taken does not read back");
   }
 

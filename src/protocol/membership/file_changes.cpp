@@ -31,6 +31,11 @@ bool is_bygone(const auto& listed, const auto* recorded) {
                            recorded->reuses != listed.reuses);
 }
 
+// The file of a machine that has joined marks none, so that it founds no fleet.
+bool marks_witnesses(const Fleet& file) {
+  return std::ranges::any_of(file.machines, &MachineEntry::witness);
+}
+
 MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded, MachineId self) {
   MachineEntry wanted = later_of(recorded, listed);
   // Each machine's file may have its own way to another.
@@ -93,16 +98,22 @@ Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
 Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self) {
   Proposed changes;
   Proposed retirements;  // A machine's workers must leave it first.
+  const bool has_marks = marks_witnesses(file);
   for (const MachineEntry& listed : file.machines) {
     const RecordedMachine* found = record.machines.find(listed.name);
-    if (is_bygone(listed, found)) continue;
+    // One that has taken a listed machine's place has joined only by its own file.
+    const bool is_own = listed.id == self && found != nullptr && found->id == self &&
+                        found->reuses == listed.reuses;
+    if (!is_own && is_bygone(listed, found)) continue;
     if (found == nullptr) {
       changes.emplace_back(AddMachine{listed});
       continue;
     }
     if (Result<> same = check_same_id("machine", listed, *found); !same) return fail(same.error());
     const MachineEntry& recorded = *found;
-    if (const MachineEntry wanted = wanted_of(listed, recorded, self); wanted != recorded)
+    MachineEntry wanted = wanted_of(listed, recorded, self);
+    if (!has_marks) wanted.witness = recorded.witness && !wanted.retired;
+    if (wanted != recorded)
       (wanted.retired ? retirements : changes).emplace_back(EditMachine{found->revision, wanted});
   }
   for (const WorkerEntry& listed : file.workers) {
@@ -111,6 +122,31 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
   }
   std::ranges::move(retirements, std::back_inserter(changes));
   return try_out(std::move(changes), record);
+}
+
+std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record) {
+  const auto is_tie = [](const auto& listed, const auto* recorded) {
+    return recorded != nullptr && !recorded->retired && !is_bygone(listed, recorded) &&
+           listed.edits == recorded->edits;
+  };
+  const bool has_marks = marks_witnesses(file);
+  for (const MachineEntry& listed : file.machines) {
+    const MachineEntry* recorded = record.machines.find(listed.name);
+    if (!is_tie(listed, recorded)) continue;
+    // `fleet show` marks those that have seats.
+    const bool has_other_mark = has_marks && listed.witness != recorded->witness &&
+                                listed.witness != record.witnesses.contains(listed.id);
+    if (has_other_mark || listed.zone != recorded->zone ||
+        listed.short_lived != recorded->short_lived)
+      return "machine " + listed.name;
+  }
+  for (const WorkerEntry& listed : file.workers) {
+    const WorkerEntry* recorded = record.workers.find(listed.name);
+    if (is_tie(listed, recorded) &&
+        (listed.optional != recorded->optional || listed.group != recorded->group))
+      return "worker " + listed.name;
+  }
+  return "";
 }
 
 }  // namespace hearsay

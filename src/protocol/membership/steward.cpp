@@ -95,7 +95,7 @@ Fleet members_of(const FleetRecord& record) {
   Fleet fleet{.machines = {record.machines.begin(), record.machines.end()},
               .workers = {record.workers.begin(), record.workers.end()}};
   for (MachineEntry& machine : fleet.machines)
-    machine.witness = record.witnesses.contains(machine.id);
+    machine.marked = std::exchange(machine.witness, record.witnesses.contains(machine.id));
   return fleet;
 }
 
@@ -249,7 +249,7 @@ bool Steward::follow_entry(const RecordNews& news) {
   };
   for (const MachineId id : machines) {
     MachineEntry machine = record.machines.find(id)->as_listed();
-    machine.witness = record.witnesses.contains(id);
+    machine.marked = std::exchange(machine.witness, record.witnesses.contains(id));
     prefer_listed_addresses(machine, file_);
     add(amendment.machines, machine, in_force.machine(id));
   }
@@ -339,6 +339,10 @@ void Steward::review_file() {
   }
   is_pending_ = false;
   has_refused_ = !changes;
+  if (const std::string entry = changes ? first_uncounted_edit(file_, record_.current()) : "";
+      !entry.empty())
+    context_.warn("the fleet record differs from this file about " + entry +
+                  ", and stays as it is: to change it, raise its `edits`");
   file_.workers = std::vector<WorkerEntry>();
   list_moves();
   if (changes) return is_reload_ ? note_taken_up() : void();

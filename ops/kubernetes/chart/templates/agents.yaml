@@ -30,6 +30,7 @@ spec:
       containers:
         - name: agent
           {{- include "hearsay.container" $ | nindent 10 }}
+          resources: {{ toJson $.Values.agents.resources }}
           command:
             - sh
             - -c

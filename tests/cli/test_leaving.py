@@ -1,0 +1,55 @@
+"""A leave without --force evicts no worker, and loses no message."""
+
+import signal
+from pathlib import Path
+
+from conftest import eventually
+from test_joining import found, join, machines
+from test_stale_names import keep_open, work
+
+
+def found_with_joiner(shell):
+    found(shell, "--machines 3 --workers 1 --delivery-timeout 10min")
+    join(shell, "x")
+
+
+def test_it_waits_for_a_worker_that_drains(shell):
+    found_with_joiner(shell)
+    worker = keep_open(shell, "x", "a", "drain")
+    leaving = shell.start("leave -m x")
+    assert "is open" in shell.run("leave -m x --timeout 3s", 1)
+    worker.stdin.close()
+    assert (worker.finish(), leaving.finish()) == (0, 0)
+
+
+def test_it_refuses_while_a_message_is_unread(shell):
+    found_with_joiner(shell)
+    worker = keep_open(shell, "x", "a")
+    eventually(lambda: shell.cause("a") is not None)
+    shell.start("send --as w0 --to a text")
+    eventually(lambda: shell.json("why a -m x", None).get("unread"))
+    worker.stdin.close()
+    worker.finish()
+    assert "1 unread message" in shell.run("leave -m x", 1)
+
+
+def test_it_refuses_while_a_message_is_unsent(shell):
+    found_with_joiner(shell)
+    worker = keep_open(shell, "x", "a", "send")
+    worker.send_signal(signal.SIGKILL)
+    eventually(lambda: shell.cause("a", "x") == "crashed")
+    assert "messages to send" in shell.run("leave -m x --timeout 5s", 1)
+    assert "text" in shell.run("receive --as w0 --count 1")
+    shell.run("leave -m x")
+
+
+def test_the_agent_drops_an_order_once_a_worker_has_opened(shell):
+    found_with_joiner(shell)
+    worker = keep_open(shell, "x", "a")
+    folder = Path(shell.fleet()["run_dir"]) / "x"
+    (folder / "draft").write_text("if idle\n")
+    (folder / "draft").rename(folder / "leave")
+    eventually(lambda: not (folder / "leave").exists())
+    worker.stdin.close()
+    assert worker.finish() == 0
+    work(shell, "x", "a")
