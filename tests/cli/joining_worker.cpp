@@ -46,7 +46,7 @@ int main(int argc, char** argv) {
       const Result<> saved = step.starts_with("save=") ? save(worker, step.substr(5)) : Result<>();
       if (!saved) return report(saved.error());
     }
-    if (has("send") && !worker.send(0, as_bytes("text"))) return 1;
+    if (has("send") && !worker.send(0, as_bytes("text"), kNever)) return 1;
     if (has("drain")) worker.stop_receiving();
     if (has("retire")) worker.retire_at_close();
   }
