@@ -85,6 +85,11 @@ Result<Welcome> ask_each(std::span<const Address> members, const std::filesystem
   return fail(error ? error->code : Errc::no_agent, detail);
 }
 
+auto read_stored_record(const std::filesystem::path& state, std::uint64_t fleet_id) {
+  const std::string bytes = RecordDisk(state).read().value_or("");
+  return consensus::load_record_file(as_bytes(bytes), fleet_id);
+}
+
 class Joiner {
  public:
   Joiner(const JoinOptions& options, std::string name, const decltype(AgentOptions::log)& log)
@@ -102,8 +107,7 @@ class Joiner {
  private:
   Result<> read_options();
   [[nodiscard]] auto stored_record(const Fleet& fleet) const {
-    const std::string bytes = RecordDisk(file_.parent_path()).read().value_or("");
-    return consensus::load_record_file(as_bytes(bytes), fleet.id);
+    return read_stored_record(file_.parent_path(), fleet.id);
   }
   [[nodiscard]] std::vector<Address> some_acquaintances(const Fleet& fleet) const;
   [[nodiscard]] MachineEntry given_at(const std::string& usual_address) const;
@@ -339,11 +343,21 @@ Result<Papers> Joiner::join() {
   }
 }
 
+// Another machine's file may have moved it, and it must listen before it can follow the record.
+void follow_own_move(Fleet& file, const std::string& name) {
+  const auto own = std::ranges::find(file.machines, name, &MachineEntry::name);
+  if (own == file.machines.end() || is_on_this_host(own->listen)) return;
+  const auto stored = read_stored_record(file.state_dir_of(*own), file.id);
+  const MachineEntry* recorded = stored ? stored->record.machines.find(name) : nullptr;
+  if (recorded != nullptr && recorded->edits > own->edits) own->take_addresses_of(*recorded);
+}
+
 }  // namespace
 
 Result<Papers> get_papers(const AgentOptions& options) {
   if (options.join) return Joiner(*options.join, options.machine, options.log).join();
-  return LoadedFleet::load(options.fleet).map([](LoadedFleet&& loaded) {
+  return LoadedFleet::load(options.fleet).map([&](LoadedFleet&& loaded) {
+    follow_own_move(loaded.fleet, options.machine);
     return Papers{std::move(loaded)};
   });
 }

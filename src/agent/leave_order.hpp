@@ -3,6 +3,8 @@
 
 #include <unistd.h>
 
+#include <fstream>
+
 #include "fleet/files.hpp"
 #include "ipc/departure.hpp"
 #include "os/folders.hpp"
@@ -18,6 +20,10 @@ inline bool may_follow_leave_order(const os::RunFolder& run, const View& view) {
   if (std::ranges::count(hindrances, Hindrance::Kind::runs, &Hindrance::kind) != 0)
     unlink(run.leave_order().c_str());
   return hindrances.empty();
+}
+
+inline void answer_leave_order(const os::RunFolder& run) {
+  std::ofstream(run.agent_lock()) << kHasLeft;
 }
 
 }  // namespace hearsay::agent

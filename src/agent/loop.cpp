@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 
 #include "agent/disposal.hpp"
+#include "agent/leave_order.hpp"
 #include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "fleet/create.hpp"
@@ -234,6 +235,7 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
   node.stop(os::now());
   if (!failure_) return {};
   if (failure_->code != Errc::evicted) return fail(*failure_);
+  answer_leave_order(folders_.run);
   // No agent will use it again, and clients must not wait there.
   std::error_code ignored;
   std::filesystem::remove_all(folders_.run.path, ignored);
@@ -359,7 +361,7 @@ void Loop::on_recovery_order() {
 
 void Loop::on_leave_order(bool stands) {
   is_leaving_ = stands;
-  host_.node().order_to_leave(stands);
+  host_.node().order_to_leave(stands && may_follow_leave_order(folders_.run, host_.files().view()));
 }
 
 void Loop::follow_own_entry() {

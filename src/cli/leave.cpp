@@ -1,6 +1,7 @@
 // `hearsay leave`.
 #include <fmt/format.h>
 
+#include <fstream>
 #include <thread>
 
 #include "cli/command.hpp"
@@ -141,6 +142,7 @@ Exit leave(const LeaveOptions& options) {
   }
   // The agent removes it, with its run folder, once it has left.
   const std::filesystem::path order = names.agent().view.site().folder.leave_order();
+  std::ifstream answer(names.agent().view.site().folder.agent_lock());
   must(write_config(order, options.force ? "" : kLeaveIfIdle, Readers::anyone, Outlasts::process));
   for (; exists(order); std::this_thread::sleep_for(20ms)) {
     if (Clock::now() < deadline) continue;
@@ -149,10 +151,14 @@ Exit leave(const LeaveOptions& options) {
                               "status --safe-to-stop` say what it waits for",
                               machine.name));
   }
-  if (names.agent().view.view().header->pulse.load().state != AgentState::stopped)
+  if (std::string line; !std::getline(answer, line) || line != kHasLeft) {
+    if (agent->status().state == AgentState::stopped)
+      throw Failure(Exit::no_view, fmt::format("the agent of {} has stopped, and may not have left",
+                                               machine.name));
     throw Failure(Exit::no,
                   fmt::format("{} stays, since a worker has opened there, or the order was removed",
                               machine.name));
+  }
   fmt::print("{} has left the fleet, and its agent has stopped.\n", machine.name);
   return Exit::ok;
 }

@@ -249,7 +249,9 @@ Exit restore(const Options& options) {
       return restore_one(fleet, names.worker(id), state, options);
     return {"failed",
             {},
-            "the agent of " + names.home_of(id) + " may belong on this host, but was not running",
+            "the agent of " + names.home_of(id) +
+                " may belong on this host, but was not running, or has another run folder: then "
+                "give -f its file",
             Exit::no_view};
   };
   NamedRestorations named;

@@ -8,6 +8,9 @@ namespace hearsay {
 
 // The text of an order to leave that must evict no worker and fail no message. Any other forces.
 inline constexpr std::string_view kLeaveIfIdle = "if idle\n";
+// What the agent writes into its lock file before it removes the run folder, so that `leave` can
+// tell that from any other removal.
+inline constexpr std::string_view kHasLeft = "has left";
 
 struct Hindrance {
   enum class Kind : std::uint8_t { runs, unread, unsent };

@@ -1,10 +1,11 @@
 """A leave without --force evicts no worker, and loses no message."""
 
+import shutil
 import signal
 from pathlib import Path
 
 from conftest import eventually
-from test_joining import found, join, machines
+from test_joining import found, join, kill
 from test_stale_names import keep_open, work
 
 
@@ -53,3 +54,14 @@ def test_the_agent_drops_an_order_once_a_worker_has_opened(shell):
     worker.stdin.close()
     assert worker.finish() == 0
     work(shell, "x", "a")
+
+
+def test_a_run_folder_that_is_removed_is_no_success(shell):
+    found_with_joiner(shell)
+    folder = Path(shell.fleet()["run_dir"]) / "x"
+    leaving = shell.start("leave -m x")
+    eventually(lambda: (folder / "leave").exists() or leaving.poll() is not None)
+    kill(shell, "x")
+    shutil.rmtree(folder, ignore_errors=True)
+    if leaving.finish() == 0:
+        eventually(lambda: "\nx = " not in shell.run("fleet show -m m0", None))

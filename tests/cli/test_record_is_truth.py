@@ -7,7 +7,17 @@ import time
 import pytest
 import tomllib
 from conftest import eventually
-from test_joining import found, join, kill, leave, machines, metric, power_off, start_joiner
+from test_joining import (
+    address_of,
+    found,
+    join,
+    kill,
+    leave,
+    machines,
+    metric,
+    power_off,
+    start_joiner,
+)
 from test_stale_names import found_five, shown, signal_all, work
 
 
@@ -23,6 +33,9 @@ def entry(shell, kind, name):
 def seated_joiner(shell, name="a", more=""):
     start_joiner(shell, name, more=more)
     eventually(lambda: metric(shell, name, "record_seated"))
+    record = shell.folder / "fleet.state" / name / "record"
+    own = address_of(shell, name).encode()
+    eventually(lambda: record.exists() and own in record.read_bytes())
 
 
 def test_a_line_changes_nothing_under_the_same_edits(shell):
@@ -115,6 +128,7 @@ def test_an_edit_of_a_joined_witness_outlasts_a_power_loss(shell, edit):
     seated_joiner(shell)
     shell.run(f"fleet {edit} -f fleet.state/a/fleet.toml")
     before = eventually(lambda: (one := entry(shell, "machines", "a")).get("edits") and one)
+    time.sleep(1)  # The entry then is on every disk.
     for machine in list(shell.agents):
         power_off(shell, machine)
     shell.start_agents("m0", "m1", "m2")
@@ -123,14 +137,13 @@ def test_an_edit_of_a_joined_witness_outlasts_a_power_loss(shell, edit):
     shell.until("publish --as w0 text")
     assert entry(shell, "machines", "a") == before
     if "witness" in edit:
-        assert "already" in shell.run("fleet add witness a", 2)
+        assert "already" in shell.run("fleet add witness a -f fleet.state/a/fleet.toml", 2)
 
 
 def test_a_joined_witness_returns_from_a_power_loss_at_a_new_address(shell):
     found(shell, "--machines 3 --workers 1")
     seated_joiner(shell)
     shell.run("publish --as w0 text")
-    eventually(lambda: (shell.folder / "fleet.state/a/record").exists())
     for machine in list(shell.agents):
         power_off(shell, machine)
     address = shell.fleet()["machines"]["m0"]["address"].replace("127.0.0.1", "127.0.0.2")
@@ -143,7 +156,6 @@ def test_a_joined_witness_returns_from_a_power_loss_at_a_new_address(shell):
 def test_a_joined_agent_starts_again_though_its_host_has_lost_its_address(shell):
     found(shell, "--machines 3")
     seated_joiner(shell)
-    eventually(lambda: (shell.folder / "fleet.state/a/record").exists())
     kill(shell, "a")
     for name in ("fleet.toml", "joined-with"):
         if (file := shell.folder / "fleet.state/a" / name).exists():
@@ -207,3 +219,44 @@ def test_up_follows_the_file_and_starts_again_after_machines_have_left(shell):
     up.terminate()
     up.finish()
     shell.start("up").wait_for("Press Ctrl-C")
+
+
+def test_a_joined_machine_that_an_operator_retires_does_not_join_again(shell):
+    found(shell, "--machines 3")
+    seated_joiner(shell)
+    shell.run("fleet retire machine a")
+    assert shell.agents["a"].finish() == 8
+    assert start_joiner(shell, "a").finish() == 8
+    shutil.rmtree(shell.folder / "fleet.state/a")
+    join(shell, "a")
+
+
+def test_a_machine_that_was_moved_elsewhere_starts_by_its_old_file(shell):
+    found(shell, "--machines 3")
+    old = shell.fleet()["machines"]["m1"]["address"]
+    text = (shell.folder / "fleet.toml").read_text()
+    (shell.folder / "old.toml").write_text(text.replace(old, "192.0.2.1:7400"))
+    new = old.replace("127.0.0.1", "127.0.0.2")
+    shell.run(f"fleet move machine m1 {new}")
+    eventually(lambda: entry(shell, "machines", "m1").get("edits"))
+    shell.run("fleet add worker afterwards --on m1")
+    eventually(lambda: b"afterwards" in (shell.folder / "fleet.state/m1/record").read_bytes())
+    kill(shell, "m1")
+    shell.start("agent -m m1 -f old.toml").wait_for(f"listening on {new}")
+
+
+def test_another_fleet_keeps_the_spilled_queues_aside(shell):
+    shell.boot("--machines 1")
+    kill(shell, "m0")
+    spilled = shell.folder / "fleet.state/m0/spill/7/0"
+    spilled.parent.mkdir(parents=True)
+    spilled.write_text("messages")
+    text = (shell.folder / "fleet.toml").read_text().replace(shell.fleet()["id"], "ab", 1)
+    run_dir = shell.fleet()["run_dir"]
+    (shell.folder / "other.toml").write_text(text.replace(run_dir, run_dir + "/other"))
+    for file in ("other.toml", "fleet.toml"):
+        shell.agents["m0"] = shell.start(f"agent -m m0 -f {file}")
+        shell.until(f"status -f {file}")
+        kill(shell, "m0")
+    assert spilled.read_text() == "messages"
+    shell.start_agents("m0")

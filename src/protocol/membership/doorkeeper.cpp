@@ -49,6 +49,11 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const Enrolment& enrolm
                             listed->name, listed->address));
   }
   const RecordedMachine* known = record_.current().machines.find(machine.name);
+  if (known != nullptr && known->is_dismissed && known->removed && enrolment.fleet_id) {
+    return fail(Errc::superseded, fmt::format("an operator has retired machine {}: to join as a "
+                                              "new one, give it an empty state folder",
+                                              known->name));
+  }
   // A member that has lost its disk needs no change, and this agent may be waiting for its vote.
   const bool is_member = known != nullptr && !known->removed && !record_.is_catching_up();
   const Result<> able = check_can_propose(record_).and_then(

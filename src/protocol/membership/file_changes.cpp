@@ -114,7 +114,8 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
     MachineEntry wanted = wanted_of(listed, recorded, self);
     if (!has_marks) wanted.witness = recorded.witness && !wanted.retired;
     if (wanted != recorded)
-      (wanted.retired ? retirements : changes).emplace_back(EditMachine{found->revision, wanted});
+      (wanted.retired ? retirements : changes)
+          .emplace_back(EditMachine{found->revision, wanted, wanted.retired && !recorded.retired});
   }
   for (const WorkerEntry& listed : file.workers) {
     if (Result<> added = add_change(listed, *file.machine(listed.machine), record, changes); !added)
