@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), whose part was the operator's tools
 - Promises: L14, L2
 - Test: `test_an_unconfirmed_list_of_workers_is_not_called_whole`
-- Cost: it takes 5 s and exits with 4 without most witnesses
+- Cost: it takes 10 s and exits with 4 without most witnesses
 
 ## How it showed
 

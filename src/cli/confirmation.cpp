@@ -14,13 +14,16 @@ namespace hearsay::cli {
 Confirmation confirm(Names& names, Deadline deadline) {
   const Result<RecordCheck> check = check_record(names.agent().view, deadline);
   names.reload();
+  // Addresses and marks change under the same digest.
+  if (auto latest = LocalAgent::behind(names.agent().view))
+    names = {names.finder(), std::move(*latest)};
   if (!check) return {check.error().message()};
   if (const Impasse& impasse = check->impasse; impasse.obstacle == StateObstacle::no_record)
     return {describe(names, impasse.obstacle, impasse.machines())};
   if (check->impasse)
     return {"too few witnesses confirm this machine's fleet record", check->lineage};
   if (!names.agent().view.view().left_out().empty())
-    return {"this machine's agent has no room for all of the fleet", check->lineage};
+    return {"this machine's agent has no room for all of the fleet", check->lineage, true};
   return {.lineage = check->lineage};
 }
 

@@ -11,6 +11,7 @@ struct Confirmation {
   std::string doubt = {};
   // New whenever the fleet is founded or recovered. 0 if it is not known.
   std::uint64_t lineage = 0;
+  bool lacks_only_room = false;  // The doubt is about workers alone.
 };
 
 // Asks the witnesses once, and then reloads the names.

@@ -81,12 +81,9 @@ std::optional<std::filesystem::path> kept_copy_of(const std::filesystem::path& f
 
 // Empty if the agent's fleet is the running one.
 std::string doubt_about(Names& names) {
+  if (may_confirm(names)) return confirm_by(names, deadline_after(kStateTimeout)).doubt;
   const Status status = observe(names)->status();
-  if (status.metric("record_entry") == 0) {
-    warn("the fleet has no record yet, so this is what the agent's own file says");
-    return "";
-  }
-  if (may_confirm(names)) return confirm_by(names, deadline_after(5s)).doubt;
+  if (status.metric("record_entry") == 0) return "it has no fleet record yet";
   return status.coverage.reliable ? "" : "its view is not reliable";
 }
 

@@ -146,14 +146,16 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
 
 // Under a stamp below the saved one, whatever the worker went on to save would look older than the
 // backup, and a later run would replace it. So no flag allows that. Moves rank above any clock.
-Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const State& current) {
+Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const State& current,
+                               bool has_joined) {
   const Moves moves = least_moves_of(saved.stamp.incarnation);
   std::string detail =
-      fmt::format("{}. To restore it, give it moves = {} in the fleet file",
+      fmt::format("{}. To restore it, give it moves = {} in {}",
                   moves > least_moves_of(own)
                       ? "the fleet file lacks a move that the snapshot has"
                       : "the saved stamp is ahead of the clock that its machine booted with",
-                  moves_after(moves, era_of(saved.stamp.incarnation)));
+                  moves_after(moves, era_of(saved.stamp.incarnation)),
+                  has_joined ? "the file that `hearsay fleet show` prints" : "the fleet file");
   if (current.stamp.known()) detail += ", but that gives up its version, which may be newer";
   return {"failed", current.stamp, detail, Exit::no_view};
 }
@@ -172,7 +174,9 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
       if (entry == nullptr || worker->id() != entry->id) saved.stamp = {};
       if (saved.stamp.incarnation >= worker->incarnation()) {
-        if (saved.names_worker) return refuse_lower_stamp(saved, worker->incarnation(), current);
+        if (saved.names_worker)
+          return refuse_lower_stamp(saved, worker->incarnation(), current,
+                                    entry != nullptr && entry->joined);
         saved.stamp = {};  // It may be another fleet's.
       }
       if (auto left = reason_to_leave(fleet, saved, current, options)) return *left;

@@ -169,10 +169,11 @@ StopAdvice advise_on_stopping_now(Names names, Queries& agent) {
   // Another machine's file may have retired it. Nothing takes a retirement back.
   names.reload();
   const bool is_retired = names.fleet().machine(agent.status().machine)->retired;
-  const std::string doubt =
-      is_retired || !may_confirm(names) ? "" : confirm(names, deadline_after(5s)).doubt;
+  const Confirmation confirmed =
+      is_retired || !may_confirm(names) ? Confirmation() : confirm(names, deadline_after(5s));
   StopAdvice advice = advise_on_stopping(names, agent.status());
-  if (!doubt.empty()) advice.obstacles.push_back(fmt::format("It may be behind, since {}.", doubt));
+  if (!confirmed.doubt.empty() && !confirmed.lacks_only_room)
+    advice.obstacles.push_back(fmt::format("It may be behind, since {}.", confirmed.doubt));
   if (!is_retired)
     advice.notes.emplace_back("It is not retired: the fleet counts on its return, with its disk.");
   return advice;

@@ -229,8 +229,11 @@ class SavedReader {
     if (worker->retired) return warn(name + " is retired, so its state is left out");
     // With more moves than the worker has made, a line that names no fleet is taken for another's.
     if (!seal_ && least_moves_of(stamp.incarnation) > worker->moves) stamp = {};
-    // Each worker of a name counts its moves anew, so their stamps cannot be compared.
-    if (had_joined && joined->second.id != worker->id) stamp = {};
+    // Each worker of a name counts its moves anew, so their stamps cannot be compared. Another
+    // lineage may have given its id out again.
+    if (had_joined &&
+        (joined->second.id != worker->id || joined->second.lineage != format_fleet_id(lineage_)))
+      stamp = {};
     if (bytes) {
       SavedState& state = states.members[worker->id] = state_at(stamp);
       state.bytes = wanted_(worker->id) ? *bytes : "";

@@ -38,15 +38,19 @@ def seated_joiner(shell, name="a", more=""):
     eventually(lambda: record.exists() and own in record.read_bytes())
 
 
-def test_a_line_changes_nothing_under_the_same_edits(shell):
+def test_an_old_file_takes_back_no_edit_by_hand(shell):
     found(shell, "--machines 3 --workers 1")
     text = (shell.folder / "fleet.toml").read_text()
     install(shell, text.replace('machine = "m0"', 'machine = "m0", optional = true'))
-    shell.agents["m0"].wait_for("took up")
-    assert "optional" not in entry(shell, "workers", "w0")
-    shell.agents["m0"].wait_for("raise its `edits`")
-    install(shell, text.replace('machine = "m0"', 'machine = "m0", optional = true, edits = 1'))
-    eventually(lambda: entry(shell, "workers", "w0").get("optional"))
+    for agent in shell.agents.values():
+        agent.wait_for("took up")
+    assert entry(shell, "workers", "w0")["optional"]
+    kill(shell, "m1")
+    (shell.folder / "old.toml").write_text(text + 'late = { id = 1, machine = "m1" }\n')
+    shell.agents["m1"] = shell.start("agent -m m1 -f old.toml")
+    shell.until("publish --as late text")
+    assert entry(shell, "workers", "w0").get("optional")
+    shell.agents["m1"].wait_for("raise its `edits`")
 
 
 def test_an_edit_does_not_mark_those_that_have_seats(shell):

@@ -9,7 +9,7 @@ import time
 import pytest
 from conftest import eventually
 from test_joining import found, join, kill, leave, metric, power_off
-from test_restore import back_up, restore
+from test_restore import back_up, lose_every_disk, restore
 
 
 def work(shell, machine, names, steps="", code=0):
@@ -172,6 +172,7 @@ def test_a_machine_with_no_room_for_one_worker_follows_the_others(shell):
     work(shell, "m1", "a", "save=precious")
     assert shell.until("fetch a -m m0") == "precious"
     assert "no room" in shell.run("fetch late -m m0", 4)
+    shell.until("status -m m0 --safe-to-stop")
 
 
 def test_a_file_does_not_pass_for_listing_a_worker_that_has_joined(shell):
@@ -192,3 +193,24 @@ def test_a_restore_by_unconfirmed_names_does_not_succeed(shell):
     shell.run("fleet move worker w0 --to m4")
     return_alone(shell, "m4")
     assert "may have other workers" in shell.run("restore saved.jsonl -m m4 --timeout 8s", 4)
+
+
+def test_an_id_of_another_lineage_does_not_show_whose_a_backup_is(shell):
+    found(shell, "--machines 3 --workers 0")
+    work(shell, "m1", "a")
+    work(shell, "m0", "a", "take_over save=old")
+    shell.until("snapshot")
+    back_up(shell)
+    lose_every_disk(shell)
+    work(shell, "m0", "a")
+    assert restore(shell, "saved.jsonl") == {"a": "restored"}
+    work(shell, "m0", "a", "save=newer")
+    assert restore(shell, "saved.jsonl --unchecked") == {"a": "kept"}
+    assert shell.until("fetch a") == "newer"
+
+
+def test_an_empty_disk_does_not_show_its_file_as_the_running_fleet(shell):
+    found_five(shell, "--workers 0")
+    power_off(shell, "m4", loses_disk=True)
+    return_alone(shell, "m4")
+    shell.run("fleet show -m m4", 4)

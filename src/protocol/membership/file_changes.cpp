@@ -36,15 +36,27 @@ bool marks_witnesses(const Fleet& file) {
   return std::ranges::any_of(file.machines, &MachineEntry::witness);
 }
 
-MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded, MachineId self) {
-  MachineEntry wanted = later_of(recorded, listed);
+// The count stays, so that the same file can be edited by hand again.
+template <class Entry>
+Entry edited(const Entry& recorded, Entry listed, const HandEdits& by_hand) {
+  const std::uint32_t lead =
+      listed.edits == recorded.edits && by_hand.has(listed) && !recorded.retired ? 1 : 0;
+  listed.edits += lead;
+  Entry later = later_of(recorded, listed);
+  later.edits -= lead;
+  return later;
+}
+
+MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded, MachineId self,
+                       const HandEdits& by_hand) {
+  MachineEntry wanted = edited(recorded, listed, by_hand);
   // Each machine's file may have its own way to another.
   if (listed.edits == recorded.edits && listed.id != self) wanted.take_addresses_of(recorded);
   return wanted;
 }
 
 Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const FleetRecord& record,
-                    Proposed& changes) {
+                    const HandEdits& by_hand, Proposed& changes) {
   const RecordedWorker* found = record.workers.find(listed.name);
   if (is_bygone(listed, found)) return {};
   if ((found == nullptr || listed.moves > found->moves) && !listed.retired &&
@@ -66,7 +78,7 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
         "worker {} is on {} with moves = {}, so elsewhere it needs moves = {} or more", listed.name,
         record.machines.find(recorded.machine)->name, listed.moves, listed.moves + 1));
   }
-  WorkerEntry wanted = later_of(recorded, listed);
+  WorkerEntry wanted = edited(recorded, listed, by_hand);
   const bool takes_over = std::exchange(wanted.takes_over, false);
   if (wanted != recorded || (takes_over && record.is_held(*found)))
     changes.emplace_back(EditWorker{found->revision, wanted, takes_over});
@@ -95,7 +107,8 @@ Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
 
 }  // namespace
 
-Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self) {
+Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self,
+                                const HandEdits& by_hand) {
   Proposed changes;
   Proposed retirements;  // A machine's workers must leave it first.
   const bool has_marks = marks_witnesses(file);
@@ -111,14 +124,16 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
     }
     if (Result<> same = check_same_id("machine", listed, *found); !same) return fail(same.error());
     const MachineEntry& recorded = *found;
-    MachineEntry wanted = wanted_of(listed, recorded, self);
+    MachineEntry wanted = wanted_of(listed, recorded, self, by_hand);
     if (!has_marks) wanted.witness = recorded.witness && !wanted.retired;
     if (wanted != recorded)
       (wanted.retired ? retirements : changes)
           .emplace_back(EditMachine{found->revision, wanted, wanted.retired && !recorded.retired});
   }
   for (const WorkerEntry& listed : file.workers) {
-    if (Result<> added = add_change(listed, *file.machine(listed.machine), record, changes); !added)
+    if (Result<> added =
+            add_change(listed, *file.machine(listed.machine), record, by_hand, changes);
+        !added)
       return fail(added.error());
   }
   std::ranges::move(retirements, std::back_inserter(changes));

@@ -135,9 +135,10 @@ bool Steward::is_record_usable() const {
 }
 
 // Nothing is proposed that this machine, or one that gains workers, would have no room for.
-Result<std::vector<RecordChange>> Steward::check(const Fleet& file) const {
+Result<std::vector<RecordChange>> Steward::check(const Fleet& file,
+                                                 const HandEdits& by_hand) const {
   const FleetRecord& record = record_.current();
-  Result<FileChanges> asked = changes_for(file, record, context_.self);
+  Result<FileChanges> asked = changes_for(file, record, context_.self, by_hand);
   if (!asked) return fail(asked.error());
   if (asked->changes.empty()) return {};
   const Fleet next = with_members(file, members_of(asked->result), context_.self);
@@ -169,12 +170,15 @@ Result<> Steward::take_file(Fleet file) {
   if (taken) taken = check_same_names(in_force, file, Age::any);
   if (taken && states_small_fleet(file) && !states_small_fleet(file_))
     taken = check_lists_all(file, in_force);
-  if (taken && is_record_usable()) taken = check(file).map([](const auto&) {});
+  HandEdits by_hand = by_hand_;
+  by_hand.follow(file_, file, record_.current());
+  if (taken && is_record_usable()) taken = check(file, by_hand).map([](const auto&) {});
   if (taken)
     taken =
         in_force_.replace(is_before_record() ? file : with_members(file, in_force, context_.self));
   if (!taken) return taken;
   file_ = std::move(file);
+  by_hand_ = std::move(by_hand);
   note_first_listed();
   list_moves();
   is_pending_ = true;
@@ -312,7 +316,7 @@ bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) 
 
 void Steward::review_file() {
   review_at_ = kEndOfTime;
-  Result<std::vector<RecordChange>> changes = check(file_);
+  Result<std::vector<RecordChange>> changes = check(file_, by_hand_);
   if (changes && must_leave_to_witnesses(*changes)) {
     review_at_ = context_.now + kRetryAfter / 8;
     if (context_.now < explain_at_) return;
@@ -324,21 +328,25 @@ void Steward::review_file() {
     // Whatever comes of these, the next review finds it in the record.
     for (RecordChange& change : *changes) {
       ++proposals_;
-      record_.propose(std::move(change), context_.now + kProposeFor, [this](const auto& outcome) {
-        const bool is_made = outcome.kind == ChangeOutcome::Kind::made;
-        const bool is_stuck = outcome.kind == ChangeOutcome::Kind::refused &&
-                              outcome.refusal.cause != ChangeRefusal::Cause::outdated &&
-                              outcome.refusal.cause != ChangeRefusal::Cause::taken;
-        if (--proposals_ == 0)
-          review_at_ = context_.now + (is_made ? 0 : is_stuck ? kRetryAfter : kTick);
-        if (is_made || outcome.refusal.cause == ChangeRefusal::Cause::outdated) return;
-        explain_delay(outcome);
-      });
+      const HandEdits::Line line = HandEdits::line_of(change);
+      record_.propose(
+          std::move(change), context_.now + kProposeFor, [this, line](const auto& outcome) {
+            const bool is_made = outcome.kind == ChangeOutcome::Kind::made;
+            if (is_made) by_hand_.note_made(line);
+            const bool is_stuck = outcome.kind == ChangeOutcome::Kind::refused &&
+                                  outcome.refusal.cause != ChangeRefusal::Cause::outdated &&
+                                  outcome.refusal.cause != ChangeRefusal::Cause::taken;
+            if (--proposals_ == 0)
+              review_at_ = context_.now + (is_made ? 0 : is_stuck ? kRetryAfter : kTick);
+            if (is_made || outcome.refusal.cause == ChangeRefusal::Cause::outdated) return;
+            explain_delay(outcome);
+          });
     }
     return;
   }
   is_pending_ = false;
   has_refused_ = !changes;
+  if (changes) by_hand_.note_all_made();
   if (const std::string entry = changes ? first_uncounted_edit(file_, record_.current()) : "";
       !entry.empty())
     context_.warn("the fleet record differs from this file about " + entry +
