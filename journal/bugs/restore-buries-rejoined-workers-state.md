@@ -17,4 +17,4 @@ A line was matched by name, and its stamp compared with that of another worker, 
 
 ## Fix
 
-A joined worker's line has its public id, under the checksum. With another id its stamp counts for nothing. The owner would outlast a change of id in a recovery, but clients are not told it, and the id errs only towards `kept`.
+A joined worker's line has its public id, under the checksum. With another id its stamp counts for nothing. The owner would outlast a change of id in a recovery, but clients are not told it. The id alone [was not enough](restore-buries-namesake-after-recovery.md).

@@ -2,7 +2,7 @@
 
 A fetch made itself sure, but the name that it began with, and the list of workers in a snapshot, came from whatever record the agent had.
 
-**Rule.** A whole list, a sure "no such state", a "restore it elsewhere" and a "safe to stop" need the witnesses to confirm the agent's record. The names are read again after that. An agent whose fleet in force is behind its record gives none of them.
+**Rule.** A whole list, a sure "no such state", a "restore it elsewhere" and a "safe to stop" need the witnesses to confirm the agent's record. The names are read again after that. An agent that has no room for all of its record gives only the last of them.
 
 The question goes over a desk, as a fetch of `kRecordSubject`. That subject has no set, so its lookup is just the question to the witnesses which any fetch of a worker without state puts.
 

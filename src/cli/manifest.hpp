@@ -22,7 +22,7 @@ inline bool is_unsure(const State& state) { return state.out_of_reach || state.n
 // Which worker of that name, for one that joined by itself: such a name can retire and come again.
 struct JoinedAs {
   WorkerId id = 0;
-  std::string lineage;  // Of the fleet record. Sixteen hexadecimal digits.
+  std::string lineage;  // Of the fleet record. Sixteen hexadecimal digits, all 0 if unknown.
 
   [[nodiscard]] Json to_json() const { return {{"id", id}, {"lineage", lineage}}; }
   static JoinedAs from_json(const Json& json) {

@@ -109,6 +109,8 @@ void mention_backlog(const Status& status, StopAdvice& advice) {
 
 // The status is a moment old, and the record may take any time to follow the file.
 bool is_being_retired(const Names& names, MachineId id) {
+  // It has been removed, and has joined again under another id.
+  if (names.fleet().machine(id) == nullptr) return true;
   const MachineEntry& own = *names.fleet().machine(id);
   const std::optional<Fleet>& file = names.finder().hints();
   const MachineEntry* listed = file ? file->machine(own.name) : nullptr;
@@ -168,7 +170,8 @@ StopAdvice advise_on_stopping_now(Names names, Queries& agent) {
   }
   // Another machine's file may have retired it. Nothing takes a retirement back.
   names.reload();
-  const bool is_retired = names.fleet().machine(agent.status().machine)->retired;
+  const MachineEntry* own = names.fleet().machine(agent.status().machine);
+  const bool is_retired = own == nullptr || own->retired;
   const Confirmation confirmed =
       is_retired || !may_confirm(names) ? Confirmation() : confirm(names, deadline_after(5s));
   StopAdvice advice = advise_on_stopping(names, agent.status());

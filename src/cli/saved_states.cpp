@@ -254,6 +254,7 @@ class SavedReader {
   void add_departed(const std::string& name, std::optional<std::string_view> bytes, bool unsure) {
     const auto joined = joined_.find(name);
     const bool is_new_fleet = joined != joined_.end() && lineage_ != 0 &&
+                              joined->second.lineage != format_fleet_id(0) &&
                               joined->second.lineage != format_fleet_id(lineage_);
     std::string_view doubt = unsure ? kWasOutOfReach : "";
     if (!is_new_fleet)

@@ -22,6 +22,12 @@ def test_the_server_refuses_a_bad_manifest(cluster):
         sh("helm template ops/kubernetes/chart")
 
 
+@pytest.mark.parametrize("part", ["agents", "witnesses"])
+def test_the_resources_reach_the_pods(part):
+    line = INSTALL.replace("install", "template") + f" --set {part}.resources.requests.cpu=321m"
+    assert "321m" in sh(line)
+
+
 def add_node(cluster, node, pool):
     cluster.nodes[node] = cluster.network.attach()
     collector = Pod(cluster, cluster.get("daemonset", "collector"), f"collector-{node}", node)
