@@ -8,7 +8,7 @@ import time
 
 import pytest
 from conftest import eventually
-from test_joining import found, join, kill, leave, metric, power_off
+from test_joining import found, kill, metric, power_off
 from test_restore import back_up, lose_every_disk, restore
 
 
