@@ -1,5 +1,5 @@
 // Polls the API, and says how far the page can be trusted.
-import { byId, clockTime, count, duration, element, oneAtATime, plural, render } from "./common.js";
+import { byId, clockTime, count, duration, element, oneAtATime, plural, render, selectedMachineName } from "./common.js";
 import { drawFleet } from "./fleet.js";
 import "./gestures.js";
 import { drawHealth } from "./health.js";
@@ -134,6 +134,9 @@ window.onhashchange = () => refresh().then(revealWorker);
 // A link to the picked worker changes no hash.
 document.onclick = ({ target }) => {
   if (target.closest("a")?.hash === location.hash) revealWorker();
+};
+document.onkeydown = ({ key, target }) => {
+  if (key === "Escape" && target !== byId("search") && selectedMachineName()) location.hash = "";
 };
 document.onvisibilitychange = () => {
   if (Date.now() - answeredAt > OVERDUE_MS) drawUnanswered("this tab was asleep");

@@ -70,7 +70,8 @@ export function slowRow({ id, holdup, machine_name: machine, percent, wait_ms })
 
 export const SAVING_HEADINGS = ["Saves of", "Waiting for", "Because"];
 
-export const savingRow = ({ id, awaited, reason }) => [linkTo(id), awaited.join(", "), reason];
+export const savingRow = ({ id, awaited, reason }) =>
+  [linkTo(id), ...[awaited.join(", "), reason].map((text) => element("span", { className: "prose" }, text))];
 
 export const STUCK_HEADINGS = ["Stuck channel", "Because", "Waiting", "For"];
 

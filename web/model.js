@@ -24,7 +24,7 @@ export const model = {
   saving: [],
   stuck: [],
   stuckChannels: 0, // `stuck` names only some of them.
-  heldUp: new Set(), // The workers of those two.
+  heldUp: new Set(), // The workers of those three.
   history: [], // The newest first.
   historyIsCut: false,
 };
@@ -68,7 +68,7 @@ export async function refreshModel(thresholds) {
   model.stuck = fleet.stuck;
   model.stuckChannels = fleet.stuck_channels;
   model.heldUp = new Set([
-    ...model.slow.map(({ id }) => id),
+    ...[...model.slow, ...model.saving].map(({ id }) => id),
     ...model.stuck.flatMap(({ sender, receiver }) => [sender, receiver]),
   ].filter((id) => isKnown({ id }) && !model.silent.has(id)));
   model.history = fleet.history;

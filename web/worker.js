@@ -84,7 +84,8 @@ const ownHistory = ({ history, history_is_cut: isCut }) => [
 // Each of `columns` is a heading and what it shows of a holder.
 function ranking(title, explanation, holders, columns) {
   const lateness = ({ behind, feed_age_ms }) =>
-    (behind ? [element("small", { className: "behind warning" }, `as of ${ago(feed_age_ms)}`)] : []);
+    (behind ? [element("small", { className: "behind warning" },
+      feed_age_ms === null ? "of unknown age" : `as of ${ago(feed_age_ms)}`)] : []);
   const rows = holders.map((holder) => {
     const cells = Object.values(columns).map((show) => show(holder));
     const last = element("span", {}, cells.pop(), ...lateness(holder));
@@ -142,7 +143,12 @@ let latest = null;
 
 export async function refreshWorker() {
   const worker = selectedWorker();
-  latest = worker && { worker, answer: await ask("worker", { name: worker.name }) };
+  try {
+    latest = worker && { worker, answer: await ask("worker", { name: worker.name }) };
+  } catch (error) {
+    if (error.cause !== 404) throw error;
+    latest = null; // It has retired since the members were listed.
+  }
   drawWorker();
 }
 
@@ -171,8 +177,9 @@ export function drawWorker() {
     ...ownHistory(answer));
 }
 
-// On a small screen the panel may be far from the link or cell that picked the worker.
+// On a small screen the panel may be far from the link or cell that picked its subject.
 export function revealWorker() {
   const { top } = byId("worker-panel").getBoundingClientRect();
-  if (selectedName() && (top < 0 || top > innerHeight / 2)) byId("worker-panel").scrollIntoView();
+  const isPicked = selectedName() || selectedMachineName();
+  if (isPicked && (top < 0 || top > innerHeight / 2)) byId("worker-panel").scrollIntoView();
 }

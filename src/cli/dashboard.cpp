@@ -24,7 +24,7 @@ Exit run(const Options& options) {
   std::mutex names_mutex;
   const auto machine_name = [&](MachineId id) {
     const std::scoped_lock lock(names_mutex);
-    if (names.fleet().machine(id) == nullptr) names.reload();
+    names.reload();
     return names.machine(id);
   };
   const auto worker_name = [&](WorkerId id) {

@@ -16,7 +16,8 @@ struct Options : ViewOptions {
 };
 
 void add_health_json(const Names& names, const Explanation& found, Json& json) {
-  const auto& [backlogs, crash_loops, busy, history, coverage, slow, saving] = found.health;
+  const auto& [backlogs, crash_loops, busy, history, coverage, slow, saving, relocations] =
+      found.health;
   json["backlog"] = backlogs.empty() ? Json() : backlog_json(names, backlogs[0]);
   json["feeds"] = array_of(found.feeds, [&](const http::Feeding& feeding) {
     return Json{{"messages", feeding.messages}, {"backlog", backlog_json(names, feeding.backlog)}};

@@ -75,7 +75,7 @@ std::string Directory::machine_name(MachineId id) const {
 
 std::string Directory::worker_name(WorkerId id) const {
   const std::lock_guard lock(mutex_);
-  const NameTable::Entry* entry = names_->worker(id);
+  const NameTable::Entry* entry = names_->worker(column_of(id));
   return std::string(entry != nullptr && entry->public_id() == id && !entry->retired()
                          ? names_->name_of(*entry)
                          : "");

@@ -60,6 +60,7 @@ class Judge {
     ceilings_from_ = now_ - kCeilingLasts - 4 * view_.transit(machine_of(q));
     const bool is_whole = view_.read_standings(q, standings_);
     require(is_whole, Doubt::awaited);
+    forget_earlier_owners(q);
     has_canvass_ = is_whole && view_.trusts(standings_.canvass, now_);
     has_canvass_ &= standings_.canvass.at >= proofs_since_;
     const bool is_of_previous = options_.previous_incarnation && options_.incarnation == 0;
@@ -98,7 +99,8 @@ class Judge {
   [[nodiscard]] bool is_running(std::size_t p, Incarnation incarnation) const {
     if (incarnation == 0 || p >= columns_) return false;
     const Vitals& vitals = view_.vitals(p);
-    if (vitals.running.load() != incarnation) return false;
+    // The record can be far ahead of word that it has ended.
+    if (vitals.running.load() != incarnation || view_.is_bygone(p, incarnation)) return false;
     const Time silence = as_of_ - view_.alive_at(p);
     return silence < threshold_ || silence - view_.transit(vitals.machine.load()) < threshold_;
   }
@@ -111,19 +113,32 @@ class Judge {
     const bool is_last = life.incarnation == incarnation + 1 && life.phase == Phase::running;
     return is_last ? life.last_end_at - kEndHeardWithin : kLongAgo;
   }
-  // A claim can overtake the word of its holder's start.
-  [[nodiscard]] bool is_unannounced(std::size_t p, Incarnation incarnation) const {
+  // A claim can overtake the word of its holder's start. It was made after `since`.
+  [[nodiscard]] bool is_unannounced(std::size_t p, Incarnation incarnation, Time since) const {
     if (view_.vitals(p).running.load() >= incarnation) return false;
     const LifeRecord life = view_.column(p).life.load();
+    if (incarnation > std::max(life.incarnation, life.binding) && now_ - since < kHeardWithin)
+      return true;
     return (life.incarnation != 0 ? incarnation == life.incarnation + 1
                                   : view_.reported_at(p) <= 0) &&
            as_of_ - view_.header->feeds[life.machine % kMaxMachines].keepers.load() < kHeardWithin;
   }
   // Nobody here can send to a worker that this machine does not have yet, so it is not named.
-  [[nodiscard]] bool is_unlisted(std::size_t p, Incarnation incarnation) const {
+  [[nodiscard]] bool is_unlisted(std::size_t p, Incarnation incarnation, Time since) const {
     if (view_.is_retired(p) || is_excluded(p)) return false;
-    return p >= columns_ || is_unannounced(p, incarnation) ||
+    return p >= columns_ || is_unannounced(p, incarnation, since) ||
            (!view_.is_member(p) && is_running(p, incarnation));
+  }
+
+  void forget_earlier_owners(WorkerId q) {
+    earlier_ = view_.stored_standings(q).peek().earlier;
+    const Incarnation first = view_.owner(q).first;
+    if (first == 0) return;
+    auto& [newest, second, third] = standings_.generations;
+    for (Incarnation* one : {&newest.incarnation, &second.incarnation, &third.incarnation,
+                             &standings_.canvass.omissions.unplaced, &earlier_}) {
+      if (*one < first) *one = 0;
+    }
   }
 
   void rest_on(Time sure_at, Doubt otherwise) {
@@ -161,8 +176,7 @@ class Judge {
 
   // They have made way for those of other subjects, and come back when they are asked about.
   [[nodiscard]] bool lacks_earlier() const {
-    return standings_.generations[1].incarnation <
-           view_.stored_standings(out_->subject).peek().earlier;
+    return standings_.generations[1].incarnation < earlier_;
   }
 
   // Fills the field from that generation, and proves its winners. Null if none is kept there.
@@ -172,7 +186,7 @@ class Judge {
       note_ask_(kAskedAboutEarlier + out_->subject);
     if (index == kGenerations || all[index].incarnation == 0) return nullptr;
     const Generation& generation = all[index];
-    out_->earlier = index == 0 ? view_.stored_standings(out_->subject).peek().earlier
+    out_->earlier = index == 0                 ? earlier_
                     : index + 1 < kGenerations ? all[index + 1].incarnation
                                                : 0;
     Holding lost;
@@ -185,7 +199,7 @@ class Judge {
       Holding* most = &named;
       if (view_.is_member(p) && is_running(p, held.incarnation)) {
         if (p == asker_id_ || is_excluded(p)) most = &left_out;
-      } else if (is_unlisted(p, held.incarnation)) {
+      } else if (is_unlisted(p, held.incarnation, held.since())) {
         most = &unlisted;
       } else {
         if (held.event > gone.event) gone = held;
@@ -237,8 +251,8 @@ class Judge {
   const Generation* weigh_previous() {
     const WorkerId q = out_->subject;
     const Incarnation held = standings_.generations[0].incarnation;
-    const Incarnation current =
-        current_incarnation(view_.column(q).life.load().incarnation, held, asker_, q);
+    const Incarnation current = current_incarnation(view_.column(q).life.load().incarnation,
+                                                    std::max(held, standings_.newest), asker_, q);
     const Generation* generation = weigh(held < current ? 0 : 1);
     prove_none_above(generation,
                      generation != nullptr && generation->successor == current ? now_ : kLongAgo);
@@ -265,7 +279,8 @@ class Judge {
     const bool has_best = rank_keepers(
         view_, out_->subject, of, now_,
         [&](const Keeping& held) {
-          if (is_unlisted(held.keeper, held.incarnation) && held.beats(unlisted)) unlisted = held;
+          if (is_unlisted(held.keeper, held.incarnation, held.since()) && held.beats(unlisted))
+            unlisted = held;
           return is_running(held.keeper, held.incarnation) && view_.is_member(held.keeper) &&
                  !is_excluded(held.keeper);
         },
@@ -276,7 +291,7 @@ class Judge {
   }
 
   [[nodiscard]] Holder holder_of(const Holding& held, Incarnation about) const {
-    Holder holder{.worker = static_cast<WorkerId>(held.worker),
+    Holder holder{.worker = held.public_id(),
                   .incarnation = held.incarnation,
                   .stamp = {about, held.event},
                   .age = age_of(view_.if_sure(held.since()), now_),
@@ -296,7 +311,9 @@ class Judge {
       holders.entries[holders.count] = holder_of(*field_[holders.count], about);
     for (Ranking& readers = out_->readers; readers.count < count; ++readers.count) {
       const auto rest = field_.begin() + static_cast<std::ptrdiff_t>(readers.count);
-      std::iter_swap(rest, std::ranges::max_element(rest, field_.end(), {}, &Holding::send_count));
+      std::iter_swap(rest, std::ranges::max_element(rest, field_.end(), {}, [](const Holding* one) {
+                       return send_read(*one);
+                     }));
       if ((*rest)->send_count == 0) return;
       date_reading(readers.entries[readers.count] = holder_of(**rest, about));
     }
@@ -329,6 +346,7 @@ class Judge {
   // Of the answer being made.
   Freshest* out_ = nullptr;
   Standings standings_;
+  Incarnation earlier_ = 0;  // As in `StoredStandings`.
   bool has_canvass_ = false;
   Time ceilings_from_ = 0;
   Time sure_at_ = 0;

@@ -13,6 +13,14 @@ inline Stamp stamp_of(const View& view, WorkerId public_id, Stamp stamp) {
   return view.is_of(public_id, stamp.incarnation) ? stamp : Stamp{};
 }
 
+// Of a worker of which nothing is known.
+inline Presence presence_of_stranger(WorkerId id) {
+  return {.worker = id,
+          .cause = Cause::never_started,
+          .silent_for = kUnknownAge,
+          .unheard_for = kUnknownAge};
+}
+
 // The columns of those that still have theirs.
 std::vector<WorkerId> columns_of(const View& view, std::span<const WorkerId> public_ids);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/public_ids.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -17,9 +19,14 @@ Stamp best_held(const View& view, WorkerId q) {
 // What is left of an earlier owner of the column says nothing of this one. But a machine that
 // reports on the column, and does not name that owner, has seen neither start.
 Life life_of_next_owner(const Life& last) {
-  if (last.is_firsthand()) return {};
-  return {
-      .machine_heard_at = last.machine_heard_at, .transit = last.transit, .machine = last.machine};
+  if (last.is_firsthand()) return {.alive_at = kLongAgo, .heard_after = last.heard_after};
+  return {.alive_at = kLongAgo,
+          .machine_heard_at = last.machine_heard_at,
+          .transit = last.transit,
+          .heard_after = last.heard_after,
+          .heard_before = last.heard_before,
+          .machine = last.machine,
+          .steady = last.steady};
 }
 
 // No machine has spoken for this one, and how its predecessor ended says nothing about it. But only
@@ -91,8 +98,10 @@ std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause 
   // It may have been running on this machine's other copy.
   if (life.machine == view.header->machine && view.header->superseded.load() != 0)
     return Cause::machine_unheard;
+  // To abstain is no better than to be unheard, and is borne for as long.
   const bool is_judged =
-      life.is_machine_heard(as_of - life.transit) && !view.is_undecided(life.machine);
+      life.is_machine_heard(as_of - life.transit) &&
+      (!life.is_undecided() || as_of - life.transit - life.heard_before < kHeardWithin);
   if (life.is_surely_unheard(threshold))
     return is_judged || cause != Cause::none ? cause : Cause::machine_unheard;
   if (is_judged || age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;
@@ -140,6 +149,7 @@ Coverage ViewReader::coverage(Time now) const {
 }
 
 [[gnu::flatten]] Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
+  threshold = std::max(threshold, Duration(0));
   const Pulse pulse = view_.header->pulse.load();
   Silent answer{.workers = {}, .coverage = coverage_of(pulse, now)};
   const Time as_of = pulse.as_of(now);
@@ -181,11 +191,7 @@ Coverage ViewReader::coverage(Time now) const {
 }
 
 Presence ViewReader::presence(WorkerId q, Time now) const {
-  if (q >= view_.column_count())
-    return {.worker = q,
-            .cause = Cause::never_started,
-            .silent_for = kUnknownAge,
-            .unheard_for = kUnknownAge};
+  if (q >= view_.column_count()) return presence_of_stranger(q);
   const Life life = current_life(view_, asker_, q);
   const Cause cause = cause_of(life, view_.header->pulse.load().as_of(now), now,
                                view_.header->silence_threshold.load(std::memory_order_relaxed));
@@ -271,8 +277,7 @@ std::optional<Change> ViewReader::next_change(std::uint64_t& cursor, Time now) c
     return Change{.kind = Change::Kind::missed};
   }
   ++cursor;
-  return Change{entry.kind, view_.id_at(entry.worker, entry.incarnation), entry.incarnation,
-                entry.cause, age_of(entry.at, now)};
+  return Change{entry.kind, entry.worker, entry.incarnation, entry.cause, age_of(entry.at, now)};
 }
 
 }  // namespace hearsay

@@ -74,10 +74,12 @@ std::vector<Member> members_by_machine(Queries& queries) {
   return members;
 }
 
-std::string version_of(const std::vector<Member>& members, const Status& status) {
+std::string version_of(const std::vector<Member>& members, const Status& status,
+                       const FleetNames& names) {
   std::string all;
   for (const MachineStatus& machine : status.machines)
-    fmt::format_to(std::back_inserter(all), "{}\n", machine.machine);
+    fmt::format_to(std::back_inserter(all), "{} {}\n", machine.machine,
+                   names.machine(machine.machine));
   for (const Member& member : members) {
     fmt::format_to(std::back_inserter(all), "{} {} {} {}\n", member.id, member.name, member.machine,
                    member.machine_name);
@@ -96,7 +98,7 @@ Json members_answer(Queries& queries, const Status& status, const FleetNames& na
   const auto machine_json = [&](const MachineStatus& machine) -> Json {
     return {{"id", machine.machine}, {"name", names.machine(machine.machine)}};
   };
-  return {{"version", version_of(members, status)},
+  return {{"version", version_of(members, status, names)},
           {"workers", array_of(members, member_json)},
           {"machines", array_of(status.machines, machine_json)}};
 }
@@ -132,7 +134,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
   for (const StuckTotal& total : status.stuck_totals) stuck_channels += total.channels;
   const std::size_t incidents =
       number(request, "history", kIncidentsByDefault, 0, Health::kMostIncidents);
-  return {{"members_version", version_of(members, status)},
+  return {{"members_version", version_of(members, status, names)},
           {"flagged", std::move(flagged)},
           {"flagged_unheard", array_of(flagged_state.workers, std::mem_fn(&Presence::worker))},
           {"excused", std::move(excused)},

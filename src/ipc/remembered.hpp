@@ -13,6 +13,19 @@ struct Remembered {
   [[nodiscard]] bool is_used() const { return incarnation != 0 || dropped_from != 0; }
 };
 
+// The workers of a machine that knew most of an incarnation when they learnt of a later one.
+struct Superseded {
+  struct Knower {
+    std::uint64_t event = 0;
+    std::uint32_t life = 0;  // The low half of its incarnation.
+    std::uint16_t worker = 0;
+  };
+  Remembered of;
+  std::uint64_t floor = 0;  // The others knew no more.
+  std::array<Knower, 3> best;
+};
+using SupersededPlaces = std::array<Superseded, 2>;
+
 // Frees the first place, which is the later one's. A crash loop does not push out one that lasted.
 template <class Place>
 void make_way(std::array<Place, 2>& places, const LastingLives& lasting) {

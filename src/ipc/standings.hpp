@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/time.hpp"
+#include "base/worker_ids.hpp"
 #include "ipc/latch.hpp"
 
 namespace hearsay {
@@ -15,10 +16,12 @@ namespace hearsay {
 struct Holding {
   Incarnation incarnation = 0;  // The holder's; 0 marks a free place.
   std::uint64_t event = 0;
-  std::uint64_t send_count = 0;
+  std::uint64_t send_count : 48 = 0;
   std::uint64_t worker : 16 = 0;
-  std::int64_t since_ms : 48 = kLongAgo / kMillisecond;  // No worker learnt the event before this.
+  std::int64_t since_ms : 48 = kLongAgo / kMillisecond;  // The event was made after this.
+  std::uint64_t reuses : 16 = 0;                         // The top half of the holder's id.
 
+  [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(worker, reuses); }
   [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
   void set_since(Time time) { since_ms = std::max(time, kLongAgo) / kMillisecond; }
   // A total order, so that tables which have heard the same claims keep the same ones.
@@ -28,6 +31,11 @@ struct Holding {
   }
 };
 static_assert(sizeof(Holding) == 32);
+
+// What holdings are ranked by.
+using Measure = std::uint64_t (*)(const Holding&);
+inline std::uint64_t event_held(const Holding& one) { return one.event; }
+inline std::uint64_t send_read(const Holding& one) { return one.send_count; }
 
 // The subject itself had got no further than this by then, so neither had any worker.
 struct Ceiling {
@@ -102,7 +110,7 @@ struct Canvassed {
 inline constexpr std::size_t kGenerations = 3;
 
 struct StandingsHead {
-  // By the word of the subject's machine, it had no later incarnation then.
+  // It has started. By the word of the subject's machine, it had no later incarnation then.
   Incarnation newest = 0;
   Time newest_at = 0;
   Canvassed canvass;

@@ -1,7 +1,7 @@
 // What a machine knows about the fleet. The agent writes it; workers and observers map it
 // read-only and answer their queries from it. It survives a restart of the agent.
 //
-//   | header | matrix arena | earlier generations | groups of columns, one for each worker id ... |
+//   | header | matrix arena | earlier generations | superseded | groups of columns ... |
 #pragma once
 
 #include <vector>
@@ -90,8 +90,18 @@ struct LifeRecord {
   [[nodiscard]] bool takes_messages() const { return phase == Phase::running || awaits_successor; }
 };
 
+// Where the fleet puts a worker, and when this machine learnt that.
+struct Home {
+  std::int64_t since_ms : 48;  // 0 for none, and unknown if it was so when this machine booted.
+  std::uint64_t machine : 16;
+
+  [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
+};
+
 struct Column {
   Latch<LifeRecord> life;
+  std::atomic<Home> home;
+  std::atomic<Home> last_home;
   Seqlock<LastingLives> lasting;
 };
 
@@ -99,6 +109,7 @@ struct Column {
 struct ColumnGroup {
   alignas(64) std::array<Vitals, kBlockCells> vitals;
   std::array<HeardBounds, kBlockCells> heard;
+  std::array<std::atomic<std::uint16_t>, kBlockCells> heard_reuses;  // Of the owner that was heard.
   std::array<Seqlock<Lead>, kBlockCells> leads;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
@@ -108,6 +119,12 @@ struct ColumnGroup {
   std::array<SharedColumnOwner, kBlockCells> owners;
   std::array<Seqlock<StoredStandings>, kBlockCells> standings;
 };
+
+// Only agents touch these. Each is allocated when it is first written, and counts among an agent's
+// own tables.
+using SupersededBlock = std::array<Seqlock<SupersededPlaces>, kBlockCells>;
+enum class BlockUse : std::uint8_t { unwritten, in_use, found_no_room };
+inline constexpr std::size_t kSupersededBytes = blocks_for(kMaxWorkers) * sizeof(SupersededBlock);
 
 // A queue is `kept` from the end of one reader until the next, or until its grace has run out.
 enum class QueuePhase : std::uint8_t { ended, read, kept };
@@ -181,7 +198,7 @@ struct ChangeEntry {
   std::uint64_t index = 0;
   Incarnation incarnation = 0;
   Time at = 0;
-  WorkerId worker = 0;
+  WorkerId worker = 0;  // Its public id.
   Change::Kind kind = Change::Kind::missed;
   Cause cause = Cause::none;
 };
@@ -326,12 +343,11 @@ struct ViewHeader {
   // How old even the promptest bulletin would look by the way that each machine's latest came, in
   // `kTransitUnit`.
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
-  // A bit for each machine that is heard, but whose agent has not judged for `kHeardWithin` whether
-  // its workers' state is heard.
-  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxMachines)> undecided;
+  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxMachines)> undecided;  // Unused.
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   Latch<RecordInventory> record;                         // For the next agent.
+  std::array<BlockUse, blocks_for(kMaxWorkers)> superseded_blocks;
 
   std::array<std::uint64_t, 512> spare;  // For later releases.
 };
@@ -343,14 +359,15 @@ class View {
       : header(reinterpret_cast<ViewHeader*>(base)),
         arena(base + sizeof(ViewHeader)),
         earlier(reinterpret_cast<EarlierPlace*>(arena + header->geometry.matrix_bytes)),
-        groups(reinterpret_cast<ColumnGroup*>(earlier + earlier_places(kMaxWorkers))) {}
+        superseded(reinterpret_cast<SupersededBlock*>(earlier + earlier_places(kMaxWorkers))),
+        groups(reinterpret_cast<ColumnGroup*>(superseded + blocks_for(kMaxWorkers))) {}
 
   // The file's size.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t column_count) {
-    return memory(geometry, column_count) +
+    return memory(geometry, column_count) + kSupersededBytes +
            (earlier_places(kMaxWorkers) - earlier_places(column_count)) * sizeof(EarlierPlace);
   }
-  // What is allocated of it.
+  // What is allocated of it, but for `superseded`.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t column_count) {
     return sizeof(ViewHeader) + geometry.matrix_bytes +
            earlier_places(column_count) * sizeof(EarlierPlace) +
@@ -413,6 +430,14 @@ class View {
   }
   [[nodiscard]] HeardBounds& heard(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].heard[worker % kBlockCells]);
+  }
+  [[nodiscard]] std::atomic<std::uint16_t>& heard_reuses(std::size_t worker) const {
+    return visit(groups[worker / kBlockCells].heard_reuses[worker % kBlockCells]);
+  }
+  // Whether `heard` is of a worker that the column had before. Read this first.
+  [[nodiscard]] bool is_hearing_bygone(std::size_t worker) const {
+    const std::uint16_t reuses = owner(worker).reuses;
+    return reuses != 0 && heard_reuses(worker).load() < reuses;
   }
   [[nodiscard]] Latch<RowEntry>& row(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].rows[worker % kBlockCells]);
@@ -482,9 +507,6 @@ class View {
     }
     return ids;
   }
-  [[nodiscard]] bool is_undecided(MachineId machine) const {
-    return (header->undecided[machine % kMaxMachines / kBlockCells].load() & bit_of(machine)) != 0;
-  }
   [[nodiscard]] Time transit(MachineId machine) const {
     return header->least_transits[machine % kMaxMachines].load() * kTransitUnit;
   }
@@ -502,6 +524,7 @@ class View {
     return std::max(by_beat, one.alive_at.load());
   }
   [[nodiscard]] Time heard_after(std::size_t worker) const {
+    if (is_hearing_bygone(worker)) return kLongAgo;
     const Time by_beat = beat_of(vitals(worker), Steady::kHeard) - Steady::kHeardLag;
     return std::max(by_beat, heard(worker).after.load());
   }
@@ -513,6 +536,7 @@ class View {
   // The agent stores the vitals first, so they are at least as new as the rest.
   [[nodiscard]] Life life(std::size_t worker) const {
     const LifeRecord record = column(worker).life.load();
+    const bool was_another_heard = is_hearing_bygone(worker);
     const Time beat = beat_of(vitals(worker), Steady::kVouched);
     const std::uint8_t steady = vitals(worker).steady.load();
     const Time heard_at = vitals(worker).machine_heard_at.load();
@@ -532,6 +556,7 @@ class View {
                 .awaits_successor = record.awaits_successor,
                 .steady = steady,
                 .stay = record.stay};
+    if (was_another_heard) result.forget_hearing();
     result.advance_to(beat);
     return result;
   }
@@ -596,6 +621,7 @@ class View {
   ViewHeader* header;
   std::byte* arena;
   EarlierPlace* earlier;
+  SupersededBlock* superseded;
   ColumnGroup* groups;
   PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the view.
   // Fewer for a client whose addresses are limited. Later workers count as left out.

@@ -36,6 +36,8 @@ struct Context : MachineContext {
 
   // A worker's row, which had that stamp of the subject, has moved on to a later incarnation.
   std::function<void(const Row& row, WorkerId subject, Stamp stamp)> on_superseded;
+  // Has a canvass soon bring what other machines know of the subject's holders.
+  std::function<void(WorkerId subject)> recall = [](WorkerId) {};
 
   // Moves `now` on by time that the system's clock has missed.
   std::function<void(Time)> make_up_time;

@@ -21,6 +21,14 @@ bool Canvasses::is_asking_about(WorkerId subject) const {
   });
 }
 
+bool Canvasses::is_recalling(WorkerId subject) const {
+  return std::ranges::any_of(rounds_, [&](const Round& round) {
+    return std::ranges::any_of(
+        std::ranges::equal_range(round.questions, subject, {}, &CanvassQuestion::subject),
+        &CanvassQuestion::is_first);
+  });
+}
+
 // `findings` is null if the canvass gives that subject no floors.
 CanvassQuestion Canvasses::prepare(Subject subject, bool is_exact, Findings* findings) {
   CanvassQuestion question{subject.id, subject.is_first, {}};
@@ -31,12 +39,12 @@ CanvassQuestion Canvasses::prepare(Subject subject, bool is_exact, Findings* fin
   }
   Standings& standings = tables_.load(subject.id);
   for (Generation& generation : standings.kept()) {
-    const std::uint64_t event = tables_.ladder(generation, &Holding::event).at(kHolderBarRank);
-    const std::uint64_t sends = tables_.ladder(generation, &Holding::send_count).at(kReaderBarRank);
+    const std::uint64_t event = tables_.ladder(generation, &event_held).at(kHolderBarRank);
+    const std::uint64_t sends = tables_.ladder(generation, &send_read).at(kReaderBarRank);
     const bool nominates = roster_.machine_of(subject.id) == context_.self &&
                            roster_.is_alive(subject.id, generation.incarnation);
     question.bars.push_back({generation.incarnation, event, sends,
-                             std::max(generation.lost_reader.send_count, sends),
+                             std::max(tables_.lost_send_count(generation), sends),
                              !tables_.is_wide(subject.id, generation), !is_exact && !nominates});
     if (findings != nullptr) findings->parts[standings.index_of(generation)] = {{event}, {sends}};
   }
@@ -49,6 +57,14 @@ void Canvasses::ask(Round& round, MachineId machine) {
   round.unwritten.add(machine);
   round.longest_transit = std::max(round.longest_transit, roster_.transit(machine));
   sessions_.wake(machine, context_.now);
+}
+
+bool Canvasses::has_room_to_show() const {
+  const auto& places = context_.view.header->exact_canvasses;
+  const auto old =
+      std::ranges::find(rounds_, &places[(next_shown_ + 1) % places.size()], &Round::shown);
+  return old == rounds_.end() ||
+         context_.now - old->began_at > kHeardWithin + 2 * old->longest_transit;
 }
 
 // The one whose place is taken next ends now, so that its clients have the time to see that.
@@ -143,12 +159,22 @@ void Canvasses::take(const Round* round, const Extract& extract) {
           Findings::Part& found = findings.parts[standings.index_of(*generation)];
           take_floors(part.events, found.events);
           take_floors(part.sends, found.sends);
+          // No answer can name a holder until its start is told.
+          for (const Holding& one : part.holdings) {
+            if (one.worker >= context_.columns ||
+                one.incarnation <= roster_.life(one.worker).incarnation)
+              continue;
+            take_floors({{}, one.event}, found.events);
+            take_floors({{}, one.send_count}, found.sends);
+          }
         });
       }
     }
   }
   tables_.merge(extract);
-  if (!is_unknown(extract.heard_at)) on_heard(extract.subject, extract.heard_at);
+  if (!is_unknown(extract.heard_at) &&
+      extract.heard_reuses == context_.view.owner(extract.subject).reuses)
+    on_heard(extract.subject, extract.heard_at);
 }
 
 void Canvasses::on_answer(MachineId machine, Reader& in) {
@@ -229,8 +255,11 @@ void Canvasses::finish(const Round& round) {
     covers_.take(context_.self, cover_);
     for (const CanvassQuestion& question : round.questions) conclude(round, question);
   }
-  for (const CanvassQuestion& question : round.questions)
+  const bool has_most = 2 * round.answered.size() > round.asked.size();
+  for (const CanvassQuestion& question : round.questions) {
     tables_.end_findings(question.subject, round.number);
+    if (question.is_first && has_most) on_recalled(question.subject, round.began_at);
+  }
   show_unanswered(round, true);
 }
 

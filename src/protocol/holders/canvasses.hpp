@@ -36,9 +36,13 @@ class Canvasses {
   [[nodiscard]] bool has_room() const {
     return std::ranges::count(rounds_, nullptr, &Round::shown) < kMostRounds;
   }
+  // For an exact one: it would end no other that machines in reach may still answer.
+  [[nodiscard]] bool has_room_to_show() const;
   [[nodiscard]] bool is_idle() const { return rounds_.empty(); }
   // If so, a further canvass gives it floors only if it is exact.
   [[nodiscard]] bool is_asking_about(WorkerId subject) const;
+  // The same, with a first question.
+  [[nodiscard]] bool is_recalling(WorkerId subject) const;
   // Its result is good for `lasts`. Returns how many machines it asks.
   std::size_t begin(std::span<const Subject> subjects, Time lasts, bool is_exact);
   // Of those that this machine has completed. `version` rises with each change.
@@ -56,6 +60,8 @@ class Canvasses {
   std::function<void(MachineId asker, const CanvassQuestion&)> on_asked;
   std::function<void(WorkerId subject)> on_canvassed;
   std::function<void(WorkerId subject, Time at)> on_heard;
+  // A first question is over, and most machines have said what their tables have.
+  std::function<void(WorkerId subject, Time asked_at)> on_recalled;
 
  private:
   static constexpr int kMostRounds = 6;

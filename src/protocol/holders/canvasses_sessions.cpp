@@ -17,8 +17,13 @@ void Canvasses::put_answer(const CanvassQuestion& question, Buffer& out) {
     extract_.put(context_.now, out);
   }
   own_.answer(question, extract_);
-  if (question.is_first) extract_.heard_at = context_.view.heard(question.subject).after.load();
-  if (!extract_.parts.empty() || !is_unknown(extract_.heard_at) ||
+  if (question.is_first) {
+    extract_.heard_at = context_.view.if_sure(context_.view.heard_after(question.subject));
+    extract_.heard_reuses = context_.view.heard_reuses(question.subject).load();
+    const Incarnation started = roster_.life(question.subject).incarnation;
+    if (question.bars.empty() || started > question.bars[0].incarnation) extract_.newest = started;
+  }
+  if (!extract_.parts.empty() || extract_.newest != 0 || !is_unknown(extract_.heard_at) ||
       extract_.canvass.omissions != Omissions{})
     extract_.put(context_.now, out);
 }

@@ -30,6 +30,10 @@ Clerk::Clerk(Context& context, const Roster& roster, const Residents& residents,
   canvasses.on_heard = [this](WorkerId subject, Time at) {
     if (Resident* resident = residents_.find(subject)) resident->testimony.note_recalled(at);
   };
+  canvasses.on_recalled = [this](WorkerId subject, Time asked_at) {
+    if (Resident* resident = residents_.find(subject)) resident->testimony.end_recall(asked_at);
+  };
+  context.recall = [this](WorkerId subject) { to_recall_.insert(subject); };
 }
 
 void Clerk::take(MachineId machine, Wish wish) {

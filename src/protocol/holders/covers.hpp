@@ -28,6 +28,11 @@ class MachineMask {
     }
     return true;
   }
+  [[nodiscard]] std::size_t size() const {
+    std::size_t count = 0;
+    for (const std::uint64_t bits : words_) count += std::popcount(bits);
+    return count;
+  }
   [[nodiscard]] std::uint64_t word(std::size_t index) const {
     return index < words_.size() ? words_[index] : 0;
   }

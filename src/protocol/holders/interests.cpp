@@ -205,7 +205,8 @@ bool Interests::put_question(MachineId machine, Buffer& out) {
 
 // The clerk may have listed it throughout, and would then not send it again.
 bool Interests::may_lack_a_returned_holder(const Canvassed& canvass) const {
-  return canvass.has_dropped_away && context_.view.header->returned_at.load() >= canvass.at;
+  return canvass.has_dropped_away && (context_.view.header->returned_at.load() >= canvass.at ||
+                                      canvass.cover != extract_.canvass.cover);
 }
 
 // The floors come before the holdings, since any of those that finds no place raises them.

@@ -2,16 +2,46 @@
 
 namespace hearsay {
 
-void OwnClaims::date(WorkerId subject, Stamp stamp, Time left_at) {
-  if (Dating& dating = datings_[subject]; stamp > dating.stamp) dating = {stamp, left_at};
+void OwnClaims::date(WorkerId subject, Stamp stamp, Time made_after) {
+  if (Dating& dating = datings_[subject]; stamp > dating.stamp) dating = {stamp, made_after};
+}
+
+// If they found no room, or an agent died while it changed them, all that is below the rows'
+// incarnations is forgotten.
+SupersededPlaces OwnClaims::superseded(WorkerId subject) const {
+  const BlockUse use = context_.view.header->superseded_blocks[subject / kBlockCells];
+  if (use == BlockUse::unwritten) return {};
+  const auto& stored = context_.view.superseded[subject / kBlockCells][subject % kBlockCells];
+  if (use == BlockUse::in_use && !stored.torn()) return stored.peek();
+  Superseded newest{};
+  for (const auto& resident : residents_) {
+    newest.of.incarnation =
+        std::max(newest.of.incarnation, resident->row.latest().get(subject).incarnation);
+  }
+  return {newest, newest};
 }
 
 void OwnClaims::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
   const auto owner =
       std::ranges::find_if(residents_, [&](const auto& one) { return &one->row.latest() == &row; });
-  // An agent that starts takes in its workers' queries before it has listed them.
-  if (owner == residents_.end() || (*owner)->id == subject) return;
-  std::array<Superseded, 2>& places = superseded_[subject];
+  const Resident* knower = owner != residents_.end() ? owner->get() : nullptr;
+  if (knower != nullptr && knower->id == subject) return;
+  SupersededPlaces places = superseded(subject);
+  remember(knower, subject, stamp, places);
+  SupersededBlock& block = context_.view.superseded[subject / kBlockCells];
+  BlockUse& use = context_.view.header->superseded_blocks[subject / kBlockCells];
+  if (use == BlockUse::unwritten) {
+    const bool has_room =
+        context_.host.allocate(std::as_writable_bytes(std::span(block))).has_value();
+    use = has_room ? BlockUse::in_use : BlockUse::found_no_room;
+  }
+  if (use == BlockUse::in_use)
+    block[subject % kBlockCells].edit([&](SupersededPlaces& stored) { stored = places; });
+}
+
+// `knower` is null for the queries that an agent takes in as it starts, before it lists workers.
+void OwnClaims::remember(const Resident* knower, WorkerId subject, Stamp stamp,
+                         SupersededPlaces& places) const {
   if (stamp.incarnation > places[0].of.incarnation) {
     make_way(places, context_.view.column(subject).lasting.peek());
     places[0].of = {stamp.incarnation};
@@ -31,11 +61,15 @@ void OwnClaims::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
                       static_cast<std::uint32_t>(resident->permit().incarnation) == one.life;
     return runs ? one.event : 0;
   };
+  if (knower == nullptr) {
+    place.floor = std::max(place.floor, stamp.event);
+    return;
+  }
   Superseded::Knower& least = *std::ranges::min_element(place.best, {}, worth);
   place.floor = std::max(place.floor, std::min(worth(least), stamp.event));
   if (stamp.event > worth(least)) {
-    least = {stamp.event, static_cast<std::uint32_t>((*owner)->permit().incarnation),
-             static_cast<std::uint16_t>((*owner)->id)};
+    least = {stamp.event, static_cast<std::uint32_t>(knower->permit().incarnation),
+             static_cast<std::uint16_t>(knower->id)};
   }
 }
 
@@ -62,17 +96,16 @@ void OwnClaims::gather(const Resident& resident, WorkerId subject) {
     }
     claims_.push_back(
         {stamp.incarnation, {holder, stamp.event, send_count, resident.id}, is_lost, may_return});
+    claims_.back().holding.reuses = context_.view.owner(resident.id).reuses_at(holder);
     if (dating != nullptr && dating->stamp.incarnation == stamp.incarnation &&
         dating->stamp <= stamp)
-      claims_.back().holding.set_since(dating->left_at);
+      claims_.back().holding.set_since(dating->made_after);
   };
   add(life, known, 0);
-  if (const auto* places = superseded_.find(subject)) {
-    for (const Superseded& place : *places) {
-      for (const Superseded::Knower& knower : place.best) {
-        if (knower.worker == resident.id && knower.life == static_cast<std::uint32_t>(life))
-          add(life, {place.of.incarnation, knower.event}, 0);
-      }
+  for (const Superseded& place : superseded_) {
+    for (const Superseded::Knower& knower : place.best) {
+      if (knower.worker == resident.id && knower.life == static_cast<std::uint32_t>(life))
+        add(life, {place.of.incarnation, knower.event}, 0);
     }
   }
   const Contact contact = resident.mailbox.contact(subject);
@@ -98,6 +131,7 @@ void OwnClaims::gather(const Resident& resident, WorkerId subject) {
 void OwnClaims::claim(const Resident& resident, WorkerId subject, Extract& into) {
   claims_.clear();
   lapses_.clear();
+  superseded_ = superseded(subject);
   gather(resident, subject);
   into.start(subject);
   for (const OwnClaim& claim : claims_) {
@@ -106,7 +140,7 @@ void OwnClaims::claim(const Resident& resident, WorkerId subject, Extract& into)
   }
 }
 
-void OwnClaims::choose(WorkerId subject, const Bar& bar, Extract& into) {
+void OwnClaims::choose(const Bar& bar, Extract& into) {
   Extract::Part& part = into.add_part(bar.incarnation);
   Holding lost{.send_count = bar.lost_send_count};
   Holding best;
@@ -142,11 +176,9 @@ void OwnClaims::choose(WorkerId subject, const Bar& bar, Extract& into) {
     part.events.floor = std::max(part.events.floor, holding.event);
     part.sends.floor = std::max(part.sends.floor, holding.send_count);
   }
-  if (const auto* places = superseded_.find(subject)) {
-    for (const Superseded& place : *places) {
-      if (place.of.incarnation == bar.incarnation)
-        part.events.floor = std::max(part.events.floor, place.floor);
-    }
+  for (const Superseded& place : superseded_) {
+    if (place.of.incarnation == bar.incarnation)
+      part.events.floor = std::max(part.events.floor, place.floor);
   }
   for (const auto& [from, below, is_of_reading] : lapses_) {
     if (from <= bar.incarnation && bar.incarnation < below)
@@ -163,6 +195,7 @@ void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
   const WorkerId subject = question.subject;
   claims_.clear();
   lapses_.clear();
+  superseded_ = superseded(subject);
   for (const auto& resident : residents_) resident->mailbox.expect_readings(subject);
   for (const auto& resident : residents_) gather(*resident, subject);
   into.start(subject, Extract::Kind::answer);
@@ -170,17 +203,16 @@ void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
   const auto is_asked = [&](Incarnation one) {
     return std::ranges::count(question.bars, one, &Bar::incarnation) != 0;
   };
-  if (const auto* places = superseded_.find(subject)) {
-    for_each_dropped(0, (*places)[0].of, (*places)[1].of, [&](Incarnation from, Incarnation below) {
-      lapses_.push_back({from, below});
-    });
-    for (const Superseded& place : *places) {
-      if (place.floor != 0 && !is_asked(place.of.incarnation))
-        omissions.add({place.of.incarnation + 1});
-    }
+  const SupersededPlaces& places = superseded_;
+  for_each_dropped(0, places[0].of, places[1].of, [&](Incarnation from, Incarnation below) {
+    lapses_.push_back({from, below});
+  });
+  for (const Superseded& place : places) {
+    if (place.floor != 0 && !is_asked(place.of.incarnation))
+      omissions.add({place.of.incarnation + 1});
   }
   for (const Lapse& lapse : lapses_) omissions.add({lapse.below});
-  for (const Bar& bar : question.bars) choose(subject, bar, into);
+  for (const Bar& bar : question.bars) choose(bar, into);
   // Then those that the asker has not heard of, the newest first.
   for (Incarnation below = ~Incarnation{0};;) {
     Incarnation next = 0;
@@ -189,7 +221,7 @@ void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
     }
     if (next == 0) return;
     if (into.parts.size() == Extract::kMostParts) return omissions.add({next + 1, next});
-    choose(subject, {.incarnation = below = next}, into);
+    choose({.incarnation = below = next}, into);
   }
 }
 

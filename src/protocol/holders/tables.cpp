@@ -42,6 +42,7 @@ std::uint32_t Tables::take_earlier_place(WorkerId subject) {
           next.omissions.add({stored.earlier + 1, stored.earlier});
         });
       });
+      on_change(static_cast<WorkerId>(owner), kAnyChange, false);
     }
     place.owner = subject + 1U;
     return index + 1;
@@ -75,17 +76,23 @@ Tables::Seen Tables::seen(const Holding& holding) const {
   if (life.incarnation > holding.incarnation ||
       (is_reported && (life.phase != Phase::running || roster_.is_retired(worker))))
     return Seen::ended;
+  // An incarnation of a later stay may be on any machine.
+  const WorkerEntry* entry = context_.fleet.worker(holding.worker);
+  const bool is_there = entry != nullptr && entry->machine == life.machine &&
+                        !context_.stays.is_outdated(*entry) &&
+                        least_moves_of(holding.incarnation) <= entry->moves;
   // After a boot, nobody may be left to tell of its end.
   const std::uint64_t boot =
       life.machine == context_.self ? context_.identity.epoch : life.machine_epoch;
-  if (!is_reported &&
-      (context_.stays.is_over(holding.worker, holding.incarnation) ||
-       holding.incarnation < incarnation_of(context_.stays.moves_of(holding.worker), boot) ||
-       (life.phase == Phase::lost && holding.incarnation <= life.binding)))
+  if (!is_reported && (context_.stays.is_over(holding.worker, holding.incarnation) ||
+                       (is_there && holding.incarnation < incarnation_of(entry->moves, boot)) ||
+                       (life.phase == Phase::lost && holding.incarnation <= life.binding)))
     return Seen::ended;
-  if (!sessions_.has_route(life.machine) && is_reported) return Seen::away;
   // A claim can overtake the word of its holder's start.
-  if (!is_reported) return roster_.is_heard(life.machine) ? Seen::living : Seen::overdue;
+  if (!is_reported && roster_.is_heard(life.machine)) return Seen::living;
+  // That word never comes from a machine that is lost.
+  if (!sessions_.has_route(life.machine) && (is_reported || is_there)) return Seen::away;
+  if (!is_reported) return Seen::overdue;
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   return context_.view.life(worker).has_stalled(threshold) ? Seen::away : Seen::overdue;
 }
@@ -112,23 +119,26 @@ void Tables::raise_away_floors(WorkerId subject, Generation& generation, const H
       away.event > generation.events.floor || away.send_count > generation.sends.floor;
 }
 
-Ladder Tables::ladder(const Generation& generation, std::uint64_t Holding::*value) const {
+Ladder Tables::ladder(const Generation& generation, Measure value) const {
   Ladder ladder;
   for (const Holding& holding : generation.listed()) {
-    if (holding.*value == 0 || seen(holding) != Seen::living) continue;
-    ladder.rungs.insert(std::ranges::upper_bound(ladder.rungs, holding.*value, std::greater{}),
-                        holding.*value);
+    if (value(holding) == 0 || seen(holding) != Seen::living) continue;
+    ladder.rungs.insert(std::ranges::upper_bound(ladder.rungs, value(holding), std::greater{}),
+                        value(holding));
   }
   return ladder;
 }
 
-unsigned Tables::outsiders(WorkerId subject, std::span<const Holding> holdings) const {
+unsigned Tables::outsiders(WorkerId subject, std::span<const Holding> holdings,
+                           unsigned left_out) const {
   const MachineId home = roster_.machine_of(subject);
   MachineId first = home;
   unsigned found = 0;
   for (std::size_t index = 0; index < holdings.size(); ++index) {
     const Holding& holding = holdings[index];
-    if (holding.worker >= context_.columns || seen(holding) != Seen::living) continue;
+    if ((left_out >> index & 1) != 0 || holding.worker >= context_.columns ||
+        seen(holding) != Seen::living)
+      continue;
     const MachineId machine = roster_.machine_of(holding.worker);
     if (machine == home || machine == first) continue;
     found |= 1U << index;
@@ -139,6 +149,11 @@ unsigned Tables::outsiders(WorkerId subject, std::span<const Holding> holdings) 
 
 bool Tables::is_wide(WorkerId subject, const Generation& generation) const {
   return std::popcount(outsiders(subject, generation.listed())) == 2;
+}
+
+std::uint64_t Tables::lost_send_count(const Generation& generation) const {
+  const Holding& last = generation.lost_reader;
+  return last.incarnation != 0 && seen(last) != Seen::living ? send_read(last) : 0;
 }
 
 bool Tables::note_lost(WorkerId subject, Generation& generation, const Holding& lost) {
@@ -157,8 +172,11 @@ bool Tables::note_lost(WorkerId subject, Generation& generation, const Holding& 
 
 // Returns the worker that has lost its place.
 WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup) {
-  const unsigned needed =
-      outsiders(subject, {lineup.data(), lineup.size()}) | ((1U << Ranking::kCapacity) - 1);
+  const std::span<const Holding> all(lineup.data(), lineup.size());
+  const unsigned outside = outsiders(subject, all);
+  const unsigned needed = outside | ((1U << Ranking::kCapacity) - 1);
+  // For an answer that leaves one of those out, as it does its asker.
+  const unsigned spare = outsiders(subject, all, outside);
   const auto worth = [&](std::size_t index) {
     const Holding& one = lineup[index];
     const auto reads_later = [&](const Holding& other) {
@@ -168,12 +186,12 @@ WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup)
         (needed >> index & 1) != 0 ||
         (one.send_count != 0 &&
          std::cmp_less(std::ranges::count_if(lineup, reads_later), Ranking::kCapacity));
-    return std::pair(seen(one), is_named);
+    return std::pair(seen(one), is_named ? 2U : spare >> index & 1);
   };
   std::size_t loser = lineup.size() - 1;
   auto least = worth(loser);
   for (std::size_t index = loser; index-- != 0;) {
-    if (least == std::pair(Seen::living, false) && seen(lineup[index]) == Seen::living) continue;
+    if (least == std::pair(Seen::living, 0U) && seen(lineup[index]) == Seen::living) continue;
     if (const auto its = worth(index); its < least) std::tie(loser, least) = std::pair(index, its);
   }
   const Holding lost = lineup[loser];
@@ -220,7 +238,9 @@ bool Tables::enter(WorkerId subject, Generation& generation, Holding fresh) {
 
 void Tables::omit(WorkerId subject, Incarnation incarnation, bool is_known) {
   const Omissions omitted{incarnation + 1, is_known ? incarnation : 0};
+  const Omissions before = copy_.canvass.omissions;
   copy_.canvass.omissions.add(omitted);
+  if (copy_.canvass.omissions != before) on_change(subject, kAnyChange, false);
   for_each_findings(subject, [&](Findings& next) { next.omissions.add(omitted); });
 }
 
@@ -296,8 +316,8 @@ void Tables::merge(const Extract& extract) {
 
 void Tables::extract_all(WorkerId subject, Extract& into) {
   into.start(subject);
-  into.newest = copy_.newest;
-  into.newest_at = copy_.newest_at;
+  into.newest = std::max(copy_.newest, roster_.life(subject).incarnation);
+  if (into.newest == copy_.newest) into.newest_at = copy_.newest_at;
   // The subject's own machine forgets these when it boots.
   into.lasting = context_.view.column(subject).lasting.copy();
   for (const Generation& generation : copy_.kept()) {

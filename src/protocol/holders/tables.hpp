@@ -57,7 +57,9 @@ class Tables {
   [[nodiscard]] Stamp best(WorkerId subject) const {
     return context_.view.lead(subject).peek().best;
   }
-  [[nodiscard]] Ladder ladder(const Generation& generation, std::uint64_t Holding::*value) const;
+  [[nodiscard]] Ladder ladder(const Generation& generation, Measure value) const;
+  // Of its `lost_reader`, or 0 if that has come back.
+  [[nodiscard]] std::uint64_t lost_send_count(const Generation& generation) const;
   // Whether it has living holders on two machines besides the subject's.
   [[nodiscard]] bool is_wide(WorkerId subject, const Generation& generation) const;
 
@@ -78,7 +80,8 @@ class Tables {
   void raise_floors(WorkerId subject, Generation& generation, const Holding& lost);
   void raise_away_floors(WorkerId subject, Generation& generation, const Holding& away);
   // A bit for the best holder on each of two machines besides the subject's.
-  [[nodiscard]] unsigned outsiders(WorkerId subject, std::span<const Holding> holdings) const;
+  [[nodiscard]] unsigned outsiders(WorkerId subject, std::span<const Holding> holdings,
+                                   unsigned left_out = 0) const;
   bool note_lost(WorkerId subject, Generation& generation, const Holding& lost);
   bool enter(WorkerId subject, Generation& generation, Holding fresh);
   WorkerId evict(WorkerId subject, Generation& generation, Lineup& lineup);

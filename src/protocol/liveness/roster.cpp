@@ -36,12 +36,14 @@ void Roster::grow() {
     briefs_.emplace_back();
     Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
     // This agent may be given an older roll than the last one had.
-    life.steady &= Steady::kFirsthand;
+    life.steady &= Steady::kOfReport;
     publish(worker, life);
     const bool alive =
         life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
-    if (context_.view.is_member(worker))
+    const bool is_retired = context_.view.is_retired(worker);
+    briefs_[worker].retirements = context_.view.owner(worker).reuses + (is_retired ? 1 : 0);
+    if (context_.view.is_member(worker) || is_retired)
       changes_.assume(worker, life.incarnation, standing(worker, life), life.restarts);
   }
   if (starting) resume_changes();
@@ -67,12 +69,45 @@ void Roster::review_epochs() {
   }
 }
 
+// Rolls soon leave a retired worker out. So unless its machine's word is current at the retirement,
+// a start or an end may never be told. One `missed` serves for all.
+void Roster::follow_retirements(const FleetNews& news) {
+  std::optional<WorkerId> missed;
+  for (const WorkerEntry& entry : news.workers) {
+    const int count = entry.reuses + (entry.retired ? 1 : 0);
+    const int added = count - std::exchange(briefs_[entry.id].retirements, count);
+    if (added <= 0) continue;
+    const Life life = context_.view.life(entry.id);
+    // A roll that lacks it says that it has not started, which is false if its entry came late.
+    const bool has_just_come =
+        !life.is_firsthand() &&
+        context_.now - context_.view.column(entry.id).home.load().since() < kHeardWithin;
+    if (added > 1 || has_just_come || !life.is_machine_heard(context_.now - life.transit))
+      missed = public_id(entry.id, count - 1);
+  }
+  if (missed && context_.view.header->changes_written.load() != 0) changes_.miss(*missed);
+}
+
+// Call before `follow_retirements`.
+void Roster::note_home(const WorkerEntry& entry) const {
+  Column& column = context_.view.column(entry.id);
+  const bool is_new =
+      !context_.view.is_member(entry.id) || entry.reuses > briefs_[entry.id].retirements;
+  const Home last = is_new ? Home{} : column.home.load();
+  if (entry.retired || (!is_new && last.machine == entry.machine)) return;
+  const Time since = context_.view.header->pulse.live().machines != 0 ? context_.now : kLongAgo;
+  column.last_home.store(last);
+  column.home.store({since / kMillisecond, entry.machine});
+}
+
 void Roster::follow_fleet(const FleetNews& news) {
   review_epochs_at_ = std::min(review_epochs_at_, context_.now + kSecond);
   if (news.is_all_new) review_epochs();
   // Clients go by the threshold alone, so a longer one brings silent workers back.
   const bool is_more_patient = context_.fleet.settings.silence_threshold.count() >
                                context_.view.header->silence_threshold.load();
+  for (const WorkerEntry& entry : news.workers) note_home(entry);
+  follow_retirements(news);
   for (const WorkerEntry& entry : news.workers) {
     if (!entry.retired && lives_[entry.id].machine == entry.machine) note_epoch(lives_[entry.id]);
     if (lives_[entry.id].incarnation == 0) {
@@ -82,7 +117,7 @@ void Roster::follow_fleet(const FleetNews& news) {
         set_flag(entry.id, Flag::never_seen);
       }
       if (std::exchange(life.machine, entry.machine) != entry.machine) {
-        life.steady = 0;
+        life.steady = Steady::kUndecided;
         needs_roll_[entry.machine] = true;
       }
       publish(entry.id, life);
@@ -103,6 +138,9 @@ void Roster::follow_fleet(const FleetNews& news) {
   machines_.clear();
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!machine.retired) machines_.push_back(machine.id);
+    if (std::exchange(entry_for(machine_reuses_, machine.id), machine.reuses) != machine.reuses &&
+        !is_heard(machine.id) && machine.id < heard_at_.size())
+      heard_at_[machine.id] = 0;
   }
 }
 
@@ -139,7 +177,7 @@ void Roster::publish_signs(WorkerId worker, const Life& life) const {
 void Roster::unvouch(WorkerId worker, MachineId machine) const {
   if (briefs_[worker].machine != machine) return;
   Life life = context_.view.life(worker);
-  life.steady &= Steady::kFirsthand;
+  life.steady &= Steady::kOfReport;
   publish_signs(worker, life);
 }
 
@@ -204,6 +242,32 @@ void Roster::judge(WorkerId worker, Time as_of) {
   tell(worker, life, as_of);
 }
 
+// The view has the hearing of the latest owner of the column that anything has told of. Returns
+// whether that is the one with this incarnation.
+bool Roster::takes_hearing_of(WorkerId worker, Incarnation incarnation) const {
+  const View& view = context_.view;
+  if (view.header->reuses_ids.load(std::memory_order_relaxed) == 0) return true;
+  if (view.is_bygone(worker, incarnation)) return false;
+  const std::uint16_t reuses = view.owner(worker).reuses_at(incarnation);
+  if (reuses > view.heard_reuses(worker).load()) {
+    view.vitals(worker).steady.fetch_and(static_cast<std::uint8_t>(~Steady::kOfHearing));
+    view.heard(worker).after.store(kLongAgo);
+    view.heard(worker).before.store(kLongAgo);
+    view.heard_reuses(worker).store(reuses);
+  }
+  return reuses == view.heard_reuses(worker).load();
+}
+
+void Roster::merge_hearing(WorkerId worker, Incarnation incarnation, Life& report) const {
+  if (!takes_hearing_of(worker, incarnation)) report.forget_hearing();
+  report.heard_after = std::max(report.heard_after, context_.view.heard_after(worker));
+  if (!report.is_undecided()) return;
+  const Life known = context_.view.life(worker);
+  report.heard_before = known.is_undecided()          ? known.heard_before
+                        : known.machine_heard_at != 0 ? known.machine_heard_at
+                                                      : kLongAgo;
+}
+
 bool Roster::update(WorkerId worker, Life report) {
   const Life known = context_.view.life(worker);
   const bool is_current = report.progress() >= known.progress();
@@ -211,7 +275,7 @@ bool Roster::update(WorkerId worker, Life report) {
   if (report.incarnation != 0 && report.progress() == known.progress() &&
       report.machine != known.machine && report.machine_heard_at < known.machine_heard_at)
     return false;
-  report.heard_after = std::max(report.heard_after, known.heard_after);
+  merge_hearing(worker, report.incarnation, report);
   if (report.incarnation != 0) report.steady |= Steady::kFirsthand;
   if (!is_current) {
     // What follows from such a report depends on the time, the fleet and the claims.
@@ -259,7 +323,11 @@ bool Roster::update(WorkerId worker, Life report) {
     publish(worker, report);
   } else {
     const std::uint32_t restarts = std::max(known.restarts, changes_.told_restarts(worker));
-    if (has_skipped_a_start(known, restarts, report)) changes_.miss(worker);
+    if (has_skipped_a_start(known, restarts, report))
+      changes_.miss(context_.view.id_at(worker, report.incarnation));
+    // It may have been running all along, and so brings back what it holds.
+    if (report.phase == Phase::running && !known.is_machine_heard(context_.now))
+      context_.view.header->returned_at.store(context_.now);
     publish(worker, report);
     set_flag(worker, Flag::alive);
     ++version_;
@@ -275,7 +343,7 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   signs.steady |= context_.view.vitals(worker).steady.load() & Steady::kFirsthand;
   const bool started = brief.flag == Flag::alive || lives_[worker].incarnation != 0;
   signs.alive_at = started ? std::max(report.alive_at, alive_at(worker)) : alive_at(worker);
-  signs.heard_after = std::max(report.heard_after, context_.view.heard_after(worker));
+  merge_hearing(worker, signs.is_firsthand() ? lives_[worker].incarnation : 0, signs);
   publish_signs(worker, signs);
   // In a starved fleet most signs are too old to matter by the time that they arrive.
   const bool is_recent = as_of() - transit(brief.machine) - signs.alive_at <
@@ -287,7 +355,8 @@ bool Roster::renew(WorkerId worker, const Life& report) {
 
 void Roster::note_message(WorkerId worker, Incarnation incarnation, Time alive_at) {
   std::atomic<Time>& heard_after = context_.view.heard(worker).after;
-  if (alive_at > heard_after.load()) heard_after.store(alive_at, std::memory_order_release);
+  if (takes_hearing_of(worker, incarnation) && alive_at > heard_after.load())
+    heard_after.store(alive_at, std::memory_order_release);
   const LifeRecord& life = lives_[worker];
   // A successor's signs must not keep its predecessor among the living.
   const bool is_its_sign = life.phase == Phase::running

@@ -107,6 +107,7 @@ class Roster {
     MachineId machine = 0;
     Flag flag = Flag::never_seen;
     bool retired = false;
+    std::uint16_t retirements = 0;  // Of the column's owners so far.
   };
 
   [[nodiscard]] bool is_heard_within(MachineId machine, Time span) const {
@@ -115,6 +116,10 @@ class Roster {
   }
   [[nodiscard]] bool was_just_gone(MachineId machine) const;
   void resume_changes();
+  void note_home(const WorkerEntry& entry) const;
+  void follow_retirements(const FleetNews& news);
+  [[nodiscard]] bool takes_hearing_of(WorkerId worker, Incarnation incarnation) const;
+  void merge_hearing(WorkerId worker, Incarnation incarnation, Life& report) const;
   void review_epochs();
   void note_epoch(const LifeRecord& life);
   void set_flag(WorkerId worker, Flag flag);
@@ -133,6 +138,7 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
+  std::vector<std::uint16_t> machine_reuses_;
   std::bitset<kMaxMachines> has_living_;  // Cleared at the first tick after the last has gone.
   std::uint64_t living_version_ = 0;
   std::bitset<kMaxMachines> needs_roll_;

@@ -11,7 +11,6 @@ namespace {
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 constexpr Time kQueueSettles = 500 * kMillisecond;
 // Flags, which end the section if any is set.
-constexpr unsigned kUndecided = 1;  // The agent cannot yet say whose state is unheard.
 constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
 
@@ -23,7 +22,7 @@ void SignsOfLife::add_to_gist(WorkerId worker, const Life& life, const Life& sig
   lasting.lived_ms = {};
   put_roll_entry(gist_, 0, worker, life, lasting);
   gist_.byte(signs.steady);
-  if (signs.steady == 0) return;
+  if ((signs.steady & Steady::kVouched) == 0) return;
   if ((signs.steady & Steady::kLively) == 0) gist_.fixed(signs.alive_at);
   if ((signs.steady & Steady::kHeard) == 0) gist_.fixed(signs.heard_after);
   if ((signs.steady & Steady::kMayBeHeard) == 0) gist_.fixed(signs.heard_before);
@@ -50,11 +49,6 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
   for (Buffer* part : {&roll_, &signs_, &gist_}) part->clear();
   std::size_t count = 0;
   bool has_new_count = false;
-  // Only other machines can tell a new boot when its workers were last heard.
-  has_caught_up_ |= context_.identity.run != 1 ||
-                    (context_.ready() && std::ranges::all_of(residents_, [](const auto& one) {
-                       return one->testimony.has_recalled;
-                     }));
   for (const auto& resident : residents_) {
     if (!resident->is_reported_here()) continue;
     const Life life = resident->life();
@@ -65,13 +59,14 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
     signs.phase = life.phase;
     signs.unread = life.unread;
     resident->testimony.note_saved(resident->mailbox.header->state.copied.live());
-    signs.heard_before = has_caught_up_ ? resident->testimony.heard_before() : context_.now;
+    signs.heard_before = resident->testimony.heard_before();
     signs.machine_heard_at = resident->testimony.vouched_until();
     // A worker that runs is about to show life again, and must not look silent until then.
     if (life.phase != Phase::running || signs.quiet_for >= kLeastStall)
       signs.alive_at = context_.view.sign_if_sure(resident->id, signs.alive_at);
     signs.heard_after = context_.view.if_sure(signs.heard_after);
     signs.steady = resident->testimony.has_left() ? 0 : steadiness_of(signs, context_.now);
+    if (resident->testimony.needs_recall()) signs.steady |= Steady::kUndecided;
     put_signs(signs_, resident->id, signs, context_.now);
     if (life.phase != Phase::never_started) time_life(context_, resident->id, life);
     put_roll_entry(roll_, context_.identity.epoch, resident->id, life,
@@ -80,19 +75,13 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
     if (count == queues_.size()) queues_.emplace_back();
     has_new_count |= has_settled_anew(queues_[count++], *resident, life.unread);
   }
-  const unsigned flags = (has_caught_up_ ? 0 : kUndecided) |
-                         (context_.failing_disks[context_.self] ? kDiskFails : 0) |
+  const unsigned flags = (context_.failing_disks[context_.self] ? kDiskFails : 0) |
                          (context_.lost_copies[context_.self] ? kHasLostCopies : 0);
   put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(), flags);
   gist_.byte(flags);
   // Other machines place this one's instants by the roll's clock.
   gist_.fixed(context_.hidden_time());
   return has_new_count || !std::ranges::equal(gist_.bytes(), rolled_gist_.bytes());
-}
-
-void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
-  if (context_.view.is_undecided(machine) != is_undecided)
-    context_.view.header->undecided[machine / kBlockCells].fetch_xor(bit_of(machine));
 }
 
 // One that has ever moved may be running on the machine that it came from.
@@ -111,11 +100,14 @@ bool SignsOfLife::is_unreported(const WorkerEntry& entry) const {
 
 void SignsOfLife::report_unstarted(const WorkerEntry& entry) {
   const bool is_here = entry.machine == context_.self;
+  // An agent that is catching up may get an entry that was in force before it booted.
+  const bool may_have_run = is_here && roster_.as_of() != context_.now;
+  const std::uint8_t steady = Steady::kVouched | (may_have_run ? Steady::kUndecided : 0);
   roster_.update(entry.id, {.machine_heard_at = roster_.heard_at(entry.machine),
                             .machine_epoch = is_here ? context_.identity.epoch
                                                      : origins_[entry.machine].roll_epoch,
                             .machine = entry.machine,
-                            .steady = Steady::kVouched});
+                            .steady = steady});
   unreported_[entry.id] = entry.machine;
 }
 
@@ -220,17 +212,12 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Reader signs(in.sized());
   const unsigned flags = in.empty() ? 0 : in.byte();
   if (!in.ok()) return;
-  const bool is_undecided = (flags & kUndecided) != 0;
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
   context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
   const std::uint64_t epoch = source.edition.epoch;
   clocks_.note(machine, epoch, clock, source.written_at);
   Origin& origin = entry_for(origins_, machine);
-  // To abstain is no better than to be unheard, and is borne for as long.
-  if (std::exchange(origin.is_decided, !is_undecided))
-    origin.decided_at = roster_.heard_at(machine);
-  if (is_undecided && as_of - origin.decided_at >= kHeardWithin) show_undecided(machine, true);
-  roster_.set_needs_roll(machine, is_undecided && !context_.view.is_undecided(machine));
+  roster_.set_needs_roll(machine, false);
   roster_.note_heard(machine, as_of, source.beat.transit);
   const Life heading{.machine_heard_at = as_of, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
@@ -245,7 +232,6 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   } else {
     context_.view.header->beats[machine].store(source.beat.at, std::memory_order_release);
   }
-  if (!is_undecided) show_undecided(machine, false);
 }
 
 }  // namespace hearsay

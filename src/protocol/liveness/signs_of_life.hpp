@@ -37,8 +37,6 @@ class SignsOfLife final : public BulletinPart {
   struct Origin {
     std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
     std::uint64_t roll_epoch = 0;
-    Time decided_at = kLongAgo;  // When it last judged whether its workers' state is heard.
-    bool is_decided = false;
     bool is_whole = false;  // `workers` has all that the roll does.
     std::vector<WorkerId> workers;
   };
@@ -52,7 +50,6 @@ class SignsOfLife final : public BulletinPart {
 
   void add_to_gist(WorkerId worker, const Life& life, const Life& signs);
   bool has_settled_anew(Queue& queue, const Resident& resident, std::uint32_t unread) const;
-  void show_undecided(MachineId machine, bool is_undecided) const;
   [[nodiscard]] bool is_unreported(const WorkerEntry& entry) const;
   void report_unstarted(const WorkerEntry& entry);
   std::vector<WorkerId> unvouch_unreported(MachineId machine);
@@ -72,7 +69,6 @@ class SignsOfLife final : public BulletinPart {
   Buffer gist_;
   Buffer rolled_gist_;
   std::vector<Queue> queues_;
-  bool has_caught_up_ = false;
 };
 
 }  // namespace hearsay

@@ -90,7 +90,9 @@ void Silences::check_skip(const Questioner& asker, const Change& before, const C
     has_skipped = true;
     was_counted |= before.incarnation != 0 && life->mailbox_file == started->mailbox_file;
   }
-  if (says_missed ? has_skipped : !was_counted) return;
+  // A retirement may come when its worker's machine has not been heard for a while.
+  const bool may_be_of_retirement = asker.computer.view()->is_retired(change.worker);
+  if (says_missed ? has_skipped || may_be_of_retirement : !was_counted) return;
   violate("watch", "c{} goes from w{}/{:x} to {:x} {} `missed`", asker.computer.index(),
           change.worker, before.incarnation, change.incarnation, says_missed ? "with" : "without");
 }
@@ -103,7 +105,10 @@ void Silences::ask(const Questioner& asker) {
   check_modest(asker, life.coverage);
   tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;
   for (const WorkerEntry& worker : asker.computer.in_force().workers) {
-    if (worker.retired) continue;
+    if (worker.retired) {
+      check_end_is_told(asker, worker.id, life.coverage.reliable_in_view);
+      continue;
+    }
     const Presence* flag = find_flag(life, worker.id);
     check_flag(asker, worker.id, flag, life.coverage.reliable_in_view);
     if (flag != nullptr) check_cause(asker, *flag);
@@ -111,6 +116,18 @@ void Silences::ask(const Questioner& asker) {
                      state.coverage.reliable_in_view);
     check_ages(asker, worker.id);
   }
+}
+
+// A watch must not leave a retired worker running.
+void Silences::check_end_is_told(const Questioner& asker, WorkerId q, bool reliable) {
+  const Watcher& watcher = catch_up(asker);
+  const auto last = watcher.last.find(q);
+  if (!reliable || !asker.computer.serving() || last == watcher.last.end() ||
+      last->second.kind == Change::Kind::went_silent || last->second.kind == Change::Kind::closed ||
+      std::min(true_silence(q), timeline_.now() - watcher.seen_at.at(q)) < kSilence + kRecovery) {
+    return;
+  }
+  violate("watch", "c{} never saw the retired w{} end", asker.computer.index(), q);
 }
 
 // Whether the answer is reliable or not, and whether the agent runs or not.
