@@ -15,6 +15,11 @@ tl::unexpected<Error> contradiction(std::string_view cause) {
 }
 
 Result<> check_same_id(std::string_view kind, const auto& listed, const auto& recorded) {
+  // What a file lists is never removed for its absence, but that one would be.
+  if (recorded.joined && !listed.joined && !listed.retired) {
+    return contradiction(
+        fmt::format("{} {} has joined by itself, so a file cannot add it", kind, listed.name));
+  }
   if (listed.id == recorded.id) return {};
   return contradiction(
       fmt::format("{} {} has id {}, not {}", kind, listed.name, recorded.id, listed.id));
@@ -46,7 +51,12 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
   }
   if (Result<> same = check_same_id("worker", listed, *found); !same || found->retired) return same;
   const WorkerEntry& recorded = *found;
-  if (listed.moves == recorded.moves && listed.machine != recorded.machine && !listed.retired) {
+  if (retires_at_old_home(recorded, listed)) {
+    return contradiction(fmt::format("the file retires worker {} on {}, but it has moved to {}",
+                                     listed.name, home.name,
+                                     record.machines.find(recorded.machine)->name));
+  }
+  if (listed.moves == recorded.moves && listed.machine != recorded.machine) {
     return contradiction(fmt::format(
         "worker {} is on {} with moves = {}, so elsewhere it needs moves = {} or more", listed.name,
         record.machines.find(recorded.machine)->name, listed.moves, listed.moves + 1));
