@@ -16,6 +16,7 @@ export const model = {
   unheard: new Set(), // Only those that are not silent as well.
   listed: { silent: [], unheard: [] }, // By the lists' own thresholds, and for nothing else.
   excused: new Set(),
+  silentIsReliable: true,
   unheardIsReliable: true,
   unheardMachines: new Map(),
   backlogs: new Map(),
@@ -56,6 +57,7 @@ export async function refreshModel(thresholds) {
   model.excused = new Set(fleet.excused.filter((id) => isKnown({ id })));
   model.silent = indexed(fleet.flagged.filter(isKnown));
   model.neverStarted = [...model.silent.values()].filter((entry) => causeOf(entry) === "never_started").length;
+  model.silentIsReliable = fleet.silent_reliable_in_view;
   model.unheardIsReliable = fleet.unheard_reliable_in_view;
   const isOnlyUnheard = ({ id }) => model.unheardIsReliable && isKnown({ id }) && !model.silent.has(id);
   model.unheard = new Set(fleet.flagged_unheard.filter((id) => isOnlyUnheard({ id })));

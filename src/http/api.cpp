@@ -127,6 +127,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
     }
     if (presence.is_excused()) excused.push_back(member.id);
   }
+  const Silent silent_life = queries.silent(silent, Silence::life);
   const Silent unheard_state = queries.silent(unheard, Silence::state);
   const Silent flagged_state = queries.silent(milliseconds(kUnheardMs), Silence::state);
   const Health health = queries.health();
@@ -138,7 +139,9 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"flagged", std::move(flagged)},
           {"flagged_unheard", array_of(flagged_state.workers, std::mem_fn(&Presence::worker))},
           {"excused", std::move(excused)},
-          {"silent", array_of(queries.silent(silent, Silence::life).workers, entry_json)},
+          {"silent", array_of(silent_life.workers, entry_json)},
+          {"silent_reliable", silent_life.coverage.reliable},
+          {"silent_reliable_in_view", silent_life.coverage.reliable_in_view},
           {"unheard", array_of(unheard_state.workers, entry_json)},
           {"unheard_reliable", unheard_state.coverage.reliable && flagged_state.coverage.reliable},
           {"unheard_reliable_in_view",

@@ -4,10 +4,10 @@ import json
 import re
 import signal
 import time
-import tomllib
 import urllib.request
 from datetime import UTC, datetime
 
+import tomllib
 from conftest import PATIENCE, eventually
 from test_joining import found, join, kill, leave, machines
 from test_scrapes import scrape
