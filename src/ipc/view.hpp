@@ -343,7 +343,6 @@ struct ViewHeader {
   // How old even the promptest bulletin would look by the way that each machine's latest came, in
   // `kTransitUnit`.
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
-  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxMachines)> undecided;  // Unused.
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   Latch<RecordInventory> record;                         // For the next agent.

@@ -82,7 +82,8 @@ std::string describe_view() {
             AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
             AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
             AT(covers_from), AT(returned_at), AT(exact_canvasses), AT(feeds), AT(beats),
-            AT(least_transits), AT(dealings), AT(offsets), AT(record), AT(reuses_ids));
+            AT(least_transits), AT(dealings), AT(offsets), AT(record), AT(reuses_ids),
+            AT(superseded_blocks));
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested));
@@ -103,13 +104,14 @@ std::string describe_view() {
   STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(queue),
             AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves), AT(stay));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(rows), AT(columns), AT(keepers),
-            AT(set_marks), AT(owners), AT(standings));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(heard_reuses), AT(leads), AT(rows), AT(columns),
+            AT(keepers), AT(set_marks), AT(owners), AT(standings));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
             AT(quiet), AT(steady));
   STRUCTURE(HeardBounds, AT(after), AT(before));
   STRUCTURE(Lead, AT(best), AT(learnt_at));
-  STRUCTURE(Column, AT(life), AT(lasting));
+  STRUCTURE(Column, AT(life), AT(home), AT(last_home), AT(lasting));
+  STRUCTURE(Superseded, AT(of), AT(floor), AT(best));
   STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(awaits_successor), AT(machine_epoch),
             AT(restarts), AT(machine), AT(phase), AT(last_end_at), AT(stay));

@@ -69,3 +69,30 @@ def test_a_keeper_has_the_send_count_of_an_urgent_state(w0, w1):
     message = take(w1)
     w1.hold(w0.id, message.stamp)
     assert eventually(lambda: w1.freshest(w0.id).keepers)[0].send_count == message.send_count != 0
+
+
+def test_a_closed_worker_knows_what_it_did(open_worker, w0, w1):
+    w0.send(w1.id, b"")
+    known = take(w1).stamp
+    w1.close(PATIENCE)
+    assert w1.knows(w0.id) == known
+    successor = open_worker("w1")
+    w0.tick()
+    w0.send(w1.id, b"")
+    later = take(successor).stamp
+    eventually(lambda: any(one.stamp == later for one in w0.freshest(w0.id).holders))
+    assert w1.knows(w0.id) == known
+
+
+def test_a_reader_has_a_feed_age_of_its_own(open_worker, w0, w1):
+    asker = open_worker("w3")
+    w1.busy_for(2 * PATIENCE)
+    for _ in range(2):
+        w0.send(w1.id, b"")
+    take(w1)
+
+    def differ():
+        answer = asker.freshest(w0.id)
+        return answer.readers and answer.readers[0].feed_age > answer.holders[0].feed_age
+
+    eventually(differ)
