@@ -135,9 +135,9 @@ window.onhashchange = () => refresh().then(revealWorker);
 document.onclick = ({ target }) => {
   if (target.closest("a")?.hash === location.hash) revealWorker();
 };
-document.onkeydown = ({ key, target }) => {
+document.addEventListener("keydown", ({ key, target }) => {
   if (key === "Escape" && target !== byId("search") && selectedMachineName()) location.hash = "";
-};
+});
 document.onvisibilitychange = () => {
   if (Date.now() - answeredAt > OVERDUE_MS) drawUnanswered("this tab was asleep");
   else if (model.view) drawTitle();
