@@ -23,6 +23,10 @@ def fill(rig, **options):
         deploy(rig, name)
 
 
+def by_id(shell):
+    return [one["worker"] for one in shell.json("members aggregator -m m0")["members"]]
+
+
 def deploy(rig, name, how=signal.SIGTERM):
     rig.stop(name, how)
     rig.worker(name).wait_for("running")
@@ -85,6 +89,57 @@ def test_the_last_aggregator_stays_until_another_keeps_its_table(rig):
     rig.worker(OWNER).wait_for("running")
     assert rig.workers[LEAVER].finish() == 0
     rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_a_second_leaver_waits_for_a_hand_over_that_it_had_not_heard_of(rig, shell):
+    fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
+    second, *_, first = by_id(shell)
+    agent = shell.agents[rig.homes[second]]
+    agent.send_signal(signal.SIGSTOP)
+    for name in second, first:
+        rig.workers[name].send_signal(signal.SIGUSR1)
+    time.sleep(1)
+    agent.send_signal(signal.SIGCONT)
+    assert rig.workers[first].finish() == rig.workers[second].finish() == 0
+    assert rig.tally() == {}
+
+
+def test_a_leaver_that_waits_for_its_turn_drops_the_gifts_of_a_failed_try(rig, shell):
+    fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
+    leaver, owner, other, *_ = by_id(shell)
+    senders = rig.query("pipeline.batches")["Rows"]
+    rig.workers[owner].send_signal(signal.SIGSTOP)
+    rig.workers[leaver].send_signal(signal.SIGUSR1)
+    eventually(lambda: rig.query("pipeline.batches")["Rows"] == senders + 4)
+    rig.stop(leaver, signal.SIGKILL)
+    rig.workers[owner].send_signal(signal.SIGCONT)
+    rig.worker(leaver).wait_for("running")
+
+    # Each asks to leave before it can hear of the other, and then waits for the ingest.
+    both = leaver, other
+    held = [*(shell.agents[rig.homes[name]] for name in both), rig.workers[INGESTS[0]]]
+    for process in held:
+        process.send_signal(signal.SIGSTOP)
+    for name in both:
+        rig.workers[name].send_signal(signal.SIGUSR1)
+    for process in held:
+        time.sleep(1)
+        process.send_signal(signal.SIGCONT)
+    assert [rig.workers[name].finish() for name in both] == [0, 0]
+    assert rig.tally() == {}
+
+
+def test_a_leaver_keeps_a_table_that_has_no_other_keeper(rig):
+    fill(rig, flags="-give-up 1m")
+    for number in range(2, 6):
+        rig.stop(f"aggregator-{number}", signal.SIGUSR1)
+    rig.workers[INGESTS[0]].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    time.sleep(3)  # A keeper that is not needed lets go after one.
+    deploy(rig, OWNER, signal.SIGKILL)
+    rig.workers[INGESTS[0]].send_signal(signal.SIGCONT)
+    assert rig.workers[LEAVER].finish() == 0
     assert rig.tally() == {}
 
 
