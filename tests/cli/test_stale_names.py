@@ -13,12 +13,12 @@ from test_restore import back_up, lose_every_disk, restore
 
 
 def work(shell, machine, names, steps="", code=0):
-    line = f"{shell.fleet()['run_dir']}/{machine} {names} {steps}"
+    line = f"{shell.fleet()['run_dir']}/{machine}/ {names} {steps}"
     return shell.run(line, code, program="joining_worker")
 
 
 def keep_open(shell, machine, names, steps=""):
-    line = f"{shell.fleet()['run_dir']}/{machine} {names} stay {steps}"
+    line = f"{shell.fleet()['run_dir']}/{machine}/ {names} stay {steps}"
     process = shell.start(line, program="joining_worker", stdin=subprocess.PIPE)
     process.wait_for("all are open")
     return process

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "ipc/desks.hpp"
+#include "protocol/membership/boot_room.hpp"
 #include "protocol/membership/rulings.hpp"
 
 namespace hearsay {
@@ -32,8 +33,11 @@ Result<> Registrar::open() {
 }
 
 Result<> Registrar::check_room() const {
-  const std::size_t workers = record_.current().machines.find(context_.self)->workers;
-  return check_running(context_.census, workers + arrivals_ + 1, context_.plan.geometry);
+  const std::size_t workers =
+      record_.current().machines.find(context_.self)->workers + arrivals_ + 1;
+  return check_running(context_.census, workers, context_.plan.geometry).and_then([&] {
+    return check_boot_room(context_.fleet, context_.self, workers);
+  });
 }
 
 Registrar::Step Registrar::add(const ApplicationForm& form) const {
