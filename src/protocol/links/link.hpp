@@ -165,6 +165,10 @@ struct Link {
   BaseRef base_sent;
   BaseRef base_read;
   bool is_owed_base = true;
+  // `health.sent()` has passed this once the last base is a small part of what the link carries.
+  std::uint64_t base_outweighed_at = 0;
+  Time base_sent_at = 0;
+  Time bases_rationed_until = 0;
 
   OfferBook rolls;
   BeatBook beats;
