@@ -172,6 +172,10 @@ std::optional<std::size_t> Routes::last_hop(MachineId machine) const {
   return std::countr_zero(avoiding(all, grades_.poor));
 }
 
+bool Routes::is_one_sided(const Link& link) const {
+  return link.offered && !states_.lists(link.peer, context_.self);
+}
+
 bool Routes::is_redundant(const Link& link) const {
   const auto place = std::ranges::find(links_.neighbours(), &link) - links_.neighbours().begin();
   std::vector<Path> paths;
