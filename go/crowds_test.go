@@ -25,18 +25,15 @@ func TestACrowdOfCallersTakesFewThreads(t *testing.T) {
 	}
 	f := newFleet(t)
 	w0 := f.open("w0")
-	debug.SetMaxThreads(60)
-	strangers := make([]hearsay.WorkerID, 2000)
-	for i := range strangers {
-		strangers[i] = 77
-	}
+	debug.SetMaxThreads(40)
+	state := make([]byte, 64<<10)
 	var crowd sync.WaitGroup
 	for i := 0; i < 1000; i++ {
 		crowd.Add(1)
 		go func() {
 			defer crowd.Done()
-			for round := 0; round < 5; round++ {
-				w0.TrySendToAll(strangers, nil)
+			for round := 0; round < 100; round++ {
+				must(w0.Publish(state))
 			}
 		}()
 	}

@@ -30,3 +30,11 @@ func TestANameInUseIsWaitedForAlsoAfterALongWaitForTheAgent(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestACancelledCallAsksTheAgentForNothing(t *testing.T) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	if err := askPatiently(ctx, func() error { return nil }); err != context.Canceled {
+		t.Fatal(err)
+	}
+}

@@ -93,6 +93,9 @@ func inSlices(ctx context.Context, attempt func(time.Duration) error) error {
 // askPatiently repeats an attempt that does not wait for the agent. At the context's deadline it
 // gives the last attempt's error, which says what was missing.
 func askPatiently(ctx context.Context, attempt func() error) error {
+	if err := ended(ctx); err != nil && err != ErrTimedOut {
+		return err
+	}
 	// A killed process keeps its worker's name until the kernel has taken its memory apart.
 	var dying time.Time
 	for rest := time.Millisecond; ; {

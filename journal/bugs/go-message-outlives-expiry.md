@@ -18,3 +18,5 @@ Go turned the moment into a span, and C added that to a later reading of the clo
 ## Fix
 
 Both pass a moment on `CLOCK_MONOTONIC`, by [the rule](../rules/waits-take-nothing.md).
+
+The tester's script still counted 3 late messages in 60 pauses. Go's `time.Now` reads the wall clock and then the monotonic one, and the script judged by the first. Once it skips a `Time` whose two readings a pause has parted, it holds in 3 of 3 runs, and still fails without the fix. Heeding the earlier reading would let a step of the wall clock expire messages.

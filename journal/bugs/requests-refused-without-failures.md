@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), messages
 - Promises: M33
 - Test: `Requesting.NoneIsRefusedForOutcomesThatAreAllDelivered` and `Requesting.NoneIsRefusedForRequestsThatFailed` in tests/runtime/requests_test.cpp
-- Cost: past 18,000 unread outcomes, a delivered range may span requests
+- Cost: past 18,000 unread outcomes, a delivered range may span requests that were confirmed
 
 ## How it showed
 

@@ -206,6 +206,8 @@ class AsyncWorker(BaseWorker):
     ) -> Reply:
         """As in `Worker`. Many may be under way. One that is cancelled may still be handled."""
         expiry, deadline = expiry_in(timeout), Deadline(timeout)
+        if peer in self._giving_way:
+            await self._give_way([peer])
         waits = self._room_slices(timeout, ROOM_SLICE)
         with Ticket(self._lines, [line := line_for(peer, True)]) as ticket:
             while not ticket.is_first(line) or not (
@@ -226,7 +228,7 @@ class AsyncWorker(BaseWorker):
     async def _await_replies(self, ticket: Ticket, seconds: float) -> None:
         """The first in line watches for all, and wakes just those whose requests have ended."""
         await self._wait(ticket, Interest.REPLIES, min(seconds, SLICE), Deadline(seconds))
-        while (finished := _native.next_finished_request(self._live)) is not None:
+        while ticket.leads_any() and (finished := _native.next_finished_request(self._live)):
             if finished in self._asking:
                 self._asking[finished].wake()
 

@@ -11,6 +11,19 @@ Result<> not_received() {
   return fail(Errc::invalid_argument, "this incarnation has not received that message");
 }
 
+// Nothing for all workers, present and to come.
+std::optional<std::vector<WorkerId>> named_subjects(const View& view, const NewsSubjects& columns) {
+  if (std::ranges::all_of(columns, [](std::uint64_t word) { return ~word == 0; }))
+    return std::nullopt;
+  std::vector<WorkerId> ids;
+  for (std::size_t block = 0; block < columns.size(); ++block) {
+    for_each_bit(columns[block],
+                 [&](std::size_t cell) { ids.push_back(view.id_at(block * kBlockCells + cell)); });
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 }  // namespace
 
 InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
@@ -21,6 +34,8 @@ InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMe
   mailbox_.port->inbox_read.store(head_);
   if (tenancy.permit.queue.phase != QueuePhase::read && mailbox.track != Track::reply)
     letters_to_pass_ = 0;
+  if (mailbox.track == Track::ordinary)
+    subjects_ = named_subjects(view_, mailbox.header->news_subjects);
 }
 
 bool InboxReader::has_message() {
@@ -162,6 +177,9 @@ News InboxReader::news_of(const Letterhead& letter) {
     last_payload_ =
         take_news_entries(last_payload_, letter.mark.incarnation, news_entries_, news.entries_cut);
     if (view_.header->reuses_ids.load() != 0) make_public(view_, news_entries_);
+    std::erase_if(news_entries_, [&](const News::Entry& entry) {
+      return subjects_ && !std::ranges::binary_search(*subjects_, entry.worker);
+    });
     news.entries = news_entries_;
   }
   if (mailbox_.track != Track::ordinary ||

@@ -78,6 +78,8 @@ class InboxReader {
   Bytes last_payload_;
   Mark last_answered_;
   std::vector<News::Entry> news_entries_;
+  // The public ids that `news_about` named, in order. The agent follows their columns.
+  std::optional<std::vector<WorkerId>> subjects_;
   Unconfirmed unconfirmed_;
   RetiredSenders retired_;
   RequestDeadlines deadlines_{mailbox_.track};

@@ -128,7 +128,10 @@ void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate 
   if (track == Track::ordinary) return emit(after, last, fate);
   split_around_requests(peer, after, last, [&](Mark from, Mark to, bool are_requests) {
     if (!are_requests) return emit(from, to, fate);
-    if (from < to && fate != Fate::delivered) requests_.note_failure(range(from, to, fate));
+    if (from >= to || fate == Fate::delivered) return;
+    const Outcome failure = range(from, to, fate);
+    end_growing_range(failure.last.receiver);
+    requests_.note_failure(failure);
   });
 }
 
@@ -394,10 +397,18 @@ bool Ledger::join_across_requests(const Outcome& outcome) {
   } else if (is_delivered) {
     range->second.last = outcome.last;
   } else {
-    delivered_.add(range->second);
-    growing_.erase(range);
+    end_growing_range(outcome.last.receiver);
   }
   return is_delivered;
+}
+
+// Such a range spans nothing that has failed.
+void Ledger::end_growing_range(WorkerId receiver) {
+  const auto range = growing_.find(receiver);
+  if (range == growing_.end()) return;
+  delivered_.reserve(1);
+  delivered_.add(range->second);
+  growing_.erase(range);
 }
 
 void Ledger::report(const Outcome& outcome) {

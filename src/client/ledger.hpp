@@ -118,6 +118,7 @@ class Ledger {
   void reserve_for_report();
   [[nodiscard]] bool can_report();
   bool join_across_requests(const Outcome& outcome);
+  void end_growing_range(WorkerId receiver);
   void report(const Outcome& outcome);
   void report_listed(Book& book);
   void report_unasked(Book& book);

@@ -229,8 +229,10 @@ class SeatedWorker::Call {
       Readiness& readiness = worker_.seat_.readiness;
       if (readiness.in_use() && !worker_.close_called_ && !worker_.evicted_) {
         // Only a fruitless call needs the exact time, to tell whether a ring may be stray.
-        readiness.update(worker_.endpoint_, worker_.header(), made_progress ? now : os::now(),
-                         made_progress);
+        const Time ended_at = made_progress ? now : os::now();
+        // Nothing else tells a loop of an eviction, so the alarm must then go off.
+        if (!readiness.is_alarm_due(ended_at) || !obstacle(worker_.stage_))
+          readiness.update(worker_.endpoint_, worker_.header(), ended_at, made_progress);
       }
       ring = worker_.endpoint_.take_ring();
     }

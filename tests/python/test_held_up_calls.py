@@ -9,7 +9,7 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, fates, in_event_loop
+from conftest import PATIENCE, fates, in_event_loop, take
 
 import hearsay
 from hearsay import Fate, _native, _waiting
@@ -90,8 +90,8 @@ def test_a_large_request_keeps_its_place_before_small_sends(w0, w1):
             with w1.receive(PATIENCE) as message:
                 if message.is_request:
                     w1.reply(message, b"answer", PATIENCE)
-            time.sleep(0.002)
-            fill()
+            for _ in range(20):
+                fill()
     assert asking.result().payload == b"answer"
 
 
@@ -127,3 +127,49 @@ async def test_of_the_replies_that_wait_for_one_asker_only_one_keeps_trying(flee
         for task in tasks:
             task.cancel()
     assert tries.count(requests[1]) == 1
+
+
+@in_event_loop
+async def test_a_request_does_not_overtake_an_urgent_send(fleet, w1):
+    async with hearsay.AsyncWorker(fleet, "w0", timeout=PATIENCE) as asker:
+        for _ in range(70):
+            sending = asyncio.create_task(asker.send(1, b"", urgent=True))
+            asking = asyncio.create_task(asker.request(1, b""))
+            await sending
+            await asyncio.sleep(0)
+            assert [take(w1).is_request, take(w1).is_request] == [False, True]
+            asking.cancel()
+
+
+@in_event_loop
+async def test_no_other_task_takes_the_sign_that_the_first_asker_sleeps_for(fleet, w1, monkeypatch):
+    async with hearsay.AsyncWorker(fleet, "w0", timeout=PATIENCE) as asker:
+        tasks = [asyncio.create_task(asker.request(1, b"")) for _ in range(2)]
+        await asyncio.sleep(0)
+        first, second = take(w1), take(w1)
+
+        def next_finished_request(handle, native=_native.next_finished_request):
+            if (finished := native(handle)) is None and is_second_named and not has_answered:
+                has_answered.append(w1.reply(first, b""))
+                time.sleep(0.2)
+            if finished == second.id:
+                is_second_named.append(True)
+            if finished == first.id:
+                assert asyncio.current_task() is tasks[0]
+            return finished
+
+        is_second_named, has_answered = [], []
+        monkeypatch.setattr(_native, "next_finished_request", next_finished_request)
+        w1.reply(second, b"")
+        await asyncio.gather(*tasks)
+
+
+def test_an_observer_opens_once_its_holders_are_no_longer_awaited(fleet, monkeypatch):
+    def freshest_all(*arguments):
+        return [types.SimpleNamespace(coverage=types.SimpleNamespace(doubt=doubts.pop()))]
+
+    doubts = [hearsay.Doubt.NONE, hearsay.Doubt.AWAITED]
+    monkeypatch.setattr(_native, "freshest_all", freshest_all)
+    monkeypatch.setattr(hearsay._queries, "LONGEST_FIRST_WAIT", PATIENCE, raising=False)
+    hearsay.Observer(fleet, timeout=PATIENCE).close()
+    assert not doubts

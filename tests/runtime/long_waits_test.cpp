@@ -3,6 +3,8 @@
 
 #include <future>
 
+#include "ipc/reserves.hpp"
+#include "os/mapping.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -26,6 +28,43 @@ TEST(LongWaits, LeavingAGroupShowsLifeAndEndsAtClose) {
   }));
   must(member->close(patiently()));
   EXPECT_EQ(code_of(leaving.get()), Errc::closed);
+}
+
+TEST(LongWaits, LeavingAGroupDoesNotActOnACancellation) {
+  RunningFleet fleet({.machines = 1, .workers = 1});
+  const auto worker = fleet.open(0);
+  fleet.stop(0);
+  Errc result{};
+  std::thread([&] {
+    pthread_cancel(pthread_self());
+    result = code_of(worker->leave_group(Clock::now() + 2s));
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+  }).join();
+  EXPECT_EQ(result, Errc::no_agent);
+}
+
+TEST(LongWaits, QuestionsDoNotHideAnEvictionFromALoop) {
+  RunningFleet fleet({.machines = 1, .workers = 1});
+  const auto worker = fleet.open(0);
+  const int descriptor = worker->fd(kMessages);
+  fleet.stop(0);
+  std::filesystem::remove_all(fleet.run_folder(0));
+  const Deadline deadline = patiently();
+  for (int in_a_row = 0; in_a_row < 10; in_a_row = readable(descriptor) ? in_a_row + 1 : 0) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::ignore = worker->knows(0);
+  }
+}
+
+TEST(LongWaits, APauseThatTheCallersClockMissedEndsNoRequest) {
+  RunningFleet fleet({.machines = 1, .workers = 2});
+  const auto asker = fleet.open(0);
+  fleet.stop(0);
+  const MessageId request = must(asker->try_request(1, {}, Clock::now() + 1h));
+  const auto view = must(
+      os::Mapping::open(fleet.run_folder(0) / "view", os::Mapping::Access::write, kViewReserve));
+  View(view.data()).header->hidden_time += Duration(2h).count();
+  EXPECT_EQ(code_of(asker->try_take_reply(request)), Errc::empty);
 }
 
 TEST(LongWaits, LookingForUnsettledMessagesShowsLife) {

@@ -67,9 +67,28 @@ TEST_F(EndingWaits, AJobInHandAtOneServerStopsNoRequestToAnother) {
   };
   rig->workers[kServer].reset();
   rig->workers[kServer] = open(kServer, kServer, Confirm::individual);
+  ASSERT_TRUE(rig->send(kAsker, 2, {}, {.track = Track::urgent}));
   while (rig->send(kAsker, kServer, {}, {.track = Track::urgent}) && ask_worker(kServer))
     ASSERT_EQ(read(kServer, 2, kSecond), 2U);
   EXPECT_TRUE(ask_worker(2));
+}
+
+TEST_F(EndingWaits, NoDeliveredRangeSpansARequestThatFailed) {
+  const auto tell = [&] { ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent})); };
+  for (int batch = 0; batch < 480; ++batch) {
+    for (int turn = 0; turn < 50; ++turn) {
+      tell();
+      ASSERT_TRUE(rig->send(kAsker, kServer, {}, Endpoint::postage_of_request(kEndOfTime, 0)));
+    }
+    ASSERT_EQ(read(kServer, 100, kSecond), 100U);
+    rig->run_for(20 * kMillisecond);
+  }
+  const MessageId rejected = settled(ask(), false);
+  tell();
+  ASSERT_EQ(read(kServer, 1, kSecond), 1U);
+  rig->run_for(kSecond);
+  for (const Outcome& range : rig->endpoint(kAsker).ledger().outcomes())
+    ASSERT_TRUE(rejected < range.first || rejected > range.last);
 }
 
 TEST_F(EndingWaits, AConfirmedRequestWaitsForAsLongAsItsServerWorks) {

@@ -36,10 +36,10 @@ class ReusedChannels : public Channels {
     EXPECT_TRUE(ruling.value()) << ruling->error().message();
     rig->run_for(500 * kMillisecond);
   }
-  Guest join(const std::string& name, std::size_t machine) {
+  Guest join(const std::string& name, std::size_t machine, WorkerId column = 1) {
     apply(machine, {.wish = ApplicationForm::Wish::join, .name = FixedText<64>(name)});
     const WorkerId id = computer(machine).in_force().worker(name)->public_id();
-    EXPECT_EQ(column_of(id), 1);
+    EXPECT_EQ(column_of(id), column);
     Guest guest{name, machine, id, open(machine, column_of(id), Confirm::individual)};
     rig->run_for(500 * kMillisecond);
     return guest;
@@ -177,6 +177,26 @@ TEST_F(ReusedChannels, AnExpiredMessageTeachesTheNextOwnerThoughTheLastWasOwedAR
   next.process = open(2, 1);
   rig->run_for(3 * kSecond);
   EXPECT_EQ(next.process->endpoint().knows(0), stayer().knows(0));
+}
+
+TEST_F(ReusedChannels, NewsAboutAWorkerDoesNotNameItsColumnsNextOwner) {
+  Guest subject = join("old", 1);
+  const Guest teller = join("teller", 2, 2);
+  rig->workers[0].reset();
+  rig->workers[0] = std::make_unique<WorkerProcess>(computer(0), 0);
+  rig->workers[0]->news_subjects[0] = bit_of(1);
+  ASSERT_TRUE(rig->run_until([&] { return rig->workers[0]->try_open(); }, kSecond));
+  const auto entries_by_hearsay = [&] {
+    EXPECT_TRUE(
+        subject.process->endpoint().try_send(teller.id, {}, computer(subject.machine).now()));
+    rig->run_for(kSecond);
+    submit(teller);
+    return rig->receive(0).value().news.entries.size();
+  };
+  EXPECT_EQ(entries_by_hearsay(), 1U);
+  retire(subject);
+  subject = join("new", 2);
+  EXPECT_EQ(entries_by_hearsay(), 0U);
 }
 
 TEST_F(ReusedChannels, TheNextOwnerMovesToTheLastOnesMachineAtOnce) {
