@@ -42,8 +42,25 @@ void SetChanges::read(Change& change) {
 void SetChanges::on_read(Change& change, MachineId machine, const StateAnswer* answer) {
   answer != nullptr ? change.reading.note(record_.current(), machine, answer->stock)
                     : change.reading.note_silence(record_.current(), machine);
+  if (answer != nullptr && machine != context_.self &&
+      answer->stock.standing >= Stock::Standing::sealed &&
+      record_.current().is_named(change.reading.set(), machine, answer->stock.life)) {
+    change.has_other_told = true;
+    for (const Stock::Version& one : answer->stock.versions.span())
+      change.of_others.add({one.stamp});
+  }
   if (questions_.awaits_any(change.question, [&](MachineId one) { return one == context_.self; }))
     return;
+  // The set may have those already, even by a change of this machine's whose outcome it missed.
+  const WorkerId subject = change.plan.subject;
+  if (saving_.is_left_behind(subject) &&
+      change.reading.set().moves == record_.current().workers.find(subject)->moves) {
+    saving_.on_handed_over(subject, change.of_others);
+    if (!saving_.is_left_behind(subject)) return end(change, End::superseded);
+    if (change.plan.rehearses && !change.has_other_told &&
+        questions_.awaits_any(change.question, [](MachineId) { return true; }))
+      return;
+  }
   if (change.reading.can_be_copied()) {
     change.goals = change.reading.available();
     copy(change);
@@ -101,8 +118,12 @@ void SetChanges::propose(Change& change) {
   if (home.admitted != 0) replacement.writer = {home.id, home.admitted};
   change.step = Step::proposing;
   record_.propose(std::move(replacement), context_.now + context_.tuning.state.answer_timeout,
-                  [this, subject, question = change.question](const ChangeOutcome& outcome) {
-                    context_.metrics.sets_changed += outcome.kind == ChangeOutcome::Kind::made;
+                  [this, subject, question = change.question,
+                   goals = change.goals](const ChangeOutcome& outcome) {
+                    if (outcome.kind == ChangeOutcome::Kind::made) {
+                      ++context_.metrics.sets_changed;
+                      saving_.on_handed_over(subject, goals);
+                    }
                     const auto found = changes_.find(subject);
                     if (found != changes_.end() && found->second.question == question)
                       end(found->second, End::failed);
@@ -116,8 +137,13 @@ void SetChanges::end_trial(Change& change) {
 
 void SetChanges::time_out(Change& change) {
   if (change.plan.is_trial) return end(change, End::no_quicker);
+  // If saves are slow too, and no other machine has finished, the slow link may be this one's.
+  const bool is_own_fault =
+      saving_.patience(change.plan.subject) > context_.tuning.state.slow_after &&
+      std::ranges::all_of(change.ready,
+                          [&](const AdmittedMachine& one) { return one.id == context_.self; });
   for (const MachineId member : change.plan.members.span()) {
-    if (change.step == Step::copying &&
+    if (change.step == Step::copying && !is_own_fault &&
         std::ranges::count(change.ready, member, &AdmittedMachine::id) == 0)
       placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
   }

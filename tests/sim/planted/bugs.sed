@@ -216,8 +216,8 @@ s/shown\.store\(owner\)/shown.store(PLANTED("every_stamp_counts") ? ColumnOwner{
 s/(if \(rested > context_\.furthest_entry\) return) false/\1 PLANTED("rows_pass_entries")/
 s/hello->entry < link\.told_rested/(& \&\& !PLANTED("rows_pass_entries"))/
 
-# in protocol/state/copy_blocks.cpp
+# in protocol/record/owner.cpp
 s/serial = worker\.joined/& \&\& !PLANTED("namesake_inherits")/
 
 # in protocol/membership/janitor.cpp
-s/\(worker\.set\.term == 0 \|\|/& PLANTED("state_is_no_reason") ||/
+s/\(!absentee\.newest\.known\(\) \|\|/& PLANTED("state_is_no_reason") ||/
