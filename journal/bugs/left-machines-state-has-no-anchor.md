@@ -17,4 +17,6 @@ The search for the place after the last in the ring did not wrap round, and then
 
 ## Fix
 
-It wraps. The workers of a machine that has left also take room at their anchor now.
+It wraps.
+
+A first fix also charged the workers of machines that had left to the next place in the ring. A tester showed that enough of them then cost that place its anchor altogether, so it was undone. An anchor whose index is full refuses, and the next lasting machine is taken.

@@ -106,11 +106,12 @@ TEST_F(WatchedAbsenceOfThree, OfAWorkerThatARecoveryLacksIsForgotten) {
   for (const std::size_t machine : {0, 2}) rig.computers[machine].pause_agent(false);
   rig.run_for(2 * kRemoveAfter);
   EXPECT_TRUE(rig.computers[0].serving());
-  EXPECT_EQ(record_of(0).lineage, record_of(1).lineage);
+  EXPECT_EQ(record_of(0).workers.find(kJoiner + 1), nullptr);
 }
 
 TEST_F(WatchedAbsenceOfThree, SparesOneThatLeftItsUnsavedVersionOnAnotherMachine) {
   rig.computers[1].kill_agent();
+  rig.run_for(2 * kSecond);
   const Stamp version = publish(kJoiner, "unsaved");
   close(kJoiner);
   rig.run_for(2 * kSecond);

@@ -34,19 +34,12 @@ std::size_t Placement::place_of(MachineId home) const {
 
 void Placement::review_anchors() {
   if (!has_short_lived_) return;
-  std::map<MachineId, std::size_t> left_behind;
-  for (const RecordedMachine& machine : record().machines) {
-    if (machine.retired && machine.workers != 0)
-      left_behind[ring_[place_of(machine.id)].machine] += machine.workers;
-  }
   bool has_changed = false;
   for (Place& place : ring_) {
     const RecordedMachine& machine = *record().machines.find(place.machine);
     const bool can_anchor = !machine.short_lived && can_keep(machine.id);
     has_changed |= std::exchange(place.can_anchor, can_anchor) != can_anchor;
-    const auto more = left_behind.find(machine.id);
-    const std::size_t workers = machine.workers + (more != left_behind.end() ? more->second : 0);
-    has_changed |= std::exchange(place.workers, workers) != workers;
+    has_changed |= std::exchange(place.workers, machine.workers) != machine.workers;
   }
   if (has_changed) assign_anchors();
 }

@@ -100,7 +100,7 @@ class Placement {
     std::uint64_t order = 0;
     MachineId machine = 0;
     std::size_t zone = 0;
-    std::size_t workers = 0;  // Also those of the retired machines that it stands for.
+    std::size_t workers = 0;
     bool can_anchor = false;
     const Place* anchor = nullptr;
   };

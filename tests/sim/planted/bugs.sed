@@ -177,6 +177,9 @@ s/if \(is_term_spent\(worker\)\) return/if (PLANTED("never_passed_over") \&\& !i
 # in protocol/state/intake.cpp
 s/if \(store_\.has\(subject, goal\.stamp\)\)/if (PLANTED("no_new_copies")) return Compliance::done;\n  &/
 
+# in protocol/state/store_owners.cpp
+s/heir != nullptr &&/& !PLANTED("namesake_inherits") \&\&/
+
 # in protocol/state/dropping.cpp
 s/if \(worker == nullptr \|\| !is_needless/if (PLANTED("members_drop") \&\& context_.now - stored_at > kSecond) { store_.drop(key, Store::Grounds::retired); continue; }\n  &/
 
