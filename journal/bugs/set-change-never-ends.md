@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), saved state
 - Promises: S3, S6, S12
 - Test: `KeptCopies.ANewMemberKeepsTheFirstVersionUntilTheLastHasCome`
-- Cost: a needless copy stays up to a second longer
+- Cost: a needless copy stays up to a second longer, and the third slow machine in a row is replaced after 4 s
 
 ## How it showed
 
@@ -18,3 +18,5 @@ A new member promises only once it has every version. Until then each looked nee
 ## Fix
 
 Nothing of a worker is dropped while its versions are being got. [A copy goes only on evidence](../rules/a-copy-goes-on-evidence.md).
+
+With that alone the test still failed on 2 to 5 of 20 seeds. The set was repaired, but its new member was as slow as every other candidate, so it was replaced after a second, again and again. Once two machines have lately been slow, a writer now waits four times as long. No seed of 60 fails. A third slow machine can then hold up a save for 4 s.

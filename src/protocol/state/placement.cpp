@@ -178,6 +178,13 @@ std::optional<Placement::Fault> Placement::fault_of(MachineId machine, WorkerId 
   return found->second.fault;
 }
 
+std::size_t Placement::count_lately_slow() const {
+  const Time lately = context_.now - 8 * context_.tuning.state.slow_rest.first;
+  return std::ranges::count_if(passed_over_, [&](const auto& one) {
+    return one.second.fault == Fault::is_slow && one.second.until > lately && is_present(one.first);
+  });
+}
+
 std::vector<MachineId> Placement::slow_machines() const {
   const StateTuning& tuning = context_.tuning.state;
   std::vector<MachineId> slow;

@@ -74,6 +74,9 @@ class Placement {
   // Those that are heard, have been slow twice running, and have not yet had another try.
   [[nodiscard]] std::vector<MachineId> slow_machines() const;
 
+  // How many that are heard have been resting for their slowness in the last few seconds.
+  [[nodiscard]] std::size_t count_lately_slow() const;
+
   // ---- Reaching.
 
   // Whether the machine is heard, or this agent has not listened for long enough to say.

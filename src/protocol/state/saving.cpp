@@ -195,7 +195,9 @@ void Saving::tick() {
     review(subject);
     if (!is_waiting(subject)) continue;
     // If even the quickest is late, this machine's link may be choked, and then shares unevenly.
-    pass_over_late_members(subject, (are_all_late(subject) ? kMuchSlower : 1) * patience(subject));
+    // If a slow machine's stand-in was slow too, the next will hardly be quicker.
+    const bool is_futile = are_all_late(subject) || placement_.count_lately_slow() > 1;
+    pass_over_late_members(subject, (is_futile ? kMuchSlower : 1) * patience(subject));
     on_trouble_(subject);
   }
 }
