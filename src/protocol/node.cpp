@@ -378,7 +378,7 @@ void take_given_record(consensus::StoredRecord& stored, FleetRecord given,
   FleetRecord& own = stored.record;
   const RecordedMachine* listed = own.machines.find(self.id);
   if (consensus::outranks(consensus::position_of(given), own) &&
-      !consensus::forgets_a_life(own, given)) {
+      !consensus::is_another_branch(own, given)) {
     if (consensus::has_gone_back(own, given)) stored.superseded.push_back(own);
     own = std::move(given);
   } else if (given.entry > own.entry && listed != nullptr && listed->name != self.name) {

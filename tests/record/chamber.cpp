@@ -18,7 +18,7 @@ Member::Member(Chamber& chamber, MachineId machine)
 const RecordTuning& Member::tuning() const { return chamber_.tuning; }
 Time Member::now() const { return chamber_.timeline.now(); }
 std::uint64_t Member::random() { return chamber_.timeline.random.next(); }
-const Fleet& Member::file() const { return chamber_.file; }
+const Fleet& Member::file() const { return own_file ? *own_file : chamber_.file; }
 
 void Member::start() {
   if (runs()) return;

@@ -35,6 +35,7 @@ class Member final : public consensus::Surroundings {
   Time lag = 0;                   // Added to each word that it is sent.
   MachineList overlooked;         // It takes these for out of reach, though words pass.
   std::vector<MachineId> listed;  // The first three in service by its own file, if that matters.
+  std::optional<Fleet> own_file;  // If not the chamber's.
   bool has_strays = false;
   std::vector<Chronicle::Asked> asked;
   std::vector<std::string> warnings;

@@ -208,6 +208,28 @@ TEST(Foundings, AnOldOnesRecoveryDoesNotOutrankANewOne) {
   EXPECT_NE(fleet[5].record().workers.find("w9"), nullptr);
 }
 
+TEST(Branches, OneThatOnlyChangedAWorkerDoesNotGiveWayInSilence) {
+  Settled fleet(6);
+  const Indices witnesses{0, 1, 2, 3, 4};
+  std::map<std::size_t, RecordFiles::Record> backups;
+  for (const std::size_t index : witnesses) backups.emplace(index, fleet[index].disk.record());
+  EditWorker edit{1, fleet.file.workers[0]};
+  edit.worker.optional = true;
+  ASSERT_EQ(fleet.propose(5, edit).kind, made);
+  fleet.isolate({5});
+  fleet.switch_off(witnesses);
+  for (const auto& [index, backup] : backups) fleet[index].disk.restore(backup);
+  // After the second boot, none has the entries that would show where the two parted.
+  for (int boots = 0; boots < 2; ++boots) {
+    fleet.switch_off(witnesses);
+    fleet.switch_on(witnesses);
+    for (int count = 0; count < 3; ++count) ASSERT_TRUE(fleet.decides(0));
+  }
+  fleet.heal();
+  EXPECT_FALSE(fleet.settle());
+  EXPECT_TRUE(fleet.has_warned_of("another history"));
+}
+
 TEST(Foundings, AnUpgradeIsKnownThoughEveryWitnessIsNew) {
   Fleet file = make_fleet(5, 1);
   file.machines[1].witness = file.machines[2].witness = false;

@@ -40,6 +40,55 @@ TEST(RecordStalls, DisksThatWorkAgainVoteAgain) {
   EXPECT_TRUE(fleet.decides(2));
 }
 
+TEST(RecordStalls, EachOfThreeCanBootBesideADeadFourth) {
+  for (std::size_t dead = 0; dead < 4; ++dead) {
+    Settled fleet(4);
+    fleet.switch_off({dead});
+    fleet.timeline.run_for(2 * kSecond);
+    for (std::size_t step = 1; step < 4; ++step) {
+      fleet.switch_off({(dead + step) % 4});
+      fleet.switch_on({(dead + step) % 4});
+      ASSERT_TRUE(fleet.settle()) << dead << " is dead";
+    }
+  }
+}
+
+TEST(RecordStalls, OnlyTheAbsentWitnessIsNamedAfterABlackout) {
+  Settled fleet(5);
+  fleet.switch_off({0, 1, 2, 3, 4});
+  fleet.switch_on({0, 1, 2, 3});
+  EXPECT_EQ(fleet[0].keeper->witnesses_in_the_way(), MachineList{4});
+}
+
+TEST(RecordStalls, AWriteOffOnAnyFounderLetsTheFirstEntryBeMade) {
+  Chamber fleet(make_fleet(5, 1));
+  fleet[4].lose_power();
+  fleet.chronicle.write_off(4);
+  MachineEntry& dead = fleet[1].own_file.emplace(fleet.file).machines[4];
+  dead.retired = dead.written_off = true;
+  dead.witness = false;
+  EXPECT_TRUE(fleet.settle());
+}
+
+TEST(RecordStalls, TheNextOwnerOfAMachinesIdIsNoClone) {
+  Fleet file = make_fleet(6, 1);
+  file.machines[5].joined = true;
+  Settled fleet(file);
+  fleet.isolate({5});
+  ASSERT_TRUE(retires(fleet, 5));
+  const FleetRecord& record = fleet[0].record();
+  ASSERT_EQ(fleet.propose(0, RemoveMachine{5, record.machines.find(5)->revision}).kind, made);
+  ASSERT_EQ(fleet.propose(0, RestIds{record.entry}).kind, made);
+  const MachineEntry heir{.name = "heir", .zone = file.machines[5].zone, .joined = true};
+  ASSERT_EQ(fleet.propose(0, AddMachine{heir, true}).kind, made);
+  ASSERT_EQ(record.machines.find("heir")->id, 5);
+  ASSERT_EQ(fleet.propose(0, AdmitLife{5, {.epoch = 1000}, 1}).kind, made);
+  fleet.heal();
+  fleet.timeline.run_for(kSecond);
+  ASSERT_TRUE(fleet[5].runs()) << "it must be free to join again";
+  EXPECT_EQ(fleet[5].record(), record);
+}
+
 TEST(RecordStalls, TheDeadAreReplacedWhileAWitnessWaitsToLeave) {
   Settled fleet(make_fleet(8, 1));
   fleet.switch_off({3, 4});

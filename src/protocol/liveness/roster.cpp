@@ -401,7 +401,8 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   const auto heard = heard_within(kHeardWithin);
   // A machine that is cut off must find that out before it lists the others' workers.
   const auto heard_lately = heard_within(context_.tuning.answers.late_news);
-  const bool hears_most = 2 * heard_lately >= std::ssize(machines_);
+  const bool lacks_third = context_.needs_third_disk && heard_lately < 3 && machines_.size() >= 3;
+  const bool hears_most = 2 * heard_lately >= std::ssize(machines_) && !lacks_third;
   const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self);
   context_.view.header->pulse.store({.beat = context_.now,
                                      .listened_until = listened_until_,

@@ -293,8 +293,11 @@ class Editor {
       record_.witnesses.erase(change.machine);
     }
     record_.seated = entry_;
+    record_.sidelined.reset();
     news_.has_new_witnesses = true;
   }
+
+  void make(const Sideline& change) { record_.sidelined = change.machine; }
 
   FleetRecord& record_;
   RecordNews& news_;
@@ -328,6 +331,7 @@ void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList
   record.mark = record.lineage = lineage;
   record.witnesses = witnesses;
   record.seated = record.entry;
+  record.sidelined.reset();
   // No entry that was lost can have put a retired machine into a set, but it may still be in one.
   MachineList in_sets;
   bool is_any_scattered = false;

@@ -121,6 +121,11 @@ struct ChangeWitness {
   bool sits = false;
 };
 
+// Sets `FleetRecord::sidelined`, until the witnesses change. Expects the machine to be one.
+struct Sideline {
+  MachineId machine = 0;
+};
+
 // Expects that revision, and that the set has that term, if one is given. Its state goes with it.
 struct RetireWorker {
   WorkerId worker = 0;
@@ -160,10 +165,10 @@ struct RaiseLevel {
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
-using RecordChange =
-    std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
-                 ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
-                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle>;
+using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
+                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
+                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel,
+                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

@@ -101,6 +101,7 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
   io.number(record.level, 1 << 16);
   if (io.has_format(2)) {
     io.number(record.levels_asked);
+    io.maybe(record.sidelined, [&](auto& machine) { io.number(machine, kMaxMachines); });
     fields(io, record.origin);
     io.list(record.overruled, kMostAncestors);
     io.list(record.ancestors, kMostAncestors);
@@ -201,6 +202,8 @@ void fields(auto& io, Is<ChangeWitness> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.flags(change.sits);
 }
+
+void fields(auto& io, Is<Sideline> auto& change) { io.number(change.machine, kMaxMachines); }
 
 void fields(auto& io, Is<RetireWorker> auto& change) {
   io.number(change.worker, kMaxWorkers);

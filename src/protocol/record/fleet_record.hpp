@@ -128,6 +128,8 @@ struct FleetRecord {
   EntryNumber levels_asked = 0;  // The entry of the last `AskLevels`.
   MachineList witnesses;         // They decide the next entry.
   EntryNumber seated = 0;        // The entry that last changed them.
+  // Of an even number of them, one that was away. The others break a tie of named lives.
+  std::optional<MachineId> sidelined;
   Roll<RecordedMachine> machines;
   Roll<RecordedWorker> workers;
   // Ids that were given up by this entry may be reused. An agent that lacks it is talked to about

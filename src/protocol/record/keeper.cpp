@@ -303,6 +303,7 @@ std::optional<RecordChange> Keeper::next_chore() {
   seats_.watch();
   if (leader_of(record, world_) != world_.self()) return {};
   if (const std::optional<ChangeWitness> change = seats_.next_change()) return *change;
+  if (const std::optional<Sideline> change = seats_.absent_witness()) return *change;
   // Only the witnesses before are sure to have that entry, and one of them may be about to go.
   if (record.seated == record.entry && record.entry != 1) return NoChange();
   return {};

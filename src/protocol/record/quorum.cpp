@@ -6,6 +6,7 @@ namespace {
 struct Count {
   std::size_t answered = 0;
   std::size_t named = 0;
+  std::size_t named_in_play = 0;  // Not counting one that is sidelined.
   std::size_t empty = 0;
   bool is_any_file_ahead = false;
 };
@@ -18,7 +19,10 @@ Count count_voices(const FleetRecord& record, const Voices& voices,
     if (const auto voice = voices.find(id); voice != voices.end()) {
       ++count.answered;
       count.is_any_file_ahead |= voice->second.is_file_ahead;
-      if (record.is_named(id, voice->second.life)) ++count.named;
+      if (record.is_named(id, voice->second.life)) {
+        ++count.named;
+        if (id != record.sidelined) ++count.named_in_play;
+      }
       if (witness.disk != 0 && witness.disk != voice->second.disk) ++count.empty;
     } else if (witness.written_off || written_off.contains(id)) {
       ++count.answered;
@@ -42,6 +46,10 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
   const std::size_t all = record.witnesses.size();
   const bool needs_three = adds_machine || record.machines_in_service > kSetSize;
   if (2 * count.named > all && (!needs_three || count.answered >= kSetSize)) return true;
+  // Any two majorities of the rest share a named life, and a majority of all has one of those.
+  if (record.sidelined && 2 * count.named_in_play == all && 2 * count.answered > all &&
+      count.answered >= kSetSize)
+    return true;
   return count.answered == all && all != 0 &&
          (2 * count.empty <= all ||
           (count.empty < std::min(kSetSize, all) && !count.is_any_file_ahead));

@@ -13,6 +13,8 @@ using Voices = std::map<MachineId, Voice>;
 // at most two are lost. That takes a majority of the witnesses, named. Or else it takes all, and no
 // entry may fit on those whose disks are empty or are written off, in the record or in the list.
 //
+// Half of them, named, will do if none of those is the one that is sidelined, and one more answers.
+//
 // Two of three are enough only in a fleet that stays at three machines, where each has every copy.
 // They may have replaced the third, so its disk alone is not enough if a file says that they did.
 bool are_enough(const FleetRecord& record, const Voices& voices,

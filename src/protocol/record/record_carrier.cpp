@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kWordPieceBytes = 4 << 10;
 // An honest neighbour pulls one piece at a time. One that asks and never reads gets no more.
 constexpr std::size_t kMostQueuedTidings = 1 << 20;
+constexpr Time kLongestUsualBoot = 3 * kSecond;
 constexpr Time kLongestHandOver = 200 * kMillisecond;
 
 bool is_of_snapshot(const consensus::Tidings& tidings) {
@@ -47,7 +48,9 @@ bool RecordCarrier::is_in_doubt() const {
 
 void RecordCarrier::update() {
   keeper_->update();
-  context_.may_lack_members = context_.furthest_entry == 0 || is_in_doubt();
+  context_.may_lack_members =
+      context_.furthest_entry == 0 || is_in_doubt() ||
+      (!context_.ready() && context_.now - context_.started_at > kLongestUsualBoot);
   context_.needs_third_disk = keeper_->hears_only_doubtful_disks();
 }
 

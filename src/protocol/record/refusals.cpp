@@ -273,6 +273,11 @@ Verdict check(const FleetRecord& record, const ChangeWitness& change) {
   return record.witnesses.size() > 1 ? Verdict() : refuse(invalid, "a fleet needs a witness");
 }
 
+Verdict check(const FleetRecord& record, const Sideline& change) {
+  if (record.witnesses.contains(change.machine)) return {};
+  return refuse(outdated, "the witnesses were changed meanwhile");
+}
+
 }  // namespace
 
 std::optional<ChangeRefusal> refusal_of(const FleetRecord& record, const RecordChange& change) {

@@ -67,6 +67,16 @@ bool Seats::can_spare(MachineId witness) const {
   return 2 * named > rest && named >= std::min(kSetSize, record_.machines_in_service);
 }
 
+std::optional<Sideline> Seats::absent_witness() const {
+  if (record_.witnesses.size() % 2 != 0 ||
+      (record_.sidelined && absent_for_.contains(*record_.sidelined)))
+    return std::nullopt;
+  for (const auto& [id, absence] : absent_for_) {
+    if (absence >= kSecond) return Sideline{id};
+  }
+  return std::nullopt;
+}
+
 std::optional<ChangeWitness> Seats::next_change() const {
   const auto marked = std::ranges::count_if(
       record_.machines, [](const MachineEntry& one) { return one.witness && !one.retired; });

@@ -15,6 +15,8 @@ class Seats {
   void watch();
   // It looks at every machine.
   [[nodiscard]] std::optional<ChangeWitness> next_change() const;
+  // So that one of the others can boot meanwhile.
+  [[nodiscard]] std::optional<Sideline> absent_witness() const;
 
  private:
   [[nodiscard]] bool is_gone(const RecordedMachine& witness) const;

@@ -25,14 +25,26 @@ bool are_peers(const Position& one, const Position& other) {
 
 }  // namespace
 
-// Lives only rise within one history, and a second history begins by admitting new ones.
-bool forgets_a_life(const FleetRecord& record, const FleetRecord& later) {
+// Within one history lives only rise, and what no later entry has changed is the same in both.
+bool is_another_branch(const FleetRecord& record, const FleetRecord& later) {
+  const auto is_old = [&](EntryNumber entry) { return entry != 0 && entry <= record.entry; };
+  const auto machine_differs = [&](const RecordedMachine& machine) {
+    const RecordedMachine* own = record.machines.find(machine.id);
+    if (own == nullptr) return is_old(machine.revision);
+    return (is_old(machine.revision) && machine.revision != own->revision) ||
+           (is_old(machine.admitted) && machine.life != own->life) ||
+           (machine.admitted != 0 && own->admitted != 0 && machine.life < own->life);
+  };
+  const auto worker_differs = [&](const RecordedWorker& worker) {
+    const RecordedWorker* own = record.workers.find(worker.id);
+    if (own == nullptr) return is_old(worker.revision);
+    return (is_old(worker.revision) && worker.revision != own->revision) ||
+           (is_old(worker.set.term != 0 ? worker.set.term : worker.revision) &&
+            worker.set != own->set);
+  };
   return later.lineage == record.lineage && later.entry > record.entry &&
-         std::ranges::any_of(record.machines, [&](const RecordedMachine& machine) {
-           const RecordedMachine* same = later.machines.find(machine.id);
-           return same != nullptr && same->admitted != 0 && machine.admitted != 0 &&
-                  same->life < machine.life;
-         });
+         (std::ranges::any_of(later.machines, machine_differs) ||
+          std::ranges::any_of(later.workers, worker_differs));
 }
 
 bool outranks(const Position& position, const FleetRecord& record) {
@@ -161,7 +173,7 @@ bool Spreading::on(LinkId link, const Part& part) {
   if (incoming_.bytes.size() < part.size) return true;
   arrival_.record = decode_record(std::exchange(incoming_, {}).bytes);
   if (!arrival_.record) return false;
-  if (forgets_a_life(record_, *arrival_.record)) {
+  if (is_another_branch(record_, *arrival_.record)) {
     note_rival(neighbours_[link]);
     arrival_.record.reset();
   }

@@ -12,7 +12,7 @@ namespace hearsay::consensus {
 // Whether a record at that position should replace this one.
 bool outranks(const Position& position, const FleetRecord& record);
 // Whether `later` is of a second history, though it has the same lineage.
-bool forgets_a_life(const FleetRecord& record, const FleetRecord& later);
+bool is_another_branch(const FleetRecord& record, const FleetRecord& later);
 
 class Spreading {
  public:
