@@ -379,7 +379,8 @@ void take_given_record(consensus::StoredRecord& stored, FleetRecord given,
   const RecordedMachine* listed = own.machines.find(self.id);
   if (consensus::outranks(consensus::position_of(given), own) &&
       !consensus::is_another_branch(own, given)) {
-    if (consensus::has_gone_back(own, given)) stored.superseded.push_back(own);
+    if (consensus::has_gone_back(own, given))
+      stored.superseded.push_back(consensus::with_vote(std::move(own), stored.pledge));
     own = std::move(given);
   } else if (given.entry > own.entry && listed != nullptr && listed->name != self.name) {
     own = std::move(given);

@@ -70,6 +70,24 @@ def test_an_idle_agent_replaces_a_record_that_is_removed_or_overwritten(shell):
     eventually(lambda: overwritten.read_bytes().startswith(b"HRSYRECD"))
 
 
+def test_two_empty_disks_of_three_are_not_reliable_until_they_hear_the_third(shell):
+    """For all they know, the fleet has grown."""
+    shell.boot("--machines 3")
+    switch_off(shell, *MACHINES)
+    for machine in ("m0", "m1"):
+        shutil.rmtree(shell.folder / "fleet.state" / machine)
+    shell.start_agents("m0", "m1")
+    shell.agents["m0"].wait_for("the witnesses have recorded this start")
+
+    def coverage():
+        seen = shell.json("status -m m0", None)["coverage"]
+        return seen["reliable_in_view"] and seen["machines_heard"] == 2 and seen
+
+    assert not eventually(coverage)["reliable"]
+    shell.start_agents("m2")
+    shell.wait_until_all_heard()
+
+
 def test_machines_that_had_joined_bring_back_what_a_recovery_lacked(shell):
     found(shell, "--machines 3 --workers 1")
     join(shell, "a", "b", "c")

@@ -49,7 +49,9 @@ class Member final : public consensus::Surroundings {
   void warn(std::string_view line) override { warnings.emplace_back(line); }
   [[nodiscard]] std::span<const MachineId> first_listed() const override { return listed; }
   [[nodiscard]] const Fleet& file() const override;
-  [[nodiscard]] bool may_keep_strays(const MachineEntry&) const override { return true; }
+  [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override {
+    return !machine.written_off;
+  }
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;
   void send(MachineId machine, const consensus::Word& word) override;
   void tell(LinkId link, const consensus::Tidings& tidings) override;

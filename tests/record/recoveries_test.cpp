@@ -190,6 +190,19 @@ TEST_F(StaleRecovery, ALostWorkerFollowsItsMachineToANewId) {
   EXPECT_TRUE(record.includes(worker("late").set, worker("late").machine));
 }
 
+TEST(Recoveries, KeepAJoinThatEveryDiskHasOnlyAsAVote) {
+  Settled fleet(2);
+  for (Member& member : fleet.members) member.least_disk_latency = 50 * kMillisecond;
+  ASSERT_EQ(fleet.propose(0, AddWorker{{.joined = true, .name = "first"}, true}).kind, made);
+  fleet.switch_off({0, 1});
+  fleet.switch_on({0, 1});
+  ASSERT_EQ(fleet[0].record().workers.find("first"), nullptr);
+  ASSERT_EQ(fleet[1].record().workers.find("first"), nullptr);
+  ASSERT_TRUE(fleet[0].keeper->recover());
+  fleet.timeline.run_for(2 * kSecond);
+  EXPECT_NE(fleet[0].record().workers.find("first"), nullptr);
+}
+
 TEST(Foundings, AnOldOnesRecoveryDoesNotOutrankANewOne) {
   Settled fleet(6);
   for (int count = 0; count < 2; ++count) {

@@ -42,6 +42,24 @@ TEST_F(OutgrownBackup, IsNotSuspectedOnceAMachineThatWasAddedMeanwhileHasStarted
   expect_sure(2, 0, saved);
 }
 
+TEST_F(OutgrownBackup, AwaitsNoEntryThatTheSecondMachineHadOnlyInMemory) {
+  rig.run_for(5 * kSecond);
+  const auto backup = rig.computers[0].disk.record();
+  const Fleet file = with_witnesses(with_machines(first_file(), 2), {0});
+  start_added(file);
+  rig.run_for(2 * kSecond);
+  const auto unsynced = rig.computers[1].disk.record();
+  give(file, {0});
+  rig.run_for(2 * kSecond);
+  power_off({0});
+  rig.computers[1].kill_agent();
+  rig.computers[0].disk.restore(backup);
+  rig.computers[1].disk.restore(unsynced);
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  boot(0);
+  await_serving(0);
+}
+
 TEST_F(OutgrownBackup, CannotComeOfAFileThatOnlyTheNewcomerHas) {
   const Fleet file = with_witnesses(with_machines(first_file(), 2), {0});
   start_added(file);

@@ -152,6 +152,9 @@ class Editor {
     take_name_and_id(worker);
     worker.is_restored = change.owner != kAnyOwner;
     worker.owner = worker.is_restored ? change.owner : owner_of(worker);
+    // A lost namesake may have had this very id, from fewer moves on.
+    if (!worker.is_restored && worker.first_moves != 0 && entry_ > kLineageSpan)
+      worker.owner ^= record_.lineage << 1;
     worker.added = entry_;
     if (worker.has_spare_id()) record_.spare_ids.emplace(entry_, worker.id);
     if (!worker.retired) ++record_.machines.edit(worker.machine).workers;

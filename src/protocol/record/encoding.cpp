@@ -301,6 +301,7 @@ void fields(auto& io, Is<Position> auto& position) {
   io.random(position.mark);
   fields(io, position.origin);
   io.list(position.overruled, kMostAncestors);
+  io.flags(position.vouches);
 }
 
 void fields(auto& io, Is<Pull> auto& pull) {

@@ -264,8 +264,8 @@ void Keeper::advance(const RecordEntry& entry, Bytes bytes) {
 }
 
 void Keeper::replace(FleetRecord record) {
-  if (has_gone_back(current(), record)) file_.keep_superseded(current());
-  history_.replace(std::move(record));
+  if (FleetRecord old = history_.replace(std::move(record)); has_gone_back(old, current()))
+    file_.keep_superseded(with_vote(std::move(old), pledge_));
   file_.note_new_record();
   announce({.is_all_new = true});
   petitions_.on_jump();

@@ -33,6 +33,8 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool is_replaced() const;
   // Whether the fleet may have outgrown the one or two witnesses that this disk and file show.
   [[nodiscard]] bool doubts_fleets_size() const;
+  // Whether those have all booted, and this machine's file shows that it has not.
+  [[nodiscard]] bool vouches_for_size() const { return may_be_outgrown() && !doubts_fleets_size(); }
   // Whether it hears only machines that have booted, and that would know nothing of the fleet's
   // growth if they had lost their disks.
   [[nodiscard]] bool hears_only_doubtful_disks() const;

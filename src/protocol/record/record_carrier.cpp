@@ -112,13 +112,20 @@ void RecordCarrier::store(const StoreJob& job, Stores::Then then) {
 void RecordCarrier::tell(LinkId id, const consensus::Tidings& tidings) {
   Link* link = links_.find(id);
   if (link == nullptr || link->control.size() > kMostQueuedTidings) return;
-  put_record(link->control, Record::record_tidings, [&] { link->control.append(encode(tidings)); });
+  consensus::Tidings told = tidings;
+  if (auto* position = std::get_if<consensus::Position>(&told))
+    position->vouches = context_.ready() && keeper_->vouches_for_size();
+  put_record(link->control, Record::record_tidings, [&] { link->control.append(encode(told)); });
   link->send_by(context_.now);
   if (link->errand || link->stage == Link::Stage::estranged) links_.send_frame(*link);
 }
 
 void RecordCarrier::on_tidings(const Link& link, Reader& in) {
   std::optional<consensus::Tidings> tidings = consensus::decode_tidings(in.rest());
+  // Its greeting may have named an entry that no disk has any more.
+  if (const auto* position = tidings ? std::get_if<consensus::Position>(&*tidings) : nullptr;
+      position != nullptr && position->vouches)
+    context_.vouched_entry = std::min(context_.vouched_entry, position->entry);
   // Such links have short lives, and the next would begin the snapshot again.
   if (tidings && is_of_snapshot(*tidings) && (link.errand || link.stage == Link::Stage::estranged))
     links_.find(link.id)->since = context_.now;

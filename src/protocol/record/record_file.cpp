@@ -72,6 +72,19 @@ bool take_frame(Reader in, StoredRecord& stored) {
 
 }  // namespace
 
+FleetRecord with_vote(FleetRecord record, const Pledge& pledge) {
+  std::optional<RecordEntry> entry = decode_entry(pledge.value);
+  if (!entry || !is_next(record, entry->number, entry->follows)) return record;
+  // It may just as well have lost to another value, so it is no evidence that a worker is gone.
+  std::erase_if(entry->proposals, [](const Proposal& proposal) {
+    const auto* edit = std::get_if<EditWorker>(&proposal.change);
+    return edit != nullptr ? edit->worker.retired
+                           : std::holds_alternative<RetireWorker>(proposal.change);
+  });
+  apply_entry(record, *entry);
+  return record;
+}
+
 Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
   const auto damaged = [] { return fail(Errc::io, "the file of the fleet record is damaged"); };
   StoredRecord stored;

@@ -14,6 +14,10 @@ struct Pledge {
   Blob value = {};
 };
 
+// With the next entry, if the pledge has accepted one. That may be decided, and be on every disk
+// only as a vote.
+FleetRecord with_vote(FleetRecord record, const Pledge& pledge);
+
 struct StoredRecord {
   FleetRecord record;
   Pledge pledge;
@@ -44,8 +48,8 @@ class RecordFile {
 
   void note_entry(Bytes entry);
   void note_new_record() { needs_snapshot_ = is_behind_ = true; }
-  // Call before the record is replaced. The two are written together.
-  void keep_superseded(const FleetRecord& record) { superseded_.push_back(record); }
+  // Call as the record is replaced. The two are written together.
+  void keep_superseded(FleetRecord record) { superseded_.push_back(std::move(record)); }
   [[nodiscard]] const FleetRecord* first_superseded() const {
     return superseded_.empty() ? nullptr : &superseded_.front();
   }

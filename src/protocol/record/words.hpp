@@ -78,6 +78,7 @@ struct Position {
   std::uint64_t mark = 0;
   Origin origin = {};
   std::vector<Origin> overruled = {};
+  bool vouches = false;  // As `Keeper::vouches_for_size` says, and the sender has an era.
 };
 
 inline Position position_of(const FleetRecord& record) {
