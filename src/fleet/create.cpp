@@ -74,6 +74,9 @@ Result<Fleet> plan_fleet(const std::filesystem::path& file, const FleetPlan& pla
   if (std::ranges::none_of(fleet.machines, &MachineEntry::witness)) {
     choose_witnesses(fleet.machines);
   }
+  // The file says so only where that spares the founding a wait for machines that are no witnesses.
+  fleet.may_be_upgraded = std::ranges::all_of(
+      std::span(fleet.machines).first(std::min<std::size_t>(machines, 3)), &MachineEntry::witness);
   for (std::size_t index = 0; index < workers; ++index) {
     fleet.workers.push_back({
         .id = static_cast<WorkerId>(index),

@@ -52,7 +52,8 @@ Fleet Fleet::with_entries_of(Fleet other) const {
           std::move(other.machines),
           std::move(other.workers),
           access,
-          written};
+          written,
+          may_be_upgraded};
 }
 
 bool Fleet::is_joinable() const {

@@ -119,7 +119,8 @@ struct Fleet {
   std::vector<MachineEntry> machines;  // In order of id.
   std::vector<WorkerEntry> workers;    // In order of id.
   Access access = {};
-  WrittenPaths written = {};  // With the default for each that the file leaves out.
+  WrittenPaths written = {};    // With the default for each that the file leaves out.
+  bool may_be_upgraded = true;  // From a release that had no fleet record.
 
   // Null if there is none. Retired entries are found too.
   [[nodiscard]] const MachineEntry* machine(MachineId machine_id) const;

@@ -319,8 +319,8 @@ Fleet read_head(const Section& top, const std::filesystem::path& folder) {
     top.refuse_key("format", "this version reads only format = " + std::to_string(kFleetFormat));
   }
   static constexpr auto kKeys =
-      std::to_array<std::string_view>({"format", "id", "key_file", "state_dir", "run_dir",
-                                       "settings", "access", "machines", "workers"});
+      std::to_array<std::string_view>({"format", "id", "upgraded", "key_file", "state_dir",
+                                       "run_dir", "settings", "access", "machines", "workers"});
   top.allow_only(kKeys);
 
   const auto id = parse_number<std::uint64_t>(top.text("id"), 16);
@@ -339,7 +339,8 @@ Fleet read_head(const Section& top, const std::filesystem::path& folder) {
               .key_file = resolve_path(folder, written.key_file),
               .state_dir = resolve_path(folder, written.state_dir),
               .run_dir = resolve_path(folder, written.run_dir),
-              .written = written};
+              .written = written,
+              .may_be_upgraded = !top.has("upgraded") || top.flag("upgraded")};
   // Agents delete what is in their run folder, and that must never include the incarnation record.
   if (fleet.run_dir / "" == fleet.state_dir / "") {
     top.refuse_key(top.has("run_dir") ? "run_dir" : "state_dir",

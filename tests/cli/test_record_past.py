@@ -58,6 +58,15 @@ def test_releases_that_know_of_no_record_refuse_the_folder(shell):
         assert int.from_bytes(head[16:20], "little") > 2
 
 
+def test_a_new_file_says_so_where_that_spares_a_wait_and_edits_keep_it(shell):
+    hosts = "".join(f"127.0.0.{n + 1} zone=z{n // 3}\n" for n in range(9))
+    (shell.folder / "hosts").write_text(hosts)
+    shell.run("init --hosts hosts", None)
+    assert "witness" not in shell.fleet()["machines"]["m2"]
+    shell.run("fleet add worker more --on m0")
+    assert shell.fleet()["upgraded"] is False
+
+
 def test_an_idle_agent_replaces_a_record_that_is_removed_or_overwritten(shell):
     shell.boot("--machines 3")
     settled_entry(shell)

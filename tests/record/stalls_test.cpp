@@ -70,6 +70,22 @@ TEST(RecordStalls, AWriteOffOnAnyFounderLetsTheFirstEntryBeMade) {
   EXPECT_TRUE(fleet.settle());
 }
 
+TEST(RecordStalls, TheSurvivorOfThreeCanWriteOffTheOthers) {
+  Settled fleet(make_fleet(3, 1));
+  fleet.switch_off({1, 2});
+  fleet[0].listed = {0};
+  fleet[0].keeper->propose(fleet.write_off(1), kEndOfTime, {});
+  EXPECT_EQ(fleet.propose(0, fleet.write_off(2)).kind, made);
+}
+
+TEST(RecordStalls, AFleetThatIsKnownToBeNewWaitsOnlyForItsWitnesses) {
+  Fleet file = make_fleet(5, 1);
+  file.may_be_upgraded = file.machines[2].witness = false;
+  Chamber fleet(file);
+  fleet[2].lose_power();
+  EXPECT_TRUE(fleet.settle());
+}
+
 TEST(RecordStalls, TheNextOwnerOfAMachinesIdIsNoClone) {
   Fleet file = make_fleet(6, 1);
   file.machines[5].joined = true;

@@ -156,6 +156,8 @@ class Editor {
     if (!worker.is_restored && worker.first_moves != 0 && entry_ > kLineageSpan)
       worker.owner ^= record_.lineage << 1;
     worker.added = entry_;
+    worker.born = worker.is_restored ? change.born : entry_;
+    worker.has_had_set = change.has_had_set;
     if (worker.has_spare_id()) record_.spare_ids.emplace(entry_, worker.id);
     if (!worker.retired) ++record_.machines.edit(worker.machine).workers;
     const bool may_be_older =

@@ -37,8 +37,10 @@ struct AddWorker {
   WorkerEntry worker;
   bool takes_any_id = false;
   std::vector<WorkerId> avoided = {};  // Its machine still has their last owners' mailboxes.
-  // Given only for one that a recovery lacked. That may be on a retired machine which it outlasts.
+  // These are only for one that a recovery lacked. It may be on a retired machine that it outlasts.
   Owner owner = kAnyOwner;
+  EntryNumber born = 0;
+  bool has_had_set = false;
 };
 
 // These two expect that revision, and replace every field. A name never changes, a retirement or a

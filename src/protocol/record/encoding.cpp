@@ -75,6 +75,7 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
   if (io.has_format(2)) {
     io.random(worker.owner);
     io.number(worker.added);
+    io.number(worker.born);
     io.flags(worker.has_had_set, worker.is_restored);
     if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
   }
@@ -140,7 +141,10 @@ void fields(auto& io, Is<AddWorker> auto& change) {
   fields(io, change.worker);
   io.flags(change.takes_any_id);
   io.list(change.avoided, kMaxWorkers);
-  if (io.has_format(2)) io.random(change.owner);
+  if (!io.has_format(2)) return;
+  io.random(change.owner);
+  io.number(change.born);
+  io.flags(change.has_had_set);
 }
 
 void fields(auto& io, Is<EditMachine> auto& change) {

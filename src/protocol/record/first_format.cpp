@@ -43,7 +43,7 @@ void complete(FleetRecord& record, const RecordNews& news) {
   const auto complete_worker = [&](WorkerId id) {
     RecordedWorker& worker = record.workers.edit(id);
     worker.owner = worker.name.empty() ? kAnyOwner : owner_of(worker);
-    worker.added = 0;
+    worker.added = worker.born = 0;
     worker.has_had_set = worker.set.term != 0;
   };
   std::ranges::for_each(news.workers, complete_worker);

@@ -81,6 +81,7 @@ struct RecordedWorker : WorkerEntry {
   bool is_restored = false;  // A recovery had lost it.
   Owner owner = kAnyOwner;   // That only if it lost its name in format 1.
   EntryNumber added = 0;     // The entry that gave it its id, or 0 if that had format 1.
+  EntryNumber born = 0;      // The one that first did, in whatever lineage.
   // Its `moves` when it was given its id, and those of the worker before it. A reuse counts as a
   // move, so these tell whose an incarnation is.
   Moves first_moves = 0;

@@ -291,7 +291,7 @@ std::optional<RecordChange> Keeper::next_chore() {
   // Its sets must not answer for themselves either.
   if (is_named() && may_be_a_branch()) file_.begin_new_life();
   if (is_named() && has_regressed_for_good()) file_.begin_new_life();
-  if (is_named() && self->lacks_disk() != (file_.disk() == 0) &&
+  if (is_named() && (self->lacks_disk() ? 0 : self->disk) != file_.disk() &&
       (self->lacks_disk() || record.witnesses.contains(self->id)))
     return ReportDisk{{self->id, self->admitted}, file_.disk()};
   if (!is_named() && self != nullptr && self->life <= life() && self->reuses <= reuses_)

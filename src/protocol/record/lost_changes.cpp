@@ -43,7 +43,6 @@ class Evidence {
            heir->reuses > machine.reuses;
   }
 
- private:
   // Whether that entry of the other's history is surely not in this one's.
   [[nodiscard]] bool lacks(EntryNumber entry) const {
     if (record_.origin != other_.origin || entry > record_.entry) return true;
@@ -52,6 +51,7 @@ class Evidence {
     return own && others && (own->lineage != others->lineage || entry > own->last);
   }
 
+ private:
   const FleetRecord& record_;
   const FleetRecord& other_;
   std::map<Owner, WorkerId> moved_ids_;  // Of those that the other lacks, or has elsewhere.
@@ -124,10 +124,17 @@ class Salvage {
            then_.shows_end_of(worker);
   }
 
-  // Whether it only stands in for a lost worker, which a supervisor started again by name.
-  [[nodiscard]] bool is_stand_in(const RecordedWorker& worker) const {
-    return worker.joined && !worker.has_had_set && !worker.is_restored &&
-           old_.origin == recovered_.origin;
+  // Whether it is an earlier owner of the lost worker's name, or only stands in for that worker, as
+  // when a supervisor has started it again.
+  [[nodiscard]] bool gives_way(const RecordedWorker& namesake, const RecordedWorker& lost) const {
+    if (!namesake.joined) return false;
+    if (namesake.retired || is_undead(namesake)) return true;
+    if (old_.origin != recovered_.origin) return false;
+    if (!namesake.is_restored || namesake.born / kLineageSpan > lost.born / kLineageSpan)
+      return !namesake.has_had_set;
+    // Another machine has restored it, from a record that was further behind.
+    return namesake.set.size == 0 && namesake.born != 0 && namesake.born < lost.born &&
+           !then_.lacks(namesake.born);
   }
 
   void retire(const RecordedWorker& worker) {
@@ -169,12 +176,13 @@ class Salvage {
     // Of a retired one, only a file's name and an id that is still free are worth keeping.
     if (worker.retired && (namesake != nullptr || (worker.joined && !is_unused(worker.id)))) return;
     if (namesake != nullptr) {
-      if (!(namesake->joined && namesake->retired) && !is_undead(*namesake) &&
-          !is_stand_in(*namesake))
-        return lost_.ousted.push_back(worker.name);
+      if (!gives_way(*namesake, worker)) return lost_.ousted.push_back(worker.name);
       retire(*namesake);
     }
-    AddWorker addition{.worker = worker.as_listed(), .owner = worker.owner};
+    AddWorker addition{.worker = worker.as_listed(),
+                       .owner = worker.owner,
+                       .born = worker.born,
+                       .has_had_set = worker.has_had_set};
     choose_id(worker, addition.worker);
     choose_home(worker, addition.worker);
     lost_.changes.emplace_back(std::move(addition));

@@ -9,6 +9,7 @@ struct Count {
   std::size_t named_in_play = 0;  // Not counting one that is sidelined.
   std::size_t empty = 0;
   bool is_any_file_ahead = false;
+  bool is_any_written_off = false;
 };
 
 Count count_voices(const FleetRecord& record, const Voices& voices,
@@ -27,6 +28,7 @@ Count count_voices(const FleetRecord& record, const Voices& voices,
     } else if (witness.written_off || written_off.contains(id)) {
       ++count.answered;
       ++count.empty;
+      count.is_any_written_off = true;
     }
   }
   return count;
@@ -50,9 +52,10 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
   if (record.sidelined && 2 * count.named_in_play == all && 2 * count.answered > all &&
       count.answered >= kSetSize)
     return true;
+  // A write-off is itself such an edit, and the operator's word to go on with those that are left.
+  const bool may_be_replaced = count.is_any_file_ahead && !count.is_any_written_off;
   return count.answered == all && all != 0 &&
-         (2 * count.empty <= all ||
-          (count.empty < std::min(kSetSize, all) && !count.is_any_file_ahead));
+         (2 * count.empty <= all || (count.empty < std::min(kSetSize, all) && !may_be_replaced));
 }
 
 bool is_backed(const FleetRecord& record, const Voices& promises, const MachineList& written_off,
@@ -85,7 +88,8 @@ MachineList founders_for(const Surroundings& world) {
 MachineList electors_for(const Surroundings& world) {
   MachineList electors;
   for (const MachineEntry& machine : world.file().machines) {
-    if (electors.size() < kSetSize && !machine.retired) electors.insert(machine.id);
+    if (electors.size() < kSetSize && !machine.retired && world.file().may_be_upgraded)
+      electors.insert(machine.id);
   }
   electors.merge(founders_for(world));
   return electors;
