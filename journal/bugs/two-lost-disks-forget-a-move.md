@@ -1,11 +1,11 @@
 # Two founders of three lose their disks behind a cut, and forget a move
 
-- Rank: 2
-- State: open
+- Rank: 1
+- State: fixed
 - Found by: an independent tester (a model)
 - Promises: none
-- Test: tests/bugs/two-lost-disks-forget-a-move.sh, expected to fail
-- Cost: none
+- Test: `test_two_empty_disks_of_three_are_not_reliable_until_they_hear_the_third` in tests/cli/test_record_past.py
+- Cost: two machines of a joinable fleet that boot beside a dead third have only `reliable_in_view`
 
 ## How it showed
 
@@ -17,4 +17,6 @@ They have the files, the disks and the silence of two that boot while the third 
 
 ## Fix
 
-None yet. Waiting for the third disk would stop every such fleet, so the second start stays a limit in the manual. The answers could be unreliable until a machine's life is admitted or it hears three disks. That is not tried, and would leave two that boot beside a dead third with only `reliable_in_view`. Listing five founders rules it out for any two disks.
+In a joinable fleet, a machine that is not named, and hears no witness that is, must hear three machines before its answers are reliable. The mark that `init` leaves excuses a first start, and so now stays until there is a record. The test failed without the fix, and the script holds with it.
+
+Waiting for the third disk before any worker opens would stop every such fleet, so the second start stays a limit in the manual. Listing five founders rules it out for any two disks.

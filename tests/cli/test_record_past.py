@@ -97,6 +97,25 @@ def test_two_empty_disks_of_three_are_not_reliable_until_they_hear_the_third(she
     shell.wait_until_all_heard()
 
 
+def test_a_backup_from_when_the_fleet_had_shrunk_to_one_is_not_sure(shell):
+    found(shell, "--machines 3 --workers 1")
+    for name in ("m2", "m1"):
+        leave(shell, name)
+    shell.run("publish --as w0 old")
+    disk, backup = shell.folder / "fleet.state" / "m0", shell.folder / "backup"
+    kill(shell, "m0")
+    shutil.copytree(disk, backup)
+    shell.start_agents("m0")
+    join(shell, "a", "b")
+    shell.until("publish --as w0 new")
+    switch_off(shell, "m0", "a", "b")
+    shutil.rmtree(disk)
+    backup.rename(disk)
+    shell.start_agents("m0")
+    shell.agents["m0"].wait_for("fleet recover")
+    assert shell.start("fetch w0 -m m0 --timeout 1s").finish() not in (0, 1)
+
+
 def test_machines_that_had_joined_bring_back_what_a_recovery_lacked(shell):
     found(shell, "--machines 3 --workers 1")
     join(shell, "a", "b", "c")
