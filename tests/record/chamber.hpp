@@ -37,6 +37,7 @@ class Member final : public consensus::Surroundings {
   std::vector<MachineId> listed;  // The first three in service by its own file, if that matters.
   std::optional<Fleet> own_file;  // If not the chamber's.
   bool has_strays = false;
+  bool has_joinable_file = false;
   std::vector<Chronicle::Asked> asked;
   std::vector<std::string> warnings;
 
@@ -48,6 +49,7 @@ class Member final : public consensus::Surroundings {
   std::uint64_t random() override;
   void warn(std::string_view line) override { warnings.emplace_back(line); }
   [[nodiscard]] std::span<const MachineId> first_listed() const override { return listed; }
+  [[nodiscard]] bool is_joinable() const override { return has_joinable_file; }
   [[nodiscard]] const Fleet& file() const override;
   [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override {
     return !machine.written_off;

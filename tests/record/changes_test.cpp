@@ -199,6 +199,12 @@ TEST_F(UpgradedRecord, AsksAMachineThatAFileAddsUntilItHasSettled) {
   EXPECT_EQ(set_of_new(11), std::vector<MachineId>());
 }
 
+TEST_F(UpgradedRecord, AsksNoMachineThatRetiredWithoutEverStarting) {
+  ASSERT_EQ(reason(AddMachine{make_machine(4)}), "");
+  ASSERT_EQ(reason(retirement(4)), "");
+  EXPECT_EQ(set_of_new(10), std::vector<MachineId>());
+}
+
 class Turnover : public RecordChanges {
  protected:
   static AddWorker joining(const std::string& name, MachineId machine = 0) {

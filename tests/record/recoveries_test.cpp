@@ -190,6 +190,51 @@ TEST_F(StaleRecovery, ALostWorkerFollowsItsMachineToANewId) {
   EXPECT_TRUE(record.includes(worker("late").set, worker("late").machine));
 }
 
+// Machine 0 recovers alone. Machine 1 knows of a `job` that the rest have since seen retire.
+class MiddlingRecord : public StaleRecovery {
+ protected:
+  RecordedWorker stage(const std::string& heir) {
+    fleet.switch_off({0});
+    join("job", 2, 2);
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({1});
+    retire("job", 2);
+    RecordedWorker lost = join(heir, 2, 2);
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({2, 3, 4});
+    fleet.switch_on({0});
+    EXPECT_TRUE(fleet[0].keeper->recover());
+    fleet.timeline.run_for(kSecond);
+    return lost;
+  }
+};
+
+TEST_F(MiddlingRecord, OustsNobodyIfItReturnsFirst) {
+  const RecordedWorker lost = stage("job");
+  bring_back({1});
+  bring_back();
+  expect_back(lost);
+}
+
+TEST_F(MiddlingRecord, RevivesNobodyIfItReturnsLast) {
+  stage("other");
+  bring_back();
+  bring_back({1});
+  EXPECT_EQ(fleet[0].record().workers.find("job"), nullptr);
+}
+
+TEST(Recoveries, OfAJoinerAloneGoOnAfterItsBootOnceTheOthersAreBack) {
+  Settled fleet(5);
+  fleet[4].listed = {4};
+  fleet[4].has_joinable_file = true;
+  fleet.switch_off({0, 1, 2, 3});
+  ASSERT_TRUE(fleet[4].keeper->recover());
+  fleet.timeline.run_for(kSecond);
+  fleet.switch_off({4});
+  fleet.switch_on({0, 1, 2, 3, 4});
+  EXPECT_TRUE(fleet.settle());
+}
+
 TEST(Recoveries, KeepAJoinThatEveryDiskHasOnlyAsAVote) {
   Settled fleet(2);
   for (Member& member : fleet.members) member.least_disk_latency = 50 * kMillisecond;

@@ -11,12 +11,22 @@ class StaleRun {
   void run() {
     ASSERT_TRUE(fleet_.settle());
     change_workers(2, "old", true);
-    for (const std::size_t index : {0, 1}) fleet_[index].lose_power();
+    Indices survivors{0, 1};
+    for (const std::size_t index : survivors) fleet_[index].lose_power();
     change_workers(2, "old", true);
+    if (random_.one_in(2)) {
+      // Machine 1 comes back in its place, so that machine 4 is left with a middling record.
+      fleet_[1].start();
+      ASSERT_TRUE(fleet_.settle());
+      fleet_[4].lose_power();
+      change_workers(2, "old", true);
+      fleet_[1].lose_power();
+      survivors = {0};
+    }
     fleet_.timeline.run_for(kSecond);
     const FleetRecord lost = fleet_[2].record();
     for (const std::size_t index : {2, 3, 4}) fleet_[index].lose_power();
-    for (const std::size_t index : {0, 1}) fleet_[index].start();
+    for (const std::size_t index : survivors) fleet_[index].start();
     for (auto count = 1 + random_.below(2); count != 0; --count) {
       fleet_.timeline.run_for(kSecond);
       ASSERT_TRUE(fleet_[0].keeper->recover());

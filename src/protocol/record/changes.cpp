@@ -31,6 +31,10 @@ class Editor {
   }
 
  private:
+  [[nodiscard]] bool is_any_set_scattered() const {
+    return std::ranges::any_of(record_.workers, &CopySet::is_scattered, &RecordedWorker::set);
+  }
+
   void scatter(WorkerId worker) {
     record_.workers.edit(worker).set = {.term = entry_};
     news_.sets.push_back(worker);
@@ -47,9 +51,7 @@ class Editor {
   // For a worker that the upgrade's file lacked. Unless another set needs the other machines, it
   // does not wait for those.
   void call_ownerless_keepers() {
-    const bool needs_others =
-        record_.entry > kLineageSpan ||
-        std::ranges::any_of(record_.workers, &CopySet::is_scattered, &RecordedWorker::set);
+    const bool needs_others = record_.entry > kLineageSpan || is_any_set_scattered();
     for (const RecordedMachine& machine : record_.machines) {
       record_.machines.edit(machine.id).may_keep_strays = machine.may_have_ownerless ||
                                                           machine.keeps_ownerless ||
@@ -175,6 +177,9 @@ class Editor {
     RecordedMachine& machine = record_.machines.edit(change.machine.id);
     if (change.machine.retired && !machine.retired) --record_.machines_in_service;
     static_cast<MachineEntry&>(machine) = change.machine;
+    // Had it run before the upgrade, the file that added it would have added its workers too.
+    if (machine.may_have_ownerless && machine.retired && machine.life.epoch == 0)
+      machine.may_have_ownerless = is_any_set_scattered();
     machine.is_dismissed |= change.dismisses && machine.retired;
     machine.revision = entry_;
     news_.machines.push_back(machine.id);
@@ -259,6 +264,11 @@ class Editor {
     machine.is_disk_failing = change.disk == 0;
     if (change.disk != 0) machine.disk = change.disk;
     news_.lives.push_back(change.machine.id);
+  }
+
+  void make(const Absorb& change) {
+    std::ranges::find(record_.ancestors, change.lineage, &Ancestor::lineage)->absorbed =
+        change.through;
   }
 
   void make(const Settle& change) {

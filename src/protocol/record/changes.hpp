@@ -98,6 +98,12 @@ struct ReportDisk {
   std::uint64_t disk = 0;
 };
 
+// All that an ancestor's record had at that entry has been restored.
+struct Absorb {
+  std::uint64_t lineage = 0;
+  EntryNumber through = 0;
+};
+
 // The record has all that it can take of the earlier records on the machine's disk.
 struct Settle {
   AdmittedMachine machine;
@@ -170,7 +176,7 @@ struct NoChange {};
 using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
                                   EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
                                   RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel,
-                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline>;
+                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline, Absorb>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

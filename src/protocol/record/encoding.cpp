@@ -89,6 +89,7 @@ void fields(auto& io, Is<Origin> auto& origin) { io.random(origin.lineage); }
 void fields(auto& io, Is<Ancestor> auto& ancestor) {
   io.random(ancestor.lineage);
   io.number(ancestor.last);
+  io.number(ancestor.absorbed);
 }
 
 void fields(auto& io, Is<FleetRecord> auto& record) {
@@ -185,6 +186,11 @@ void fields(auto& io, Is<AdmitLife> auto& change) {
 void fields(auto& io, Is<ReportDisk> auto& change) {
   fields(io, change.machine);
   io.random(change.disk);
+}
+
+void fields(auto& io, Is<Absorb> auto& change) {
+  io.random(change.lineage);
+  io.number(change.through);
 }
 
 void fields(auto& io, Is<Settle> auto& change) {

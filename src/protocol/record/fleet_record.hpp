@@ -101,6 +101,7 @@ struct RecordedWorker : WorkerEntry {
 struct Ancestor {
   std::uint64_t lineage = 0;
   EntryNumber last = 0;
+  EntryNumber absorbed = 0;  // A later one, all of whose record has been restored since.
 
   friend bool operator==(const Ancestor&, const Ancestor&) = default;
 };

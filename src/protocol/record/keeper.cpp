@@ -135,6 +135,11 @@ MachineList Keeper::referees() const {
     const RecordedMachine* known = current().machines.find(id);
     if (known == nullptr || !known->retired) machines.insert(id);
   }
+  // The file of one that joined lists no others.
+  for (const RecordedMachine& machine : current().machines) {
+    if (machines.size() >= kSetSize || !world_.is_joinable()) break;
+    if (!machine.retired) machines.insert(machine.id);
+  }
   return machines;
 }
 

@@ -72,7 +72,7 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool hears_named_witness() const;
   // Whether all of its one or two witnesses have booted, perhaps from backups.
   [[nodiscard]] bool may_be_outgrown() const;
-  // If so, they and the machines of the file that could show it.
+  // If so, they and the machines that could show it.
   [[nodiscard]] MachineList referees() const;
   // Those of the latter that have not been heard.
   [[nodiscard]] MachineList unmet_founders() const;

@@ -32,6 +32,8 @@ class Evidence {
   // An id's later owner shows that only if it was given the id after this one.
   [[nodiscard]] bool shows_end_of(const RecordedWorker& worker) const {
     if (const RecordedWorker* same = find(worker)) return same->retired;
+    // It may have been restored from a record that was further behind.
+    if (worker.is_restored && worker.joined && worker.born != 0 && !lacks(worker.born)) return true;
     const RecordedWorker* heir = record_.workers.find(worker.id);
     return worker.joined && heir != nullptr && !lacks(worker.added) &&
            (heir->reuses > worker.reuses ||
@@ -129,12 +131,8 @@ class Salvage {
   [[nodiscard]] bool gives_way(const RecordedWorker& namesake, const RecordedWorker& lost) const {
     if (!namesake.joined) return false;
     if (namesake.retired || is_undead(namesake)) return true;
-    if (old_.origin != recovered_.origin) return false;
-    if (!namesake.is_restored || namesake.born / kLineageSpan > lost.born / kLineageSpan)
-      return !namesake.has_had_set;
-    // Another machine has restored it, from a record that was further behind.
-    return namesake.set.size == 0 && namesake.born != 0 && namesake.born < lost.born &&
-           !then_.lacks(namesake.born);
+    return old_.origin == recovered_.origin && !namesake.has_had_set &&
+           (!namesake.is_restored || namesake.born / kLineageSpan > lost.born / kLineageSpan);
   }
 
   void retire(const RecordedWorker& worker) {
@@ -203,7 +201,13 @@ class Salvage {
 }  // namespace
 
 LostChanges lost_changes(const FleetRecord& old, const FleetRecord& recovered) {
-  return recovered.machines.size() != 0 ? Salvage(old, recovered).work_out() : LostChanges();
+  // Whatever a later record of its history lacked had retired by then.
+  const auto is_overtaken = [&](const Ancestor& one) {
+    return one.lineage == old.lineage && one.last < old.entry && old.entry < one.absorbed;
+  };
+  if (recovered.machines.size() == 0 || std::ranges::any_of(recovered.ancestors, is_overtaken))
+    return {};
+  return Salvage(old, recovered).work_out();
 }
 
 bool has_gone_back(const FleetRecord& old, const FleetRecord& later) {

@@ -36,6 +36,10 @@ bool Past::absorb(const FleetRecord& old) {
     for (RecordChange& change : lost.changes) propose(std::move(change));
     return false;
   }
+  if (const Absorb all{old.lineage, old.entry}; lost.changes.empty() && !is_refused(all)) {
+    propose(all);
+    return false;
+  }
   for (const RecordChange& change : lost.changes) {
     world_.warn("a change that the recovery lacked cannot be made again: " +
                 refusal_of(record, change)->reason);

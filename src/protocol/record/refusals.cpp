@@ -238,6 +238,13 @@ Verdict check(const FleetRecord& record, const ReportDisk& change) {
   return check_life(record, change.machine);
 }
 
+Verdict check(const FleetRecord& record, const Absorb& change) {
+  const auto found = std::ranges::find(record.ancestors, change.lineage, &Ancestor::lineage);
+  if (found != record.ancestors.end() && change.through > std::max(found->last, found->absorbed))
+    return {};
+  return refuse(outdated, "the record has that already, or is of another history");
+}
+
 Verdict check(const FleetRecord& record, const Settle& change) {
   if (Verdict refusal = check_life(record, change.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(change.machine.id);
