@@ -122,6 +122,7 @@ std::string format_fleet(const Fleet& fleet, const std::filesystem::path& file) 
       "--help`.\n";
   text += "format = " + std::to_string(kFleetFormat) + '\n';
   text += "id = " + toml_string(format_fleet_id(fleet.id)) + '\n';
+  if (!fleet.may_be_upgraded) text += "upgraded = false\n";
   text += "key_file = " + toml_path(fleet.key_file, fleet.written.key_file, folder) + '\n';
   text += "state_dir = " + toml_path(fleet.state_dir, fleet.written.state_dir, folder) + '\n';
   text += "run_dir = " + toml_path(fleet.run_dir, fleet.written.run_dir, folder) + '\n';

@@ -118,7 +118,8 @@ Blob first_format_sample(std::string_view title) {
   Blob bytes;
   while (std::getline(file, line) && line.starts_with(' ')) {
     std::istringstream words(line);
-    for (unsigned value = 0; words >> std::hex >> value;) bytes.push_back(static_cast<std::byte>(value));
+    for (unsigned value = 0; words >> std::hex >> value;)
+      bytes.push_back(static_cast<std::byte>(value));
   }
   return bytes;
 }
@@ -135,9 +136,19 @@ TEST_F(RecordFormat, TheFirstGivesOneRecordByEntriesOrSnapshotAndKeepsItsVote) {
 
   const RecordEntry voted = decode_entry(loaded.pledge.value).value();
   EXPECT_EQ(encode(voted), first_format_sample("entry 4"));
-  for (const auto& refusal : apply_entry(record, voted).refusals) EXPECT_FALSE(refusal);
-  EXPECT_EQ(record.level, 7);
+  apply_entry(record, voted);
+  EXPECT_FALSE(record.workers.find("w")->held_by);
+  EXPECT_TRUE(record.machines.find("beta")->written_off);
+  EXPECT_EQ(record.machines.find("beta")->newest_level, 7);
   EXPECT_EQ(decode_record(encode(record)), record);
+}
+
+TEST_F(RecordFormat, TheFirstOpensAtALevelThatItsOwnReleaseIsRefusedAt) {
+  const Level level = decode_record(first_format_sample("a snapshot of entry 3")).value().level;
+  EXPECT_TRUE(Levels().check(level, "this agent"));
+  const Result<> met = Levels().check_peer(level, 6, 6);
+  ASSERT_FALSE(met);
+  EXPECT_EQ(met.error().code, Errc::incompatible);
 }
 
 }  // namespace

@@ -94,7 +94,7 @@ TEST_F(Upgrade, RefusesTheOldReleaseAfterwardsEvenWithAnEmptyDisk) {
     said.clear();
     install(5, kOld);
     EXPECT_FALSE(rig.computers[5].serving());
-    EXPECT_NE(said.find("this agent ends at level 6: upgrade it"), said.npos) << said;
+    EXPECT_NE(said.find("this agent ends at level 7: upgrade it"), said.npos) << said;
   }
   install(5, kNew);
   expect_level(kNew.newest);

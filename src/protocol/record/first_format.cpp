@@ -32,6 +32,7 @@ std::size_t next_worker_id(const FleetRecord& record, const AddWorker& change) {
 
 void complete(FleetRecord& record, const RecordNews& news) {
   const bool is_recovered = record.entry > kLineageSpan;
+  record.level = kFirstLevel;
   record.origin = {};
   record.is_upgraded = false;
   for (const RecordedMachine& listed : record.machines) {
