@@ -80,7 +80,7 @@ class ScriptedPeer : public testing::Test {
   void greet(U8 errand) {
     const Fleet fleet = sample_fleet();
     host.node->on_connected(kLink, host.now);
-    const Buffer hello = record(1, U16{6}, U16{6}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun},
+    const Buffer hello = record(1, U16{7}, U16{7}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun},
                                 kCopy, errand, digest_of(fleet), Var{1024}, Var{65536}, host.now,
                                 Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{1});
     host.node->on_bytes(kLink, hello.bytes(), host.now);

@@ -154,8 +154,8 @@ class Editor {
     take_name_and_id(worker);
     worker.is_restored = change.owner != kAnyOwner;
     worker.owner = worker.is_restored ? change.owner : owner_of(worker);
-    // A lost namesake may have had this very id, from fewer moves on.
-    if (!worker.is_restored && worker.first_moves != 0 && entry_ > kLineageSpan)
+    // A lost namesake may have had this very id, and must not share its fate.
+    if (!worker.is_restored && worker.joined && entry_ > kLineageSpan)
       worker.owner ^= record_.lineage << 1;
     worker.added = entry_;
     worker.born = worker.is_restored ? change.born : entry_;
