@@ -10,6 +10,7 @@ class StaleRun {
 
   void run() {
     ASSERT_TRUE(fleet_.settle());
+    fleet_.timeline.run_for(kSecond);
     change_workers(2, "old", true);
     Indices survivors{0, 1};
     for (const std::size_t index : survivors) fleet_[index].lose_power();
