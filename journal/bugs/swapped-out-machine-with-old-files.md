@@ -7,9 +7,9 @@
 - Test: none
 - Cost: none
 
-## How it would show
+## How it showed
 
-As [the case with an edited file](swapped-out-machine-denies-saved-state.md), but the two machines that lost their disks also come back with files from before the retirement.
+As [the case with an edited file](swapped-out-machine-denies-saved-state.md), but the two machines that lost their disks also come back with files from before the retirement. That script, so changed, gave the old version as sure in 2 of 2 runs, and the two went on giving it after the others had booted.
 
 ## Cause
 

@@ -98,7 +98,7 @@ def test_two_empty_disks_of_three_are_not_reliable_until_they_hear_the_third(she
 
 
 def test_a_backup_from_when_the_fleet_had_shrunk_to_one_is_not_sure(shell):
-    found(shell, "--machines 3 --workers 1")
+    shell.boot("--machines 3 --workers 1")
     for name in ("m2", "m1"):
         leave(shell, name)
     shell.run("publish --as w0 old")
