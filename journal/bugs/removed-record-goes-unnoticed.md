@@ -11,7 +11,7 @@
 
 **Takes** A rare combination, or a cleaner of old files: `record` is the one that a calm fleet never touches.
 
-**Promise** R25: "A missing, broken or foreign `record` is got from a neighbour". docs/formats/record.md: if it "is removed or changed in size while in use", the agent warns and writes it anew. R23.
+**Promise** R25: "A missing, broken or foreign `record` is got from a neighbour". docs/internals/formats/record.md: if it "is removed or changed in size while in use", the agent warns and writes it anew. R23.
 
 **Seen** With 8 s between the removals, no agent warns, saves succeed, and `--safe-to-stop` says yes on all. After an orderly stop and a boot the fleet is founded again, and the joined worker's state is dropped from all three disks: 2 of 2 runs. The control: 0 of 1.
 

@@ -11,7 +11,7 @@
 
 **Takes** Slow storage on most witnesses, as with throttled volumes, though each is under the second that counts as slow.
 
-**Promise** S3 and docs/state.md: a save "takes a round trip and a sync". S12: "A slow machine holds up no save for over 3 s". R2: a change needs most witnesses, and all five answer. S6.
+**Promise** S3 and docs/reference/state.md: a save "takes a round trip and a sync". S12: "A slow machine holds up no save for over 3 s". R2: a change needs most witnesses, and all five answer. S6.
 
 **Seen** A first save needs three syncs in a row. It took 0.5 s with syncs of 150 ms (the control), 4 s at 300, 8 s at 400 and 450, and 19 s at 600. At 800 ms it took 43 s once, and was not done after 60 s twice (3 of 3 over 20 s). Three slow witnesses of five, at 600 ms: 12 s. Two of three: 10 s.
 
