@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), the clients
 - Promises: M4, C1
-- Test: `TestALargeRequestKeepsItsPlaceBeforeSmallSends` in go/crowds_test.go, and `test_a_large_request_keeps_its_place_before_small_sends` in tests/python/test_held_up_calls.py
+- Test: `TestALargeRequestKeepsItsPlaceBeforeSmallSends` in go/crowds_test.go. Python has only the tester's script, since a like test passed without the fix
 - Cost: a call in the C API
 
 ## How it showed

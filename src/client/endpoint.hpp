@@ -230,7 +230,8 @@ class Endpoint final : public Asker {
   std::optional<std::uint64_t> refused_at_;
   Track refused_on_ = Track::ordinary;
 
-  Time waits_reviewed_at_ = 0;  // By the agent's pulse, so that its absence does not count.
+  Time waits_reviewed_at_ = 0;     // By the agent's pulse, so that its absence does not count.
+  bool replies_may_wait_ = false;  // Since then their queue was so full that more may lack room.
   bool is_closing_ = false;
   unsigned urgent_in_a_row_ = 0;
   std::vector<Outcome> left_unsettled_;

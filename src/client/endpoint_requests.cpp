@@ -6,7 +6,7 @@ namespace hearsay {
 namespace {
 
 constexpr Time kWaitsReviewGap = 200 * kMillisecond;
-// Replies may have waited for room while this worker made no calls, so a longer gap counts as this.
+// Nothing is known of the time between two reviews, so a longer gap counts as this.
 constexpr Time kLongestCountedGap = kSecond;
 
 }  // namespace
@@ -46,9 +46,7 @@ Time Endpoint::begin_to_follow(const MessageId& sent, const Postage& postage) {
     return expiry;
   }
   if (postage.label.is_request) {
-    const Life server = postage.expires_at == kEndOfTime ? life_of(sent.receiver) : Life();
-    requests_.add(sent, postage.due.value_or(postage.expires_at), server.incarnation,
-                  server.phase == Phase::running);
+    requests_.add(sent, postage.due.value_or(postage.expires_at));
     ledger_.note_request(column_of(sent.receiver), sent.number);
   }
   return postage.expires_at;
@@ -59,13 +57,16 @@ Time Endpoint::begin_to_follow(const MessageId& sent, const Postage& postage) {
 void Endpoint::end_hopeless_waits(Time now) {
   const Time beat = view_.header->pulse.load().beat;
   if (beat - waits_reviewed_at_ < kWaitsReviewGap || evicted()) return;
-  const Time elapsed = std::min(beat - std::exchange(waits_reviewed_at_, beat), kLongestCountedGap);
+  const Time gap = beat - std::exchange(waits_reviewed_at_, beat);
+  const Time elapsed =
+      std::exchange(replies_may_wait_, false) ? 0 : std::min(gap, kLongestCountedGap);
   const auto standing_of = [&](WorkerId server) {
     const Life life = life_of(server);
     const bool is_gone = !view_.is_of(server) || life.phase != Phase::running ||
                          !life.is_machine_heard(beat - life.transit);
     return OpenRequests::Standing{ledger_.settled_through(Track::urgent, column_of(server)),
-                                  life.incarnation, is_gone};
+                                  tenancy_.exact(now), life.incarnation, life.machine_heard_at,
+                                  is_gone};
   };
   try {
     requests_.give_up_on_gone(elapsed, view_.header->delivery_timeout.load(), standing_of);
@@ -95,7 +96,10 @@ void Endpoint::tell_of_lost_replies(Time now) {
 void Endpoint::take_replies(Time now) {
   if (mailbox_.tracks_in_use() == 1) return;
   InboxReader& replies = half(Track::reply).reader;
+  std::size_t taken_bytes = 0;
   while (const Result<Message> reply = replies.try_receive(now)) {
+    taken_bytes += letter_bytes(reply->payload.size());
+    replies_may_wait_ |= 2 * taken_bytes >= half(Track::reply).buffer.most_payload_bytes();
     const auto [asker, number] = replies.last_answered();
     // First, in case there is no memory for the copy.
     std::ignore = replies.confirm(reply->id);

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "ipc/incarnation.hpp"
 
 namespace hearsay {
 
@@ -28,8 +27,7 @@ OpenRequests::Entry* OpenRequests::find(const MessageId& request) {
   return is_open ? rest.data() : nullptr;
 }
 
-void OpenRequests::add(const MessageId& request, Time deadline, Incarnation newest,
-                       bool is_running) {
+void OpenRequests::add(const MessageId& request, Time deadline) {
   // A send that found no memory after this call has left its number for the next.
   cancel(request);
   Server& server = servers_[request.receiver];
@@ -39,9 +37,7 @@ void OpenRequests::add(const MessageId& request, Time deadline, Incarnation newe
   }
   Entry& entry = server.entries.emplace_back();
   entry.number = request.number;
-  entry.is_guess = !is_running;
   entry.deadline = deadline;
-  entry.reader = is_running ? newest : newest + 1;
   last_ = request;
   ++count_;
   if (deadline == kEndOfTime) ++endless_;
@@ -87,6 +83,9 @@ void OpenRequests::note_reply(const MessageId& request, const Message& reply) {
   if (entry == nullptr || entry->stage == Stage::answered) return;
   replies_[request] = {{reply.payload.begin(), reply.payload.end()}, reply.stamp};
   finish(request.receiver, *entry, Stage::answered);
+  // Its other replies may be on their way behind this one.
+  if (Server& server = servers_.at(request.receiver); request.number <= server.doubted)
+    server.doubted_for = 0;
 }
 
 void OpenRequests::note_failure(const Outcome& failure) {
@@ -103,17 +102,15 @@ void OpenRequests::give_up_on_gone(Time elapsed, Time patience,
   for (auto& [receiver, server] : servers_) {
     const Standing standing = standing_of(receiver);
     server.doubted_for += elapsed;
+    const bool knows_readers = standing.newest_as_of >= server.settled_by;
     bool goes_on = false;
     std::uint64_t newest = 0;
     for (Entry& entry : server.entries) {
-      if (entry.is_guess && standing.newest >= entry.reader) {
-        // Numbers jump at a first start, a boot or a move.
-        if (standing.newest >> kEraShift != entry.reader >> kEraShift)
-          entry.reader = standing.newest;
-        entry.is_guess = false;
-      }
+      if (knows_readers && entry.reader == 0 && entry.number <= server.settled)
+        entry.reader = standing.newest;
       if (entry.stage != Stage::waiting || entry.deadline != kEndOfTime ||
-          entry.number > standing.settled || (!standing.is_gone && entry.reader >= standing.newest))
+          entry.number > standing.settled ||
+          (!standing.is_gone && (entry.reader == 0 || entry.reader >= standing.newest)))
         continue;
       if (entry.number > server.doubted) {
         newest = entry.number;
@@ -122,6 +119,10 @@ void OpenRequests::give_up_on_gone(Time elapsed, Time patience,
       } else {
         finish(receiver, entry, Stage::unanswered);
       }
+    }
+    if (knows_readers) {
+      server.settled = standing.settled;
+      server.settled_by = standing.now;
     }
     if (goes_on) continue;
     server.doubted = newest;

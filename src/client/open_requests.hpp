@@ -16,13 +16,15 @@ class OpenRequests {
   // What is known of a worker that has been asked.
   struct Standing {
     std::uint64_t settled = 0;  // Requests up to this number have their outcomes.
+    Time now = 0;               // They had them by this time of the view's.
     Incarnation newest = 0;
+    Time newest_as_of = 0;
     bool is_gone = false;  // That one has ended, or is out of reach.
   };
 
   [[nodiscard]] bool has_room() const { return count_ < Worker::kMostRequests; }
-  // `newest` is its receiver's incarnation. Numbers must not fall.
-  void add(const MessageId& request, Time deadline, Incarnation newest, bool is_running);
+  // Numbers must not fall.
+  void add(const MessageId& request, Time deadline);
   void cancel(const MessageId& request);
 
   // These two ignore requests that are not open. A reply outweighs a failure.
@@ -48,11 +50,10 @@ class OpenRequests {
   // Small, since `kMostRequests` of them must fit in the allowance for the process.
   struct Entry {
     std::uint64_t number : 56 = 0;
-    Stage stage : 6 = Stage::waiting;
-    bool is_guess : 1 = false;    // `reader` has not been seen to start.
+    Stage stage : 7 = Stage::waiting;
     bool is_unnamed : 1 = false;  // It has finished, and `next_finished` has yet to say so.
     Time deadline = 0;
-    Incarnation reader = 0;  // The first that can have received it.
+    Incarnation reader = 0;  // The last that can have confirmed it, once that is known.
   };
   static_assert(sizeof(Entry) == 24);
   struct Server {
@@ -61,6 +62,9 @@ class OpenRequests {
     std::size_t ended = 0;
     std::size_t unnamed = 0;
     std::uint64_t unnamed_from = 0;  // None of those has a lower number.
+    // Those up to this number had their outcomes by then, so no later incarnation has read them.
+    std::uint64_t settled = 0;
+    Time settled_by = 0;
     // The readers of those up to this number have been gone for so long.
     std::uint64_t doubted = 0;
     Time doubted_for = 0;

@@ -76,25 +76,6 @@ def test_a_pause_in_a_send_does_not_put_off_the_expiry(w0, w1, monkeypatch):
     assert fates(w0) == [Fate.NOT_DELIVERED, Fate.DELIVERED]
 
 
-def test_a_large_request_keeps_its_place_before_small_sends(w0, w1):
-    def fill():
-        while isinstance(w0.send_to_all([1], bytes(1000), urgent=True)[0], hearsay.MessageId):
-            pass
-
-    while w1.stats().unread < 100:
-        fill()
-    fill()
-    with ThreadPoolExecutor(1) as pool:
-        asking = pool.submit(w0.request, 1, bytes(60_000), PATIENCE)
-        while not asking.done():
-            with w1.receive(PATIENCE) as message:
-                if message.is_request:
-                    w1.reply(message, b"answer", PATIENCE)
-            for _ in range(20):
-                fill()
-    assert asking.result().payload == b"answer"
-
-
 def test_an_exception_out_of_send_to_all_does_not_keep_the_worker_open(fleet):
     with pytest.raises(TypeError) as kept, hearsay.Worker(fleet, "w0", timeout=PATIENCE) as worker:
         worker.send_to_all([1], "text")
@@ -149,16 +130,16 @@ async def test_no_other_task_takes_the_sign_that_the_first_asker_sleeps_for(flee
         first, second = take(w1), take(w1)
 
         def next_finished_request(handle, native=_native.next_finished_request):
-            if (finished := native(handle)) is None and is_second_named and not has_answered:
-                has_answered.append(w1.reply(first, b""))
-                time.sleep(0.2)
-            if finished == second.id:
-                is_second_named.append(True)
+            if (finished := native(handle)) == second.id:
+                asyncio.get_running_loop().call_soon(answer_first)
             if finished == first.id:
                 assert asyncio.current_task() is tasks[0]
             return finished
 
-        is_second_named, has_answered = [], []
+        def answer_first():
+            w1.reply(first, b"")
+            time.sleep(0.2)
+
         monkeypatch.setattr(_native, "next_finished_request", next_finished_request)
         w1.reply(second, b"")
         await asyncio.gather(*tasks)

@@ -104,6 +104,7 @@ TEST_F(EndingWaits, AConfirmedRequestWaitsForAsLongAsItsServerWorks) {
 
 TEST_F(EndingWaits, AConfirmedRequestFailsOnceItsServerHasEnded) {
   const MessageId request = settled(ask());
+  rig->run_for(kSecond);
   restart_server();
   const MessageId later = settled(ask());
   EXPECT_EQ(result_of(request, 10 * kSecond), "unanswered");
@@ -111,6 +112,44 @@ TEST_F(EndingWaits, AConfirmedRequestFailsOnceItsServerHasEnded) {
   rig->workers[kServer].reset();
   computer(kServer).power_off();
   EXPECT_EQ(result_of(later, 10 * kSecond), "unanswered");
+}
+
+TEST_F(EndingWaits, ARequestThatASuccessorConfirmedWaitsForThatOnesReply) {
+  const MessageId request =
+      rig->send(kAsker, kServer, {}, Endpoint::postage_of_request(kEndOfTime, 0)).value();
+  rig->run_for(kSecond);
+  restart_server();
+  ASSERT_EQ(read(kServer, 1, kSecond), 1U);
+  EXPECT_EQ(result_of(request, 20 * kSecond), "empty");
+  answer(request);
+  EXPECT_EQ(result_of(request), "reply");
+}
+
+using SlowAsker = Channels;
+
+TEST_F(SlowAsker, GetsEveryReplyOfServersThatHaveEnded) {
+  constexpr WorkerId kServers = 40;
+  Fleet file = make_fleet(3, kServers + 1);
+  file.settings = {};
+  start(file);
+  std::vector<MessageId> open;
+  for (WorkerId server = 1; server <= kServers; ++server)
+    open.push_back(rig->send(0, server, {}, Endpoint::postage_of_request(kEndOfTime, 0)).value());
+  rig->idle_worker = 0;
+  const std::vector<std::byte> answer(60'000);
+  for (const MessageId& request : open) {
+    ASSERT_EQ(read(request.receiver, 1, kSecond), 1U);
+    ASSERT_TRUE(rig->send(request.receiver, 0, answer,
+                          rig->endpoint(request.receiver).postage_of_reply(request).value()));
+    rig->workers[request.receiver].reset();
+  }
+  for (WorkerId look = 0; look < 2 * kServers && !open.empty(); ++look) {
+    rig->run_for(kSecond);
+    std::erase_if(open, [&](const MessageId& request) {
+      return rig->endpoint(0).try_take_reply(request, computer(0).now()).has_value();
+    });
+  }
+  EXPECT_EQ(open.size(), 0U);
 }
 
 // The asker sleeps through the cut, so only the server can tell.
