@@ -53,6 +53,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
           lifecycle:
             # A drained node leaves the fleet. One with workers or queues refuses, and so stays.
+            # Each refusal takes 2 s, so a worker has 10 s to begin its drain, and 45 s to end it.
             preStop:
               exec:
                 command:
@@ -60,7 +61,7 @@ spec:
                   - -c
                   - |
                     {{- include "hearsay.nameMachine" $ | nindent 20 }}
-                    hearsay leave --timeout 45s || true
+                    for try in 1 2 3 4 5; do hearsay leave --timeout 9s && break; done; true
           volumeMounts:
             - {name: key, mountPath: /etc/hearsay-key, readOnly: true}
             - {name: run, mountPath: /run/hearsay}
