@@ -190,6 +190,64 @@ TEST_F(StaleRecovery, ALostWorkerFollowsItsMachineToANewId) {
   EXPECT_TRUE(record.includes(worker("late").set, worker("late").machine));
 }
 
+// Machine 0 recovers alone. Machine 1 knows of a `job` that the rest have since seen retire.
+class MiddlingRecord : public StaleRecovery {
+ protected:
+  RecordedWorker stage(const std::string& heir) {
+    fleet.switch_off({0});
+    join("job", 2, 2);
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({1});
+    retire("job", 2);
+    RecordedWorker lost = join(heir, 2, 2);
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({2, 3, 4});
+    fleet.switch_on({0});
+    EXPECT_TRUE(fleet[0].keeper->recover());
+    fleet.timeline.run_for(kSecond);
+    return lost;
+  }
+};
+
+TEST_F(MiddlingRecord, OustsNobodyIfItReturnsFirst) {
+  const RecordedWorker lost = stage("job");
+  bring_back({1});
+  bring_back();
+  expect_back(lost);
+}
+
+TEST_F(MiddlingRecord, RevivesNobodyIfItReturnsLast) {
+  stage("other");
+  bring_back();
+  bring_back({1});
+  EXPECT_EQ(fleet[0].record().workers.find("job"), nullptr);
+}
+
+TEST(Recoveries, OfAJoinerAloneGoOnAfterItsBootOnceTheOthersAreBack) {
+  Settled fleet(5);
+  fleet[4].listed = {4};
+  fleet[4].has_joinable_file = true;
+  fleet.switch_off({0, 1, 2, 3});
+  ASSERT_TRUE(fleet[4].keeper->recover());
+  fleet.timeline.run_for(kSecond);
+  fleet.switch_off({4});
+  fleet.switch_on({0, 1, 2, 3, 4});
+  EXPECT_TRUE(fleet.settle());
+}
+
+TEST(Recoveries, KeepAJoinThatEveryDiskHasOnlyAsAVote) {
+  Settled fleet(2);
+  for (Member& member : fleet.members) member.least_disk_latency = 50 * kMillisecond;
+  ASSERT_EQ(fleet.propose(0, AddWorker{{.joined = true, .name = "first"}, true}).kind, made);
+  fleet.switch_off({0, 1});
+  fleet.switch_on({0, 1});
+  ASSERT_EQ(fleet[0].record().workers.find("first"), nullptr);
+  ASSERT_EQ(fleet[1].record().workers.find("first"), nullptr);
+  ASSERT_TRUE(fleet[0].keeper->recover());
+  fleet.timeline.run_for(2 * kSecond);
+  EXPECT_NE(fleet[0].record().workers.find("first"), nullptr);
+}
+
 TEST(Foundings, AnOldOnesRecoveryDoesNotOutrankANewOne) {
   Settled fleet(6);
   for (int count = 0; count < 2; ++count) {
@@ -206,6 +264,28 @@ TEST(Foundings, AnOldOnesRecoveryDoesNotOutrankANewOne) {
   ASSERT_TRUE(fleet[0].keeper->recover());
   EXPECT_TRUE(fleet.settle());
   EXPECT_NE(fleet[5].record().workers.find("w9"), nullptr);
+}
+
+TEST(Branches, OneThatOnlyChangedAWorkerDoesNotGiveWayInSilence) {
+  Settled fleet(6);
+  const Indices witnesses{0, 1, 2, 3, 4};
+  std::map<std::size_t, RecordFiles::Record> backups;
+  for (const std::size_t index : witnesses) backups.emplace(index, fleet[index].disk.record());
+  EditWorker edit{1, fleet.file.workers[0]};
+  edit.worker.optional = true;
+  ASSERT_EQ(fleet.propose(5, edit).kind, made);
+  fleet.isolate({5});
+  fleet.switch_off(witnesses);
+  for (const auto& [index, backup] : backups) fleet[index].disk.restore(backup);
+  // After the second boot, none has the entries that would show where the two parted.
+  for (int boots = 0; boots < 2; ++boots) {
+    fleet.switch_off(witnesses);
+    fleet.switch_on(witnesses);
+    for (int count = 0; count < 3; ++count) ASSERT_TRUE(fleet.decides(0));
+  }
+  fleet.heal();
+  EXPECT_FALSE(fleet.settle());
+  EXPECT_TRUE(fleet.has_warned_of("another history"));
 }
 
 TEST(Foundings, AnUpgradeIsKnownThoughEveryWitnessIsNew) {

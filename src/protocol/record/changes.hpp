@@ -37,8 +37,10 @@ struct AddWorker {
   WorkerEntry worker;
   bool takes_any_id = false;
   std::vector<WorkerId> avoided = {};  // Its machine still has their last owners' mailboxes.
-  // Given only for one that a recovery lacked. That may be on a retired machine which it outlasts.
+  // These are only for one that a recovery lacked. It may be on a retired machine that it outlasts.
   Owner owner = kAnyOwner;
+  EntryNumber born = 0;
+  bool has_had_set = false;
 };
 
 // These two expect that revision, and replace every field. A name never changes, a retirement or a
@@ -96,6 +98,12 @@ struct ReportDisk {
   std::uint64_t disk = 0;
 };
 
+// All that an ancestor's record had at that entry has been restored.
+struct Absorb {
+  std::uint64_t lineage = 0;
+  EntryNumber through = 0;
+};
+
 // The record has all that it can take of the earlier records on the machine's disk.
 struct Settle {
   AdmittedMachine machine;
@@ -119,6 +127,11 @@ struct ChangeWitness {
   EntryNumber seated = 0;
   MachineId machine = 0;
   bool sits = false;
+};
+
+// Sets `FleetRecord::sidelined`, until the witnesses change. Expects the machine to be one.
+struct Sideline {
+  MachineId machine = 0;
 };
 
 // Expects that revision, and that the set has that term, if one is given. Its state goes with it.
@@ -160,10 +173,10 @@ struct RaiseLevel {
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
-using RecordChange =
-    std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
-                 ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
-                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle>;
+using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
+                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
+                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel,
+                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline, Absorb>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

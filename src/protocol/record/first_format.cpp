@@ -32,6 +32,7 @@ std::size_t next_worker_id(const FleetRecord& record, const AddWorker& change) {
 
 void complete(FleetRecord& record, const RecordNews& news) {
   const bool is_recovered = record.entry > kLineageSpan;
+  record.level = kFirstLevel;
   record.origin = {};
   record.is_upgraded = false;
   for (const RecordedMachine& listed : record.machines) {
@@ -43,7 +44,7 @@ void complete(FleetRecord& record, const RecordNews& news) {
   const auto complete_worker = [&](WorkerId id) {
     RecordedWorker& worker = record.workers.edit(id);
     worker.owner = worker.name.empty() ? kAnyOwner : owner_of(worker);
-    worker.added = 0;
+    worker.added = worker.born = 0;
     worker.has_had_set = worker.set.term != 0;
   };
   std::ranges::for_each(news.workers, complete_worker);

@@ -135,6 +135,11 @@ MachineList Keeper::referees() const {
     const RecordedMachine* known = current().machines.find(id);
     if (known == nullptr || !known->retired) machines.insert(id);
   }
+  // The file of one that joined lists no others.
+  for (const RecordedMachine& machine : current().machines) {
+    if (machines.size() >= kSetSize || !world_.is_joinable()) break;
+    if (!machine.retired) machines.insert(machine.id);
+  }
   return machines;
 }
 
@@ -264,8 +269,8 @@ void Keeper::advance(const RecordEntry& entry, Bytes bytes) {
 }
 
 void Keeper::replace(FleetRecord record) {
-  if (has_gone_back(current(), record)) file_.keep_superseded(current());
-  history_.replace(std::move(record));
+  if (FleetRecord old = history_.replace(std::move(record)); has_gone_back(old, current()))
+    file_.keep_superseded(with_vote(std::move(old), pledge_));
   file_.note_new_record();
   announce({.is_all_new = true});
   petitions_.on_jump();
@@ -291,7 +296,7 @@ std::optional<RecordChange> Keeper::next_chore() {
   // Its sets must not answer for themselves either.
   if (is_named() && may_be_a_branch()) file_.begin_new_life();
   if (is_named() && has_regressed_for_good()) file_.begin_new_life();
-  if (is_named() && self->lacks_disk() != (file_.disk() == 0) &&
+  if (is_named() && (self->lacks_disk() ? 0 : self->disk) != file_.disk() &&
       (self->lacks_disk() || record.witnesses.contains(self->id)))
     return ReportDisk{{self->id, self->admitted}, file_.disk()};
   if (!is_named() && self != nullptr && self->life <= life() && self->reuses <= reuses_)
@@ -303,6 +308,7 @@ std::optional<RecordChange> Keeper::next_chore() {
   seats_.watch();
   if (leader_of(record, world_) != world_.self()) return {};
   if (const std::optional<ChangeWitness> change = seats_.next_change()) return *change;
+  if (const std::optional<Sideline> change = seats_.absent_witness()) return *change;
   // Only the witnesses before are sure to have that entry, and one of them may be about to go.
   if (record.seated == record.entry && record.entry != 1) return NoChange();
   return {};

@@ -238,6 +238,13 @@ Verdict check(const FleetRecord& record, const ReportDisk& change) {
   return check_life(record, change.machine);
 }
 
+Verdict check(const FleetRecord& record, const Absorb& change) {
+  const auto found = std::ranges::find(record.ancestors, change.lineage, &Ancestor::lineage);
+  if (found != record.ancestors.end() && change.through > std::max(found->last, found->absorbed))
+    return {};
+  return refuse(outdated, "the record has that already, or is of another history");
+}
+
 Verdict check(const FleetRecord& record, const Settle& change) {
   if (Verdict refusal = check_life(record, change.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(change.machine.id);
@@ -271,6 +278,11 @@ Verdict check(const FleetRecord& record, const ChangeWitness& change) {
     return refuse(outdated, "the witnesses were changed meanwhile");
   if (change.sits) return check_in_service(record.machines, change.machine);
   return record.witnesses.size() > 1 ? Verdict() : refuse(invalid, "a fleet needs a witness");
+}
+
+Verdict check(const FleetRecord& record, const Sideline& change) {
+  if (record.witnesses.contains(change.machine)) return {};
+  return refuse(outdated, "the witnesses were changed meanwhile");
 }
 
 }  // namespace
