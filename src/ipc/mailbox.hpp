@@ -22,7 +22,7 @@
 
 namespace hearsay {
 
-inline constexpr std::uint64_t kMailboxMagic = 0x3658'4f42'5953'5248;  // "HRSYBOX6"
+inline constexpr std::uint64_t kMailboxMagic = 0x3758'4f42'5953'5248;  // "HRSYBOX7"
 
 // Finds the parts of a mapped mailbox, and of one of its ports.
 class Mailbox {

@@ -19,7 +19,7 @@
 namespace hearsay {
 
 inline constexpr std::uint64_t kViewFamily = 0x0057'4556'5953'5248;  // "HRSYVEW"
-inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'6'} << 56);
+inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'7'} << 56);
 
 inline Duration age_of(Time then, Time now) {
   return is_unknown(then) ? kUnknownAge : Duration(std::max<Time>(0, now - then));

@@ -203,6 +203,54 @@ TEST_F(Recalling, AReaderThatIsBackDoesNotHideAnotherThatIsLost) {
   EXPECT_EQ(answer.lost_reader.worker, 1U);
 }
 
+TEST_F(Recalling, AMachineThatBootedBehindACutIsNotTakenForOneThatKnowsNothing) {
+  pass_on(kSubject, {1});
+  const Stamp last = rig.endpoint(kSubject).tick(now_on(0));
+  crash(kSubject);
+  const auto part = [&](void (Rig::*change)(const Computer&, const Computer&)) {
+    for (const std::size_t one : {0, 1}) {
+      for (const std::size_t other : {2, 3, 4})
+        (rig.*change)(rig.computers[one], rig.computers[other]);
+    }
+  };
+  part(&Rig::cut);
+  cut_power(4);
+  restore_power(4);
+  rig.run_for(5 * kSecond);
+  start(4);
+  rig.endpoint(4).learn(kSubject, last);
+  rig.run_for(kSecond);
+  // The next agent owes no claim, so only a canvass finds that holder.
+  restart_agent(4);
+  for (const WorkerId other : {2, 7, 12, 17, 3, 8, 13, 18}) crash(other);
+  rig.run_for(3 * kSecond);
+  part(&Rig::mend);
+  const auto lacks_it = [&] {
+    const Freshest answer = ask_on(1, kSubject);
+    return answer.coverage.reliable && !reader(1).presence(4, now_on(1)).is_silent() &&
+           answer.holders[0].stamp != last;
+  };
+  EXPECT_FALSE(rig.run_until(lacks_it, 5 * kSecond));
+  EXPECT_TRUE(ask_on(1, kSubject).coverage.reliable);
+}
+
+TEST_F(Recalling, AWaitForAWorkerThatMovesIsPutDownToItsReader) {
+  const WorkerId moved = join("q", 3);
+  close(moved);
+  rig.run_for(kSecond);
+  for (const WorkerId lost : {3, 8, 13, 18}) crash(lost);
+  rig.computers[3].power_off();
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(rig.send(kSubject, moved, {}));
+  rig.run_for(kSecond);
+  join("q", 4, Form::Wish::take_over);
+  ASSERT_TRUE(rig.run_until([&] { return rig.receive(moved).has_value(); }, kSecond));
+  rig.run_for(kSecond);
+  const Status status = reader(4).status(now_on(4));
+  EXPECT_EQ(status.metric("slow_for_reader"), 1U);
+  EXPECT_EQ(status.metric("slow_for_route"), 0U);
+}
+
 class RecallingUnasked : public Recalling {
  protected:
   RecallingUnasked() : Recalling(false) {}

@@ -37,7 +37,7 @@ class WaitSampler {
   void set_stride(double stride);
   [[nodiscard]] bool lacks_room(const Outbox& outbox, const Channel& channel) const;
   [[nodiscard]] Holdup holdup_of(const Outbox& outbox, const Channel& channel,
-                                 MachineId machine) const;
+                                 const LifeRecord& receiver) const;
   void trace(Session& session);
 
   const Context& context_;

@@ -90,21 +90,14 @@ class Covers {
     Cover cover;
     Time name = 0;
   };
-  struct Boot {
-    std::uint64_t epoch = 0;
-    Time counts_from = 0;
-  };
 
   void publish(MachineId clerk) const;
 
   const Context& context_;
   const Roster& roster_;
   std::vector<std::array<Known, 2>> clerks_;  // The latest edition, and the one before.
-  std::vector<Boot> boots_;
   MachineMask living_;
   MachineMask counted_;
-  Time reviewed_at_ = kLongAgo;
-  Time reviewed_since_ = 0;
   Time needed_at_ = kLongAgo;
 };
 

@@ -11,6 +11,9 @@ namespace hearsay {
 
 class Routes;
 
+// A boot is new until its first worker has run for this long.
+inline constexpr Time kNewBootFor = 500 * kMillisecond;
+
 class Roster {
  public:
   // Carries on from what the view holds.
@@ -37,6 +40,7 @@ class Roster {
   // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
   void note_heard(MachineId machine, Time written_at, Time transit);
+  void note_new_boot(MachineId machine, Time at) { entry_for(new_boot_at_, machine) = at; }
   // Call each tick. Ends the wait that `note_gap` began, once the others have been heard.
   void review_gap(const Routes& routes);
   // Publishes the pulse, and records who went silent or came back.
@@ -69,6 +73,11 @@ class Roster {
   // here. A copy that booted before it is stopped as soon as it names such a worker.
   [[nodiscard]] std::uint64_t latest_epoch(MachineId machine) const {
     return machine < epochs_.size() ? epochs_[machine] : 0;
+  }
+  // When it last said that its boot was new, or `kLongAgo`.
+  [[nodiscard]] Time new_boot_at(MachineId machine) const {
+    return machine < new_boot_at_.size() && new_boot_at_[machine] != 0 ? new_boot_at_[machine]
+                                                                       : kLongAgo;
   }
   [[nodiscard]] bool is_heard(MachineId machine) const {
     return is_heard_within(machine, kHeardWithin);
@@ -138,6 +147,7 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
+  std::vector<Time> new_boot_at_;
   std::vector<std::uint16_t> machine_reuses_;
   std::bitset<kMaxMachines> has_living_;  // Cleared at the first tick after the last has gone.
   std::uint64_t living_version_ = 0;

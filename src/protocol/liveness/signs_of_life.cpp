@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 constexpr Time kQueueSettles = 500 * kMillisecond;
 // Flags, which end the section if any is set.
+constexpr unsigned kIsNewBoot = 1;
 constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
 
@@ -68,7 +69,10 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
     signs.steady = resident->testimony.has_left() ? 0 : steadiness_of(signs, context_.now);
     if (resident->testimony.needs_recall()) signs.steady |= Steady::kUndecided;
     put_signs(signs_, resident->id, signs, context_.now);
-    if (life.phase != Phase::never_started) time_life(context_, resident->id, life);
+    if (life.phase != Phase::never_started) {
+      time_life(context_, resident->id, life);
+      first_start_at_ = std::min({first_start_at_, life.alive_at, context_.now});
+    }
     put_roll_entry(roll_, context_.identity.epoch, resident->id, life,
                    context_.view.column(resident->id).lasting.peek());
     add_to_gist(resident->id, life, signs);
@@ -77,7 +81,11 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
   }
   const unsigned flags = (context_.failing_disks[context_.self] ? kDiskFails : 0) |
                          (context_.lost_copies[context_.self] ? kHasLostCopies : 0);
-  put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(), flags);
+  // It speaks of this moment, so its end needs no new roll.
+  const bool is_new_boot =
+      context_.identity.run == 1 && first_start_at_ > context_.now - kNewBootFor;
+  put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(),
+                   flags | (is_new_boot ? kIsNewBoot : 0));
   gist_.byte(flags);
   // Other machines place this one's instants by the roll's clock.
   gist_.fixed(context_.hidden_time());
@@ -212,6 +220,7 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Reader signs(in.sized());
   const unsigned flags = in.empty() ? 0 : in.byte();
   if (!in.ok()) return;
+  if ((flags & kIsNewBoot) != 0) roster_.note_new_boot(machine, source.written_at);
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
   context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
   const std::uint64_t epoch = source.edition.epoch;

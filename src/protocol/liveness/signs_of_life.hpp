@@ -69,6 +69,7 @@ class SignsOfLife final : public BulletinPart {
   Buffer gist_;
   Buffer rolled_gist_;
   std::vector<Queue> queues_;
+  Time first_start_at_ = kEndOfTime;  // Of any worker here.
 };
 
 }  // namespace hearsay
