@@ -116,6 +116,8 @@ struct Relocation {
   Duration age{};                   ///< Since it came to its machine.
   std::optional<MachineId> from;    ///< Its machine before that.
   Duration from_age = kUnknownAge;  ///< Since it came to that one.
+  /// If it had gone there from its present machine: since it came to this one that time.
+  std::optional<Duration> earlier_age = {};
 };
 
 struct Health {

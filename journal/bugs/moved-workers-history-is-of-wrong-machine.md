@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), leads from reading
 - Promises: H6, L10
 - Test: `test_a_moved_workers_history_has_each_machine_for_its_time_there` in tests/cli/test_successors.py
-- Cost: 16 bytes an id in the view, and `Health::relocations`
+- Cost: 24 bytes an id in the view, and `Health::relocations`
 
 ## How it showed
 

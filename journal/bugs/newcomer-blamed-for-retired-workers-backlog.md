@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), leads from reading
 - Promises: H3, R9
 - Test: `NextOwner.HasOnlyItsOwnShareOfABacklog`
-- Cost: An agent that restarts while two owners' messages wait names only the last incarnation's share. The rest counts in the total
+- Cost: An agent that starts with a backlog which is older than a column's owner names only the share of that one's last incarnation. The rest counts in the total
 
 ## How it showed
 

@@ -58,15 +58,18 @@ bool are_still_counted(const CrashRecord& crashes, const Life& life) {
 std::vector<Relocation> relocations_in(const View& view, Time now) {
   std::vector<Relocation> all;
   for (WorkerId q = 0, count = view.column_count(); q < count; ++q) {
-    const Home home = view.is_member(q) ? view.column(q).home.load() : Home{};
+    const Home home = view.is_member(q) ? view.column(q).homes[0].load() : Home{};
     if (home.since_ms == 0 || is_unknown(home.since())) continue;
     Relocation& one = all.emplace_back();
     one.worker = q;
     one.age = age_of(home.since(), now);
-    if (const Home last = view.column(q).last_home.load(); last.since_ms != 0) {
+    if (const Home last = view.column(q).homes[1].load(); last.since_ms != 0) {
       one.from = static_cast<MachineId>(last.machine);
       one.from_age = age_of(last.since(), now);
     }
+    if (const Home before = view.column(q).homes[2].load();
+        before.since_ms != 0 && before.machine == home.machine)
+      one.earlier_age = age_of(before.since(), now);
   }
   return all;
 }

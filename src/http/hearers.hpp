@@ -42,7 +42,10 @@ inline bool marks_gap(const Incident& incident, MachineId here) {
 
 // Whether a machine's incident came while a worker was there, which is now on `home`.
 inline bool has_touched(const Incident& incident, int home, const Relocation& came) {
-  if (std::cmp_equal(incident.subject, home)) return incident.age <= came.age;
+  if (std::cmp_equal(incident.subject, home)) {
+    return incident.age <= came.age || (came.earlier_age && incident.first_age >= came.from_age &&
+                                        incident.age <= *came.earlier_age);
+  }
   return came.from == incident.subject && incident.first_age >= came.age &&
          incident.age <= came.from_age;
 }

@@ -100,8 +100,7 @@ struct Home {
 
 struct Column {
   Latch<LifeRecord> life;
-  std::atomic<Home> home;
-  std::atomic<Home> last_home;
+  std::array<std::atomic<Home>, 3> homes;  // Of its present owner, the latest first.
   Seqlock<LastingLives> lasting;
 };
 

@@ -74,6 +74,10 @@ def test_a_moved_workers_history_has_each_machine_for_its_time_there(shell):
     eventually(lambda: "on m2" in shell.run("why w1 -m m0", None))
     own = history(shell, "w1")
     assert was_lost_before(moved, own, "m1") and not was_lost_before(moved, own, "m2")
+    shell.run("fleet move worker w1 --to m1")
+    eventually(lambda: "on m1" in shell.run("why w1 -m m0", None))
+    own = history(shell, "w1")
+    assert was_lost_before(moved, own, "m1") and not was_lost_before(moved, own, "m2")
 
 
 def test_a_worker_that_outlasts_its_machine_keeps_its_series(shell):

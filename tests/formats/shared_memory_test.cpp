@@ -110,7 +110,7 @@ std::string describe_view() {
             AT(quiet), AT(steady));
   STRUCTURE(HeardBounds, AT(after), AT(before));
   STRUCTURE(Lead, AT(best), AT(learnt_at));
-  STRUCTURE(Column, AT(life), AT(home), AT(last_home), AT(lasting));
+  STRUCTURE(Column, AT(life), AT(homes), AT(lasting));
   STRUCTURE(Superseded, AT(of), AT(floor), AT(best));
   STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(awaits_successor), AT(machine_epoch),

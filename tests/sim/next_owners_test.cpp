@@ -99,6 +99,28 @@ TEST_F(NextOwner, HasOnlyItsOwnShareOfABacklog) {
   EXPECT_EQ(feeders().back(), std::pair(id, std::uint64_t{7}));
 }
 
+TEST_F(NextOwner, KeepsItsShareOfABacklogThroughARestart) {
+  send_many(2, 3);
+  const WorkerId id = replace_by("new", 2);
+  send_many(column, 50);
+  crash(column);
+  open(column, 2);
+  send_many(column, 1);
+  EXPECT_EQ(feeders(), (Shares{{id, 51}, {2, 3}}));
+}
+
+TEST_F(NextOwner, HasAllOfABacklogThatBeganAfterItCameForANewAgentToo) {
+  const WorkerId id = replace_by("new", 2);
+  send_many(column, 50);
+  crash(column);
+  open(column, 2);
+  send_many(column, 1);
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(feeders(), (Shares{{id, 51}}));
+}
+
 TEST_F(NextOwner, AndTheOneAfterLeaveALostReaderItsId) {
   pass_on(kSubject, {2});
   pass_on(kSubject, {column});

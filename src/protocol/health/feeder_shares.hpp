@@ -12,17 +12,27 @@ namespace hearsay {
 
 class FeederShares {
  public:
-  // Fills in `senders`, `feeders` and `counts`. Call every second or so while there is a backlog.
-  void count(const View& view, const Resident& reader, BacklogRecord& backlog);
+  // Call one of these every second or so. The first fills in `senders`, `feeders` and `counts`.
+  void count(const Context& context, const Resident& reader, BacklogRecord& backlog);
+  void note_no_backlog(Time now) {
+    ends_.clear();
+    looked_at_ = now;
+  }
 
  private:
+  // As reuses: messages that may be any owner's.
+  static constexpr int kUnnamed = -1;
   // By track, column and its reuses: `Accepted::letters` after that sender's last message.
-  using Ends = std::map<std::tuple<Track, WorkerId, std::uint16_t>, std::uint64_t>;
+  using Ends = std::map<std::tuple<Track, WorkerId, int>, std::uint64_t>;
 
-  void divide(const View& view, const Port& queue, WorkerId column, Ends& next);
+  [[nodiscard]] bool may_have_missed_a_change(const Context& context, WorkerId column,
+                                              Time oldest_at) const;
+  void divide(const Context& context, const Port& queue, WorkerId column, Time oldest_at,
+              Ends& next);
   void credit(WorkerId sender, std::uint64_t unread);
 
   Ends ends_;
+  Time looked_at_ = kLongAgo;
   std::vector<Feeder> shares_;  // Of one column.
 };
 

@@ -117,10 +117,13 @@ std::int32_t HealthReports::growth_of(const Local& local) {
 
 BacklogRecord HealthReports::backlog_of(const Resident& resident, Local& local) const {
   const Time age = resident.oldest_age();
-  if (Duration(age) < Backlog::kLeastAge || local.samples.back().unread == 0) return {};
+  if (Duration(age) < Backlog::kLeastAge || local.samples.back().unread == 0) {
+    local.feeders.note_no_backlog(context_.now);
+    return {};
+  }
   BacklogRecord backlog{
       .oldest_at = context_.now - age, .growth = growth_of(local), .exists = true};
-  local.feeders.count(context_.view, resident, backlog);
+  local.feeders.count(context_, resident, backlog);
   return backlog;
 }
 

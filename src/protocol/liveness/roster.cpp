@@ -81,7 +81,7 @@ void Roster::follow_retirements(const FleetNews& news) {
     // A roll that lacks it says that it has not started, which is false if its entry came late.
     const bool has_just_come =
         !life.is_firsthand() &&
-        context_.now - context_.view.column(entry.id).home.load().since() < kHeardWithin;
+        context_.now - context_.view.column(entry.id).homes[0].load().since() < kHeardWithin;
     if (added > 1 || has_just_come || !life.is_machine_heard(context_.now - life.transit))
       missed = public_id(entry.id, count - 1);
   }
@@ -93,11 +93,12 @@ void Roster::note_home(const WorkerEntry& entry) const {
   Column& column = context_.view.column(entry.id);
   const bool is_new =
       !context_.view.is_member(entry.id) || entry.reuses > briefs_[entry.id].retirements;
-  const Home last = is_new ? Home{} : column.home.load();
+  const Home last = is_new ? Home{} : column.homes[0].load();
   if (entry.retired || (!is_new && last.machine == entry.machine)) return;
   const Time since = context_.view.header->pulse.live().machines != 0 ? context_.now : kLongAgo;
-  column.last_home.store(last);
-  column.home.store({since / kMillisecond, entry.machine});
+  column.homes[2].store(is_new ? Home{} : column.homes[1].load());
+  column.homes[1].store(last);
+  column.homes[0].store({since / kMillisecond, entry.machine});
 }
 
 void Roster::follow_fleet(const FleetNews& news) {
