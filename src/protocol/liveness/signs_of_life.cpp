@@ -71,7 +71,7 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
     put_signs(signs_, resident->id, signs, context_.now);
     if (life.phase != Phase::never_started) {
       time_life(context_, resident->id, life);
-      first_start_at_ = std::min({first_start_at_, life.alive_at, context_.now});
+      first_start_at_ = std::min(first_start_at_, context_.now);
     }
     put_roll_entry(roll_, context_.identity.epoch, resident->id, life,
                    context_.view.column(resident->id).lasting.peek());
