@@ -28,7 +28,7 @@ class WaitSampler {
   }
   // Call it after messages were written to the session.
   void fill(Session& session) {
-    if (std::ranges::count(held_.items, session.peer, &WaitSample::peer) != 0) trace(session);
+    if (!held_.items.empty()) trace(session);
   }
   void tick();
 
