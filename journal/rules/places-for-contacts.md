@@ -13,4 +13,6 @@ Growth comes first, since folding alone would blur the failures that a dead send
 
 It costs 512 bytes for each peer while that is needed, and 5 MiB of address space for each mailbox. All 32,768 places would have taken 32 MiB.
 
+By the plan, with the default bounds and eight workers a machine, the two tracks have 5,800 places between them at 4,000 workers. At 8,000 nothing is spare, and each keeps its 384. No run had more than 460 peers.
+
 The simulator's random fleets have too few workers to fill a track. tests/sim/crowded_tracks_test.cpp has 460, and a track of 9 places.

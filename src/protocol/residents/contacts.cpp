@@ -44,7 +44,9 @@ std::size_t Contacts::most() const {
   const MemoryPlan& plan = context_.plan;
   if (!folds_) return std::clamp(plan.most_contacts, reserved_, places());
   if (!can_grow()) return planned_;
-  return std::max(planned_, std::min({reserved_ + plan.spare_side_contacts, plan.most_side_contacts,
+  const std::size_t for_both = 2 * plan.most_side_contacts;
+  const std::size_t own = for_both - std::min(for_both, sibling_->reserved_);
+  return std::max(planned_, std::min({reserved_ + plan.spare_side_contacts, own,
                                       context_.tuning.residents.most_contacts, most_needed()}));
 }
 

@@ -24,6 +24,8 @@ class Contacts {
   // Allocates the memory for as many as the plan has. If they fold, any beyond those are given
   // back.
   Result<> reserve(std::size_t count, bool folds);
+  // Each side track may grow into what the other leaves of its share.
+  void share_with(const Contacts& other) { sibling_ = &other; }
 
   // 0 if there is none.
   [[nodiscard]] ContactSlot slot(std::size_t worker) const {
@@ -60,7 +62,7 @@ class Contacts {
   bool allocate_marks();
   void free_drained();
   bool take_over_from_worker(WorkerId worker);
-  [[nodiscard]] bool can_grow() const { return mailbox_.track != Track::ordinary; }
+  [[nodiscard]] bool can_grow() const { return sibling_ != nullptr; }
   [[nodiscard]] std::size_t most() const;
   // A place for each id, and one that it has left and that still drains.
   [[nodiscard]] std::size_t most_needed() const {
@@ -78,6 +80,7 @@ class Contacts {
   std::vector<StoredWorker> owners_;
   std::vector<ContactSlot> free_;
   std::vector<ContactSlot> draining_;  // Until the worker has seen `version_`.
+  const Contacts* sibling_ = nullptr;
   std::size_t reserved_ = 0;
   std::size_t planned_ = 0;
   std::size_t marked_ = 0;  // The ids whose marks are allocated.

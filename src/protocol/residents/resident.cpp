@@ -15,6 +15,10 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch
     side_ports_.push_back(std::make_unique<Port>(context, *this, memory.on(track), fresh));
     ports_[index_of(track)] = side_ports_.back().get();
   }
+  if (!side_ports_.empty()) {
+    port(Track::urgent)->contacts.share_with(port(Track::reply)->contacts);
+    port(Track::reply)->contacts.share_with(port(Track::urgent)->contacts);
+  }
   grow();
   if (fresh) return;
   if (permit_.phase != Phase::running) row.stay_frozen(permit_.incarnation);
