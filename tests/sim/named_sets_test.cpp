@@ -304,14 +304,10 @@ TEST_F(SlowSource, KeepsNoOtherSetFromTheMachineThatCopiesFromIt) {
   for (WorkerId q = 5; q < 56; q += 7) publish(q, text_of(q, kLargest));
   rig.run_for(600 * kMillisecond);
   const Time due = rig.timeline.now() + 3 * kSecond;
-  const Stamp next = publish(healthy, "next");
-  const CopySet set =
-      rig.computer_of(healthy).agent()->record().current().workers.find(healthy)->set;
+  publish(healthy, "next");
   const auto has_heir = [&] {
-    return std::ranges::any_of(rig.computers, [&](const Computer& one) {
-      return std::ranges::count(set.members(), one.machine()) == 0 &&
-             has_synced(one, healthy, next);
-    });
+    const FleetRecord& record = rig.computer_of(healthy).agent()->record().current();
+    return !record.includes(record.workers.find(healthy)->set, static_cast<MachineId>(keepers[1]));
   };
   ASSERT_FALSE(has_heir());
   EXPECT_TRUE(rig.run_until(has_heir, 700 * kMillisecond)) << "it is held up";

@@ -194,9 +194,10 @@ void Saving::tick() {
   for (const WorkerId subject : std::exchange(waiting_, {})) {
     review(subject);
     if (!is_waiting(subject)) continue;
-    // If even the quickest is late, this machine's link may be choked, and then shares unevenly.
+    // If even the quickest was just late, this machine's link may be choked, and shares unevenly.
     // If a slow machine's stand-in was slow too, the next will hardly be quicker.
-    const bool is_futile = are_all_late(subject) || placement_.count_lately_slow() > 1;
+    if (are_all_late(subject)) choked_until_ = context_.now + kMuchSlower * patience(subject);
+    const bool is_futile = context_.now < choked_until_ || placement_.count_lately_slow() > 1;
     pass_over_late_members(subject, (is_futile ? kMuchSlower : 1) * patience(subject));
     on_trouble_(subject);
   }

@@ -119,6 +119,7 @@ class Saving {
   // Those, and the workers that had versions here while this was their machine but not the writer.
   std::set<WorkerId> unsaved_;
   std::map<MachineId, Pace> paces_;
+  Time choked_until_ = kLongAgo;
   std::map<MachineId, std::vector<Store::Key>> queues_;
 };
 
