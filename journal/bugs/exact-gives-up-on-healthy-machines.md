@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), knowledge and answers
 - Promises: A10
 - Test: `Recalling.OverlappingExactQuestionsWaitForEveryMachineInReach`
-- Cost: With seven under way, a further exact question waits for up to a second and its transit before it begins
+- Cost: While two are under way, a further exact question waits up to 0.2 s to begin
 
 ## How it showed
 

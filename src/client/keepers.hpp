@@ -94,7 +94,9 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     // never its best, and no other that can be named comes after it under the same stamp.
     const bool wins_ties =
         count == 0 || !has_passed_better || (count > 1 && table[1].stamp == table[0].stamp);
-    may_lack = all.may_lack(incarnation, count != 0 ? table[0].stamp : Stamp{}, wins_ties);
+    const Incarnation latest = std::max(all.left_out, all.left_out_before).incarnation;
+    may_lack = !view.is_bygone(subject, latest) &&
+               all.may_lack(incarnation, count != 0 ? table[0].stamp : Stamp{}, wins_ties);
   });
   if (!whole) return false;
   Stamp unchecked;

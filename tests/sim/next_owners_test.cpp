@@ -121,6 +121,16 @@ TEST_F(NextOwner, HasAllOfABacklogThatBeganAfterItCameForANewAgentToo) {
   EXPECT_EQ(feeders(), (Shares{{id, 51}}));
 }
 
+TEST_F(NextOwner, IsNotInDoubtForKeepersOfTheLastThatHadNoPlace) {
+  for (WorkerId keeper = 0; keeper < 14; ++keeper) {
+    rig.require_delivery(column, keeper);
+    Endpoint& endpoint = rig.endpoint(keeper);
+    ASSERT_TRUE(endpoint.hold(column, endpoint.knows(column), rig.computer_of(keeper).now()));
+  }
+  rig.run_for(kSecond);
+  EXPECT_EQ(keep_asking(4, replace_by("new", 2), kSecond).coverage.doubt, Doubt::none);
+}
+
 TEST_F(NextOwner, AndTheOneAfterLeaveALostReaderItsId) {
   pass_on(kSubject, {2});
   pass_on(kSubject, {column});

@@ -251,6 +251,33 @@ TEST_F(Recalling, AWaitForAWorkerThatMovesIsPutDownToItsReader) {
   EXPECT_EQ(status.metric("slow_for_route"), 0U);
 }
 
+TEST_F(Recalling, ThatAnAgentsRestartCutsShortLeavesAnUnheardWorkerListed) {
+  const WorkerId moved = join("q", 4);
+  pass_on(moved, {0});
+  rig.run_for(11 * kSecond);
+  close(moved);
+  rig.computers[1].pause_agent(true);
+  join("q", 3);
+  rig.computers[3].kill_agent();
+  rig.computers[1].pause_agent(false);
+  ASSERT_TRUE(rig.computers[3].start_agent());
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(listed_unheard(0, moved, 10 * kSecond), Cause::none);
+}
+
+TEST_F(Recalling, ExactQuestionsGoOnBeginningBesideAPausedMachine) {
+  pass_on(kSubject, {1});
+  rig.computers[3].pause_agent(true);
+  for (const Time end = now_on(4) + 2 * kSecond; now_on(4) < end;) {
+    const Time asked_at = now_on(4) + 1;
+    const auto has_begun = [&] {
+      rig.computers[4].asked_rows.insert(kAskedToCanvass + kSubject);
+      return reader(4).freshest_exact(kSubject, {}, asked_at, true, now_on(4)).has_value();
+    };
+    ASSERT_TRUE(rig.run_until(has_begun, 250 * kMillisecond));
+  }
+}
+
 class RecallingUnasked : public Recalling {
  protected:
   RecallingUnasked() : Recalling(false) {}

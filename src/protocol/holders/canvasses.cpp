@@ -7,6 +7,8 @@ namespace {
 // reliable when some of them are lost or left out.
 constexpr std::size_t kHolderBarRank = 7;
 constexpr std::size_t kReaderBarRank = 5;
+// Between exact canvasses while earlier ones wait, so that their places last until one is overdue.
+constexpr Time kCrowdedExactGap = kHeardWithin / 6;
 
 void take_floors(const Proof& answer, Findings::Floors& into) {
   into.floor = std::max(into.floor, answer.floor);
@@ -60,6 +62,14 @@ void Canvasses::ask(Round& round, MachineId machine) {
 }
 
 bool Canvasses::has_room_to_show() const {
+  std::size_t open = 0;
+  Time latest = kLongAgo;
+  for (const Round& round : rounds_) {
+    if (round.shown == nullptr) continue;
+    ++open;
+    latest = std::max(latest, round.shown->peek().began_at);
+  }
+  if (open > 1 && context_.now - latest < kCrowdedExactGap) return false;
   const auto& places = context_.view.header->exact_canvasses;
   const auto old =
       std::ranges::find(rounds_, &places[(next_shown_ + 1) % places.size()], &Round::shown);

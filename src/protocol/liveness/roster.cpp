@@ -262,7 +262,8 @@ bool Roster::takes_hearing_of(WorkerId worker, Incarnation incarnation) const {
 void Roster::merge_hearing(WorkerId worker, Incarnation incarnation, Life& report) const {
   if (!takes_hearing_of(worker, incarnation)) report.forget_hearing();
   report.heard_after = std::max(report.heard_after, context_.view.heard_after(worker));
-  if (!report.is_undecided()) return;
+  // The next agent of its own machine needs the true bound.
+  if (!report.is_undecided() || report.machine == context_.self) return;
   const Life known = context_.view.life(worker);
   report.heard_before = known.is_undecided()          ? known.heard_before
                         : known.machine_heard_at != 0 ? known.machine_heard_at

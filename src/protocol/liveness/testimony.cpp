@@ -16,9 +16,8 @@ void Testimony::resume(const Life& report) {
   alive_at_ = last.alive_at;
   quiet_for_ = last.quiet_for;
   heard_after_ = std::max(heard_after_, last.heard_after);
-  // An undecided agent leaves no word of what was in flight.
-  const Time in_flight_at = report.incarnation != 0 ? context_.now : kLongAgo;
-  heard_before_ = std::max(heard_before_, last.is_undecided() ? in_flight_at : last.heard_before);
+  if (!last.is_undecided() || last.machine == context_.self)
+    heard_before_ = std::max(heard_before_, last.heard_before);
   departed_ = std::max(departed_, context_.view.lead(worker).peek().best);
   // It may have died with messages in flight.
   if (news_ == Flight::none) news_ = Flight::cut_off;
