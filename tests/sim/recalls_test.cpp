@@ -254,8 +254,8 @@ TEST_F(Recalling, AWaitForAWorkerThatMovesIsPutDownToItsReader) {
 TEST_F(Recalling, ThatAnAgentsRestartCutsShortLeavesAnUnheardWorkerListed) {
   const WorkerId moved = join("q", 4);
   pass_on(moved, {0});
-  rig.run_for(11 * kSecond);
   close(moved);
+  rig.run_for(11 * kSecond);
   rig.computers[1].pause_agent(true);
   join("q", 3);
   rig.computers[3].kill_agent();
