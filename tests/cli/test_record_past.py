@@ -58,6 +58,15 @@ def test_releases_that_know_of_no_record_refuse_the_folder(shell):
         assert int.from_bytes(head[16:20], "little") > 2
 
 
+def test_a_new_file_says_so_where_that_spares_a_wait_and_edits_keep_it(shell):
+    hosts = "".join(f"127.0.0.{n + 1} zone=z{n // 3}\n" for n in range(9))
+    (shell.folder / "hosts").write_text(hosts)
+    shell.run("init --hosts hosts", None)
+    assert "witness" not in shell.fleet()["machines"]["m2"]
+    shell.run("fleet add worker more --on m0")
+    assert shell.fleet()["upgraded"] is False
+
+
 def test_an_idle_agent_replaces_a_record_that_is_removed_or_overwritten(shell):
     shell.boot("--machines 3")
     settled_entry(shell)
@@ -68,6 +77,43 @@ def test_an_idle_agent_replaces_a_record_that_is_removed_or_overwritten(shell):
         file.write(b"rot")
     eventually(removed.exists)
     eventually(lambda: overwritten.read_bytes().startswith(b"HRSYRECD"))
+
+
+def test_two_empty_disks_of_three_are_not_reliable_until_they_hear_the_third(shell):
+    """For all they know, the fleet has grown."""
+    shell.boot("--machines 3")
+    switch_off(shell, *MACHINES)
+    for machine in ("m0", "m1"):
+        shutil.rmtree(shell.folder / "fleet.state" / machine)
+    shell.start_agents("m0", "m1")
+    shell.agents["m0"].wait_for("the witnesses have recorded this start")
+
+    def coverage():
+        seen = shell.json("status -m m0", None)["coverage"]
+        return seen["reliable_in_view"] and seen["machines_heard"] == 2 and seen
+
+    assert not eventually(coverage)["reliable"]
+    shell.start_agents("m2")
+    shell.wait_until_all_heard()
+
+
+def test_a_backup_from_when_the_fleet_had_shrunk_to_one_is_not_sure(shell):
+    shell.boot("--machines 3 --workers 1")
+    for name in ("m2", "m1"):
+        leave(shell, name)
+    shell.run("publish --as w0 old")
+    disk, backup = shell.folder / "fleet.state" / "m0", shell.folder / "backup"
+    kill(shell, "m0")
+    shutil.copytree(disk, backup)
+    shell.start_agents("m0")
+    join(shell, "a", "b")
+    shell.until("publish --as w0 new")
+    switch_off(shell, "m0", "a", "b")
+    shutil.rmtree(disk)
+    backup.rename(disk)
+    shell.start_agents("m0")
+    shell.agents["m0"].wait_for("fleet recover")
+    assert shell.start("fetch w0 -m m0 --timeout 1s").finish() not in (0, 1)
 
 
 def test_machines_that_had_joined_bring_back_what_a_recovery_lacked(shell):

@@ -9,7 +9,7 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, fates, in_event_loop
+from conftest import PATIENCE, fates, in_event_loop, take
 
 import hearsay
 from hearsay import Fate, _native, _waiting
@@ -76,25 +76,6 @@ def test_a_pause_in_a_send_does_not_put_off_the_expiry(w0, w1, monkeypatch):
     assert fates(w0) == [Fate.NOT_DELIVERED, Fate.DELIVERED]
 
 
-def test_a_large_request_keeps_its_place_before_small_sends(w0, w1):
-    def fill():
-        while isinstance(w0.send_to_all([1], bytes(1000), urgent=True)[0], hearsay.MessageId):
-            pass
-
-    while w1.stats().unread < 100:
-        fill()
-    fill()
-    with ThreadPoolExecutor(1) as pool:
-        asking = pool.submit(w0.request, 1, bytes(60_000), PATIENCE)
-        while not asking.done():
-            with w1.receive(PATIENCE) as message:
-                if message.is_request:
-                    w1.reply(message, b"answer", PATIENCE)
-            time.sleep(0.002)
-            fill()
-    assert asking.result().payload == b"answer"
-
-
 def test_an_exception_out_of_send_to_all_does_not_keep_the_worker_open(fleet):
     with pytest.raises(TypeError) as kept, hearsay.Worker(fleet, "w0", timeout=PATIENCE) as worker:
         worker.send_to_all([1], "text")
@@ -127,3 +108,49 @@ async def test_of_the_replies_that_wait_for_one_asker_only_one_keeps_trying(flee
         for task in tasks:
             task.cancel()
     assert tries.count(requests[1]) == 1
+
+
+@in_event_loop
+async def test_a_request_does_not_overtake_an_urgent_send(fleet, w1):
+    async with hearsay.AsyncWorker(fleet, "w0", timeout=PATIENCE) as asker:
+        for _ in range(70):
+            sending = asyncio.create_task(asker.send(1, b"", urgent=True))
+            asking = asyncio.create_task(asker.request(1, b""))
+            await sending
+            await asyncio.sleep(0)
+            assert [take(w1).is_request, take(w1).is_request] == [False, True]
+            asking.cancel()
+
+
+@in_event_loop
+async def test_no_other_task_takes_the_sign_that_the_first_asker_sleeps_for(fleet, w1, monkeypatch):
+    async with hearsay.AsyncWorker(fleet, "w0", timeout=PATIENCE) as asker:
+        tasks = [asyncio.create_task(asker.request(1, b"")) for _ in range(2)]
+        await asyncio.sleep(0)
+        first, second = take(w1), take(w1)
+
+        def next_finished_request(handle, native=_native.next_finished_request):
+            if (finished := native(handle)) == second.id:
+                asyncio.get_running_loop().call_soon(answer_first)
+            if finished == first.id:
+                assert asyncio.current_task() is tasks[0]
+            return finished
+
+        def answer_first():
+            w1.reply(first, b"")
+            time.sleep(0.2)
+
+        monkeypatch.setattr(_native, "next_finished_request", next_finished_request)
+        w1.reply(second, b"")
+        await asyncio.gather(*tasks)
+
+
+def test_an_observer_opens_once_its_holders_are_no_longer_awaited(fleet, monkeypatch):
+    def freshest_all(*arguments):
+        return [types.SimpleNamespace(coverage=types.SimpleNamespace(doubt=doubts.pop()))]
+
+    doubts = [hearsay.Doubt.NONE, hearsay.Doubt.AWAITED]
+    monkeypatch.setattr(_native, "freshest_all", freshest_all)
+    monkeypatch.setattr(hearsay._queries, "LONGEST_FIRST_WAIT", PATIENCE, raising=False)
+    hearsay.Observer(fleet, timeout=PATIENCE).close()
+    assert not doubts

@@ -75,6 +75,7 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
   if (io.has_format(2)) {
     io.random(worker.owner);
     io.number(worker.added);
+    io.number(worker.born);
     io.flags(worker.has_had_set, worker.is_restored);
     if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
   }
@@ -88,6 +89,7 @@ void fields(auto& io, Is<Origin> auto& origin) { io.random(origin.lineage); }
 void fields(auto& io, Is<Ancestor> auto& ancestor) {
   io.random(ancestor.lineage);
   io.number(ancestor.last);
+  io.number(ancestor.absorbed);
 }
 
 void fields(auto& io, Is<FleetRecord> auto& record) {
@@ -101,6 +103,7 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
   io.number(record.level, 1 << 16);
   if (io.has_format(2)) {
     io.number(record.levels_asked);
+    io.maybe(record.sidelined, [&](auto& machine) { io.number(machine, kMaxMachines); });
     fields(io, record.origin);
     io.list(record.overruled, kMostAncestors);
     io.list(record.ancestors, kMostAncestors);
@@ -139,7 +142,10 @@ void fields(auto& io, Is<AddWorker> auto& change) {
   fields(io, change.worker);
   io.flags(change.takes_any_id);
   io.list(change.avoided, kMaxWorkers);
-  if (io.has_format(2)) io.random(change.owner);
+  if (!io.has_format(2)) return;
+  io.random(change.owner);
+  io.number(change.born);
+  io.flags(change.has_had_set);
 }
 
 void fields(auto& io, Is<EditMachine> auto& change) {
@@ -182,6 +188,11 @@ void fields(auto& io, Is<ReportDisk> auto& change) {
   io.random(change.disk);
 }
 
+void fields(auto& io, Is<Absorb> auto& change) {
+  io.random(change.lineage);
+  io.number(change.through);
+}
+
 void fields(auto& io, Is<Settle> auto& change) {
   fields(io, change.machine);
   io.flags(change.has_told_all);
@@ -201,6 +212,8 @@ void fields(auto& io, Is<ChangeWitness> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.flags(change.sits);
 }
+
+void fields(auto& io, Is<Sideline> auto& change) { io.number(change.machine, kMaxMachines); }
 
 void fields(auto& io, Is<RetireWorker> auto& change) {
   io.number(change.worker, kMaxWorkers);
@@ -298,6 +311,7 @@ void fields(auto& io, Is<Position> auto& position) {
   io.random(position.mark);
   fields(io, position.origin);
   io.list(position.overruled, kMostAncestors);
+  io.flags(position.vouches);
 }
 
 void fields(auto& io, Is<Pull> auto& pull) {

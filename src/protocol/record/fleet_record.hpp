@@ -81,6 +81,7 @@ struct RecordedWorker : WorkerEntry {
   bool is_restored = false;  // A recovery had lost it.
   Owner owner = kAnyOwner;   // That only if it lost its name in format 1.
   EntryNumber added = 0;     // The entry that gave it its id, or 0 if that had format 1.
+  EntryNumber born = 0;      // The one that first did, in whatever lineage.
   // Its `moves` when it was given its id, and those of the worker before it. A reuse counts as a
   // move, so these tell whose an incarnation is.
   Moves first_moves = 0;
@@ -100,6 +101,7 @@ struct RecordedWorker : WorkerEntry {
 struct Ancestor {
   std::uint64_t lineage = 0;
   EntryNumber last = 0;
+  EntryNumber absorbed = 0;  // A later one, all of whose record has been restored since.
 
   friend bool operator==(const Ancestor&, const Ancestor&) = default;
 };
@@ -128,6 +130,8 @@ struct FleetRecord {
   EntryNumber levels_asked = 0;  // The entry of the last `AskLevels`.
   MachineList witnesses;         // They decide the next entry.
   EntryNumber seated = 0;        // The entry that last changed them.
+  // Of an even number of them, one that was away. The others break a tie of named lives.
+  std::optional<MachineId> sidelined;
   Roll<RecordedMachine> machines;
   Roll<RecordedWorker> workers;
   // Ids that were given up by this entry may be reused. An agent that lacks it is talked to about

@@ -6,8 +6,10 @@ namespace {
 struct Count {
   std::size_t answered = 0;
   std::size_t named = 0;
+  std::size_t named_in_play = 0;  // Not counting one that is sidelined.
   std::size_t empty = 0;
   bool is_any_file_ahead = false;
+  bool is_any_written_off = false;
 };
 
 Count count_voices(const FleetRecord& record, const Voices& voices,
@@ -18,11 +20,15 @@ Count count_voices(const FleetRecord& record, const Voices& voices,
     if (const auto voice = voices.find(id); voice != voices.end()) {
       ++count.answered;
       count.is_any_file_ahead |= voice->second.is_file_ahead;
-      if (record.is_named(id, voice->second.life)) ++count.named;
+      if (record.is_named(id, voice->second.life)) {
+        ++count.named;
+        if (id != record.sidelined) ++count.named_in_play;
+      }
       if (witness.disk != 0 && witness.disk != voice->second.disk) ++count.empty;
     } else if (witness.written_off || written_off.contains(id)) {
       ++count.answered;
       ++count.empty;
+      count.is_any_written_off = true;
     }
   }
   return count;
@@ -42,9 +48,14 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
   const std::size_t all = record.witnesses.size();
   const bool needs_three = adds_machine || record.machines_in_service > kSetSize;
   if (2 * count.named > all && (!needs_three || count.answered >= kSetSize)) return true;
+  // Any two majorities of the rest share a named life, and a majority of all has one of those.
+  if (record.sidelined && 2 * count.named_in_play == all && 2 * count.answered > all &&
+      count.answered >= kSetSize)
+    return true;
+  // A write-off is itself such an edit, and the operator's word to go on with those that are left.
+  const bool may_be_replaced = count.is_any_file_ahead && !count.is_any_written_off;
   return count.answered == all && all != 0 &&
-         (2 * count.empty <= all ||
-          (count.empty < std::min(kSetSize, all) && !count.is_any_file_ahead));
+         (2 * count.empty <= all || (count.empty < std::min(kSetSize, all) && !may_be_replaced));
 }
 
 bool is_backed(const FleetRecord& record, const Voices& promises, const MachineList& written_off,
@@ -77,7 +88,8 @@ MachineList founders_for(const Surroundings& world) {
 MachineList electors_for(const Surroundings& world) {
   MachineList electors;
   for (const MachineEntry& machine : world.file().machines) {
-    if (electors.size() < kSetSize && !machine.retired) electors.insert(machine.id);
+    if (electors.size() < kSetSize && !machine.retired && world.file().may_be_upgraded)
+      electors.insert(machine.id);
   }
   electors.merge(founders_for(world));
   return electors;
