@@ -169,6 +169,7 @@ class Endpoint final : public Asker {
     SendBuffer buffer;
     InboxReader reader;
     std::optional<Drain> drain;
+    bool is_last_on_machine = false;  // As the program asked, though the agent may not know yet.
   };
   // One for each track that the mailbox has.
   using Halves = std::vector<std::unique_ptr<Half>>;

@@ -84,6 +84,9 @@ Result<> Endpoint::set_queue_grace(Duration grace) {
 // The agent refuses the ordinary track, or both. Any other stop is only a place in the queue.
 void Endpoint::stop_receiving(Drain drain, From from) {
   if (tenancy_.permit.queue.phase != QueuePhase::read) return;
+  for (const auto& queue : queues(from))
+    queue->is_last_on_machine |= drain == Drain::last_on_machine;
+  if (from == From::ordinary && queues().back()->is_last_on_machine) from = From::any;
   const bool tells_agent = drain == Drain::last_on_machine &&
                            (from != From::urgent || half(Track::ordinary).drain == drain);
   for (const auto& queue : queues(from)) {

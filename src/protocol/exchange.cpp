@@ -170,7 +170,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   outbound.apply_statuses();
   outbound.begin_polls();
   state.poll();
-  const bool may_have_clone = clone_doubt_.review(context_, roster);
+  clone_doubt_.review(context_, roster);
   const bool was_listening = std::exchange(is_listening_, false);
   const bool has_any_moved =
       std::exchange(stays_version_, context_.stays.version()) != context_.stays.version();
@@ -179,7 +179,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     if (was_listening)
       resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
     if (has_any_moved && !resident->permit().hosted) report_life(*resident);
-    if (resident->follow_life(look_for_deaths, may_have_clone)) {
+    if (resident->follow_life(look_for_deaths, clone_doubt_.covers(*resident, context_.now))) {
       inbound.tell_all(*resident);
       report_life(*resident);
       gossip.hurry();

@@ -191,6 +191,16 @@ TEST_F(EndingWaits, AFullStopAfterAnOrdinaryOneKeepsUrgentMessagesAtTheirSenders
   EXPECT_EQ(read(kServer, 1, 2 * kSecond), 1U);
 }
 
+TEST_F(EndingWaits, AnOrdinaryStopAfterAnUrgentOneKeepsUrgentMessagesAtTheirSenders) {
+  for (const From from : {From::urgent, From::ordinary})
+    server().stop_receiving(Drain::last_on_machine, from);
+  ASSERT_TRUE(rig->run_until([&] { return server().drained(); }, kSecond));
+  ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent}));
+  rig->run_for(kSecond);
+  restart_server();
+  EXPECT_EQ(read(kServer, 1, 2 * kSecond), 1U);
+}
+
 TEST_F(EndingWaits, AFailedStartDoesNotShortenTheGraceOfAnEmptyQueue) {
   ASSERT_TRUE(server().set_queue_grace(Duration(60 * kSecond)));
   restart_server();

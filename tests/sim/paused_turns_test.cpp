@@ -23,6 +23,20 @@ TEST_F(PausedTurns, AMessageSentDuringThePauseHasNotWaitedForAllOfIt) {
   EXPECT_LT(rig->receive(1).value().waited.count(), 10 * kMillisecond);
 }
 
+TEST_F(PausedTurns, AMessageFromAfterThePauseHoldsUpNoRestartInACut) {
+  start(make_fleet(3, 4));
+  isolate(0);
+  computer(0).pause_agent(true);
+  rig->run_for(2 * kSecond);
+  computer(0).pause_agent(false);
+  rig->run_for(3 * kSecond);
+  send(0, 3);
+  rig->run_for(kSecond);
+  rig->workers[3].reset();
+  WorkerProcess heir(computer(0), 3);
+  EXPECT_TRUE(rig->run_until([&] { return heir.try_open() && heir.receive(); }, kSecond));
+}
+
 // Worker 1's queue is kept on machine 1, which is then paused.
 class PausedQueue : public Channels {
  protected:

@@ -6,22 +6,27 @@
 
 #include "protocol/epochs/witnesses.hpp"
 #include "protocol/liveness/roster.hpp"
+#include "protocol/residents/resident.hpp"
 
 namespace hearsay {
 
 class CloneDoubt {
  public:
   // Call each turn.
-  bool review(const Context& context, const Roster& roster) {
+  void review(const Context& context, const Roster& roster) {
     if (context.now - std::exchange(reviewed_at_, context.now) >= kLeastStandIn)
       resumed_at_ = context.now;
     const auto is_heard_since = [&](MachineId one) { return roster.heard_at(one) >= *resumed_at_; };
     if (resumed_at_ && Witnesses(context.fleet).are_most(is_heard_since)) resumed_at_.reset();
-    return resumed_at_.has_value();
+  }
+  // Whether it has a letter that a clone's reader may have passed.
+  [[nodiscard]] bool covers(const Resident& resident, Time now) const {
+    return resumed_at_ && now - resident.oldest_age() <= *resumed_at_ + kReadFromSocketsWithin;
   }
 
  private:
   static constexpr Time kLeastStandIn = kSecond;
+  static constexpr Time kReadFromSocketsWithin = 2 * kSecond;
 
   Time reviewed_at_ = kEndOfTime;
   std::optional<Time> resumed_at_;

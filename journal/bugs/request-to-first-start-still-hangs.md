@@ -2,14 +2,14 @@
 
 - Rank: 2
 - State: open
-- Found by: a developer (a model), by reading
+- Found by: a developer (a model) by reading, and an independent tester (a model), messages and clients
 - Promises: U4
 - Test: none
 - Cost: none
 
 ## How it showed
 
-By reading: a server confirms a request and dies without a reply. Its successor opens within about half a second of that confirmation, or before the asker has made two more calls. Giving the request a deadline avoids it.
+A server confirms a request and dies without a reply. Its successor opens within about half a second of that confirmation, or before the asker has made two more calls. Giving the request a deadline avoids it.
 
 ## Cause
 
