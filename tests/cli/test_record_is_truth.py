@@ -264,3 +264,16 @@ def test_another_fleet_keeps_the_spilled_queues_aside(shell):
         kill(shell, "m0")
     assert spilled.read_text() == "messages"
     shell.start_agents("m0")
+
+
+def test_a_founder_starts_though_all_that_its_record_knows_have_left(shell):
+    found(shell, "--machines 4 --workers 1")
+    shell.run("publish --as w0 precious")
+    eventually(lambda: b"w0" in (shell.folder / "fleet.state/m0/record").read_bytes())
+    shell.until("status -m m0 --safe-to-stop")
+    power_off(shell, "m0")
+    join(shell, "a", "b", "c", through=shell.fleet()["machines"]["m1"]["address"])
+    for machine in ("m1", "m2", "m3"):
+        leave(shell, machine)
+    shell.start_agents("m0")
+    assert shell.until("fetch w0 -m m0") == "precious"
