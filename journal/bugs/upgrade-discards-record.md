@@ -9,7 +9,7 @@
 
 ## How it showed, and its cause
 
-**Takes** Plain use: stop a fleet of 0127566e, remove the run folders, start 124ef0a4. The script needs an install of 0127566e in `PREV_PREFIX` (by default /work/round/prefix-0127566e).
+**Takes** Plain use: stop a fleet of 0127566e, remove the run folders, start 124ef0a4.
 
 **Promise** What a release stored opens whole in every later one. V1, V3, R25, and promise 8.
 
