@@ -17,4 +17,4 @@ It came with the table of absentees, which was pruned only by walking the record
 
 ## Fix
 
-An absentee is forgotten once the record lacks its owner.
+An absentee is forgotten once the record lacks its owner. The test was not seen to fail without that.

@@ -17,4 +17,4 @@ The old machine [releases the worker](move-drops-last-version.md) if no set can 
 
 ## Fix
 
-While fewer machines run than a set needs, fetches and the janitor ask them all about a worker that has moved. An old machine whose disk fails is not among them, and nor is it in the moment between a machine's return and the next set. Closing those gaps takes a field in the record.
+While fewer machines run than a set needs, fetches and the janitor ask them all about a worker that has moved. An old machine whose disk fails is not among them, and nor is it in the moment between a machine's return and the next set. Closing those gaps takes a field in the record. The test was not seen to fail without the fix.

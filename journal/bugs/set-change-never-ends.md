@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), saved state
 - Promises: S3, S6, S12
 - Test: `KeptCopies.ANewMemberKeepsTheFirstVersionUntilTheLastHasCome`
-- Cost: a needless copy stays up to a second longer, and the third slow machine in a row is replaced after 4 s
+- Cost: a needless copy stays up to a second longer, and after two slow machines or a choked link, a slow member is replaced only after 4 s
 
 ## How it showed
 
