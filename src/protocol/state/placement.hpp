@@ -58,6 +58,10 @@ class Placement {
   // Unless the fleet file, or news of the worker, tells of a later move.
   [[nodiscard]] MachineId home_of(WorkerId subject) const;
 
+  // Those that it may have left a version on: one that has yet to release it, and while no set can
+  // be made, the few that run.
+  [[nodiscard]] Machines earlier_homes(WorkerId subject) const;
+
   // ---- Choosing.
 
   // Fewer than `wanted` if too few machines are `usable`.
@@ -69,6 +73,9 @@ class Placement {
   [[nodiscard]] std::optional<Fault> fault_of(MachineId machine, WorkerId subject) const;
   // Those that are heard, have been slow twice running, and have not yet had another try.
   [[nodiscard]] std::vector<MachineId> slow_machines() const;
+
+  // How many that are heard have been resting for their slowness in the last few seconds.
+  [[nodiscard]] std::size_t count_lately_slow() const;
 
   // ---- Reaching.
 
@@ -96,7 +103,7 @@ class Placement {
     std::uint64_t order = 0;
     MachineId machine = 0;
     std::size_t zone = 0;
-    std::size_t workers = 0;  // Also those of the retired machines that it stands for.
+    std::size_t workers = 0;
     bool can_anchor = false;
     const Place* anchor = nullptr;
   };
