@@ -108,3 +108,5 @@ Of 1,500 from 990000001, three failed, and one of 400 with `--churn` from 991000
 Seed 771000052 failed on `75c22ded` as `unreliable`. On commits that were not kept, 7710179 failed as `missed state` and 977 as `wrong holder`, before the fixes that they resemble.
 
 On a swamped host, `test_big_state` once counted 9,685 samples as lost. Its tally gives up after 10 s without progress, so that may be a stall. It is not traced.
+
+Seed 266 of `PauseLookalikes` failed on `4b176f39` as `unreliable`. The check was wrong. The asker had just met a clone whose wall clock was ahead, and rightly doubted its own clock for 400 ms, where the check allowed 300. It now leaves out those 400 ms, from when its own model finds such a clone.

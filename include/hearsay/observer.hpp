@@ -48,8 +48,8 @@ class Queries {
   [[nodiscard]] virtual Freshest freshest(WorkerId q, const FreshestOptions& options = {}) = 0;
   /// The same for every worker, in order of id.
   [[nodiscard]] virtual std::vector<Freshest> freshest_all(const FreshestOptions& options = {}) = 0;
-  /// Asks every machine, and waits for those in reach, or until the deadline. A reliable answer's
-  /// winners lack nothing that was known or read when the call began. Fails with `timed_out` if
+  /// Asks every machine, and waits for those in reach, or until the deadline. The answer has all
+  /// that the workers of those which answered knew when the call began. Fails with `timed_out` if
   /// none could be asked in time, `unknown_worker`, `no_agent` or `forked`.
   [[nodiscard]] virtual Result<ExactFreshest> freshest_exact(
       WorkerId q, Deadline deadline, const FreshestOptions& options = {}) = 0;

@@ -5,7 +5,7 @@
 - Found by: the simulator
 - Promises: K2
 - Test: `Canvassing.AnExactAnswerRestsOnNoEarlierCanvass`
-- Cost: none
+- Cost: An exact answer is not reliable while a machine with living workers has not answered, unless a ceiling proves it
 
 ## How it showed
 

@@ -37,6 +37,14 @@ class Health {
   // Treats all that is now well as if it had always been.
   void backdate();
 
+  // An agent that meets such a copy waits 400 ms for the original to show that it was not paused.
+  void note_lookalike(const Computer& computer) {
+    doubts_clock_until_[computer.index()] = site_.timeline.now() + 400 * kMillisecond;
+  }
+  [[nodiscard]] bool may_doubt_clock(const Computer& computer) {
+    return site_.timeline.now() < doubts_clock_until_[computer.index()];
+  }
+
   // Spoilt by a second copy of the machine, and by fleet files that disagree about it.
   Peace& standing(const Computer& computer) { return standings_[computer.index()]; }
   // Spoilt by fleet files that disagree about the worker.
@@ -104,6 +112,7 @@ class Health {
   std::vector<Time> deaf_since_;
   std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Time> stepped_at_;
+  std::map<std::size_t, Time> doubts_clock_until_;
   std::map<std::size_t, Peace> standings_;
   std::map<std::size_t, Peace> disks_;
   std::map<std::size_t, Peace> spills_;

@@ -90,8 +90,12 @@ void Silences::check_skip(const Questioner& asker, const Change& before, const C
     has_skipped = true;
     was_counted |= before.incarnation != 0 && life->mailbox_file == started->mailbox_file;
   }
-  // A retirement may come when its worker's machine has not been heard for a while.
-  const bool may_be_of_retirement = asker.computer.view()->is_retired(change.worker);
+  // So does a retirement, if the worker's machine has lately been out of reach.
+  const Time told_at = timeline_.now() - change.age.count();
+  const bool may_be_of_retirement =
+      asker.computer.view()->is_retired(change.worker) &&
+      !(started != nullptr ? health_.joined(*started->computer, asker.computer, told_at)
+                           : health_.joined_to_all(asker.computer, told_at));
   if (says_missed ? has_skipped || may_be_of_retirement : !was_counted) return;
   violate("watch", "c{} goes from w{}/{:x} to {:x} {} `missed`", asker.computer.index(),
           change.worker, before.incarnation, change.incarnation, says_missed ? "with" : "without");
@@ -149,6 +153,7 @@ void Silences::check_usable(const Questioner& asker, const Coverage& life, const
   const Time now = timeline_.now();
   const auto demand = [&](std::map<std::size_t, Time>& lacking, bool Coverage::*flag, bool is_bound,
                           std::string_view reach) {
+    is_bound &= !health_.may_doubt_clock(asker.computer);
     Time& since = lacking.try_emplace(asker.computer.index(), kEndOfTime).first->second;
     since = (life.*flag && state.*flag) || !is_bound ? kEndOfTime : std::min(since, now);
     if (since > now - kLongestUnusable) return;
