@@ -18,7 +18,7 @@ void Judge::watch(Computer& computer) {
   records.watch(computer);
   computer.on_step = [this, &computer] { after_step(computer); };
   computer.on_heard = [this, &computer](const Voice& voice, std::size_t bytes) {
-    if (pauses_.note_heard(computer, voice, bytes)) health.note_lookalike(computer);
+    pauses_.note_heard(computer, voice, bytes);
   };
   computer.on_metrics = [this](const Metrics& metrics) { tally.add(metrics); };
   health.survey();
