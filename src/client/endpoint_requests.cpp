@@ -80,7 +80,11 @@ void Endpoint::end_hopeless_waits(Time now) {
 void Endpoint::tell_of_lost_replies(Time now) {
   ledger_.follow_replies();
   ledger_.replies().tell_of_lost([&](const MessageId& request) {
-    if (life_of(request.sender).progress() > std::pair(request.incarnation, false)) return true;
+    const Life asker = life_of(request.sender);
+    if (!may_send_to(request.sender) || asker.progress() > std::pair(request.incarnation, false))
+      return true;
+    // Word that cannot leave would only take the room of other replies.
+    if (!asker.is_machine_heard(now - asker.transit)) return false;
     const Postage word{
         .track = Track::reply,
         .label = {.is_request = true, .answers = {request.incarnation, request.number}}};

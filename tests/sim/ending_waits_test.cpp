@@ -168,6 +168,15 @@ TEST_F(EndingWaits, ARequestWhoseReplyWasGivenUpFailsAndNoOther) {
   EXPECT_EQ(result_of(slow), "reply");
 }
 
+TEST_F(EndingWaits, RepliesToADeadMachineGiveTheirRoomBack) {
+  const MessageId request = settled(ask());
+  rig->workers[kAsker].reset();
+  computer(kAsker).power_off();
+  answer(request);
+  rig->run_for(30 * kSecond);
+  EXPECT_EQ(rig->workers[kServer]->mailbox().on(Track::reply).port->submitted, 1U);
+}
+
 TEST_F(EndingWaits, ADrainWithMoreGapsThanItsLogHoldsEndsWithoutItsAgent) {
   for (int number = 0; number < 3000; ++number)
     send(kAsker, kServer, 1, number % 2 == 0 ? kEndOfTime : kSecond);
