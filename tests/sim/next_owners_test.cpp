@@ -99,6 +99,38 @@ TEST_F(NextOwner, HasOnlyItsOwnShareOfABacklog) {
   EXPECT_EQ(feeders().back(), std::pair(id, std::uint64_t{7}));
 }
 
+TEST_F(NextOwner, KeepsItsShareOfABacklogThroughARestart) {
+  send_many(2, 3);
+  const WorkerId id = replace_by("new", 2);
+  send_many(column, 50);
+  crash(column);
+  open(column, 2);
+  send_many(column, 1);
+  EXPECT_EQ(feeders(), (Shares{{id, 51}, {2, 3}}));
+}
+
+TEST_F(NextOwner, HasAllOfABacklogThatBeganAfterItCameForANewAgentToo) {
+  const WorkerId id = replace_by("new", 2);
+  send_many(column, 50);
+  crash(column);
+  open(column, 2);
+  send_many(column, 1);
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(feeders(), (Shares{{id, 51}}));
+}
+
+TEST_F(NextOwner, IsNotInDoubtForKeepersOfTheLastThatHadNoPlace) {
+  for (WorkerId keeper = 0; keeper < 14; ++keeper) {
+    rig.require_delivery(column, keeper);
+    Endpoint& endpoint = rig.endpoint(keeper);
+    ASSERT_TRUE(endpoint.hold(column, endpoint.knows(column), rig.computer_of(keeper).now()));
+  }
+  rig.run_for(kSecond);
+  EXPECT_EQ(keep_asking(4, replace_by("new", 2), kSecond).coverage.doubt, Doubt::none);
+}
+
 TEST_F(NextOwner, AndTheOneAfterLeaveALostReaderItsId) {
   pass_on(kSubject, {2});
   pass_on(kSubject, {column});

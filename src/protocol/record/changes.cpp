@@ -31,6 +31,10 @@ class Editor {
   }
 
  private:
+  [[nodiscard]] bool is_any_set_scattered() const {
+    return std::ranges::any_of(record_.workers, &CopySet::is_scattered, &RecordedWorker::set);
+  }
+
   void scatter(WorkerId worker) {
     record_.workers.edit(worker).set = {.term = entry_};
     news_.sets.push_back(worker);
@@ -47,9 +51,7 @@ class Editor {
   // For a worker that the upgrade's file lacked. Unless another set needs the other machines, it
   // does not wait for those.
   void call_ownerless_keepers() {
-    const bool needs_others =
-        record_.entry > kLineageSpan ||
-        std::ranges::any_of(record_.workers, &CopySet::is_scattered, &RecordedWorker::set);
+    const bool needs_others = record_.entry > kLineageSpan || is_any_set_scattered();
     for (const RecordedMachine& machine : record_.machines) {
       record_.machines.edit(machine.id).may_keep_strays = machine.may_have_ownerless ||
                                                           machine.keeps_ownerless ||
@@ -152,7 +154,12 @@ class Editor {
     take_name_and_id(worker);
     worker.is_restored = change.owner != kAnyOwner;
     worker.owner = worker.is_restored ? change.owner : owner_of(worker);
+    // A lost namesake may have had this very id, and must not share its fate.
+    if (!worker.is_restored && worker.joined && entry_ > kLineageSpan)
+      worker.owner ^= record_.lineage << 1;
     worker.added = entry_;
+    worker.born = worker.is_restored ? change.born : entry_;
+    worker.has_had_set = change.has_had_set;
     if (worker.has_spare_id()) record_.spare_ids.emplace(entry_, worker.id);
     if (!worker.retired) ++record_.machines.edit(worker.machine).workers;
     const bool may_be_older =
@@ -170,6 +177,9 @@ class Editor {
     RecordedMachine& machine = record_.machines.edit(change.machine.id);
     if (change.machine.retired && !machine.retired) --record_.machines_in_service;
     static_cast<MachineEntry&>(machine) = change.machine;
+    // Had it run before the upgrade, the file that added it would have added its workers too.
+    if (machine.may_have_ownerless && machine.retired && machine.life.epoch == 0)
+      machine.may_have_ownerless = is_any_set_scattered();
     machine.is_dismissed |= change.dismisses && machine.retired;
     machine.revision = entry_;
     news_.machines.push_back(machine.id);
@@ -256,6 +266,11 @@ class Editor {
     news_.lives.push_back(change.machine.id);
   }
 
+  void make(const Absorb& change) {
+    std::ranges::find(record_.ancestors, change.lineage, &Ancestor::lineage)->absorbed =
+        change.through;
+  }
+
   void make(const Settle& change) {
     RecordedMachine& machine = record_.machines.edit(change.machine.id);
     std::vector<WorkerId>& kept = record_.ownerless_ids;
@@ -293,8 +308,11 @@ class Editor {
       record_.witnesses.erase(change.machine);
     }
     record_.seated = entry_;
+    record_.sidelined.reset();
     news_.has_new_witnesses = true;
   }
+
+  void make(const Sideline& change) { record_.sidelined = change.machine; }
 
   FleetRecord& record_;
   RecordNews& news_;
@@ -328,6 +346,7 @@ void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList
   record.mark = record.lineage = lineage;
   record.witnesses = witnesses;
   record.seated = record.entry;
+  record.sidelined.reset();
   // No entry that was lost can have put a retired machine into a set, but it may still be in one.
   MachineList in_sets;
   bool is_any_scattered = false;

@@ -32,6 +32,8 @@ class Evidence {
   // An id's later owner shows that only if it was given the id after this one.
   [[nodiscard]] bool shows_end_of(const RecordedWorker& worker) const {
     if (const RecordedWorker* same = find(worker)) return same->retired;
+    // It may have been restored from a record that was further behind.
+    if (worker.is_restored && worker.joined && worker.born != 0 && !lacks(worker.born)) return true;
     const RecordedWorker* heir = record_.workers.find(worker.id);
     return worker.joined && heir != nullptr && !lacks(worker.added) &&
            (heir->reuses > worker.reuses ||
@@ -43,7 +45,6 @@ class Evidence {
            heir->reuses > machine.reuses;
   }
 
- private:
   // Whether that entry of the other's history is surely not in this one's.
   [[nodiscard]] bool lacks(EntryNumber entry) const {
     if (record_.origin != other_.origin || entry > record_.entry) return true;
@@ -52,6 +53,7 @@ class Evidence {
     return own && others && (own->lineage != others->lineage || entry > own->last);
   }
 
+ private:
   const FleetRecord& record_;
   const FleetRecord& other_;
   std::map<Owner, WorkerId> moved_ids_;  // Of those that the other lacks, or has elsewhere.
@@ -124,10 +126,13 @@ class Salvage {
            then_.shows_end_of(worker);
   }
 
-  // Whether it only stands in for a lost worker, which a supervisor started again by name.
-  [[nodiscard]] bool is_stand_in(const RecordedWorker& worker) const {
-    return worker.joined && !worker.has_had_set && !worker.is_restored &&
-           old_.origin == recovered_.origin;
+  // Whether it is an earlier owner of the lost worker's name, or only stands in for that worker, as
+  // when a supervisor has started it again.
+  [[nodiscard]] bool gives_way(const RecordedWorker& namesake, const RecordedWorker& lost) const {
+    if (!namesake.joined) return false;
+    if (namesake.retired || is_undead(namesake)) return true;
+    return old_.origin == recovered_.origin && !namesake.has_had_set &&
+           (!namesake.is_restored || namesake.born / kLineageSpan > lost.born / kLineageSpan);
   }
 
   void retire(const RecordedWorker& worker) {
@@ -169,12 +174,13 @@ class Salvage {
     // Of a retired one, only a file's name and an id that is still free are worth keeping.
     if (worker.retired && (namesake != nullptr || (worker.joined && !is_unused(worker.id)))) return;
     if (namesake != nullptr) {
-      if (!(namesake->joined && namesake->retired) && !is_undead(*namesake) &&
-          !is_stand_in(*namesake))
-        return lost_.ousted.push_back(worker.name);
+      if (!gives_way(*namesake, worker)) return lost_.ousted.push_back(worker.name);
       retire(*namesake);
     }
-    AddWorker addition{.worker = worker.as_listed(), .owner = worker.owner};
+    AddWorker addition{.worker = worker.as_listed(),
+                       .owner = worker.owner,
+                       .born = worker.born,
+                       .has_had_set = worker.has_had_set};
     choose_id(worker, addition.worker);
     choose_home(worker, addition.worker);
     lost_.changes.emplace_back(std::move(addition));
@@ -195,7 +201,13 @@ class Salvage {
 }  // namespace
 
 LostChanges lost_changes(const FleetRecord& old, const FleetRecord& recovered) {
-  return recovered.machines.size() != 0 ? Salvage(old, recovered).work_out() : LostChanges();
+  // Whatever a later record of its history lacked had retired by then.
+  const auto is_overtaken = [&](const Ancestor& one) {
+    return one.lineage == old.lineage && one.last < old.entry && old.entry < one.absorbed;
+  };
+  if (recovered.machines.size() == 0 || std::ranges::any_of(recovered.ancestors, is_overtaken))
+    return {};
+  return Salvage(old, recovered).work_out();
 }
 
 bool has_gone_back(const FleetRecord& old, const FleetRecord& later) {
