@@ -45,7 +45,7 @@ Faults check_messages(const Options& options, const Reading& warm, const Reading
   const MessageCounts& scripted = reading.script.messages;
   Faults faults;
   const std::uint64_t sent = scripted.sent.get();
-  const std::uint64_t least = sent - reading.script.overtaken.get();
+  const std::uint64_t least = sent - (options.paused.empty() ? 0 : reading.script.overtaken.get());
   expect_all(faults, real.received.get(), std::clamp(real.received.get(), least, sent),
              "messages that reached real workers");
   expect_all(faults, scripted.received.get(), real.sent.get(),
@@ -60,6 +60,8 @@ Faults check_messages(const Options& options, const Reading& warm, const Reading
   // A pause fills send buffers and links.
   if (!options.paused.empty()) return faults;
   expect_none(faults, real.refused.get(), "sends that were refused");
+  expect_none(faults, reading.metrics.bases_missed + reading.metrics.messages_turned_away,
+              "messages that the agent turned away");
   // A relay may drop or repeat a segment.
   const std::uint64_t given = reading.script.relays_sent.get() - warm.metrics.segments_dropped;
   if (const std::uint64_t passed = reading.script.relays_received.get(); passed <= given * 99 / 100)

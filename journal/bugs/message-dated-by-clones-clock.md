@@ -5,7 +5,7 @@
 - Found by: the simulator, seed 880000303 of 9ecfb1d3
 - Promises: none
 - Test: `NewerClone.ItsClockDoesNotDateTheOriginalsMessages`
-- Cost: none
+- Cost: `waited` is unknown for the original's messages once its clone has been heard
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-A server confirms a request and dies without a reply. Its successor opens within about half a second of that confirmation, or before the asker has made two more calls. Giving the request a deadline avoids it.
+A server confirms a request and dies without a reply. Its successor opens within about half a second of that confirmation, or before the asker has made two more calls. Giving the request a deadline avoids it. The tester showed it with a first start, but it now takes none: the script's control hangs too.
 
 ## Cause
 
