@@ -49,6 +49,15 @@ bool is_on_this_host(const std::string& text) {
   return !address->numeric || try_listening(*address);
 }
 
+// As when another host has stood in under its name.
+bool is_on_another_host(const MachineEntry& entry, const MachineEntry& given) {
+  if (entry.address == given.address && entry.listen == given.listen) return false;
+  Result<Address> place = parse_address(entry.listen);
+  if (place && place->is_wildcard()) place = parse_address(entry.address);
+  if (place) place->port = 0;
+  return !place.and_then(try_listening);
+}
+
 // An address may be stale, and lead to a stranger. So a refusal is final only if no other is left.
 Result<Welcome> ask_each(std::span<const Address> members, const std::filesystem::path& key_file,
                          const std::function<Introduce(const SocketAddress&)>& introduce_to,
@@ -288,7 +297,11 @@ Result<Papers> Joiner::go_on(const FleetRecord& record, std::string encoded) con
     if (std::ranges::any_of(fleet.machines, &MachineEntry::witness))
       latest.witness = recorded->witness && !own.retired;
   }
-  const MachineEntry wanted = with_changes(latest, last_given(), given_);
+  MachineEntry wanted = with_changes(latest, last_given(), given_);
+  if (is_on_another_host(wanted, given_)) {
+    wanted.take_addresses_of(given_);
+    wanted.edits = latest.edits + 1;
+  }
   if (wanted != latest || wanted.listen != own.listen || wanted.metrics != own.metrics)
     own = wanted;
   return keep(std::move(fleet), std::move(encoded));
@@ -322,9 +335,11 @@ Result<Papers> Joiner::join() {
       const RecordedMachine* recorded = stored->record.machines.find(own.name);
       is_member = recorded != nullptr && !recorded->removed && recorded->id == own.id;
     }
-    // Workers wait for a restart.
+    // Workers wait for a restart. But a change must build on the latest entry.
+    const MachineEntry last = last_given();
+    const bool is_as_before = with_changes(last, last, given_at(last.address)) == last;
     const std::filesystem::path view = os::RunFolder{earlier_->run_dir_of(own)}.view();
-    if (access(view.c_str(), F_OK) == 0 && can_go_on_alone()) return go_on_alone();
+    if (access(view.c_str(), F_OK) == 0 && is_as_before && can_go_on_alone()) return go_on_alone();
   }
   for (const Time until = os::time_after(options_.timeout);;) {
     const Result<> tried =

@@ -73,7 +73,7 @@ Exit edit(const Options& options) {
   const std::string text = must(read_config(options.fleet, Readers::anyone));
   Fleet current = must(parse_fleet(text, options.fleet));
   const std::optional<RunningFleet> running = running_fleet(options.fleet);
-  if (running) current = brought_up_to_date(std::move(current), running->fleet);
+  if (running) current = brought_up_to_date(std::move(current), *running);
   Fleet next = current;
   const std::string report = Change(next, options);
   if (running) next = without_joiners(std::move(next), *running);

@@ -7,6 +7,7 @@
 #include "cli/confirmation.hpp"
 #include "client/applying.hpp"
 #include "fleet/save.hpp"
+#include "fleet/ties.hpp"
 #include "os/clock.hpp"
 #include "protocol/record/fleet_record.hpp"
 
@@ -16,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 template <class Entry>
-void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
+void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force, bool is_judged) {
   // A file has no say about one that joined by itself and has gone.
   std::erase_if(listed, [&](const Entry& entry) {
     const auto same = std::ranges::lower_bound(in_force, entry.id, {}, &Entry::id);
@@ -28,7 +29,8 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
     if (place == listed.end() || place->id != entry.id) {
       listed.insert(place, later_of(entry, entry));
     } else if (place->name == entry.name) {
-      *place = later_of(entry, *place);
+      // Until the agent has judged the file, it may be a hand edit that waits.
+      *place = later_of(entry, *place, !is_judged);
     } else {
       throw Failure(Error{Errc::bad_config,
                           fmt::format("the file gives {} the id that {} has in the running fleet; "
@@ -232,9 +234,9 @@ std::optional<RunningFleet> running_fleet(const std::string& file) {
   return running;
 }
 
-Fleet brought_up_to_date(Fleet file, const Fleet& in_force) {
-  take_news(file.machines, in_force.machines);
-  take_news(file.workers, in_force.workers);
+Fleet brought_up_to_date(Fleet file, const RunningFleet& running) {
+  take_news(file.machines, running.fleet.machines, running.has_judged_file);
+  take_news(file.workers, running.fleet.workers, running.has_judged_file);
   return file;
 }
 

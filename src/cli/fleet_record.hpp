@@ -22,6 +22,6 @@ std::optional<RunningFleet> running_fleet(const std::string& file);
 Fleet without_joiners(Fleet file, const RunningFleet& running);
 
 // The file, with all that the fleet has taken from other copies of it.
-Fleet brought_up_to_date(Fleet file, const Fleet& in_force);
+Fleet brought_up_to_date(Fleet file, const RunningFleet& running);
 
 }  // namespace hearsay::cli

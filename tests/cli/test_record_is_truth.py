@@ -277,3 +277,37 @@ def test_a_founder_starts_though_all_that_its_record_knows_have_left(shell):
         leave(shell, machine)
     shell.start_agents("m0")
     assert shell.until("fetch w0 -m m0") == "precious"
+
+
+def test_a_joined_machine_takes_its_place_back_from_another_host(shell):
+    found(shell, "--machines 3")
+    seated_joiner(shell)
+    own = address_of(shell, "a")
+    shell.run("fleet move machine a 192.0.2.1")
+    eventually(lambda: b"192.0.2.1" in (shell.folder / "fleet.state/a/record").read_bytes())
+    power_off(shell, "a")
+    start_joiner(shell, "a").wait_for(f"listening on {own}")
+    eventually(lambda: entry(shell, "machines", "a")["address"] == own)
+
+
+def test_a_changed_option_and_an_edit_during_the_stop_both_count(shell):
+    found(shell, "--machines 3")
+    seated_joiner(shell)
+    kill(shell, "a")
+    shell.run("fleet mark short-lived a")
+    eventually(lambda: entry(shell, "machines", "a").get("short_lived"))
+    start_joiner(shell, "a", more="--zone b")
+    eventually(lambda: entry(shell, "machines", "a").get("zone") == "b")
+    assert entry(shell, "machines", "a")["short_lived"]
+
+
+def test_a_command_keeps_a_hand_edit_that_waits(shell):
+    found_five(shell, "--workers 1")
+    signal_all(shell, signal.SIGSTOP, "m2", "m3", "m4")
+    text = (shell.folder / "fleet.toml").read_text()
+    install(shell, text.replace('machine = "m0"', 'machine = "m0", optional = true'))
+    shell.agents["m0"].wait_for("changes wait")
+    shell.run("fleet add worker b --on m0")
+    signal_all(shell, signal.SIGCONT, "m2", "m3", "m4")
+    assert shell.fleet()["workers"]["w0"].get("optional")
+    eventually(lambda: entry(shell, "workers", "w0").get("optional"))

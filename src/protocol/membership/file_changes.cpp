@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "fleet/ties.hpp"
 
 namespace hearsay {
 namespace {
@@ -36,20 +37,9 @@ bool marks_witnesses(const Fleet& file) {
   return std::ranges::any_of(file.machines, &MachineEntry::witness);
 }
 
-// The count stays, so that the same file can be edited by hand again.
-template <class Entry>
-Entry edited(const Entry& recorded, Entry listed, const HandEdits& by_hand) {
-  const std::uint32_t lead =
-      listed.edits == recorded.edits && by_hand.has(listed) && !recorded.retired ? 1 : 0;
-  listed.edits += lead;
-  Entry later = later_of(recorded, listed);
-  later.edits -= lead;
-  return later;
-}
-
 MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded, MachineId self,
                        const HandEdits& by_hand) {
-  MachineEntry wanted = edited(recorded, listed, by_hand);
+  MachineEntry wanted = later_of(recorded, listed, by_hand.has(listed));
   // Each machine's file may have its own way to another.
   if (listed.edits == recorded.edits && listed.id != self) wanted.take_addresses_of(recorded);
   return wanted;
@@ -78,7 +68,7 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
         "worker {} is on {} with moves = {}, so elsewhere it needs moves = {} or more", listed.name,
         record.machines.find(recorded.machine)->name, listed.moves, listed.moves + 1));
   }
-  WorkerEntry wanted = edited(recorded, listed, by_hand);
+  WorkerEntry wanted = later_of(recorded, listed, by_hand.has(listed));
   const bool takes_over = std::exchange(wanted.takes_over, false);
   if (wanted != recorded || (takes_over && record.is_held(*found)))
     changes.emplace_back(EditWorker{found->revision, wanted, takes_over});
