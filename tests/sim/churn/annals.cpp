@@ -17,22 +17,30 @@ void Annals::opened(const std::string& name, const Endpoint& endpoint, Moves mov
   tally.workers_joined += is_new ? 1 : 0;
   tally.ids_reused += is_new && reuses_of(id) != 0 ? 1 : 0;
   Stay& stay = stays_[{column_of(id), first_incarnation_of(moves)}];
-  // A stay's later computers are clones, and an original need only differ from those.
+  // A stay's later computers are clones. An original that was cut off since need only differ.
+  const Cuts cuts = cuts_[computer];
   const auto rules_out = [&](const auto& drawn) {
+    const bool may_be_unknown = drawn.second.computer > computer &&
+                                (cuts.standing != 0 || cuts.last_opening >= drawn.second.opening);
     return drawn.first == endpoint.incarnation() ||
-           (drawn.first > endpoint.incarnation() && drawn.second <= computer);
+           (drawn.first > endpoint.incarnation() && !may_be_unknown);
   };
   if (!stay.computers.empty() &&
       (stay.worker != id || std::ranges::any_of(stay.computers, rules_out)))
     violate("incarnation", "{} has numbers that were used before", name);
   stay.worker = id;
-  stay.computers[endpoint.incarnation()] = computer;
+  stay.computers[endpoint.incarnation()] = {computer, ++openings_};
   const auto overlap = [](const auto& one, const auto& next) {
     return std::pair(one.first.first, one.second.computers.rbegin()->first) >= next.first;
   };
   if (endpoint.incarnation() < first_incarnation_of(moves) ||
       std::ranges::adjacent_find(stays_, overlap) != stays_.end())
     violate("incarnation", "{} shares its numbers with another stay", name);
+}
+
+void Annals::cut(std::size_t computer, int by) {
+  Cuts& cuts = cuts_[computer];
+  cuts = {cuts.standing + by, openings_};
 }
 
 void Annals::received(const Message& message, WorkerId reader) {

@@ -13,6 +13,8 @@ namespace hearsay::sim {
 class Annals {
  public:
   void opened(const std::string& name, const Endpoint& endpoint, Moves moves, std::size_t computer);
+  // Call with 1 as it is cut off, and with -1 as that ends.
+  void cut(std::size_t computer, int by);
   void sent(const MessageId& id) { messages_.try_emplace(id); }
   // A payload is its message's id as the sender had it, but for the number.
   void received(const Message& message, WorkerId reader);
@@ -38,13 +40,23 @@ class Annals {
     bool is_received = false;
     bool is_denied = false;  // Its sender was told `not_delivered`.
   };
+  struct Draw {
+    std::size_t computer = 0;
+    std::uint64_t opening = 0;  // As `openings_` counts.
+  };
+  struct Cuts {
+    int standing = 0;
+    std::uint64_t last_opening = 0;  // Before one last began or ended.
+  };
   struct Stay {
     WorkerId worker = 0;
-    std::map<Incarnation, std::size_t> computers = {};  // Where each was drawn.
+    std::map<Incarnation, Draw> computers = {};  // Where each was drawn.
   };
 
   std::map<WorkerId, std::string> names_;
   std::map<std::pair<StoredWorker, Incarnation>, Stay> stays_;  // By where each begins.
+  std::uint64_t openings_ = 0;
+  std::map<std::size_t, Cuts> cuts_;  // By computer.
   std::map<MessageId, Sent> messages_;
   std::map<WorkerId, std::pair<Stamp, Time>> saved_;
 };

@@ -146,6 +146,7 @@ void Churn::isolate(const Computer& computer) {
   others.reserve(estate_.site.computers.size());
   for (const Computer& other : estate_.site.computers) others.push_back(&other);
   const auto change = [this, &computer, others](int by) {
+    annals.cut(computer.index(), by);
     for (const Computer* other : others) {
       estate_.site.network.path(computer.station, other->station).cuts += by;
       estate_.site.network.path(other->station, computer.station).cuts += by;

@@ -215,17 +215,21 @@ void Estate::write_off_the_dead() {
 void Estate::vouch_for_small_fleet() {
   if (record_.witnesses.size() >= kSetSize || site.timeline.now() < vouch_at_) return;
   std::size_t booted = 0;
-  Computer* doubter = nullptr;
+  bool has_doubter = false;
+  Computer* chosen = nullptr;
   for (Computer& computer : site.computers) {
     if (!record_.witnesses.contains(computer.machine()) || computer.agent() == nullptr ||
         computer.agent()->record().is_named())
       continue;
     ++booted;
-    if (!computer.agent()->record().hears_enough_witnesses()) doubter = &computer;
+    has_doubter |=
+        computer.fleet.is_joinable() && !computer.agent()->record().hears_enough_witnesses();
+    // The command is refused on a machine that is leaving.
+    if (!record_.machines.find(computer.machine())->retired) chosen = &computer;
   }
-  if (doubter == nullptr || booted != record_.witnesses.size()) return;
-  site.timeline.trace("c{} is to recover the record", doubter->index());
-  doubter->agent()->use_record([](RecordService& record) { std::ignore = record.recover(); });
+  if (!has_doubter || chosen == nullptr || booted != record_.witnesses.size()) return;
+  site.timeline.trace("c{} is to recover the record", chosen->index());
+  chosen->agent()->use_record([](RecordService& record) { std::ignore = record.recover(); });
   vouch_at_ = site.timeline.now() + 5 * kSecond;
 }
 
