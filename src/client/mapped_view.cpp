@@ -21,7 +21,7 @@ std::size_t reserve_for(const std::filesystem::path& file) {
   std::error_code unknown;
   if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return kViewReserve;
   const std::size_t size = std::filesystem::file_size(file, unknown);
-  return std::min(kViewReserve, std::max<std::size_t>(limit.rlim_cur / 16 * 5 + kSupersededBytes,
+  return std::min(kViewReserve, std::max<std::size_t>(limit.rlim_cur / 16 * 5,
                                                       unknown ? 0 : size + kLeastGrowth));
 }
 

@@ -1,6 +1,25 @@
 #include "protocol/holders/own_claims.hpp"
 
 namespace hearsay {
+namespace {
+
+// Returns whether the block is in use.
+bool allocate_superseded(const Context& context, std::size_t block) {
+  BlockUse& use = context.view.header->superseded_blocks[block];
+  if (use == BlockUse::unwritten &&
+      context.host.allocate(std::as_writable_bytes(std::span(context.view.superseded[block]))))
+    use = BlockUse::in_use;
+  return use == BlockUse::in_use;
+}
+
+}  // namespace
+
+OwnClaims::OwnClaims(Context& context, const Roster& roster, const Residents& residents)
+    : context_(context), roster_(roster), residents_(residents) {
+  context.on_superseded = std::bind_front(&OwnClaims::note_superseded, this);
+  // So that restarts take no more of a small fleet's run folder.
+  allocate_superseded(context, 0);
+}
 
 void OwnClaims::date(WorkerId subject, Stamp stamp, Time made_after) {
   if (Dating& dating = datings_[subject]; stamp > dating.stamp) dating = {stamp, made_after};
@@ -30,11 +49,7 @@ void OwnClaims::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
   remember(knower, subject, stamp, places);
   SupersededBlock& block = context_.view.superseded[subject / kBlockCells];
   BlockUse& use = context_.view.header->superseded_blocks[subject / kBlockCells];
-  if (use == BlockUse::unwritten) {
-    const bool has_room =
-        context_.host.allocate(std::as_writable_bytes(std::span(block))).has_value();
-    use = has_room ? BlockUse::in_use : BlockUse::found_no_room;
-  }
+  if (!allocate_superseded(context_, subject / kBlockCells)) use = BlockUse::found_no_room;
   if (use == BlockUse::in_use)
     block[subject % kBlockCells].edit([&](SupersededPlaces& stored) { stored = places; });
 }

@@ -33,10 +33,7 @@ class SparseTable {
 
 class OwnClaims {
  public:
-  OwnClaims(Context& context, const Roster& roster, const Residents& residents)
-      : context_(context), roster_(roster), residents_(residents) {
-    context.on_superseded = std::bind_front(&OwnClaims::note_superseded, this);
-  }
+  OwnClaims(Context& context, const Roster& roster, const Residents& residents);
 
   void date(WorkerId subject, Stamp stamp, Time made_after);
   // All that one worker could claim.
