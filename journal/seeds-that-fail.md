@@ -110,3 +110,5 @@ Seed 771000052 failed on `75c22ded` as `unreliable`. On commits that were not ke
 On a swamped host, `test_big_state` once counted 9,685 samples as lost. Its tally gives up after 10 s without progress, so that may be a stall. It is not traced.
 
 Seed 266 of `PauseLookalikes` failed on `4b176f39` as `unreliable`. The check was wrong. The asker had just met a clone whose wall clock was ahead, and rightly doubted its own clock for 400 ms, where the check allowed 300. It now leaves out those 400 ms, from when its own model finds such a clone.
+
+Seed 925 then failed as `cause`, and that check was wrong too. A machine that had lost its record held its own worker back, and rightly called it `machine_unheard`. The check allowed that for a held worker only if another machine held it.

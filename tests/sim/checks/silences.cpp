@@ -300,7 +300,9 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
   // Until its new machine has word of its release, it may be running on the old one.
   if (const Latch<Permit>* permit = home != nullptr ? home->view()->permit(flag.worker) : nullptr;
       permit != nullptr && permit->load().is_held) {
-    home = find_heard(permit->load().held_by);
+    // A machine that lacks the record names itself, since the worker may be anywhere.
+    const MachineId holder = permit->load().held_by;
+    home = holder != home->machine() ? find_heard(holder) : nullptr;
     // After a boot, that one has nothing to report.
     if (home != nullptr && home->view()->permit(flag.worker) == nullptr) home = nullptr;
   }
