@@ -1,10 +1,10 @@
 # A machine that was down during a change of witnesses keeps the others' boots unknown
 
 - Rank: 2
-- State: fixed
+- State: open
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27
-- Test: `LookalikesOfNine.AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss` in tests/sim/agreed_machines_test.cpp
+- Test: tests/bugs/power-loss-with-one-absent-stops-saves.sh shows the same wait
 - Cost: none
 
 ## How it showed
@@ -22,3 +22,7 @@ Since [the fix for split fleets](minority-of-witnesses-splits-fleet.md), that ma
 The finder's script had a second form, with two changes of witness and no power loss, and that holds too. `LookalikesOfThree.AMachineThatMissedTwoChangesHoldsUpNoBoot` stages it, but passed on the simulator's rig before the fix as well.
 
 **Not built:** to ignore a set that the asker has itself left behind. An empty disk takes its first file as settled, and so cannot be told from one that has.
+
+## It is back
+
+The fleet record brought this wait back. [A later page](power-loss-with-one-absent-stops-saves.md) follows it.

@@ -1,10 +1,10 @@
 # Swapping a dead machine of three for one with a new name leaves every fetch out of reach
 
 - Rank: 2
-- State: fixed
+- State: open
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S9
-- Test: `LookalikesOfThree.ADeadMachineIsSwappedForANewOneWithoutAWriteOff` in tests/sim/agreed_machines_test.cpp
+- Test: tests/bugs/power-loss-with-one-absent-stops-saves.sh shows the same wait
 - Cost: none
 
 ## How it showed
@@ -18,3 +18,7 @@ The added machine put the other two in doubt, as in [any growth with a machine d
 ## Fix
 
 That doubt no longer begins. The test failed before.
+
+## It is back
+
+The fleet record brought this wait back. [A later page](power-loss-with-one-absent-stops-saves.md) follows it.
