@@ -284,7 +284,10 @@ def test_a_joined_machine_takes_its_place_back_from_another_host(shell):
     seated_joiner(shell)
     own = address_of(shell, "a")
     shell.run("fleet move machine a 192.0.2.1")
-    eventually(lambda: b"192.0.2.1" in (shell.folder / "fleet.state/a/record").read_bytes())
+    shell.agents["a"].wait_for("cannot listen on 192.0.2.1")
+    # A vote alone would show the address on the disk, but not that it was decided.
+    shell.run("fleet add worker afterwards --on m0")
+    eventually(lambda: b"afterwards" in (shell.folder / "fleet.state/a/record").read_bytes())
     power_off(shell, "a")
     start_joiner(shell, "a").wait_for(f"listening on {own}")
     eventually(lambda: entry(shell, "machines", "a")["address"] == own)
