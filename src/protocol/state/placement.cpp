@@ -34,19 +34,12 @@ std::size_t Placement::place_of(MachineId home) const {
 
 void Placement::review_anchors() {
   if (!has_short_lived_) return;
-  std::map<MachineId, std::size_t> left_behind;
-  for (const RecordedMachine& machine : record().machines) {
-    if (machine.retired && machine.workers != 0)
-      left_behind[ring_[place_of(machine.id)].machine] += machine.workers;
-  }
   bool has_changed = false;
   for (Place& place : ring_) {
     const RecordedMachine& machine = *record().machines.find(place.machine);
     const bool can_anchor = !machine.short_lived && can_keep(machine.id);
     has_changed |= std::exchange(place.can_anchor, can_anchor) != can_anchor;
-    const auto more = left_behind.find(machine.id);
-    const std::size_t workers = machine.workers + (more != left_behind.end() ? more->second : 0);
-    has_changed |= std::exchange(place.workers, workers) != workers;
+    has_changed |= std::exchange(place.workers, machine.workers) != machine.workers;
   }
   if (has_changed) assign_anchors();
 }
@@ -113,6 +106,16 @@ MachineId Placement::home_of(WorkerId subject) const {
   return is_current ? entry->machine : roster_.life(subject).machine;
 }
 
+Placement::Machines Placement::earlier_homes(WorkerId subject) const {
+  const RecordedWorker* worker = record().workers.find(subject);
+  if (worker == nullptr || worker->retired || worker->moves == worker->first_moves) return {};
+  Machines homes =
+      around(worker->machine, [&](MachineId one) { return can_keep(one) && has_route(one); });
+  if (homes.count == wanted()) homes = {};
+  if (record().is_held(*worker)) homes.push(*worker->held_by);
+  return homes;
+}
+
 Placement::Machines Placement::around(MachineId home, const Test& usable) const {
   if (ring_.empty()) return {};
   const std::size_t start = place_of(home);
@@ -173,6 +176,13 @@ std::optional<Placement::Fault> Placement::fault_of(MachineId machine, WorkerId 
   if (std::ranges::count(set.members(), machine) != 0 && !found->second.subjects.contains(subject))
     return std::nullopt;
   return found->second.fault;
+}
+
+std::size_t Placement::count_lately_slow() const {
+  const Time lately = context_.now - 8 * context_.tuning.state.slow_rest.first;
+  return std::ranges::count_if(passed_over_, [&](const auto& one) {
+    return one.second.fault == Fault::is_slow && one.second.until > lately && is_present(one.first);
+  });
 }
 
 std::vector<MachineId> Placement::slow_machines() const {

@@ -41,6 +41,8 @@ Computer& Estate::add_computer(MachineId machine, const Fleet& file) {
     records_.after_step(computer);
     const FleetRecord& own = computer.agent()->record().current();
     if (own.entry > record_.entry && !computer.is_agent_dying) record_ = own;
+    if (own.entry != 0) fewest_in_service = std::min(fewest_in_service, own.machines_in_service);
+    after_step(computer);
   };
   start_agent(computer, kMillisecond);
   return computer;
@@ -154,6 +156,7 @@ void Estate::lose_disk(Computer& computer, Time downtime) {
       site.timeline.random.one_in(2) ? 0 : site.timeline.random.below(backups.size());
   site.timeline.trace("c{} gets backup {} of {}", computer.index(), age, backups.size());
   computer.disk.restore(backups[age]);
+  disks_lost_at.push_back(site.timeline.now());
   computer.disk.copies.replace(age == 0 ? CopyFile::Image() : computer.disk.copies.any_backup());
   tally_.witnesses_lost += record_.witnesses.count(computer.machine());
   site.timeline.after(downtime, [this, &computer] { restore_power(computer); });
@@ -212,17 +215,21 @@ void Estate::write_off_the_dead() {
 void Estate::vouch_for_small_fleet() {
   if (record_.witnesses.size() >= kSetSize || site.timeline.now() < vouch_at_) return;
   std::size_t booted = 0;
-  Computer* doubter = nullptr;
+  bool has_doubter = false;
+  Computer* chosen = nullptr;
   for (Computer& computer : site.computers) {
     if (!record_.witnesses.contains(computer.machine()) || computer.agent() == nullptr ||
         computer.agent()->record().is_named())
       continue;
     ++booted;
-    if (!computer.agent()->record().hears_enough_witnesses()) doubter = &computer;
+    has_doubter |=
+        computer.fleet.is_joinable() && !computer.agent()->record().hears_enough_witnesses();
+    // The command is refused on a machine that is leaving.
+    if (!record_.machines.find(computer.machine())->retired) chosen = &computer;
   }
-  if (doubter == nullptr || booted != record_.witnesses.size()) return;
-  site.timeline.trace("c{} is to recover the record", doubter->index());
-  doubter->agent()->use_record([](RecordService& record) { std::ignore = record.recover(); });
+  if (!has_doubter || chosen == nullptr || booted != record_.witnesses.size()) return;
+  site.timeline.trace("c{} is to recover the record", chosen->index());
+  chosen->agent()->use_record([](RecordService& record) { std::ignore = record.recover(); });
   vouch_at_ = site.timeline.now() + 5 * kSecond;
 }
 
