@@ -59,6 +59,7 @@ TEST_F(LateWordOfThree, EmptyDisksDoNotAgreeToAChangeOfWitnesses) {
   install(file);
   rig.run_for(8 * kSecond);
   file = with_witnesses(with_machines(file, 7), {3, 4, 5});
+  for (MachineEntry& machine : file.machines) ++machine.edits;  // Or the marks would not count.
   start_added(file);
   rig.run_for(10 * kSecond);
   part({0, 1, 2}, {3, 4, 5, 6});
