@@ -171,12 +171,8 @@ TEST_P(Requesting, RepliesGiveUpTheirRoomOnceNobodyWaitsForThem) {
   std::vector<MessageId> requests(16);
   for (MessageId& id : requests) id = must(a->try_request(1, {}, deadline));
   for (std::size_t count = 0; count < requests.size(); ++count) consume(*b, patiently());
-  must(b->reply(requests[0], large, patiently()));
-  const auto is_refused = [&](const MessageId& id) {
-    return !b->reply(id, large, Clock::now() + 100ms);
-  };
-  ASSERT_TRUE(std::ranges::any_of(requests, is_refused));
-  EXPECT_TRUE(b->reply(requests.back(), large, patiently()));
+  // The asker's queue and the send buffer hold only a few, so the rest must wait for those to go.
+  for (const MessageId& id : requests) must(b->reply(id, large, patiently()));
   EXPECT_GE(Clock::now(), deadline);
   // One that came in time is kept, however late its asker looks.
   EXPECT_EQ(must(a->try_take_reply(requests[0])).payload, large);

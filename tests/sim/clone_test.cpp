@@ -103,9 +103,9 @@ TEST(NewerClone, ItsClockDoesNotDateTheOriginalsMessages) {
   ASSERT_TRUE(rig.run_until([&] { return twin->try_open(); }, 10 * kSecond));
   rig.lose_records(Record::link_state);
   rig.mend(receiver, rig.computers[2]);
-  rig.run_for(kSecond);
 
-  // The receiver's machine asks for another roll once the original's beat is overdue.
+  // The original would stop if it heard of the clone first. The receiver's machine asks for another
+  // roll once the original's beat is overdue.
   original.pause_agent(true);
   ASSERT_TRUE(rig.send(1, 0, {}));
   const auto reported = [&] { return receiver.view()->life(1); };
