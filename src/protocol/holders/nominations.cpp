@@ -63,8 +63,10 @@ void Nominations::note_sent(Port& sender, Session& session, Lane& lane, const En
   trail.stamp = stamp;
   trail.send_count = send_count;
   trail.left_at = now;
-  if (joins_retry ||
-      now >= (stamp != trail.nominated_stamp ? trail.nominate_news_at : trail.nominate_at))
+  // A retry does not wait for the next tick.
+  const bool is_news =
+      stamp != trail.nominated_stamp || (trail.is_keen && stamp > tables_.best(sender.id));
+  if (joins_retry || now >= (is_news ? trail.nominate_news_at : trail.nominate_at))
     nominate(sender.resident, session, lane);
 }
 
