@@ -112,5 +112,3 @@ On a swamped host, `test_big_state` once counted 9,685 samples as lost. Its tall
 Seed 266 of `PauseLookalikes` failed on `4b176f39` as `unreliable`. The check was wrong. The asker had just met a clone whose wall clock was ahead, and rightly doubted its own clock for 400 ms, where the check allowed 300. It now leaves out those 400 ms, from when its own model finds such a clone.
 
 Seed 925 then failed as `cause`, and that check was wrong too. A machine that had lost its record held its own worker back, and rightly called it `machine_unheard`. The check allowed that for a held worker only if another machine held it.
-
-`Clerks.SoonPassOverNomineesThatAreLost` lagged by exactly its limit of 75 ms, with 2 of 13 delays. By reading, the retry of a lost nominee waited for the next tick as well as its own 25 ms. It now goes with the next send, and 16 of 16 pass.
