@@ -1,10 +1,10 @@
 # `fleet finalize` raises the level though an agent has just gone back to the old release
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was the operator's tools
 - Promises: V4
-- Test: tests/bugs/finalize-passes-agent-that-went-back.sh, expected to fail
+- Test: `Upgrade.DoesNotEndJustAfterAnAgentHasStopped` in tests/sim/levels_test.cpp
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,4 +21,4 @@
 
 ## Fix
 
-None has been tried yet.
+It is [the race with a way back](finalize-races-a-way-back.md). The finder's script holds with that fix.

@@ -1,10 +1,10 @@
 # Workers of machines that have left cost a running machine its anchor, though lasting machines have room
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was saved state. The script needs common.sh and state_lab.py
 - Promises: S11
-- Test: tests/bugs/left-workers-cost-live-machine-its-anchor.sh, expected to fail
+- Test: none of its own; the finder's script holds
 - Cost: none
 
 ## How it showed, and its cause
@@ -23,4 +23,4 @@
 
 ## Fix
 
-None has been tried yet.
+It came with the first fix for [an earlier bug](left-machines-state-has-no-anchor.md), and that part was undone.

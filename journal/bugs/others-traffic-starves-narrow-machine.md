@@ -20,3 +20,5 @@ Every base goes on every link, ahead of segments and outside the window. So that
 A link whose round trip has grown by 0.3 s, while bases are over a quarter of its bytes, passes on only one base in 4 s, for the next 30. A machine still sends every base that it cuts itself. The script's worker then caught up, with 379 delivered in 30 s.
 
 Offering bases by name would add a round trip before each can be used, and was not tried. At 500 kbit/s the simulated machine still starves, as the tester's did with no bases at all: the other traffic of 15 links does not back off. That is not mended.
+
+On the merged code the script held twice, but failed once on a host with a load of about 80, with 16 delivered. Whether that was the load is not shown.

@@ -23,4 +23,4 @@
 
 ## Fix
 
-None has been tried yet.
+It is the cost of [closing a hole](worker-group-deletes-remote-state.md), and the changelog has the step. No narrower rule has been tried.

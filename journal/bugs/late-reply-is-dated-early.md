@@ -1,0 +1,20 @@
+# `unheard_for` can be 0.1 s too long after a reply that came too late for its request
+
+- Rank: 3
+- State: open
+- Found by: the simulator
+- Promises: how exact a presence is
+- Test: `Simulator.SeedsFrom530`, expected to fail
+- Cost: none
+
+## How it showed
+
+Seed 530 fails as `stale freshest`: an age of 1.390 s, where 1.296 was true. It errs on the safe side, but by more than the manual allows.
+
+## Cause
+
+It is not shown. The subject's last word was a reply to a request that had timed out, and another worker learnt its event 15 ms later. The age goes back to about the message before that one, which had expired.
+
+## Fix
+
+None has been tried yet. If the seed passes after an unrelated change, the bug is not fixed: stage it instead.
