@@ -19,3 +19,14 @@ Independent testers (models) tried first that commit, and then each part's fixes
 | The same under joins and swaps | 95.3% and 93.5% | 94.8% and 93.3% |
 
 On nearly the last code, a record of 771,514 messages and 28,539 requests under faults broke none of 127 rules, and 27,562 saves and 40,106 fetches showed no loss. The last fixes of answers, joins and quorums were tried mostly by such records, and not by reading.
+
+## What the fixes cost in speed
+
+`hearsay bench --workers 32 --machines 8 --whole-job --seconds 8 --brief` ran on 32 idle cores, in untrained builds, three times each in turn. Memory, requests and large fleets were not measured.
+
+| | 0127566e | 997101c2 |
+|---|---|---|
+| p99, ms | 0.667, 0.636, 0.691 | 0.656, 0.678, 0.688 |
+| Worst wait, ms | 4.33, 4.13, 4.59 | 3.93, 6.55, 5.90 |
+| CPU, µs a message | 112, 111, 113 | 112, 112, 112 |
+| p99 of a save, ms | 2.75, 2.56, 2.23 | 3.02, 2.56, 2.49 |

@@ -13,8 +13,8 @@ Seed 530 fails as `stale freshest`: an age of 1.390 s, where 1.296 was true. It 
 
 ## Cause
 
-It is not shown. The subject's last word was a reply to a request that had timed out, and another worker learnt its event 15 ms later. The age goes back to about the message before that one, which had expired.
+The reply's acceptance is never noted: by reading, it expires first, and a reply owes no row. The subject's last word was a reply to a request that had timed out, and another worker learnt its event 15 ms later. The age goes back to about the message before that one, which had expired.
 
 ## Fix
 
-None has been tried yet. If the seed passes after an unrelated change, the bug is not fixed: stage it instead.
+[A patch](../trials/date-a-given-up-reply.patch) dates such a reply by its send. It is untested. If the seed passes after an unrelated change, the bug is not fixed: stage it instead.

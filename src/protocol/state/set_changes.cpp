@@ -18,7 +18,6 @@ void SetChanges::end(Change& change, End how) {
 void SetChanges::ask(Change& change, Step step, StateQuestion::Purpose purpose) {
   questions_.end(change.question);
   change.step = step;
-  change.give_up_at = kEndOfTime;
   change.step_began_at = context_.now;
   const StateQuestion question{.subject = change.plan.subject,
                                .term = change.reading.set().term,
@@ -88,22 +87,6 @@ void SetChanges::copy(Change& change) {
   }
 }
 
-// Saves wait for one of the old members, though a newcomer has quickly got everything. That is as
-// good as a trial. Only a first attempt goes by it, since there may be no other machine.
-bool SetChanges::has_outrun_a_member(const Change& change) const {
-  const Time slow_after = context_.tuning.state.slow_after;
-  if (change.plan.rehearses || change.plan.patience > slow_after ||
-      change.ready.size() + 1 != change.plan.members.count ||
-      context_.now - change.step_began_at > slow_after / 16)
-    return false;
-  const auto is_new = [&](MachineId one) {
-    return !record_.current().includes(change.reading.set(), one);
-  };
-  const auto newcomers = std::ranges::count_if(change.plan.members.span(), is_new);
-  return newcomers != 0 && saving_.is_waiting(change.plan.subject) &&
-         std::ranges::count_if(change.ready, is_new, &AdmittedMachine::id) == newcomers;
-}
-
 void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer* answer) {
   const WorkerId subject = change.plan.subject;
   const FleetRecord& record = record_.current();
@@ -120,8 +103,6 @@ void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer*
     if (one.is_available && machine != placement_.home_of(subject))
       change.have_goals_risen |= change.goals.add({one.stamp, one.length, machine});
   }
-  if (has_outrun_a_member(change))
-    change.give_up_at = change.step_began_at + context_.tuning.state.slow_after / 2;
   if (change.ready.size() < change.plan.members.count) return;
   if (change.plan.is_trial) return end_trial(change);
   if (std::exchange(change.plan.rehearses, false)) {
@@ -188,8 +169,6 @@ void SetChanges::review() {
     Change& change = (next++)->second;
     if (placement_.set_of(change.plan.subject).term != change.reading.set().term) {
       end(change, End::superseded);
-    } else if (change.step == Step::copying && context_.now > change.give_up_at) {
-      time_out(change);
     } else if (const Time waited = context_.now - change.step_began_at;
                change.step != Step::proposing && waited > change.plan.patience &&
                (change.plan.is_trial || waited > saving_.patience(change.plan.subject))) {

@@ -64,7 +64,6 @@ class SetChanges {
     Plan plan;
     Step step = Step::reading;
     Time step_began_at = 0;
-    Time give_up_at = kEndOfTime;  // On this step, whatever the patience.
     std::uint64_t question = 0;
     RecordService::Question confirmation = 0;
     SetReading reading = {};
@@ -81,7 +80,6 @@ class SetChanges {
   void copy(Change& change);
   void propose(Change& change);
   void on_read(Change& change, MachineId machine, const StateAnswer* answer);
-  [[nodiscard]] bool has_outrun_a_member(const Change& change) const;
   void on_copied(Change& change, MachineId machine, const StateAnswer* answer);
   void end_trial(Change& change);
   void time_out(Change& change);
