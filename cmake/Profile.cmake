@@ -1,4 +1,4 @@
-# Link-time optimisation of the layers, guided by a profile: see journal/trained-build.md.
+# Optimisation of the layers, guided by a profile: see journal/trained-build.md.
 # `make build` first makes a build with HEARSAY_PROFILE=record, whose target `profile` runs
 # bench/training. Then it gives that build's folder as HEARSAY_PROFILE to the real one.
 
@@ -9,9 +9,10 @@ endif()
 if(HEARSAY_PROFILE STREQUAL record)
   add_link_options(-fprofile-generate)
 elseif(HEARSAY_PROFILE)
-  # Without -fno-semantic-interposition here too, the shared libraries would lose the inlining.
-  # By default only the code that makes up 99% of the training is optimised for speed.
-  add_link_options(-flto=auto -fno-semantic-interposition --param=hot-bb-count-ws-permille=999)
+  # The linker takes the objects' own machine code, which the profile has guided. With -flto=auto
+  # here, g++ 12 spends from ten to over 25 minutes on one partition. Turn it on again once that
+  # function is found: journal/trained-build.md has what it gains.
+  add_link_options(-fno-lto)
 endif()
 
 function(hearsay_profile_layer layer sources)
