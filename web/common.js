@@ -99,6 +99,7 @@ export function duration(ms) {
   if (ms < 1000) return `${ms} ms`;
   if (ms < 10_000) return `${(Math.ceil(ms / 100) / 10).toFixed(1)} s`;
   if (ms < 120_000) return `${Math.ceil(ms / 1000)} s`;
+  if (ms < 600_000) return `${(Math.ceil(ms / 6000) / 10).toFixed(1)} min`;
   if (ms < 7_200_000) return `${Math.ceil(ms / 60_000)} min`;
   return `${(Math.ceil(ms / 360_000) / 10).toFixed(1)} h`;
 }

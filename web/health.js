@@ -75,8 +75,8 @@ export const savingRow = ({ id, awaited, reason }) =>
 
 export const STUCK_HEADINGS = ["Stuck channel", "Because", "Waiting", "For"];
 
-export const stuckRow = ({ sender, receiver, receiver_name: name, obstacle, waiting, stuck_for_ms }) =>
-  [element("span", {}, linkTo(sender), " → ", linkTo(receiver, name)),
+export const stuckRow = ({ sender, sender_name: from, receiver, receiver_name: name, obstacle, waiting, stuck_for_ms }) =>
+  [element("span", {}, linkTo(sender, from), " → ", linkTo(receiver, name)),
     OBSTACLES[obstacle], count(waiting), duration(stuck_for_ms)];
 
 export function drawHealth() {

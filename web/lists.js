@@ -2,7 +2,7 @@
 import {
   badge, byId, count, duration, element, located, machineLink, note, plural, rankOf, render, sinceMoved, table, workerLink,
 } from "./common.js";
-import { CANNOT_TELL, allClear, causeOf, isTrusted, model } from "./model.js";
+import { CANNOT_TELL, allClear, causeOf, isTrusted, model, unreadOf } from "./model.js";
 
 const MAX_ROWS = 100;
 
@@ -36,12 +36,12 @@ function silentRow(entry) {
   const worker = model.byId.get(entry.id);
   const saved = entry.copies > 0 ? `, state kept on ${plural(entry.copies, "machine")}` : "";
   if (!worker) return [element("span", {}, "machine ", machineLink(entry.machine)), ...verdict, "–"];
-  return [located(workerLink(worker), worker.machine_name + sinceMoved(entry) + saved), ...verdict, count(entry.unread)];
+  return [located(workerLink(worker), worker.machine_name + sinceMoved(entry) + saved), ...verdict, count(unreadOf(entry))];
 }
 
 function unheardRow({ id, unheard_for_ms, unread }) {
   const worker = model.byId.get(id);
-  return [located(workerLink(worker), worker.machine_name), duration(unheard_for_ms), count(unread)];
+  return [located(workerLink(worker), worker.machine_name), duration(unheard_for_ms), count(unreadOf({ id, unread }))];
 }
 
 function drawSilent() {

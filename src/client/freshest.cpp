@@ -135,8 +135,9 @@ class Judge {
     const Incarnation first = view_.owner(q).first;
     if (first == 0) return;
     auto& [newest, second, third] = standings_.generations;
-    for (Incarnation* one : {&newest.incarnation, &second.incarnation, &third.incarnation,
-                             &standings_.canvass.omissions.unplaced, &earlier_}) {
+    for (Incarnation* one :
+         {&newest.incarnation, &second.incarnation, &third.incarnation,
+          &standings_.canvass.omissions.unplaced, &earlier_.front(), &earlier_.back()}) {
       if (*one < first) *one = 0;
     }
   }
@@ -176,7 +177,10 @@ class Judge {
 
   // They have made way for those of other subjects, and come back when they are asked about.
   [[nodiscard]] bool lacks_earlier() const {
-    return standings_.generations[1].incarnation < earlier_;
+    const auto& [newest, second, third] = standings_.generations;
+    return second.incarnation < earlier_[0] ||
+           (third.incarnation < earlier_[1] &&
+            (options_.incarnation == 0 || options_.incarnation == earlier_[1]));
   }
 
   // Fills the field from that generation, and proves its winners. Null if none is kept there.
@@ -186,9 +190,8 @@ class Judge {
       note_ask_(kAskedAboutEarlier + out_->subject);
     if (index == kGenerations || all[index].incarnation == 0) return nullptr;
     const Generation& generation = all[index];
-    out_->earlier = index == 0                 ? earlier_
-                    : index + 1 < kGenerations ? all[index + 1].incarnation
-                                               : 0;
+    out_->earlier =
+        index < earlier_.size() && earlier_[index] < generation.incarnation ? earlier_[index] : 0;
     Holding lost;
     Holding named;  // The most of each, whoever has it.
     Holding unlisted;
@@ -346,7 +349,7 @@ class Judge {
   // Of the answer being made.
   Freshest* out_ = nullptr;
   Standings standings_;
-  Incarnation earlier_ = 0;  // As in `StoredStandings`.
+  std::array<Incarnation, kGenerations - 1> earlier_{};  // As in `StoredStandings`.
   bool has_canvass_ = false;
   Time ceilings_from_ = 0;
   Time sure_at_ = 0;

@@ -4,9 +4,8 @@ namespace hearsay {
 namespace {
 
 template <class Item>
-void name_owners(const View& view, std::vector<Item>& items,
-                 std::same_as<WorkerId Item::*> auto... fields) {
-  for (Item& item : items) ((item.*fields = view.id_at(item.*fields)), ...);
+void name_owners(const View& view, std::vector<Item>& items, WorkerId Item::*field) {
+  for (Item& item : items) item.*field = view.id_at(item.*field);
 }
 
 template <class Item>
@@ -57,9 +56,8 @@ void make_public(const View& view, Silent& answer) {
   std::ranges::sort(answer.workers, {}, &Presence::worker);
 }
 
-// The agent writes public ids into the history, and those of feeders.
+// The agent writes public ids into the history, and those of senders.
 void make_public(const View& view, Health& answer) {
-  name_owners(view, answer.slow, &Slowness::sender);
   name_and_sort(view, answer.slow, &Slowness::receiver);
   name_and_sort(view, answer.backlogs, &Backlog::worker);
   name_and_sort(view, answer.crash_loops, &CrashLoop::worker);
@@ -68,10 +66,9 @@ void make_public(const View& view, Health& answer) {
   name_and_sort(view, answer.relocations, &Relocation::worker);
 }
 
+// And those of a channel's two ends.
 void make_public(const View& view, Status& answer) {
   name_owners(view, answer.queues, &QueueStatus::worker);
-  name_owners(view, answer.stuck, &StuckChannel::sender, &StuckChannel::receiver);
-  name_owners(view, answer.fed_backlogs, &FedBacklog::sender, &FedBacklog::receiver);
 }
 
 void make_public(const View& view, std::vector<News::Entry>& entries) {

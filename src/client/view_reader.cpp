@@ -30,18 +30,28 @@ Life life_of_next_owner(const Life& last) {
 }
 
 // No machine has spoken for this one, and how its predecessor ended says nothing about it. But only
-// the predecessor's boot can draw the very next number, and had not done so by its last report.
-Life life_of_successor(const Life& last, Incarnation successor) {
+// the predecessor's boot can draw the very next number, and had not done so by its last report. The
+// same goes for the first number on the machine to which it has moved.
+Life life_of_successor(const View& view, WorkerId q, const Life& last, Incarnation successor) {
   Life life{.alive_at = last.alive_at,
             .heard_after = last.heard_after,
             .restarts = last.restarts + 1,
             .phase = Phase::running};
-  if (!last.is_firsthand() || successor != last.incarnation + 1) return life;
-  life.alive_at = std::max(last.alive_at, last.machine_heard_at);
-  life.machine_heard_at = life.heard_before = last.machine_heard_at;
-  life.transit = last.transit;
-  life.machine = last.machine;
-  return life;
+  const auto began_after = [&](MachineId machine, Time heard_at) {
+    life.alive_at = std::max(last.alive_at, heard_at);
+    life.machine_heard_at = life.heard_before = heard_at;
+    life.transit = view.transit(machine);
+    life.machine = machine;
+    return life;
+  };
+  if (last.is_firsthand() && successor == last.incarnation + 1)
+    return began_after(last.machine, last.machine_heard_at);
+  const Column& column = view.column(q);
+  if (column.awaited_start.load() != successor) return life;
+  const auto home = static_cast<MachineId>(column.homes[0].load().machine % kMaxMachines);
+  const Time beat = view.header->beats[home].load();
+  // The agent clears it before either of those says anything else.
+  return column.awaited_start.load() == successor ? began_after(home, beat) : life;
 }
 
 // The report on the newest incarnation that the asker has heard of.
@@ -53,7 +63,7 @@ Life current_life(const View& view, const Asker* asker, WorkerId q) {
   if (view.is_bygone(q, current)) current = 0;
   const bool is_lost_too = life.phase == Phase::lost && current <= life.binding;
   if (life.incarnation != 0 && current != life.incarnation && !is_lost_too)
-    life = life_of_successor(life, current);
+    life = life_of_successor(view, q, life, current);
   life.incarnation = current;
   return life;
 }

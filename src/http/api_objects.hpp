@@ -9,8 +9,7 @@ namespace hearsay::http {
 
 Json in_ms(Duration duration);
 Json presence_json(const Presence& presence, const FleetNames& names);
-Json holder_json(const Holder& holder);
-Json freshest_json(const Freshest& freshest);
+Json freshest_json(const Freshest& freshest, const FleetNames& names);
 Json backlog_json(const Backlog& backlog, const FleetNames& names);
 Json crash_loop_json(const CrashLoop& loop);
 Json saving_json(const std::vector<SavingTrouble>& all, const FleetNames& names);

@@ -51,8 +51,11 @@ struct OutcomeRuns {
 struct Accepted {
   Binding binding = 0;
   Mark mark;
-  std::uint64_t letters = 0;         // That the channel has ever queued here.
-  std::uint64_t letters_before = 0;  // Those of earlier bindings.
+  std::uint64_t letters = 0;  // That the channel has ever queued here.
+  // How many of the last were queued under this binding, and came from this owner of the sender's
+  // column. Neither wraps.
+  std::uint32_t of_binding = 0;
+  std::uint32_t of_owner = 0;
 };
 
 struct Reading {
@@ -238,7 +241,7 @@ struct ContactMarks {
     sent.owes_row = owes_row;
     contact.send.store(sent);
     if (is_blurred != 0) contact.runs.fates[0] = Fate::unknown;
-    contact.accepted.store({binding, accepted, letters, letters});
+    contact.accepted.store({binding, accepted, letters});
     contact.confirmed.store(accepted);
     contact.read.store({reader, accepted, event, send_count, letters});
     if (lacks_earlier != 0) contact.read_earlier.last.store({reader, {.dropped_from = 1}});

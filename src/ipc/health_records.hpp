@@ -51,7 +51,7 @@ struct BacklogRecord {
 
 struct SlownessRecord {
   std::uint32_t wait_ms = 0;
-  WorkerId sender = 0;
+  WorkerId sender = 0;  // Its public id.
   MachineId machine = 0;
   Holdup holdup = Holdup::reader;
   std::uint8_t percent = 0;  // 0 if messages are not slow.

@@ -134,18 +134,30 @@ struct Standings : StandingsHead {
 // As the view has them. Few questions are about earlier generations, so those share a pool.
 struct StoredStandings {
   StandingsHead head;
-  Incarnation earlier = 0;          // Of the second generation, even if that has lost its place.
-  std::uint32_t earlier_place = 0;  // From 1, or 0 for none.
+  // Of the second and third generations, even if they have lost their seats.
+  std::array<Incarnation, kGenerations - 1> earlier{};
+  // From 1, or 0 for none. The third has one only while the second has.
+  std::array<std::uint32_t, kGenerations - 1> seats{};
   Generation newest;
+
+  [[nodiscard]] bool lacks(std::size_t rank) const {
+    return earlier[rank] != 0 && seats[rank] == 0;
+  }
 };
-// Guarded by its subject's lock.
+// Each seat is guarded by its subject's lock.
 struct EarlierPlace {
-  std::array<Generation, kGenerations - 1> generations;
-  std::uint32_t owner = 0;  // The subject plus 1, or 0.
+  static constexpr std::size_t kSeats = 2;
+
+  std::array<Generation, kSeats> generations;
+  std::array<std::uint32_t, kSeats> owners{};  // The subject plus 1, or 0.
 };
+// They seat the second generation of each of 16,000 subjects, and 256 third ones.
 constexpr std::size_t earlier_places(std::size_t columns) {
   columns = blocks_for(columns) * kBlockCells;
   return std::min({columns, 128 + columns / 2, std::size_t{8192}});
+}
+constexpr std::size_t earlier_seats(std::size_t columns) {
+  return EarlierPlace::kSeats * earlier_places(columns);
 }
 
 // The last incarnations of a subject that have each lived as long as the one before them here, or a

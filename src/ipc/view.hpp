@@ -102,6 +102,8 @@ struct Column {
   Latch<LifeRecord> life;
   std::array<std::atomic<Home>, 3> homes;  // Of its present owner, the latest first.
   Seqlock<LastingLives> lasting;
+  // Or 0. Only the running boot of its home can draw this, and had not by its latest beat.
+  std::atomic<Incarnation> awaited_start;
 };
 
 // Like parts lie together, so that a pass over one touches few lines and pages.
@@ -453,10 +455,15 @@ class View {
       static_cast<StandingsHead&>(into) = stored.head;
       into.generations[0] = stored.newest;
       into.generations[1].incarnation = into.generations[2].incarnation = 0;
-      if (const std::size_t place = stored.earlier_place - std::size_t{1};
-          place < earlier_places(header->columns.load()))
-        std::ranges::copy(visit(earlier[place]).generations, into.generations.begin() + 1);
+      for (std::size_t rank = 0; rank < stored.seats.size(); ++rank) {
+        const std::size_t index = stored.seats[rank] - std::size_t{1};
+        if (index >= earlier_seats(header->columns.load())) break;
+        into.generations[rank + 1] = seat(index);
+      }
     });
+  }
+  [[nodiscard]] Generation& seat(std::size_t index) const {
+    return visit(earlier[index / EarlierPlace::kSeats].generations[index % EarlierPlace::kSeats]);
   }
   [[nodiscard]] bool trusts(const Canvassed& canvass, Time now) const {
     const Time from = header->covers_from[canvass.clerk % kMaxMachines].load();

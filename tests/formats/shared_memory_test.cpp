@@ -53,7 +53,7 @@ std::string describe_mailbox() {
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
   STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number), AT(track));
-  STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(letters_before));
+  STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(of_binding), AT(of_owner));
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine));
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
@@ -110,15 +110,15 @@ std::string describe_view() {
             AT(quiet), AT(steady));
   STRUCTURE(HeardBounds, AT(after), AT(before));
   STRUCTURE(Lead, AT(best), AT(learnt_at));
-  STRUCTURE(Column, AT(life), AT(homes), AT(lasting));
+  STRUCTURE(Column, AT(life), AT(homes), AT(lasting), AT(awaited_start));
   STRUCTURE(Superseded, AT(of), AT(floor), AT(best));
   STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(awaits_successor), AT(machine_epoch),
             AT(restarts), AT(machine), AT(phase), AT(last_end_at), AT(stay));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
-  STRUCTURE(StoredStandings, AT(head), AT(earlier), AT(earlier_place), AT(newest));
-  STRUCTURE(EarlierPlace, AT(generations), AT(owner));
+  STRUCTURE(StoredStandings, AT(head), AT(earlier), AT(seats), AT(newest));
+  STRUCTURE(EarlierPlace, AT(generations), AT(owners));
   STRUCTURE(StandingsHead, AT(newest), AT(newest_at), AT(canvass));
   STRUCTURE(Canvassed, AT(at), AT(good_until), AT(cover), AT(omissions), AT(clerk),
             AT(has_dropped_away));

@@ -113,5 +113,25 @@ TEST_F(EarlyWord, ASuccessorBeganAfterTheLastReportOnItsPredecessor) {
   EXPECT_EQ(ask().cause, Cause::machine_unheard);
 }
 
+TEST_F(EarlyWord, OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine) {
+  rig.workers[1].reset();
+  rig.run_for(2 * kSecond);
+  fleet.workers[1].machine = 2;
+  ++fleet.workers[1].moves;
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  rig.run_for(500 * kMillisecond);
+  rig.lose_records(Record::bulletin, &rig.computers[2]);
+  rig.homes[1] = 2;
+  rig.workers[1] = open(rig.computers[2], 1);
+  rig.require_delivery(1, 2);
+  rig.require_delivery(2, 0);
+  const auto ask = [&] { return rig.workers[0]->queries().presence(1, rig.computers[0].now()); };
+  ASSERT_EQ(ask().incarnation, rig.endpoint(1).incarnation());
+  ASSERT_EQ(rig.computers[0].view()->life(1).phase, Phase::crashed);
+  EXPECT_EQ(ask().cause, Cause::none);
+  rig.run_for(kSecond);
+  EXPECT_EQ(ask().cause, Cause::machine_unheard);
+}
+
 }  // namespace
 }  // namespace hearsay::sim::early_word_test

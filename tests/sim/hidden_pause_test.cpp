@@ -47,6 +47,36 @@ TEST_P(HiddenPause, WhatItSentBeforeIsNotHandedOverLate) {
   }
 }
 
+TEST_P(HiddenPause, WhatIsSentOnceItIsCountedHasNotWaitedForIt) {
+  pause(5 * kSecond);
+  ASSERT_TRUE(rig.run_until([&] { return made_up(guest) >= 5 * kSecond; }, kSecond));
+  for (int round = 0; round < 30; ++round, rig.run_for(50 * kMillisecond)) {
+    expect_true_wait(GetParam(), 2);
+    expect_true_wait(2, GetParam());
+  }
+}
+
+// The relay is asked for a roll that it had before the boot, and dates it as if it had been paused.
+TEST_P(HiddenPause, ARelayThatIsUnsureOfOneLengthensNoWait) {
+  Computer& asker = rig.computers[2];
+  const WorkerId relay = GetParam() == 1 ? 0 : 1;
+  const WorkerId booting = 4 - relay - GetParam();
+  for (const WorkerId other : {GetParam(), booting}) rig.cut(asker, rig.computers[other]);
+  rig.run_for(3 * kSecond);
+  for (int round = 0; round < 5; ++round, rig.run_for(kSecond + 20 * kMillisecond)) {
+    rig.lose_records(Record::bulletin, &rig.computers[relay]);
+    rig.run_for(300 * kMillisecond);
+    rig.lose_records(Record::bulletin);
+    rig.computers[booting].clocks.wall_origin += 20 * kSecond;
+    const Time before = unsure(rig.computers[relay]);
+    reboot(booting);
+    ASSERT_TRUE(rig.run_until([&] { return unsure(rig.computers[relay]) > before; }, kSecond));
+    rig.lose_records(Record::bulletin, &guest);
+    for (int count = 0; count < 20; ++count) expect_true_wait(GetParam(), 2);
+    rig.network.tamper = {};
+  }
+}
+
 TEST_P(HiddenPause, WhatWaitedInItsQueueExpires) {
   send_expiring(2, GetParam(), 5 * kSecond);
   rig.run_for(100 * kMillisecond);

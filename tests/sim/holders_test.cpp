@@ -520,7 +520,7 @@ TEST(Nominations, DoNotOvertakeTheirLargeMessages) {
   // The channel stays busy after the first has arrived.
   while (rig.send(kSubject, 2, std::vector<std::byte>(200'000))) {
   }
-  ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, 3 * kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, kSecond));
   const auto is_claimed = [&] {
     const Freshest answer =
         rig.workers[kSubject]->queries().freshest(kSubject, {}, rig.computers[0].now());

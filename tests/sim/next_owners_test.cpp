@@ -40,6 +40,11 @@ class NextOwner : public AskingAboutJoiners {
     }
     return shares;
   }
+  Status status_on(std::size_t machine) {
+    Status status = reader(machine).status(now_on(machine));
+    make_public(reader(machine).view(), status);
+    return status;
+  }
   // Since the last call, about the column.
   std::vector<Change::Kind> changes_on(std::size_t machine) {
     std::vector<Change::Kind> kinds;
@@ -119,6 +124,48 @@ TEST_F(NextOwner, HasAllOfABacklogThatBeganAfterItCameForANewAgentToo) {
   ASSERT_TRUE(rig.computers[0].start_agent());
   rig.run_for(4 * kSecond);
   EXPECT_EQ(feeders(), (Shares{{id, 51}}));
+}
+
+TEST_F(NextOwner, KeepsAllOfItsShareOfAnOlderBacklogForANewAgent) {
+  send_many(column, 20);
+  const WorkerId id = replace_by("new", 2);
+  send_many(column, 50);
+  crash(column);
+  open(column, 2);
+  send_many(column, 1);
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(feeders().front(), std::pair(id, std::uint64_t{51}));
+}
+
+TEST_F(NextOwner, IsNotTheSenderOfTheLastOnesSlowMessages) {
+  for (int count = 0; count < 80; ++count, rig.run_for(100 * kMillisecond))
+    ASSERT_TRUE(rig.send(column, 0, {}));
+  replace_by("new", 2);
+  for (int count = 0; count < 80; ++count, rig.run_for(50 * kMillisecond))
+    ASSERT_TRUE(rig.receive(0));
+  ASSERT_EQ(health_on(4).slow.size(), 1U);
+  EXPECT_EQ(health_on(4).slow[0].sender, column);
+}
+
+TEST_F(NextOwner, FeedsNoBacklogWithWhatTheLastOneSent) {
+  send_many(column, 50);
+  replace_by("new", 1);
+  const Status status = status_on(1);
+  ASSERT_EQ(status.fed_backlogs.size(), 1U);
+  EXPECT_EQ(status.fed_backlogs[0].sender, column);
+}
+
+TEST_F(NextOwner, IsNotStuckWithWhatTheLastOneSent) {
+  send_many(column, 50);
+  replace_by("new", 1);
+  change_links(0, &Rig::cut);
+  rig.run_for(3 * kSecond);
+  const Status status = status_on(1);
+  ASSERT_EQ(status.stuck.size(), 1U);
+  EXPECT_EQ(status.stuck[0].sender, column);
+  for (const QueueStatus& queue : status.queues) EXPECT_EQ(queue.stuck_channels, 0U);
 }
 
 TEST_F(NextOwner, IsNotInDoubtForKeepersOfTheLastThatHadNoPlace) {

@@ -312,6 +312,24 @@ TEST_F(Grounds, AMessageThatArrivesAfterItWasGivenUpIsDatedByItsDeparture) {
   }
 }
 
+TEST_F(Grounds, SoIsAReplyThatExpiresOnItsWay) {
+  boot([](Settings& settings) { settings.event_resolution = Duration(10 * kSecond); });
+  Computer& home = rig->computers[0];
+  const Time deadline = rig->computers[1].now() + 100 * kMillisecond;
+  const auto request = rig->send(1, 0, {}, Endpoint::postage_of_request(deadline, 0));
+  ASSERT_TRUE(request);
+  ASSERT_TRUE(rig->run_until([&] { return rig->receive(0).has_value(); }, kSecond));
+  rig->run_for(deadline + 900 * kMillisecond - rig->computers[1].now());
+  for (Computer& other : rig->computers) rig->network.path(other.station, home.station).held = true;
+  ASSERT_TRUE(rig->send(0, 1, {}, *rig->endpoint(0).postage_of_reply(*request)));
+  rig->run_for(250 * kMillisecond);
+  for (Computer& other : rig->computers) rig->network.release(other.station, home.station);
+  rig->run_for(1250 * kMillisecond);
+  const Time said = asker().presence(0, now()).unheard_for.count();
+  EXPECT_LT(said, 1520 * kMillisecond);
+  EXPECT_GT(said, 1490 * kMillisecond);
+}
+
 TEST_F(Grounds, AMessageThatWaitedForRoomIsDatedByTheCopyThatWasAccepted) {
   boot([](Settings& settings) { settings.spill_quota = 0; });
   const std::vector<std::byte> payload(rig->computers[0].fleet.settings.max_message_bytes);

@@ -42,7 +42,7 @@ class Expiry {
 
   // The latest that its clock can show by now.
   [[nodiscard]] std::optional<Time> now_on(MachineId machine) const {
-    if (!can_place(machine)) return std::nullopt;
+    if (!can_place(machine) || clocks_.is_vague(machine)) return std::nullopt;
     const Time without_drift = context_.now - here(machine, 0);
     return without_drift + context_.now - here(machine, without_drift);
   }

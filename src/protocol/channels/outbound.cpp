@@ -389,6 +389,7 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
   SendState& state = channel.state;
   const auto settle = [&](Mark last, Fate fate) { return outbox.settle(receiver, last, fate); };
 
+  outbox.note_late_acceptance(receiver, status.accepted);
   if (status.is_outgrown != channel.outgrown ||
       (channel.outgrown && status.accepted > state.accepted)) {
     channel.stuck_since = 0;
@@ -450,6 +451,7 @@ void Outbound::apply(const Delivered& delivered) {
   SendState& state = channel.state;
   const Mark first = delivered.run.first;
   const Mark last = delivered.run.last();
+  if (last <= state.accepted) outbox.note_late_acceptance(name.receiver, last);
   if (state.machine != delivered.machine || last > state.left || last <= state.settled) return;
   // It says nothing of earlier messages, and outcomes are given in order.
   const bool is_next = state.settled >= Mark{first.incarnation, first.number - 1} ||

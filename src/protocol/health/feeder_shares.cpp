@@ -21,44 +21,23 @@ void FeederShares::credit(WorkerId sender, std::uint64_t unread) {
   (share != shares_.end() ? *share : shares_.emplace_back(Feeder{sender})).unread += unread;
 }
 
-// Whether the column's owner may have changed unseen, while the last one's messages waited.
-bool FeederShares::may_have_missed_a_change(const Context& context, WorkerId column,
-                                            Time oldest_at) const {
-  if (context.now - looked_at_ < 4 * kHealthReportEvery) return false;
-  return std::ranges::none_of(context.view.column(column).homes, [&](const std::atomic<Home>& one) {
-    const Home home = one.load();
-    return home.since_ms != 0 && home.since() <= oldest_at;
-  });
-}
-
-void FeederShares::divide(const Context& context, const Port& queue, WorkerId column,
-                          Time oldest_at, Ends& next) {
+void FeederShares::divide(const Context& context, const Port& queue, WorkerId column, Ends& next) {
   std::uint64_t unread = queue.inbox.unread_from(column);
   if (unread == 0) return;
   const Contact contact = queue.mailbox.contact(column);
   const Accepted last = contact.accepted.live();
   const ColumnOwner owner = context.view.owner(column);
   const std::uint16_t reuses = owner.reuses_at(last.mark.incarnation);
-  const auto earlier_ends = [&] {
-    return std::pair(ends_.lower_bound({queue.track(), column, kUnnamed}),
-                     ends_.lower_bound({queue.track(), column, reuses}));
-  };
-  const Incarnation passed = std::max(contact.read.load().mark, contact.drops.last()).incarnation;
-  const bool is_all_its_own = reuses == 0 || unread <= last.mark.number ||
-                              (passed != 0 && owner.reuses_at(passed) == reuses);
-  if (const auto [first, end] = earlier_ends();
-      !is_all_its_own && first == end && may_have_missed_a_change(context, column, oldest_at))
-    ends_[{queue.track(), column, kUnnamed}] = last.letters - last.mark.number;
-  for (auto [one, end] = earlier_ends(); one != end; ++one) {
+  const auto end = ends_.lower_bound({queue.track(), column, reuses});
+  for (auto one = ends_.lower_bound({queue.track(), column, 0}); one != end; ++one) {
     const std::uint64_t later = last.letters - one->second;
     if (later >= unread) continue;
-    if (const int earlier = std::get<int>(one->first); earlier != kUnnamed)
-      credit(public_id(column, earlier), unread - later);
+    credit(public_id(column, std::get<int>(one->first)), unread - later);
     unread = later;
     next.insert(*one);
   }
   if (reuses == ColumnOwner::kForgotten) return;
-  credit(public_id(column, reuses), unread);
+  credit(public_id(column, reuses), std::min<std::uint64_t>(unread, last.of_owner));
   // One that is silent may have been replaced already, behind a cut.
   const WorkerEntry* entry = context.fleet.worker(column);
   const bool may_be_replaced =
@@ -72,12 +51,10 @@ void FeederShares::count(const Context& context, const Resident& reader, Backlog
   Ends next;
   for (WorkerId column = 0; column < context.columns; ++column) {
     shares_.clear();
-    for (const Port* queue : reader.queues())
-      divide(context, *queue, column, backlog.oldest_at, next);
+    for (const Port* queue : reader.queues()) divide(context, *queue, column, next);
     for (const Feeder& share : shares_) rank_feeder(share, backlog);
   }
   ends_ = std::move(next);
-  looked_at_ = context.now;
 }
 
 }  // namespace hearsay

@@ -40,7 +40,7 @@ HealthRecord take_report(Reader& in, Time written_at) {
   }
   if ((parts & kIsSlow) != 0) {
     report.slowness = {.wait_ms = in.below<std::uint32_t>(kCountEnd),
-                       .sender = take_worker(in),
+                       .sender = take_public_id(in),
                        .machine = take_machine(in),
                        .holdup = static_cast<Holdup>(in.below(kHoldups)),
                        .percent = in.below<std::uint8_t>(101)};
@@ -118,7 +118,7 @@ std::int32_t HealthReports::growth_of(const Local& local) {
 BacklogRecord HealthReports::backlog_of(const Resident& resident, Local& local) const {
   const Time age = resident.oldest_age();
   if (Duration(age) < Backlog::kLeastAge || local.samples.back().unread == 0) {
-    local.feeders.note_no_backlog(context_.now);
+    local.feeders.note_no_backlog();
     return {};
   }
   BacklogRecord backlog{

@@ -22,7 +22,8 @@ struct WaitSample {
   MachineId peer = 0;     // The machine at the other end.
   MachineId starved = 0;  // The one that has most of that part.
   Mark mark;
-  Incarnation reader = 0;    // Once it has arrived.
+  WorkerId sender = 0;  // Its public id. This and the next are set once it has arrived.
+  Incarnation reader = 0;
   std::uint64_t weight = 0;  // How many messages it stands for.
   Time looked_at = 0;        // `parts` add up to its wait until then.
   std::array<Time, kHoldups> parts{};

@@ -39,7 +39,7 @@ void Interests::note(AskId ask) {
   }
   Subject& subject = subjects_[id];
   const StoredStandings& stored = context_.view.stored_standings(id).peek();
-  subject.wants_all |= is_about_earlier && stored.earlier != 0 && stored.earlier_place == 0;
+  subject.wants_all |= is_about_earlier && (stored.lacks(0) || stored.lacks(1));
   if (subject.clerk == kNoMachine) {
     review_at_ = 0;
   } else if (subject.wants_all || !was_asked) {
@@ -162,7 +162,11 @@ void Interests::review() {
     Peer& peer = entry_for(peers_, clerk);
     if (clerk != context_.self && context_.ready())
       peer.awaited_since = std::min(peer.awaited_since, now);
-    if (before != clerk || peer.told_at == now) tell(clerk, id);
+    if (before == clerk && peer.told_at != now) continue;
+    // Where seats are too few for all, the subjects take turns.
+    subject.wants_all |=
+        now < all_.earlier_until && context_.view.stored_standings(id).peek().lacks(0);
+    tell(clerk, id);
   }
 }
 

@@ -21,45 +21,62 @@ Standings& Tables::load(WorkerId subject) {
   return copy_;
 }
 
-// Places are taken in turn. Those of this machine's workers have what no canvass could find again.
-std::uint32_t Tables::take_earlier_place(WorkerId subject) {
-  const std::size_t places = earlier_places(context_.view.column_count());
+// Takes the seat of that earlier generation away, and those of any before it.
+void Tables::unseat(WorkerId subject, std::size_t rank) {
+  Seqlock<StoredStandings>& loser = context_.view.stored_standings(subject);
+  loser.edit([&, was_torn = loser.torn()](StoredStandings& stored) {
+    if (was_torn) stored = {};
+    std::ranges::fill(std::span(stored.seats).subspan(rank), 0);
+    const Omissions omitted{stored.earlier[rank] + 1, stored.earlier[rank]};
+    stored.head.canvass.omissions.add(omitted);
+    for_each_findings(subject, [&](Findings& next) { next.omissions.add(omitted); });
+  });
+  on_change(subject, kAnyChange, false);
+}
+
+// Seats are taken in turn, and each round takes what the last one spared. The first spares all that
+// has a seat by right. This machine's workers go last: they have what no canvass could find again.
+std::uint32_t Tables::take_seat(WorkerId subject, std::uint32_t other) {
+  const std::size_t seats = earlier_seats(context_.view.column_count());
+  const std::size_t ranks_by_right = seats >= 2 * context_.columns ? 2
+                                     : seats > context_.columns    ? 1
+                                                                   : 0;
   for (std::size_t tries = 0;; ++tries) {
-    const auto index = static_cast<std::uint32_t>(next_place_++ % places);
-    EarlierPlace& place = context_.view.earlier[index];
-    const std::size_t owner = place.owner - std::size_t{1};
-    if (owner < context_.columns &&
-        context_.view.stored_standings(owner).peek().earlier_place == index + 1) {
-      const bool has_place_for_each = places == context_.columns;
-      if (tries < places && (has_place_for_each || roster_.machine_of(owner) == context_.self))
-        continue;
-      Seqlock<StoredStandings>& loser = context_.view.stored_standings(owner);
-      loser.edit([&, was_torn = loser.torn()](StoredStandings& stored) {
-        if (was_torn) stored = {};
-        stored.earlier_place = 0;
-        stored.head.canvass.omissions.add({stored.earlier + 1, stored.earlier});
-        for_each_findings(static_cast<WorkerId>(owner), [&](Findings& next) {
-          next.omissions.add({stored.earlier + 1, stored.earlier});
-        });
-      });
-      on_change(static_cast<WorkerId>(owner), kAnyChange, false);
+    const auto index = static_cast<std::uint32_t>(next_seat_++ % seats);
+    if (index + 1 == other) continue;
+    std::uint32_t& tag =
+        context_.view.earlier[index / EarlierPlace::kSeats].owners[index % EarlierPlace::kSeats];
+    if (const WorkerId owner = tag - 1; owner < context_.columns) {
+      const auto& held = context_.view.stored_standings(owner).peek().seats;
+      const auto rank = static_cast<std::size_t>(std::ranges::find(held, index + 1) - held.begin());
+      if (rank != held.size()) {
+        const std::size_t rounds_spared =
+            (rank < ranks_by_right ? 1 : 0) + (roster_.machine_of(owner) == context_.self ? 2 : 0);
+        if (tries / seats < rounds_spared) continue;
+        unseat(owner, rank);
+      }
     }
-    place.owner = subject + 1U;
+    tag = subject + 1U;
     return index + 1;
   }
 }
 
 void Tables::store(WorkerId subject) {
-  const StandingsHead& head = copy_;
   const auto& newest = copy_.generations[0];
-  const auto& second = copy_.generations[1];
-  const auto& third = copy_.generations[2];
+  const auto earlier = std::span(copy_.generations).subspan(1);
   Seqlock<StoredStandings>& lock = context_.view.stored_standings(subject);
-  std::uint32_t place = lock.peek().earlier_place;
-  if (place == 0 && second.incarnation != 0) place = take_earlier_place(subject);
+  auto seats = lock.peek().seats;
+  for (std::size_t rank = 0; rank < seats.size() && earlier[rank].incarnation != 0; ++rank) {
+    if (seats[rank] == 0) seats[rank] = take_seat(subject, seats[0]);
+  }
   lock.edit([&](StoredStandings& stored) {
-    stored = {head, std::max(stored.earlier, second.incarnation), place, newest};
-    if (place != 0) context_.view.earlier[place - 1].generations = {second, third};
+    stored.head = copy_;
+    stored.seats = seats;
+    stored.newest = newest;
+    stored.earlier[0] = std::max(stored.earlier[0], earlier[0].incarnation);
+    if (seats[1] != 0) stored.earlier[1] = earlier[1].incarnation;
+    for (std::size_t rank = 0; rank < seats.size() && seats[rank] != 0; ++rank)
+      context_.view.seat(seats[rank] - 1) = earlier[rank];
   });
   Seqlock<Lead>& lead = context_.view.lead(subject);
   if (const Stamp stamp{newest.incarnation, newest.best_event};

@@ -86,7 +86,9 @@ class Tables {
   bool enter(WorkerId subject, Generation& generation, Holding fresh);
   WorkerId evict(WorkerId subject, Generation& generation, Lineup& lineup);
   void omit(WorkerId subject, Incarnation incarnation, bool is_known);
-  std::uint32_t take_earlier_place(WorkerId subject);
+  void unseat(WorkerId subject, std::size_t rank);
+  // `other` is the one that it has already, or 0.
+  std::uint32_t take_seat(WorkerId subject, std::uint32_t other);
 
   Context& context_;
   const Roster& roster_;
@@ -94,7 +96,7 @@ class Tables {
   const Covers& covers_;
   Standings copy_;
   std::map<std::pair<WorkerId, std::uint64_t>, Findings> findings_;
-  std::size_t next_place_ = 0;
+  std::size_t next_seat_ = 0;
 };
 
 }  // namespace hearsay

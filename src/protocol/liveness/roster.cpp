@@ -5,6 +5,15 @@
 namespace hearsay {
 namespace {
 
+// Restarts are counted afresh in each stay and boot.
+bool is_same_count(const Life& known, const Life& next) {
+  // A machine to which the worker is moving may have spoken for it since.
+  const bool is_same_boot = known.machine == next.machine
+                                ? known.machine_epoch == next.machine_epoch
+                                : serial_of(known.incarnation) >= next.machine_epoch;
+  return is_same_boot && (known.incarnation == 0 || known.stay == next.stay);
+}
+
 // `restarts` is the count that `known` had in its own machine's reports.
 bool has_skipped_a_start(const Life& known, std::uint32_t restarts, const Life& next) {
   // What happened before this machine first heard of the worker is no change.
@@ -13,12 +22,7 @@ bool has_skipped_a_start(const Life& known, std::uint32_t restarts, const Life& 
   if (next.incarnation == known.incarnation + 1) return false;
   // Nothing says whether it ran in a stay between the two.
   if (known.incarnation != 0 && may_have_stays_between(known.stay, next.stay)) return true;
-  // A machine to which the worker is moving may have spoken for it since.
-  const bool is_same_boot = known.machine == next.machine
-                                ? known.machine_epoch == next.machine_epoch
-                                : serial_of(known.incarnation) >= next.machine_epoch;
-  const bool is_same_count = known.incarnation != 0 && is_same_boot && known.stay == next.stay;
-  return next.restarts > (is_same_count ? restarts + 1 : 0);
+  return next.restarts > (known.incarnation != 0 && is_same_count(known, next) ? restarts + 1 : 0);
 }
 
 }  // namespace
@@ -29,6 +33,7 @@ void Roster::grow() {
   lives_.reserve(context_.plan.max_columns);
   briefs_.reserve(context_.plan.max_columns);
   context_.grow_table(listed_at_, context_.now);
+  context_.grow_table(last_counted_);
   changes_.grow();
   while (lives_.size() < context_.columns) {
     const auto worker = static_cast<WorkerId>(lives_.size());
@@ -37,6 +42,7 @@ void Roster::grow() {
     Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
     // This agent may be given an older roll than the last one had.
     life.steady &= Steady::kOfReport;
+    context_.view.column(worker).awaited_start.store(0);
     publish(worker, life);
     const bool alive =
         life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
@@ -96,6 +102,7 @@ void Roster::note_home(const WorkerEntry& entry) const {
   const Home last = is_new ? Home{} : column.homes[0].load();
   if (entry.retired || (!is_new && last.machine == entry.machine)) return;
   const Time since = context_.view.header->pulse.live().machines != 0 ? context_.now : kLongAgo;
+  column.awaited_start.store(0);
   column.homes[2].store(is_new ? Home{} : column.homes[1].load());
   column.homes[1].store(last);
   column.homes[0].store({since / kMillisecond, entry.machine});
@@ -270,8 +277,51 @@ void Roster::merge_hearing(WorkerId worker, Incarnation incarnation, Life& repor
                                                       : kLongAgo;
 }
 
+// Whether this machine has been out of touch since it last knew what the worker was doing.
+bool Roster::may_have_started_unseen(const Life& known) const {
+  if (known.incarnation == 0)
+    return known.machine_heard_at != 0 && known.machine_heard_at < out_of_touch_at_;
+  return known.alive_at < out_of_touch_at_;
+}
+
+// The roll also lacks one that has come and gone, and only word of its start rules that out.
+bool Roster::await_start(const WorkerEntry& entry, std::uint64_t epoch) const {
+  const Life known = context_.view.life(entry.id);
+  const bool is_awaited = epoch != 0 && !entry.retired && known.incarnation != 0 &&
+                          known.incarnation < first_incarnation_of(entry.moves) &&
+                          !context_.view.is_bygone(entry.id, known.incarnation) &&
+                          !may_have_started_unseen(known);
+  context_.view.column(entry.id).awaited_start.store(is_awaited ? incarnation_of(entry.moves, epoch)
+                                                                : 0);
+  return is_awaited;
+}
+
+// Says `missed` unless the starts of a worker that watches are told of are all that it had. The end
+// of a count is never told, so this machine must have been listening then, and may still be proved
+// wrong by a late report.
+void Roster::follow_count(WorkerId worker, const Life& known, const Life& next) {
+  const WorkerId id = context_.view.id_at(worker, next.incarnation);
+  Incarnation& last_counted = last_counted_[worker];
+  bool is_missed = false;
+  if (next.incarnation < known.incarnation) {
+    is_missed = last_counted != 0 && next.incarnation > last_counted && next.stay != known.stay;
+  } else {
+    is_missed =
+        has_skipped_a_start(known, std::max(known.restarts, changes_.told_restarts(worker)), next);
+    if (!is_same_count(known, next) && context_.view.is_of(id, known.incarnation)) {
+      is_missed |= may_have_started_unseen(known);
+      last_counted = known.incarnation;
+    }
+  }
+  if (!is_missed) return;
+  last_counted = 0;
+  changes_.miss(id);
+}
+
 bool Roster::update(WorkerId worker, Life report) {
   const Life known = context_.view.life(worker);
+  if (report.incarnation != 0 && report.incarnation < known.incarnation)
+    follow_count(worker, known, report);
   const bool is_current = report.progress() >= known.progress();
   // Its last machine goes on telling of its end, after the next has begun to speak for it.
   if (report.incarnation != 0 && report.progress() == known.progress() &&
@@ -324,9 +374,7 @@ bool Roster::update(WorkerId worker, Life report) {
         report.incarnation == 0 ? known.alive_at : std::max(report.alive_at, known.alive_at);
     publish(worker, report);
   } else {
-    const std::uint32_t restarts = std::max(known.restarts, changes_.told_restarts(worker));
-    if (has_skipped_a_start(known, restarts, report))
-      changes_.miss(context_.view.id_at(worker, report.incarnation));
+    follow_count(worker, known, report);
     // It may have been running all along, and so brings back what it holds.
     if (report.phase == Phase::running && !known.is_machine_heard(context_.now))
       context_.view.header->returned_at.store(context_.now);
@@ -400,8 +448,10 @@ void Roster::note_gap(Time from, Time catch_up) {
   if (listened_until_ == 0) {
     const Pulse last = context_.view.header->pulse.live();
     knew_who_was_gone_ = last.hears_most && last.listened_until == 0;
+    if (last.machines != 0 && 2 * last.machines_heard <= last.machines) out_of_touch_at_ = from;
     listened_until_ = from;
   }
+  if (context_.now - listened_until_ >= kHeardWithin) out_of_touch_at_ = context_.now;
   gap_ended_at_ = context_.now;
   caught_up_at_ = std::max(caught_up_at_, context_.now + catch_up);
 }
@@ -475,6 +525,8 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   const bool lacks_third = context_.needs_third_disk && heard_lately < 3 && machines_.size() >= 3;
   const bool hears_most = 2 * heard_lately >= std::ssize(machines_) && !lacks_third;
   const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self);
+  if (2 * heard <= std::ssize(machines_) && context_.now - listened_until_ >= kHeardWithin)
+    out_of_touch_at_ = context_.now;
   context_.view.header->pulse.store({.beat = context_.now,
                                      .listened_until = listened_until_,
                                      .machines_heard = static_cast<std::uint32_t>(heard),

@@ -107,6 +107,10 @@ class Roster {
   // Rises when a worker starts, ends, goes silent or comes back, or a machine is heard again.
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
+  // Sets `Column::awaited_start` by a whole roll of that boot of the worker's home, or clears it
+  // for an epoch of 0. Returns whether it is set.
+  [[nodiscard]] bool await_start(const WorkerEntry& entry, std::uint64_t epoch) const;
+
  private:
   using Standing = Changes::Standing;
   enum class Flag : std::uint8_t { never_seen, alive, silent };
@@ -124,6 +128,8 @@ class Roster {
     return heard_at(machine) != 0 && (age < span || age - transit(machine) < span);
   }
   [[nodiscard]] bool was_just_gone(MachineId machine) const;
+  [[nodiscard]] bool may_have_started_unseen(const Life& known) const;
+  void follow_count(WorkerId worker, const Life& known, const Life& next);
   void resume_changes();
   void note_home(const WorkerEntry& entry) const;
   void follow_retirements(const FleetNews& news);
@@ -157,6 +163,9 @@ class Roster {
   // By machine: no worker is running by the word of an earlier boot. 0 if none is running at all.
   std::vector<std::uint64_t> first_epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
+  // By worker: the last start that was heard of before its count of restarts began again, or 0.
+  std::vector<Incarnation> last_counted_;
+  Time out_of_touch_at_ = kLongAgo;  // When the others may last have heard what this one did not.
   std::uint64_t version_ = 0;
   Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.
   Time listened_until_ = 0;

@@ -135,7 +135,28 @@ void SignsOfLife::follow_fleet(const FleetNews& news) {
   for (const WorkerEntry& entry : news.workers) {
     if (const auto old = unreported_.extract(entry.id)) roster_.unvouch(entry.id, old.mapped());
     if (is_unreported(entry)) report_unstarted(entry);
+    await_start(entry);
   }
+}
+
+// Call when the entry is new, or its machine's roll.
+void SignsOfLife::await_start(const WorkerEntry& entry) {
+  const bool has_roll = entry.machine < origins_.size() && origins_[entry.machine].is_whole;
+  awaited_.erase(entry.id);
+  if (roster_.await_start(entry, has_roll ? origins_[entry.machine].roll_epoch : 0))
+    awaited_[entry.id] = entry.machine;
+}
+
+std::vector<WorkerId> SignsOfLife::stop_awaiting(MachineId machine) {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, home] : awaited_) {
+    if (home == machine) workers.push_back(worker);
+  }
+  for (const WorkerId worker : workers) {
+    context_.view.column(worker).awaited_start.store(0);
+    awaited_.erase(worker);
+  }
+  return workers;
 }
 
 // Returns whether the roster took all of it.
@@ -224,7 +245,7 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
   context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
   const std::uint64_t epoch = source.edition.epoch;
-  clocks_.note(machine, epoch, clock, source.written_at);
+  clocks_.note_roll(machine, epoch, clock, source.written_at, source.slack, source.beat.transit);
   Origin& origin = entry_for(origins_, machine);
   roster_.set_needs_roll(machine, false);
   roster_.note_heard(machine, as_of, source.beat.transit);
@@ -232,11 +253,15 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash != origin.roll || !read_signs(source, heading, signs)) {
     const std::vector<WorkerId> unreported = unvouch_unreported(machine);
+    const std::vector<WorkerId> awaited = stop_awaiting(machine);
     origin.roll = read_roll(source, heading, Reader(roll), signs) ? hash : 0;
     if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
     for (const WorkerId worker : unreported) {
       const WorkerEntry* entry = context_.fleet.worker(worker);
       if (entry != nullptr && is_unreported(*entry)) report_unstarted(*entry);
+    }
+    for (const WorkerId worker : awaited) {
+      if (const WorkerEntry* entry = context_.fleet.worker(worker)) await_start(*entry);
     }
   } else {
     context_.view.header->beats[machine].store(source.beat.at, std::memory_order_release);

@@ -6,6 +6,7 @@ namespace {
 // A holder's agent dates what its worker has learnt up to this much later.
 constexpr Time kNoticeLag = 400 * kMillisecond;
 constexpr std::size_t kMostEventsSighted = 40;
+constexpr std::size_t kMostGivenUp = 32;
 
 }  // namespace
 
@@ -81,6 +82,21 @@ void Testimony::note_heard(Time after) {
 void Testimony::note_accepted(Stamp stamp, Time left_after) {
   note_heard(left_after);
   if (stamp >= departed_) departed_at_ = std::min(departed_at_, heard_after_);
+}
+
+void Testimony::note_given_up(Sent message, Time left_after) {
+  if (given_up_.size() < kMostGivenUp) {
+    given_up_.emplace_back(message, left_after);
+    return;
+  }
+  auto& first = *std::ranges::min_element(given_up_, {}, &std::pair<Sent, Time>::second);
+  if (left_after >= first.second) first = {message, left_after};
+}
+
+void Testimony::note_late_acceptance(Sent message) {
+  const auto found = std::ranges::find(given_up_, message, &std::pair<Sent, Time>::first);
+  if (found != given_up_.end() && found->second > heard_after_) note_heard(found->second);
+  std::erase_if(given_up_, [&](const auto& one) { return one.second <= heard_after_; });
 }
 
 void Testimony::note_recalled(Time after) {

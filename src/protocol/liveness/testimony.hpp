@@ -17,6 +17,13 @@ class Testimony {
  public:
   // What may have become of the messages that a worker has in flight.
   enum class Flight : std::uint8_t { none, cut_off, may_arrive };
+  struct Sent {
+    Mark mark;
+    WorkerId receiver = 0;
+    Track track = Track::ordinary;
+
+    friend bool operator==(const Sent&, const Sent&) = default;
+  };
 
   Testimony(const Context& context, WorkerId id) : worker(id), context_(context) {}
 
@@ -26,6 +33,10 @@ class Testimony {
   void note_heard(Time after);
   // The same for a message that was sent at `stamp`, and has been accepted.
   void note_accepted(Stamp stamp, Time left_after);
+  // A message that has left is settled, though no word of its acceptance has come.
+  void note_given_up(Sent message, Time left_after);
+  // Its receiver has accepted that message, which may be one of those.
+  void note_late_acceptance(Sent message);
   // Another machine had heard its state by about then.
   void note_recalled(Time after);
   [[nodiscard]] bool needs_recall() const;
@@ -92,8 +103,9 @@ class Testimony {
   Stamp departed_;               // The newest of its stamps that is out,
   Time departed_at_ = kLongAgo;  // and since when.
   Time last_departure_at_ = kLongAgo;
-  Time queried_at_ = kLongAgo;       // When a query last taught its newest event.
-  std::vector<Sighting> sightings_;  // Oldest first, and further apart with age.
+  Time queried_at_ = kLongAgo;                   // When a query last taught its newest event.
+  std::vector<Sighting> sightings_;              // Oldest first, and further apart with age.
+  std::vector<std::pair<Sent, Time>> given_up_;  // Those that left last, and when.
   std::optional<Stamp> saved_;
   Flight news_ = Flight::none;
   Time reported_at_ = kLongAgo;

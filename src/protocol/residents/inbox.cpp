@@ -202,8 +202,16 @@ void Inbox::stage(const Letterhead& letter, Bytes body) {
 
 void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
   const Accepted before = mailbox_.contact(sender).accepted.live();
+  const auto counted_on = [&](bool goes_on, std::uint32_t from) {
+    return static_cast<std::uint32_t>(
+        std::min<std::uint64_t>((goes_on ? from : 0) + count, UINT32_MAX));
+  };
+  const bool has_same_owner =
+      last.incarnation == before.mark.incarnation ||
+      context_.view.is_of(context_.view.id_at(sender, last.incarnation), before.mark.incarnation);
   state_.last = {state_.binding, last, before.letters + count,
-                 before.binding == state_.binding ? before.letters_before : before.letters};
+                 counted_on(before.binding == state_.binding, before.of_binding),
+                 counted_on(has_same_owner, before.of_owner)};
   state_.last_sender = sender;
   published_ += count;
   last_arrival_ = context_.now;

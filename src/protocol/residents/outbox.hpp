@@ -107,8 +107,7 @@ class Outbox {
  public:
   struct Debt {
     WorkerId receiver = 0;
-    bool has_waited = false;     // For `OwedRows`.
-    Time left_after = kLongAgo;  // Of the last message that was given up on its way.
+    bool has_waited = false;  // For `OwedRows`.
   };
 
   Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool fresh);

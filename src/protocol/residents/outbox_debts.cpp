@@ -13,22 +13,17 @@ Outbox::Debt* Outbox::debt_to(WorkerId receiver) {
   return place != debts_.end() && place->receiver == receiver ? &*place : nullptr;
 }
 
-// The question about its fate can overtake a copy, which then teaches though it is never read.
+// A copy may still be on its way, and then teaches though it is never read.
 void Outbox::give_up_news(WorkerId receiver, Waiting& message) {
   const std::int16_t left_after_ms = std::exchange(message.left_after_ms, Waiting::kNoNews);
-  Debt* debt = debt_to(receiver);
-  if (debt == nullptr || left_after_ms == Waiting::kNoNews ||
-      message.envelope.mark > channel(receiver).state.left) {
-    return;
-  }
-  debt->left_after = message.envelope.sent_at + left_after_ms * kMillisecond;
+  const Envelope& envelope = message.envelope;
+  if (left_after_ms == Waiting::kNoNews || envelope.mark > channel(receiver).state.left) return;
+  testimony.note_given_up({envelope.mark, receiver, mailbox_.track},
+                          envelope.sent_at + left_after_ms * kMillisecond);
 }
 
 void Outbox::note_late_acceptance(WorkerId receiver, Mark accepted) {
-  Debt* debt = debt_to(receiver);
-  if (debt == nullptr || is_unknown(debt->left_after) || accepted != state_of(receiver).accepted)
-    return;
-  testimony.note_heard(std::exchange(debt->left_after, kLongAgo));
+  testimony.note_late_acceptance({accepted, receiver, mailbox_.track});
 }
 
 // The debt is stored before the fate, which a new agent may find without any further store.

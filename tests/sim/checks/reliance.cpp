@@ -164,8 +164,7 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   }
   const Doubt doubt = answer.coverage.doubt;
   const std::size_t left_out = options.exclude.size() + (asker.life != nullptr ? 1 : 0);
-  if ((is_first_ && doubt == Doubt::awaited) || left_out > (lives_.of(q).size() == 1 ? 3U : 1U))
-    return;
+  if ((is_first_ && doubt == Doubt::awaited) || left_out > 3) return;
   // Tables have three incarnations, and who knew an earlier one is forgotten, once it is not among
   // its machine's three best.
   const bool is_of_newest =
@@ -173,9 +172,8 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   const auto is_lost = [&](WorkerId p) {
     return p != q && !lives_.of(p).empty() && lives_.of(p)[0]->ended_at != kEndOfTime;
   };
-  if (!is_of_newest &&
-      (lives_.of(q).size() > 2 ||
-       (doubt != Doubt::awaited && std::ranges::count_if(lives_.ids(), is_lost) >= 2)))
+  if (!is_of_newest && doubt == Doubt::forgotten &&
+      (lives_.of(q).size() > 2 || left_out + std::ranges::count_if(lives_.ids(), is_lost) >= 3))
     return;
   ++tally_.calm_answers;
   tally_.calm_answers_in_view += own.reliable ? 0 : 1;

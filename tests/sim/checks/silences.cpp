@@ -96,7 +96,19 @@ void Silences::check_skip(const Questioner& asker, const Change& before, const C
       asker.computer.view()->is_retired(change.worker) &&
       !(started != nullptr ? health_.joined(*started->computer, asker.computer, told_at)
                            : health_.joined_to_all(asker.computer, told_at));
-  if (says_missed ? has_skipped || may_be_of_retirement : !was_counted) return;
+  // And a start in a new stay or boot, if the asker has been out of touch since the last one lived.
+  const bool may_be_of_new_count =
+      started != nullptr &&
+      (last == nullptr || last->mailbox_file != started->mailbox_file ||
+       last->stay != started->stay) &&
+      !health_.joined_to_most(asker.computer, last != nullptr ? last->opened_at : 0);
+  // Word of a start that was skipped can come after its successor's.
+  has_skipped |=
+      last != nullptr && std::ranges::any_of(lives_.of(change.worker), [&](const Lifetime* life) {
+        return life->stay < last->stay && !told.contains(life);
+      });
+  if (says_missed ? has_skipped || may_be_of_retirement || may_be_of_new_count : !was_counted)
+    return;
   violate("watch", "c{} goes from w{}/{:x} to {:x} {} `missed`", asker.computer.index(),
           change.worker, before.incarnation, change.incarnation, says_missed ? "with" : "without");
 }
