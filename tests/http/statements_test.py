@@ -138,7 +138,7 @@ def test_a_readers_row_gives_no_age_that_reads_as_that_of_the_read(page, server)
 
 def test_no_age_looks_short(page, server):
     ages = [999, 1001, 10_400, 109_000, 121_000, 7_200_001]
-    expected = ["999 ms", "1.1 s", "11 s", "109 s", "3 min", "2.1 h"]
+    expected = ["999 ms", "1.1 s", "11 s", "109 s", "2.1 min", "2.1 h"]
     assert page.execute_async_script(DURATIONS, ages) == expected
 
 

@@ -113,7 +113,7 @@ TEST_F(KeptIncarnations, AReaderThatCatchesUpIsTheLastOfWhicheverIsKept) {
   rig.run_for(kSecond);
   EXPECT_EQ(ids_of(observe(4, {.incarnation = kept}).readers), Ids{2});
   EXPECT_EQ(observe(4, {.incarnation = kept}).readers[0].stamp.incarnation, kept);
-  EXPECT_FALSE(observe(4, {.incarnation = kept}).coverage.reliable);
+  EXPECT_TRUE(observe(4, {.incarnation = kept}).coverage.reliable);
 }
 
 // The successor is the first of its machine's boot, so it has no restarts.

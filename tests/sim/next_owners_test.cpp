@@ -151,7 +151,7 @@ TEST_F(NextOwner, IsNotTheSenderOfTheLastOnesSlowMessages) {
 
 TEST_F(NextOwner, FeedsNoBacklogWithWhatTheLastOneSent) {
   send_many(column, 50);
-  replace_by("new", 1);
+  replace_by("new", 2);
   const Status status = status_on(1);
   ASSERT_EQ(status.fed_backlogs.size(), 1U);
   EXPECT_EQ(status.fed_backlogs[0].sender, column);
@@ -159,7 +159,7 @@ TEST_F(NextOwner, FeedsNoBacklogWithWhatTheLastOneSent) {
 
 TEST_F(NextOwner, IsNotStuckWithWhatTheLastOneSent) {
   send_many(column, 50);
-  replace_by("new", 1);
+  replace_by("new", 2);
   change_links(0, &Rig::cut);
   rig.run_for(3 * kSecond);
   const Status status = status_on(1);

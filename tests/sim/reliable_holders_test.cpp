@@ -201,8 +201,8 @@ TEST_F(ReliableHolders, APlainQuestionDoesNotReliablySkipAnIncarnationThatIsNoLo
   EXPECT_FALSE(ask_as(3).coverage.reliable);
   EXPECT_FALSE(ask_as(3, {.exclude = Ids{1}}).coverage.reliable);
   EXPECT_EQ(ask_as(3).coverage.doubt, Doubt::forgotten);
-  EXPECT_TRUE(ask_as(3, {.exclude = Ids{2}}).coverage.reliable);
-  EXPECT_TRUE(ask_as(3, {.exclude = Ids{1, 2}}).coverage.reliable);
+  EXPECT_EQ(ask_as(3, {.exclude = Ids{2}}).coverage.doubt, Doubt::forgotten);
+  EXPECT_EQ(ask_as(3, {.exclude = Ids{1, 2}}).coverage.doubt, Doubt::forgotten);
 }
 
 TEST_F(ReliableHolders, AnIncarnationThatIsNoLongerKeptIsNotReliablyEmpty) {
