@@ -15,14 +15,14 @@ struct Remembered {
 
 // The workers of a machine that knew most of an incarnation when they learnt of a later one.
 struct Superseded {
-  struct Knower {
-    std::uint64_t event = 0;
+  struct [[gnu::packed]] Knower {
+    std::uint64_t event : 48 = 0;
+    std::uint64_t worker : 16 = 0;
     std::uint32_t life = 0;  // The low half of its incarnation.
-    std::uint16_t worker = 0;
   };
   Remembered of;
-  std::uint64_t floor = 0;  // The others knew no more.
-  std::array<Knower, 3> best;
+  std::uint64_t floor = 0;     // The others knew no more.
+  std::array<Knower, 4> best;  // An answer may leave three out.
 };
 using SupersededPlaces = std::array<Superseded, 2>;
 

@@ -389,7 +389,6 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
   SendState& state = channel.state;
   const auto settle = [&](Mark last, Fate fate) { return outbox.settle(receiver, last, fate); };
 
-  outbox.note_late_acceptance(receiver, status.accepted);
   if (status.is_outgrown != channel.outgrown ||
       (channel.outgrown && status.accepted > state.accepted)) {
     channel.stuck_since = 0;
@@ -451,7 +450,7 @@ void Outbound::apply(const Delivered& delivered) {
   SendState& state = channel.state;
   const Mark first = delivered.run.first;
   const Mark last = delivered.run.last();
-  if (last <= state.accepted) outbox.note_late_acceptance(name.receiver, last);
+  if (last <= state.settled || last > state.left) outbox.note_late_acceptance(name.receiver, last);
   if (state.machine != delivered.machine || last > state.left || last <= state.settled) return;
   // It says nothing of earlier messages, and outcomes are given in order.
   const bool is_next = state.settled >= Mark{first.incarnation, first.number - 1} ||
@@ -532,6 +531,7 @@ void Outbound::apply(const Noted& noted) {
   const auto& [machine, status] = noted;
   Port* sender = residents_.sender_of(status.name);
   if (sender == nullptr) return;
+  sender->outbox.note_late_acceptance(status.name.receiver, status.accepted);
   const SendState& state = sender->outbox.channel(status.name.receiver).state;
   if (state.binding != 0 && state.binding == status.binding && state.machine == machine)
     apply(*sender, status);
