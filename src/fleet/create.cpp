@@ -3,10 +3,10 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
+#include "fleet/files.hpp"
 #include "fleet/keys.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
@@ -108,8 +108,10 @@ Result<> write_new_fleet(const std::filesystem::path& file, const Fleet& fleet) 
             fleet.state_dir.parent_path() != folder_of(file) ||
             mkdir(fleet.state_dir.c_str(), 0700) != 0)
           return;
+        // Without its mark a machine only waits.
         for (const MachineEntry& machine : fleet.machines)
-          std::ofstream{mark_of_novelty(fleet, machine)};
+          (void)write_config(mark_of_novelty(fleet, machine), {}, Readers::owner,
+                             Outlasts::process);
       });
 }
 
