@@ -48,10 +48,13 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 	a.awaitKeepers(a.table.lastRound())
 	committed := make(chan struct{})
 	go func() { a.commit(); close(committed) }()
-	log.Print("running")
 
-	for running.Err() == nil && member.Err() == nil && staying.Err() == nil {
-		a.readRound()
+	for isOwner := false; running.Err() == nil && member.Err() == nil && staying.Err() == nil; a.readRound() {
+		// The next aggregator may be stopped on this word, so it waits until the keys are back.
+		if !isOwner && !a.isDraining() {
+			isOwner = true
+			log.Print("running")
+		}
 	}
 	a.awaitCopy()
 	retiring := member.Err() != nil
@@ -108,7 +111,7 @@ func (a *aggregator) readRound() (count int, drained bool) {
 	if count > 0 {
 		stamp := must(a.w.Tick())
 		a.table.endRound(stamp)
-		a.rounds <- round{stamp, last}
+		a.rounds <- round{stamp, last, len(a.table.rows) == 0}
 	}
 	return count, drained
 }

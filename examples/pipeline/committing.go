@@ -16,6 +16,7 @@ const pullTime = 5 * time.Second
 type round struct {
 	stamp hearsay.Stamp
 	last  map[hearsay.WorkerID]hearsay.MessageID // From each sender.
+	empty bool                                   // The table has no row yet, so a successor needs no copy.
 }
 
 // commit confirms each round once the keepers hold it. The table is too large to publish, so only
@@ -33,7 +34,9 @@ func (a *aggregator) commit() {
 				return
 			}
 			a.awaitKeepers(r.stamp)
-			a.save(r.stamp)
+			if !r.empty {
+				a.save(r.stamp)
+			}
 			for _, id := range r.last {
 				check(a.w.Confirm(id))
 			}

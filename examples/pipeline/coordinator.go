@@ -10,7 +10,7 @@ import (
 	"hearsay"
 )
 
-var giveUp = flag.Duration("give-up", 8*time.Second, "coordinator, aggregator: how long a machine may be unheard")
+var giveUp = flag.Duration("give-up", 8*time.Second, "coordinator, aggregator: how long a machine may be unheard; ingest: how long a stop waits for clients")
 
 // The coordinator prints orders for a supervisor: "start NAME", or "take-over NAME", for which the
 // supervisor must first switch the old machine off.

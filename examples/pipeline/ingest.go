@@ -24,7 +24,8 @@ func ingest(running context.Context, w *hearsay.Worker) {
 	go serve(w, func(leaver hearsay.WorkerID, _ any) (any, error) { return doneWith.Load().(roll)[leaver], nil })
 	stats.Store(json.RawMessage(`{"accepted":0,"fates":{},"aggregators":0}`))
 	go serveJSON("/stats", func(*http.Request) any { return stats.Load() })
-	samples := serveStatsd(running, *statsd)
+	var cutOff atomic.Int64
+	samples := serveStatsd(running, *statsd, &cutOff)
 	log.Print("running")
 
 	out, accepted := newSharder(w, *batchRows), 0
@@ -34,6 +35,9 @@ func ingest(running context.Context, w *hearsay.Worker) {
 		case sample, more := <-samples:
 			if !more {
 				finish(out)
+				if cutOff.Load() > 0 {
+					log.Fatalf("%d clients were cut off", cutOff.Load())
+				}
 				return
 			}
 			accepted++

@@ -21,6 +21,15 @@ func rollOf(members []hearsay.Member) roll {
 	return ids
 }
 
+func (a *aggregator) isDraining() bool {
+	for _, member := range must(a.w.Group(aggregators)) {
+		if member.ID == a.w.ID() {
+			return member.Draining
+		}
+	}
+	return true
+}
+
 // leave gives up the aggregator's keys, and reads on until the ingests have nothing more for it.
 func (a *aggregator) leave() {
 	left, done := context.WithCancel(context.Background())

@@ -3,60 +3,93 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
+	"fmt"
 	"log"
 	"math"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// serveStatsd takes "key:value|type" lines over TCP. Once the context ends, it gives its clients a
-// second to finish, and then closes the channel.
-func serveStatsd(ctx context.Context, address string) <-chan row {
+// serveStatsd takes "key:value|type" lines over TCP. Once the context ends, it reads from each client
+// until that closes or is quiet for a second, and then closes the channel. It counts the clients
+// that it had to cut off with something unread.
+func serveStatsd(running context.Context, address string, cutOff *atomic.Int64) <-chan row {
 	listener, samples := listenFor("statsd", address), make(chan row, 4096)
-	go func() { <-ctx.Done(); listener.Close() }()
+	patient, stopWaiting := context.WithCancel(context.Background())
+	go func() { <-running.Done(); listener.Close(); time.AfterFunc(*giveUp, stopWaiting) }()
 	go func() {
 		var readers sync.WaitGroup
-		var clients sync.Map
 		for {
-			client, err := listener.Accept()
-			if err != nil && ctx.Err() != nil {
+			link, err := listener.Accept()
+			if err != nil && running.Err() != nil {
 				break
 			}
 			check(err)
 			readers.Add(1)
-			clients.Store(client, nil)
 			go func() {
 				defer readers.Done()
-				defer clients.Delete(client)
-				readLines(client, samples)
+				defer link.Close()
+				if err := readLines(client{link, running, patient}, samples); err != nil {
+					log.Print("statsd: ", err)
+					if running.Err() != nil {
+						cutOff.Add(1)
+					}
+				}
 			}()
 		}
-		clients.Range(func(client, _ any) bool {
-			client.(net.Conn).SetReadDeadline(time.Now().Add(time.Second))
-			return true
-		})
 		readers.Wait()
 		close(samples)
 	}()
 	return samples
 }
 
-func readLines(client net.Conn, samples chan<- row) {
-	defer client.Close()
-	lines := bufio.NewScanner(client)
+type client struct {
+	link             net.Conn
+	running, patient context.Context
+}
+
+var errQuiet = errors.New("the client fell quiet")
+
+// Read counts the quiet second in short waits, so that a pause of this process is not taken for it.
+func (c client) Read(into []byte) (int, error) {
+	for quiet := 0; quiet < 5; {
+		if c.patient.Err() != nil {
+			return 0, errors.New("the client was still being read when -give-up had passed")
+		}
+		isStopping := c.running.Err() != nil
+		c.link.SetReadDeadline(time.Now().Add(time.Second / 5))
+		if n, err := c.link.Read(into); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+		if isStopping {
+			quiet++
+		}
+	}
+	return 0, errQuiet
+}
+
+func readLines(from client, samples chan<- row) error {
+	lines := bufio.NewScanner(from)
 	for lines.Scan() {
+		if lines.Err() != nil {
+			return fmt.Errorf("a line was cut short: %w", lines.Err())
+		}
 		if sample, isValid := parseLine(lines.Text()); isValid {
 			samples <- sample
 		} else {
 			log.Printf("%.80q is not key:number|type[|@rate], with a key of up to %d bytes", lines.Text(), maxKeyBytes)
 		}
 	}
-	if err := lines.Err(); err != nil {
-		log.Print("statsd: ", err)
+	if errors.Is(lines.Err(), errQuiet) {
+		return nil
 	}
+	return lines.Err()
 }
 
 func parseLine(line string) (sample row, isValid bool) {

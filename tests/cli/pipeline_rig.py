@@ -45,18 +45,18 @@ class Rig:
         self.shell, self.program = shell, program
         self.workers, self.homes, self.sent, self.obeyed, self.flags = {}, {}, 0, 0, ""
 
-    def start(self, flags="", first_aggregator="", settings=""):
+    def start(self, flags="", first_aggregator="", settings="", aggregators=6):
         self.flags = flags
         self.shell.boot(f"--machines 5 --workers 1 {settings}")
         self.run_dir = self.shell.fleet()["run_dir"]
         self.worker("coordinator", "m0", "-give-up 3s")
         self.worker("query", "m1")
-        for number in range(6):
+        for number in range(aggregators):
             self.machine(f"n{number}", number)
             self.worker(f"aggregator-{number}", f"n{number}", "" if number else first_aggregator)
         for name, machine in zip(INGESTS, ("m2", "m3")):
             self.worker(name, machine)
-        self.await_aggregators(6)
+        self.await_aggregators(aggregators)
 
     def machine(self, name, zone):
         os.mkdir(f"{self.run_dir}/{name}", 0o700)  # Its worker may start first.

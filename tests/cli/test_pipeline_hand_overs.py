@@ -195,3 +195,43 @@ def test_counters_are_summed_by_their_values_and_rates(rig):
     assert rig.tally() == {}
     assert rig.query()["Sum"] == [20, 20]
     rig.workers[INGESTS[0]].wait_for("api.d:1|c|@0")
+
+
+def test_the_last_aggregator_is_deployed_with_an_empty_table(rig):
+    rig.start(aggregators=2)
+    rig.stop(LEAVER, signal.SIGUSR1)
+    deploy(rig, OWNER)
+
+
+def test_a_successor_owns_its_keys_once_it_says_that_it_runs(rig, shell):
+    rig.start(aggregators=2)
+    for _ in range(3):
+        deploy(rig, LEAVER, signal.SIGUSR2)
+        members = shell.json(f"members aggregator -m {rig.homes[LEAVER]}")["members"]
+        assert not any(one["draining"] for one in members)
+
+
+def test_a_stopped_ingest_reads_for_as_long_as_lines_arrive(rig):
+    rig.start(aggregators=2, flags="-give-up 1m")
+    ingest = rig.workers[INGESTS[0]]
+    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
+        link.sendall(b"api.a:1|c\n")
+        eventually(lambda: rig.stats()[0]["accepted"])
+        ingest.terminate()
+        for _ in range(20):
+            link.sendall(b"api.a:1|c\n" * 100)
+            time.sleep(0.1)
+    assert ingest.finish() == 0
+    rig.sent = 2_001
+    rig.worker(INGESTS[0]).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_an_ingest_that_cuts_a_line_short_says_so(rig):
+    rig.start(aggregators=2)
+    ingest = rig.workers[INGESTS[0]]
+    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
+        link.sendall(b"api.a:1|c\napi.a:1|c")
+        eventually(lambda: rig.stats()[0]["accepted"])
+        ingest.terminate()
+        assert ingest.finish() == 1
