@@ -48,33 +48,47 @@ TEST_P(HiddenPause, WhatItSentBeforeIsNotHandedOverLate) {
 }
 
 TEST_P(HiddenPause, WhatIsSentOnceItIsCountedHasNotWaitedForIt) {
-  pause(5 * kSecond);
-  ASSERT_TRUE(rig.run_until([&] { return made_up(guest) >= 5 * kSecond; }, kSecond));
-  for (int round = 0; round < 30; ++round, rig.run_for(50 * kMillisecond)) {
-    expect_true_wait(GetParam(), 2);
-    expect_true_wait(2, GetParam());
+  for (const Time span : {600 * kMillisecond, 1500 * kMillisecond, 5 * kSecond}) {
+    const Time total = made_up(guest) + span;
+    pause(span);
+    ASSERT_TRUE(rig.run_until([&] { return made_up(guest) >= total; }, kSecond));
+    for (int round = 0; round < 60; ++round, rig.run_for(50 * kMillisecond)) {
+      expect_true_wait(GetParam(), 2);
+      expect_true_wait(2, GetParam());
+    }
   }
 }
 
-// The relay is asked for a roll that it had before the boot, and dates it as if it had been paused.
+// Rolls reach machine 2 by one of two relays. When that one reboots, the other is asked for a roll
+// that it had before, and dates it as if it had been paused since.
 TEST_P(HiddenPause, ARelayThatIsUnsureOfOneLengthensNoWait) {
-  Computer& asker = rig.computers[2];
-  const WorkerId relay = GetParam() == 1 ? 0 : 1;
-  const WorkerId booting = 4 - relay - GetParam();
-  for (const WorkerId other : {GetParam(), booting}) rig.cut(asker, rig.computers[other]);
-  rig.run_for(3 * kSecond);
-  for (int round = 0; round < 5; ++round, rig.run_for(kSecond + 20 * kMillisecond)) {
-    rig.lose_records(Record::bulletin, &rig.computers[relay]);
-    rig.run_for(300 * kMillisecond);
-    rig.lose_records(Record::bulletin);
-    rig.computers[booting].clocks.wall_origin += 20 * kSecond;
-    const Time before = unsure(rig.computers[relay]);
-    reboot(booting);
-    ASSERT_TRUE(rig.run_until([&] { return unsure(rig.computers[relay]) > before; }, kSecond));
-    rig.lose_records(Record::bulletin, &guest);
-    for (int count = 0; count < 20; ++count) expect_true_wait(GetParam(), 2);
-    rig.network.tamper = {};
+  rig.cut(guest, rig.computers[2]);
+  Time worst = 0;
+  const auto stream = [&](Time span) {
+    for (const Time end = rig.timeline.now() + span; rig.timeline.now() < end;
+         rig.run_for(2 * kMillisecond)) {
+      const Time now = rig.timeline.now();
+      std::ignore = rig.send(GetParam(), 2, std::as_bytes(std::span(&now, 1)));
+      while (const auto message = rig.receive(2)) {
+        const Time error = message->waited.count() - (now - Reader(message->payload).fixed<Time>());
+        ASSERT_GE(error, 0);
+        worst = std::max(worst, error);
+      }
+    }
+  };
+  for (Time off = 0; off < 300 * kMillisecond; off += 30 * kMillisecond) {
+    for (const WorkerId relay : {1 - GetParam(), WorkerId{3}}) {
+      rig.run_for(2 * kSecond);
+      stream(100 * kMillisecond);
+      power_off(relay);
+      rig.computers[relay].clocks.wall_origin += 20 * kSecond;
+      stream(off);
+      power_on(relay);
+      stream(500 * kMillisecond);
+    }
   }
+  EXPECT_GT(worst, 0);
+  EXPECT_LT(worst, 100 * kMillisecond);
 }
 
 TEST_P(HiddenPause, WhatWaitedInItsQueueExpires) {

@@ -224,20 +224,6 @@ TEST_F(KeptIncarnations, AnAnswerIsNotReliableOnceTheHoldersThatCanBeKnownAreLos
   EXPECT_TRUE(!later.coverage.reliable || later.holders[0].worker == 8);
 }
 
-TEST_F(KeptIncarnations, ThreeSecondHandHoldersOfOneMachineMayBeLeftOut) {
-  const Incarnation first = current();
-  pass_on(kSubject, {3});
-  pass_on(3, {8, 13, 18});
-  restart(kSubject);
-  pass_on(kSubject, {3, 8, 13, 18});
-  for (const std::size_t machine : {0, 1, 2, 4}) cut_power(machine);
-  for (const std::size_t machine : {0, 1, 2, 4}) restore_power(machine);
-  rig.run_for(6 * kSecond);
-  const Freshest answer = observe(4, {.exclude = Ids{3, 8, 13}, .incarnation = first});
-  EXPECT_EQ(answer.coverage.doubt, Doubt::none);
-  EXPECT_EQ(ids_of(answer.holders), Ids{18});
-}
-
 TEST_F(KeptIncarnations, AReaderThatEndsAtOnceIsALostReader) {
   pass_on(kSubject, {1});
   for (const bool has_successor : {false, true}) {

@@ -33,6 +33,11 @@ class NextOwner : public AskingAboutJoiners {
     for (; count != 0; --count) ASSERT_TRUE(rig.send(from, 0, {}));
     rig.run_for(3 * kSecond);
   }
+  // So that some messages stay with their sender.
+  void fill_queue() {
+    const std::vector<std::byte> payload(rig.computers[0].fleet.settings.max_message_bytes);
+    while (rig.send(column, 0, payload)) rig.run_for(20 * kMillisecond);
+  }
   Shares feeders() {
     Shares shares;
     for (const Backlog& backlog : health_on(4).backlogs) {
@@ -150,7 +155,7 @@ TEST_F(NextOwner, IsNotTheSenderOfTheLastOnesSlowMessages) {
 }
 
 TEST_F(NextOwner, FeedsNoBacklogWithWhatTheLastOneSent) {
-  send_many(column, 50);
+  fill_queue();
   replace_by("new", 2);
   const Status status = status_on(1);
   ASSERT_EQ(status.fed_backlogs.size(), 1U);
@@ -158,10 +163,8 @@ TEST_F(NextOwner, FeedsNoBacklogWithWhatTheLastOneSent) {
 }
 
 TEST_F(NextOwner, IsNotStuckWithWhatTheLastOneSent) {
-  send_many(column, 50);
+  fill_queue();
   replace_by("new", 2);
-  change_links(0, &Rig::cut);
-  rig.run_for(3 * kSecond);
   const Status status = status_on(1);
   ASSERT_EQ(status.stuck.size(), 1U);
   EXPECT_EQ(status.stuck[0].sender, column);

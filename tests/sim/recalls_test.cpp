@@ -305,6 +305,17 @@ TEST_F(RecallingUnasked, ARestartedAgentStillKnowsWhatItsWorkerKnewOfAPreviousIn
   EXPECT_EQ(answer.holders[0].stamp, last);
 }
 
+TEST_F(RecallingUnasked, ThreeWhoKnewAPreviousIncarnationOnOneMachineMayBeLeftOut) {
+  pass_on(kSubject, {3});
+  pass_on(3, {8, 13, 18});
+  restart(kSubject);
+  pass_on(kSubject, {3, 8, 13, 18});
+  const Freshest answer = keep_asking(4, kSubject, 2 * kSecond,
+                                      {.exclude = Ids{3, 8, 13}, .previous_incarnation = true});
+  EXPECT_EQ(answer.coverage.doubt, Doubt::none);
+  EXPECT_EQ(ids_of(answer.holders), Ids{18});
+}
+
 TEST_F(RecallingUnasked, AHoldOfAnEarlierIncarnationIsCheckedThoughNobodyAsksOnItsMachine) {
   const Stamp last = supersede_at_second_hand();
   ASSERT_TRUE(rig.endpoint(2).hold(kSubject, last, now_on(2)));

@@ -83,8 +83,9 @@ void OwnClaims::remember(const Resident* knower, WorkerId subject, Stamp stamp,
   Superseded::Knower& least = *std::ranges::min_element(place.best, {}, worth);
   place.floor = std::max(place.floor, std::min(worth(least), stamp.event));
   if (stamp.event > worth(least)) {
-    least = {stamp.event, static_cast<std::uint32_t>(knower->permit().incarnation),
-             static_cast<std::uint16_t>(knower->id)};
+    least = {.event = stamp.event,
+             .worker = knower->id,
+             .life = static_cast<std::uint32_t>(knower->permit().incarnation)};
   }
 }
 

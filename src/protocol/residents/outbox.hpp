@@ -323,7 +323,6 @@ class Outbox {
   bool open_channel(WorkerId receiver);
   void list_debt(WorkerId receiver);
   bool clear_debt(WorkerId receiver);
-  Debt* debt_to(WorkerId receiver);
   void give_up_news(WorkerId receiver, Waiting& message);
   void owe_for_expired(WorkerId receiver, Mark last = kLastMark);
   bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);

@@ -8,11 +8,6 @@ void Outbox::list_debt(WorkerId receiver) {
   if (place == debts_.end() || place->receiver != receiver) debts_.insert(place, {receiver});
 }
 
-Outbox::Debt* Outbox::debt_to(WorkerId receiver) {
-  const auto place = std::ranges::lower_bound(debts_, receiver, {}, &Debt::receiver);
-  return place != debts_.end() && place->receiver == receiver ? &*place : nullptr;
-}
-
 // A copy may still be on its way, and then teaches though it is never read.
 void Outbox::give_up_news(WorkerId receiver, Waiting& message) {
   const std::int16_t left_after_ms = std::exchange(message.left_after_ms, Waiting::kNoNews);
