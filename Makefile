@@ -9,10 +9,10 @@ export JOBS
 
 NEED = scripts/install-packages
 UNPACK = scripts/unpack-program $(BUILD)/tools
-CMAKE = cmake -G Ninja -S . --log-level=WARNING $(CMAKE_FLAGS)
 # Eight files are compiled as one, which reads and instantiates each header far less often. Two files
 # of a target that use the same private name then clash: rename one.
-UNTRAINED = -DHEARSAY_PROFILE= -DCMAKE_UNITY_BUILD=ON
+CMAKE = cmake -G Ninja -S . --log-level=WARNING -DCMAKE_UNITY_BUILD=ON $(CMAKE_FLAGS)
+UNTRAINED = -DHEARSAY_PROFILE=
 CONFIGURE = $(CMAKE) -B $(BUILD) $(UNTRAINED)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
 
@@ -24,8 +24,7 @@ build:
 	@$(NEED) build
 	$(CMAKE) -B $(BUILD)/training -DHEARSAY_BUILD_TESTS=OFF -DHEARSAY_PROFILE=record
 	cmake --build $(BUILD)/training --parallel $(JOBS) --target profile
-	$(CMAKE) -B $(BUILD) -DHEARSAY_BUILD_TESTS=OFF -DCMAKE_UNITY_BUILD=OFF \
-	  -DHEARSAY_PROFILE=$(abspath $(BUILD))/training
+	$(CMAKE) -B $(BUILD) -DHEARSAY_BUILD_TESTS=OFF -DHEARSAY_PROFILE=$(abspath $(BUILD))/training
 	$(COMPILE)
 
 # The same without a profile, which takes half as long, and works with any compiler.

@@ -1,4 +1,4 @@
-# Optimisation of the layers, guided by a profile: see journal/trained-build.md.
+# Link-time optimisation of the layers, guided by a profile: see journal/trained-build.md.
 # `make build` first makes a build with HEARSAY_PROFILE=record, whose target `profile` runs
 # bench/training. Then it gives that build's folder as HEARSAY_PROFILE to the real one.
 
@@ -9,13 +9,12 @@ endif()
 if(HEARSAY_PROFILE STREQUAL record)
   add_link_options(-fprofile-generate)
 elseif(HEARSAY_PROFILE)
-  # The linker takes the objects' own machine code, which the profile has guided. With -flto=auto
-  # here, g++ 12 spends from ten to over 25 minutes on one partition. Turn it on again once that
-  # function is found: journal/trained-build.md has what it gains.
-  add_link_options(-fno-lto)
+  # Without -fno-semantic-interposition here too, the shared libraries would lose the inlining.
+  # By default only the code that makes up 99% of the training is optimised for speed.
+  add_link_options(-flto=auto -fno-semantic-interposition --param=hot-bb-count-ws-permille=999)
 endif()
 
-function(hearsay_profile_layer layer sources)
+function(hearsay_profile_layer layer)
   # Names each object's counts by its path within its build folder, which both builds share.
   set(relative -fprofile-prefix-path=${PROJECT_BINARY_DIR})
   if(HEARSAY_PROFILE STREQUAL record)
@@ -26,7 +25,9 @@ function(hearsay_profile_layer layer sources)
     # counters, which the correction allows for. Fat objects also serve the static libraries.
     target_compile_options(${layer} PRIVATE ${relative} -fprofile-use=${HEARSAY_PROFILE}/counts
       -fprofile-partial-training -fprofile-correction -Wno-missing-profile -flto -ffat-lto-objects)
-    set_source_files_properties(${sources} PROPERTIES OBJECT_DEPENDS ${HEARSAY_PROFILE}/trained)
+    # New counts change the command, so that all is compiled again.
+    file(TIMESTAMP ${HEARSAY_PROFILE}/trained trained_at %s)
+    target_compile_definitions(${layer} PRIVATE HEARSAY_TRAINED_AT=${trained_at})
   endif()
 endfunction()
 

@@ -240,9 +240,8 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
          reuses_of(receiver) == view_.owner(column).reuses + (view_.is_retired(column) ? 1 : 0);
 }
 
-[[gnu::flatten]] Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,
-                                                    const Postage& postage, std::uint16_t copy,
-                                                    Spare spare) {
+Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,
+                                   const Postage& postage, std::uint16_t copy, Spare spare) {
   const auto& [expires_at, track, label, due] = postage;
   refused_at_.reset();
   if (index_of(track) >= halves_.size() || payload.size() > half(track).buffer.most_payload_bytes())
