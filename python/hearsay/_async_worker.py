@@ -36,6 +36,7 @@ from ._waiting import (
     SLICE,
     Deadline,
     QuickAnswers,
+    T,
     expiry_in,
     left_of,
     open_patiently,
@@ -60,9 +61,9 @@ def line_for(peer: int, urgent: bool) -> Hashable:
     return (peer, Track.URGENT) if urgent else peer
 
 
-def in_background(call: Callable[[], object]) -> Future[object]:
+def in_background(call: Callable[[], T]) -> Future[T]:
     """Unlike an executor, it never holds up exit."""
-    future: Future[object] = Future()
+    future: Future[T] = Future()
     future.set_running_or_notify_cancel()
 
     def run() -> None:
@@ -83,9 +84,11 @@ async def open_in_background(attempt: Callable[[], object], timeout: float | Non
         return None if is_over.is_set() else attempt()
 
     try:
-        return await asyncio.wrap_future(
-            in_background(lambda: open_patiently(unless_over, timeout))
+        # The future lives until the task next waits, and must not keep an abandoned worker open.
+        box = await asyncio.wrap_future(
+            in_background(lambda: [open_patiently(unless_over, timeout)])
         )
+        return box.pop()
     finally:
         is_over.set()
 
