@@ -217,9 +217,9 @@ class Worker : public Queries {
   /// "This message's work failed." Settles that one message, as `confirm` would. It may be partly
   /// handled, so its sender gets `unknown`. It is not delivered again.
   ///
-  /// It waits only if the agent has yet to take about a thousand rejections (15 in a compact
-  /// mailbox), and then for at most a second in all. After that, confirmed messages between further
-  /// rejections may be `unknown` too.
+  /// It waits only if the agent has yet to take about a thousand rejections (120 urgent ones, or 15
+  /// in a compact mailbox), and then for at most a second in all. After that, confirmed messages
+  /// between further rejections may be `unknown` too.
   [[nodiscard]] virtual Result<> reject(const MessageId& id) = 0;
   /// Rejects every message that is unsettled, if any. For a program that has lost track of one.
   [[nodiscard]] virtual Result<> reject() = 0;

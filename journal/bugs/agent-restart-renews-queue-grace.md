@@ -1,10 +1,10 @@
 # Each restart of an agent starts every kept queue's grace afresh
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was other systems' reports
 - Promises: Q1, Q3
-- Test: tests/bugs/agent-restart-renews-queue-grace.sh, expected to fail
+- Test: `KeptQueue.GetsNoNewGraceFromARestartOfItsAgent` in tests/sim/kept_queues_test.cpp
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,4 +21,4 @@
 
 ## Fix
 
-None has been tried yet.
+The grace goes by the time for which any agent has run. See [the rule](../rules/a-restart-puts-off-no-timeout.md).

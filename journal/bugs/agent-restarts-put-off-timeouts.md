@@ -1,11 +1,11 @@
 # Each restart of the sender's agent starts `delivery_timeout` again, even for a retired receiver
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was links and large fleets
 - Promises: M6, R9, M12
-- Test: tests/bugs/agent-restarts-put-off-timeouts.sh, expected to fail
-- Cost: none
+- Test: `EndingWaits.RestartsOfTheSendersAgentPutOffNoTimeout` in tests/sim/ending_waits_test.cpp
+- Cost: 2 KB in the view
 
 ## How it showed, and its cause
 
@@ -21,4 +21,4 @@
 
 ## Fix
 
-None has been tried yet.
+See [the rule](../rules/a-restart-puts-off-no-timeout.md). An agent that never lives for a second still fails no message.

@@ -1,11 +1,11 @@
 # One job in hand at a crash makes a thousand later, confirmed messages `unknown`
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was leads from reading
 - Promises: M8
-- Test: tests/bugs/confirmed-behind-unsettled-is-unknown.sh, expected to fail
-- Cost: none
+- Test: `Rejecting.ThoseConfirmedBehindOneInHandAtACrashAreDelivered` in tests/sim/rejections_test.cpp
+- Cost: 1 KB a track in each mailbox, and a search of up to 32 places for each confirm out of turn
 
 ## How it showed, and its cause
 
@@ -21,4 +21,8 @@
 
 ## Fix
 
-None has been tried yet.
+The mailbox keeps up to 32 runs of messages that were confirmed out of turn, for each track. Once the reader has ended, the agent and the successor both leave those out of what is `unknown`. A gap outweighs a run, so a rejection always stands.
+
+Each job in hand starts at most one run, as does each rejection or expiry behind it. Past 32 the shortest gives way, and its messages are `unknown` after a crash, as before. We keep the confirmed runs and not the unsettled ones, so that running out of places errs on the safe side.
+
+A compact mailbox has none. With them, 1,000 workers on one machine no longer fitted the least bounds of an earlier release.

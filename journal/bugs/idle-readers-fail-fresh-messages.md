@@ -1,10 +1,10 @@
 # A worker that keeps failing at its start has its queue failed back at once, with messages under a second old
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was leads from reading
 - Promises: Q4, Q3
-- Test: tests/bugs/idle-readers-fail-fresh-messages.sh, expected to fail
+- Test: `KeptQueue.FailsNoMessageEarlyThoughReadersKeepCrashing` in tests/sim/kept_queues_test.cpp
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,4 +21,4 @@
 
 ## Fix
 
-None has been tried yet.
+As the finder proposed. Overdue letters are also failed as each reader leaves, since its successor may start before the next tick.

@@ -1,10 +1,10 @@
 # A request to a dead server stays open for as long as its asker gets 40 kB replies from anyone else
 
 - Rank: 2
-- State: open
-- Found by: an independent tester (a model), whose part was the last fixes. The script needs common.sh and core_lab.py
+- State: fixed
+- Found by: an independent tester (a model), whose part was the last fixes
 - Promises: U4
-- Test: tests/bugs/large-replies-keep-dead-request-open.sh, expected to fail
+- Test: `EndingWaits.ARequestToADeadServerFailsAmidAnothersLargeReplies` in tests/sim/ending_waits_test.cpp
 - Cost: none
 
 ## How it showed, and its cause
@@ -23,4 +23,6 @@
 
 ## Fix
 
-None has been tried yet.
+The guess from the sizes of replies is deleted. The agent knows whose replies wait for room, and notes that in each one's contact. Only that server's clock stands still.
+
+The finder's idea would still have hung beside replies that come back to back.

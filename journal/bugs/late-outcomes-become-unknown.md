@@ -1,11 +1,11 @@
 # Confirmed messages end `unknown` when their sender reads its outcomes late (a break that the changelog declares)
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was earlier bugs
 - Promises: M16
-- Test: tests/bugs/late-outcomes-become-unknown.sh, expected to fail
-- Cost: none
+- Test: `Rejecting.ASenderThatLooksLateIsAwaitedForTheTimeoutAndNoLonger` in tests/sim/rejections_test.cpp
+- Cost: a reader whose table is full can stand still for `delivery_timeout` longer
 
 ## How it showed, and its cause
 
@@ -21,4 +21,6 @@
 
 ## Fix
 
-None has been tried yet.
+See [the rule](../rules/wait-before-blurring.md). The script's sender looks after its reader has stood still for 3 s, and now loses nothing.
+
+**This mends only a part.** A sender that is about 50,000 failures behind, and then does not look for 2 s plus `delivery_timeout`, still gets `unknown`. That is the price of the memory bound, and the promises state it.

@@ -19,4 +19,4 @@ Only its reply, its own failure or its deadline ended a request, and a reply had
 
 Each side tells what only it can know. A server follows its replies to requests with no deadline, and sends word of each that is given up. An asker fails a confirmed one once its reader has been gone or unheard for `delivery_timeout`. The asker's half alone would miss a cut that it slept through, or one of one direction.
 
-The first version gave up too much: [requests that a successor had confirmed](successors-reply-is-given-up.md), and [replies that waited for room](waiting-replies-called-unanswered.md). [One hang remains](request-to-first-start-still-hangs.md). Requests with deadlines are left to those.
+The first version gave up too much: [requests that a successor had confirmed](successors-reply-is-given-up.md), and [replies that waited for room](waiting-replies-called-unanswered.md). [One hang was mended later](request-to-first-start-still-hangs.md). Requests with deadlines are left to those.

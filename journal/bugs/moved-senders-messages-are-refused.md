@@ -1,10 +1,10 @@
 # A killed sender's accepted messages are dropped if it joins elsewhere before they arrive
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was leads from reading
 - Promises: M12, M10
-- Test: tests/bugs/moved-senders-messages-are-refused.sh, expected to fail
+- Test: `Moved.ItsOldMessageStillReachesAReceiverThatHasBeenOpenAllAlong` in tests/sim/moved_workers_test.cpp
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,4 +21,6 @@
 
 ## Fix
 
-None has been tried yet.
+A run of an earlier stay is taken if its first message was sent after the present reader was admitted. All that a successor sent is later still, so no earlier reader can have had it. The time of sending is placed on the receiver's clock with every error making it earlier, and the run is asked for again until it can be.
+
+If the receiver has also restarted since the send, the message still fails: nothing shows that it did not run elsewhere in between.

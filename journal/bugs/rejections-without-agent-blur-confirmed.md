@@ -1,10 +1,10 @@
 # 150 urgent rejections during a restart of the agent turn all earlier confirmed messages into `unknown`
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was leads from reading
 - Promises: M19, M10
-- Test: tests/bugs/rejections-without-agent-blur-confirmed.sh, expected to fail
+- Test: `Rejecting.MoreThanTheRingHoldsCostsNoEarlierMessageItsFate` in tests/sim/rejections_test.cpp
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,4 +21,6 @@
 
 ## Fix
 
-None has been tried yet.
+`unlogged` is now a range, and counts like any other gap. It starts afresh once its sender has learnt of it.
+
+The urgent ring still has 128 places, and the header now says so: 1,024 would take 70 KB from every mailbox. So with no agent for a second, confirmed urgent messages between the 129th rejection and the last are `unknown`. The last logged gap is not extended, since the agent may be reading it.

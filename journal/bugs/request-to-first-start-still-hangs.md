@@ -1,11 +1,11 @@
 # A confirmed request with no deadline hangs if its server restarts before the asker has looked
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: a developer (a model) by reading, and an independent tester (a model), messages and clients
 - Promises: U4
-- Test: none
-- Cost: none
+- Test: `EndingWaits.ARequestFailsThoughItsReadersSuccessorWasQuick` in tests/sim/ending_waits_test.cpp
+- Cost: about 12 bytes in each status of the urgent track
 
 ## How it showed
 
@@ -17,4 +17,6 @@ A status does not name the reader, so the asker takes the successor for it. [Gue
 
 ## Fix
 
-Not tried: have statuses of the urgent track name the reader, and keep in the sender's contact where each reader began.
+A reading now records where its reader began. Statuses and fates of the urgent track carry that and the reader, and the sender's contact keeps them. The reader alone would not do, since one status can tell of two readers' confirmations. The test has that case.
+
+The old bound by time is still true, and stays for a contact that is folded before its worker looks. So the hang is left only where a worker has more urgent peers than places. The simulator missed it because all of its requests have deadlines.

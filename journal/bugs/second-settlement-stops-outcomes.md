@@ -1,10 +1,10 @@
 # With 4,200 scattered messages in hand, confirming one twice stops its channel's outcomes
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was leads from reading
 - Promises: M2
-- Test: tests/bugs/second-settlement-stops-outcomes.sh, expected to fail
+- Test: `Unconfirmed.IsExactWithRepeatsForTwentyThousandHoweverScattered` in tests/runtime/unconfirmed_test.cpp
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,4 +21,6 @@
 
 ## Fix
 
-None has been tried yet.
+Spans with few messages are merged into lists, which are exact. So 25,000 unsettled messages need no sum, however scattered.
+
+Past that, a sum also counts its messages. If it has had as many settlements and is not zero, its messages become `unknown`, and the channel goes on. An exact answer for any number would need unbounded memory.

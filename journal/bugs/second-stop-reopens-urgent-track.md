@@ -1,11 +1,11 @@
 # An urgent message sent between the urgent stop and the ordinary one fails, or comes after `empty`
 
 - Rank: 3
-- State: open
-- Found by: an independent tester (a model), whose part was the last fixes. The script needs common.sh and core_lab.py
+- State: fixed
+- Found by: an independent tester (a model), whose part was the last fixes
 - Promises: Q6
-- Test: tests/bugs/second-stop-reopens-urgent-track.sh, expected to fail
-- Cost: none
+- Test: `EndingWaits.AnUrgentMessageBetweenTwoStopsGoesToTheSuccessor` in tests/sim/ending_waits_test.cpp
+- Cost: a lone urgent drain waits for its agent to see the stop, as an ordinary one does
 
 ## How it showed, and its cause
 
@@ -25,4 +25,6 @@
 
 ## Fix
 
-None has been tried yet.
+Each track has its own stop, and the agent queues nothing on a stopped one. The second stop no longer touches the first.
+
+Until the ordinary track stops too, urgent senders are told only that there is no room, so their timeout starts at the second stop. Telling them `stopping` is final for the whole queue, and a crash would then have failed the ordinary backlog too.

@@ -1,11 +1,11 @@
 # A cut of 3 s turns 24,000 confirmed messages into `unknown`
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was leads from reading
 - Promises: M10, M16
-- Test: tests/bugs/short-cut-blurs-confirmed-messages.sh, expected to fail
-- Cost: none
+- Test: `Rejecting.FarMoreThanTheTableHoldsIsExactThroughACutWithinTheTimeout` in tests/sim/rejections_test.cpp
+- Cost: a reader whose table is full can stand still for `delivery_timeout` longer
 
 ## How it showed, and its cause
 
@@ -21,4 +21,4 @@
 
 ## Fix
 
-None has been tried yet.
+See [the rule](../rules/wait-before-blurring.md). A cut still costs outcomes if the stopped reader holds up a third worker for 2 s.

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), messages and clients
 - Promises: U4, U6, Q2
 - Test: `EndingWaits.ARequestThatASuccessorConfirmedWaitsForThatOnesReply` in tests/sim/ending_waits_test.cpp
-- Cost: [a hang after a very quick restart](request-to-first-start-still-hangs.md) is back
+- Cost: [a hang after a very quick restart](request-to-first-start-still-hangs.md) came back, and is now mended
 
 ## How it showed
 

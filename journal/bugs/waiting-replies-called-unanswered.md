@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), messages and clients
 - Promises: U4, M12
 - Test: `SlowAsker.GetsEveryReplyOfServersThatHaveEnded` in tests/sim/ending_waits_test.cpp
-- Cost: an asker whose queue of replies is always crowded gives up no request until that ends
+- Cost: [a hang beside large replies](large-replies-keep-dead-request-open.md), which is now mended
 
 ## How it showed
 

@@ -169,7 +169,6 @@ class Endpoint final : public Asker {
     SendBuffer buffer;
     InboxReader reader;
     std::optional<Drain> drain;
-    bool is_last_on_machine = false;  // As the program asked, though the agent may not know yet.
   };
   // One for each track that the mailbox has.
   using Halves = std::vector<std::unique_ptr<Half>>;
@@ -196,6 +195,7 @@ class Endpoint final : public Asker {
   [[nodiscard]] bool make_room_to_follow(WorkerId peer, const Postage& postage);
   // Returns when the message expires.
   Time begin_to_follow(const MessageId& sent, const Postage& postage);
+  [[nodiscard]] Time reply_waited_at(WorkerId server) const;
   void end_hopeless_waits(Time now);
   void tell_of_lost_replies(Time now);
   [[nodiscard]] Error why_it_cannot_carry(Track track) const;
@@ -231,8 +231,7 @@ class Endpoint final : public Asker {
   std::optional<std::uint64_t> refused_at_;
   Track refused_on_ = Track::ordinary;
 
-  Time waits_reviewed_at_ = 0;     // By the agent's pulse, so that its absence does not count.
-  bool replies_may_wait_ = false;  // Since then their queue was so full that more may lack room.
+  Time waits_reviewed_at_ = 0;  // By the agent's pulse, so that its absence does not count.
   bool is_closing_ = false;
   unsigned urgent_in_a_row_ = 0;
   std::vector<Outcome> left_unsettled_;

@@ -81,23 +81,19 @@ Result<> Endpoint::set_queue_grace(Duration grace) {
   return {};
 }
 
-// The agent refuses the ordinary track, or both. Any other stop is only a place in the queue.
+// A stop for a successor is only a place in the queue.
 void Endpoint::stop_receiving(Drain drain, From from) {
   if (tenancy_.permit.queue.phase != QueuePhase::read) return;
-  for (const auto& queue : queues(from))
-    queue->is_last_on_machine |= drain == Drain::last_on_machine;
-  if (from == From::ordinary && queues().back()->is_last_on_machine) from = From::any;
-  const bool tells_agent = drain == Drain::last_on_machine &&
-                           (from != From::urgent || half(Track::ordinary).drain == drain);
+  const bool is_last = drain == Drain::last_on_machine;
   for (const auto& queue : queues(from)) {
-    if (queue->drain && !tells_agent) continue;
-    queue->drain = tells_agent ? drain : Drain::for_successor;
-    queue->reader.stop_at(tells_agent ? kEndOfTime : tenancy_.exact(life_ + kMillisecond));
+    if (queue->drain && !is_last) continue;
+    queue->drain = drain;
+    queue->reader.stop_at(is_last ? kEndOfTime : tenancy_.exact(life_ + kMillisecond));
+    if (!is_last) continue;
+    MailboxHeader& header = *mailbox_.header;
+    (queue == halves_[0] ? header.stopping : header.urgent_stopping).store(incarnation());
+    tenancy_.ring_reasons |= kRingForSends;
   }
-  if (!tells_agent) return;
-  mailbox_.header->spares_urgent.store(queues().back()->drain != drain ? incarnation() : 0);
-  mailbox_.header->stopping.store(incarnation());
-  tenancy_.ring_reasons |= kRingForSends;
 }
 
 // The agent queues nothing after it has seen the stop, so this order makes the count final. A new

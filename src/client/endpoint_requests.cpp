@@ -52,21 +52,33 @@ Time Endpoint::begin_to_follow(const MessageId& sent, const Postage& postage) {
   return postage.expires_at;
 }
 
+// When a reply of that server may last have lacked room here.
+Time Endpoint::reply_waited_at(WorkerId server) const {
+  const Mailbox replies = mailbox_.on(Track::reply);
+  const ContactSlot slot = replies.slot(column_of(server));
+  return slot != 0 ? replies.contact_at(slot).reply_waited_at.load()
+                   : replies.port->contact_awaited_at.load();
+}
+
 // A request that was confirmed has no outcome left to fail by. If its server has ended or is out of
 // reach, the asker sees that. If only its reply was lost, the server says so.
 void Endpoint::end_hopeless_waits(Time now) {
   const Time beat = view_.header->pulse.load().beat;
   if (beat - waits_reviewed_at_ < kWaitsReviewGap || evicted()) return;
-  const Time gap = beat - std::exchange(waits_reviewed_at_, beat);
-  const Time elapsed =
-      std::exchange(replies_may_wait_, false) ? 0 : std::min(gap, kLongestCountedGap);
+  const Time last_review = std::exchange(waits_reviewed_at_, beat);
+  const Time elapsed = std::min(beat - last_review, kLongestCountedGap);
+  const Mailbox urgent = mailbox_.on(Track::urgent);
   const auto standing_of = [&](WorkerId server) {
     const Life life = life_of(server);
     const bool is_gone = !view_.is_of(server) || life.phase != Phase::running ||
                          !life.is_machine_heard(beat - life.transit);
     return OpenRequests::Standing{ledger_.settled_through(Track::urgent, column_of(server)),
-                                  tenancy_.exact(now), life.incarnation, life.machine_heard_at,
-                                  is_gone};
+                                  tenancy_.exact(now),
+                                  life.incarnation,
+                                  life.machine_heard_at,
+                                  is_gone,
+                                  reply_waited_at(server) >= last_review,
+                                  urgent.contact(column_of(server)).readers.load()};
   };
   try {
     requests_.give_up_on_gone(elapsed, view_.header->delivery_timeout.load(), standing_of);
@@ -100,10 +112,7 @@ void Endpoint::tell_of_lost_replies(Time now) {
 void Endpoint::take_replies(Time now) {
   if (mailbox_.tracks_in_use() == 1) return;
   InboxReader& replies = half(Track::reply).reader;
-  std::size_t taken_bytes = 0;
   while (const Result<Message> reply = replies.try_receive(now)) {
-    taken_bytes += letter_bytes(reply->payload.size());
-    replies_may_wait_ |= 2 * taken_bytes >= half(Track::reply).buffer.most_payload_bytes();
     const auto [asker, number] = replies.last_answered();
     // First, in case there is no memory for the copy.
     std::ignore = replies.confirm(reply->id);

@@ -1,6 +1,7 @@
 #include "client/inbox_reader.hpp"
 
 #include "base/error.hpp"
+#include "client/confirmed_ahead.hpp"
 #include "client/public_ids.hpp"
 #include "client/skipping.hpp"
 
@@ -135,13 +136,16 @@ void InboxReader::note_reading(const Letterhead& letter) {
   if (const Mark previous{letter.mark.incarnation, letter.mark.number - 1};
       previous > confirmed && (before.reader != incarnation() || confirmed == before.mark)) {
     if (before.reader >= tenancy_.permit.binding)
-      log_rejection(mailbox_, letter.sender, confirmed, before.mark);
+      log_left_unsettled(mailbox_, letter.sender, confirmed, before.mark);
     contact.confirmed.store(previous);
   }
   unconfirmed_.add(letter.public_sender(), before.reader == incarnation() ? before.mark : Mark{},
                    letter.mark);
+  const bool goes_on =
+      before.reader == incarnation() && before.mark.incarnation == letter.mark.incarnation;
   contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal,
-                      reuses_of(letter.public_sender())});
+                      reuses_of(letter.public_sender()),
+                      goes_on ? before.began_after : letter.mark.number - 1});
   pass_letter();
 }
 
@@ -244,8 +248,9 @@ Result<> InboxReader::confirm(const MessageId& message) {
   const Mark mark{message.incarnation, message.number};
   if (tenancy_.confirm == Confirm::manual) {
     unconfirmed_.remove_through(sender, mark);
-  } else {
-    unconfirmed_.remove(sender, mark);
+  } else if (unconfirmed_.remove(sender, mark) && !unconfirmed_.empty() &&
+             unconfirmed_.before_oldest(sender).value_or(mark) < mark) {
+    note_confirmed_ahead(mailbox_, column_of(sender), mark);
   }
   release_settled(sender);
   return {};
@@ -278,6 +283,10 @@ bool InboxReader::has_room_to_reject() const { return free_gap_places(mailbox_) 
 // Raises the channel's `confirmed` mark to just before its oldest unsettled message. A rejection
 // must be noted first, or a crash in between would give `delivered`.
 void InboxReader::release_settled(WorkerId sender) {
+  if (tenancy_.confirm == Confirm::individual) {
+    if (const auto run = unconfirmed_.take_spoiled_sum())
+      note_rejected(run->sender, run->after, run->last);
+  }
   const std::optional<Mark> through = unconfirmed_.before_oldest(sender);
   if (!retired_.empty()) retired_.settle(sender, through);
   const Contact contact = mailbox_.contact_at(mailbox_.slot(column_of(sender)));

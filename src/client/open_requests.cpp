@@ -101,13 +101,15 @@ void OpenRequests::give_up_on_gone(Time elapsed, Time patience,
                                    const std::function<Standing(WorkerId)>& standing_of) {
   for (auto& [receiver, server] : servers_) {
     const Standing standing = standing_of(receiver);
-    server.doubted_for += elapsed;
+    if (!standing.may_reply_wait) server.doubted_for += elapsed;
     const bool knows_readers = standing.newest_as_of >= server.settled_by;
     bool goes_on = false;
     std::uint64_t newest = 0;
     for (Entry& entry : server.entries) {
       if (knows_readers && entry.reader == 0 && entry.number <= server.settled)
         entry.reader = standing.newest;
+      if (const Incarnation named = standing.readers.last_of({last_.incarnation, entry.number}))
+        entry.reader = entry.reader == 0 ? named : std::min(entry.reader, named);
       if (entry.stage != Stage::waiting || entry.deadline != kEndOfTime ||
           entry.number > standing.settled ||
           (!standing.is_gone && (entry.reader == 0 || entry.reader >= standing.newest)))

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "base/time.hpp"
+#include "ipc/contact.hpp"
 
 namespace hearsay {
 
@@ -19,7 +19,9 @@ class OpenRequests {
     Time now = 0;               // They had them by this time of the view's.
     Incarnation newest = 0;
     Time newest_as_of = 0;
-    bool is_gone = false;  // That one has ended, or is out of reach.
+    bool is_gone = false;         // That one has ended, or is out of reach.
+    bool may_reply_wait = false;  // One of its replies has lacked room here since the last call.
+    Readership readers = {};
   };
 
   [[nodiscard]] bool has_room() const { return count_ < Worker::kMostRequests; }
@@ -63,6 +65,7 @@ class OpenRequests {
     std::size_t unnamed = 0;
     std::uint64_t unnamed_from = 0;  // None of those has a lower number.
     // Those up to this number had their outcomes by then, so no later incarnation has read them.
+    // This serves where `Readership` was lost with a folded contact.
     std::uint64_t settled = 0;
     Time settled_by = 0;
     // The readers of those up to this number have been gone for so long.

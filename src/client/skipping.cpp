@@ -45,8 +45,12 @@ void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark thr
   mailbox.port->drops.begin();
   if (free_gap_places(mailbox) != 0) {
     log_gap(mailbox, {after, through, sender, Fate::unknown});
-  } else if (through > contact.drops.unlogged.live()) {
-    contact.drops.unlogged.store(through);
+  } else if (const Unlogged earlier = contact.drops.unlogged.live();
+             earlier.through > contact.drops.forgotten.load()) {
+    contact.drops.unlogged.store(
+        Unlogged::of(std::min(after, earlier.after()), std::max(through, earlier.through)));
+  } else {
+    contact.drops.unlogged.store(Unlogged::of(after, through));
   }
   // It is no later than the reading, so its ordinal is never used.
   if (through > contact.drops.skipped.live().mark) contact.drops.skipped.store({through, 0});

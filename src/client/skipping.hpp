@@ -12,8 +12,8 @@ bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std
                      Time now);
 
 // The sender's messages after `after`, up to `through`, end as `unknown`, but for those that were
-// dropped. Call in any order, before `confirmed` passes them. If the ring of gaps is full, so do
-// all earlier ones whose outcomes the sender lacks.
+// dropped. Call in any order, before `confirmed` passes them. So do all that lie between two
+// rejections which found the ring of gaps full.
 void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark through);
 
 inline std::size_t free_gap_places(const Mailbox& mailbox) {

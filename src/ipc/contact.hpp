@@ -62,6 +62,47 @@ struct Reading {
   std::uint64_t send_count = 0;
   std::uint32_t ordinal = 0;
   std::uint32_t reuses = 0;  // Of the sender. It matters only while anything is unsettled.
+  // The reader has had no message of `mark.incarnation` up to this number.
+  std::uint64_t began_after = 0;
+};
+
+// Who has read a channel's messages. A request that was confirmed waits only for that incarnation.
+struct Readership {
+  Incarnation last = 0;
+  Mark through;                   // No later one has read a message up to here,
+  std::uint64_t began_after = 0;  // and only earlier ones, up to this number.
+
+  static Readership of(const Reading& read) { return {read.reader, read.mark, read.began_after}; }
+
+  // Takes in other word, which may be older.
+  void merge(Readership other) {
+    if (std::pair(other.through, other.last) > std::pair(through, last)) std::swap(*this, other);
+    if (other.through.incarnation != through.incarnation || other.last > last) return;
+    began_after =
+        std::max(began_after, other.last < last ? other.through.number : other.began_after);
+  }
+  // The last that can have read the message, or 0 if this does not say.
+  [[nodiscard]] Incarnation last_of(Mark message) const {
+    if (last == 0 || message > through || message.incarnation != through.incarnation) return 0;
+    return message.number <= began_after ? last - 1 : last;
+  }
+};
+
+// For the next agent: since when a channel's messages have been timing out. Zero if they are not.
+struct StuckNote {
+  static constexpr Time kUnit = 16 * kMillisecond;
+  static constexpr Time kPeriod = kUnit << 29;
+
+  std::uint32_t is_stuck : 1;
+  std::uint32_t awaits_answer : 1;  // Only its receiver can say that it no longer is.
+  std::uint32_t is_outgrown : 1;
+  std::uint32_t units : 29;  // An instant, modulo the period.
+
+  // Never too early.
+  [[nodiscard]] Time since(Time now) const {
+    const Time age = ((now - Time{units} * kUnit) % kPeriod + kPeriod) % kPeriod;
+    return std::min(now - age + kUnit, now);
+  }
 };
 
 // What a reader has yet to settle of a retired sender, once their contact has moved on.
@@ -85,6 +126,7 @@ struct EarlierReading {
 
 using SendRegister = Register<SendState, offsetof(SendState, machine) + 4>;
 using ReadingRegister = Register<Reading>;
+using UnloggedRegister = Register<Unlogged, offsetof(Unlogged, count) + sizeof(Unlogged::count)>;
 using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::ordinal)>;
 
 // A contact has both channels with one other worker. Its three parts lie in three arrays, so that
@@ -98,14 +140,24 @@ struct alignas(64) ArrivalRecord {
   Register<Mark> confirmed;          // Worker.
   alignas(64) ReadingRegister read;  // Worker; stored before `receive` returns.
 };
-// Needed only after a restart, a failure or a drop.
+// Each track needs one of these. The first is the largest.
+union TrackNote {
+  TrackNote() : read_earliest() {}
+
+  Register<EarlierReading> read_earliest;  // Worker.
+  Register<Readership> readers;            // Agent: of the urgent messages that were sent.
+  Register<Time> reply_waited_at;          // Agent: when one last lacked room in this queue.
+};
+// Needed only after a restart, a failure or a drop, or for requests.
 struct alignas(64) RareRecord {
-  std::array<Register<EarlierReading>, 2> read_earlier;  // Worker.
-  PlaceRegister voided;      // Agent: no letter up to here may be handed over any more.
-  PlaceRegister skipped;     // Worker: the last letter that it skipped or rejected.
-  Register<Mark> unlogged;   // Worker: rejections up to here may have found the ring full.
-  Register<Mark> forgotten;  // Agent: gaps up to here may have left its table.
-  OutcomeRuns runs;          // Agent.
+  Register<EarlierReading> read_earlier;  // Worker.
+  TrackNote of_track;
+  PlaceRegister voided;          // Agent: no letter up to here may be handed over any more.
+  PlaceRegister skipped;         // Worker: the last letter that it skipped or rejected.
+  UnloggedRegister unlogged;     // Worker.
+  Register<Mark> forgotten;      // Agent: gaps up to here may have left its table.
+  std::atomic<StuckNote> stuck;  // Agent.
+  OutcomeRuns runs;              // Agent.
 };
 inline constexpr std::size_t kContactBytes =
     sizeof(SendRecord) + sizeof(ArrivalRecord) + sizeof(RareRecord);
@@ -145,7 +197,7 @@ struct Contact {
   struct Drops {
     PlaceRegister::Ref voided;
     PlaceRegister::Ref skipped;
-    Register<Mark>::Ref unlogged;
+    UnloggedRegister::Ref unlogged;
     Register<Mark>::Ref forgotten;
 
     [[nodiscard]] Mark last() const { return std::max(voided.load().mark, skipped.load().mark); }
@@ -172,7 +224,10 @@ struct Contact {
         accepted(arrivals.accepted, agent),
         confirmed(arrivals.confirmed, worker),
         read(arrivals.read, worker),
-        read_earlier{{rare.read_earlier[0], worker}, {rare.read_earlier[1], worker}},
+        read_earlier{{rare.read_earlier, worker}, {rare.of_track.read_earliest, worker}},
+        readers(rare.of_track.readers, agent),
+        reply_waited_at(rare.of_track.reply_waited_at, agent),
+        stuck(rare.stuck),
         drops{{rare.voided, agent},
               {rare.skipped, worker},
               {rare.unlogged, worker},
@@ -184,6 +239,9 @@ struct Contact {
   Register<Mark>::Ref confirmed;
   ReadingRegister::Ref read;
   EarlierReadings read_earlier;
+  Register<Readership>::Ref readers;
+  Register<Time>::Ref reply_waited_at;
+  std::atomic<StuckNote>& stuck;
   Drops drops;
 };
 

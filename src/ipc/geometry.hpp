@@ -1,6 +1,7 @@
 // The sizes of the parts of shared memory.
 #pragma once
 
+#include "ipc/confirmed_runs.hpp"
 #include "ipc/desks.hpp"
 #include "ipc/failure_log.hpp"
 #include "ipc/fate_ranges.hpp"
@@ -50,6 +51,10 @@ struct Geometry {
   }
 
   [[nodiscard]] constexpr bool is_compact() const { return gap_places < GapLog::kCapacity; }
+  // The least bounds have no room for them, so the ordinary port of a compact mailbox has none.
+  [[nodiscard]] constexpr std::size_t confirmed_runs_bytes() const {
+    return is_compact() && overflow_bytes != 0 ? 0 : sizeof(ConfirmedRuns);
+  }
   // Of a label and a payload together.
   [[nodiscard]] std::size_t longest_content() const { return max_message_bytes + label_bytes; }
   // The most that a letter may have of those and entries.

@@ -60,14 +60,14 @@ struct MailboxHeader {
   alignas(64) std::atomic<Time> queue_grace;  // One more than its own, or 0 for the fleet's.
   // The `Permit::moves` of a held worker, if its process states that the old machine is off.
   std::atomic<Moves> takes_over;
-  // Stored before a `stopping` that leaves that track open, and cleared by a later full stop.
-  std::atomic<Incarnation> spares_urgent;
+  std::atomic<Incarnation> urgent_stopping;  // Like `stopping`, which is for ordinary messages.
 
   // Agent.
   std::atomic<Incarnation> stop_seen;
   std::atomic<Incarnation> urgent_stop_seen;
   // The last incarnation after whose end the row went on rising. All that it knew is in `learnt`.
   std::atomic<Incarnation> row_frozen;
+  std::atomic<Time> admitted_at;  // Of the last incarnation. Stored before its permit.
 
   // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
@@ -124,6 +124,7 @@ struct PortHeader {
   // The pages of the tables of outcomes, for what the worker sent and what it received.
   std::atomic<std::uint32_t> fates_logged;
   std::atomic<std::uint32_t> gaps_logged;
+  std::atomic<Time> contact_awaited_at;  // On the reply track: when one last found no place.
 
   Redo agent_redo;
   Redo worker_redo;

@@ -15,6 +15,7 @@
 #include "ipc/owner.hpp"
 #include "ipc/page_budget.hpp"
 #include "ipc/standings.hpp"
+#include "ipc/wakefulness.hpp"
 
 namespace hearsay {
 
@@ -342,6 +343,7 @@ struct ViewHeader {
   // How old even the promptest bulletin would look by the way that each machine's latest came, in
   // `kTransitUnit`.
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
+  Latch<Wakefulness> served;  // Of all the agents that this memory has had.
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   Latch<RecordInventory> record;                         // For the next agent.

@@ -249,6 +249,7 @@ void RunningNode::advance(Time system_time) {
   if (late < kGap) return;
   context_.awake_since = now;
   context_.awake.note_gap(now - late, now);
+  context_.note_unserved_since(now - late);
   exchange_.roster.note_gap(before, late < kSecond ? 300 * kMillisecond : 1500 * kMillisecond);
 }
 

@@ -32,16 +32,19 @@ std::string describe_mailbox() {
             AT(refusals), AT(busy_until), AT(send_lag), AT(uses_side_tracks), AT(wants_names),
             AT(awaits_outcomes), AT(flushes), AT(only_sends), AT(fresh_queue), AT(life),
             AT(spins_until), AT(stamp), AT(sends), AT(queue_grace), AT(takes_over),
-            AT(spares_urgent), AT(stop_seen), AT(urgent_stop_seen), AT(row_frozen),
-            AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(learnt),
-            AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures), AT(jumps));
+            AT(urgent_stopping), AT(stop_seen), AT(urgent_stop_seen), AT(row_frozen),
+            AT(admitted_at), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
+            AT(learnt), AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures),
+            AT(jumps));
   STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
             AT(refused_since), AT(unsettled_places), AT(submitted), AT(inbox_head),
             AT(letters_taken), AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox),
             AT(spilled_since), AT(start), AT(releases), AT(send_limit), AT(send_reserved),
             AT(send_ring), AT(contacts_used), AT(contacts_version), AT(fates_logged),
-            AT(gaps_logged), AT(agent_redo), AT(worker_redo), AT(failures_settled), AT(heard),
-            AT(settled), AT(drops));
+            AT(gaps_logged), AT(contact_awaited_at), AT(agent_redo), AT(worker_redo),
+            AT(failures_settled), AT(heard), AT(settled), AT(drops));
+  STRUCTURE(ConfirmedRuns, AT(used), AT(places));
+  STRUCTURE(ConfirmedRun, AT(through), AT(count), AT(sender));
   STRUCTURE(QueueStart, AT(position), AT(letters_before));
   STRUCTURE(Envelope, AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at),
             AT(expires_at));
@@ -57,14 +60,17 @@ std::string describe_mailbox() {
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine));
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
-  STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count), AT(ordinal), AT(reuses));
+  STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count), AT(ordinal), AT(reuses),
+            AT(began_after));
+  STRUCTURE(Readership, AT(last), AT(through), AT(began_after));
+  STRUCTURE(Unlogged, AT(through), AT(count));
   STRUCTURE(UnsettledRange, AT(reader), AT(after), AT(last), AT(sender));
   STRUCTURE(EarlierReading, AT(reader), AT(of), AT(event), AT(send_count));
   STRUCTURE(Remembered, AT(incarnation), AT(dropped_from));
   STRUCTURE(SendRecord, AT(send));
   STRUCTURE(ArrivalRecord, AT(accepted), AT(confirmed), AT(read));
-  STRUCTURE(RareRecord, AT(read_earlier), AT(voided), AT(skipped), AT(unlogged), AT(forgotten),
-            AT(runs));
+  STRUCTURE(RareRecord, AT(read_earlier), AT(of_track), AT(voided), AT(skipped), AT(unlogged),
+            AT(forgotten), AT(stuck), AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
   STRUCTURE(PeerGroup, AT(slots), AT(reported), AT(addressed), AT(refused));
   STRUCTURE(IdGroup, AT(row), AT(ordinary), AT(learnt), AT(holds), AT(newly_learnt),
@@ -82,7 +88,7 @@ std::string describe_view() {
             AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
             AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
             AT(covers_from), AT(returned_at), AT(exact_canvasses), AT(feeds), AT(beats),
-            AT(least_transits), AT(dealings), AT(offsets), AT(record), AT(reuses_ids),
+            AT(least_transits), AT(served), AT(dealings), AT(offsets), AT(record), AT(reuses_ids),
             AT(superseded_blocks));
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),

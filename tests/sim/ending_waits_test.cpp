@@ -125,6 +125,85 @@ TEST_F(EndingWaits, ARequestThatASuccessorConfirmedWaitsForThatOnesReply) {
   EXPECT_EQ(result_of(request), "reply");
 }
 
+// One status tells of both confirmations, and the asker looks only afterwards.
+TEST_F(EndingWaits, ARequestFailsThoughItsReadersSuccessorWasQuick) {
+  rig->idle_worker = kAsker;
+  const auto post = [&] {
+    return rig->send(kAsker, kServer, {}, Endpoint::postage_of_request(kEndOfTime, 0)).value();
+  };
+  const MessageId first = post();
+  const MessageId second = post();
+  rig->run_for(100 * kMillisecond);
+  computer(kAsker).kill_agent();
+  settled(server().try_receive(computer(kServer).now()).value().id);
+  restart_server();
+  settled(server().try_receive(computer(kServer).now()).value().id);
+  ASSERT_TRUE(computer(kAsker).start_agent());
+  rig->run_for(3 * kSecond);
+  EXPECT_EQ(result_of(first, 10 * kSecond), "unanswered");
+  EXPECT_EQ(result_of(second, 10 * kSecond), "empty");
+
+  const MessageId third = settled(ask());
+  restart_server();
+  rig->run_for(2 * kSecond);
+  EXPECT_EQ(result_of(third, 10 * kSecond), "unanswered");
+}
+
+TEST_F(EndingWaits, ARequestToADeadServerFailsAmidAnothersLargeReplies) {
+  const MessageId request = settled(ask());
+  rig->workers[kServer].reset();
+  const std::vector<std::byte> large(60'000);
+  std::string_view result = "empty";
+  for (int round = 0; round < 160 && result == "empty"; ++round) {
+    const MessageId other =
+        rig->send(kAsker, 2, {}, Endpoint::postage_of_request(kEndOfTime, 0)).value();
+    ASSERT_EQ(read(2, 1, kSecond), 1U);
+    ASSERT_TRUE(rig->send(2, kAsker, large, rig->endpoint(2).postage_of_reply(other).value()));
+    result = result_of(request, 50 * kMillisecond);
+  }
+  EXPECT_EQ(result, "unanswered");
+}
+
+TEST_F(EndingWaits, RestartsOfTheSendersAgentPutOffNoTimeout) {
+  const auto expect_timeout = [&](WorkerId receiver, Fate fate) {
+    const std::size_t count = fates(kAsker).size() + 1;
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      ASSERT_LT(fates(kAsker, count, 2 * kSecond).size(), count) << receiver;
+      computer(kAsker).kill_agent();
+      ASSERT_TRUE(computer(kAsker).start_agent());
+    }
+    ASSERT_EQ(fates(kAsker, count, 3 * kSecond).size(), count) << receiver;
+    EXPECT_EQ(fates(kAsker).back(), fate);
+  };
+  ASSERT_TRUE(rig->endpoint(2).set_queue_grace({}));
+  rig->workers[2].reset();
+  server().stop_receiving();
+  rig->run_for(kSecond);
+  // The first has no contact yet, and the second has.
+  for (const WorkerId receiver : {WorkerId{2}, WorkerId{2}, kServer}) {
+    send(kAsker, receiver);
+    expect_timeout(receiver, Fate::not_delivered);
+  }
+  restart_server();
+  send(kAsker, kServer);
+  rig->run_for(kSecond);
+  isolate(kServer);
+  expect_timeout(kServer, Fate::unknown);
+}
+
+TEST_F(EndingWaits, TimeWithoutTheSendersAgentIsNoPartOfATimeout) {
+  isolate(kServer);
+  rig->run_for(2 * kSecond);
+  send(kAsker, kServer);
+  rig->run_for(kSecond);
+  computer(kAsker).kill_agent();
+  rig->run_for(20 * kSecond);
+  ASSERT_TRUE(computer(kAsker).start_agent());
+  rig->run_for(2 * kSecond);
+  for (const std::size_t other : {1, 2}) rig->mend(computer(kServer), computer(other));
+  EXPECT_EQ(read(kServer, 1, 3 * kSecond), 1U);
+}
+
 using SlowAsker = Channels;
 
 TEST_F(SlowAsker, GetsEveryReplyOfServersThatHaveEnded) {
@@ -208,6 +287,20 @@ TEST_F(EndingWaits, AnOrdinaryStopAfterAnUrgentOneKeepsUrgentMessagesAtTheirSend
   rig->run_for(kSecond);
   restart_server();
   EXPECT_EQ(read(kServer, 1, 2 * kSecond), 1U);
+}
+
+TEST_F(EndingWaits, AnUrgentMessageBetweenTwoStopsGoesToTheSuccessor) {
+  for (const bool stops_both : {true, false}) {
+    server().stop_receiving(Drain::last_on_machine, From::urgent);
+    ASSERT_TRUE(rig->run_until([&] { return server().drained(From::urgent); }, kSecond));
+    ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent}));
+    send(kAsker, kServer);
+    ASSERT_EQ(read(kServer, 2, kSecond), 1U);
+    if (stops_both) server().stop_receiving(Drain::last_on_machine, From::ordinary);
+    EXPECT_EQ(read(kServer, 1, kSecond), 0U);
+    restart_server();
+    EXPECT_EQ(read(kServer, 1, 2 * kSecond), 1U);
+  }
 }
 
 TEST_F(EndingWaits, AFailedStartDoesNotShortenTheGraceOfAnEmptyQueue) {

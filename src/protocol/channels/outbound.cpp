@@ -395,6 +395,7 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
   }
   channel.outgrown = status.is_outgrown;
   channel.note_answer(status.reception != Reception::stopping);
+  outbox.note_readers(receiver, status.readers);
 
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
   // about the messages here.

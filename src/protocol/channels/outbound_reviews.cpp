@@ -46,6 +46,22 @@ Time Outbound::judged_at() const {
   return has_caught_up ? context_.now : context_.awake.ago(kCatchUp, context_.now);
 }
 
+// What has waited since then has had that time, under this agent or earlier ones.
+Time Outbound::waited_since(Time span) const {
+  const Time judged = judged_at();
+  const Time earlier = context_.started_at - (judged - span);
+  if (is_unknown(judged) || earlier <= 0) return judged - span;
+  return context_.served().ago(earlier, context_.started_at);
+}
+
+// A new agent has heard nobody, which counts only from where the last one had lost them too.
+Time Outbound::watched_since(const Channel& channel, MachineId machine) const {
+  if (channel.stuck_since == 0) return context_.started_at;
+  const Time last_beat = context_.view.header->beats[machine].load();
+  return std::min(context_.started_at,
+                  std::max(channel.stuck_since, last_beat + kRanUnheard + kLastDial));
+}
+
 // Whether its messages have left for a machine that has long been unheard, and the receiver now
 // runs on another. After a cut of this machine's own, routes come before any word of the move.
 bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
@@ -60,8 +76,8 @@ bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
   const MachineEntry* entry = context_.fleet.machine(machine);
   // Any other may only be paused, and its queue would then be read after the successor's.
   const bool is_gone = entry != nullptr && entry->written_off;
-  return std::max(lost_at, context_.started_at) <=
-         std::max(timed_out_before(), is_gone ? judged_at() - kWaitForWrittenOff : kLongAgo);
+  return std::max(lost_at, watched_since(channel, machine)) <=
+         std::max(timed_out_before(), is_gone ? waited_since(kWaitForWrittenOff) : kLongAgo);
 }
 
 // A worker that sends to a column's next owner has taken the last one's open messages as `unknown`.
@@ -132,16 +148,18 @@ void Outbound::review(Port& sender, WorkerId receiver) {
     const Time last_dial =
         kLastDial + kTripsToDial * std::min(roster_.transit(machine), kLongestDialledTrip);
     // A message sent to a receiver that had long been gone waits its full time all the same.
-    const Time since = !unreachable ? channel.stuck_since
-                       : mute       ? unanswered + kLastDial
-                                    : std::max({roster_.heard_at(machine) + kRanUnheard + last_dial,
-                                                context_.started_at, sessions_.excused_at(machine)});
+    const Time since =
+        !unreachable ? channel.stuck_since
+        : mute       ? unanswered + kLastDial
+                     : std::max({roster_.heard_at(machine) + kRanUnheard + last_dial,
+                                 watched_since(channel, machine), sessions_.excused_at(machine)});
     if (!expire(sender, receiver, since, unreachable || shut_out)) channel.record_full = true;
   }
   if (channel.record_full && !found) {
     channel.obstacle = Obstacle::outcomes_unread;
     if (channel.stuck_since == 0) channel.stuck_since = now;
   }
+  sender.outbox.note_stuck(receiver);
   // What a sender that is gone has left must not wait for ever to move on to a successor.
   channel.gives_way = channel.record_full && channel.head != kNoMessage &&
                       found == Obstacle::receiver_not_running && roster_.can_be_sent_to(receiver) &&

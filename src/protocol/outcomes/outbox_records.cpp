@@ -58,6 +58,17 @@ bool Outbox::keep_fate(WorkerId receiver, Mark last, Fate fate) {
   return record(receiver, state, state.settled, Fate::unknown);
 }
 
+void Outbox::note_readers(WorkerId receiver, const Readership& readers) {
+  // Past `left`, they are those of a successor of this sender on another machine.
+  if (readers.last == 0 || readers.through > channel(receiver).state.left ||
+      contacts_.slot(receiver) == 0)
+    return;
+  const auto stored = mailbox_.contact(receiver).readers;
+  Readership all = stored.live();
+  all.merge(readers);
+  stored.store(all);
+}
+
 // The worker sees only as much settled as the ring has.
 void Outbox::publish(WorkerId receiver, SendState state) {
   const std::size_t waiting = table_.count(receiver);

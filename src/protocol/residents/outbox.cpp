@@ -46,6 +46,7 @@ Outbox::Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool 
   for (const auto& [ticket, block] : submitted) enqueue(block);
   // So that the first review takes them up.
   for (const WorkerId receiver : listed_) is_held_[receiver] = true;
+  resume_timeouts();
   mailbox_.port->releases.store(++releases_);
   wake_reasons_ = kWakeAll;
 }
@@ -104,6 +105,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   channel.record_full = channel.granted = channel.refused = channel.outgrown = false;
   channel.gives_way = channel.on_trial = false;
   channel.stuck_since = 0;
+  if (channel.is_noted_stuck) note_stuck(receiver);
   is_in_use_[receiver] = is_held_[receiver] = false;
   if (!spares_a_row && channel.scheduled_for == kNoMachine)
     free_places_.push_back(std::exchange(places_[receiver], 0));

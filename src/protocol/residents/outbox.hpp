@@ -54,14 +54,15 @@ struct alignas(kCacheLine) Channel {
   Time quiet_since = 0;                                // Of the last question or answer.
   Obstacle obstacle = Obstacle::receiver_not_running;  // While it is stuck.
   std::uint8_t lane = 0;
-  bool granted : 1 = false;      // The receiver grants it room.
-  bool requested : 1 = false;    // It knows that the message at the cursor waits.
-  bool refused : 1 = false;      // `state.binding` has said that it takes nothing more.
-  bool record_full : 1 = false;  // An outcome waits until the worker has read the earlier ones.
-  bool gives_way : 1 = false;    // Outcomes that find no room become `unknown`.
-  bool outgrown : 1 = false;     // As the last status said of the receiver's machine.
-  bool on_trial : 1 = false;     // It was stuck, and a new binding has yet to answer.
-  std::uint16_t gather_ms = 0;   // As the last status asked, while anything is unsettled.
+  bool granted : 1 = false;         // The receiver grants it room.
+  bool requested : 1 = false;       // It knows that the message at the cursor waits.
+  bool refused : 1 = false;         // `state.binding` has said that it takes nothing more.
+  bool record_full : 1 = false;     // An outcome waits until the worker has read the earlier ones.
+  bool gives_way : 1 = false;       // Outcomes that find no room become `unknown`.
+  bool outgrown : 1 = false;        // As the last status said of the receiver's machine.
+  bool on_trial : 1 = false;        // It was stuck, and a new binding has yet to answer.
+  bool is_noted_stuck : 1 = false;  // In its contact.
+  std::uint16_t gather_ms = 0;      // As the last status asked, while anything is unsettled.
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }
   // Until what has left is settled, nothing may go to any other binding.
@@ -285,6 +286,10 @@ class Outbox {
   void commit(WorkerId receiver);
   // The same if nothing more was accepted or settled. The channel must have a contact.
   void commit_departure(WorkerId receiver) { publish(receiver, channel(receiver).state); }
+  // Call before committing the outcomes that came with them.
+  void note_readers(WorkerId receiver, const Readership& readers);
+  // Leaves the next agent word of whether, and since when, the channel's messages are timing out.
+  void note_stuck(WorkerId receiver);
   // Moves fates from the table to the rings that the worker has read. Call each turn, and by the
   // time that it returns.
   Time record_waiting();
@@ -317,6 +322,7 @@ class Outbox {
   WorkerId enqueue(std::uint32_t block);
   [[nodiscard]] SendState stored_state(WorkerId receiver) const;
   void list(WorkerId receiver);
+  void resume_timeouts();
   [[nodiscard]] std::uint32_t block_of(const Waiting& message) const {
     return static_cast<std::uint32_t>(&message - messages_.data());
   }

@@ -35,9 +35,7 @@ void Port::grow() {
 Reception Port::reception(Binding binding) const {
   const Reception of_worker = resident.reception(binding);
   if (of_worker != Reception::stopping || track() == Track::ordinary) return of_worker;
-  const bool is_spared =
-      track() == Track::reply || mailbox.header->spares_urgent.load() == permit_.incarnation;
-  return is_spared ? Reception::open : of_worker;
+  return has_urgent_stop() ? of_worker : Reception::open;
 }
 
 bool Port::add_contact(WorkerId sender) {
@@ -99,7 +97,17 @@ bool Port::release_contact(WorkerId worker, bool is_retired) {
   return true;
 }
 
-void Port::take_back_contacts() {
+// So that the worker does not give up a request whose reply only lacks room.
+void Port::show_waiting_replies() {
+  if (contacts.is_awaited()) mailbox.port->contact_awaited_at.store(context_.now);
+  grants.for_each_held_back([&](WorkerId sender) {
+    if (contacts.slot(sender) != 0) mailbox.contact(sender).reply_waited_at.store(context_.now);
+  });
+}
+
+void Port::tick() {
+  gaps.trim();
+  if (track() == Track::reply) show_waiting_replies();
   contacts.take_back(permit_, std::bind_front(&Port::release_contact, this));
 }
 

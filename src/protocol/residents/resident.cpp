@@ -127,7 +127,7 @@ bool Resident::start(std::uint64_t request, bool may_have_clone) {
 }
 
 bool Resident::has_new_urgent_stop() const {
-  return stopping_ && mailbox.header->spares_urgent.load() != permit_.incarnation &&
+  return mailbox.header->urgent_stopping.load() == permit_.incarnation &&
          mailbox.header->urgent_stop_seen.load() != permit_.incarnation;
 }
 

@@ -352,8 +352,7 @@ void Residents::sweep() {
   });
   tables_.clear();
   for_each_port([&](Port& port) {
-    port.gaps.trim();
-    port.take_back_contacts();
+    port.tick();
     tables_.insert(tables_.end(), {&port.gaps.table(), &port.outbox.table()});
   });
   OutcomeTable::share_out(tables_);

@@ -61,7 +61,7 @@ s/!purge && letter\.expires_at\(\) > context_\.now/& \&\& !PLANTED("void_everyth
 s/std::min\(header\.busy_until\.load\(\), context_\.now\)/(PLANTED("busy_ignored") ? 0 : &)/
 
 # in protocol/residents/resident_queue.cpp
-s/const bool is_kept = /&!PLANTED("queue_not_kept") \&\& /
+s/const bool is_kept =/& !PLANTED("queue_not_kept") \&\&/
 
 # in protocol/residents/worker_row.cpp
 s/if \(frozen_\) return;/if (frozen_ || PLANTED("ended_reader_learns")) return;/
