@@ -215,7 +215,9 @@ void Messages::check_order(const Channel& way, const SentMessage& message) const
     // An original that does not know of its clone still has the queue that it kept.
     if (last->reader->computer != message.reader->computer &&
         last->reader->computer->machine() == message.reader->computer->machine() &&
-        last->reader->incarnation > message.reader->incarnation) {
+        last->reader->incarnation > message.reader->incarnation &&
+        message.reader->queue < message.reader->incarnation &&
+        message.reader->computer->view().value().header->superseded.load() == 0) {
       continue;
     }
     // A machine can keep a moved sender's order only once it knows of the move.
