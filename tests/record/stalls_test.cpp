@@ -60,6 +60,17 @@ TEST(RecordStalls, OnlyTheAbsentWitnessIsNamedAfterABlackout) {
   EXPECT_EQ(fleet[0].keeper->witnesses_in_the_way(), MachineList{4});
 }
 
+TEST(RecordStalls, AfterABlackoutEachTwoWitnessesOverFourSpareOne) {
+  for (const auto& [witnesses, spared] : {std::pair(5U, 0U), {6, 1}, {7, 1}, {9, 2}}) {
+    Settled fleet(with_witnesses(witnesses, witnesses));
+    for (Member& member : fleet.members) member.lose_power();
+    for (std::size_t index = spared + 1; index < witnesses; ++index) fleet.switch_on({index});
+    EXPECT_FALSE(fleet.confirms_latest(witnesses - 1)) << witnesses;
+    fleet.switch_on({spared});
+    EXPECT_TRUE(fleet.settle()) << witnesses;
+  }
+}
+
 TEST(RecordStalls, AWriteOffOnAnyFounderLetsTheFirstEntryBeMade) {
   Chamber fleet(make_fleet(5, 1));
   fleet[4].lose_power();

@@ -46,6 +46,8 @@ struct MachineContext {
   // The first three in service by this machine's own file, which the record may lack.
   std::vector<MachineId> first_listed;
   bool is_joinable = false;  // By that file too.
+  // Those that it writes off, if it states that the fleet has only one or two machines left.
+  std::vector<MachineId> given_up;
   // Whether all that are running may be machines which this one has never heard of.
   bool may_lack_members = false;
   // Whether the machines that it knows may be few of the fleet's, unless it hears three.

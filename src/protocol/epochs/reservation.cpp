@@ -327,6 +327,22 @@ SerialRange Reservation::won_range() const {
   return range;
 }
 
+// The last machine of two or three needs an era to write off the others. They count as empty disks
+// that would vote for anything, which only a file that rules out other machines can justify.
+bool Reservation::has_enough_votes() const {
+  std::size_t witnesses = 0;
+  std::size_t votes = is_witness(context_.self) ? 1 : 0;
+  for (const MachineEntry& machine : context_.fleet.machines) witnesses += is_witness(machine.id);
+  for (const Peer& peer : peers_) votes += peer.recorded && is_witness(peer.machine);
+  if (2 * votes > witnesses) return true;
+  return witnesses <= 3 && is_witness(context_.self) &&
+         context_.first_listed == std::vector{context_.self} &&
+         std::ranges::all_of(context_.fleet.machines, [&](const MachineEntry& machine) {
+           return machine.id == context_.self || (machine.retired && !machine.witness) ||
+                  std::ranges::count(context_.given_up, machine.id) != 0;
+         });
+}
+
 void Reservation::advance() {
   if (step_ == Step::gathering && std::ranges::all_of(peers_, &Peer::gathered)) {
     has_gathered_ = gathers_all_;
@@ -352,13 +368,9 @@ void Reservation::advance() {
       own.era > proposal_ || own.copy != context_.identity.copy)
     return propose();
 
-  std::size_t witnesses = 0;
-  std::size_t votes = is_witness(context_.self) ? 1 : 0;
-  for (const MachineEntry& machine : context_.fleet.machines) witnesses += is_witness(machine.id);
-  for (const Peer& peer : peers_) votes += peer.recorded && is_witness(peer.machine);
   const bool clone_gone =
       clone_last_heard_ == 0 || context_.now - clone_last_heard_ > 2 * kRetryInterval;
-  if (2 * votes > witnesses && context_.now >= usable_at_ && clone_gone && !awaits_record()) {
+  if (has_enough_votes() && context_.now >= usable_at_ && clone_gone && !awaits_record()) {
     range_ = won_range();
     wanted_ = false;
     end_errands();

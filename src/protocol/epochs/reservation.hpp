@@ -81,6 +81,7 @@ class Reservation {
   void put_floors(Link& link);
   void contact_peers();
   void advance();
+  [[nodiscard]] bool has_enough_votes() const;
   [[nodiscard]] SerialRange won_range() const;
   [[nodiscard]] bool awaits_clock() const;
   void propose();

@@ -157,7 +157,10 @@ Result<std::vector<RecordChange>> Steward::check(const Fleet& file,
 void Steward::note_first_listed() {
   context_.is_joinable = file_.is_joinable();
   context_.first_listed.clear();
+  context_.given_up.clear();
+  const bool is_small = states_small_fleet(file_);
   for (const MachineEntry& machine : file_.machines) {
+    if (is_small && machine.written_off) context_.given_up.push_back(machine.id);
     if (!machine.retired && context_.first_listed.size() < kSetSize)
       context_.first_listed.push_back(machine.id);
   }

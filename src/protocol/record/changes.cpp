@@ -180,6 +180,7 @@ class Editor {
     // Had it run before the upgrade, the file that added it would have added its workers too.
     if (machine.may_have_ownerless && machine.retired && machine.life.epoch == 0)
       machine.may_have_ownerless = is_any_set_scattered();
+    machine.may_claim_seat &= !machine.written_off;
     machine.is_dismissed |= change.dismisses && machine.retired;
     machine.revision = entry_;
     news_.machines.push_back(machine.id);
@@ -306,10 +307,17 @@ class Editor {
       record_.witnesses.insert(change.machine);
     } else {
       record_.witnesses.erase(change.machine);
+      RecordedMachine& machine = record_.machines.edit(change.machine);
+      machine.may_claim_seat =
+          record_.witnesses.size() + 1 == kSetSize && !machine.written_off && !has_first_format_;
     }
     record_.seated = entry_;
     record_.sidelined.reset();
     news_.has_new_witnesses = true;
+  }
+
+  void make(const YieldSeat& change) {
+    record_.machines.edit(change.machine.id).may_claim_seat = false;
   }
 
   void make(const Sideline& change) { record_.sidelined = change.machine; }

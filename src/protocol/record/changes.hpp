@@ -129,6 +129,11 @@ struct ChangeWitness {
   bool sits = false;
 };
 
+// The machine has synced the entry that set its `may_claim_seat`.
+struct YieldSeat {
+  AdmittedMachine machine;
+};
+
 // Sets `FleetRecord::sidelined`, until the witnesses change. Expects the machine to be one.
 struct Sideline {
   MachineId machine = 0;
@@ -141,7 +146,7 @@ struct RetireWorker {
   std::optional<EntryNumber> term = 0;
 };
 
-// Expects that revision, and the machine to be retired, no witness, and in no set.
+// Expects that revision, and the machine to be retired, in no set, and without a seat or a claim to one.
 struct RemoveMachine {
   MachineId machine = 0;
   EntryNumber revision = 0;
@@ -176,7 +181,7 @@ struct NoChange {};
 using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
                                   EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
                                   RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel,
-                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline, Absorb>;
+                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline, Absorb, YieldSeat>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

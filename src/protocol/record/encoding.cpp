@@ -54,7 +54,7 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   io.number(machine.newest_level, 1 << 16);
   if (!io.has_format(2)) return;
   io.flags(machine.owes_level, machine.is_dismissed, machine.is_disk_failing, machine.may_have_past,
-           machine.may_have_ownerless, machine.keeps_ownerless);
+           machine.may_have_ownerless, machine.keeps_ownerless, machine.may_claim_seat);
 }
 
 void fields(auto& io, Is<CopySet> auto& set) {
@@ -212,6 +212,8 @@ void fields(auto& io, Is<ChangeWitness> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.flags(change.sits);
 }
+
+void fields(auto& io, Is<YieldSeat> auto& change) { fields(io, change.machine); }
 
 void fields(auto& io, Is<Sideline> auto& change) { io.number(change.machine, kMaxMachines); }
 

@@ -49,6 +49,9 @@ struct RecordedMachine : MachineEntry {
   bool may_have_past = false;
   bool may_have_ownerless = false;
   bool keeps_ownerless = false;  // It has told of one of `FleetRecord::ownerless_ids`.
+  // It lost one of three seats, which two disks can decide, and may not have synced that. Its disk
+  // and two old ones would then pass for the whole fleet.
+  bool may_claim_seat = false;
 
   [[nodiscard]] bool lacks_disk() const { return admitted != 0 && (disk == 0 || is_disk_failing); }
   [[nodiscard]] const MachineEntry& as_listed() const { return *this; }

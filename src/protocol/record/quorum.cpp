@@ -4,6 +4,7 @@ namespace hearsay::consensus {
 namespace {
 
 struct Count {
+  std::size_t in_service = 0;
   std::size_t answered = 0;
   std::size_t named = 0;
   std::size_t named_in_play = 0;  // Not counting one that is sidelined.
@@ -17,6 +18,7 @@ Count count_voices(const FleetRecord& record, const Voices& voices,
   Count count;
   for (const MachineId id : record.witnesses) {
     const RecordedMachine& witness = *record.machines.find(id);
+    if (!witness.retired) ++count.in_service;
     if (const auto voice = voices.find(id); voice != voices.end()) {
       ++count.answered;
       count.is_any_file_ahead |= voice->second.is_file_ahead;
@@ -46,22 +48,32 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
                 bool adds_machine) {
   const Count count = count_voices(record, voices, written_off);
   const std::size_t all = record.witnesses.size();
-  const bool needs_three = adds_machine || record.machines_in_service > kSetSize;
+  const bool needs_three = adds_machine || record.machines_in_service > count.in_service;
   if (2 * count.named > all && (!needs_three || count.answered >= kSetSize)) return true;
   // Any two majorities of the rest share a named life, and a majority of all has one of those.
   if (record.sidelined && 2 * count.named_in_play == all && 2 * count.answered > all &&
       count.answered >= kSetSize)
     return true;
+  // These share three disks with every majority.
+  const std::size_t absent = all - count.answered;
+  if (all / 2 + 1 >= absent + kSetSize && 2 * (absent + count.empty) <= all) return true;
   // A write-off is itself such an edit, and the operator's word to go on with those that are left.
   const bool may_be_replaced = count.is_any_file_ahead && !count.is_any_written_off;
   return count.answered == all && all != 0 &&
          (2 * count.empty <= all || (count.empty < std::min(kSetSize, all) && !may_be_replaced));
 }
 
+const RecordedMachine* seat_claimant(const FleetRecord& record) {
+  const auto found = std::ranges::find_if(record.machines, &RecordedMachine::may_claim_seat);
+  return found != record.machines.end() ? &*found : nullptr;
+}
+
 bool is_backed(const FleetRecord& record, const Voices& promises, const MachineList& written_off,
                const RecordChange& change) {
-  if (std::holds_alternative<AddMachine>(change))
-    return are_enough(record, promises, written_off, true);
+  if (const auto* added = std::get_if<AddMachine>(&change)) {
+    return are_enough(record, promises, written_off, true) &&
+           (added->is_lost || seat_claimant(record) == nullptr);
+  }
   const auto* seat = std::get_if<ChangeWitness>(&change);
   if (seat == nullptr || seat->sits || refusal_of(record, change)) return true;
   return promises.size() - promises.count(seat->machine) >=

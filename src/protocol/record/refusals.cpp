@@ -172,7 +172,7 @@ Verdict check(const FleetRecord& record, const RemoveMachine& change) {
   if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(change.machine);
   if (machine.removed) return refuse(retired, "machine {} has been removed", machine.name);
-  if (!machine.retired || record.witnesses.contains(machine.id) || record.is_in_any_set(machine.id))
+  if (!machine.retired || record.witnesses.contains(machine.id) || machine.may_claim_seat || record.is_in_any_set(machine.id))
     return refuse(outdated, "the fleet still counts on machine {}", machine.name);
   return check_edit(record, record.machines, machine, change.revision);
 }
@@ -278,6 +278,10 @@ Verdict check(const FleetRecord& record, const ChangeWitness& change) {
     return refuse(outdated, "the witnesses were changed meanwhile");
   if (change.sits) return check_in_service(record.machines, change.machine);
   return record.witnesses.size() > 1 ? Verdict() : refuse(invalid, "a fleet needs a witness");
+}
+
+Verdict check(const FleetRecord& record, const YieldSeat& change) {
+  return check_life(record, change.machine);
 }
 
 Verdict check(const FleetRecord& record, const Sideline& change) {

@@ -21,7 +21,9 @@ class Seats {
  private:
   [[nodiscard]] bool is_gone(const RecordedMachine& witness) const;
   [[nodiscard]] std::ptrdiff_t witnesses_in(const std::string& zone) const;
-  [[nodiscard]] const RecordedMachine* best_candidate() const;
+  [[nodiscard]] const RecordedMachine* best_candidate(
+      const std::function<bool(const RecordedMachine&)>& is_fit) const;
+  [[nodiscard]] const RecordedMachine* awaited_fourth() const;
   [[nodiscard]] std::vector<MachineId> worst_first() const;
   [[nodiscard]] bool can_spare(MachineId witness) const;
 
