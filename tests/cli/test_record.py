@@ -92,3 +92,15 @@ def test_retired_witnesses_are_safe_to_stop_only_once_they_are_unseated(shell):
         shell.until(f"status -m {machine} --safe-to-stop")
         assert metrics(shell, machine)["record_seated"] == 0
         kill(shell, machine)
+
+
+def test_the_last_of_three_boots_once_its_file_writes_off_the_others(shell):
+    shell.boot("--machines 3 --workers 1")
+    shell.run("publish --as w0 saved --timeout 60s")
+    kill(shell, "m0", "m1", "m2")
+    shutil.rmtree(shell.fleet()["run_dir"])
+    shell.start_agents("m0")
+    for machine in ("m1", "m2"):
+        shell.run(f"fleet retire machine {machine}")
+        shell.run(f"fleet write-off {machine}")
+    assert shell.until("fetch w0 -m m0") == "saved"

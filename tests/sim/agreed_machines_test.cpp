@@ -267,13 +267,21 @@ TEST_F(LookalikesOfNine, AFleetThatBootsWithAWriteOffAwaitsAWitness) {
   expect_save_to_await({4});
 }
 
-TEST_F(LookalikesOfNine, AMachineThatMissedAChangeAwaitsOnlyAWitnessAfterAPowerLoss) {
+TEST_F(LookalikesOfNine, AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss) {
   power_off({8});
   install(with_witnesses(first_file(), {0, 1, 2, 3, 4, 5}));
   rig.run_for(12 * kSecond);
   power_off({0, 1, 2, 3, 4, 5, 6, 7});
   for (const std::size_t machine : {8, 0, 1, 2, 3, 5, 6, 7}) boot(machine);
-  expect_save_to_await({4});
+  EXPECT_TRUE(save_on(0).known());
+}
+
+using LookalikesWithSevenWitnesses = Lookalikes<7, 7>;
+
+TEST_F(LookalikesWithSevenWitnesses, SixThatBootTogetherSaveWithoutTheSeventh) {
+  power_off({4});
+  reboot({0, 1, 2, 3, 5, 6});
+  expect_sure_of_a_save(0, 6);
 }
 
 }  // namespace
