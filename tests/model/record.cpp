@@ -104,8 +104,7 @@ struct State {
 #ifdef ANY_HALF_WILL_DO
     if (2 * sure == seats && 2 * all > seats) return true;
 #endif
-    return (2 * sure > seats && all >= disks) || all >= seats ||
-           all + (seats / 2 + 1) - seats >= 3;
+    return (2 * sure > seats && all >= disks) || all >= seats || all + (seats / 2 + 1) - seats >= 3;
   }
   void clear_votes(int round) {
     for (Machine& one : machines) one.votes[round] = kNone;

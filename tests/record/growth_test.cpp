@@ -31,8 +31,8 @@ class FleetOfThree : public testing::Test {
   }
 
   Settled fleet{make_fleet(3, 1)};
-  const std::vector<std::decay_t<decltype(fleet[0].disk.record())>> backups{
-      fleet[0].disk.record(), fleet[1].disk.record()};
+  const std::vector<std::decay_t<decltype(fleet[0].disk.record())>> backups{fleet[0].disk.record(),
+                                                                            fleet[1].disk.record()};
 };
 
 TEST_F(FleetOfThree, GrowsPastADeadThirdOnlyOnceThatIsWrittenOff) {

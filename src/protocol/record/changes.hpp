@@ -146,7 +146,8 @@ struct RetireWorker {
   std::optional<EntryNumber> term = 0;
 };
 
-// Expects that revision, and the machine to be retired, in no set, and without a seat or a claim to one.
+// Expects that revision, and the machine to be retired, in no set, and without a seat or a claim to
+// one.
 struct RemoveMachine {
   MachineId machine = 0;
   EntryNumber revision = 0;
@@ -178,10 +179,11 @@ struct RaiseLevel {
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
-using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
-                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
-                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel,
-                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline, Absorb, YieldSeat>;
+using RecordChange =
+    std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
+                 ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
+                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle,
+                 Sideline, Absorb, YieldSeat>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

@@ -10,9 +10,9 @@ namespace hearsay::consensus {
 using Voices = std::map<MachineId, Voice>;
 
 // Whether these voices meet any others that are enough on a disk that has forgotten nothing, while
-// at most two are lost. That takes a majority of the witnesses, named. Or else it takes three of every
-// majority, which is all of up to five. No entry may then fit on those that are absent, have empty
-// disks or are written off, in the record or in the list.
+// at most two are lost. That takes a majority of the witnesses, named. Or else it takes three of
+// every majority, which is all of up to five. No entry may then fit on those that are absent, have
+// empty disks or are written off, in the record or in the list.
 //
 // Half of them, named, will do if none of those is the one that is sidelined, and one more answers.
 //

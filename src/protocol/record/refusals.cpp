@@ -172,7 +172,8 @@ Verdict check(const FleetRecord& record, const RemoveMachine& change) {
   if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(change.machine);
   if (machine.removed) return refuse(retired, "machine {} has been removed", machine.name);
-  if (!machine.retired || record.witnesses.contains(machine.id) || machine.may_claim_seat || record.is_in_any_set(machine.id))
+  if (!machine.retired || record.witnesses.contains(machine.id) || machine.may_claim_seat ||
+      record.is_in_any_set(machine.id))
     return refuse(outdated, "the fleet still counts on machine {}", machine.name);
   return check_edit(record, record.machines, machine, change.revision);
 }
