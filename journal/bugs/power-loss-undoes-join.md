@@ -1,11 +1,11 @@
 # After a power loss, a worker whose join was confirmed is no member, and cannot restart in place until every witness is back
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was disks and power loss
 - Promises: R6, R2
-- Test: none in the project's suite
-- Cost: none
+- Test: `BeforeABlackout.AConfirmedJoinLasts`, `AWorkerThatOpenedWithoutARulingRestartsInPlace` and `AWorkerThatHasMovedRestartsInPlace`
+- Cost: a join or a move takes one more entry, about 20 ms
 
 ## How it showed, and its cause
 
@@ -19,4 +19,6 @@
 
 ## Fix
 
-None was tried, and the finder's script still shows it. To try: confirm a join only after one more entry, as a move is.
+[One more entry](../rules/one-more-entry.md) comes before the ruling, and before the worker's first start, since an `open` that asks again needs no ruling.
+
+The finder's idea, to treat a new worker as a moved one was, would have left it unable to start. Moved workers had that fault already: the power loss took back the one entry that their start waits for.

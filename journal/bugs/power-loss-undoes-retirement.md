@@ -1,11 +1,11 @@
 # After a power loss, a worker whose retirement was confirmed opens again under its void id, and takes messages
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was disks and power loss
 - Promises: R8, R9
-- Test: none in the project's suite
-- Cost: none
+- Test: `BeforeABlackout.AConfirmedRetirementLasts`
+- Cost: a retirement takes one more entry, about 20 ms
 
 ## How it showed, and its cause
 
@@ -19,4 +19,4 @@
 
 ## Fix
 
-A stopping agent now writes the entries that were waiting, which by reading mends the orderly stop. The finder's script still shows it after a power loss. To try: confirm a retirement only after one more entry.
+[One more entry](../rules/one-more-entry.md) comes before the ruling. An earlier fix, that a stopping agent writes the entries that were waiting, had mended only the orderly stop.

@@ -1,11 +1,11 @@
 # A restart in place waits its turn at a slow disk, and its error names no cause
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), saved state
 - Promises: none
-- Test: none
-- Cost: none
+- Test: `LargeLastVersions.ASuccessorDoesNotWaitForAllWhoAskedForRoomBefore`
+- Cost: other workers' saves may each lose a turn to a restart
 
 ## How it showed
 
@@ -17,4 +17,6 @@ It is the price of [keeping the last version](restart-overwrites-last-version.md
 
 ## Fix
 
-None. The wait stays, since losing the version was worse. A third buffer in each mailbox would shorten it, at the cost of memory.
+The version for which a successor waits moves up in the line for room, so the wait is about two syncs and not one for each worker. It stays behind one that is in no hurry, so crash loops cannot starve the rest. The error of an `open` that still times out names the disk.
+
+The wait itself stays, since losing the version was worse. A third buffer in each mailbox would cost memory, and only put it off until the second restart.

@@ -1,11 +1,11 @@
 # `state_retention` and `remove_after` never end while agents restart more often than that
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), leads from reading
 - Promises: R15
-- Test: none
-- Cost: none
+- Test: `WatchedAbsence.AddsUpOverRestartsOfTheWitnesses`, `LeavesOutTheTimeForWhichTheWitnessWasDown`
+- Cost: 4 MiB of address space in the view, of which a witness uses about 45 bytes for each absent worker
 
 ## How it showed
 
@@ -17,4 +17,8 @@ The janitor counts only in its agent's memory.
 
 ## Fix
 
-None was tried. The absence that it has watched could be kept in the run folder.
+While anybody is away, a witness writes its counts to its view each second, and its next agent goes on from them. A restart is then like a pause: the time does not count, and nothing is forgotten. Each set is read again before its worker goes.
+
+The roster forgets when it heard each machine, so those times are kept too. Without them a resumed count would take a machine that was lost a second ago for one that was never heard.
+
+A boot of that witness still starts the count again, as R16 says. After a boot it no longer has the lives by which it tells whether a worker has run since.

@@ -1,11 +1,11 @@
 # A member on a slow link holds up the repair of its set, and a save for over 3 s
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the simulator
 - Promises: S12
-- Test: `SlowSource.KeepsNoOtherSetFromTheMachineThatCopiesFromIt`, expected to fail
-- Cost: none
+- Test: `SlowSource.KeepsNoOtherSetFromTheMachineThatCopiesFromIt`
+- Cost: a member that stalls for half a second during a repair is replaced too
 
 ## How it showed
 
@@ -17,5 +17,4 @@ That member's links were full of its own copies. The change's patience goes by t
 
 ## Fix
 
-If saves wait, and a newcomer was ready at once, a first attempt waits only half a second for an old member. No seed of 60 then fails, but a member that stalls for that long is replaced too.
-[That patch](../trials/repair-passes-a-slow-member.patch) is not in the source: it changes the random runs, and those have not been swept with it. Until it is, `Planted.slow_source_keeps_turn` shows nothing, since the test fails without the plant.
+If saves wait, and a newcomer was ready at once, a first attempt waits only half a second for an old member. No seed of 60 then fails.

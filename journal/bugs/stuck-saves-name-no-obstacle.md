@@ -1,10 +1,10 @@
 # While most witnesses' disks fail or hang, a healthy machine saves nothing, yet the error names no obstacle and `health` exits with 0
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was saved state
 - Promises: S6, S14, H5
-- Test: none in the project's suite
+- Test: `NamedSets.WitnessesThatAreHeardButCannotVoteAreNamed`
 - Cost: none
 
 ## How it showed, and its cause
@@ -19,4 +19,8 @@
 
 ## Fix
 
-None was tried, and the finder's script still shows it. To try: name the witnesses whose votes have not come, once proposals keep timing out.
+A change of set that the witnesses neither confirm nor decide in 4 s now leaves the obstacle `too_few_witnesses`, until another ends otherwise. That goes by what happened, and not by a forecast. The obstacle names the witnesses that say that their disks fail, beside the absent ones, and its cure includes mending them.
+
+Counting those disks out beforehand was not taken: a disk that is full for copies may still vote, and the repair would then never be tried.
+
+The same change ends a wait that was found by reading. The witnesses were asked for 4 s, but waited for up to 128 s.

@@ -1,11 +1,11 @@
 # A fleet file's worker that runs as `worker_group` can no longer fail over from a dead machine
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was saved state. The script needs common.sh
 - Promises: R5, R7
-- Test: tests/bugs/worker-group-cannot-fail-over.sh, expected to fail
-- Cost: none
+- Test: `Applications.WithoutAWarrantAFilesWorkerFailsOverButCannotThenBeRetired`
+- Cost: a member of `worker_group` cannot retire a fleet file's worker that has moved
 
 ## How it showed, and its cause
 
@@ -23,4 +23,8 @@
 
 ## Fix
 
-It is the cost of [closing a hole](worker-group-deletes-remote-state.md), and the changelog has the step. No narrower rule has been tried.
+The warrant that [closed a hole](worker-group-deletes-remote-state.md) is now asked for only if the worker's machine is heard. In return, retiring a file's worker that has moved takes one, so a member still cannot retire another machine's worker.
+
+A member can again take over a file's worker while its machine is only cut off, and then publish as that worker. That is what `take_over` means, and the manual says so.
+
+The finder's idea, to waive the warrant once the machine is retired, would not help: a file's machine is retired only after its workers have been moved.

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), stress and guards
 - Promises: X4, R7
 - Test: `Applications.ATakeOverIsRefusedWhileTheWorkerIsHeardRunning`, `Applications.WithoutAWarrantAGroupMovesOnlyWorkersThatJoined`, `test_only_the_agents_user_and_root_may_finalize`
-- Cost: members can no longer move a fleet file's worker, and `take_over` waits until a dead machine is unheard
+- Cost: members can move a fleet file's worker [only from a machine that is unheard](worker-group-cannot-fail-over.md), and `take_over` waits until a dead machine is unheard
 
 ## How it showed
 

@@ -31,4 +31,4 @@ A question about state names the owner that it means. A machine whose record has
 
 ## Cost
 
-Eight bytes in each question, and disk. In a fleet that was once recovered, a machine that is off while a worker retires and its column is reused may keep that worker's copies until an operator removes its file. There is no command that discards only those.
+Eight bytes in each question, and disk. In a fleet that was once recovered, a machine that is off while a worker retires and its column is reused may keep that worker's copies until an operator runs `hearsay discard-unclaimed`. That takes a warrant, is refused while the machine's record may be behind its disk, and returns once the blocks are erased.

@@ -168,6 +168,7 @@ Exit show_health(const ViewOptions& options) {
                 {"slow", list(health.slow, slowness_json)},
                 {"saving", list(health.saving, saving_json)},
                 {"unanchored", unanchored},
+                {"unclaimed", unclaimed},
                 {"busy", list(health.busy, busy_json)},
                 {"coverage", coverage_json(health.coverage)}});
   } else {
@@ -181,8 +182,8 @@ Exit show_health(const ViewOptions& options) {
     }
     if (unclaimed != 0) {
       fmt::print(
-          "\nThis disk keeps {} of workers that the fleet does not have. To discard that, wait for "
-          "--safe-to-stop, and remove the file `copies` from its state folder.\n",
+          "\nThis disk keeps {} of workers that the fleet does not have. If they will not return, "
+          "run `hearsay discard-unclaimed`.\n",
           counted(unclaimed, "version"));
     }
   }

@@ -8,6 +8,8 @@
 #include "cli/open_worker.hpp"
 #include "cli/published.hpp"
 #include "cli/table.hpp"
+#include "client/applying.hpp"
+#include "os/clock.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -105,6 +107,17 @@ Exit fetch_state(const FetchQuery& options) {
   return Exit::no_view;
 }
 
+Exit discard_unclaimed(const ViewOptions& options) {
+  const Names names(options.fleet, options.machine);
+  const Status before = observe(names)->status();
+  must(os::retry_until(os::time_after(kStateTimeout), Errc::no_agent, [&] {
+    return apply(names.agent().view, {.wish = ApplicationForm::Wish::discard});
+  }));
+  fmt::print("Machine {} has discarded {} of workers that the fleet does not have.\n",
+             names.machine(before.machine), counted(before.metric("copies_unclaimed"), "version"));
+  return Exit::ok;
+}
+
 }  // namespace
 
 void add_state(CLI::App& app) {
@@ -129,6 +142,11 @@ void add_state(CLI::App& app) {
   fetch.app.footer(
       "Prints the bytes as they are, except on a terminal. Exits with 1 if none were published,\n"
       "and with 4 if a newer version, or the only one, may be out of reach.");
+
+  auto discard = add_command(app, "discard-unclaimed",
+                             "Delete one disk's state of workers that the fleet lacks",
+                             discard_unclaimed);
+  add_machine_option(discard.app, discard.options.machine);
 }
 
 }  // namespace hearsay::cli

@@ -57,8 +57,15 @@ tl::unexpected<Error> explain_hold(View view, const Entrant& entrant, MachineId 
 }
 
 // Why an agent that hosts the worker has not started it.
-tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Permit& permit) {
+tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Seat& seat) {
   const Site& site = entrant.site;
+  const Permit permit = seat.permit->load();
+  if (seat.mailbox.header->state.holds_up_start.load()) {
+    return site.no_agent(fmt::format(
+        "waits for its disk to take the last version that {} published: check that disk, open with "
+        "a longer timeout, or raise agent_memory",
+        entrant.title));
+  }
   if (permit.is_disputed) {
     return site.no_agent(fmt::format(
         "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
@@ -179,7 +186,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
   if (const Permit permit = seat.permit->load(); permit.is_held)
     return explain_hold(view.view(), entrant, permit.held_by);
   return check_agent(view.view(), entrant).and_then([&]() -> Result<> {
-    return explain_wait(view.view(), entrant, seat.permit->load());
+    return explain_wait(view.view(), entrant, seat);
   });
 }
 

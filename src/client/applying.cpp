@@ -30,7 +30,7 @@ void Applicant::post() {
   const Time now = view_.now();
   form_.until = now + ApplicationBoard::kLease;
   warrant_.reset();
-  if (form_.wish == join || form_.wish == take_over || form_.wish == finalize) {
+  if (form_.wish != enter_group && form_.wish != leave_group) {
     // The agent says so if one is needed and this user cannot make it.
     const std::filesystem::path folder = view_.site().folder.path / form_.warrant();
     if (mkdir(folder.c_str(), S_IRWXU) == 0) warrant_.reset(new std::filesystem::path(folder));
@@ -62,7 +62,7 @@ Result<> Applicant::await_ruling(bool waits) {
 
 Result<> Applicant::proceed(bool waits) {
   return await_ruling(waits).map_error([&](const Error& error) {
-    if (form_.wish == ApplicationForm::Wish::finalize) return error;
+    if (form_.name.text().empty()) return error;
     return Error{error.code,
                  fmt::format("worker {} cannot {}: {}", form_.name.text(),
                              wish_in_words(form_, view_.site().machine_name), error.message())};

@@ -57,6 +57,7 @@ struct StateHeader {
   // have it.
   alignas(64) Latch<Stamp> copied;
   std::atomic<bool> has_buffers;  // Agent. False where the memory bounds have no room for them.
+  std::atomic<bool> holds_up_start;  // Agent: a successor waits for room for the last version.
   std::atomic<Impasse> impasse;   // Agent.
 };
 

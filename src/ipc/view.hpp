@@ -1,7 +1,7 @@
 // What a machine knows about the fleet. The agent writes it; workers and observers map it
 // read-only and answer their queries from it. It survives a restart of the agent.
 //
-//   | header | matrix arena | earlier generations | superseded | groups of columns ... |
+//   | header | matrix arena | earlier generations | superseded | absences | groups of columns ... |
 #pragma once
 
 #include <vector>
@@ -124,6 +124,8 @@ struct ColumnGroup {
 using SupersededBlock = std::array<Seqlock<SupersededPlaces>, kBlockCells>;
 enum class BlockUse : std::uint8_t { unwritten, in_use, found_no_room };
 inline constexpr std::size_t kSupersededBytes = blocks_for(kMaxWorkers) * sizeof(SupersededBlock);
+// Likewise, what a witness has counted of the absence of workers and machines: see `Janitor`.
+inline constexpr std::size_t kAbsenceBytes = 4 << 20;
 
 // A queue is `kept` from the end of one reader until the next, or until its grace has run out.
 enum class QueuePhase : std::uint8_t { ended, read, kept };
@@ -346,8 +348,10 @@ struct ViewHeader {
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   Latch<RecordInventory> record;                         // For the next agent.
   std::array<BlockUse, blocks_for(kMaxWorkers)> superseded_blocks;
+  std::atomic<std::uint32_t> absence_bytes;  // Those that are valid.
+  std::uint32_t absence_room;                // Those that are allocated.
 
-  std::array<std::uint64_t, 512> spare;  // For later releases.
+  std::array<std::uint64_t, 511> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -358,14 +362,15 @@ class View {
         arena(base + sizeof(ViewHeader)),
         earlier(reinterpret_cast<EarlierPlace*>(arena + header->geometry.matrix_bytes)),
         superseded(reinterpret_cast<SupersededBlock*>(earlier + earlier_places(kMaxWorkers))),
-        groups(reinterpret_cast<ColumnGroup*>(superseded + blocks_for(kMaxWorkers))) {}
+        absences(reinterpret_cast<std::byte*>(superseded + blocks_for(kMaxWorkers))),
+        groups(reinterpret_cast<ColumnGroup*>(absences + kAbsenceBytes)) {}
 
   // The file's size.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t column_count) {
-    return memory(geometry, column_count) + kSupersededBytes +
+    return memory(geometry, column_count) + kSupersededBytes + kAbsenceBytes +
            (earlier_places(kMaxWorkers) - earlier_places(column_count)) * sizeof(EarlierPlace);
   }
-  // What is allocated of it, but for `superseded`.
+  // What is allocated of it, but for `superseded` and `absences`.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t column_count) {
     return sizeof(ViewHeader) + geometry.matrix_bytes +
            earlier_places(column_count) * sizeof(EarlierPlace) +
@@ -620,6 +625,7 @@ class View {
   std::byte* arena;
   EarlierPlace* earlier;
   SupersededBlock* superseded;
+  std::byte* absences;
   ColumnGroup* groups;
   PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the view.
   // Fewer for a client whose addresses are limited. Later workers count as left out.

@@ -63,9 +63,6 @@ add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 set(longest "SplitFleets.*:TroubledFleet.*:Incident.*:UnlearntGaps.*:MostLost.*")
 gtest_discover_tests(sim_test TEST_FILTER ${longest} PROPERTIES COST 100)
-# See journal/bugs/slow-member-holds-up-repair.md.
-set(open_bugs SlowSource.KeepsNoOtherSetFromTheMachineThatCopiesFromIt)
-gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
-gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
+gtest_discover_tests(sim_test TEST_FILTER -${longest})
 
 add_subdirectory(planted)

@@ -52,6 +52,28 @@ TEST_F(Applications, WithoutAWarrantAGroupMovesOnlyWorkersThatJoined) {
   EXPECT_TRUE(joins(5, "job"));
 }
 
+TEST_F(Applications, WithoutAWarrantAFilesWorkerFailsOverButCannotThenBeRetired) {
+  Fleet file = first_file();
+  file.access = {.agent_user = "0", .worker_group = "4100"};
+  install(file);
+  const Stamp saved = publish_and_wait(0, "precious");
+  rig.run_for(kSecond);
+  power_off({0});
+  rig.run_for(10 * kMillisecond);
+  const ApplicationForm form{Wish::take_over, FixedText<64>("w0")};
+  Result<> ruling = apply(5, form);
+  for (int tries = 0; tries < 3 && !ruling && ruling.error().code == Errc::no_agent; ++tries)
+    ruling = apply(5, form);
+  ASSERT_TRUE(ruling) << ruling.error().detail;
+  ASSERT_TRUE(opens_on(0, 5));
+  const ApplicationForm retirement = form_of(Wish::retire, "w0", 0);
+  close(0);
+  ruling = apply(5, retirement);
+  EXPECT_TRUE(!ruling && ruling.error().code == Errc::io);
+  rig.run_for(2 * kSecond);
+  expect_sure(5, 0, saved);
+}
+
 TEST_F(Applications, AJoinSparesAWorkerThatRestartedBehindAFreshCut) {
   ASSERT_TRUE(joins(6, "job"));
   close(kJoiner);
@@ -78,6 +100,56 @@ TEST_F(Applications, AnIncarnationThatOnlySendsEndsNoDrain) {
   ASSERT_TRUE(opens_on(kJoiner, 6));
   rig.run_for(2 * kSecond);
   EXPECT_EQ(record_of(0).workers.find(kJoiner)->drainer, 0U);
+}
+
+// All lose power at once, and one witness stays off, so no vote comes back into force.
+class BeforeABlackout : public JoinedAmong<7> {
+ protected:
+  void black_out(const Machines& returning) {
+    power_off({0, 1, 2, 3, 4, 5, 6});
+    for (const std::size_t machine : returning) boot(machine);
+    rig.run_for(5 * kSecond);
+  }
+  void close_and_retire(const std::string& name) {
+    const ApplicationForm form = form_of(Wish::retire, name, kJoiner);
+    close(kJoiner);
+    rig.run_for(kSecond);
+    ASSERT_TRUE(apply(6, form));
+  }
+};
+
+TEST_F(BeforeABlackout, AConfirmedRetirementLasts) {
+  ASSERT_TRUE(joins(6, "job"));
+  close_and_retire("job");
+  black_out({0, 1, 2, 3, 5});
+  EXPECT_TRUE(record_of(5).workers.find(kJoiner)->retired);
+}
+
+TEST_F(BeforeABlackout, AConfirmedJoinLasts) {
+  rig.run_for(kSecond);
+  ASSERT_TRUE(apply(6, {Wish::join, FixedText<64>("job")}));
+  black_out({0, 1, 2, 3, 5});
+  EXPECT_NE(record_of(5).workers.find("job"), nullptr);
+}
+
+TEST_F(BeforeABlackout, AWorkerThatOpenedWithoutARulingRestartsInPlace) {
+  make(6, NoChange(), 30 * kMillisecond);  // The first entry after a calm is written at once.
+  make(6, AddWorker{{.joined = true, .name = "job", .machine = 6}, true}, 0);
+  ASSERT_TRUE(
+      rig.run_until([&] { return rig.computers[6].mailbox_files.contains(kJoiner); }, kSecond));
+  rig.workers.resize(kJoiner + 1);
+  ASSERT_TRUE(opens_on(kJoiner, 6));
+  black_out({0, 1, 2, 3, 5, 6});
+  ASSERT_NE(record_of(6).workers.find("job"), nullptr);
+  EXPECT_TRUE(opens_on(kJoiner, 6));
+}
+
+TEST_F(BeforeABlackout, AWorkerThatHasMovedRestartsInPlace) {
+  close(0);
+  rig.run_for(kSecond);
+  ASSERT_TRUE(joins(6, "w0"));
+  black_out({0, 1, 2, 3, 5, 6});
+  EXPECT_TRUE(opens_on(0, 6));
 }
 
 }  // namespace

@@ -63,6 +63,35 @@ TEST_F(KeptCopies, OneWhoseOwnerTheRecordLacksStays) {
   expect_sure(7, 0, {});
 }
 
+TEST_F(KeptCopies, AnOperatorDiscardsThoseThatAreUnclaimedAndNoOthers) {
+  plant(7, 0, 12345);
+  ASSERT_TRUE(joins(7, "job"));
+  const Stamp saved = publish_and_wait(kJoiner, "precious");
+  const ApplicationForm form{Wish::discard};
+  EXPECT_EQ(apply(7, form).error().code, Errc::no_agent) << "it is still on the disk";
+  rig.run_for(100 * kMillisecond);
+  ASSERT_TRUE(apply(7, form));
+  power_off({7});
+  EXPECT_TRUE(has_synced(rig.computers[7], kJoiner, saved));
+  boot(7);
+  rig.run_for(kSecond);
+  EXPECT_EQ(metrics(7).copies_unclaimed, 0U);
+}
+
+TEST_F(KeptCopies, NoneIsDiscardedWithoutAWarrantOrByARecordThatMayBeBehind) {
+  power_off({1, 2, 3});
+  plant(7, 0, 12345);
+  EXPECT_EQ(apply(7, {Wish::discard}).error().code, Errc::no_agent);
+  for (const std::size_t witness : {1, 2, 3}) boot(witness);
+  Fleet file = first_file();
+  file.access = {.agent_user = "0", .worker_group = "4100"};
+  install(file);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(apply(7, {Wish::discard}).error().code, Errc::io);
+  rig.run_for(kSecond);
+  EXPECT_EQ(metrics(7).copies_unclaimed, 1U);
+}
+
 TEST_F(KeptCopies, OneOfAWorkerWithNoSetStays) {
   const Stamp stamp = plant(7, 0, owner_of(first_file().workers[0]));
   EXPECT_TRUE(has_synced(rig.computers[7], 0, stamp));

@@ -62,5 +62,36 @@ TEST_F(LastVersionsOfMany, ASuccessorDoesNotOverwriteOneThatWaitsForRoom) {
   for (const auto& [q, stamp] : last) EXPECT_EQ(fetch(1, q, stamp.incarnation).stamp, stamp);
 }
 
+class LargeLastVersions : public Saved {
+ protected:
+  static constexpr WorkerId kWorkers = 20;
+  static constexpr std::size_t kBytes = 1 << 20;
+
+  LargeLastVersions() : Saved(file()) {}
+  static Fleet file() {
+    Fleet fleet = make_fleet(1, kWorkers);
+    fleet.settings.max_state_bytes = kBytes;
+    return fleet;
+  }
+};
+
+TEST_F(LargeLastVersions, ASuccessorDoesNotWaitForAllWhoAskedForRoomBefore) {
+  const std::string state = text_of(0, kBytes);
+  rig.computers[0].disk.latency = 800 * kMillisecond;
+  for (WorkerId q = 1; q < kWorkers; ++q) publish(q, state);
+  rig.run_for(10 * kMillisecond);
+  const Stamp last = publish(0, state);
+  const std::uint64_t taken = metrics(0).states_published;
+  rig.workers[0].reset();
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0);
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->try_open(); }, 60 * kSecond));
+  EXPECT_EQ(metrics(0).states_published - taken, 2U);
+  publish(0, "x");
+  publish(0, "y");
+  rig.computers[0].disk.latency = kMillisecond;
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(fetch(0, 0, last.incarnation).stamp, last);
+}
+
 }  // namespace
 }  // namespace hearsay::sim::last_versions_test

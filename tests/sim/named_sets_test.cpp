@@ -162,6 +162,23 @@ TEST_F(NamedSets, AWholeSetSavesAndIsSureWithNoWitnessAndABrokenOneSaysWhyNot) {
   EXPECT_EQ(fetch(q, q).obstacle, StateObstacle::too_few_witnesses);
 }
 
+TEST_F(NamedSets, WitnessesThatAreHeardButCannotVoteAreNamed) {
+  const WorkerId q = a_plain_worker();
+  Machines others = members_of(q);
+  others.erase(q % kFleet);
+  for (const WorkerId witness : {0, 1, 2}) {
+    rig.computers[witness].disk.failing = 1;
+    publish(witness, "second");
+  }
+  cut_power(*others.begin());
+  publish(q, "second");
+  rig.run_for(5 * kSecond);
+  expect_save_held_up(q, StateObstacle::too_few_witnesses);
+  EXPECT_EQ(rig.endpoint(q).state().impasse().machines(), (std::vector<MachineId>{0, 1, 2}));
+  for (const WorkerId witness : {0, 1, 2}) rig.computers[witness].disk.failing = 0;
+  EXPECT_TRUE(is_copied_within(q, 3 * kSecond));
+}
+
 TEST_F(NamedSets, AFetchWaitsForNoMachineOutsideItsSet) {
   const WorkerId q = a_plain_worker();
   cut_power(q);

@@ -77,6 +77,27 @@ TEST_F(WatchedAbsence, IsJudgedByTheLowestWitnessEvenWhileThatRestarts) {
   EXPECT_FALSE(is_removed_within(kRemoveAfter));
 }
 
+TEST_F(WatchedAbsence, AddsUpOverRestartsOfTheWitnesses) {
+  publish_and_wait(kJoiner, "precious");
+  power_off({kHome});
+  const auto is_removed_in_rounds = [&](int rounds) {
+    for (; rounds != 0 && !is_removed_within(4 * kSecond); --rounds) {
+      for (const std::size_t witness : {0, 1, 2, 3, 4}) restart_agent(witness);
+    }
+    return rounds != 0;
+  };
+  EXPECT_FALSE(is_removed_in_rounds(5));
+  EXPECT_TRUE(is_removed_in_rounds(10));
+}
+
+TEST_F(WatchedAbsence, LeavesOutTheTimeForWhichTheWitnessWasDown) {
+  publish_and_wait(kJoiner, "precious");
+  close(kJoiner);
+  rig.run_for(kRetention / 2);
+  restart_agent(0, kRetention);
+  expect_removal_after(kRetention / 2);
+}
+
 TEST_F(WatchedAbsence, IsNotCompletedBehindACut) {
   const Stamp saved = publish_and_wait(kJoiner, "precious");
   close(kJoiner);

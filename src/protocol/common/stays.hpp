@@ -79,11 +79,11 @@ class Stays {
   ListedMoves listed;
   // The fleet has a record that is not yet in force here, so no worker may start.
   bool awaits_record = false;
-  // Their moves are from the record's last entry, which a power loss can take back out of force.
-  std::set<WorkerId> newly_moved;
+  // They have yet to start here, and a power loss could still undo their arrival.
+  std::set<WorkerId> too_new;
 
-  [[nodiscard]] bool may_start(const WorkerEntry& worker, Moves last_stay) const {
-    return !awaits_record && (last_stay == worker.moves || !newly_moved.contains(worker.id));
+  [[nodiscard]] bool may_start(WorkerId worker) const {
+    return !awaits_record && !too_new.contains(worker);
   }
 
   // The eras that the record has given to the late stay of each of this machine's workers.

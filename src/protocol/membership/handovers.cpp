@@ -12,11 +12,27 @@ std::optional<MachineId> Handovers::holder_of(const RecordedWorker& worker) cons
   return !worker.retired && record_.current().is_held(worker) ? worker.held_by : std::nullopt;
 }
 
+// A witness syncs each entry before it votes on the next, and a machine that boots asks most of
+// them. So a power loss can take only the last entry out of force. One more after a move keeps any
+// later start from being under an earlier count. One beyond what a start needs lets it be repeated
+// after that loss, and is awaited only while it can be made.
+bool Handovers::is_too_new(const RecordedWorker& worker) const {
+  if (worker.machine != context_.self || worker.retired || holder_of(worker) ||
+      worker.revision == 1)
+    return false;
+  const EntryNumber entry = record_.current().entry;
+  const EntryNumber needed = worker.revision + (worker.moves != 0 ? 1 : 0);
+  if (entry > needed || (entry == needed && !record_.hears_enough_witnesses())) return false;
+  const Latch<Permit>* place = context_.view.permit(worker.id);
+  const Permit permit = place != nullptr ? place->load() : Permit();
+  return permit.incarnation == 0 || permit.stay != worker.moves;
+}
+
 void Handovers::follow(const RecordNews& news) {
   const FleetRecord& record = record_.current();
   const bool was_lacking =
       std::exchange(lacks_record_, record.entry == 0 || record_.has_regressed());
-  context_.stays.newly_moved.clear();
+  if (news.is_all_new || lacks_record_) context_.stays.too_new.clear();
   if (news.is_all_new) context_.stays.grants.clear();
   if (lacks_record_) return follow_fleet();
   const auto note = [&](const RecordedWorker& worker) {
@@ -28,9 +44,7 @@ void Handovers::follow(const RecordNews& news) {
       context_.stays.forget(worker.id);
     context_.stays.note(worker.id, worker.moves);
     context_.stays.set_holder(worker.id, arrives ? holder : std::nullopt);
-    if (worker.machine == context_.self && !is_held && worker.moves != 0 &&
-        worker.revision == record.entry && record.entry != 1)
-      context_.stays.newly_moved.insert(worker.id);
+    if (is_too_new(worker)) context_.stays.too_new.insert(worker.id);
     context_.stays.grants.erase(worker.id);
     if (worker.machine == context_.self && !worker.retired && is_late(worker.moves))
       context_.stays.grants[worker.id] = {worker.moves, worker.last_era};
@@ -102,9 +116,9 @@ void Handovers::update() {
   review_listed_moves();
   context_.stays.awaits_record =
       !context_.has_record && (!lacks_record_ || record_.is_catching_up());
-  // A witness syncs each entry before it votes on the next, and a machine that boots asks most of
-  // them. So one more entry keeps any later start from being under an earlier count.
-  if (!context_.stays.newly_moved.empty() && !std::exchange(awaits_entry_, true)) {
+  std::erase_if(context_.stays.too_new,
+                [&](WorkerId id) { return !is_too_new(*record_.current().workers.find(id)); });
+  if (!context_.stays.too_new.empty() && !std::exchange(awaits_entry_, true)) {
     record_.propose(NoChange(), context_.now + kSecond,
                     [this](const ChangeOutcome&) { awaits_entry_ = false; });
   }

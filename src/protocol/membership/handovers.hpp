@@ -27,6 +27,7 @@ class Handovers {
 
  private:
   [[nodiscard]] std::optional<MachineId> holder_of(const RecordedWorker& worker) const;
+  [[nodiscard]] bool is_too_new(const RecordedWorker& worker) const;
   void follow(const RecordNews& news);
   [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
   void propose(WorkerId worker, RecordChange change);

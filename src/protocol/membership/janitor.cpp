@@ -23,6 +23,83 @@ void Janitor::propose(RecordChange change, std::string news) {
                   logging(context_.host, std::move(news)));
 }
 
+// Writes nothing while nobody is away.
+void Janitor::put_counts(Buffer& out) const {
+  std::vector<MachineId> unheard;
+  bool is_any_away = !absentees_.empty();
+  for (const RecordedMachine& machine : record_.current().machines) {
+    if (machine.id == context_.self || roster_.is_reachable(machine.id)) continue;
+    unheard.push_back(machine.id);
+    is_any_away |= machine.joined && !machine.removed;
+  }
+  if (!is_any_away) return;
+  for (const Horizon* horizon : {&absence_, &unstarted_, &retention_}) horizon->put(out);
+  out.fixed(context_.now);
+  out.fixed(lowest_since_);
+  out.varint(unheard.size());
+  for (const MachineId machine : unheard) {
+    out.fixed(machine);
+    out.fixed(heard_at(machine));
+  }
+  for (const auto& [id, one] : absentees_) {
+    out.varint(id);
+    out.fixed(one.owner);
+    out.fixed(one.incarnation);
+    out.fixed(one.since);
+    out.fixed(one.newest.incarnation);
+    out.varint(one.newest.event);
+    out.fixed(one.newest_since);
+    out.fixed(one.phase);
+  }
+}
+
+// Counts that cannot be kept up to date are withdrawn, and the next agent begins again.
+void Janitor::leave_counts() {
+  constexpr std::size_t kPage = 4096;
+  if (context_.now < leave_counts_at_) return;
+  ViewHeader& view = *context_.view.header;
+  Buffer out;
+  if (record_.current().witnesses.contains(context_.self)) put_counts(out);
+  const Time step = context_.fleet.settings.remove_after.count() / Time{Horizon::kSteps};
+  leave_counts_at_ = context_.now + std::min(kSecond, step);
+  view.absence_bytes.store(0);
+  if (out.size() == 0 || out.size() > kAbsenceBytes) return;
+  if (const std::size_t room = (out.size() + kPage - 1) / kPage * kPage; room > view.absence_room) {
+    if (!context_.host.allocate({context_.view.absences, room})) return;
+    view.absence_room = static_cast<std::uint32_t>(room);
+  }
+  copy_bytes(out.bytes(), context_.view.absences);
+  view.absence_bytes.store(static_cast<std::uint32_t>(out.size()));
+}
+
+// Each set is read again before its worker goes.
+void Janitor::resume() {
+  Reader in(Bytes(context_.view.absences, context_.view.header->absence_bytes.load()));
+  if (in.empty()) return;
+  for (Horizon* horizon : {&absence_, &unstarted_, &retention_}) horizon->take(in);
+  resumed_from_ = in.fixed<Time>();
+  lowest_since_ = in.fixed<Time>();
+  for (std::size_t left = in.below(kMaxMachines + 1); left != 0; --left) {
+    const auto machine = in.fixed<MachineId>();
+    heard_before_[machine] = in.fixed<Time>();
+  }
+  while (!in.empty()) {
+    const WorkerId id = take_worker(in);
+    absentees_[id] = {.owner = in.fixed<Owner>(),
+                      .incarnation = in.fixed<Incarnation>(),
+                      .since = in.fixed<Time>(),
+                      .newest = {in.fixed<Incarnation>(), in.varint()},
+                      .newest_since = in.fixed<Time>(),
+                      .phase = in.fixed<Phase>()};
+  }
+}
+
+Time Janitor::heard_at(MachineId machine) const {
+  const auto before = heard_before_.find(machine);
+  return std::max(roster_.heard_at(machine),
+                  before != heard_before_.end() ? before->second : resumed_from_);
+}
+
 bool Janitor::is_outage_wide() const {
   const Pulse pulse = context_.view.header->pulse.load();
   const std::uint32_t unheard = pulse.machines - pulse.machines_heard;
@@ -76,12 +153,12 @@ bool Janitor::is_gone(const RecordedWorker& worker) const {
   Time since = std::max(absentee.since, absentee.newest_since);
   // Its machine may have been heard between two steps.
   if (life.phase == Phase::running || life.awaits_successor)
-    since = std::max(since, roster_.heard_at(life.machine));
+    since = std::max(since, heard_at(life.machine));
   // Only its machine knows of a restart in place, or of a version that no set has.
   const bool is_home_unheard = !roster_.is_reachable(worker.machine) &&
                                !record_.current().machines.find(worker.machine)->written_off;
   if (!absentee.has_home_told || is_home_unheard)
-    since = std::max(since, roster_.heard_at(worker.machine));
+    since = std::max(since, heard_at(worker.machine));
   return absence_.is_past(worker.revision, since) &&
          (!absentee.newest.known() ||
           retention_.is_past(worker.revision, std::max(since, lowest_since_)));
@@ -120,7 +197,7 @@ void Janitor::retire_machines() {
                record.machines_in_service - std::min(record.machines_in_service, kSetSize));
   for (const RecordedMachine& machine : record.machines) {
     if (left == 0 || !machine.joined || machine.retired || machine.id == context_.self ||
-        !absence_.is_past(machine.revision, roster_.heard_at(machine.id)))
+        !absence_.is_past(machine.revision, heard_at(machine.id)))
       continue;
     --left;
     propose(retirement_of(machine),
@@ -132,7 +209,7 @@ void Janitor::retire_machines() {
 void Janitor::retire_unstarted_machines() {
   for (const RecordedMachine& machine : record_.current().machines) {
     if (machine.joined && !machine.retired && machine.life.epoch == 0 && !machine.may_keep_strays &&
-        unstarted_.is_past(machine.revision, roster_.heard_at(machine.id)))
+        unstarted_.is_past(machine.revision, heard_at(machine.id)))
       propose(retirement_of(machine), "retired machine " + machine.name + ", which never started");
   }
 }
@@ -142,7 +219,7 @@ void Janitor::remove_machines() {
   for (const RecordedMachine& machine : record_.current().machines) {
     const RemoveMachine removal{machine.id, machine.revision};
     if (machine.joined && machine.retired && !machine.removed &&
-        absence_.is_past(0, roster_.heard_at(machine.id)) &&
+        absence_.is_past(0, heard_at(machine.id)) &&
         !refusal_of(record_.current(), removal))
       propose(removal, "removed machine " + machine.name);
   }
@@ -162,6 +239,7 @@ void Janitor::rest_ids() {
 }
 
 void Janitor::tick() {
+  leave_counts();
   const Settings& settings = context_.fleet.settings;
   const Horizon::Point now{context_.now, record_.current().entry};
   const Time passed = std::min(now.time - std::exchange(ticked_at_, now.time), kSecond);

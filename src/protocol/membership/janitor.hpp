@@ -6,7 +6,8 @@
 // the leader's own, removes nobody.
 //
 // A worker's absence counts from when this agent first saw it, never from a time in a report: the
-// worker may have been idle then, or have run since while this agent was cut off.
+// worker may have been idle then, or have run since while this agent was cut off. A witness
+// leaves its counts to its next agent, so a restart is no more to it than a pause.
 #pragma once
 
 #include "protocol/liveness/roster.hpp"
@@ -19,7 +20,7 @@ namespace hearsay {
 class Janitor {
  public:
   Janitor(Context& context, RecordService& record, const Roster& roster, Retirements& retirements)
-      : context_(context), record_(record), roster_(roster), retirements_(retirements) {}
+      : context_(context), record_(record), roster_(roster), retirements_(retirements) { resume(); }
 
   void tick();
 
@@ -39,6 +40,10 @@ class Janitor {
     }
   };
 
+  void put_counts(Buffer& out) const;
+  void leave_counts();
+  void resume();
+  [[nodiscard]] Time heard_at(MachineId machine) const;
   [[nodiscard]] bool is_outage_wide() const;
   [[nodiscard]] bool is_gone(const RecordedWorker& worker) const;
   void watch_workers();
@@ -62,6 +67,10 @@ class Janitor {
   std::map<WorkerId, Absentee> absentees_;  // Only while this agent may remove them.
   // Since when this has been the lowest witness, whose `state_retention` alone counts.
   Time lowest_since_ = kEndOfTime;
+  Time leave_counts_at_ = 0;
+  // When the last agent left its counts. It was hearing every machine then, but for these.
+  Time resumed_from_ = 0;
+  std::map<MachineId, Time> heard_before_;
 };
 
 }  // namespace hearsay

@@ -67,10 +67,6 @@ Result<> Registrar::check_warrant(const ApplicationForm& form, std::string_view 
 }
 
 Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationForm& form) const {
-  if (!worker.joined) {
-    const Result<> allowed = check_warrant(form, "move a fleet file's worker from another machine");
-    if (!allowed) return fail(allowed.error());
-  }
   const FleetRecord& record = record_.current();
   const RecordedMachine& home =
       *record.machines.find(record.is_held(worker) ? *worker.held_by : worker.machine);
@@ -95,6 +91,11 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationF
     if (runs || heard_for < 0)
       return fail(Errc::timed_out, "it may still be open on machine " + home.name);
   }
+  if (!worker.joined && is_heard) {
+    const Result<> allowed =
+        check_warrant(form, "move a fleet file's worker from a machine that is heard");
+    if (!allowed) return fail(allowed.error());
+  }
   EditWorker edit{worker.revision, worker.as_listed(), takes_over && !is_heard};
   edit.worker.machine = context_.self;
   // A recovery may have lost an era that it has run in.
@@ -114,6 +115,11 @@ Registrar::Step Registrar::retire(const RecordedWorker* worker, const Applicatio
   if (!is_meant(worker, form)) return std::nullopt;
   if (const Result<> current = check_is_current(worker, form); !current)
     return fail(current.error());
+  // Otherwise a take-over during any outage of its machine would be a way to delete its state.
+  if (!worker->joined && worker->moves != 0) {
+    const Result<> allowed = check_warrant(form, "retire a fleet file's worker that has moved");
+    if (!allowed) return fail(allowed.error());
+  }
   return RetireWorker{worker->id, worker->revision, worker->set.term};
 }
 
@@ -207,6 +213,11 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
   if (form.wish == Wish::finalize)
     return check_warrant(form, "finalize").and_then([&] { return finalize(form.began); });
+  if (form.wish == Wish::discard) {
+    return check_warrant(form, "discard saved state")
+        .and_then([&] { return retirements_.discard_unclaimed(); })
+        .map([] { return std::optional<RecordChange>(); });
+  }
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
   if (form.wish == Wish::retire) return retire(worker, form);
@@ -222,30 +233,46 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   return move(*worker, form);
 }
 
+// Until the next is decided, an entry may be on the disks only as votes. After a power loss, those
+// come back into force only with every witness.
+void Registrar::grant_once_lasting(EntryNumber entry, Time deadline, const Rule& rule) {
+  if (entry <= 1 || record_.current().entry > entry) return rule({});
+  record_.propose(NoChange(), deadline,
+                  [rule](const ChangeOutcome& outcome) { rule(ruling_on(outcome)); });
+}
+
+// For a form that is fulfilled already, as by an earlier one whose ruling came too late.
+EntryNumber Registrar::entry_that_fulfils(const ApplicationForm& form) const {
+  if (form.wish == ApplicationForm::Wish::finalize)
+    return levels_asked_at_ >= form.began ? record_.current().entry : 0;
+  const RecordedWorker* worker = record_.current().workers.find(form.name.text());
+  return worker != nullptr ? worker->revision : 0;
+}
+
 void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, Step step) {
-  const auto rule = [this, &place, checksum = form.checksum()](const Result<>& ruling) {
+  const Rule rule = [this, &place, checksum = form.checksum()](const Result<>& ruling) {
     give_ruling(place, checksum, ruling);
     context_.host.wake_desks();
   };
-  if (!step || !*step) return rule(step.map([](const auto&) {}));
-  if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const Time deadline = context_.now + ApplicationBoard::kRulingTime;
-  if (form.wish == ApplicationForm::Wish::retire) {
-    if (!retirements_.begin(
-            *record_.current().workers.find(form.name.text()), deadline,
-            [this, form](const RecordedWorker& worker, const Retirements::Findings&) {
-              return retire(&worker, form).has_value();
-            },
-            [rule](const ChangeOutcome& outcome) { rule(ruling_on(outcome)); }))
-      rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
-    return;
-  }
+  if (!step) return rule(fail(step.error()));
+  if (!*step) return grant_once_lasting(entry_that_fulfils(form), deadline, rule);
+  if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const std::size_t arrives = form.wish <= ApplicationForm::Wish::take_over ? 1 : 0;
   arrivals_ += arrives;
-  record_.propose(std::move(**step), deadline, [=, this](const ChangeOutcome& outcome) {
+  const auto done = [=, this](const ChangeOutcome& outcome) {
     arrivals_ -= arrives;
-    rule(ruling_on(outcome));
-  });
+    if (outcome.kind != ChangeOutcome::Kind::made) return rule(ruling_on(outcome));
+    grant_once_lasting(record_.current().entry, deadline, rule);
+  };
+  if (form.wish != ApplicationForm::Wish::retire)
+    return record_.propose(std::move(**step), deadline, done);
+  const auto is_still_wished = [this, form](const RecordedWorker& worker, const auto&) {
+    return retire(&worker, form).has_value();
+  };
+  if (!retirements_.begin(*record_.current().workers.find(form.name.text()), deadline,
+                          is_still_wished, done))
+    rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
 }
 
 void Registrar::update() {

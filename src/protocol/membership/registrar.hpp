@@ -23,7 +23,10 @@ class Registrar {
  private:
   // Nothing if the record is already as the form wishes. `timed_out` if it is too soon to say.
   using Step = Result<std::optional<RecordChange>>;
+  using Rule = std::function<void(const Result<>&)>;
 
+  void grant_once_lasting(EntryNumber entry, Time deadline, const Rule& rule);
+  [[nodiscard]] EntryNumber entry_that_fulfils(const ApplicationForm& form) const;
   void take_up(ApplicationPlace& place, const ApplicationForm& form, Step step);
   [[nodiscard]] Step step_for(const ApplicationForm& form);
   [[nodiscard]] Step add(const ApplicationForm& form) const;

@@ -77,6 +77,10 @@ void Publications::take_versions(Resident& resident) {
   if (!are_of_one || !is_taken()) take(resident, are_of_one ? 1 - newer : newer);
   const bool is_sound = stamps[newer].incarnation <= resident.permit().incarnation;
   seen.untaken = is_sound && !is_taken() ? stamps[newer] : Stamp{};
+  MailboxHeader& header = *resident.mailbox.header;
+  const bool holds_up = seen.untaken.known() && header.request.load() != resident.permit().request;
+  if (holds_up) store_.hurry({resident.id, seen.untaken.incarnation});
+  if (header.state.holds_up_start.load() != holds_up) header.state.holds_up_start.store(holds_up);
 }
 
 void Publications::poll() {

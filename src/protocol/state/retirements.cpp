@@ -1,5 +1,7 @@
 #include "protocol/state/retirements.hpp"
 
+#include "base/error.hpp"
+
 namespace hearsay {
 
 bool Retirements::begin(const RecordedWorker& worker, Time deadline, Consent consent,
@@ -77,6 +79,15 @@ void Retirements::conclude(Sealing sealing) {
     refusal = {ChangeRefusal::Cause::outdated, "it may have started again"};
   if (refusal) return sealing.done({ChangeOutcome::Kind::refused, *refusal});
   record_.propose(sealing.change, sealing.deadline, std::move(sealing.done));
+}
+
+Result<> Retirements::discard_unclaimed() {
+  if (!record_.is_named() || record_.has_regressed() || record_.has_past())
+    return fail(Errc::no_agent, "the fleet record has yet to take up what this disk knows");
+  if (store_.is_blind()) return fail(Errc::no_agent, "the agent has not read all of its copies");
+  store_.drop_unclaimed();
+  if (store_.is_blanking()) return fail(Errc::no_agent, "the disk has yet to erase them");
+  return {};
 }
 
 void Retirements::tick() {

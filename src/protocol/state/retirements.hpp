@@ -6,6 +6,7 @@
 #pragma once
 
 #include "protocol/state/questions.hpp"
+#include "protocol/state/store.hpp"
 
 namespace hearsay {
 
@@ -20,8 +21,8 @@ class Retirements {
   using Consent = std::function<bool(const RecordedWorker&, const Findings&)>;
 
   Retirements(const Context& context, RecordService& record, const Placement& placement,
-              StateQuestions& questions)
-      : context_(context), record_(record), placement_(placement), questions_(questions) {}
+              StateQuestions& questions, Store& store)
+      : context_(context), record_(record), placement_(placement), questions_(questions), store_(store) {}
 
   // False, with no call of `done`, if the set cannot be sealed now.
   bool begin(const RecordedWorker& worker, Time deadline, Consent consent,
@@ -29,6 +30,9 @@ class Retirements {
   // Only reads, and seals nothing. There is no call unless enough of the set answers in time.
   bool survey(const RecordedWorker& worker, Time deadline,
               std::function<void(const Findings&)> on_read);
+  // The operator's word that no worker which the record lacks will return for this disk's copies.
+  // Fails with `no_agent` until the record is known not to be behind them, and they are off the disk.
+  Result<> discard_unclaimed();
   void tick();
 
  private:
@@ -54,6 +58,7 @@ class Retirements {
   RecordService& record_;
   const Placement& placement_;
   StateQuestions& questions_;
+  Store& store_;
   std::map<WorkerId, Sealing> sealings_;
 };
 

@@ -18,6 +18,7 @@ void SetChanges::end(Change& change, End how) {
 void SetChanges::ask(Change& change, Step step, StateQuestion::Purpose purpose) {
   questions_.end(change.question);
   change.step = step;
+  change.give_up_at = kEndOfTime;
   change.step_began_at = context_.now;
   const StateQuestion question{.subject = change.plan.subject,
                                .term = change.reading.set().term,
@@ -35,9 +36,8 @@ void SetChanges::read(Change& change) {
   if (!change.plan.rehearses && std::exchange(change.plan.asks_witnesses, false)) {
     questions_.end(std::exchange(change.question, 0));
     change.step = Step::confirming;
-    change.step_began_at = context_.now;
-    change.confirmation =
-        record_.ask_if_latest(context_.now + context_.tuning.state.answer_timeout);
+    change.give_up_at = context_.now + context_.tuning.state.answer_timeout;
+    change.confirmation = record_.ask_if_latest(change.give_up_at);
     return;
   }
   change.reading = SetReading(record_.current(), change.reading.set());
@@ -87,6 +87,22 @@ void SetChanges::copy(Change& change) {
   }
 }
 
+// Saves wait for one of the old members, though a newcomer has quickly got everything. That is as
+// good as a trial. Only a first attempt goes by it, since there may be no other machine.
+bool SetChanges::has_outrun_a_member(const Change& change) const {
+  const Time slow_after = context_.tuning.state.slow_after;
+  if (change.plan.rehearses || change.plan.patience > slow_after ||
+      change.ready.size() + 1 != change.plan.members.count ||
+      context_.now - change.step_began_at > slow_after / 16)
+    return false;
+  const auto is_new = [&](MachineId one) {
+    return !record_.current().includes(change.reading.set(), one);
+  };
+  const auto newcomers = std::ranges::count_if(change.plan.members.span(), is_new);
+  return newcomers != 0 && saving_.is_waiting(change.plan.subject) &&
+         std::ranges::count_if(change.ready, is_new, &AdmittedMachine::id) == newcomers;
+}
+
 void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer* answer) {
   const WorkerId subject = change.plan.subject;
   const FleetRecord& record = record_.current();
@@ -103,6 +119,8 @@ void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer*
     if (one.is_available && machine != placement_.home_of(subject))
       change.have_goals_risen |= change.goals.add({one.stamp, one.length, machine});
   }
+  if (has_outrun_a_member(change))
+    change.give_up_at = change.step_began_at + context_.tuning.state.slow_after / 2;
   if (change.ready.size() < change.plan.members.count) return;
   if (change.plan.is_trial) return end_trial(change);
   if (std::exchange(change.plan.rehearses, false)) {
@@ -125,8 +143,9 @@ void SetChanges::propose(Change& change) {
     replacement.members.push_back(*std::ranges::find(change.ready, member, &AdmittedMachine::id));
   if (home.admitted != 0) replacement.writer = {home.id, home.admitted};
   change.step = Step::proposing;
-  record_.propose(std::move(replacement), context_.now + context_.tuning.state.answer_timeout,
-                  [this, subject, question = change.question,
+  const Time deadline = context_.now + context_.tuning.state.answer_timeout;
+  record_.propose(std::move(replacement), deadline,
+                  [this, subject, deadline, question = change.question,
                    goals = change.goals](const ChangeOutcome& outcome) {
                     if (outcome.kind == ChangeOutcome::Kind::made) {
                       ++context_.metrics.sets_changed;
@@ -134,7 +153,7 @@ void SetChanges::propose(Change& change) {
                     }
                     const auto found = changes_.find(subject);
                     if (found != changes_.end() && found->second.question == question)
-                      end(found->second, End::failed);
+                      end(found->second, outcome.kind == ChangeOutcome::Kind::unknown && context_.now >= deadline ? End::undecided : End::failed);
                   });
 }
 
@@ -169,6 +188,10 @@ void SetChanges::review() {
     Change& change = (next++)->second;
     if (placement_.set_of(change.plan.subject).term != change.reading.set().term) {
       end(change, End::superseded);
+    } else if (change.step == Step::confirming) {
+      if (context_.now > change.give_up_at) end(change, End::undecided);
+    } else if (change.step == Step::copying && context_.now > change.give_up_at) {
+      time_out(change);
     } else if (const Time waited = context_.now - change.step_began_at;
                change.step != Step::proposing && waited > change.plan.patience &&
                (change.plan.is_trial || waited > saving_.patience(change.plan.subject))) {

@@ -33,6 +33,7 @@ class SetChanges {
     outrun,      // By a trial, so the late members are passed over.
     no_quicker,  // A trial timed out.
     unreadable,
+    undecided,  // The witnesses are heard, but have not answered or voted in time.
     failed,
   };
   using OnEnd = std::function<void(WorkerId, End, const SetReading&)>;
@@ -64,6 +65,7 @@ class SetChanges {
     Plan plan;
     Step step = Step::reading;
     Time step_began_at = 0;
+    Time give_up_at = kEndOfTime;  // On this step, whatever the patience.
     std::uint64_t question = 0;
     RecordService::Question confirmation = 0;
     SetReading reading = {};
@@ -80,6 +82,7 @@ class SetChanges {
   void copy(Change& change);
   void propose(Change& change);
   void on_read(Change& change, MachineId machine, const StateAnswer* answer);
+  [[nodiscard]] bool has_outrun_a_member(const Change& change) const;
   void on_copied(Change& change, MachineId machine, const StateAnswer* answer);
   void end_trial(Change& change);
   void time_out(Change& change);

@@ -105,7 +105,7 @@ bool SetUpkeep::is_handing_over(WorkerId subject) const {
   const auto found = cares_.find(subject);
   if (found == cares_.end()) return true;
   const Care& care = found->second;
-  const Impasse impasse = care.impasse ? care.impasse : care.unreadable;
+  const Impasse impasse = care.impasse ? care.impasse : care.hindrance;
   return !impasse || impasse.obstacle == StateObstacle::too_few_witnesses ||
          context_.now - care.need_since < tuning_.slow_after;
 }
@@ -150,7 +150,7 @@ bool SetUpkeep::is_turn(const RecordedWorker& worker, const Care& care) const {
 Impasse SetUpkeep::impasse_of(const RecordedWorker& worker, const Placement::Machines& best) const {
   const FleetRecord& record = record_.current();
   if (!record_.hears_enough_witnesses() || !record_.is_named())
-    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
+    return lack_of_witnesses();
   std::vector<MachineId> awaited;
   if (best.count < placement_.wanted()) {
     for (const RecordedMachine& machine : record.machines) {
@@ -227,9 +227,9 @@ void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& 
   if (found == cares_.end() || how == superseded) return;
   Care& care = found->second;
   if (care.need == Need::none) return;
-  care.unreadable = {};
+  care.hindrance = how == undecided ? lack_of_witnesses() : Impasse{};
   if (how == unreadable) {
-    care.unreadable = Impasse::of(
+    care.hindrance = Impasse::of(
         StateObstacle::set_out_of_reach,
         reading.unheard().empty() ? reading.set().members() : std::span(reading.unheard()));
   }

@@ -40,12 +40,12 @@ class SetUpkeep {
     Time retry_at = 0;
     std::uint8_t failures = 0;
     std::uint8_t timeouts = 0;
-    Impasse unreadable = {};  // As the last change found it.
+    Impasse hindrance = {};  // What ended the last change.
     Impasse impasse = {};
 
     [[nodiscard]] Impasse in_the_way() const {
       if (need != Need::repair) return {};
-      return impasse ? impasse : unreadable;
+      return impasse ? impasse : hindrance;
     }
   };
 
@@ -66,6 +66,7 @@ class SetUpkeep {
   void review(WorkerId subject);
   void try_others(const RecordedWorker& worker);
   void on_end(WorkerId subject, SetChanges::End how, const SetReading& reading);
+  [[nodiscard]] Impasse lack_of_witnesses() const;
   [[nodiscard]] bool may_record_be_stuck() const;
   [[nodiscard]] Impasse why_unsaved(const Resident& resident) const;
   void tell_operator(Impasse impasse);

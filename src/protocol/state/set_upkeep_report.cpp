@@ -14,6 +14,15 @@ bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
          });
 }
 
+// One whose disk fails is heard in its named life, which only an entry could end, and cannot vote.
+Impasse SetUpkeep::lack_of_witnesses() const {
+  MachineList awaited = record_.witnesses_in_the_way();
+  for (const MachineId witness : record_.current().witnesses) {
+    if (context_.failing_disks[witness] && placement_.is_present(witness)) awaited.insert(witness);
+  }
+  return Impasse::of(StateObstacle::too_few_witnesses, awaited);
+}
+
 // Witnesses that are heard can still be of no use, with empty disks or another history.
 bool SetUpkeep::may_record_be_stuck() const {
   const FleetRecord& record = record_.current();
@@ -34,10 +43,10 @@ Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
       worker->moves != resident.permit().moves) {
     return record_.hears_enough_witnesses()
                ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
-               : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
+               : lack_of_witnesses();
   }
   if (!is_sound(*worker) && may_record_be_stuck())
-    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
+    return lack_of_witnesses();
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
   if (saving_.are_all_late(resident.id)) {
     if (has_trial_failed_)

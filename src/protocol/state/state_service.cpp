@@ -23,7 +23,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       answers_(context, sessions, record, store_, publications_, intake_),
       upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
       dropping_(context, record, placement_, store_, saving_, intake_),
-      retirements_(context, record, placement_, questions_) {
+      retirements_(context, record, placement_, questions_, store_) {
   context.stays.is_handing_over_state = [this](WorkerId worker) {
     return publications_.is_taking(worker) || upkeep_.is_handing_over(worker);
   };

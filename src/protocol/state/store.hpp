@@ -79,10 +79,14 @@ class Store {
   Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source);
   // What `put` would say of so many bytes. Unless that is `full`, it keeps a place in the line.
   Verdict ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source);
+  // A successor waits for that version to leave its mailbox.
+  void hurry(Key key) { rooms_[static_cast<std::size_t>(Source::mailbox)].hurry(key); }
   // Whether the index has no room for another machine's worker.
   [[nodiscard]] bool is_full_for(Key key) const;
-  // Frees a copy that no later version of its incarnation replaces. Nothing else does.
+  // Frees a listed copy that no later version of its incarnation replaces. Nothing else does.
   void drop(Key key, Grounds grounds);
+  // Frees those that are set aside. That takes an operator's word.
+  void drop_unclaimed();
   // These two are for a missing version that was never saved. The first lets that earlier one take
   // its place, though its blocks stay until then. The second keeps only what can still be read.
   void admit_stand_in(Key key, Stamp saved);
@@ -156,6 +160,8 @@ class Store {
   [[nodiscard]] bool is_all_synced() const {
     return unsynced_.empty() && job_ != Job::write && !is_blanking_due_;
   }
+  // Whether a scan could still find a copy that was freed.
+  [[nodiscard]] bool is_blanking() const { return is_blanking_due_ || !blanks_.empty(); }
   // Rises whenever a synced version turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }

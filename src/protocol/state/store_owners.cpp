@@ -50,6 +50,11 @@ void Store::set_aside(Copy copy) {
   unclaimed_.emplace(copy.label.owner, std::move(copy));
 }
 
+void Store::drop_unclaimed() {
+  is_blanking_due_ |= !unclaimed_.empty();
+  for (const auto& [owner, copy] : std::exchange(unclaimed_, {})) mark(copy.blocks, false);
+}
+
 void Store::claim(Copy copy) {
   const CopyLabel& label = copy.label;
   const Version* held = find(label.subject, label.stamp.incarnation);

@@ -12,10 +12,11 @@ constexpr std::size_t kUnsimulatedBytes = 20 << 20;
 
 // A real worker unmaps the rows and columns that are past `groups_limit`. The agent gets no credit
 // for a limit that no worker could keep, or for pages that it has not allocated. No worker touches
-// what rows knew of superseded incarnations.
+// what rows knew of superseded incarnations, or the counts of absence.
 std::size_t mapped_of_view(const View& view, std::size_t allocated) {
   allocated -= sizeof(SupersededBlock) *
                std::ranges::count(view.header->superseded_blocks, BlockUse::in_use);
+  allocated -= view.header->absence_room;
   const std::size_t limit = view.header->groups_limit.load();
   if (limit == 0) return allocated;
   const Geometry arena{.matrix_bytes = view.header->matrix_limit.load()};
