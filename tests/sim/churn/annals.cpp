@@ -1,13 +1,6 @@
 #include "sim/churn/annals.hpp"
 
 namespace hearsay::sim {
-namespace {
-
-std::string label_of(const MessageId& id) {
-  return fmt::format("message {} from {:#x} to {:#x}", id.number, id.sender, id.receiver);
-}
-
-}  // namespace
 
 void Annals::opened(const std::string& name, const Endpoint& endpoint, Moves moves,
                     std::size_t computer) {
@@ -43,7 +36,8 @@ void Annals::cut(std::size_t computer, int by) {
   cuts = {cuts.standing + by, openings_};
 }
 
-void Annals::received(const Message& message, WorkerId reader) {
+void Annals::received(const Message& message, const Endpoint& endpoint) {
+  const WorkerId reader = endpoint.public_id();
   auto id = Reader(message.payload).fixed<MessageId>();
   id.number = message.id.number;
   if (id.receiver != reader) violate("stranger", "{:#x} got {}", reader, label_of(id));
@@ -52,6 +46,8 @@ void Annals::received(const Message& message, WorkerId reader) {
   Sent& sent = messages_.at(id);
   if (std::exchange(sent.is_received, true)) violate("duplicate", "{} came twice", label_of(id));
   if (sent.is_denied) violate("outcome", "{} came after it was denied", label_of(id));
+  careers.received(endpoint, id);
+  tally.read_after_two_reuses += message.id != id ? 1 : 0;
 }
 
 void Annals::told(const Outcome& outcome) {

@@ -4,9 +4,7 @@
 #include <map>
 #include <set>
 
-#include "client/endpoint.hpp"
-#include "sim/checks/tally.hpp"
-#include "sim/world/timeline.hpp"
+#include "sim/churn/careers.hpp"
 
 namespace hearsay::sim {
 
@@ -17,13 +15,16 @@ class Annals {
   void cut(std::size_t computer, int by);
   void sent(const MessageId& id) { messages_.try_emplace(id); }
   // A payload is its message's id as the sender had it, but for the number.
-  void received(const Message& message, WorkerId reader);
+  void received(const Message& message, const Endpoint& endpoint);
   void told(const Outcome& outcome);
   void known(WorkerId subject, Stamp stamp) const;
   void saved(WorkerId worker, Stamp version, Time published_at);
   // A state is its worker's id. `least` was saved before the fetch began.
   void fetched(WorkerId subject, const State& state, Stamp least);
 
+  [[nodiscard]] bool is_cut_off(std::size_t computer) const {
+    return cuts_.contains(computer) && cuts_.at(computer).standing != 0;
+  }
   [[nodiscard]] Stamp saved_of(WorkerId worker) const;
   // Of that version.
   [[nodiscard]] Time published_at(WorkerId worker) const { return saved_.at(worker).second; }
@@ -34,6 +35,7 @@ class Annals {
   [[nodiscard]] const std::map<WorkerId, std::string>& names() const { return names_; }
 
   Tally tally;
+  Careers careers{tally};
 
  private:
   struct Sent {

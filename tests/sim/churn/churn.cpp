@@ -1,5 +1,6 @@
 // A run in which machines and workers come and go by themselves, amid faults.
 #include <list>
+#include <ranges>
 
 #include "sim/checks/drop_watch.hpp"
 #include "sim/churn/estate.hpp"
@@ -24,16 +25,20 @@ class Churn {
   void step_tenants();
   void add_tenant(const std::string& name);
   void check_one_home(const Tenant& opened) const;
+  void retire(Tenant& tenant);
+  void run_short_jobs(Tenant& client, Time until, Tenant* job);
   void change_workers();
   void change_machines();
   void isolate(const Computer& computer);
   void strike();
   void strike_disk();
+  void note_who_is_heard();
   void check_removals();
   void check_drops(const Computer& computer);
   Complaint unsettled();
   void require_delivery();
   void require_saves();
+  void require_answers();
 
   Estate estate_;
   Random& random_ = estate_.site.timeline.random;
@@ -41,7 +46,9 @@ class Churn {
   std::set<std::string> taken_over_;
   std::set<MachineId> cloned_;  // A copy can release a worker that the other still runs.
   std::set<WorkerId> retiring_;
-  std::set<WorkerId> removed_;  // For their absence, with saved state.
+  std::set<WorkerId> removed_;  // For their absence.
+  std::map<std::size_t, Time> troubled_at_;  // By computer.
+  std::map<WorkerId, Time> heard_at_;  // When each was last open on one that had no trouble.
   DropWatch drops_;
   std::size_t names_used_ = 0;
 
@@ -72,6 +79,8 @@ void Churn::step_tenants() {
     }
     tenant.step();
   }
+  note_who_is_heard();
+  check_removals();
   timeline.after(random_.between(5, 30) * kMillisecond, [this] { step_tenants(); });
 }
 
@@ -88,6 +97,26 @@ void Churn::add_tenant(const std::string& name) {
   Tenant& tenant = tenants_.emplace_back(name, any_computer(), annals,
                                          [this](WorkerId id) { return is_listed(id); });
   tenant.on_open = [this](const Tenant& opened) { check_one_home(opened); };
+}
+
+void Churn::retire(Tenant& tenant) {
+  timeline.trace("{} retires", tenant.name());
+  retiring_.insert(tenant.id().value_or(0));
+  tenant.retire();
+}
+
+// One after another, so that columns are reused again and again while the client has their messages.
+void Churn::run_short_jobs(Tenant& client, Time until, Tenant* job) {
+  if (timeline.now() >= until || !client.is_open()) return;
+  if (job == nullptr || job->is_over()) {
+    add_tenant(fmt::format("t{}", ++names_used_));
+    job = &tenants_.back();
+  } else if (job->is_open()) {
+    std::ignore = job->send(client.id().value_or(0));
+    std::ignore = client.send(job->id().value_or(0));
+    if (random_.one_in(2)) retire(*job);
+  }
+  timeline.after(100 * kMillisecond, [=, this, &client] { run_short_jobs(client, until, job); });
 }
 
 void Churn::change_workers() {
@@ -115,9 +144,9 @@ void Churn::change_workers() {
       return;
     default:
       if (!tenant.is_open()) return;
-      timeline.trace("{} retires", tenant.name());
-      retiring_.insert(tenant.id().value_or(0));
-      return tenant.retire();
+      if (!random_.one_in(20)) return retire(tenant);
+      tenant.pauses_with_next = tenant.reads_outcomes_from = timeline.now() + 6 * kSecond;
+      return run_short_jobs(tenant, tenant.pauses_with_next, nullptr);
   }
 }
 
@@ -186,14 +215,31 @@ void Churn::strike() {
   }
 }
 
+void Churn::note_who_is_heard() {
+  for (const Computer& computer : estate_.site.computers) {
+    if (!computer.serving() || annals.is_cut_off(computer.index()) ||
+        cloned_.contains(computer.machine()))
+      troubled_at_[computer.index()] = timeline.now();
+  }
+  for (const Tenant& tenant : tenants_) {
+    if (tenant.is_open() && timeline.now() - troubled_at_[tenant.computer().index()] > 2 * kSecond)
+      heard_at_[tenant.id().value_or(0)] = timeline.now();
+  }
+}
+
 void Churn::check_removals() {
+  const Settings& settings = estate_.settings;
   for (const auto& [id, name] : annals.names()) {
-    if (!annals.saved_of(id).known() || is_listed(id) || retiring_.contains(id) ||
-        !removed_.insert(id).second)
-      continue;
-    const Time age = timeline.now() - annals.published_at(id);
-    if (age < estate_.settings.state_retention.value_or(Duration::max()).count())
-      violate("lost state", "{} was removed with state of {:.3f} s ago", name, seconds(age));
+    if (retiring_.contains(id) || is_listed(id) || !removed_.insert(id).second) continue;
+    ++annals.tally.removals;
+    const Time away = timeline.now() - heard_at_[id];
+    if (annals.saved_of(id).known()) {
+      const Time age = std::min(away, timeline.now() - annals.published_at(id));
+      if (age < settings.state_retention.value_or(Duration::max()).count())
+        violate("lost state", "{} was removed with its state after {:.3f} s", name, seconds(age));
+    }
+    if (away < settings.remove_after.count())
+      violate("removed", "{} was away for only {:.3f} s", name, seconds(away));
   }
 }
 
@@ -256,6 +302,42 @@ void Churn::require_saves() {
   }
 }
 
+// The fleet is calm, so every answer must be reliable, and have what was known two seconds before.
+void Churn::require_answers() {
+  std::map<WorkerId, Tenant*> open;
+  for (Tenant& tenant : tenants_) {
+    if (tenant.is_open()) open[tenant.id().value_or(0)] = &tenant;
+  }
+  std::map<std::pair<WorkerId, WorkerId>, Stamp> best;  // By asker and subject.
+  for (const auto& [holder, tenant] : open) {
+    for (const WorkerId asker : std::views::keys(open)) {
+      for (const WorkerId subject : std::views::keys(open)) {
+        if (holder != asker && holder != subject)
+          best[{asker, subject}] = std::max(best[{asker, subject}], tenant->knows(subject));
+      }
+    }
+  }
+  timeline.run_for(2 * kSecond);
+  for (const auto& [question, stamp] : best) {
+    const auto [asker, subject] = question;
+    const Freshest answer = open[asker]->freshest(subject);
+    ++annals.tally.calm_answers;
+    if (!answer.coverage.reliable)
+      violate("unreliable", "{:#x} is in doubt about {:#x}: {}", asker, subject, name(answer.coverage.doubt));
+    if ((answer.holders.count != 0 ? answer.holders.entries[0].stamp : Stamp{}) < stamp)
+      violate("stale freshest", "{:#x} is not told the best holder of {:#x}", asker, subject);
+  }
+  for (const auto& [asker, tenant] : open) {
+    tenant->require_outcomes();
+    const Silent answer = tenant->silent();
+    if (!answer.coverage.reliable) violate("unreliable", "{:#x} cannot tell who is silent", asker);
+    for (const Presence& one : answer.workers) {
+      if (open.contains(one.worker))
+        violate("false flag", "{:#x} is told that {:#x} is silent", asker, one.worker);
+    }
+  }
+}
+
 void Churn::run() {
   estate_.before_power_loss = [this](const Computer& computer) {
     for (Tenant& tenant : tenants_) {
@@ -283,6 +365,7 @@ void Churn::run() {
   check_removals();
   require_delivery();
   require_saves();
+  require_answers();
 }
 
 }  // namespace
