@@ -106,7 +106,8 @@ std::string_view explain(StateObstacle obstacle) {
        "a new fleet must start all of its witnesses once: start them, or retire those that "
        "will not run, and give them up with `hearsay fleet write-off`; a joinable fleet of one or "
        "two needs `hearsay fleet recover`",
-       "too few witnesses are in reach: start them or mend their disks, give up those that are gone "
+       "too few witnesses are in reach: start them or mend their disks, give up those that are "
+       "gone "
        "for good with `hearsay fleet write-off`, or if most have lost their disks, run "
        "`hearsay fleet recover`; a joinable fleet of one or two needs that after a boot",
        "the machines that keep this state cannot be read: start them or mend their disks, "

@@ -143,9 +143,9 @@ void add_state(CLI::App& app) {
       "Prints the bytes as they are, except on a terminal. Exits with 1 if none were published,\n"
       "and with 4 if a newer version, or the only one, may be out of reach.");
 
-  auto discard = add_command(app, "discard-unclaimed",
-                             "Delete one disk's state of workers that the fleet lacks",
-                             discard_unclaimed);
+  auto discard =
+      add_command(app, "discard-unclaimed",
+                  "Delete one disk's state of workers that the fleet lacks", discard_unclaimed);
   add_machine_option(discard.app, discard.options.machine);
 }
 

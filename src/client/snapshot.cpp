@@ -26,6 +26,14 @@ bool is_in_service(const View& view, WorkerId id) {
   return has_member(view, column_of(id)) && view.is_of(id);
 }
 
+// Otherwise it may have joined, unknown to this machine.
+bool has_retired(const View& view, WorkerId id) {
+  if (column_of(id) >= view.column_count()) return column_of(id) >= kMaxWorkers;
+  const ColumnOwner owner = view.owner(column_of(id));
+  if (reuses_of(id) != owner.reuses) return reuses_of(id) < owner.reuses;
+  return view.is_retired(column_of(id)) && (owner.reuses == 0 || owner.successors_first != 0);
+}
+
 // All that is held of one machine's run folder.
 struct Visit {
   MappedView view;
@@ -38,14 +46,15 @@ struct Visit {
 class DeskSnapshot final : public StateStream {
  public:
   DeskSnapshot(SnapshotOwner owner, std::vector<WorkerId> subjects, const SnapshotOptions& options,
-               Deadline deadline, std::span<const WorkerId> left_out)
+               Deadline deadline, std::span<const WorkerId> left_out, Impasse why_left_out = {})
       : owner_(std::move(owner)),
         subjects_(std::move(subjects)),
         incarnation_(options.incarnation),
         with_bytes_(options.with_bytes),
         is_fetch_(options.workers.size() == 1),
         deadline_(deadline),
-        left_out_(left_out.rbegin(), left_out.rend()) {
+        left_out_(left_out.rbegin(), left_out.rend()),
+        why_left_out_(why_left_out) {
     for (WorkerId& subject : subjects_) {
       if (reuses_of(subject) != 0) reused_.push_back(std::exchange(subject, column_of(subject)));
     }
@@ -76,6 +85,7 @@ class DeskSnapshot final : public StateStream {
   bool is_fetch_;  // It is of one worker, which was named.
   Deadline deadline_;
   std::vector<WorkerId> left_out_;  // The agent cannot be asked about these.
+  Impasse why_left_out_;
   std::optional<Visit> visit_;
 };
 
@@ -141,6 +151,8 @@ Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
                 .newer = {},
                 .out_of_reach = true,
                 .kept_on = {}};
+    state.obstacle = why_left_out_.obstacle;
+    state.awaited = why_left_out_.machines();
     left_out_.pop_back();
     return state;
   }
@@ -166,12 +178,14 @@ Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
 
 Impasse impasse_of(const State& state) { return Impasse::of(state.obstacle, state.awaited); }
 
-// Of every worker. Which those are is read only after the witnesses have been asked.
+// Of every worker, or of some that this machine lacks. The list of workers is read only after the
+// witnesses have been asked.
 class FleetSnapshot final : public StateStream {
  public:
   FleetSnapshot(const SnapshotOwner& owner, const SnapshotOptions& options, Deadline deadline)
       : owner_(owner),
         options_(options),
+        named_(options.workers.begin(), options.workers.end()),
         deadline_(deadline),
         record_(owner, {kRecordSubject}, {.with_bytes = false}, deadline, {}) {}
 
@@ -180,7 +194,7 @@ class FleetSnapshot final : public StateStream {
       if (const Result<> listed = list_workers(deadline); !listed) return fail(listed.error());
     }
     Result<std::optional<State>> state = workers_->next(deadline);
-    if (!state || *state || !impasse_) return state;
+    if (!state || *state || !impasse_ || !named_.empty()) return state;
     return fail(
         Errc::out_of_reach,
         "the snapshot may lack workers, since too few witnesses confirm this machine's list "
@@ -188,6 +202,20 @@ class FleetSnapshot final : public StateStream {
   }
 
  private:
+  Result<> list_named(const View& view) {
+    std::vector<WorkerId> subjects;
+    std::vector<WorkerId> left_out;
+    for (const WorkerId q : named_) {
+      const bool is_known = is_in_service(view, q);
+      if (!is_known && (has_retired(view, q) || (!impasse_ && !is_left_out(view, column_of(q)))))
+        return fail(Errc::unknown_worker);
+      (is_known ? subjects : left_out).push_back(q);
+    }
+    options_.workers = named_;
+    workers_.emplace(owner_, std::move(subjects), options_, deadline_, left_out, impasse_);
+    return {};
+  }
+
   Result<> list_workers(Deadline deadline) {
     const Result<std::optional<State>> record = record_.next(deadline);
     if (!record) return fail(record.error());
@@ -195,6 +223,7 @@ class FleetSnapshot final : public StateStream {
     const Result<MappedView> mapped = owner_.check_in();
     if (!mapped) return fail(mapped.error());
     const View view = mapped->view();
+    if (!named_.empty()) return list_named(view);
     std::vector<WorkerId> left_out = view.left_out();
     std::vector<WorkerId> subjects;
     for (std::size_t q = 0; q < view.column_count(); ++q) {
@@ -208,6 +237,7 @@ class FleetSnapshot final : public StateStream {
 
   SnapshotOwner owner_;
   SnapshotOptions options_;
+  std::vector<WorkerId> named_;
   Deadline deadline_;
   DeskSnapshot record_;
   Impasse impasse_;
@@ -233,10 +263,13 @@ Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
                                                    Deadline deadline) {
   const Result<MappedView> mapped = owner.check_in();
   if (!mapped) return fail(mapped.error());
-  if (options.workers.empty()) return std::make_unique<FleetSnapshot>(owner, options, deadline);
   const View view = mapped->view();
-  if (!std::ranges::all_of(options.workers, [&](WorkerId q) { return is_in_service(view, q); }))
+  const auto is_known = [&](WorkerId q) { return is_in_service(view, q); };
+  if (std::ranges::any_of(options.workers,
+                          [&](WorkerId q) { return !is_known(q) && has_retired(view, q); }))
     return fail(Errc::unknown_worker);
+  if (options.workers.empty() || !std::ranges::all_of(options.workers, is_known))
+    return std::make_unique<FleetSnapshot>(owner, options, deadline);
   return std::make_unique<DeskSnapshot>(std::move(owner),
                                         std::vector(options.workers.begin(), options.workers.end()),
                                         options, deadline, std::span<const WorkerId>());

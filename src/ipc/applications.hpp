@@ -28,7 +28,15 @@ struct FixedText {
 };
 
 struct ApplicationForm {
-  enum class Wish : std::uint64_t { join, take_over, retire, enter_group, leave_group, finalize, discard };
+  enum class Wish : std::uint64_t {
+    join,
+    take_over,
+    retire,
+    enter_group,
+    leave_group,
+    finalize,
+    discard
+  };
   static constexpr Wish kLastWish = Wish::discard;
   static constexpr std::uint64_t kByName = ~std::uint64_t{0};
 

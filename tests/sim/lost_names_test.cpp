@@ -1,5 +1,5 @@
 // A recovery from a record that lacks a worker, whose saved state is on the machines that are off.
-#include "sim/changing_fixture.hpp"
+#include "sim/joined_fixture.hpp"
 
 namespace hearsay::sim::lost_names_test {
 namespace {
@@ -75,6 +75,54 @@ TEST_F(LostName, KeepsItsStateFromTheNextOwnerOfItsId) {
   bring_back_the_knowers();
   expect_state("later", "of later");
   expect_state("missed", "of missed");
+}
+
+// A job joins and retires unknown to m3 and m4, from which the fleet is then recovered.
+class LostRetirement : public JoinedAmong<5> {
+ protected:
+  void SetUp() override {
+    Saved::SetUp();
+    power_off({3, 4});
+    ASSERT_TRUE(joins(1, "job"));
+    retire(1, kJoiner);
+    lost_line = record_of(1).workers.find(kJoiner)->as_listed();
+    power_off({0, 1, 2});
+    for (const std::size_t machine : {3, 4}) boot(machine);
+    rig.run_for(3 * kSecond);
+    recover_on(3);
+    rig.run_for(5 * kSecond);
+  }
+  void give_its_id_to(const std::string& name) {
+    ASSERT_TRUE(joins(3, name));
+    ASSERT_EQ(rig.endpoint(kJoiner).public_id(), lost_line.public_id());
+    close(kJoiner);
+    for (const std::size_t machine : {0, 1, 2}) boot(machine);
+    rig.run_for(10 * kSecond);
+    ASSERT_TRUE(joins(1, name));
+  }
+
+  WorkerEntry lost_line;
+};
+
+TEST_F(LostRetirement, DoesNotEndTheWorkerThatNowHasTheId) {
+  give_its_id_to("heir");
+  const Stamp saved = publish_and_wait(kJoiner, "precious");
+  for (const Computer& computer : rig.computers)
+    EXPECT_TRUE(computer.view()->is_of(kJoiner, saved.incarnation)) << computer.index();
+}
+
+TEST_F(LostRetirement, InAFileSparesANamesakeThatItsOwnLineRetires) {
+  give_its_id_to("job");
+  const auto is_retired_by = [&](WorkerEntry line) {
+    line.retired = true;
+    Fleet file = first_file();
+    file.workers.push_back(line);
+    give(file, {1});
+    rig.run_for(2 * kSecond);
+    return record_of(3).workers.find(kJoiner)->retired;
+  };
+  EXPECT_FALSE(is_retired_by(lost_line));
+  EXPECT_TRUE(is_retired_by(record_of(3).workers.find(kJoiner)->as_listed()));
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ void ColumnOwners::grow() {
 
 void ColumnOwners::publish(WorkerId column) {
   ColumnOwner owner;
-  if (const RecordedWorker* worker = record_.current().workers.find(column)) {
+  const RecordedWorker* worker = record_.current().workers.find(column);
+  if (worker != nullptr) {
     owner = {worker->reuses,
              worker->has_spare_id() ? first_incarnation_of(worker->next_moves()) : 0,
              first_incarnation_of(worker->first_moves),
@@ -27,12 +28,13 @@ void ColumnOwners::publish(WorkerId column) {
   } else if (const WorkerEntry* listed = context_.fleet.worker(column)) {
     owner.reuses = listed->reuses;
   }
-  if (owner == ColumnOwner()) return;
+  if (owner == ColumnOwner() && context_.view.header->reuses_ids.load() == 0) return;
   SharedColumnOwner& shown =
       context_.view.groups[column / kBlockCells].owners[column % kBlockCells];
-  // The last agent may have had a later record.
   const ColumnOwner before = shown.load();
-  if (owner <= before) return;
+  // The last agent may have had a later record. Otherwise a recovery has undone what is shown.
+  const bool may_fall = worker != nullptr && !record_.has_regressed();
+  if (owner == before || (owner < before && !may_fall)) return;
   context_.view.header->reuses_ids.store(1);
   shown.store(owner);
   if (owner.reuses != before.reuses) on_new_owner_(column);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "fleet/namesakes.hpp"
 #include "fleet/ties.hpp"
 
 namespace hearsay {
@@ -28,8 +29,8 @@ Result<> check_same_id(std::string_view kind, const auto& listed, const auto& re
 
 // A file cannot add one that joined by itself, nor speak of it once another has its name or its id.
 bool is_bygone(const auto& listed, const auto* recorded) {
-  return listed.joined && (recorded == nullptr || !recorded->joined || recorded->id != listed.id ||
-                           recorded->reuses != listed.reuses);
+  return listed.joined &&
+         (recorded == nullptr || !recorded->joined || !is_same_joiner(listed, *recorded));
 }
 
 // The file of a machine that has joined marks none, so that it founds no fleet.

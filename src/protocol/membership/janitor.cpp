@@ -157,8 +157,7 @@ bool Janitor::is_gone(const RecordedWorker& worker) const {
   // Only its machine knows of a restart in place, or of a version that no set has.
   const bool is_home_unheard = !roster_.is_reachable(worker.machine) &&
                                !record_.current().machines.find(worker.machine)->written_off;
-  if (!absentee.has_home_told || is_home_unheard)
-    since = std::max(since, heard_at(worker.machine));
+  if (!absentee.has_home_told || is_home_unheard) since = std::max(since, heard_at(worker.machine));
   return absence_.is_past(worker.revision, since) &&
          (!absentee.newest.known() ||
           retention_.is_past(worker.revision, std::max(since, lowest_since_)));
@@ -219,8 +218,7 @@ void Janitor::remove_machines() {
   for (const RecordedMachine& machine : record_.current().machines) {
     const RemoveMachine removal{machine.id, machine.revision};
     if (machine.joined && machine.retired && !machine.removed &&
-        absence_.is_past(0, heard_at(machine.id)) &&
-        !refusal_of(record_.current(), removal))
+        absence_.is_past(0, heard_at(machine.id)) && !refusal_of(record_.current(), removal))
       propose(removal, "removed machine " + machine.name);
   }
 }

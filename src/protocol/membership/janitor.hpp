@@ -20,7 +20,9 @@ namespace hearsay {
 class Janitor {
  public:
   Janitor(Context& context, RecordService& record, const Roster& roster, Retirements& retirements)
-      : context_(context), record_(record), roster_(roster), retirements_(retirements) { resume(); }
+      : context_(context), record_(record), roster_(roster), retirements_(retirements) {
+    resume();
+  }
 
   void tick();
 

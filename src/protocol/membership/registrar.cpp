@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "fleet/namesakes.hpp"
 #include "ipc/desks.hpp"
 #include "protocol/membership/boot_room.hpp"
 #include "protocol/membership/rulings.hpp"
@@ -47,6 +48,7 @@ Registrar::Step Registrar::add(const ApplicationForm& form) const {
                       .machine = context_.self,
                       .group = GroupName(form.group.text())},
                      true};
+  addition.worker.edits = first_edits(record.entry / kLineageSpan, record.lineage);
   const ViewHeader& view = *context_.view.header;
   for (const Latch<Permit>& permit : std::span(view.permits).first(view.residents.load())) {
     const RecordedWorker* last = record.workers.find(WorkerId{permit.load().worker});

@@ -47,8 +47,7 @@ void Resident::save_permit() {
 std::optional<std::uint64_t> Resident::draw_number() const {
   const WorkerEntry* entry = context_.fleet.worker(id);
   const SerialRange range = context_.view.header->tenure.live().range;
-  if (entry == nullptr || permit_.is_disputed || !context_.stays.may_start(id))
-    return std::nullopt;
+  if (entry == nullptr || permit_.is_disputed || !context_.stays.may_start(id)) return std::nullopt;
   const std::uint64_t number =
       std::max(permit_.incarnation + 1, incarnation_of(entry->moves, range.first));
   const Moves stay = std::max(entry->moves, permit_.stay);

@@ -22,7 +22,11 @@ class Retirements {
 
   Retirements(const Context& context, RecordService& record, const Placement& placement,
               StateQuestions& questions, Store& store)
-      : context_(context), record_(record), placement_(placement), questions_(questions), store_(store) {}
+      : context_(context),
+        record_(record),
+        placement_(placement),
+        questions_(questions),
+        store_(store) {}
 
   // False, with no call of `done`, if the set cannot be sealed now.
   bool begin(const RecordedWorker& worker, Time deadline, Consent consent,
@@ -31,7 +35,8 @@ class Retirements {
   bool survey(const RecordedWorker& worker, Time deadline,
               std::function<void(const Findings&)> on_read);
   // The operator's word that no worker which the record lacks will return for this disk's copies.
-  // Fails with `no_agent` until the record is known not to be behind them, and they are off the disk.
+  // Fails with `no_agent` until the record is known not to be behind them, and they are off the
+  // disk.
   Result<> discard_unclaimed();
   void tick();
 

@@ -153,7 +153,10 @@ void SetChanges::propose(Change& change) {
                     }
                     const auto found = changes_.find(subject);
                     if (found != changes_.end() && found->second.question == question)
-                      end(found->second, outcome.kind == ChangeOutcome::Kind::unknown && context_.now >= deadline ? End::undecided : End::failed);
+                      end(found->second,
+                          outcome.kind == ChangeOutcome::Kind::unknown && context_.now >= deadline
+                              ? End::undecided
+                              : End::failed);
                   });
 }
 

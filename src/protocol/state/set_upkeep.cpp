@@ -149,8 +149,7 @@ bool SetUpkeep::is_turn(const RecordedWorker& worker, const Care& care) const {
 // A change that cannot end is not begun, since its seal would stop saves that may yet go on.
 Impasse SetUpkeep::impasse_of(const RecordedWorker& worker, const Placement::Machines& best) const {
   const FleetRecord& record = record_.current();
-  if (!record_.hears_enough_witnesses() || !record_.is_named())
-    return lack_of_witnesses();
+  if (!record_.hears_enough_witnesses() || !record_.is_named()) return lack_of_witnesses();
   std::vector<MachineId> awaited;
   if (best.count < placement_.wanted()) {
     for (const RecordedMachine& machine : record.machines) {

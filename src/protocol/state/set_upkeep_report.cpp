@@ -45,8 +45,7 @@ Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
                ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
                : lack_of_witnesses();
   }
-  if (!is_sound(*worker) && may_record_be_stuck())
-    return lack_of_witnesses();
+  if (!is_sound(*worker) && may_record_be_stuck()) return lack_of_witnesses();
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
   if (saving_.are_all_late(resident.id)) {
     if (has_trial_failed_)

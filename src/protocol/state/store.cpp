@@ -106,7 +106,9 @@ Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes,
   const std::size_t memory = context_.plan.store_bytes;
   if (source == Source::peer && (is_full_for(key) || bytes > memory / 2)) {
     if (!std::exchange(has_been_full_, true))
-      context_.warn(std::string("there is no room for more of other machines' state: raise agent_memory") + (unclaimed_.empty() ? "" : ", or see `hearsay discard-unclaimed`"));
+      context_.warn(
+          std::string("there is no room for more of other machines' state: raise agent_memory") +
+          (unclaimed_.empty() ? "" : ", or see `hearsay discard-unclaimed`"));
     return Verdict::full;
   }
   const auto share = static_cast<std::size_t>(source);

@@ -28,7 +28,8 @@ class StoreRoom {
     }
     return taken == 0 || taken + bytes <= limit;
   }
-  // Moves an asker up, once. It stays behind one that is in no hurry, so those keep every other turn.
+  // Moves an asker up, once. It stays behind one that is in no hurry, so those keep every other
+  // turn.
   void hurry(Key key) {
     const auto asker = std::ranges::find(line_, key, &Asker::key);
     if (asker == line_.end() || std::exchange(asker->is_hurried, true)) return;

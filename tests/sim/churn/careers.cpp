@@ -47,7 +47,8 @@ void Careers::received(const Endpoint& reader, const MessageId& id) {
   }
   const LastRead last = std::exchange(last_reads_[{of(reader).computer, id.receiver, id.sender}],
                                       {id, reader.incarnation()});
-  if (last.id > id && (last.reader == reader.incarnation() || last.id.incarnation == id.incarnation))
+  if (last.id > id &&
+      (last.reader == reader.incarnation() || last.id.incarnation == id.incarnation))
     violate("order", "{} was received after {}", label_of(id), label_of(last.id));
 }
 

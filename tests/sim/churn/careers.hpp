@@ -1,4 +1,5 @@
-// What each incarnation in a run of churn has known, read and been told, and the checks against that.
+// What each incarnation in a run of churn has known, read and been told, and the checks against
+// that.
 //
 // Rows are compared by column, since a column's numbers only rise, whoever owns it.
 #pragma once

@@ -46,9 +46,9 @@ class Churn {
   std::set<std::string> taken_over_;
   std::set<MachineId> cloned_;  // A copy can release a worker that the other still runs.
   std::set<WorkerId> retiring_;
-  std::set<WorkerId> removed_;  // For their absence.
+  std::set<WorkerId> removed_;               // For their absence.
   std::map<std::size_t, Time> troubled_at_;  // By computer.
-  std::map<WorkerId, Time> heard_at_;  // When each was last open on one that had no trouble.
+  std::map<WorkerId, Time> heard_at_;        // When each was last open on one that had no trouble.
   DropWatch drops_;
   std::size_t names_used_ = 0;
 
@@ -105,7 +105,8 @@ void Churn::retire(Tenant& tenant) {
   tenant.retire();
 }
 
-// One after another, so that columns are reused again and again while the client has their messages.
+// One after another, so that columns are reused again and again while the client has their
+// messages.
 void Churn::run_short_jobs(Tenant& client, Time until, Tenant* job) {
   if (timeline.now() >= until || !client.is_open()) return;
   if (job == nullptr || job->is_over()) {
@@ -323,7 +324,8 @@ void Churn::require_answers() {
     const Freshest answer = open[asker]->freshest(subject);
     ++annals.tally.calm_answers;
     if (!answer.coverage.reliable)
-      violate("unreliable", "{:#x} is in doubt about {:#x}: {}", asker, subject, name(answer.coverage.doubt));
+      violate("unreliable", "{:#x} is in doubt about {:#x}: {}", asker, subject,
+              name(answer.coverage.doubt));
     if ((answer.holders.count != 0 ? answer.holders.entries[0].stamp : Stamp{}) < stamp)
       violate("stale freshest", "{:#x} is not told the best holder of {:#x}", asker, subject);
   }
