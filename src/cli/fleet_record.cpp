@@ -6,6 +6,7 @@
 
 #include "cli/confirmation.hpp"
 #include "client/applying.hpp"
+#include "fleet/namesakes.hpp"
 #include "fleet/save.hpp"
 #include "fleet/ties.hpp"
 #include "os/clock.hpp"
@@ -21,8 +22,7 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force, b
   // A file has no say about one that joined by itself and has gone.
   std::erase_if(listed, [&](const Entry& entry) {
     const auto same = std::ranges::lower_bound(in_force, entry.id, {}, &Entry::id);
-    return entry.joined &&
-           (same == in_force.end() || same->name != entry.name || same->reuses != entry.reuses);
+    return entry.joined && (same == in_force.end() || !is_same_joiner(entry, *same));
   });
   for (const Entry& entry : in_force) {
     const auto place = std::ranges::lower_bound(listed, entry.id, {}, &Entry::id);
