@@ -51,11 +51,16 @@ set_tests_properties(Planted.SubstitutionsMatch PROPERTIES FIXTURES_SETUP substi
 
 set(planted hearsay-sim-planted --jobs 1)
 set(scarce_seeds 150)
+set(in_a_test 25)
 if(HEARSAY_SANITIZE)
   set(scarce_seeds 10)
+  set(in_a_test 1)
 endif()
-add_test(NAME Simulator.Scarce COMMAND ${planted} --count ${scarce_seeds})
-set_tests_properties(Simulator.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarce COST 100)
+foreach(first RANGE 1 ${scarce_seeds} ${in_a_test})
+  add_test(NAME Simulator.ScarceFrom${first} COMMAND ${planted} --seed ${first} --count ${in_a_test})
+  set_tests_properties(Simulator.ScarceFrom${first} PROPERTIES
+    ENVIRONMENT HEARSAY_PLANT=scarce COST 100)
+endforeach()
 
 # The simulator must catch the bug by the check that is meant for it. It stops once it has,
 # which is sooner if it is given the faults that the bug needs.
