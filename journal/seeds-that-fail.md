@@ -100,7 +100,7 @@ Of 1,500 from 990000001, three failed, and one of 400 with `--churn` from 991000
 
 | Seed | Check |
 |---|---|
-| 990000282 | `waited`: a message took 0.2 s and said 10.2. The faults were kills, old disks and a step of a wall clock |
+| 990000282 | `waited`: a message took 0.2 s and said 10.2. [Fixed](bugs/waited-is-seconds-too-long.md) |
 | 990000253 | `stuck record`, with more disks lost than it survives. An agent advised a recovery, in words that the simulator's operator may not know |
 | 990001250 | `unsaved state`, also past that limit. Among three machines, one was called slow again and again |
 | 991000143, `--churn` | `agent failed`: it stopped for a later copy of its machine |

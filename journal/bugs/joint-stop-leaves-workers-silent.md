@@ -1,11 +1,11 @@
 # An optional worker that closes just after its agent's SIGTERM is listed as silent while its machine stays off
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), earlier bugs
 - Promises: A18
-- Test: none yet
-- Cost: none
+- Test: `OptionalWorkers.AreExcusedIfTheyCloseJustAfterTheirAgentIsToldToStop`
+- Cost: an agent takes 0.5 s to stop while an optional worker stays open. It serves meanwhile
 
 ## How it showed
 
@@ -17,4 +17,4 @@ A stopping agent tells only of the closes that have already happened.
 
 ## Fix
 
-Not tried. The agent would have to linger for a bounded time while workers are open, which lengthens each of its restarts.
+It waits for up to half a second while an optional worker is open. It cannot tell a shutdown from its own restart, in which no worker will close, so the wait must be short. A worker that takes longer needs its agent stopped after it.

@@ -1,11 +1,11 @@
 # `unheard_for` can be 0.1 s too long after a reply that came too late for its request
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the simulator
 - Promises: how exact a presence is
-- Test: `Simulator.SeedsFrom530`, expected to fail
-- Cost: none
+- Test: `Grounds.SoIsAReplyThatExpiresOnItsWay`
+- Cost: up to 1 KB in an agent for each of its workers whose messages are given up
 
 ## How it showed
 
@@ -13,8 +13,10 @@ Seed 530 fails as `stale freshest`: an age of 1.390 s, where 1.296 was true. It 
 
 ## Cause
 
-The reply's acceptance is never noted: by reading, it expires first, and a reply owes no row. The subject's last word was a reply to a request that had timed out, and another worker learnt its event 15 ms later. The age goes back to about the message before that one, which had expired.
+A reply that expires is settled at once, even on its way, since nobody wants its fate. Its channel then rests, and the status that says that it was accepted finds no binding. Only a debt of a row kept the departure of a given-up message, and a reply owes none.
 
 ## Fix
 
-[A patch](../trials/date-a-given-up-reply.patch) dates such a reply by its send. It is untested. If the seed passes after an unrelated change, the bug is not fixed: stage it instead.
+`Testimony` keeps the departures of the last 32 given-up messages, of any track, and any status, tally or answer that names one dates the hearing. With that alone changed in its trace, seed 530 passes.
+
+We first dated such a reply's event by its send, once a holder claimed it. That was a wrong guess, and the patch is deleted: a question can teach the event earlier, and a reply need carry no new event.

@@ -1,11 +1,11 @@
 # After one restart of every worker, `freshest_all(previous_incarnation)` stays `awaited` for good about many of them
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), knowledge and answers
 - Promises: A9, A11
-- Test: none yet
-- Cost: none
+- Test: `Thresholds.EveryWorkersPreviousIncarnationHasItsHolderAfterEachDeploy`
+- Cost: 8 bytes an id in the view. Once every worker has restarted, a machine keeps 256 third incarnations, and gets others when asked
 
 ## How it showed
 
@@ -17,4 +17,8 @@ Earlier generations share a pool with a place for half of the ids, and a questio
 
 ## Fix
 
-Not tried. A place for each id would add 476 bytes an id, which fleets at their least bounds do not have. But each place holds two generations, so places for one would give every id its previous one in the same memory, and leave 256 for third ones.
+Each place held two generations of one subject. Its two seats now go separately, so the same memory seats every subject's second generation, and 256 third ones. A third gives way first.
+
+Seats are still too few above 16,000 ids, or where over 256 of a machine's own workers have three generations, since those give way last. There a question about all now asks again for what has lost its seat, every 3 s, so the subjects take turns. No test has that size.
+
+A place for each id would have added 476 bytes an id, which fleets at their least bounds do not have.

@@ -8,13 +8,13 @@ Clearing them when the owner changes is not enough. An agent can die between the
 |---|---|---|
 | `HeardBounds` | `heard_reuses`. Readers ignore a bygone owner's, and the roster clears them for a later one | 2 bytes an id |
 | `Holding` | 16 bits taken from its send count | Up to 3 bytes on the wire, in a reused column |
-| A backlog's feeders, a watch's changes | The public id | 8 bytes an id |
+| A backlog's feeders, the ends of slow and stuck channels, a watch's changes | The public id | 8 bytes an id |
 | `IncidentLog::Told` | The public id | none |
 | A machine's last hearing | 16 bits taken from the time, which is now in ms | none |
 | Standings and keepers | Their incarnations. An answer leaves out a bygone subject's before it ranks or proves anything | none |
 
 An incident's machine id has no room for reuses, so a removed machine's incidents are withdrawn when its id is given away. They keep their places in the ring, so a full history can then have fewer than 2,048.
 
-Still by column, and so named by the present owner: `Slowness::sender`, `fed_backlogs` and `stuck`, and the lasting lives that choose the third generation.
+Still by column: the lasting lives that choose the third generation.
 
 The random runs missed all this because only `--churn` reuses columns, and it checks no time, share or incident. tests/sim/next_owners_test.cpp stages them.

@@ -70,6 +70,17 @@ TEST(Allocation, NoneWhileSendingReceivingRefusingOrAsking) {
   EXPECT_GT(allocations, before);
 }
 
+TEST(Allocation, NoneForAQuestionOfAProgramThatHasOpenedManyFilesSince) {
+  const RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
+  const auto asker = fleet.open(0);
+  std::array<int, 700> files{};
+  for (int& file : files) file = dup(STDERR_FILENO);
+  const std::size_t before = allocations;
+  std::ignore = asker->knows(1, 0);
+  EXPECT_EQ(allocations, before);
+  for (const int file : files) EXPECT_EQ(close(file), 0);
+}
+
 TEST(Allocation, NoneInABurstNorWhenItsSpareMemoryGoesBack) {
   const RunningFleet fleet({.machines = 6, .workers = 6, .settings = kPatient});
   const auto sender = fleet.open(0);

@@ -166,7 +166,7 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   const std::size_t left_out = options.exclude.size() + (asker.life != nullptr ? 1 : 0);
   if ((is_first_ && doubt == Doubt::awaited) || left_out > 3) return;
   // Tables have three incarnations, and who knew an earlier one is forgotten, once it is not among
-  // its machine's three best.
+  // its machine's four best.
   const bool is_of_newest =
       answer.holders[0].stamp.incarnation == view.lead(q).peek().best.incarnation;
   const auto is_lost = [&](WorkerId p) {
