@@ -278,6 +278,15 @@ TEST_F(Recalling, ExactQuestionsGoOnBeginningBesideAPausedMachine) {
   }
 }
 
+// Every other machine still beats, so each is tried as a deputy in turn.
+TEST_F(Recalling, AMachineThatNobodyHearsSoonNamesItsOwnHolder) {
+  pass_on(kSubject, {1});
+  rig.lose_records(Record::segment, &rig.computers[4]);
+  ASSERT_TRUE(ask_as(4).holders[0].stamp.known());
+  const Freshest answer = keep_asking(4, kSubject, 2 * kSecond, {.exclude = Ids{1}});
+  EXPECT_EQ(ids_of(answer.holders), Ids{4});
+}
+
 class RecallingUnasked : public Recalling {
  protected:
   RecallingUnasked() : Recalling(false) {}

@@ -31,14 +31,16 @@ bool Canvasses::is_recalling(WorkerId subject) const {
   });
 }
 
+void Canvasses::take_own_claims(WorkerId subject) {
+  own_.answer({subject, true, {}}, extract_);
+  take(nullptr, extract_);
+}
+
 // `findings` is null if the canvass gives that subject no floors.
 CanvassQuestion Canvasses::prepare(Subject subject, bool is_exact, Findings* findings) {
   CanvassQuestion question{subject.id, subject.is_first, {}};
   // So that there are bars even for a subject that is new here.
-  if (subject.is_first) {
-    own_.answer(question, extract_);
-    take(nullptr, extract_);
-  }
+  if (subject.is_first) take_own_claims(subject.id);
   Standings& standings = tables_.load(subject.id);
   for (Generation& generation : standings.kept()) {
     const std::uint64_t event = tables_.ladder(generation, &event_held).at(kHolderBarRank);

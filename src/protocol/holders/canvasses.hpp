@@ -39,6 +39,8 @@ class Canvasses {
   // For an exact one: it would end no other that machines in reach may still answer.
   [[nodiscard]] bool has_room_to_show() const;
   [[nodiscard]] bool is_idle() const { return rounds_.empty(); }
+  // Adds what this machine's workers hold to the standings, which proves nothing.
+  void take_own_claims(WorkerId subject);
   // If so, a further canvass gives it floors only if it is exact.
   [[nodiscard]] bool is_asking_about(WorkerId subject) const;
   // The same, with a first question.

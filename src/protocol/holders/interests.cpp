@@ -159,6 +159,9 @@ void Interests::review() {
     subject.wants_all |= before != clerk;
     if (before != clerk && before != kNoMachine && sessions_.has_route(before)) tell(before, id);
     if (!is_wanted) continue;
+    if (before != clerk && before != kNoMachine && clerk != roster_.machine_of(id) &&
+        context_.ready())
+      on_deputy(id);
     Peer& peer = entry_for(peers_, clerk);
     if (clerk != context_.self && context_.ready())
       peer.awaited_since = std::min(peer.awaited_since, now);

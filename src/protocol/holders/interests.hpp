@@ -32,6 +32,9 @@ class Interests {
   void on_standings(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
 
+  // The subject has gone to a deputy, which may be as deaf to this machine as its last clerk.
+  std::function<void(WorkerId subject)> on_deputy;
+
  private:
   struct Asked {
     Time until = 0;

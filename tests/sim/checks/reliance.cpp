@@ -172,8 +172,9 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   const auto is_lost = [&](WorkerId p) {
     return p != q && !lives_.of(p).empty() && lives_.of(p)[0]->ended_at != kEndOfTime;
   };
-  if (!is_of_newest && doubt == Doubt::forgotten &&
-      (lives_.of(q).size() > 2 || left_out + std::ranges::count_if(lives_.ids(), is_lost) >= 3))
+  const bool may_lack_knowers = left_out + std::ranges::count_if(lives_.ids(), is_lost) >= 4;
+  if (!is_of_newest && (doubt == Doubt::forgotten ? may_lack_knowers || lives_.of(q).size() > 2
+                                                  : may_lack_knowers && doubt == Doubt::excluded))
     return;
   ++tally_.calm_answers;
   tally_.calm_answers_in_view += own.reliable ? 0 : 1;
