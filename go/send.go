@@ -37,6 +37,7 @@ import (
 // SendOptions is the optional last argument of a send.
 type SendOptions struct {
 	// After Expires, if it is set, the message is never handed over, and ends as NotDelivered.
+	// The exception is a machine whose clocks stood still, until it hears a neighbour.
 	Expires time.Time
 	Tag     uint64 // The receiver finds it in Message.Tag.
 	Urgent  bool   // It passes any backlog of ordinary messages, and may have MaxUrgentBytes.

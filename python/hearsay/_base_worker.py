@@ -148,8 +148,9 @@ class BaseWorker(Queries):
     ) -> MessageId:
         """Copies the payload and accepts the message, or raises the refusal, such as NoRoom.
 
-        With `expires`, it is never handed over later than that many seconds from now. Its
-        receiver sees the `tag`, of 64 bits. An `urgent` one passes any backlog of ordinary ones.
+        With `expires`, it is never handed over later than that many seconds from now, unless
+        its machine's clocks stood still and no neighbour has been heard since. Its receiver
+        sees the `tag`, of 64 bits. An `urgent` one passes any backlog of ordinary ones.
         """
         sent = (
             _native.try_send(self._live, peer, payload)

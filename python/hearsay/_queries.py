@@ -101,7 +101,7 @@ class Watch(Handle):
 
 
 class Queries(Handle):
-    """Answers never overstate, but may lag. Only reading a snapshot waits for the network."""
+    """Answers never overstate, but may lag. Only snapshots and `freshest_exact` wait."""
 
     @overload
     def knows(self, q: int, /) -> Stamp:
