@@ -47,6 +47,8 @@ func (w *Worker) LeaveGroup(ctx context.Context) error {
 		if w.closing.Load() {
 			return ErrClosed
 		}
-		return w.handle.callWaiting(func() C.hearsay_code { return C.hearsay_worker_leave_group(w.worker, 0) })
+		return w.handle.callWaiting(func() C.hearsay_code {
+			return unlessCancelled(ctx, func() C.hearsay_code { return C.hearsay_worker_leave_group(w.worker, 0) })
+		})
 	})
 }

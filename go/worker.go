@@ -132,7 +132,7 @@ func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error
 	}
 	err = askPatiently(ctx, func() error {
 		return check(noCode, func() C.hearsay_code {
-			return C.hearsay_worker_open_with(&options, &worker)
+			return unlessCancelled(ctx, func() C.hearsay_code { return C.hearsay_worker_open_with(&options, &worker) })
 		})
 	})
 	return worker, err

@@ -364,6 +364,15 @@ bool hearsay_worker_has_unsettled(hearsay_worker* worker);
 bool hearsay_worker_has_unsettled_from(hearsay_worker* worker, hearsay_from from);
 void hearsay_worker_begin_close(hearsay_worker* worker);
 hearsay_code hearsay_worker_try_retire(hearsay_worker* worker);
+/* However short its timeout, an open or a `leave_group` gives a running agent over a second to
+ * answer. Meanwhile it asks the calling thread's interrupter every 10 ms, with no lock held, and
+ * ends that attempt with HEARSAY_NO_AGENT if it says true. What was asked for may still be done. */
+typedef struct hearsay_interrupter {
+  bool (*has_given_up)(void* context); /* May be null. */
+  void* context;
+} hearsay_interrupter;
+/* Returns the one before. */
+hearsay_interrupter hearsay_set_interrupter(hearsay_interrupter interrupter);
 
 /* ---- Answers (answers.hpp) ---- */
 

@@ -1,7 +1,9 @@
 // hearsay._native: the C API as plain functions. hearsay/_native.pyi gives their types.
 //
 // A call that may wait releases the GIL, and handles no signals: the package keeps such calls
-// short. Calls that cannot wait keep the GIL, which costs less than passing it on.
+// short, or else they use `heeding_signals`. Calls that cannot wait keep the GIL, which costs less than passing it on.
+#include <unistd.h>
+
 #include <cstring>
 
 #include "arguments.hpp"
@@ -69,6 +71,27 @@ PyObject* finished(hearsay_code code) {
   return code == HEARSAY_TIMED_OUT ? to_python(false) : result(code, true);
 }
 
+// `without_gil` for a call that awaits the agent's answer. Signal handlers run meanwhile, and it
+// fails with their exception set if one raises. Only the main thread runs any, and another must not
+// take the GIL back inside the library, since that may end it.
+template <class Call>
+hearsay_code heeding_signals(Call call) {
+  if (gettid() != getpid()) return without_gil(call);
+  const auto has_raised = [](void* context) {
+    auto*& saved = *static_cast<PyThreadState**>(context);
+    PyEval_RestoreThread(saved);
+    const bool raised = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
+    saved = PyEval_SaveThread();
+    return raised;
+  };
+  PyThreadState* state = PyEval_SaveThread();
+  const hearsay_interrupter earlier = hearsay_set_interrupter({has_raised, &state});
+  const hearsay_code code = call();
+  hearsay_set_interrupter(earlier);
+  PyEval_RestoreThread(state);
+  return code;
+}
+
 PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm,
                       const Payload& news_about, std::uint64_t flags, const char* group) {
   // `confirm` is a place in the order of `hearsay.Confirm`.
@@ -91,7 +114,8 @@ PyObject* open_worker(const char* fleet, const char* name, std::uint64_t confirm
                                        .news_about = names.data(),
                                        .news_about_count = names.size(),
                                        .group = group};
-  const auto code = without_gil([&] { return hearsay_worker_open_with(&options, &worker); });
+  const auto code = heeding_signals([&] { return hearsay_worker_open_with(&options, &worker); });
+  if (PyErr_Occurred() != nullptr) return nullptr;
   return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
 }
 
@@ -288,7 +312,8 @@ PyObject* owners(hearsay_queries* queries, const char* group, const Payload& key
 }
 
 PyObject* leave_group(hearsay_worker* worker) {
-  return finished(without_gil([&] { return hearsay_worker_leave_group(worker, 0); }));
+  const auto code = heeding_signals([&] { return hearsay_worker_leave_group(worker, 0); });
+  return PyErr_Occurred() != nullptr ? nullptr : finished(code);
 }
 
 PyObject* find(hearsay_queries* queries, const char* name) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/cut_guard.hpp"
 #include "agent/name_files.hpp"
 #include "agent/sharing.hpp"
 #include "ipc/view.hpp"
@@ -61,6 +62,7 @@ class SharedFiles {
     os::Mapping memory;
     os::LockFile lock;
     os::Bell bell;
+    CutGuard guard{memory};
     const MailboxHeader* header = nullptr;  // Once the file is long enough.
   };
   using Residents = std::map<WorkerId, Resident>;
@@ -75,6 +77,7 @@ class SharedFiles {
   Sharing sharing_;
   std::optional<os::Mapping> view_;
   std::optional<os::Mapping> state_;
+  std::optional<CutGuard> state_guard_;  // Workers may write it, as they may mailboxes.
   std::optional<os::AskBoard> ask_board_;
   std::optional<os::AskDoors> ask_doors_;  // Only for a fleet that has an observer group.
   std::size_t doors_ = 0;

@@ -102,17 +102,16 @@ Exit print_with_running_fleet(const std::string& text, const ViewOptions& option
   return Exit::no_view;
 }
 
-// As much as a run folder tells.
 Fleet setup_of(const Names& names) {
-  warn(
-      "a run folder does not show [access] or most settings, so those are the defaults: for the "
-      "fleet's own, give a fleet file, which a machine that has joined keeps in its state folder");
-  return {.id = names.fleet().id,
-          .key_file = "fleet.key",
-          .state_dir = "fleet.state",
-          .run_dir = names.agent().view.site().folder.path.parent_path(),
-          .settings = names.fleet().settings,
-          .machines = without_departed({.machines = names.fleet().machines}).machines};
+  const os::RunFolder& folder = names.agent().view.site().folder;
+  Fleet setup = must(load_fleet(folder.setup()).map_error([](Error error) {
+    error.detail += "; give a fleet file, which a machine that has joined keeps in its state folder";
+    return error;
+  }));
+  // A container may have it mounted elsewhere than the agent has.
+  setup.run_dir = folder.path.parent_path();
+  setup.machines = without_departed({.machines = names.fleet().machines}).machines;
+  return setup;
 }
 
 Exit show(const ViewOptions& options) {

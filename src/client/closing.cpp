@@ -1,5 +1,6 @@
 // A worker's outcomes, flushing and closing.
 #include "client/applying.hpp"
+#include "client/interrupter.hpp"
 #include "client/seated_worker.hpp"
 
 namespace hearsay {
@@ -157,7 +158,11 @@ Result<> SeatedWorker::apply_for(Call& call, ApplicationForm::Wish wish, Deadlin
     const Errc code = ruling.error().code;
     if (code != Errc::timed_out && (code != Errc::no_agent || Clock::now() >= deadline))
       return ruling;
-    call.nap(nap);
+    call.leave();
+    os::sleep_until(call.now + nap);
+    const bool has_given_up = has_caller_given_up();
+    call.enter();
+    if (has_given_up) return fail(Errc::no_agent, "the agent had not answered yet");
     if (const auto obstacle = stage != Stage::closed ? call.obstacle(stage) : std::nullopt)
       return fail(*obstacle);
   }

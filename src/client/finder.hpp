@@ -34,6 +34,7 @@ class Finder {
   [[nodiscard]] const std::optional<Fleet>& hints() const;
 
  private:
+  [[nodiscard]] std::filesystem::path run_dir() const;
   [[nodiscard]] std::vector<std::string> folders() const;
   [[nodiscard]] Result<LocalAgent> open(std::string_view machine) const;
   [[nodiscard]] Result<LocalAgent> first_of(std::span<const std::string> machines) const;
@@ -43,7 +44,7 @@ class Finder {
                                             const std::string& worker) const;
 
   std::filesystem::path file_;  // Empty if a folder was given.
-  std::filesystem::path run_dir_;
+  std::filesystem::path run_dir_;  // Empty if no fleet was given.
   std::optional<std::uint64_t> fleet_id_;
   Access access_;
   Time edited_at_ = 0;  // By the wall clock.

@@ -232,7 +232,9 @@ void Exchange::tick(unsigned phase) {
       network_.give_way("one of its workers");
     if (resident->wants_new_range()) network_.reservation.begin(resident->least_era());
   }
-  residents.sweep();
+  residents.sweep([this](WorkerId sender) {
+    return roster.is_retired(sender) || roster.is_heard(roster.machine_of(sender));
+  });
   // Side tracks have taken back what the rows had borrowed.
   if (context_.plan.matrix_bytes < context_.view.header->matrix_limit.load()) matrix.grow();
   inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,

@@ -102,6 +102,21 @@ def test_a_wrong_key_a_name_in_use_and_bad_options_are_refused(shell):
     assert machines(shell, "m0") == 2
 
 
+def test_a_member_that_has_just_started_gives_no_machines_place_away(shell):
+    found(shell, "--machines 5")
+    join(shell, "a")
+    # So it is unheard for longer than the moment that a running one is.
+    shell.agents["a"].send_signal(signal.SIGSTOP)
+    kill(shell, "m0")
+    member, run_dir = shell.fleet()["machines"]["m0"]["address"], shell.fleet()["run_dir"]
+    twin = shell.start(f"agent --join {member} -m a --state-dir twin --run-dir {run_dir}/twin")
+    twin.wait_for("trying to join again")
+    started = time.monotonic()
+    shell.start_agents("m0")
+    twin.wait_for("listening on")
+    assert time.monotonic() - started >= 3
+
+
 def test_an_absent_joiner_is_removed_and_joins_again_when_it_wakes(shell):
     found(shell, "--machines 4 --remove-after 5s")
     join(shell, "a")

@@ -14,3 +14,10 @@ def test_a_boot_makes_no_room_for_more_joins(shell):
     shell.start_agents("m0")
     work(shell, "m0", "a0", "save=text")
     assert "too small" in work(shell, "m0", "another", code=1)
+
+
+def test_jobs_that_have_retired_make_room_for_the_next(shell):
+    found(shell, "--machines 3 --workers 0 --agent-memory 96MiB --delivery-timeout 10min")
+    for job in range(12):
+        work(shell, "m0", f"job{job}", "retire")
+    assert "wait for the memory" in shell.agents["m0"].err.read_text()

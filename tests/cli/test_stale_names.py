@@ -3,7 +3,13 @@
 import json
 import shutil
 import signal
+import fcntl
+import os
+import re
+import shutil
+import signal
 import subprocess
+from pathlib import Path
 import time
 
 import pytest
@@ -214,3 +220,28 @@ def test_an_empty_disk_does_not_show_its_file_as_the_running_fleet(shell):
     power_off(shell, "m4", loses_disk=True)
     return_alone(shell, "m4")
     shell.run("fleet show -m m4", 4)
+
+
+def test_a_worker_that_retires_as_a_snapshot_begins_does_not_fail_it(shell):
+    shell.boot("--machines 1 --workers 1")
+    job, agent = keep_open(shell, "m0", "job", "retire"), shell.agents["m0"]
+    agent.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.pid, os.WUNTRACED)
+    snapshot = shell.start("snapshot --timeout 50s")
+    maps = Path(f"/proc/{snapshot.pid}/maps")
+    eventually(lambda: "/m0/state" in maps.read_text())
+    # Once its agent has answered, it opens the names again. A lease on a copy holds it up there.
+    names = Path(re.search(r"/\S+\.names", maps.read_text())[0])
+    original = names.rename(names.with_name("original"))
+    shutil.copy(original, names)
+    with names.open() as copy:
+        fcntl.fcntl(copy, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(copy, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        agent.send_signal(signal.SIGCONT)
+        eventually(lambda: fcntl.fcntl(copy, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        original.rename(names)
+        job.stdin.close()
+        assert job.finish() == 0
+        eventually(lambda: "job" not in shell.run("members"))
+    assert snapshot.finish() == 0
+    assert "w0" in snapshot.text() and "job" not in snapshot.text()

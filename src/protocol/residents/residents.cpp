@@ -320,12 +320,31 @@ void Residents::forget(const Resident& resident) {
   tenure.range.first = std::max(tenure.range.first, serial_of(resident.permit().incarnation) + 1);
   context_.view.header->tenure.store(tenure);
   by_id_[resident.id] = nullptr;
+  owed_at_.erase(resident.id);
   send_limits_.forget(resident.id);
   context_.host.remove_mailbox(resident.id);
   context_.view.permit(resident.id)->store({.worker = kVacantPermit});
 }
 
-void Residents::sweep() {
+// No sender says that it has its outcomes. But one whose machine has been heard for seconds since
+// the last status has them, unless it must ask which were dropped.
+bool Residents::have_senders_heard(const Resident& departed, const IsHeard& is_heard) {
+  constexpr Time kHeardFor = 2 * kSecond;
+  const auto owes_any = [&](Port* port) {
+    return port->mailbox.port->drops.any.load() != 0 ||
+           std::ranges::any_of(port->contacts.owners(), [&](WorkerId sender) {
+             return sender != Contacts::kNobody &&
+                    (port->correspondent(sender).owed || !is_heard(sender));
+           });
+  };
+  Time& owed_at = owed_at_[departed.id];
+  if (std::ranges::any_of(departed.ports_in_use(), owes_any) || departed.seen.untaken.known() ||
+      context_.stays.is_handing_over_state(departed.id))
+    owed_at = context_.now;
+  return context_.now - std::max({owed_at, departed.evicted_at, context_.awake_since}) >= kHeardFor;
+}
+
+void Residents::sweep(const IsHeard& is_heard) {
   const auto is_busy = [](const Port* port) {
     return port->outbox.bytes() != 0 || port->outbox.untaken() != 0 || port->inbox.uses_disk();
   };
@@ -343,9 +362,9 @@ void Residents::sweep() {
       return false;
     }
     const Time kept_for = 2 * context_.fleet.settings.delivery_timeout.count();
-    if (!is_in_the_way &&
-        (context_.now - resident->evicted_at < kept_for || context_.host.is_open(resident->id)))
-      return false;
+    const bool makes_room = have_senders_heard(*resident, is_heard) && !waiting_.empty();
+    const bool is_due = makes_room || context_.now - resident->evicted_at >= kept_for;
+    if (!is_in_the_way && (!is_due || context_.host.is_open(resident->id))) return false;
     forget(*resident);
     if (belongs(resident->id)) waiting_.push_back(resident->id);
     return true;
