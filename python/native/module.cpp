@@ -1,7 +1,8 @@
 // hearsay._native: the C API as plain functions. hearsay/_native.pyi gives their types.
 //
 // A call that may wait releases the GIL, and handles no signals: the package keeps such calls
-// short, or else they use `heeding_signals`. Calls that cannot wait keep the GIL, which costs less than passing it on.
+// short, or else they use `heeding_signals`. Calls that cannot wait keep the GIL, which costs less
+// than passing it on.
 #include <unistd.h>
 
 #include <cstring>

@@ -44,8 +44,8 @@ class AddressBook {
     SocketAddresses addresses;
     std::optional<Time> asked_at;      // While a lookup is under way.
     bool failing = false;              // The last lookup failed.
-    Time denied_since = kEndOfTime;  // Each since has said that there is no such name,
-    bool is_gone = false;  // and that is `kGoneAfter` ago.
+    Time denied_since = kEndOfTime;    // Each since has said that there is no such name,
+    bool is_gone = false;              // and that is `kGoneAfter` ago.
     std::optional<Time> sought_since;  // The first of a run of dials that have all failed.
     Time next_lookup_at = 0;
   };

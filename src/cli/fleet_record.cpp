@@ -105,7 +105,8 @@ Exit print_with_running_fleet(const std::string& text, const ViewOptions& option
 Fleet setup_of(const Names& names) {
   const os::RunFolder& folder = names.agent().view.site().folder;
   Fleet setup = must(load_fleet(folder.setup()).map_error([](Error error) {
-    error.detail += "; give a fleet file, which a machine that has joined keeps in its state folder";
+    error.detail +=
+        "; give a fleet file, which a machine that has joined keeps in its state folder";
     return error;
   }));
   // A container may have it mounted elsewhere than the agent has.

@@ -7,8 +7,10 @@
 #include "cli/command.hpp"
 #include "cli/table.hpp"
 #include "cli/view.hpp"
+#include "client/applying.hpp"
 #include "fleet/files.hpp"
 #include "ipc/departure.hpp"
+#include "os/clock.hpp"
 #include "os/lock.hpp"
 #include "os/mapping.hpp"
 #include "protocol/record/fleet_record.hpp"
@@ -20,6 +22,7 @@ struct LeaveOptions {
   std::string fleet;
   std::string machine;
   bool force = false;
+  bool is_stopping = false;
   std::optional<Duration> timeout = std::chrono::minutes(2);
 };
 
@@ -123,6 +126,13 @@ std::size_t check_the_rest(Observer& agent) {
   }
 }
 
+void announce_absence(const Names& names, Deadline deadline) {
+  const Result<> noted = os::retry_until(os::to_time(deadline), Errc::no_agent, [&] {
+    return apply(names.agent().view, {.wish = ApplicationForm::Wish::expect_absence});
+  });
+  if (!noted) warn("the fleet has not been told of the stop: " + noted.error().message());
+}
+
 Exit leave(const LeaveOptions& options) {
   using namespace std::chrono_literals;
   const Deadline deadline = deadline_after(options.timeout);
@@ -133,6 +143,7 @@ Exit leave(const LeaveOptions& options) {
   if (agent->status().state != AgentState::running)
     throw Failure(names.agent().view.site().no_agent("is not serving").value());
   if (!machine.retired) {
+    if (options.is_stopping && machine.joined) announce_absence(names, deadline);
     check_workers(names, machine);
     if (!options.force) await_idleness(names, machine, deadline);
     if (check_the_rest(*agent) < kSetSize)
@@ -172,6 +183,8 @@ void add_leave(CLI::App& app) {
                      "Which machine; by default the only one on this host");
   command.add_flag("--force", options.force,
                    "Evict open workers, and give up unread and unsent messages");
+  command.add_flag("--stopping", options.is_stopping,
+                   "Its agent will stop even if it cannot leave, so its absence is no outage");
   add_duration_option(command, "--timeout", options.timeout, "How long to wait; by default 2m");
   command.footer("Its workers keep their names and their saved state, and may join elsewhere.");
 }

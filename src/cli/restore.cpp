@@ -13,6 +13,7 @@
 #include "cli/saved_states.hpp"
 #include "cli/table.hpp"
 #include "cli/this_host.hpp"
+#include "client/applying.hpp"
 #include "protocol/epochs/numbers.hpp"
 #include "protocol/record/fleet_record.hpp"
 
@@ -85,7 +86,26 @@ std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId>
   return versions;
 }
 
-// Its machine has gone, so it joins on the first host that restores it.
+Result<> apply_patiently(const LocalAgent& agent, const ApplicationForm& form,
+                         const Options& options) {
+  return os::retry_until(os::to_time(deadline_after(options.timeout)), Errc::no_agent,
+                         [&] { return apply(agent.view, form); });
+}
+
+Likeness recognise(const Names& names, const Options& options, const WorkerEntry& worker,
+                   WorkerId id, std::uint64_t lineage) {
+  const Result<> was = apply_patiently(names.agent(),
+                                       {.wish = ApplicationForm::Wish::recognise,
+                                        .name = FixedText<64>(worker.name),
+                                        .incarnation = lineage,
+                                        .worker = id},
+                                       options);
+  if (was) return Likeness::same;
+  if (was.error().code == Errc::no_agent) throw Failure(was.error());
+  return was.error().code == Errc::unknown_worker ? Likeness::other : Likeness::unsure;
+}
+
+// Its machine has gone, so it joins on the first host that restores it, for as long as that takes.
 bool is_orphan(const Fleet& fleet, WorkerId id) {
   return fleet.machine(fleet.worker(id)->machine)->retired;
 }
@@ -167,7 +187,8 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
     return {"failed", {}, saved.doubt + "; --unchecked takes what is there", Exit::no_view};
   try {
     const WorkerEntry* entry = fleet.worker(name);
-    const bool joins = entry == nullptr || entry->retired || is_orphan(fleet, entry->id);
+    const bool is_member = entry != nullptr && !entry->retired;
+    const bool joins = !is_member || is_orphan(fleet, entry->id);
     const auto worker = open_worker({.fleet = options.fleet, .name = name, .join = joins},
                                     Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
@@ -184,9 +205,23 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
       must(worker->wait_for_copies(stamp, deadline_after(options.timeout)));
       return {"restored", stamp};
     };
-    // Without a close, the worker would be reported as crashed.
-    const std::unique_ptr<Worker, void (*)(Worker*)> closer(
-        worker.get(), [](Worker* open) { std::ignore = open->close(Clock::now()); });
+    const LocalAgent agent = must(agent_of(*worker));
+    const auto close = [&](Worker* open) {
+      // Otherwise it would be reported as crashed.
+      std::ignore = open->close(Clock::now());
+      if (!joins) return;
+      // No host need have room for all the workers of the machines that have ever left.
+      const Result<> gone = apply_patiently(
+          agent,
+          {.wish = ApplicationForm::Wish::hand_back,
+           .name = FixedText<64>(name),
+           .incarnation = open->incarnation(),
+           .group = FixedText<64>(is_member ? fleet.machine(entry->machine)->name : ""),
+           .worker = open->id()},
+          options);
+      if (!gone) warn(gone.error().message());
+    };
+    const std::unique_ptr<Worker, decltype(close)> closer(worker.get(), close);
     return publish();
   } catch (const Failure& failure) {
     return {"failed", {}, failure.what(), failure.code()};
@@ -233,7 +268,9 @@ Exit restore(const Options& options) {
   const auto is_local = [&](WorkerId id) {
     return host.running.contains(fleet.worker(id)->machine) || is_orphan(fleet, id);
   };
-  const SavedStates all = read_saved_states(options.saved, fleet, confirmed.lineage, is_local);
+  const SavedStates all =
+      read_saved_states(options.saved, fleet, confirmed.lineage, is_local,
+                        std::bind_front(recognise, std::cref(names), std::cref(options)));
   const std::map<WorkerId, SavedState>& saved = all.members;
 
   // Opening a worker needs it stopped, so it is done only where needed.

@@ -102,8 +102,8 @@ std::int64_t written_at_ms(const fs::path& path) {
 class SavedReader {
  public:
   SavedReader(const SavedInput& input, const Fleet& fleet, std::uint64_t lineage,
-              const std::function<bool(WorkerId)>& wanted)
-      : input_(input), fleet_(fleet), lineage_(lineage), wanted_(wanted) {}
+              const std::function<bool(WorkerId)>& wanted, const Recognise& recognise)
+      : input_(input), fleet_(fleet), lineage_(lineage), wanted_(wanted), recognise_(recognise) {}
 
   void read_folder() {
     const fs::path& folder = input_.path;
@@ -209,6 +209,13 @@ class SavedReader {
             .taken_at = std::clamp<Time>(ms, 0, kEndOfTime / kMillisecond) * kMillisecond};
   }
 
+  // Another lineage may have given its id out again.
+  [[nodiscard]] Likeness likeness_of(const WorkerEntry& worker, const JoinedAs& joined) const {
+    if (joined.lineage == format_fleet_id(lineage_))
+      return joined.id == worker.id ? Likeness::same : Likeness::other;
+    return recognise_(worker, joined.id, std::strtoull(joined.lineage.c_str(), nullptr, 16));
+  }
+
   void check_size(const std::string& place, std::size_t bytes) const {
     if (const std::size_t limit = fleet_.settings.max_state_bytes; bytes > limit)
       refuse(place, "the state is over max_state_bytes, which is " + rough_size(limit));
@@ -229,15 +236,14 @@ class SavedReader {
     if (worker->retired) return warn(name + " is retired, so its state is left out");
     // With more moves than the worker has made, a line that names no fleet is taken for another's.
     if (!seal_ && least_moves_of(stamp.incarnation) > worker->moves) stamp = {};
-    // Each worker of a name counts its moves anew, so their stamps cannot be compared. Another
-    // lineage may have given its id out again.
-    if (had_joined &&
-        (joined->second.id != worker->id || joined->second.lineage != format_fleet_id(lineage_)))
-      stamp = {};
+    // Each worker of a name counts its moves anew, so their stamps cannot be compared.
+    const Likeness likeness =
+        had_joined && stamp.known() ? likeness_of(*worker, joined->second) : Likeness::same;
+    if (likeness == Likeness::other) stamp = {};
     if (bytes) {
       SavedState& state = states.members[worker->id] = state_at(stamp);
       state.bytes = wanted_(worker->id) ? *bytes : "";
-      state.names_worker &= had_joined == worker->joined;
+      state.names_worker &= had_joined == worker->joined && likeness == Likeness::same;
     }
     if (unsure) doubt(*worker, stamp, kWasOutOfReach);
   }
@@ -312,6 +318,7 @@ class SavedReader {
   const Fleet& fleet_;
   const std::uint64_t lineage_;
   const std::function<bool(WorkerId)>& wanted_;
+  const Recognise& recognise_;
   bool is_of_this_fleet_ = false;
   std::map<std::string, JoinedAs> joined_;
   std::set<std::string> entries_;  // The names read, with or without a state.
@@ -322,8 +329,9 @@ class SavedReader {
 }  // namespace
 
 SavedStates read_saved_states(const SavedInput& input, const Fleet& fleet, std::uint64_t lineage,
-                              const std::function<bool(WorkerId)>& wanted) {
-  SavedReader reader(input, fleet, lineage, wanted);
+                              const std::function<bool(WorkerId)>& wanted,
+                              const Recognise& recognise) {
+  SavedReader reader(input, fleet, lineage, wanted, recognise);
   if (input.path == "-") {
     reader.read_lines(std::cin);
   } else if (fs::is_directory(input.path)) {

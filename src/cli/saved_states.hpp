@@ -32,10 +32,15 @@ struct SavedInput {
   bool unchecked = false;
 };
 
+// Whether a member is the worker that had its name, and that id, in another lineage.
+enum class Likeness : std::uint8_t { same, unsure, other };
+using Recognise = std::function<Likeness(const WorkerEntry&, WorkerId id, std::uint64_t lineage)>;
+
 // Checks all of it, and throws a usage error that names the file or line of the first mistake.
 // Returns an entry for each worker that has a state or a doubt. It keeps only
 // the bytes that are `wanted`, since a whole fleet's need not fit in memory.
 SavedStates read_saved_states(const SavedInput& input, const Fleet& fleet, std::uint64_t lineage,
-                              const std::function<bool(WorkerId)>& wanted);
+                              const std::function<bool(WorkerId)>& wanted,
+                              const Recognise& recognise);
 
 }  // namespace hearsay::cli

@@ -4,6 +4,7 @@
 
 #include "client/applying.hpp"
 #include "client/finder.hpp"
+#include "client/interrupter.hpp"
 #include "ipc/reserves.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -161,8 +162,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
   const std::uint64_t request = Endpoint::request(seat.mailbox, view.now(), entrant.news_subjects,
                                                   entrant.role, entrant.fresh_queue);
   seat.agent_bell.ring();
-  // However short the timeout, an agent that is running gets the time to answer. A signal ends
-  // that extra time, so that a caller who polls in order to handle signals can do so.
+  // However short the timeout, an agent that is running gets the time to answer.
   for (Time until = std::max(deadline, os::now() + kSecond);;) {
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
@@ -174,7 +174,8 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
     const Time now = os::now();
     if (now >= until || view.removed(now) || seat.memory.is_unlinked()) break;
     header.life.store(view.view().time_at(now), std::memory_order_relaxed);
-    if (!os::futex_wait(header.futex, seen, std::min(until, now + kLifeEvery))) until = deadline;
+    if (has_caller_given_up()) break;
+    os::futex_wait(header.futex, seen, std::min(until, now + Interrupter::kAskedEvery));
   }
   if (const Permit permit = seat.permit->load(); permit.is_held)
     return explain_hold(view.view(), entrant, permit.held_by);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "client/interrupter.hpp"
 #include "ipc/desks.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -15,6 +16,8 @@ std::string wish_in_words(const ApplicationForm& form, const std::string& machin
   using enum ApplicationForm::Wish;
   if (form.wish == enter_group) return "enter group " + form.group.text();
   if (form.wish == leave_group) return "leave its group";
+  if (form.wish == hand_back) return "give up its room on machine " + machine;
+  if (form.wish == recognise) return "be told from its namesakes";
   return (form.wish == retire ? "retire from machine " : "join machine ") + machine;
 }
 
@@ -30,7 +33,7 @@ void Applicant::post() {
   const Time now = view_.now();
   form_.until = now + ApplicationBoard::kLease;
   warrant_.reset();
-  if (form_.wish == join || form_.wish == take_over || form_.wish == finalize) {
+  if (form_.wish != enter_group && form_.wish != leave_group) {
     // The agent says so if one is needed and this user cannot make it.
     const std::filesystem::path folder = view_.site().folder.path / form_.warrant();
     if (mkdir(folder.c_str(), S_IRWXU) == 0) warrant_.reset(new std::filesystem::path(folder));
@@ -56,13 +59,14 @@ Result<> Applicant::await_ruling(bool waits) {
     if (is_over) return fail(Errc::no_agent, "the agent is not responding");
     if (!application_) post();
     if (!waits) return fail(Errc::timed_out);
+    if (has_caller_given_up()) return fail(Errc::no_agent, "the agent had not answered yet");
     os::futex_wait(header.futex, header.futex.load(), os::now() + kLookEvery);
   }
 }
 
 Result<> Applicant::proceed(bool waits) {
   return await_ruling(waits).map_error([&](const Error& error) {
-    if (form_.wish == ApplicationForm::Wish::finalize) return error;
+    if (form_.name.text().empty()) return error;
     return Error{error.code,
                  fmt::format("worker {} cannot {}: {}", form_.name.text(),
                              wish_in_words(form_, view_.site().machine_name), error.message())};

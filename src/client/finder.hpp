@@ -43,7 +43,7 @@ class Finder {
   [[nodiscard]] tl::unexpected<Error> lacks(const LocalAgent& agent,
                                             const std::string& worker) const;
 
-  std::filesystem::path file_;  // Empty if a folder was given.
+  std::filesystem::path file_;     // Empty if a folder was given.
   std::filesystem::path run_dir_;  // Empty if no fleet was given.
   std::optional<std::uint64_t> fleet_id_;
   Access access_;

@@ -3,12 +3,16 @@
 
 #include <utility>
 
+#include "base/time.hpp"
+
 namespace hearsay {
 
 // Such a wait cannot be cut into slices as others are. A request that is given up may still be
 // granted, and an incarnation that nobody takes up counts as crashed. So no signal ends the wait.
 // It asks the binding instead, which alone knows whether its caller has given up.
 struct Interrupter {
+  static constexpr Time kAskedEvery = 10 * kMillisecond;
+
   bool (*has_given_up)(void* context) = nullptr;
   void* context = nullptr;
 };

@@ -28,8 +28,18 @@ struct FixedText {
 };
 
 struct ApplicationForm {
-  enum class Wish : std::uint64_t { join, take_over, retire, enter_group, leave_group, finalize };
-  static constexpr Wish kLastWish = Wish::finalize;
+  enum class Wish : std::uint64_t {
+    join,
+    take_over,
+    retire,
+    enter_group,
+    leave_group,
+    finalize,
+    hand_back,  // `group` has the name of its old machine.
+    recognise,  // Only asks whether it was `worker` in the lineage that `incarnation` has.
+    expect_absence
+  };
+  static constexpr Wish kLastWish = Wish::expect_absence;
   static constexpr std::uint64_t kByName = ~std::uint64_t{0};
 
   Wish wish = Wish::join;

@@ -117,6 +117,19 @@ def test_a_member_that_has_just_started_gives_no_machines_place_away(shell):
     assert time.monotonic() - started >= 3
 
 
+def test_an_empty_disk_joins_under_the_name_of_a_machine_that_was_just_retired(shell):
+    found(shell, "--machines 3")
+    join(shell, "a")
+    eventually(lambda: metric(shell, "a", "record_seated"))
+    power_off(shell, "a", loses_disk=True)
+    shell.run("fleet retire machine a")
+    eventually(lambda: machines(shell, "m0") == 3)
+    start_joiner(shell, "a")
+    eventually(lambda: shell.agents["a"].poll() is not None or machines(shell, "m0") == 4)
+    assert shell.agents["a"].poll() is None
+    shell.wait_until_all_heard()
+
+
 def test_an_absent_joiner_is_removed_and_joins_again_when_it_wakes(shell):
     found(shell, "--machines 4 --remove-after 5s")
     join(shell, "a")

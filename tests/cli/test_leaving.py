@@ -5,7 +5,7 @@ import signal
 from pathlib import Path
 
 from conftest import eventually
-from test_joining import found, join, kill
+from test_joining import found, join, kill, machines, power_off
 from test_stale_names import keep_open, work
 
 
@@ -65,3 +65,17 @@ def test_a_run_folder_that_is_removed_is_no_success(shell):
     shutil.rmtree(folder, ignore_errors=True)
     if leaving.finish() == 0:
         eventually(lambda: "\nx = " not in shell.run("fleet show -m m0", None))
+
+
+def test_machines_that_stop_after_a_refused_leave_are_no_outage(shell):
+    found(shell, "--machines 5 --workers 0 --remove-after 5s")
+    nodes = [f"n{number}" for number in range(6)]
+    join(shell, *nodes)
+    for node in nodes:
+        keep_open(shell, node, f"on-{node}")
+    for hook in [shell.start(f"leave --stopping -m {node}") for node in nodes]:
+        assert hook.finish() == 1
+    for node in nodes:
+        power_off(shell, node)
+    eventually(lambda: machines(shell, "m0") == 5)
+    shell.wait_until_all_heard()

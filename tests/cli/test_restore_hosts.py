@@ -136,7 +136,9 @@ def test_a_machine_that_joined_on_this_host_is_not_called_elsewhere(shell: Shell
             Path("/dev/shm/hearsay").rmdir()
 
 
-def test_workers_whose_machines_have_left_take_no_room_where_they_are_restored(shell: Shell) -> None:
+def test_workers_whose_machines_have_left_take_no_room_where_they_are_restored(
+    shell: Shell,
+) -> None:
     found(shell, "--machines 3 --workers 0 --agent-memory 96MiB")
     names = {machine: [f"{machine}{number}" for number in range(4)] for machine in "abc"}
     for machine, workers in names.items():

@@ -1,16 +1,14 @@
 """Backups, fetches and edits that go by names which the fleet has since changed."""
 
-import json
-import shutil
-import signal
 import fcntl
+import json
 import os
 import re
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 import time
+from pathlib import Path
 
 import pytest
 from conftest import eventually
@@ -213,6 +211,30 @@ def test_an_id_of_another_lineage_does_not_show_whose_a_backup_is(shell):
     work(shell, "m0", "a", "save=newer")
     assert restore(shell, "saved.jsonl --unchecked") == {"a": "kept"}
     assert shell.until("fetch a") == "newer"
+
+
+def test_a_backup_replaces_the_older_version_that_a_recovery_brings_back(shell):
+    found(shell, "--machines 4 --workers 0")
+    work(shell, "m0", "a", "save=monday")
+    keeper = eventually(lambda: [m for m in ("m1", "m2", "m3") if metric(shell, m, "copies_kept")])[
+        0
+    ]
+    shell.until(f"status -m {keeper} --safe-to-stop")
+    shell.agents[keeper].terminate()
+    shell.agents[keeper].finish()
+    power_off(shell, keeper)
+    work(shell, "m0", "a", "save=tuesday")
+    shell.until("snapshot")
+    back_up(shell)
+    rest = list(shell.agents)
+    for machine in rest:
+        power_off(shell, machine, loses_disk=True)
+    shell.start_agents(keeper)
+    shell.until(f"fleet recover -m {keeper}")
+    shell.start_agents(*rest)
+    assert shell.until("fetch a -m m0") == "monday"
+    assert restore(shell, "saved.jsonl --timeout 50s") == {"a": "restored"}
+    assert shell.until("fetch a") == "tuesday"
 
 
 def test_an_empty_disk_does_not_show_its_file_as_the_running_fleet(shell):

@@ -166,7 +166,8 @@ TEST(Forking, LeavesAPayloadToTheParentAndItsCopyToTheChild) {
   const std::string copy(as_text(message.payload));
   EXPECT_TRUE(succeeds(forked([&] {
     const auto* payload = reinterpret_cast<const char*>(message.payload.data());
-    return syscall(SYS_faccessat, AT_FDCWD, payload, F_OK) != 0 && errno == EFAULT && copy == "in hand";
+    return syscall(SYS_faccessat, AT_FDCWD, payload, F_OK) != 0 && errno == EFAULT &&
+           copy == "in hand";
   })));
   EXPECT_EQ(as_text(message.payload), "in hand");
   EXPECT_TRUE(b->confirm(message.id) && a->flush(patiently()));

@@ -58,7 +58,8 @@ struct MachineContext {
   bool is_record_failing = false;  // The incarnation record's last write failed, or hangs.
   // By each machine's own last word, this one's included.
   std::bitset<kMaxMachines> failing_disks;  // They refuse or hang.
-  std::bitset<kMaxMachines> lost_copies;    // Of a set that names them, and has yet to change.
+  std::bitset<kMaxMachines> voteless;  // They cannot write `record`, though they may keep copies.
+  std::bitset<kMaxMachines> lost_copies;  // Of a set that names them, and has yet to change.
   std::mt19937_64 random;
   Time now;
   Time started_at;

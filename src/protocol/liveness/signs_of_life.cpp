@@ -14,6 +14,7 @@ constexpr Time kQueueSettles = 500 * kMillisecond;
 constexpr unsigned kIsNewBoot = 1;
 constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
+constexpr unsigned kIsVoteless = 8;
 
 }  // namespace
 
@@ -80,7 +81,8 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
     has_new_count |= has_settled_anew(queues_[count++], *resident, life.unread);
   }
   const unsigned flags = (context_.failing_disks[context_.self] ? kDiskFails : 0) |
-                         (context_.lost_copies[context_.self] ? kHasLostCopies : 0);
+                         (context_.lost_copies[context_.self] ? kHasLostCopies : 0) |
+                         (context_.voteless[context_.self] ? kIsVoteless : 0);
   // It speaks of this moment, so its end needs no new roll.
   const bool is_new_boot =
       context_.identity.run == 1 && first_start_at_ > context_.now - kNewBootFor;
@@ -221,6 +223,7 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const unsigned flags = in.empty() ? 0 : in.byte();
   if (!in.ok()) return;
   if ((flags & kIsNewBoot) != 0) roster_.note_new_boot(machine, source.written_at);
+  context_.voteless[machine] = (flags & kIsVoteless) != 0;
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
   context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
   const std::uint64_t epoch = source.edition.epoch;

@@ -76,6 +76,16 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const Enrolment& enrolm
   }
   // An entry may need its own vote.
   if (enrolment.fleet_id) return std::nullopt;
+  // In that place it would be removed at once, and then pass for the one that was dismissed.
+  if (known->is_dismissed) {
+    const RemoveMachine removal{known->id, known->revision};
+    if (!able) return fail(able.error());
+    if (!refusal_of(record_.current(), removal)) return removal;
+    return fail(Errc::no_agent,
+                fmt::format("the fleet still counts on the retired machine {}: if this lasts, run "
+                            "`hearsay fleet write-off {}`",
+                            known->name, known->name));
+  }
   EditMachine edit{known->revision, known->as_listed()};
   edit.machine.take_addresses_of(machine);
   edit.machine.zone = machine.zone;

@@ -23,8 +23,17 @@ void Janitor::propose(RecordChange change, std::string news) {
                   logging(context_.host, std::move(news)));
 }
 
+// A machine that said that it may stay away is no sign of a fault, here or there.
 bool Janitor::is_outage_wide() const {
-  const Pulse pulse = context_.view.header->pulse.load();
+  Pulse pulse = context_.view.header->pulse.load();
+  if (pulse.machines - pulse.machines_heard > 1) {
+    const auto excused = std::ranges::count_if(record_.current().machines, [&](const auto& one) {
+      return one.may_stay_away && !one.retired && !roster_.is_heard(one.id);
+    });
+    pulse.machines -= std::min<std::uint32_t>(excused, pulse.machines - pulse.machines_heard);
+    pulse.hears_most |=
+        excused != 0 && 2 * pulse.machines_heard > pulse.machines && !context_.needs_third_disk;
+  }
   const std::uint32_t unheard = pulse.machines - pulse.machines_heard;
   return !pulse.is_reliable(context_.now) || (unheard > 1 && 4 * unheard >= pulse.machines);
 }

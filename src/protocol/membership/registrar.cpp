@@ -4,6 +4,7 @@
 
 #include "ipc/desks.hpp"
 #include "protocol/membership/boot_room.hpp"
+#include "protocol/membership/restoring.hpp"
 #include "protocol/membership/rulings.hpp"
 
 namespace hearsay {
@@ -143,6 +144,29 @@ Registrar::Step Registrar::leave_group(const RecordedWorker* worker,
   return edit;
 }
 
+Registrar::Step Registrar::give_up_room(const RecordedWorker* worker,
+                                        const ApplicationForm& form) const {
+  if (!check_is_current(worker, form)) return std::nullopt;
+  return hand_back(record_.current(), *worker, form.group.text());
+}
+
+Registrar::Step Registrar::expect_absence() {
+  constexpr Time kLongestStop = 120 * kSecond;
+  if (!record_.is_named()) return fail(Errc::no_agent, "this machine has yet to be admitted");
+  const RecordedMachine& self = *record_.current().machines.find(context_.self);
+  stops_by_ = context_.now + kLongestStop;
+  if (self.may_stay_away) return std::nullopt;
+  return ExpectAbsence{{self.id, self.admitted}, true};
+}
+
+// The machine has come back, or was not stopped after all.
+void Registrar::end_absence() {
+  const RecordedMachine* self = record_.current().machines.find(context_.self);
+  if (context_.now < stops_by_ || !record_.is_named() || !self->may_stay_away) return;
+  stops_by_ = context_.now + ApplicationBoard::kRulingTime;
+  record_.propose(ExpectAbsence{{self->id, self->admitted}, false}, stops_by_, {});
+}
+
 bool Registrar::only_sends(WorkerId worker) const {
   const Result<std::byte*> memory = context_.host.map_mailbox(worker, sizeof(MailboxHeader));
   return memory && Mailbox(*memory, context_.plan.geometry).header->only_sends.load() != 0;
@@ -209,6 +233,18 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
     return check_warrant(form, "finalize").and_then([&] { return finalize(form.began); });
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
+  if (form.wish == Wish::expect_absence)
+    return check_warrant(form, "announce a stop").and_then([&] { return expect_absence(); });
+  if (form.wish == Wish::recognise) {
+    if (worker == nullptr) return fail(Errc::unknown_worker);
+    return check_was(record_.current(), *worker, form.worker, form.incarnation).map([] {
+      return std::optional<RecordChange>();
+    });
+  }
+  if (form.wish == Wish::hand_back)
+    return check_warrant(form, "hand a worker back").and_then([&] {
+      return give_up_room(worker, form);
+    });
   if (form.wish == Wish::retire) return retire(worker, form);
   if (form.wish == Wish::leave_group) return leave_group(worker, form);
   if (form.wish == Wish::enter_group) return enter_group(worker, form.group.text());
@@ -253,6 +289,7 @@ void Registrar::update() {
     sampled_at_ = context_.now;
     old_entry_ = std::exchange(sampled_entry_, record_.current().entry);
     end_drains();
+    end_absence();
   }
   const std::uint64_t posted = board_->posted.load();
   if (!std::exchange(is_any_put_off_, false) && posted_ == posted) return;

@@ -37,6 +37,9 @@ class Registrar {
                                           const ApplicationForm& form) const;
   [[nodiscard]] Result<> check_warrant(const ApplicationForm& form, std::string_view deed) const;
   [[nodiscard]] bool only_sends(WorkerId worker) const;
+  [[nodiscard]] Step give_up_room(const RecordedWorker* worker, const ApplicationForm& form) const;
+  [[nodiscard]] Step expect_absence();
+  void end_absence();
   void end_drains();
   [[nodiscard]] Result<> check_room() const;
 
@@ -53,6 +56,7 @@ class Registrar {
   EntryNumber old_entry_ = 0;
   EntryNumber sampled_entry_ = 0;
   Time sampled_at_ = kLongAgo;
+  Time stops_by_ = kLongAgo;         // Until then, its word that it may stay away stands.
   Time levels_asked_at_ = kLongAgo;  // When it proposed the last `AskLevels` that was made.
   bool is_any_put_off_ = false;
   bool is_asking_levels_ = false;

@@ -222,6 +222,12 @@ class Editor {
     machine.may_have_ownerless = machine.keeps_ownerless = false;
   }
 
+  void make(const HandBackWorker& change) { make(move_of(record_, change)); }
+
+  void make(const ExpectAbsence& change) {
+    record_.machines.edit(change.machine.id).may_stay_away = change.may_stay_away;
+  }
+
   void make(const RestIds& change) { record_.rested = change.through; }
 
   void make(const AskLevels& /*change*/) {

@@ -148,6 +148,27 @@ struct RemoveMachine {
   bool is_own_word = false;  // It has evicted its workers, so it is written off too.
 };
 
+// Moves a worker to a machine that is written off, as if that had left with it, so that it takes no
+// machine's room. Expects that revision, and the worker to be one that outlasts the machine.
+struct HandBackWorker {
+  WorkerId worker = 0;
+  EntryNumber revision = 0;
+  MachineId machine = 0;
+};
+
+inline EditWorker move_of(const FleetRecord& record, const HandBackWorker& change) {
+  EditWorker move{change.revision, record.workers.find(change.worker)->as_listed()};
+  move.worker.machine = change.machine;
+  ++move.worker.moves;
+  return move;
+}
+
+// Sets `RecordedMachine::may_stay_away`.
+struct ExpectAbsence {
+  AdmittedMachine machine;
+  bool may_stay_away = false;
+};
+
 // Raises `FleetRecord::rested`.
 struct RestIds {
   EntryNumber through = 0;
@@ -173,10 +194,11 @@ struct RaiseLevel {
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
-using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
-                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
-                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel,
-                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline, Absorb>;
+using RecordChange =
+    std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
+                 ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
+                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle,
+                 Sideline, Absorb, HandBackWorker, ExpectAbsence>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

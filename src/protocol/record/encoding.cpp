@@ -54,7 +54,7 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   io.number(machine.newest_level, 1 << 16);
   if (!io.has_format(2)) return;
   io.flags(machine.owes_level, machine.is_dismissed, machine.is_disk_failing, machine.may_have_past,
-           machine.may_have_ownerless, machine.keeps_ownerless);
+           machine.may_have_ownerless, machine.keeps_ownerless, machine.may_stay_away);
 }
 
 void fields(auto& io, Is<CopySet> auto& set) {
@@ -225,6 +225,17 @@ void fields(auto& io, Is<RemoveMachine> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.number(change.revision);
   io.flags(change.is_own_word);
+}
+
+void fields(auto& io, Is<HandBackWorker> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.revision);
+  io.number(change.machine, kMaxMachines);
+}
+
+void fields(auto& io, Is<ExpectAbsence> auto& change) {
+  fields(io, change.machine);
+  io.flags(change.may_stay_away);
 }
 
 void fields(auto& io, Is<RestIds> auto& change) { io.number(change.through); }

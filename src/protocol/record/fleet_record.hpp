@@ -42,6 +42,7 @@ struct RecordedMachine : MachineEntry {
   std::uint16_t workers = 0;     // How many it has that are not retired.
   Level newest_level = 0;        // That its agent has, if it has said so. Otherwise the fleet's.
   bool owes_level = false;       // It has not said so since `FleetRecord::levels_asked`.
+  bool may_stay_away = false;    // Its agent said so as it stopped, having failed to leave.
   bool is_dismissed = false;     // An operator retired it.
   bool is_disk_failing = false;  // Or hung, and has long been.
   // These two last until it says otherwise, by `Settle`. Its disk may have a record from before a

@@ -77,6 +77,8 @@ void RecordCarrier::follow() {
 void RecordCarrier::tick() {
   std::erase_if(outboxes_,
                 [&](const auto& one) { return one.second.sent == 0 && !in_reach(one.first); });
+  if (context_.now - context_.tuning.state.disk_timeout > storing_since_)
+    context_.voteless[context_.self] = true;
   if (context_.now / kTick % 4 != 0) return;
   Metrics& metrics = context_.metrics;
   metrics.record_can_change = keeper_->hears_enough_witnesses() ? 1 : 0;
@@ -103,7 +105,10 @@ void RecordCarrier::on_new_life() {
 }
 
 void RecordCarrier::store(const StoreJob& job, Stores::Then then) {
+  storing_since_ = context_.now;
   context_.stores.store(job, [this, then = std::move(then)](const Result<>& result) {
+    storing_since_ = kEndOfTime;
+    context_.voteless[context_.self] = !result;
     then(result);
     keeper_->wake();
   });

@@ -78,6 +78,7 @@ class RecordCarrier final : consensus::Surroundings {
   std::map<MachineId, Outbox> outboxes_;
   std::weak_ptr<const consensus::Blob> last_word_;  // The witnesses share one bid.
   std::map<MachineId, Buffer> partial_words_;
+  Time storing_since_ = kEndOfTime;
   Time hand_over_until_ = kEndOfTime;
   std::unique_ptr<consensus::Keeper> keeper_;
 };

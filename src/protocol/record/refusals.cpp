@@ -177,6 +177,22 @@ Verdict check(const FleetRecord& record, const RemoveMachine& change) {
   return check_edit(record, record.machines, machine, change.revision);
 }
 
+Verdict check(const FleetRecord& record, const HandBackWorker& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
+  const EditWorker move = move_of(record, change);
+  const RecordedMachine& home = *record.machines.find(change.machine);
+  if (!home.written_off || !may_outlast(move.worker, home))
+    return refuse(invalid, "worker {} cannot be left with machine {}", move.worker.name, home.name);
+  // It must be able to come back, and late moves leap.
+  if (is_late(move.worker.moves + 1)) return refuse_moves(move.worker);
+  return check_edit(record, record.workers, move.worker, change.revision);
+}
+
+Verdict check(const FleetRecord& record, const ExpectAbsence& change) {
+  return check_life(record, change.machine);
+}
+
 Verdict check(const FleetRecord& record, const RestIds& change) {
   if (change.through > record.rested && change.through <= record.entry) return {};
   return refuse(outdated, "those ids have rested already, or are not yet free");

@@ -84,7 +84,6 @@ class SetUpkeep {
   std::set<WorkerId> scattered_;  // Those of the whole fleet, if this machine may keep strays.
   std::set<WorkerId> due_;
   Time review_at_ = 0;
-  Time seated_until_ = 0;
   Time count_at_ = 0;
   Time trial_at_ = 0;
   Time trial_rest_ = 0;  // It grows while trials show nothing.

@@ -68,11 +68,15 @@ void SetUpkeep::tell_operator(Impasse impasse) {
 void SetUpkeep::report() {
   std::uint64_t lacking = 0;
   std::uint64_t awaited = scattered_.size() + (record_.is_named() && store_.is_open() ? 0 : 1);
-  // A retired witness is still waited for, until the others have stored that it is none.
-  if (record_.current().witnesses.contains(context_.self))
-    seated_until_ = context_.now + context_.tuning.record.store_gap;
-  if (const RecordedMachine* self = record_.current().machines.find(context_.self))
-    awaited += self->retired && context_.now <= seated_until_ ? 1 : 0;
+  // A retired witness is still waited for, until the others have stored that it is none. Only the
+  // next entry shows that.
+  const FleetRecord& record = record_.current();
+  if (const RecordedMachine* self = record.machines.find(context_.self);
+      self != nullptr && self->retired)
+    awaited +=
+        record.witnesses.contains(self->id) || (record.seated == record.entry && record.entry != 1)
+            ? 1
+            : 0;
   bool has_lost = false;
   Impasse impasse;
   if (record_.current().entry == 0)
@@ -98,8 +102,8 @@ void SetUpkeep::report() {
   context_.metrics.copies_awaited = awaited;
   MachineList failing;
   for (const MachineEntry& one : context_.fleet.machines) {
-    if (context_.failing_disks[one.id] && !one.retired && one.id != context_.self &&
-        placement_.is_present(one.id))
+    if ((context_.failing_disks[one.id] || context_.voteless[one.id]) && !one.retired &&
+        one.id != context_.self && placement_.is_present(one.id))
       failing.insert(one.id);
   }
   context_.metrics.peer_disks_failing = failing.size();

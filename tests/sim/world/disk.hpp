@@ -37,8 +37,9 @@ class Disk : public RecordFiles {
   CopyFile copies;
   Time hung_until = 0;  // No job on the copies ends before this true time.
   Time latency = 2 * kMillisecond;
-  int full = 0;     // While not 0, every write fails.
-  int failing = 0;  // While not 0, syncs fail.
+  int full = 0;                        // While not 0, every write fails.
+  bool lacks_room_for_record = false;  // The other files need no new block.
+  int failing = 0;                     // While not 0, syncs fail.
 
  private:
   struct Spill {

@@ -52,7 +52,8 @@ spec:
             - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
           lifecycle:
-            # A drained node leaves the fleet. One with workers or queues refuses, and so stays.
+            # A drained node leaves the fleet. One with workers or queues refuses, and so stays
+            # until it has been away for `remove_after`.
             # Each refusal takes 2 s, so a worker has 10 s to begin its drain, and 45 s to end it.
             preStop:
               exec:
@@ -61,7 +62,7 @@ spec:
                   - -c
                   - |
                     {{- include "hearsay.nameMachine" $ | nindent 20 }}
-                    for try in 1 2 3 4 5; do hearsay leave --timeout 9s && break; done; true
+                    for try in 1 2 3 4 5; do hearsay leave --stopping --timeout 9s && break; done; true
           volumeMounts:
             - {name: key, mountPath: /etc/hearsay-key, readOnly: true}
             - {name: run, mountPath: /run/hearsay}
