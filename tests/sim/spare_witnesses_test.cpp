@@ -30,14 +30,13 @@ TEST_F(SpareWitnesses, DoNotIncludeOneWhoseBootIsNotAdmitted) {
 
 // Nothing is published, so m3 writes only for the sake of m4's boot.
 TEST_F(SpareWitnesses, DoNotIncludeADiskThatHangsOverAnothersBoot) {
-  // A write takes an eighth of this at least, which outlasts the seven seconds below.
-  rig.computers[3].disk.latency = 60 * kSecond;
+  // This outlasts the seven seconds below.
+  rig.computers[3].disk.stores_hung_until = rig.computers[3].timeline.now() + 60 * kSecond;
   boot(4);
   rig.run_for(5 * kSecond);
   cut_power(4);
   rig.run_for(2 * kSecond);
   EXPECT_TRUE(are_too_few() && metrics(0).peer_disks_failing == 1);
-  rig.computers[3].disk.latency = kMillisecond;
   EXPECT_TRUE(rig.run_until([&] { return !are_too_few(); }, 60 * kSecond));
 }
 
@@ -59,7 +58,7 @@ TEST_F(RetiredWitness, IsNotMissedAfterItsYesHoweverSlowTheOtherDisksAre) {
   for (std::size_t machine = 0; machine < 3; ++machine)
     rig.computers[machine].disk.latency = 1900 * kMillisecond;
   install(with_retirements(first_file(), {3}, 0));
-  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(3); }, 90 * kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return metrics(3).record_seated == 0 && is_safe_to_stop(3); }, 90 * kSecond));
   power_off({0, 1, 2, 3});
   for (std::size_t machine = 0; machine < 3; ++machine) {
     rig.computers[machine].disk.latency = kMillisecond;

@@ -36,6 +36,7 @@ class Disk : public RecordFiles {
 
   CopyFile copies;
   Time hung_until = 0;  // No job on the copies ends before this true time.
+  Time stores_hung_until = 0;  // Likewise for the two records.
   Time latency = 2 * kMillisecond;
   int full = 0;                        // While not 0, every write fails.
   bool lacks_room_for_record = false;  // The other files need no new block.
