@@ -23,6 +23,9 @@ func (w *Worker) Close(ctx context.Context) error {
 		return ErrClosed
 	}
 	w.poller.wake()
+	// A receive that began before may still take a message.
+	w.copying.Lock()
+	w.copying.Unlock()
 	w.awaitHandlers(ctx)
 	_ = w.handle.do(func() { C.hearsay_worker_begin_close(w.worker) })
 	flushed := w.Flush(ctx)

@@ -108,3 +108,36 @@ func TestACancellationDoesNotWaitForTheAgentsAnswer(t *testing.T) {
 	}
 	t.Fatal("each call outlasted its context")
 }
+
+func TestCloseWaitsForAMessageThatIsBeingTaken(t *testing.T) {
+	f := newFleet(t, "--delivery-timeout=120s")
+	sender := f.open("w2")
+	for until := time.Now().Add(4 * time.Second); time.Now().Before(until); must(sender.Outcomes()) {
+		w := must(hearsay.Open(f.ctx, hearsay.Options{Fleet: f.file, Name: "w0"}))
+		for count := 0; count < 50; count++ {
+			_, _ = sender.TrySend(w.ID(), nil)
+		}
+		// Another goroutine's calls make the receive and the Close wait for their turns.
+		busy := inBackground(func() (err error) {
+			for state := make([]byte, 60_000); err == nil; _, err = w.Publish(state) {
+			}
+			return err
+		})
+		f.take(w)
+		handled := inBackground(func() error {
+			for {
+				message, err := w.Receive(f.ctx)
+				if err != nil {
+					return nil
+				} else if err = w.Confirm(message.ID); err != nil {
+					return err
+				}
+			}
+		})
+		time.Sleep(50 * time.Microsecond)
+		check(w.Close(f.ctx))
+		check(<-handled)
+		<-busy
+		w.Abandon()
+	}
+}

@@ -276,9 +276,15 @@ Result<Papers> Joiner::keep(Welcome welcome) const {
     } else if (const auto record = consensus::decode_record(as_bytes(welcome.record))) {
       return go_on(*record, std::move(welcome.record));
     }
-    fleet->settings = earlier_->settings;
-    fleet->access = earlier_->access;
+    // It has missed the members' edits. But it gets its old workers back, which must still fit.
+    for (const auto bound : {&Settings::agent_memory, &Settings::worker_memory})
+      fleet->settings.*bound = std::max(fleet->settings.*bound, earlier_->settings.*bound);
     fleet->run_dir = earlier_->run_dir;
+    if (fleet->settings != earlier_->settings || fleet->access != earlier_->access) {
+      const std::string old = file_.native() + ".old";
+      if (const Result<> saved = save_fleet(*earlier_, old); !saved) return fail(saved.error());
+      log_(LogLevel::warning, "as a new machine, it takes the fleet's settings: its last are in " + old);
+    }
   }
   return keep(std::move(*fleet), std::move(welcome.record));
 }

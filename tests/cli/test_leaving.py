@@ -5,7 +5,7 @@ import signal
 from pathlib import Path
 
 from conftest import eventually
-from test_joining import found, join, kill, machines, power_off
+from test_joining import found, join, kill, leave, machines, power_off
 from test_stale_names import keep_open, work
 
 
@@ -79,3 +79,16 @@ def test_machines_that_stop_after_a_refused_leave_are_no_outage(shell):
         power_off(shell, node)
     eventually(lambda: machines(shell, "m0") == 5)
     shell.wait_until_all_heard()
+
+
+def test_a_machine_that_joins_again_takes_the_settings_that_it_missed(shell):
+    found(shell, "--machines 3 --workers 0 --state-retention 1h")
+    join(shell, "a")
+    leave(shell, "a")
+    file = shell.folder / "fleet.toml"
+    file.with_name("new").write_text(file.read_text().replace("\nstate_retention", "\n# "))
+    file.with_name("new").rename(file)
+    shell.agents["m0"].wait_for("took up the changed fleet file")
+    join(shell, "a")
+    assert "\nstate_retention" not in (shell.folder / "fleet.state/a/fleet.toml").read_text()
+    assert "\nstate_retention" in (shell.folder / "fleet.state/a/fleet.toml.old").read_text()

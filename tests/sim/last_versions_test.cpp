@@ -46,6 +46,20 @@ TEST_F(LastVersions, SoDoesOneOfAWorkerThatHasNoSetYet) {
   expect_to_move_along(publish(kJoiner, "only"));
 }
 
+TEST_F(LastVersions, AMachineDoesNotLeaveWithTheFirst) {
+  ASSERT_TRUE(joins(kOldHome, "job"));
+  rig.run_for(kSecond);
+  for (Computer& other : rig.computers) {
+    if (other.index() != kOldHome) other.disk.hung_until = rig.timeline.now() + 800 * kMillisecond;
+  }
+  const Stamp only = publish(kJoiner, "only");
+  close(kJoiner);
+  rig.computers[kOldHome].is_ordered_to_leave = true;
+  ASSERT_TRUE(rig.run_until([&] { return record_of(0).machines.find(kOldHome)->removed; }, 10 * kSecond));
+  ASSERT_TRUE(joins(kNewHome, "job"));
+  expect_sure(kNewHome, kJoiner, only);
+}
+
 using LastVersionsOfMany = SavedAmong<3, 3, 120>;
 
 TEST_F(LastVersionsOfMany, ASuccessorDoesNotOverwriteOneThatWaitsForRoom) {

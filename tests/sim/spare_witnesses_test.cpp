@@ -31,7 +31,7 @@ TEST_F(SpareWitnesses, DoNotIncludeOneWhoseBootIsNotAdmitted) {
 // Nothing is published, so m3 writes only for the sake of m4's boot.
 TEST_F(SpareWitnesses, DoNotIncludeADiskThatHangsOverAnothersBoot) {
   // This outlasts the seven seconds below.
-  rig.computers[3].disk.stores_hung_until = rig.computers[3].timeline.now() + 60 * kSecond;
+  rig.computers[3].disk.next_hang = 60 * kSecond;
   boot(4);
   rig.run_for(5 * kSecond);
   cut_power(4);

@@ -127,8 +127,7 @@ bool Saving::is_left_behind(WorkerId subject) const {
   if (!unsaved_.contains(subject)) return false;
   const RecordedWorker* worker = placement_.record().workers.find(subject);
   const RecordedMachine* self = placement_.record().machines.find(context_.self);
-  return worker != nullptr && !worker->retired && worker->machine != context_.self &&
-         self != nullptr && !self->written_off && available(subject).count != 0;
+  return worker != nullptr && !worker->retired && self != nullptr && (worker->machine != context_.self || self->retired) && !self->written_off && available(subject).count != 0;
 }
 
 // Only a copy that has been confirmed shows that a machine is quick.

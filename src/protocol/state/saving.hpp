@@ -37,7 +37,7 @@ class Saving {
   void pass_over_late_members(WorkerId subject, Time patience);
 
   [[nodiscard]] bool has_unsaved(WorkerId subject) const { return unsaved_.contains(subject); }
-  // Whether the worker has moved away, and may have left a version here that its set lacks.
+  // Whether the worker has moved away or this machine is retired, and it may have left a version here that its set lacks.
   [[nodiscard]] bool is_left_behind(WorkerId subject) const;
   // Whether some version lacks a receipt.
   [[nodiscard]] bool is_waiting(WorkerId subject) const { return waiting_.contains(subject); }
