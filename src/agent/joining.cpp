@@ -283,7 +283,8 @@ Result<Papers> Joiner::keep(Welcome welcome) const {
     if (fleet->settings != earlier_->settings || fleet->access != earlier_->access) {
       const std::string old = file_.native() + ".old";
       if (const Result<> saved = save_fleet(*earlier_, old); !saved) return fail(saved.error());
-      log_(LogLevel::warning, "as a new machine, it takes the fleet's settings: its last are in " + old);
+      log_(LogLevel::warning,
+           "as a new machine, it takes the fleet's settings: its last are in " + old);
     }
   }
   return keep(std::move(*fleet), std::move(welcome.record));

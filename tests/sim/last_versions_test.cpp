@@ -55,7 +55,8 @@ TEST_F(LastVersions, AMachineDoesNotLeaveWithTheFirst) {
   const Stamp only = publish(kJoiner, "only");
   close(kJoiner);
   rig.computers[kOldHome].is_ordered_to_leave = true;
-  ASSERT_TRUE(rig.run_until([&] { return record_of(0).machines.find(kOldHome)->removed; }, 10 * kSecond));
+  ASSERT_TRUE(
+      rig.run_until([&] { return record_of(0).machines.find(kOldHome)->removed; }, 10 * kSecond));
   ASSERT_TRUE(joins(kNewHome, "job"));
   expect_sure(kNewHome, kJoiner, only);
 }

@@ -58,7 +58,8 @@ TEST_F(RetiredWitness, IsNotMissedAfterItsYesHoweverSlowTheOtherDisksAre) {
   for (std::size_t machine = 0; machine < 3; ++machine)
     rig.computers[machine].disk.latency = 1900 * kMillisecond;
   install(with_retirements(first_file(), {3}, 0));
-  ASSERT_TRUE(rig.run_until([&] { return metrics(3).record_seated == 0 && is_safe_to_stop(3); }, 90 * kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return metrics(3).record_seated == 0 && is_safe_to_stop(3); },
+                            90 * kSecond));
   power_off({0, 1, 2, 3});
   for (std::size_t machine = 0; machine < 3; ++machine) {
     rig.computers[machine].disk.latency = kMillisecond;
