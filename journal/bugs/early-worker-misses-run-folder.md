@@ -1,10 +1,10 @@
 # A C++ worker that starts before its agent waits in the wrong folder, and fails with `no_agent` while the agent runs
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was other systems' reports
 - Promises: L4, C2, C3
-- Test: tests/bugs/early-worker-misses-run-folder.sh, expected to fail
+- Test: `test_a_worker_with_no_fleet_finds_the_folder_that_a_later_agent_makes`
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,4 +21,4 @@
 
 ## Fix
 
-None has been tried yet.
+A `Finder` with no fleet chooses the folder at each search, so observers are mended too.

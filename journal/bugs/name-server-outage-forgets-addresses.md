@@ -1,11 +1,11 @@
 # An outage of the name server makes agents forget addresses
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was other systems' reports
 - Promises: R26, M10
-- Test: none
-- Cost: none
+- Test: `LookingUp.KeepsAnAddressThroughEachRestartInAnOutageThatLooksLikeADenial`
+- Cost: the address of a name that is gone is dialled for 10 minutes more
 
 ## How it showed
 
@@ -17,4 +17,4 @@ The C library then reports an outage as a name that is gone.
 
 ## Fix
 
-None was tried. An address could be forgotten only after minutes of denials.
+A denial is believed only once dials have failed, and the name has been denied, for 10 minutes on end. Asking the name server directly would tell the two apart at once, but doubles the queries, and is wrong where names come from elsewhere.

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), whose part was the record and membership
 - Promises: R12
-- Test: none in the suite, since it takes a race. Its script held through 60 restarts
+- Test: `test_a_member_that_has_just_started_gives_no_machines_place_away`
 - Cost: up to 3 s for such a join
 
 ## How it showed

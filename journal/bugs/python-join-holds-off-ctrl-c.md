@@ -1,11 +1,11 @@
 # Python: `leave_group`, and an open that joins, hold off Ctrl-C for 1.5 s
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was the clients
 - Promises: P8
-- Test: tests/bugs/python-join-holds-off-ctrl-c.sh, expected to fail
-- Cost: none
+- Test: `test_awaiting_a_change_of_the_fleet`, and `TestACancellationDoesNotWaitForTheAgentsAnswer`
+- Cost: one more call in the C API
 
 ## How it showed, and its cause
 
@@ -21,4 +21,4 @@
 
 ## Fix
 
-None has been tried yet.
+These waits ask the binding every 10 ms whether its caller has given up, by [the rule](../rules/waits-take-nothing.md). Python runs its signal handlers then, and Go looks whether its context was cancelled. A deadline still lets an attempt finish, as in C++.

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), whose part was backups and the examples
 - Promises: W3
 - Test: `test_an_id_of_another_lineage_does_not_show_whose_a_backup_is`
-- Cost: after a recovery, a joined worker keeps even a version that is older than the backup's
+- Cost: it caused [another bug](restore-after-recovery-keeps-older.md)
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), whose part was the operator's tools
 - Promises: W3, W4
-- Test: none in the suite. Its script holds
+- Test: `test_a_machine_that_joined_on_this_host_is_not_called_elsewhere`
 - Cost: none
 
 ## How it showed

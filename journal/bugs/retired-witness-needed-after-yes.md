@@ -1,10 +1,10 @@
 # A retired witness is "safe to stop" before slow disks have stored its unseating, so after a power loss the fleet waits for it
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was disks and power loss
 - Promises: R19, R23, S15
-- Test: none in the project's suite
+- Test: `RetiredWitness.IsNotMissedAfterItsYesHoweverSlowTheOtherDisksAre`
 - Cost: none
 
 ## How it showed, and its cause
@@ -19,4 +19,4 @@
 
 ## Fix
 
-None was tried, and the finder's script still shows it. To try: say yes only once the entry after the unseating is decided.
+It says yes only once an entry follows the last change of seats. Most of the new witnesses have then synced that change. This replaces the guess of 200 ms.

@@ -1,11 +1,11 @@
 # `fleet show` passed default settings for the fleet's
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was the operator's tools
 - Promises: W8, L14
-- Test: none
-- Cost: none
+- Test: `test_show_prints_the_settings_in_force`
+- Cost: one more small file in the run folder
 
 ## How it showed
 
@@ -17,4 +17,4 @@ A run folder shows only three settings.
 
 ## Fix
 
-Not fixed: that needs the settings in the run folder. It now warns, and says which file to give.
+The agent keeps its paths, settings and access in the run folder's `setup`, and `fleet show` prints those, or fails. A first attempt only warned, which the tester's script took for a fix.

@@ -1,11 +1,11 @@
 # Python: a harmless signal during `open` is recorded as a crash of the worker
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was other systems' reports
 - Promises: H6, A13, P6
-- Test: tests/bugs/signal-in-open-counts-as-crash.sh, expected to fail
-- Cost: none
+- Test: `test_a_harmless_signal_costs_an_open_no_incarnation`
+- Cost: one more call in the C API. A signal no longer shortens the second that a C or C++ `open` gives its agent
 
 ## How it showed, and its cause
 
@@ -21,4 +21,6 @@
 
 ## Fix
 
-None has been tried yet.
+No signal ends that wait. It asks the binding instead, by [the rule](../rules/waits-take-nothing.md), and Python gives up only if a handler raises, which P6 counts as a crash anyway.
+
+Taking the request back races with the agent's grant. A grace of 50 ms after a signal would fail again under load.

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), whose part was the operator's tools
 - Promises: W1
-- Test: none in the suite, since it takes a race. Its script holds
+- Test: `test_a_worker_that_retires_as_a_snapshot_begins_does_not_fail_it`
 - Cost: none
 
 ## How it showed

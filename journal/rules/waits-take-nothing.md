@@ -10,5 +10,6 @@ Go and Python cannot wait in the library as C++ does, so each built its waits fr
 | A reply is awaited without being taken | `Stepwise::wait_for_result` |
 | A pause puts off no expiry | `HEARSAY_SEND_EXPIRING_AT` |
 | A change of the fleet is awaited inside the worker's calls | `SeatedWorker::try_to_apply` |
+| A wait for the agent's answer, which cannot be cut into slices, ends when its caller gives up | `hearsay_set_interrupter` |
 
-The simulator drives `Endpoint`, and so sees none of this. An open that joins, and `leave_group`, still finish their attempt of up to 1.5 s before a binding can heed a signal.
+The simulator drives `Endpoint`, and so sees none of this. The tests named `every_wait` put each waiting call of each language against a signal or cancellation, a pause, a `close` from another thread, and a deadline that is just due.
