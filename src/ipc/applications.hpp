@@ -35,6 +35,7 @@ struct ApplicationForm {
     enter_group,
     leave_group,
     finalize,
+    discard,
     hand_back,  // `group` has the name of its old machine.
     recognise,  // Only asks whether it was `worker` in the lineage that `incarnation` has.
     expect_absence
