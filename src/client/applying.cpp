@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "client/interrupter.hpp"
 #include "ipc/desks.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -15,6 +16,8 @@ std::string wish_in_words(const ApplicationForm& form, const std::string& machin
   using enum ApplicationForm::Wish;
   if (form.wish == enter_group) return "enter group " + form.group.text();
   if (form.wish == leave_group) return "leave its group";
+  if (form.wish == hand_back) return "give up its room on machine " + machine;
+  if (form.wish == recognise) return "be told from its namesakes";
   return (form.wish == retire ? "retire from machine " : "join machine ") + machine;
 }
 
@@ -56,6 +59,7 @@ Result<> Applicant::await_ruling(bool waits) {
     if (is_over) return fail(Errc::no_agent, "the agent is not responding");
     if (!application_) post();
     if (!waits) return fail(Errc::timed_out);
+    if (has_caller_given_up()) return fail(Errc::no_agent, "the agent had not answered yet");
     os::futex_wait(header.futex, header.futex.load(), os::now() + kLookEvery);
   }
 }

@@ -35,9 +35,12 @@ struct ApplicationForm {
     enter_group,
     leave_group,
     finalize,
-    discard
+    discard,
+    hand_back,  // `group` has the name of its old machine.
+    recognise,  // Only asks whether it was `worker` in the lineage that `incarnation` has.
+    expect_absence
   };
-  static constexpr Wish kLastWish = Wish::discard;
+  static constexpr Wish kLastWish = Wish::expect_absence;
   static constexpr std::uint64_t kByName = ~std::uint64_t{0};
 
   Wish wish = Wish::join;

@@ -5,7 +5,7 @@ import signal
 from pathlib import Path
 
 from conftest import eventually
-from test_joining import found, join, kill
+from test_joining import found, join, kill, leave, machines, power_off
 from test_stale_names import keep_open, work
 
 
@@ -65,3 +65,30 @@ def test_a_run_folder_that_is_removed_is_no_success(shell):
     shutil.rmtree(folder, ignore_errors=True)
     if leaving.finish() == 0:
         eventually(lambda: "\nx = " not in shell.run("fleet show -m m0", None))
+
+
+def test_machines_that_stop_after_a_refused_leave_are_no_outage(shell):
+    found(shell, "--machines 5 --workers 0 --remove-after 5s")
+    nodes = [f"n{number}" for number in range(6)]
+    join(shell, *nodes)
+    for node in nodes:
+        keep_open(shell, node, f"on-{node}")
+    for hook in [shell.start(f"leave --stopping -m {node}") for node in nodes]:
+        assert hook.finish() == 1
+    for node in nodes:
+        power_off(shell, node)
+    eventually(lambda: machines(shell, "m0") == 5)
+    shell.wait_until_all_heard()
+
+
+def test_a_machine_that_joins_again_takes_the_settings_that_it_missed(shell):
+    found(shell, "--machines 3 --workers 0 --state-retention 1h")
+    join(shell, "a")
+    leave(shell, "a")
+    file = shell.folder / "fleet.toml"
+    file.with_name("new").write_text(file.read_text().replace("\nstate_retention", "\n# "))
+    file.with_name("new").rename(file)
+    shell.agents["m0"].wait_for("took up the changed fleet file")
+    join(shell, "a")
+    assert "\nstate_retention" not in (shell.folder / "fleet.state/a/fleet.toml").read_text()
+    assert "\nstate_retention" in (shell.folder / "fleet.state/a/fleet.toml.old").read_text()
