@@ -20,8 +20,9 @@ constexpr std::array kListenerRecords{
     Record::bulletin,       Record::link_state,    Record::base,          Record::hello,
     Record::record_tidings, Record::beats,         Record::roll_offers,   Record::roll_asks};
 constexpr std::array kChangeRecords{
-    Record::listed_moves, Record::moves,      Record::versions_lead, Record::record_tidings,
-    Record::state_offers, Record::state_asks, Record::names,         Record::bulletin};
+    Record::listed_moves,   Record::moves,        Record::versions_lead,
+    Record::record_tidings, Record::state_offers, Record::state_asks,
+    Record::names,          Record::bulletin,     Record::name_sums};
 
 class Editor {
  public:

@@ -14,6 +14,8 @@ constexpr Time kStageTimeout = 2500 * kMillisecond;
 constexpr Time kLongestDown = 2600 * kMillisecond;
 // An errand has no frames to show that its link is dead, so one that is not done dials again.
 constexpr Time kErrandLifetime = 3 * kSecond;
+// So many cost less than the wait for the peer's sums of them.
+constexpr std::size_t kFewNames = 256;
 constexpr Time kEnrolmentLifetime = 10 * kSecond;
 // What the system holds cannot be reordered, so little is given to it at a time.
 constexpr std::size_t kMaxUnsent = 64 << 10;
@@ -253,7 +255,16 @@ void Links::handle_hello(Link& link, Reader& in) {
     return estrange(link);
   if (hello->digest == link.told_digest) return open(link);
   link.stage = Link::Stage::comparing_names;
-  put_names(link.control, context_.fleet, context_.has_record);
+  link.owes_names = true;
+  if (context_.fleet.machines.size() + context_.fleet.workers.size() <= kFewNames)
+    return tell_names(link, {});
+  put_name_sums(link.control, context_.fleet, context_.has_record);
+  send_frame(link);
+}
+
+void Links::tell_names(Link& link, const NameSums& peers) {
+  if (!std::exchange(link.owes_names, false)) return;
+  put_names(link.control, context_.fleet, context_.has_record, peers);
   send_frame(link);
 }
 
@@ -309,6 +320,7 @@ void Links::handle_slice(Link& link, Reader& in) {
 }
 
 void Links::handle_names(Link& link, Reader& in) {
+  tell_names(link, {});
   const Result<> agreed = check_names(in, context_.fleet, context_.stays);
   if (!agreed) note_refusal(link, agreed.error());
   if (link.stage != Link::Stage::comparing_names) return agreed ? void() : close(link);
@@ -347,6 +359,7 @@ void Links::handle(Link& link, Record type, Reader& in) {
   if (type == Record::frame) return handle_frame(link, in);
   if (link.stage == Link::Stage::estranged)
     return type == Record::record_tidings ? listener_.on_record(link, type, in) : void();
+  if (type == Record::name_sums) return tell_names(link, take_name_sums(in));
   if (type == Record::names) return handle_names(link, in);
   if (type == Record::estranged)
     return link.stage == Link::Stage::open ? close(link) : estrange(link);

@@ -1,21 +1,15 @@
 #include "protocol/record/record_carrier.hpp"
 
 #include "protocol/record/keeper.hpp"
+#include "protocol/record/link_tidings.hpp"
 
 namespace hearsay {
 namespace {
 
 // A word goes in pieces, since the small lane always has room for one of these in the end.
 constexpr std::size_t kWordPieceBytes = 4 << 10;
-// An honest neighbour pulls one piece at a time. One that asks and never reads gets no more.
-constexpr std::size_t kMostQueuedTidings = 1 << 20;
 constexpr Time kLongestUsualBoot = 3 * kSecond;
 constexpr Time kLongestHandOver = 200 * kMillisecond;
-
-bool is_of_snapshot(const consensus::Tidings& tidings) {
-  const auto* pull = std::get_if<consensus::Pull>(&tidings);
-  return pull != nullptr ? pull->offset != 0 : std::holds_alternative<consensus::Part>(tidings);
-}
 
 }  // namespace
 
@@ -111,24 +105,20 @@ void RecordCarrier::store(const StoreJob& job, Stores::Then then) {
 
 void RecordCarrier::tell(LinkId id, const consensus::Tidings& tidings) {
   Link* link = links_.find(id);
-  if (link == nullptr || link->control.size() > kMostQueuedTidings) return;
+  if (link == nullptr) return;
   consensus::Tidings told = tidings;
   if (auto* position = std::get_if<consensus::Position>(&told))
     position->vouches = context_.ready() && keeper_->vouches_for_size();
-  put_record(link->control, Record::record_tidings, [&] { link->control.append(encode(told)); });
-  link->send_by(context_.now);
-  if (link->errand || link->stage == Link::Stage::estranged) links_.send_frame(*link);
+  put_tidings(links_, *link, told, context_.now);
 }
 
 void RecordCarrier::on_tidings(const Link& link, Reader& in) {
-  std::optional<consensus::Tidings> tidings = consensus::decode_tidings(in.rest());
+  std::optional<consensus::Tidings> tidings =
+      consensus::take_tidings(*links_.find(link.id), in.rest(), context_.now);
   // Its greeting may have named an entry that no disk has any more.
   if (const auto* position = tidings ? std::get_if<consensus::Position>(&*tidings) : nullptr;
       position != nullptr && position->vouches)
     context_.vouched_entry = std::min(context_.vouched_entry, position->entry);
-  // Such links have short lives, and the next would begin the snapshot again.
-  if (tidings && is_of_snapshot(*tidings) && (link.errand || link.stage == Link::Stage::estranged))
-    links_.find(link.id)->since = context_.now;
   if (!tidings || !keeper_->on_tidings(link.id, std::move(*tidings))) in.fail();
 }
 
