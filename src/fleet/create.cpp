@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
@@ -34,6 +35,19 @@ Result<std::vector<MachineEntry>> local_machines(const FleetPlan& plan) {
     if (plan.local_metrics) machine.metrics = *next++;
   }
   return machines;
+}
+
+// Any other folder may be meant for another user or host.
+void mark_as_new(const std::filesystem::path& file, const Fleet& fleet) {
+  const auto is_local = [](const MachineEntry& one) { return one.address.starts_with("127."); };
+  if (fleet.machines.size() >= 3 || !fleet.access.agent_user.empty() ||
+      (fleet.state_dir.parent_path() != folder_of(file) &&
+       !std::ranges::all_of(fleet.machines, is_local)))
+    return;
+  std::error_code ignored;
+  std::filesystem::create_directories(fleet.state_dir.parent_path(), ignored);
+  mkdir(fleet.state_dir.c_str(), 0700);
+  for (const MachineEntry& machine : fleet.machines) std::ofstream{mark_of_novelty(fleet, machine)};
 }
 
 }  // namespace
@@ -102,17 +116,7 @@ Result<> write_new_fleet(const std::filesystem::path& file, const Fleet& fleet) 
         return save_keys(fleet.key_file, {&key, 1});
       })
       .and_then([&] { return save_fleet(fleet, file); })
-      .map([&] {
-        // Any other folder may be meant for another user or host.
-        if (fleet.machines.size() >= 3 || !fleet.access.agent_user.empty() ||
-            fleet.state_dir.parent_path() != folder_of(file) ||
-            mkdir(fleet.state_dir.c_str(), 0700) != 0)
-          return;
-        // Without its mark a machine only waits.
-        for (const MachineEntry& machine : fleet.machines)
-          (void)write_config(mark_of_novelty(fleet, machine), {}, Readers::owner,
-                             Outlasts::process);
-      });
+      .map([&] { mark_as_new(file, fleet); });
 }
 
 Result<Fleet> create_fleet(const std::filesystem::path& file, const FleetPlan& plan) {
@@ -122,8 +126,15 @@ Result<Fleet> create_fleet(const std::filesystem::path& file, const FleetPlan& p
 }
 
 std::filesystem::path mark_of_novelty(const Fleet& fleet, const MachineEntry& machine) {
-  return fleet.state_dir /
-         (".new-" + machine.name + "-" + std::to_string(os::boot_id().value_or(0)));
+  const std::string stem = ".new-" + machine.name + "-";
+  // A backup may bring back the mark of an earlier boot, which matters if the fleet could grow.
+  if (std::error_code ignored; !fleet.is_joinable()) {
+    for (const auto& entry : std::filesystem::directory_iterator(fleet.state_dir, ignored)) {
+      const std::string name = entry.path().filename();
+      if (name.substr(0, name.rfind('-') + 1) == stem) return entry.path();
+    }
+  }
+  return fleet.state_dir / (stem + std::to_string(os::boot_id().value_or(0)));
 }
 
 void remove_fleet_data(const Fleet& fleet) {

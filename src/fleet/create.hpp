@@ -43,7 +43,7 @@ Result<> write_new_fleet(const std::filesystem::path& file, const Fleet& fleet);
 void remove_fleet_data(const Fleet& fleet);
 
 // It lies there until that machine of a new fleet first starts, to show that it has lost no disk.
-// Its name has the host's boot, so that an image of the disk does not bring it back.
+// Its name has the host's boot, so that no image of the disk brings it back to a joinable fleet.
 std::filesystem::path mark_of_novelty(const Fleet& fleet, const MachineEntry& machine);
 
 }  // namespace hearsay

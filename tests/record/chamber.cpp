@@ -32,6 +32,7 @@ void Member::start() {
   StoredRecord found = stored.value_or(StoredRecord());
   found.has_strays |= has_strays;
   keeper = std::make_unique<Keeper>(*this, std::move(found));
+  if (!has_joinable_file && !file().is_joinable()) keeper->note_novelty();
   const auto notice = [this](const RecordNews&) {
     if (chamber_.is_honest) chamber_.chronicle.notice(record());
   };

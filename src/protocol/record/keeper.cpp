@@ -157,6 +157,11 @@ bool Keeper::awaits_recovery() const {
   return disks.contains(world_.self()) && disks.size() < kSetSize;
 }
 
+bool Keeper::lacks_proof_of_novelty() const {
+  return current().entry == 0 && began_with_small_file_ && !is_new_fleet_ && !file_.has_strays() &&
+         founders_for(world_).size() < kSetSize;
+}
+
 bool Keeper::doubts_fleets_size() const {
   if (awaits_recovery() || !unmet_founders().empty()) return true;
   // Of three disks, one has the latest record. Of two, only the other's file may show a growth.
@@ -182,6 +187,13 @@ bool Keeper::may_be_a_branch() const {
 
 void Keeper::advise() {
   if (world_.now() < advise_at_) return;
+  if (lacks_proof_of_novelty() && leads_founding()) {
+    advise_at_ = world_.now() + 60 * kSecond;
+    return world_.warn(
+        "nothing is saved or fetched yet, since this machine cannot tell a first start from a lost "
+        "disk: if the fleet is new, or has no machine that this file lacks, run hearsay fleet "
+        "recover here");
+  }
   const bool is_stuck =
       (is_ready() ? awaits_recovery() : doubts_fleets_size()) && !is_catching_up();
   advise_at_ = world_.now() + (is_stuck ? 60 : 3) * kSecond;
@@ -203,6 +215,10 @@ bool Keeper::leads() const {
     return !docket_.is_empty() &&
            are_enough(current(), expected_voices(current(), world_), docket_.written_off());
   }
+  return leads_founding() && !lacks_proof_of_novelty();
+}
+
+bool Keeper::leads_founding() const {
   const auto first = std::ranges::find(world_.file().machines, true, &MachineEntry::witness);
   if (first == world_.file().machines.end() || is_catching_up()) return false;
   // The first witness may be waiting for a machine that only this file has written off.

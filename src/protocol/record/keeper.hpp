@@ -78,6 +78,9 @@ class Keeper final : public RecordService {
   [[nodiscard]] MachineList unmet_founders() const;
   // Whether fewer than three disks say how large the fleet is, and the file sets no bound.
   [[nodiscard]] bool awaits_recovery() const;
+  // Whether it would found a fleet of one or two, and nothing shows that this is the first time.
+  [[nodiscard]] bool lacks_proof_of_novelty() const;
+  [[nodiscard]] bool leads_founding() const;
   // Whether one or two lost disks could have split this history off from a fleet that has grown.
   [[nodiscard]] bool may_be_a_branch() const;
   // How long a phase of Paxos probably takes.
@@ -117,6 +120,9 @@ class Keeper final : public RecordService {
   bool has_chore_ = false;
   bool must_recover_ = false;
   bool is_new_fleet_ = false;  // By the operator's word.
+  // An edit that makes it so later is the operator's word too.
+  bool began_with_small_file_ =
+      !world_.file().is_joinable() && founders_for(world_).size() < kSetSize;
 };
 
 }  // namespace hearsay::consensus

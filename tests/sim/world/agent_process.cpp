@@ -64,6 +64,8 @@ Result<> AgentProcess::start() {
   });
   if (!node) return fail(node.error());
   node_ = std::move(*node);
+  // The simulated operator never puts back a small file that the fleet has outgrown.
+  if (!computer_.fleet.is_joinable()) node_->record().note_novelty();
   return {};
 }
 
