@@ -83,5 +83,27 @@ TEST_F(FleetOfThree, AListedFourthStandsInForAThirdThatDiesBeforeItStarts) {
   EXPECT_FALSE(fleet.confirms_latest(0));
 }
 
+// Expected to fail: journal/bugs/small-file-denies-saved-state.md. It is also why a joinable pair
+// must wait after a boot, though both of its machines are back.
+TEST(OutgrownPair, ExpectedToFail_IsNotSureWithItsBackupsAndAFileThatIsNotJoinable) {
+  for (const bool is_joinable : {true, false}) {
+    Settled fleet(make_fleet(2, 1));
+    const std::vector backups{fleet[0].disk.record(), fleet[1].disk.record()};
+    for (MachineId id = 2; id < 5; ++id) {
+      ASSERT_EQ(fleet.propose(0, AddMachine{make_machine(id)}).kind, made);
+      fleet.members.emplace_back(fleet, id).start();
+      fleet.timeline.run_for(2 * kSecond);
+    }
+    fleet.switch_off({0, 1});
+    fleet.isolate({0, 1});
+    for (const std::size_t index : {0, 1}) {
+      fleet[index].disk.restore(backups[index]);
+      fleet[index].has_joinable_file = is_joinable;
+    }
+    fleet.switch_on({0, 1});
+    EXPECT_EQ(fleet.confirms_latest(0), !is_joinable);
+  }
+}
+
 }  // namespace
 }  // namespace hearsay::sim

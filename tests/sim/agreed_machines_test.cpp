@@ -74,7 +74,7 @@ TEST_F(LookalikesWithFourWitnesses, HalvesThatEachRetireAWitnessSplitNoFleet) {
   const Fleet file = with_machines(with_witnesses(with_move(first_file(), 0, 2), {1, 2, 3}), 8);
   give(file, near);
   for (const std::size_t added : {5, 6, 7}) start_beyond(far, added, file);
-  expect_no_save_denied(2, 0);
+  expect_no_save_denied(false, 2, 0);
 }
 
 // Each side hears three of four at every moment.
@@ -240,7 +240,7 @@ TEST_F(LookalikesOfSeven, AfterAPowerLossAnyFiveDenyNothingAndSaveOnceTheRestAre
       if (other < 5) {
         expect_save_to_await({one, other});
       } else {
-        expect_no_save_denied(0, 4);
+        expect_no_save_denied(true, 0, 4);
         for (const std::size_t machine : {one, other}) boot(machine);
         expect_sure_of_a_save(0, 4);
       }

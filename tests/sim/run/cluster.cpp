@@ -108,8 +108,9 @@ void Cluster::on_exit(Computer& computer, const std::optional<Error>& failure) {
   Time delay = site.timeline.random.spread(kMillisecond, 500 * kMillisecond);
   if (failure) {
     site.timeline.trace("c{} stops: {}", computer.index(), failure->message());
-    if (!excuses_.contains({computer.machine(), failure->code}) &&
-        !fleet.machine(computer.machine())->retired) {
+    const bool is_sent_away = fleet.machine(computer.machine())->retired &&
+                              (failure->code == Errc::evicted || failure->code == Errc::superseded);
+    if (!excuses_.contains({computer.machine(), failure->code}) && !is_sent_away) {
       violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
     }
     if (failure->code == Errc::superseded) {

@@ -348,7 +348,9 @@ bool Faults::write_off(const std::function<bool(MachineId)>& is_meant) {
 // Agents advise starting the machines that they miss, or else writing them off.
 void Faults::read_log(std::string_view line) {
   const auto has = [&](std::string_view text) { return line.find(text) != std::string_view::npos; };
-  is_recovery_advised_ |= has("with another history") || has("the fleet record cannot change");
+  const EntryNumber latest = cluster_.judge.records.chronicle().latest();
+  if (has("the fleet record cannot change")) stuck_at_ = latest;
+  if (has("whether its fleet of one or two has grown")) size_doubted_at_ = latest;
   if (!has("hearsay fleet write-off")) return;
   write_off([&](MachineId machine) {
     const std::string& name = cluster_.fleet.machines[machine].name;
@@ -364,9 +366,13 @@ bool Faults::rescue_record() {
   if (timeline_.now() < written_off_at_ + kRecovery) return true;
   const auto gone = std::ranges::count_if(
       record->witnesses, [&](MachineId one) { return cluster_.fleet.machines[one].written_off; });
+  const EntryNumber latest = records.chronicle().latest();
   // Without a majority of them, no machine that boots gets an era.
-  const bool is_due = 2 * gone >= std::ssize(record->witnesses) ||
-                      (is_recovery_advised_ && records.may_need_recovery());
+  const bool is_due =
+      2 * gone >= std::ssize(record->witnesses) ||
+      ((stuck_at_ == latest || records.has_rivals()) && records.may_need_recovery()) ||
+      (size_doubted_at_ == latest && record->machines_in_service < kSetSize &&
+       std::ranges::any_of(cluster_.site.computers, &Fleet::is_joinable, &Computer::fleet));
   if (!is_due || std::exchange(has_recovered_, true)) return false;
   records.recover();
   // It may take moves back, and make them again.
