@@ -1,10 +1,10 @@
 # After a power loss, seven machines save nothing while two stay down
 
 - Rank: 2
-- State: open
+- State: impossible
 - Found by: the model that fixed split fleets
 - Promises: S27
-- Test: tests/bugs/power-loss-with-one-absent-stops-saves.sh shows the same wait
+- Test: `ExpectedToFail_AnyFiveSaveAfterAPowerLoss`, `Model.sets.FailWith.TWO_DISKS_SEAL` and `Model.record.NeedsSixOfSeven`
 - Cost: While three of seven machines are away, every fetch is out of reach. A machine used to vouch for its own workers then
 
 ## How it showed
@@ -23,4 +23,4 @@ What was saved before the power loss is still out of reach until the two are bac
 
 ## It is back
 
-The fleet record brought this wait back. [A later page](power-loss-with-one-absent-stops-saves.md) follows it.
+Named sets chose the other of the two histories: a whole set answers surely with no witness. Two booted members may be clones, so [they cannot go on without the third](../rules/three-disks-of-every-quorum.md), whatever the record does. Other workers wait too if a witness is absent, since five of seven disks need not include three of a majority. A write-off ends both waits.

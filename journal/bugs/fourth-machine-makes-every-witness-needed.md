@@ -1,11 +1,11 @@
 # Once a fourth machine is added but not yet seated, the loss of one witness of three stops the record, saves and sure fetches
 
 - Rank: 2
-- State: given up
+- State: fixed
 - Found by: an independent tester (a model), whose part was the record and membership
 - Promises: R2, S5
-- Test: `Model.record.NeedsThreeForEveryAnswer` shows why two are not enough
-- Cost: none
+- Test: `AListedFourthStandsInForAThirdThatDiesBeforeItStarts` in tests/record/growth_test.cpp
+- Cost: until a file's fourth machine first starts, a power loss waits for it or its write-off, and a boot needs both other machines
 
 ## How it showed, and its cause
 
@@ -19,11 +19,8 @@
 
 ## Fix
 
-None. Two ways were worked through, and neither was built.
+A fourth machine that a file adds is seated at once, and sidelined until it starts. The fleet is then one of four with a witness away, of which R2 and S15 are true. The test failed before, and the finder's script holds.
 
-| Option | Why not |
-|---|---|
-| Two of three may seat the fourth | With m2 down, m0 and m1 seat m3 and save there. Both then lose their disks. While m3 is away, those two and m2's old record are all the witnesses that m2 knows, and confirm stale state |
-| Seat the fourth as it is added, and sideline it | That is safe, and would pass the script. But until it first starts, a power loss of the three would wait for it, and a boot would need both others. A failed join would bring that about too |
+The fourth can stand in for a dead third only if a power loss waits for it. Letting two of three seat it later is unsafe: with m2 down, m0 and m1 seat m3 and save there, and then lose their disks. While m3 is away, those two and m2's old record confirm stale state.
 
-The fourth can stand in for a dead third only if a power loss waits for it. Writing off the dead machine ends the wait.
+A machine that joins by itself is not seated early. It starts within a second, or else has failed, and no power loss should wait for it. If a witness dies in that second, it must still be started or written off.

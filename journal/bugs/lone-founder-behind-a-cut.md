@@ -27,4 +27,4 @@ There were [more ways to grow](small-fleet-grows-past-its-file.md), and [more th
 | The agent rewrites its file as the fleet grows | A machine that is built anew gets the operator's copy |
 | Tell a restored folder by its inode | An image of the disk keeps that |
 
-[Putting back a file from before the fleet grew](small-file-denies-saved-state.md) is now the operator's false statement, and the manual's one limit here: file, disk and silence are then exactly those of the first start, which 0.4.0 promises to be unattended. The wait of 3 s and the check for another history still catch it where there is no cut.
+[Putting back a file from before the fleet grew](small-file-denies-saved-state.md) with a backup of that time is the operator's false statement, and the manual's one limit here: file, disk and silence are then exactly those of an ordinary boot. The wait of 3 s and the check for another history still catch it where there is no cut.

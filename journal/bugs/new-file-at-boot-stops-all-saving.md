@@ -1,10 +1,10 @@
 # A fleet that boots with a changed list of machines saves nothing while one witness is down
 
 - Rank: 2
-- State: open
+- State: given up
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27
-- Test: tests/bugs/power-loss-with-one-absent-stops-saves.sh shows the same wait
+- Test: `ExpectedToFail_AFleetThatBootsWithAWriteOffSavesWithoutAWitness`
 - Cost: One byte in the answer to a notice
 
 ## How it showed
@@ -23,4 +23,4 @@ A circle that came with [the fix for split fleets](minority-of-witnesses-splits-
 
 ## It is back
 
-The fleet record brought this wait back. [A later page](power-loss-with-one-absent-stops-saves.md) follows it.
+The changed file no longer matters: with five witnesses, any fleet [waits for all of them after a power loss](power-loss-with-one-absent-stops-saves.md). With six or more it does not.

@@ -4,8 +4,8 @@
 - State: given up
 - Found by: an independent tester (a model), whose part was leads from reading
 - Promises: S15, S6
-- Test: `OnlyTheAbsentWitnessIsNamedAfterABlackout` in tests/record/stalls_test.cpp for the error; `Model.record.NeedsEveryDoubtfulWitness` for the wait
-- Cost: none
+- Test: tests/bugs/power-loss-with-one-absent-stops-saves.sh and `ExpectedToFail_SixThatBootTogetherSaveWithoutTheSeventh`. For the fixed parts, `AfterABlackoutEachTwoWitnessesOverFourSpareOne` and `OnlyTheAbsentWitnessIsNamedAfterABlackout`
+- Cost: with five witnesses, saves wait for the absent one or its write-off
 
 ## How it showed, and its cause
 
@@ -20,3 +20,5 @@
 `witnesses_in_the_way` leaves out the witnesses that run, if any is absent. Its test failed without that.
 
 The wait stays. Going on with all but one fails in the model: an entry is on three of five, and those may be the absent one and two that have booted from old disks. Other machines cannot vouch instead, since no entry waits for their disks. It would be safe if each entry took four disks, but two witnesses that die together would then stop the record, which is the more common fault. Letting any machine be the fourth disk avoids that, but a power loss would then need all but one of the whole fleet. [Five of seven](five-of-seven-cannot-save.md) is the same wait.
+
+A second attempt [built what is safe](../rules/three-disks-of-every-quorum.md). A fleet that marks six or seven witnesses now goes on without one, and `LookalikesWithSevenWitnesses` has 0.4.0's test in that form. Its test of the record failed before. The script cannot hold even then: the model shows that a worker whose set has the absent machine must wait.

@@ -1,10 +1,10 @@
 # After a power loss, the last machine of three never starts though the other two are written off, and nothing says what to do
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was disks and power loss
 - Promises: R19
-- Test: none in the project's suite
+- Test: `test_the_last_of_three_boots_once_its_file_writes_off_the_others`
 - Cost: none
 
 ## How it showed, and its cause
@@ -19,4 +19,6 @@
 
 ## Fix
 
-None was tried, and the finder's script still shows it. `fleet recover` ends the wait. To try: let a boot count its own file's write-offs, or have the waiting agent say what to do.
+A witness of up to three takes an era alone if its file is not joinable, and writes off every other machine that it knows. The finder's script failed before, and holds.
+
+Counting every write-off as a vote would be wrong. A founder that boots from an old backup behind a cut, with the present file of a fleet that has grown and given up the other two founders, would then go on alone. That takes only one lost disk.

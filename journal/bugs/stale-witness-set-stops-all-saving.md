@@ -1,10 +1,10 @@
 # A machine that was down during a change of witnesses keeps the others' boots unknown
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27
-- Test: tests/bugs/power-loss-with-one-absent-stops-saves.sh shows the same wait
+- Test: `AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss`
 - Cost: none
 
 ## How it showed
@@ -23,6 +23,6 @@ The finder's script had a second form, with two changes of witness and no power 
 
 **Not built:** to ignore a set that the asker has itself left behind. An empty disk takes its first file as settled, and so cannot be told from one that has.
 
-## It is back
+## It came back
 
-The fleet record brought this wait back. [A later page](power-loss-with-one-absent-stops-saves.md) follows it.
+The fleet record waited for every witness after a power loss. This fleet has six, and [five of those are enough](../rules/three-disks-of-every-quorum.md), so the test has its old form again. Before, it asserted the wait. A worker whose set has the dead machine [still waits](power-loss-with-one-absent-stops-saves.md).

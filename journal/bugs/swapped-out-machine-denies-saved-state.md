@@ -21,4 +21,4 @@
 
 Each vote says whether the voter's file has replaced one of the record's first three machines. If any does, one old disk and two empty ones are not enough. The test failed without the fix. The finder's script now needs `joinable = true` for its joins; so changed, it showed the bug without the fix, and holds with it.
 
-This needs one file with the edit. [The case with none](swapped-out-machine-with-old-files.md) is open. The first form of the rule [stopped write-offs](survivor-of-three-cannot-write-off.md).
+This needs one file with the edit. [The case with none](swapped-out-machine-with-old-files.md) took another rule. The first form of the rule [stopped write-offs](survivor-of-three-cannot-write-off.md).

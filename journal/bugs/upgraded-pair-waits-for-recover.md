@@ -1,10 +1,10 @@
 # After the changelog's steps, a preview fleet of one listed and one joined machine does not serve until `fleet recover`
 
 - Rank: 3
-- State: open
+- State: impossible
 - Found by: an independent tester (a model), whose part was joins, leaves and edits
 - Promises: see below
-- Test: tests/bugs/upgraded-pair-waits-for-recover.sh, expected to fail
+- Test: tests/bugs/upgraded-pair-waits-for-recover.sh, expected to fail. `ExpectedToFail_IsNotSureWithItsBackupsAndAFileThatIsNotJoinable` shows what the wait prevents
 - Cost: none
 
 ## How it showed, and its cause
@@ -21,6 +21,8 @@
 
 **The finder's idea for a fix** Add a row to the changelog: "Have two machines, of which one joined: run `hearsay fleet recover` after the upgrade, and whenever both have booted". The script judges the present steps, so add that step to it then. Also, "Upgrading from the preview" (line 161) stands under the heading "Upgrading to 0.4.0", after "From 0.1".
 
-## Fix
+## Why no fix exists
 
-The changelog now gives the step. The wait is the cost of [a lone founder's doubt](lone-founder-behind-a-cut.md), and nothing has been tried to spare it.
+Such a pair can grow with no file changed. Two backups from before that, behind a cut, have the files, disks and silence of an ordinary boot. The test stages that: with the wait they confirm nothing, and without it they confirm a record that lacks three machines. That their record has the preview's format proves nothing, since a backup's has too.
+
+The changelog gives the step. `joinable = false` in both files spares it, as the operator's word that the pair stays one.

@@ -159,7 +159,7 @@ bool Keeper::awaits_recovery() const {
 
 bool Keeper::lacks_proof_of_novelty() const {
   return current().entry == 0 && began_with_small_file_ && !is_new_fleet_ && !file_.has_strays() &&
-         founders_for(world_).size() < kSetSize;
+         pledge_.accepted == Ballot() && founders_for(world_).size() < kSetSize;
 }
 
 bool Keeper::doubts_fleets_size() const {

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/links/greeting.hpp"
+#include "protocol/record/record_service.hpp"
 
 namespace hearsay::sim {
 namespace {
