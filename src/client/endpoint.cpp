@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "client/public_ids.hpp"
 #include "client/versions.hpp"
 #include "knowledge/turns.hpp"
 
@@ -138,10 +139,16 @@ Result<> Endpoint::busy_for(Duration span, Time now) {
   return {};
 }
 
-Result<> Endpoint::hold(WorkerId q, Stamp stamp, Time now) {
+Result<> Endpoint::hold(WorkerId subject, Stamp stamp, Time now) {
   show_life(now);
-  if (q >= view_.column_count() || (stamp.known() && !view_.is_member(q)))
-    return fail(Errc::unknown_worker);
+  const WorkerId q = column_of(subject);
+  if (stamp.known() && !may_send_to(subject)) return fail(Errc::unknown_worker);
+  const bool has_column = q < view_.column_count();
+  // The column's next owner may have a hold there, which this must not clear.
+  if (!stamp.known() && !view_.is_of(subject) &&
+      (!has_column || !view_.is_of(subject, mailbox_.hold(q).load().stamp.incarnation)))
+    return {};
+  if (!has_column) return fail(Errc::unknown_worker);
   if (q == id()) return fail(Errc::invalid_argument, "a worker cannot be its own keeper");
   if (!may_hold(q, stamp) || stamp.known() != (stamp.event != 0))
     return fail(Errc::invalid_argument, "this worker does not know of that event");
@@ -237,7 +244,7 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
     return heard != 0 && view_.is_of(receiver, heard);
   };
   return std::ranges::any_of(std::span(kTracks).first(mailbox_.tracks_in_use()), has_heard_it) &&
-         reuses_of(receiver) == view_.owner(column).reuses + (view_.is_retired(column) ? 1 : 0);
+         !has_retired(view_, receiver);
 }
 
 Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,

@@ -120,7 +120,7 @@ class Endpoint final : public Asker {
   [[nodiscard]] bool has_room_to_reject() const;
   [[nodiscard]] bool has_unsettled(From from = From::any) const;
   Stamp tick(Time now);
-  Result<> hold(WorkerId q, Stamp stamp, Time now);
+  Result<> hold(WorkerId subject, Stamp stamp, Time now);
   Result<Stamp> publish(Bytes state, Time now);
   [[nodiscard]] const StateWriter& state() const { return state_; }
   Result<> busy_for(Duration span, Time now);

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "client/fetcher.hpp"
+#include "client/public_ids.hpp"
 #include "os/bell.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -24,14 +25,6 @@ bool is_left_out(const View& view, WorkerId column) {
 
 bool is_in_service(const View& view, WorkerId id) {
   return has_member(view, column_of(id)) && view.is_of(id);
-}
-
-// Otherwise it may have joined, unknown to this machine.
-bool has_retired(const View& view, WorkerId id) {
-  if (column_of(id) >= view.column_count()) return column_of(id) >= kMaxWorkers;
-  const ColumnOwner owner = view.owner(column_of(id));
-  if (reuses_of(id) != owner.reuses) return reuses_of(id) < owner.reuses;
-  return view.is_retired(column_of(id)) && (owner.reuses == 0 || owner.successors_first != 0);
 }
 
 // All that is held of one machine's run folder.

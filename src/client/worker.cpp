@@ -294,16 +294,8 @@ Result<> SeatedWorker::busy_for(Duration span) {
 }
 
 Result<> SeatedWorker::hold(WorkerId q, Stamp stamp) {
-  return while_open([&](Call& call) -> Result<> {
-    if (const View view = view_.view(); !view.is_of(q)) {
-      if (stamp.known()) return fail(Errc::unknown_worker);
-      // The column's next owner may have a hold there, which this must not clear.
-      if (column_of(q) >= view.column_count() ||
-          !view.is_of(q, seat_.mailbox.hold(column_of(q)).load().stamp.incarnation))
-        return {};
-    }
-    return endpoint_.hold(column_of(q), stamp, call.view_time());
-  });
+  return while_open(
+      [&](Call& call) -> Result<> { return endpoint_.hold(q, stamp, call.view_time()); });
 }
 
 Result<Stamp> SeatedWorker::publish(Bytes state) {

@@ -70,6 +70,32 @@ TEST_F(FourAnchors, TakeOverFromOneThatIsSlow) {
   }
 }
 
+TEST_F(FourAnchors, AreNotUsedUpByTheWorkersOfMachinesThatHaveLeft) {
+  const auto propose = [&](const RecordChange& change) {
+    rig.computers[0].agent()->use_record([&](RecordService& service) {
+      service.propose(change, rig.computers[0].now() + kSecond, {});
+    });
+  };
+  for (const std::string name : {"a", "b", "c"}) {
+    const std::string address = name + ".invalid:7000";
+    MachineEntry entry{.name = name, .address = address, .listen = address, .joined = true};
+    entry.short_lived = true;
+    propose(AddMachine{entry, true});
+    rig.run_for(200 * kMillisecond);
+    const MachineId machine = record().machines.find(name)->id;
+    for (std::size_t job = 0; job < most_anchored(file().settings); ++job)
+      propose(AddWorker{{.joined = true, .name = name + std::to_string(job), .machine = machine},
+                        true});
+    propose(retirement_of(*record().machines.find(machine)));
+    rig.run_for(kSecond);
+    ASSERT_TRUE(record().machines.find(machine)->retired);
+    ASSERT_EQ(record().machines.find(machine)->workers, most_anchored(file().settings));
+  }
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(metrics(7).sets_unanchored, 0);
+  expect_all_to_outlive_the_short_lived();
+}
+
 // Of the first sixteen machines, m7 is the last in the ring.
 TEST_F(OneAnchorOfFew, KeepsTheStateOfAMachineThatHasLeft) {
   const auto make = [&](const RecordChange& change) {

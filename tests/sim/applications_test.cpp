@@ -1,4 +1,5 @@
 // An application changes only the worker that it means, and evicts none that is heard.
+#include "base/error.hpp"
 #include "sim/joined_fixture.hpp"
 
 namespace hearsay::sim::applications_test {
@@ -102,6 +103,27 @@ TEST_F(Applications, AnIncarnationThatOnlySendsEndsNoDrain) {
   EXPECT_EQ(record_of(0).workers.find(kJoiner)->drainer, 0U);
 }
 
+TEST_F(Applications, ASenderThatIsNotYetInForceCanBeAnsweredAndHeld) {
+  ASSERT_TRUE(joins(6, "old"));
+  retire(6, kJoiner);
+  let_columns_rest();
+  rig.computers[0].lacks_room_for_names = true;
+  ASSERT_TRUE(joins(6, "new"));
+  rig.homes[kJoiner] = 6;
+  ASSERT_TRUE(rig.send(kJoiner, 0, {}));
+  Result<Message> message = fail(Errc::empty);
+  ASSERT_TRUE(rig.run_until([&] { return message || (message = rig.receive(0)); }, kSecond));
+  const Time now = rig.computers[0].now();
+  EXPECT_TRUE(rig.endpoint(0).hold(message->sender, message->stamp, now));
+  EXPECT_TRUE(rig.send(0, message->sender, {}));
+  EXPECT_FALSE(rig.endpoint(0).hold(kJoiner, message->stamp, now));
+  EXPECT_FALSE(rig.send(0, kJoiner, {}));
+  rig.computers[0].lacks_room_for_names = false;
+  message = fail(Errc::empty);
+  EXPECT_TRUE(
+      rig.run_until([&] { return message || (message = rig.receive(kJoiner)); }, 5 * kSecond));
+}
+
 // All lose power at once, and one witness stays off, so no vote comes back into force.
 class BeforeABlackout : public JoinedAmong<7> {
  protected:
@@ -148,6 +170,36 @@ TEST_F(BeforeABlackout, AWorkerThatHasMovedRestartsInPlace) {
   close(0);
   rig.run_for(kSecond);
   ASSERT_TRUE(joins(6, "w0"));
+  black_out({0, 1, 2, 3, 5, 6});
+  EXPECT_TRUE(opens_on(0, 6));
+}
+
+TEST_F(BeforeABlackout, SoDoesOneThatWasReleasedLate) {
+  const RecordedWorker& worker = *record_of(6).workers.find("w0");
+  EditWorker move{worker.revision, worker.as_listed()};
+  move.worker.machine = 6;
+  ++move.worker.moves;
+  close(0);
+  rig.computers[0].kill_agent();
+  rig.run_for(2 * kSecond);
+  make(6, move);
+  make(6, NoChange(), 30 * kMillisecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  ASSERT_TRUE(opens_on(0, 6));
+  black_out({0, 1, 2, 3, 5, 6});
+  EXPECT_TRUE(opens_on(0, 6));
+}
+
+TEST_F(BeforeABlackout, AndOneWhoseEditWasTheLastChange) {
+  close(0);
+  rig.run_for(kSecond);
+  ASSERT_TRUE(joins(6, "w0"));
+  rig.run_for(kSecond);
+  const RecordedWorker& worker = *record_of(6).workers.find("w0");
+  EditWorker edit{worker.revision, worker.as_listed()};
+  edit.worker.optional = true;
+  ++edit.worker.edits;
+  make(0, edit);
   black_out({0, 1, 2, 3, 5, 6});
   EXPECT_TRUE(opens_on(0, 6));
 }

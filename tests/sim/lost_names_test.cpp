@@ -125,5 +125,27 @@ TEST_F(LostRetirement, InAFileSparesANamesakeThatItsOwnLineRetires) {
   EXPECT_TRUE(is_retired_by(record_of(3).workers.find(kJoiner)->as_listed()));
 }
 
+using LostJoin = JoinedAmong<5>;
+
+TEST_F(LostJoin, EndsTheMakingOfItsFirstSet) {
+  isolate(0);
+  rig.run_for(3 * kSecond);
+  recover_on(0);
+  ASSERT_TRUE(joins(1, "job"));
+  for (Computer& computer : rig.computers)
+    computer.disk.hung_until = rig.timeline.now() + 800 * kMillisecond;
+  // So that the worker is still lacking when its members have their copies.
+  rig.computers[0].disk.failing = 1;
+  const Stamp version =
+      rig.endpoint(kJoiner).publish(as_bytes("first"), rig.computers[1].now()).value();
+  for (std::size_t other = 1; other < 5; ++other) rig.mend(rig.computers[0], rig.computers[other]);
+  ASSERT_TRUE(rig.run_until([&] { return record_of(1).workers.find(kJoiner) == nullptr; },
+                            700 * kMillisecond));
+  rig.run_for(2 * kSecond);
+  rig.computers[0].disk.failing = 0;
+  rig.run_for(10 * kSecond);
+  expect_sure(0, kJoiner, version);
+}
+
 }  // namespace
 }  // namespace hearsay::sim::lost_names_test

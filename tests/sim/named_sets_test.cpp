@@ -179,6 +179,45 @@ TEST_F(NamedSets, WitnessesThatAreHeardButCannotVoteAreNamed) {
   EXPECT_TRUE(is_copied_within(q, 3 * kSecond));
 }
 
+TEST_F(NamedSets, AMachineNamesWhatAllOfItsSetsAwaitTogether) {
+  const WorkerId q = a_plain_worker();
+  const std::size_t common = q % kFleet;
+  const auto lone_member = [&](WorkerId one, WorkerId other) -> MachineId {
+    for (const std::size_t member : members_of(one)) {
+      if (member >= 5 && !members_of(other).contains(member)) return member;
+    }
+    return 0;
+  };
+  WorkerId other = 0;
+  while (!members_of(other).contains(common) || lone_member(other, q) == 0) ++other;
+  const std::set<MachineId> absent{lone_member(q, other), lone_member(other, q)};
+  for (std::size_t machine = 0; machine < kFleet; ++machine) cut_power(machine);
+  for (MachineId machine = 0; machine < kFleet; ++machine) {
+    if (!absent.contains(machine)) boot(machine);
+  }
+  rig.run_for(8 * kSecond);
+  EXPECT_EQ(rig.computers[common].view()->header->dealings.impasse.load().machines(),
+            std::vector(absent.begin(), absent.end()));
+}
+
+TEST_F(NamedSets, AnAgentGivesNoAdviceByWhatItKnewBeforeAPause) {
+  const WorkerId q = a_plain_worker();
+  Computer& home = rig.computer_of(q);
+  home.on_log = [](std::string_view line) { EXPECT_EQ(line.find("write-off"), line.npos) << line; };
+  isolate(home.index());
+  publish(q, "second");
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(home.view()->header->dealings.impasse.load());
+  home.pause_agent(true);
+  rig.run_for(6 * kSecond);
+  home.pause_agent(false);
+  rig.run_for(kSecond);
+  for (const Computer& other : rig.computers) {
+    if (&other != &home) rig.mend(home, other);
+  }
+  EXPECT_TRUE(is_copied_within(q, 3 * kSecond));
+}
+
 TEST_F(NamedSets, AFetchWaitsForNoMachineOutsideItsSet) {
   const WorkerId q = a_plain_worker();
   cut_power(q);

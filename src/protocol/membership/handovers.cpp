@@ -12,29 +12,31 @@ std::optional<MachineId> Handovers::holder_of(const RecordedWorker& worker) cons
   return !worker.retired && record_.current().is_held(worker) ? worker.held_by : std::nullopt;
 }
 
-// A witness syncs each entry before it votes on the next, and a machine that boots asks most of
-// them. So a power loss can take only the last entry out of force. One more after a move keeps any
-// later start from being under an earlier count. One beyond what a start needs lets it be repeated
-// after that loss, and is awaited only while it can be made.
-bool Handovers::is_too_new(const RecordedWorker& worker) const {
-  if (worker.machine != context_.self || worker.retired || holder_of(worker) ||
-      worker.revision == 1)
-    return false;
-  const EntryNumber entry = record_.current().entry;
-  const EntryNumber needed = worker.revision + (worker.moves != 0 ? 1 : 0);
-  if (entry > needed || (entry == needed && !record_.hears_enough_witnesses())) return false;
-  const Latch<Permit>* place = context_.view.permit(worker.id);
-  const Permit permit = place != nullptr ? place->load() : Permit();
-  return permit.incarnation == 0 || permit.stay != worker.moves;
+// One more entry after a move keeps any later start from being under an earlier count. One beyond
+// what a start needs lets it be repeated after a power loss, and is awaited only while it can be
+// made.
+void Handovers::review_fresh() {
+  const FleetRecord& record = record_.current();
+  std::erase_if(fresh_, [&](const auto& one) { return one.second < record.entry; });
+  context_.stays.too_new.clear();
+  for (const auto& [id, needed] : fresh_) {
+    const Latch<Permit>* place = context_.view.permit(id);
+    const Permit permit = place != nullptr ? place->load() : Permit();
+    const bool has_started =
+        permit.incarnation != 0 && permit.stay == record.workers.find(id)->moves;
+    if (!has_started && (record.entry < needed || record_.hears_enough_witnesses()))
+      context_.stays.too_new.insert(id);
+  }
 }
 
 void Handovers::follow(const RecordNews& news) {
   const FleetRecord& record = record_.current();
   const bool was_lacking =
       std::exchange(lacks_record_, record.entry == 0 || record_.has_regressed());
-  if (news.is_all_new || lacks_record_) context_.stays.too_new.clear();
+  if (news.is_all_new || lacks_record_) fresh_.clear();
   if (news.is_all_new) context_.stays.grants.clear();
   if (lacks_record_) return follow_fleet();
+  const std::set<WorkerId> were_moving = std::exchange(moving_, {});
   const auto note = [&](const RecordedWorker& worker) {
     const std::optional<MachineId> holder = holder_of(worker);
     const bool is_held = holder.has_value();
@@ -44,7 +46,11 @@ void Handovers::follow(const RecordNews& news) {
       context_.stays.forget(worker.id);
     context_.stays.note(worker.id, worker.moves);
     context_.stays.set_holder(worker.id, arrives ? holder : std::nullopt);
-    if (is_too_new(worker)) context_.stays.too_new.insert(worker.id);
+    if (worker.machine == context_.self && !worker.retired && !is_held && record.entry != 1) {
+      fresh_[worker.id] = std::max(
+          {fresh_[worker.id], worker.revision + (worker.moves != 0 && worker.revision != 1 ? 1 : 0),
+           were_moving.contains(worker.id) ? record.entry : 0});
+    }
     context_.stays.grants.erase(worker.id);
     if (worker.machine == context_.self && !worker.retired && is_late(worker.moves))
       context_.stays.grants[worker.id] = {worker.moves, worker.last_era};
@@ -54,11 +60,12 @@ void Handovers::follow(const RecordNews& news) {
       moving_.erase(worker.id);
     }
   };
-  for (const WorkerId id : std::exchange(moving_, {})) {
+  for (const WorkerId id : were_moving) {
     if (const RecordedWorker* worker = record.workers.find(id)) note(*worker);
   }
   for (const WorkerId id : news.workers) note(*record.workers.find(id));
   if (news.is_all_new || was_lacking) std::ranges::for_each(record.workers, note);
+  review_fresh();
 }
 
 // With no record to go by, a worker waits for one, unless it was let run already or is drafted
@@ -116,9 +123,8 @@ void Handovers::update() {
   review_listed_moves();
   context_.stays.awaits_record =
       !context_.has_record && (!lacks_record_ || record_.is_catching_up());
-  std::erase_if(context_.stays.too_new,
-                [&](WorkerId id) { return !is_too_new(*record_.current().workers.find(id)); });
-  if (!context_.stays.too_new.empty() && !std::exchange(awaits_entry_, true)) {
+  review_fresh();
+  if (!fresh_.empty() && !std::exchange(awaits_entry_, true)) {
     record_.propose(NoChange(), context_.now + kSecond,
                     [this](const ChangeOutcome&) { awaits_entry_ = false; });
   }

@@ -27,7 +27,7 @@ class Handovers {
 
  private:
   [[nodiscard]] std::optional<MachineId> holder_of(const RecordedWorker& worker) const;
-  [[nodiscard]] bool is_too_new(const RecordedWorker& worker) const;
+  void review_fresh();
   void follow(const RecordNews& news);
   [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
   void propose(WorkerId worker, RecordChange change);
@@ -40,6 +40,10 @@ class Handovers {
   bool awaits_entry_ = false;
   bool lacks_record_ = true;
   std::set<WorkerId> moving_;  // The held workers that leave this machine, or come to it.
+  // The entry that a start of each of this machine's workers needs, until there is a later one. A
+  // witness syncs each entry before it votes on the next, and a machine that boots asks most of
+  // them. So a power loss can take only the last entry out of force.
+  std::map<WorkerId, EntryNumber> fresh_;
   std::set<WorkerId> proposed_;
   RecordService::Question question_ = 0;
   Time review_at_ = 0;

@@ -4,7 +4,8 @@ namespace hearsay {
 
 void SetChanges::begin(const Plan& plan) {
   HEARSAY_ASSERT(!is_changing(plan.subject));
-  Change& change = changes_[plan.subject] = {plan};
+  Change& change =
+      changes_[plan.subject] = {plan, record_.current().workers.find(plan.subject)->owner};
   change.reading = SetReading(record_.current(), placement_.set_of(plan.subject));
   read(change);
 }
@@ -189,7 +190,10 @@ void SetChanges::serve() {
 void SetChanges::review() {
   for (auto next = changes_.begin(); next != changes_.end();) {
     Change& change = (next++)->second;
-    if (placement_.set_of(change.plan.subject).term != change.reading.set().term) {
+    // A first term is 0 also for a worker that a recovery has lost, or that has taken its column.
+    const RecordedWorker* worker = record_.current().workers.find(change.plan.subject);
+    if (worker == nullptr || worker->owner != change.owner ||
+        worker->set.term != change.reading.set().term) {
       end(change, End::superseded);
     } else if (change.step == Step::confirming) {
       if (context_.now > change.give_up_at) end(change, End::undecided);

@@ -63,6 +63,7 @@ class SetChanges {
   enum class Step : std::uint8_t { confirming, reading, copying, proposing };
   struct Change {
     Plan plan;
+    Owner owner = kAnyOwner;
     Step step = Step::reading;
     Time step_began_at = 0;
     Time give_up_at = kEndOfTime;  // On this step, whatever the patience.

@@ -167,6 +167,12 @@ hearsay_expect_caught(every_stamp_counts overstated --churn)
 hearsay_expect_caught(rows_pass_entries overstated sender stranger --churn)
 hearsay_expect_caught(namesake_inherits stranger --churn)
 hearsay_expect_caught(state_is_no_reason "lost state" --churn)
+# Churn has rules of its own for these. `churn` plants nothing, and only keeps the names apart.
+hearsay_expect_caught(churn,no_merge knowledge --churn)
+hearsay_expect_caught(churn,drop_outcome "no outcome" --churn)
+hearsay_expect_caught(churn,stall_unwatched blamed --churn)
+hearsay_expect_caught(churn,news_revives "missed flag" --churn)
+hearsay_expect_caught(churn,changes_untold "stale freshest" --churn)
 hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
 # The textbook comparison and the fuzz targets must be able to fail too.
