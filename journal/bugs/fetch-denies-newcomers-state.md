@@ -2,7 +2,7 @@
 
 - Rank: 1
 - State: fixed
-- Found by: an independent tester (a model), whose part was the core
+- Found by: an independent tester (a model)
 - Promises: S2
 - Test: `PublishedState.OfAnIdThatMayHaveJoinedIsNotDeniedWithoutTheWitnesses`
 - Cost: a fetch of an id that was never given takes a round trip to the witnesses, and is `out_of_reach` without them
@@ -19,4 +19,4 @@ A message can overtake the record's entry for its sender, and the library took a
 
 [Names are confirmed](../rules/names-are-confirmed.md) in the library too. Unless the id is known to have retired, a fetch first asks the witnesses and looks again. If they do not answer, or the machine has no room for the worker, it is `out_of_reach`.
 
-`hold` cannot wait, and still refuses such a sender for that moment.
+`hold` now takes whoever [can be answered](reply-to-newcomer-refused.md). `freshest_exact` waits for the entry of a worker of which the asker has a stamp, which has no test.

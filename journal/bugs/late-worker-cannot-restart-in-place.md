@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), whose part was the core
 - Promises: R2, R6
-- Test: none in the project's suite
+- Test: tests/bugs/late-worker-cannot-restart-in-place.sh, expected to fail
 - Cost: none
 
 ## How it showed, and its cause
@@ -19,4 +19,6 @@
 
 ## Fix
 
-None was tried, and the script was not run again. To try: grant a late stay its eras ahead.
+Granting a late stay a day of eras ahead was built, and undone. It mends the restart. But the next stay begins after those eras, and its machine must reserve as high. After nine moves, a bystander's numbers were six days ahead of the clock, which is the last floor of a machine that has lost its disk. Seed 56 of the first 60 with `--late-stays` and old disks then failed with `reused`, which breaks promise 3. It would also end a worker's moves at about 30,000.
+
+Left to try: let the stay draw from its machine's new era at once, and have each move ask most witnesses for that machine's floor. That ties a reservation to an entry, and needs a model first.

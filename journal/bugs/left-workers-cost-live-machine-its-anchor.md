@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), whose part was saved state. The script needs common.sh and state_lab.py
 - Promises: S11
-- Test: none of its own; the finder's script holds
+- Test: `OneAnchorOfAll.IsNotUsedUpByTheWorkersOfMachinesThatHaveLeft`
 - Cost: none
 
 ## How it showed, and its cause

@@ -9,7 +9,7 @@ An entry is decided once most witnesses have synced their votes. It reaches thei
 A witness syncs each entry before it votes on the next, so a power loss can take only the last entry out of force.
 
 - `Registrar` grants any form only once there is an entry after the one that fulfils it, and proposes an empty one for that.
-- `Handovers` lets a worker start for the first time in a stay only once it could also start by the entry before. While the record cannot change, it asks only what safety needs.
+- `Handovers` lets a worker start for the first time in a stay only once it could also start by the entry before. While the record cannot change, it asks only what safety needs. It proposes those entries after a release or any edit too. A first version did so only before a first start, so by reading an edit could have kept a moved worker from restarting.
 
 ## Options
 

@@ -39,6 +39,7 @@ class Anchored : public Saved {
 };
 using FourAnchors = Anchored<4, 24>;
 using OneAnchorOfFew = Anchored<1, 8>;
+using OneAnchorOfAll = Anchored<1, 24>;
 using OneAnchor = Anchored<1, 240>;
 
 TEST_F(FourAnchors, KeepEveryStateWhenTheRestGoAtOnce) {
@@ -70,7 +71,7 @@ TEST_F(FourAnchors, TakeOverFromOneThatIsSlow) {
   }
 }
 
-TEST_F(FourAnchors, AreNotUsedUpByTheWorkersOfMachinesThatHaveLeft) {
+TEST_F(OneAnchorOfAll, IsNotUsedUpByTheWorkersOfMachinesThatHaveLeft) {
   const auto propose = [&](const RecordChange& change) {
     rig.computers[0].agent()->use_record([&](RecordService& service) {
       service.propose(change, rig.computers[0].now() + kSecond, {});
@@ -92,8 +93,8 @@ TEST_F(FourAnchors, AreNotUsedUpByTheWorkersOfMachinesThatHaveLeft) {
     ASSERT_EQ(record().machines.find(machine)->workers, most_anchored(file().settings));
   }
   rig.run_for(5 * kSecond);
-  EXPECT_EQ(metrics(7).sets_unanchored, 0);
-  expect_all_to_outlive_the_short_lived();
+  for (WorkerId q = 0; q < 24; ++q)
+    EXPECT_TRUE(record().includes(record().workers.find(q)->set, 0)) << "w" << q;
 }
 
 // Of the first sixteen machines, m7 is the last in the ring.

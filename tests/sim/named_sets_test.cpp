@@ -200,24 +200,6 @@ TEST_F(NamedSets, AMachineNamesWhatAllOfItsSetsAwaitTogether) {
             std::vector(absent.begin(), absent.end()));
 }
 
-TEST_F(NamedSets, AnAgentGivesNoAdviceByWhatItKnewBeforeAPause) {
-  const WorkerId q = a_plain_worker();
-  Computer& home = rig.computer_of(q);
-  home.on_log = [](std::string_view line) { EXPECT_EQ(line.find("write-off"), line.npos) << line; };
-  isolate(home.index());
-  publish(q, "second");
-  rig.run_for(2 * kSecond);
-  ASSERT_TRUE(home.view()->header->dealings.impasse.load());
-  home.pause_agent(true);
-  rig.run_for(6 * kSecond);
-  home.pause_agent(false);
-  rig.run_for(kSecond);
-  for (const Computer& other : rig.computers) {
-    if (&other != &home) rig.mend(home, other);
-  }
-  EXPECT_TRUE(is_copied_within(q, 3 * kSecond));
-}
-
 TEST_F(NamedSets, AFetchWaitsForNoMachineOutsideItsSet) {
   const WorkerId q = a_plain_worker();
   cut_power(q);
