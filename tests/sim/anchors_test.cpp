@@ -39,6 +39,7 @@ class Anchored : public Saved {
 };
 using FourAnchors = Anchored<4, 24>;
 using OneAnchorOfFew = Anchored<1, 8>;
+using OneAnchorOfAll = Anchored<1, 24>;
 using OneAnchor = Anchored<1, 240>;
 
 TEST_F(FourAnchors, KeepEveryStateWhenTheRestGoAtOnce) {
@@ -68,6 +69,32 @@ TEST_F(FourAnchors, TakeOverFromOneThatIsSlow) {
     const CopySet set = rig.computer_of(q).agent()->record().current().workers.find(q)->set;
     EXPECT_LT(std::ranges::min(set.members()), 4) << "w" << q;
   }
+}
+
+TEST_F(OneAnchorOfAll, IsNotUsedUpByTheWorkersOfMachinesThatHaveLeft) {
+  const auto propose = [&](const RecordChange& change) {
+    rig.computers[0].agent()->use_record([&](RecordService& service) {
+      service.propose(change, rig.computers[0].now() + kSecond, {});
+    });
+  };
+  for (const std::string name : {"a", "b", "c"}) {
+    const std::string address = name + ".invalid:7000";
+    MachineEntry entry{.name = name, .address = address, .listen = address, .joined = true};
+    entry.short_lived = true;
+    propose(AddMachine{entry, true});
+    rig.run_for(200 * kMillisecond);
+    const MachineId machine = record().machines.find(name)->id;
+    for (std::size_t job = 0; job < most_anchored(file().settings); ++job)
+      propose(AddWorker{{.joined = true, .name = name + std::to_string(job), .machine = machine},
+                        true});
+    propose(retirement_of(*record().machines.find(machine)));
+    rig.run_for(kSecond);
+    ASSERT_TRUE(record().machines.find(machine)->retired);
+    ASSERT_EQ(record().machines.find(machine)->workers, most_anchored(file().settings));
+  }
+  rig.run_for(5 * kSecond);
+  for (WorkerId q = 0; q < 24; ++q)
+    EXPECT_TRUE(record().includes(record().workers.find(q)->set, 0)) << "w" << q;
 }
 
 // Of the first sixteen machines, m7 is the last in the ring.
