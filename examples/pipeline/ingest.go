@@ -36,7 +36,7 @@ func ingest(running context.Context, w *hearsay.Worker) {
 			if !more {
 				finish(out)
 				if cutOff.Load() > 0 {
-					log.Fatalf("%d clients were cut off", cutOff.Load())
+					log.Fatalf("at least %d clients may have been cut off", cutOff.Load())
 				}
 				return
 			}

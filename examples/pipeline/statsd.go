@@ -22,13 +22,23 @@ import (
 func serveStatsd(running context.Context, address string, cutOff *atomic.Int64) <-chan row {
 	listener, samples := listenFor("statsd", address), make(chan row, 4096)
 	patient, stopWaiting := context.WithCancel(context.Background())
-	go func() { <-running.Done(); listener.Close(); time.AfterFunc(*giveUp, stopWaiting) }()
+	go func() { <-running.Done(); time.AfterFunc(*giveUp, stopWaiting) }()
 	go func() {
 		var readers sync.WaitGroup
 		for {
-			link, err := listener.Accept()
-			if err != nil && running.Err() != nil {
+			if patient.Err() != nil {
+				cutOff.Add(1)
 				break
+			}
+			// Closing would reset the clients that the kernel holds, so it first finds none.
+			isStopping := running.Err() != nil
+			listener.(*net.TCPListener).SetDeadline(time.Now().Add(time.Second / 20))
+			link, err := listener.Accept()
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				if isStopping {
+					break
+				}
+				continue
 			}
 			check(err)
 			readers.Add(1)
@@ -43,6 +53,7 @@ func serveStatsd(running context.Context, address string, cutOff *atomic.Int64) 
 				}
 			}()
 		}
+		listener.Close()
 		readers.Wait()
 		close(samples)
 	}()

@@ -235,3 +235,19 @@ def test_an_ingest_that_cuts_a_line_short_says_so(rig):
         eventually(lambda: rig.stats()[0]["accepted"])
         ingest.terminate()
         assert ingest.finish() == 1
+
+
+def test_a_stopped_ingest_reads_the_clients_that_it_had_not_accepted(rig):
+    rig.start(aggregators=2, flags="-give-up 1m")
+    for _ in range(5):
+        ingest, port = rig.workers[INGESTS[0]], rig.port(INGESTS[0], "statsd")
+        ingest.send_signal(signal.SIGSTOP)
+        for _ in range(120):
+            with socket.create_connection(("127.0.0.1", port)) as link:
+                link.sendall(b"api.a:1|c\n")
+            rig.sent += 1
+        ingest.terminate()
+        ingest.send_signal(signal.SIGCONT)
+        assert ingest.finish() == 0
+        rig.worker(INGESTS[0]).wait_for("running")
+    assert rig.tally() == {}
