@@ -283,6 +283,7 @@ TEST_F(Recalling, AMachineThatNobodyHearsSoonNamesItsOwnHolder) {
   pass_on(kSubject, {1});
   rig.lose_records(Record::segment, &rig.computers[4]);
   ASSERT_TRUE(ask_as(4).holders[0].stamp.known());
+  cut_power(0);
   const Freshest answer = keep_asking(4, kSubject, 2 * kSecond, {.exclude = Ids{1}});
   EXPECT_EQ(ids_of(answer.holders), Ids{4});
 }
