@@ -16,7 +16,7 @@ import (
 type ConfirmMode uint8
 
 const (
-	// OneAtATime fails a receive with ErrUnsettled until the last message is settled.
+	// OneAtATime fails a receive with ErrUnsettled until the last message on its track is settled.
 	OneAtATime ConfirmMode = C.HEARSAY_CONFIRM_ONE_AT_A_TIME
 	// Manual is for batches: a Confirm covers that sender's earlier messages too.
 	Manual ConfirmMode = C.HEARSAY_CONFIRM_MANUAL

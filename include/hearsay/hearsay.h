@@ -130,7 +130,7 @@ typedef struct hearsay_message {
   hearsay_stamp stamp;
   uint64_t send_count;
   hearsay_news news;
-  /* Valid until the next receive, or destroy. Copy it before a fork. */
+  /* Valid until the next receive that covers its track, or destroy. Copy it before a fork. */
   const void* payload;
   size_t size;
   bool may_have_expired;

@@ -20,3 +20,5 @@ Go turned the moment into a span, and C added that to a later reading of the clo
 Both pass a moment on `CLOCK_MONOTONIC`, by [the rule](../rules/waits-take-nothing.md).
 
 The tester's script still counted 3 late messages in 60 pauses. Go's `time.Now` reads the wall clock and then the monotonic one, and the script judged by the first. Once it skips a `Time` whose two readings a pause has parted, it holds in 3 of 3 runs, and still fails without the fix. Heeding the earlier reading would let a step of the wall clock expire messages.
+
+A second copy of the script skips nothing: it judges by a wall clock that is read after `Expires` was made. It fails on the preview (3 late in 24 pauses) and holds with the fix (0 in 120), where the original still counts 1 in 60. So the original is wrong: by Go's own comparison of times, that message had not expired.
