@@ -108,8 +108,7 @@ class Outbox {
  public:
   struct Debt {
     WorkerId receiver = 0;
-    bool has_waited = false;     // For `OwedRows`.
-    Time left_after = kLongAgo;  // Of the last message that was given up on its way.
+    bool has_waited = false;  // For `OwedRows`.
   };
 
   Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool fresh);
@@ -330,7 +329,6 @@ class Outbox {
   bool open_channel(WorkerId receiver);
   void list_debt(WorkerId receiver);
   bool clear_debt(WorkerId receiver);
-  Debt* debt_to(WorkerId receiver);
   void give_up_news(WorkerId receiver, Waiting& message);
   void owe_for_expired(WorkerId receiver, Mark last = kLastMark);
   bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);
