@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), leads from reading
 - Promises: R15
-- Test: `WatchedAbsence.AddsUpOverRestartsOfTheWitnesses`, `LeavesOutTheTimeForWhichTheWitnessWasDown`
+- Test: `RestartedWatch.GoesOnForAWorkerWhoseMachineIsHeard`, `GoesOnForOneWhoseMachineIsRetired`, `WatchedAbsence.LeavesOutTheTimeForWhichTheWitnessWasDown`
 - Cost: 4 MiB of address space in the view, of which a witness uses about 45 bytes for each absent worker
 
 ## How it showed
@@ -17,8 +17,8 @@ The janitor counts only in its agent's memory.
 
 ## Fix
 
-While anybody is away, a witness writes its counts to its view each second, and its next agent goes on from them. A restart is then like a pause: the time does not count, and nothing is forgotten. Each set is read again before its worker goes.
+While anybody is away, a witness writes its counts to its view each second, and its next agent goes on from them. The time between the two does not count. Each set is read again before its worker goes.
 
-The roster forgets when it heard each machine, so those times are kept too. Without them a resumed count would take a machine that was lost a second ago for one that was never heard.
+A count goes on only where something shows that it is unbroken: the worker's machine is heard and has not booted, or is retired. [The first version kept all](restarted-witness-deletes-by-old-absence.md). So a machine must still be away for one `remove_after` with no restart of the witness.
 
 A boot of that witness still starts the count again, as R16 says. After a boot it no longer has the lives by which it tells whether a worker has run since.

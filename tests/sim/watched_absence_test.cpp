@@ -77,17 +77,56 @@ TEST_F(WatchedAbsence, IsJudgedByTheLowestWitnessEvenWhileThatRestarts) {
   EXPECT_FALSE(is_removed_within(kRemoveAfter));
 }
 
-TEST_F(WatchedAbsence, AddsUpOverRestartsOfTheWitnesses) {
-  publish_and_wait(kJoiner, "precious");
-  power_off({kHome});
-  const auto is_removed_in_rounds = [&](int rounds) {
+class RestartedWatch : public WatchedAbsence {
+ protected:
+  void SetUp() override {
+    WatchedAbsence::SetUp();
+    publish_and_wait(kJoiner, "precious");
+  }
+  bool is_removed_in_rounds(int rounds) {
     for (; rounds != 0 && !is_removed_within(4 * kSecond); --rounds) {
       for (const std::size_t witness : {0, 1, 2, 3, 4}) restart_agent(witness);
     }
     return rounds != 0;
-  };
+  }
+  void reconnect(std::size_t machine) {
+    for (const Computer& other : rig.computers) {
+      if (other.index() != machine) rig.mend(rig.computers[machine], other);
+    }
+  }
+  void expect_unseen_return_to_count(const auto& look_away, const auto& look_again) {
+    isolate(kHome);
+    rig.run_for(kRetention - 4 * kSecond);
+    look_away();
+    reconnect(kHome);
+    rig.run_for(3 * kSecond);
+    isolate(kHome);
+    rig.run_for(3 * kSecond);
+    look_again();
+    expect_removal_after(kRetention - 3 * kSecond);
+  }
+};
+
+TEST_F(RestartedWatch, GoesOnForAWorkerWhoseMachineIsHeard) {
+  close(kJoiner);
   EXPECT_FALSE(is_removed_in_rounds(5));
   EXPECT_TRUE(is_removed_in_rounds(10));
+}
+
+TEST_F(RestartedWatch, GoesOnForOneWhoseMachineIsRetired) {
+  power_off({kHome});
+  make(0, retirement_of(*record_of(0).machines.find(MachineId{kHome})), 0);
+  EXPECT_FALSE(is_removed_in_rounds(5));
+  EXPECT_TRUE(is_removed_in_rounds(10));
+}
+
+TEST_F(RestartedWatch, BeginsAgainForOneThatMayHaveReturnedMeanwhile) {
+  expect_unseen_return_to_count([&] { rig.computers[0].kill_agent(); },
+                                [&] { ASSERT_TRUE(rig.computers[0].start_agent()); });
+}
+
+TEST_F(RestartedWatch, AsDoesOneThatWasCutOff) {
+  expect_unseen_return_to_count([&] { isolate(0); }, [&] { reconnect(0); });
 }
 
 TEST_F(WatchedAbsence, LeavesOutTheTimeForWhichTheWitnessWasDown) {

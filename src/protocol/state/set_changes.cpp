@@ -197,12 +197,12 @@ void SetChanges::review() {
       end(change, End::superseded);
     } else if (change.step == Step::confirming) {
       if (context_.now > change.give_up_at) end(change, End::undecided);
-    } else if (change.step == Step::copying && context_.now > change.give_up_at) {
-      time_out(change);
-    } else if (const Time waited = context_.now - change.step_began_at;
-               change.step != Step::proposing && waited > change.plan.patience &&
-               (change.plan.is_trial || waited > saving_.patience(change.plan.subject))) {
-      time_out(change);
+    } else if (change.step != Step::proposing) {
+      const Time waited = context_.now - change.step_began_at;
+      if (context_.now > change.give_up_at ||
+          (waited > change.plan.patience &&
+           (change.plan.is_trial || waited > saving_.patience(change.plan.subject))))
+        time_out(change);
     }
   }
 }
