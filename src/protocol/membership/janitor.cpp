@@ -25,19 +25,19 @@ void Janitor::propose(RecordChange change, std::string news) {
 
 // Writes nothing while nobody is away.
 void Janitor::put_counts(Buffer& out) const {
-  std::vector<MachineId> unheard;
+  std::vector<MachineId> gone;
   bool is_any_away = !absentees_.empty();
   for (const RecordedMachine& machine : record_.current().machines) {
     if (machine.id == context_.self || roster_.is_reachable(machine.id)) continue;
-    unheard.push_back(machine.id);
+    if (machine.retired) gone.push_back(machine.id);
     is_any_away |= machine.joined && !machine.removed;
   }
   if (!is_any_away) return;
   for (const Horizon* horizon : {&absence_, &unstarted_, &retention_}) horizon->put(out);
-  out.fixed(context_.now);
+  out.varint(std::min(resumed_entry_, record_.current().entry));
   out.fixed(lowest_since_);
-  out.varint(unheard.size());
-  for (const MachineId machine : unheard) {
+  out.varint(gone.size());
+  for (const MachineId machine : gone) {
     out.fixed(machine);
     out.fixed(heard_at(machine));
   }
@@ -63,7 +63,7 @@ void Janitor::leave_counts() {
   const Time step = context_.fleet.settings.remove_after.count() / Time{Horizon::kSteps};
   leave_counts_at_ = context_.now + std::min(kSecond, step);
   view.absence_bytes.store(0);
-  if (out.size() == 0 || out.size() > kAbsenceBytes) return;
+  if (out.empty() || out.size() > kAbsenceBytes) return;
   if (const std::size_t room = (out.size() + kPage - 1) / kPage * kPage; room > view.absence_room) {
     if (!context_.host.allocate({context_.view.absences, room})) return;
     view.absence_room = static_cast<std::uint32_t>(room);
@@ -77,7 +77,7 @@ void Janitor::resume() {
   Reader in(Bytes(context_.view.absences, context_.view.header->absence_bytes.load()));
   if (in.empty()) return;
   for (Horizon* horizon : {&absence_, &unstarted_, &retention_}) horizon->take(in);
-  resumed_from_ = in.fixed<Time>();
+  resumed_entry_ = in.varint();
   lowest_since_ = in.fixed<Time>();
   for (std::size_t left = in.below(kMaxMachines + 1); left != 0; --left) {
     const auto machine = in.fixed<MachineId>();
@@ -94,10 +94,26 @@ void Janitor::resume() {
   }
 }
 
+// A machine that has booted, or joined again, may have run its workers unseen between two agents.
+void Janitor::review_resumed() {
+  const FleetRecord& record = record_.current();
+  const auto has_changed = [&](MachineId id) {
+    const RecordedMachine* one = record.machines.find(id);
+    return one == nullptr || std::max(one->revision, one->admitted) > resumed_entry_;
+  };
+  std::erase_if(heard_before_, [&](const auto& one) { return has_changed(one.first); });
+  std::erase_if(absentees_, [&](const auto& one) {
+    const RecordedWorker* worker = record.workers.find(one.first);
+    return worker == nullptr || has_changed(worker->machine);
+  });
+  resumed_entry_ = kEntryLimit;
+}
+
+// Any machine that is in service may have come and gone while this agent was not watching.
 Time Janitor::heard_at(MachineId machine) const {
   const auto before = heard_before_.find(machine);
   return std::max(roster_.heard_at(machine),
-                  before != heard_before_.end() ? before->second : resumed_from_);
+                  before != heard_before_.end() ? before->second : watching_since_);
 }
 
 // A machine that said that it may stay away is no sign of a fault, here or there.
@@ -217,7 +233,7 @@ void Janitor::retire_machines() {
 void Janitor::retire_unstarted_machines() {
   for (const RecordedMachine& machine : record_.current().machines) {
     if (machine.joined && !machine.retired && machine.life.epoch == 0 && !machine.may_keep_strays &&
-        unstarted_.is_past(machine.revision, heard_at(machine.id)))
+        unstarted_.is_past(machine.revision, roster_.heard_at(machine.id)))
       propose(retirement_of(machine), "retired machine " + machine.name + ", which never started");
   }
 }
@@ -259,9 +275,14 @@ void Janitor::tick() {
   lowest_since_ = is_lowest ? std::min(lowest_since_, now.time) : kEndOfTime;
   if (unstarted_.advance(passed, settings.remove_after.count(), now) && record_.is_leader())
     retire_unstarted_machines();
-  if (is_outage_wide()) return;
+  if (is_outage_wide()) {
+    if (context_.view.header->pulse.load().machines_heard <= 1) watching_since_ = now.time;
+    return;
+  }
   retention_.advance(passed, settings.state_retention.value_or(Duration::max()).count(), now);
   if (!absence_.advance(passed, settings.remove_after.count(), now)) return;
+  if (record_.has_regressed() || record_.is_catching_up()) return;
+  review_resumed();
   if (!is_lowest && !record_.is_leader()) return absentees_.clear();
   watch_workers();
   if (!record_.is_leader()) return;

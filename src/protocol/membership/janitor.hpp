@@ -7,7 +7,8 @@
 //
 // A worker's absence counts from when this agent first saw it, never from a time in a report: the
 // worker may have been idle then, or have run since while this agent was cut off. A witness
-// leaves its counts to its next agent, so a restart is no more to it than a pause.
+// leaves its counts to its next agent, which keeps those that the record, or the worker's own
+// machine, shows to be unbroken.
 #pragma once
 
 #include "protocol/liveness/roster.hpp"
@@ -45,6 +46,7 @@ class Janitor {
   void put_counts(Buffer& out) const;
   void leave_counts();
   void resume();
+  void review_resumed();
   [[nodiscard]] Time heard_at(MachineId machine) const;
   [[nodiscard]] bool is_outage_wide() const;
   [[nodiscard]] bool is_gone(const RecordedWorker& worker) const;
@@ -70,9 +72,9 @@ class Janitor {
   // Since when this has been the lowest witness, whose `state_retention` alone counts.
   Time lowest_since_ = kEndOfTime;
   Time leave_counts_at_ = 0;
-  // When the last agent left its counts. It was hearing every machine then, but for these.
-  Time resumed_from_ = 0;
-  std::map<MachineId, Time> heard_before_;
+  Time watching_since_ = context_.now;       // Since its start, or since it last heard nobody.
+  std::map<MachineId, Time> heard_before_;   // By the last agent, of machines that were retired.
+  EntryNumber resumed_entry_ = kEntryLimit;  // The last agent's, until its counts are reviewed.
 };
 
 }  // namespace hearsay
