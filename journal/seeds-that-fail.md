@@ -112,3 +112,9 @@ On a swamped host, `test_big_state` once counted 9,685 samples as lost. Its tall
 Seed 266 of `PauseLookalikes` failed on `4b176f39` as `unreliable`. The check was wrong. The asker had just met a clone whose wall clock was ahead, and rightly doubted its own clock for 400 ms, where the check allowed 300. It now leaves out those 400 ms, from when its own model finds such a clone.
 
 Seed 925 then failed as `cause`, and that check was wrong too. A machine that had lost its record held its own worker back, and rightly called it `machine_unheard`. The check allowed that for a held worker only if another machine held it.
+
+## Two later replays
+
+Seed 880001524 still fails on `879dc418` as `reused`. Machine 0 started a worker that had moved, lost power, and came back with an old disk. It then started that worker under a number from before any move, while the fleet of two or three was changing its witnesses amid further old disks. That resembles [the exception for an old machine that lacks the move](../docs/reference/faults.md). We did not check whether every machine that it met lacked the move too, and did not stage it on the present code.
+
+Seed 53000004 failed as `stale freshest`: a machine that nobody heard tried one deputy after another, and for 3 s its unreliable answer lacked its own worker. It now takes its own workers' claims whenever a subject goes to a deputy. That reshuffled the seed, so `Recalling.AMachineThatNobodyHearsSoonNamesItsOwnHolder` stages it. While the subject's own machine is still heard, that worker can still be missing for over 2 s.

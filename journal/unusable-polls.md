@@ -40,3 +40,10 @@ These are single runs on a busy host, of `hearsay bench --whole-job --machines 1
 | And with `--replace 10` | 97.95% | 97.80% | 0 |
 
 Polls of `freshest` that are `awaited` are not mended.
+
+After the round's fixes of answers, one run each of that command, on a host with twice as much load as cores:
+
+| Build | Usable `silent` | Usable `freshest` | Workers called unheard in reach |
+|---|---|---|---|
+| `0127566e` | 99.74% | 99.954% | 8 |
+| With the fixes | 100% | 99.948% | 0 |

@@ -101,7 +101,7 @@ void Silences::check_skip(const Questioner& asker, const Change& before, const C
       started != nullptr &&
       (last == nullptr || last->mailbox_file != started->mailbox_file ||
        last->stay != started->stay) &&
-      !health_.joined_to_most(asker.computer, last != nullptr ? last->opened_at : 0);
+      !health_.joined_to_most(asker.computer, last != nullptr ? last->permitted_at : 0);
   // Word of a start that was skipped can come after its successor's.
   has_skipped |=
       last != nullptr && std::ranges::any_of(lives_.of(change.worker), [&](const Lifetime* life) {
