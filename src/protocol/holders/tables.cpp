@@ -70,7 +70,7 @@ void Tables::store(WorkerId subject) {
     if (seats[rank] == 0) seats[rank] = take_seat(subject, seats[0]);
   }
   lock.edit([&](StoredStandings& stored) {
-    stored.head = copy_;
+    stored.head = static_cast<const StandingsHead&>(copy_);
     stored.seats = seats;
     stored.newest = newest;
     stored.earlier[0] = std::max(stored.earlier[0], earlier[0].incarnation);
