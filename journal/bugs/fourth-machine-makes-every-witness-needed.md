@@ -1,11 +1,11 @@
 # Once a fourth machine is added but not yet seated, the loss of one witness of three stops the record, saves and sure fetches
 
 - Rank: 2
-- State: fixed
+- State: impossible
 - Found by: an independent tester (a model), whose part was the record and membership
 - Promises: R2, S5
-- Test: `AListedFourthStandsInForAThirdThatDiesBeforeItStarts` in tests/record/growth_test.cpp
-- Cost: until a file's fourth machine first starts, a power loss waits for it or its write-off, and a boot needs both other machines
+- Test: tests/bugs/fourth-machine-makes-every-witness-needed.sh and `ExpectedToFail_AFourthStandsInForAThirdThatDiesBeforeItStarts`
+- Cost: the dead machine must be written off
 
 ## How it showed, and its cause
 
@@ -17,10 +17,8 @@
 
 **Cause** (read) `are_enough` (src/protocol/record/quorum.cpp) wants three answers as soon as `machines_in_service` is over three, while there are still only three seats. The newcomer can be neither admitted nor seated without an entry.
 
-## Fix
+## Why one wait or another must stay
 
-A fourth machine that a file adds is seated at once, and sidelined until it starts. The fleet is then one of four with a witness away, of which R2 and S15 are true. The test failed before, and the finder's script holds.
+Suppose that m0, m1 and m3 go on without m2, and save. Then m0 and m1 boot from backups beside m2, while m3 is away. They see just what they would after a power loss before m3's first start. So either the fourth cannot stand in, or that power loss must wait for it. The test stages both halves.
 
-The fourth can stand in for a dead third only if a power loss waits for it. Letting two of three seat it later is unsafe: with m2 down, m0 and m1 seat m3 and save there, and then lose their disks. While m3 is away, those two and m2's old record confirm stale state.
-
-A machine that joins by itself is not seated early. It starts within a second, or else has failed, and no power loss should wait for it. If a witness dies in that second, it must still be started or written off.
+The second choice was built: a file's fourth machine was seated at once, and sidelined until it started. This script held. But an independent tester (a model) showed within minutes that [three healthy machines then stopped after a power loss](unstarted-fourth-stops-fleet-after-boot.md), and that [a swap stopped the record](swap-of-dead-machine-stops-record.md). Those are worse, since this wait follows a death, and ends with the write-off that a dead machine of three needs anyway. It was undone.

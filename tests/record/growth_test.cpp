@@ -72,15 +72,32 @@ TEST_F(FleetOfThree, TwoDoNotSeatTheSuccessorOfARetiredThird) {
   EXPECT_NE(fleet.confirms_latest(0), may_have_saved);
 }
 
-TEST_F(FleetOfThree, AListedFourthStandsInForAThirdThatDiesBeforeItStarts) {
+TEST_F(FleetOfThree, GoesOnAfterABlackoutWithoutAFourthThatNeverStarted) {
+  ASSERT_EQ(add(3, false).kind, made);
+  fleet.timeline.run_for(3 * kSecond);
+  fleet.switch_off({0, 1, 2});
+  fleet.switch_on({0, 1, 2});
+  EXPECT_TRUE(fleet.settle());
+}
+
+TEST_F(FleetOfThree, GoesOnUntilTheSuccessorOfAWrittenOffThirdStarts) {
+  fleet.switch_off({2});
+  fleet[0].keeper->propose(fleet.write_off(2), kEndOfTime, {});
+  ASSERT_EQ(add(3, false).kind, made);
+  fleet.timeline.run_for(3 * kSecond);
+  EXPECT_TRUE(fleet.decides(1));
+}
+
+// Had the fourth stood in, the record that is confirmed at the end would be an old one. Yet there
+// the three see only a power loss before the fourth's first start, after which they must go on.
+TEST_F(FleetOfThree, ExpectedToFail_AFourthStandsInForAThirdThatDiesBeforeItStarts) {
   ASSERT_EQ(add(3, false).kind, made);
   fleet.timeline.run_for(2 * kSecond);
   fleet.switch_off({2});
   start(3);
-  EXPECT_TRUE(fleet.is_settled());
-  EXPECT_TRUE(fleet.decides(3));
+  EXPECT_FALSE(fleet.decides(3));
   boot_the_founders_from_backups();
-  EXPECT_FALSE(fleet.confirms_latest(0));
+  EXPECT_TRUE(fleet.confirms_latest(0));
 }
 
 // Expected to fail: journal/bugs/small-file-denies-saved-state.md. It is also why a joinable pair

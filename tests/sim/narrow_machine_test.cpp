@@ -36,7 +36,7 @@ TEST(NarrowMachine, LinksAtOnceThoughItMissedOneChangeOfALargeFleet) {
   constexpr std::size_t kNarrow = 7;
   Fleet fleet = make_fleet(kNarrow + 1, kNarrow + 1);
   for (WorkerId id = kNarrow + 1; id < 4000; ++id)
-    fleet.workers.push_back({.id = id, .retired = true, .name = fmt::format("w{}", id)});
+    fleet.workers.push_back({.id = id, .name = fmt::format("w{}", id), .retired = true});
   Rig rig(fleet);
   for (Computer& computer : rig.computers) ASSERT_TRUE(computer.start_agent());
   rig.run_for(3 * kSecond);

@@ -354,6 +354,11 @@ void Steward::review_file() {
       !entry.empty())
     context_.warn("the fleet record differs from this file about " + entry +
                   ", and stays as it is: to change it, raise its `edits`");
+  // An agent that starts with such a file cannot refuse it.
+  if (const Result<> listed = check_lists_all(file_, context_.fleet);
+      !listed && states_small_fleet(file_))
+    context_.warn(listed.error().detail +
+                  ", or a backup of this machine can pass for the whole fleet");
   file_.workers = std::vector<WorkerEntry>();
   list_moves();
   if (changes) return is_reload_ ? note_taken_up() : void();

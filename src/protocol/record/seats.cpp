@@ -33,28 +33,17 @@ std::ptrdiff_t Seats::witnesses_in(const std::string& zone) const {
       record_.witnesses, [&](MachineId id) { return record_.machines.find(id)->zone == zone; });
 }
 
-const RecordedMachine* Seats::best_candidate(
-    const std::function<bool(const RecordedMachine&)>& is_fit) const {
+const RecordedMachine* Seats::best_candidate() const {
   const auto rank = [&](const RecordedMachine& machine) {
     return std::tuple(!machine.witness, machine.short_lived, witnesses_in(machine.zone));
   };
   const RecordedMachine* best = nullptr;
   for (const RecordedMachine& machine : record_.machines) {
-    if (!machine.retired && !record_.witnesses.contains(machine.id) && is_fit(machine) &&
-        (best == nullptr || rank(machine) < rank(*best)))
+    if (!machine.retired && !record_.witnesses.contains(machine.id) &&
+        is_heard_named(machine, world_) && (best == nullptr || rank(machine) < rank(*best)))
       best = &machine;
   }
   return best;
-}
-
-// Three witnesses of a larger fleet are all needed, so a fourth can stand in for one only if it
-// sits before that one dies. One that joined and has not started has failed, and may never come.
-const RecordedMachine* Seats::awaited_fourth() const {
-  if (record_.witnesses.size() != kSetSize) return nullptr;
-  return best_candidate([](const RecordedMachine& machine) {
-    return !machine.joined && machine.revision > 1 && machine.life.epoch == 0 &&
-           !machine.may_keep_strays;
-  });
 }
 
 std::vector<MachineId> Seats::worst_first() const {
@@ -92,12 +81,9 @@ std::optional<ChangeWitness> Seats::next_change() const {
   const auto marked = std::ranges::count_if(
       record_.machines, [](const MachineEntry& one) { return one.witness && !one.retired; });
   const std::size_t wanted = std::max(kDefaultWitnesses, static_cast<std::size_t>(marked));
-  const RecordedMachine* candidate =
-      best_candidate([&](const RecordedMachine& one) { return is_heard_named(one, world_); });
+  const RecordedMachine* candidate = best_candidate();
   if (candidate != nullptr && record_.witnesses.size() < wanted)
     return ChangeWitness{record_.seated, candidate->id, true};
-  if (const RecordedMachine* fourth = awaited_fourth())
-    return ChangeWitness{record_.seated, fourth->id, true};
 
   // The old one goes first, so that no majority comes to depend on a machine more.
   const auto is_better = [&](const RecordedMachine& worst) {

@@ -21,9 +21,7 @@ class Seats {
  private:
   [[nodiscard]] bool is_gone(const RecordedMachine& witness) const;
   [[nodiscard]] std::ptrdiff_t witnesses_in(const std::string& zone) const;
-  [[nodiscard]] const RecordedMachine* best_candidate(
-      const std::function<bool(const RecordedMachine&)>& is_fit) const;
-  [[nodiscard]] const RecordedMachine* awaited_fourth() const;
+  [[nodiscard]] const RecordedMachine* best_candidate() const;
   [[nodiscard]] std::vector<MachineId> worst_first() const;
   [[nodiscard]] bool can_spare(MachineId witness) const;
 
