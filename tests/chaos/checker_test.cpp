@@ -456,7 +456,7 @@ TEST_F(Checker, ARejectionExcusesOnlyItsOwnMessage) {
   c.insert(c.end() - 2,
            {Received{kB, {21, 2}, 2, 1}, Received{kB, {21, 3}, 3, 1}, Rejecting{kB, {21, 3}},
             Received{kB, {21, 4}, 4, 1}, Confirming{kB, {21, 4}}, Alive{at(9950), 1}});
-  expect_violations({Rule::rejection_spares_others});
+  expect_violations({Rule::rejection_spares_others, Rule::calm_means_delivered});
   c.emplace_back(Rejecting{kB, {21, 2}});
   expect_violations({});
   erase_all<Rejecting>(c);
@@ -466,7 +466,7 @@ TEST_F(Checker, ARejectionExcusesOnlyItsOwnMessage) {
     const auto* received = std::get_if<Received>(&entry);
     return received != nullptr && received->position == Position{21, 2};
   });
-  expect_violations({Rule::rejection_spares_others});
+  expect_violations({Rule::rejection_spares_others, Rule::calm_means_delivered});
 }
 
 TEST_F(Checker, CloseFailsWithUnsettledJustIfAMessageIs) {

@@ -201,6 +201,17 @@ class ChannelCheck {
     return read_.first_missing({range.incarnation, range.last - 1, range.last - 1});
   }
 
+  // Only of a run's first and last message is it known when they were sent.
+  void check_beside_rejections(const Life& life, const ToldRun& run) {
+    const Word other = first_unrejected(history_, sender_, run.told);
+    findings_.expect(other == 0 || !history_.calm(run.first_sent_at, sender_, receiver_),
+                     Rule::calm_means_delivered,
+                     "{}->{}: {}#{} is unknown, yet was not rejected, and nothing was wrong",
+                     sender_, receiver_, life.summary.incarnation, other);
+    if (other != run.told.first.number || may_be_from_close(life, run.told)) return;
+    check_patience(life, {run.told, run.first_sent_at, run.told_by});
+  }
+
   void check_outcome(const Life& life, const ToldRun& run, const Range& range) {
     const auto fate = static_cast<Fate>(run.told.fate);
     const auto expect_none = [&](Word number, Rule rule, std::string_view yet) {
@@ -219,6 +230,7 @@ class ChannelCheck {
     }
     if (range.incarnation != life.summary.incarnation) return;
     if (const Life* rejecter = rejecter_of_last(history_, sender_, run.told)) {
+      check_beside_rejections(life, run);
       if (!may_be_from_close(life, run.told) && run.told_by != 0 &&
           history_.sound(run.last_sent_at, sender_, receiver_) &&
           receiver_ran_throughout(life, run)) {
