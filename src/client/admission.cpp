@@ -4,6 +4,7 @@
 
 #include "client/applying.hpp"
 #include "client/finder.hpp"
+#include "client/interrupter.hpp"
 #include "ipc/reserves.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -57,8 +58,15 @@ tl::unexpected<Error> explain_hold(View view, const Entrant& entrant, MachineId 
 }
 
 // Why an agent that hosts the worker has not started it.
-tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Permit& permit) {
+tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Seat& seat) {
   const Site& site = entrant.site;
+  const Permit permit = seat.permit->load();
+  if (seat.mailbox.header->state.holds_up_start.load()) {
+    return site.no_agent(fmt::format(
+        "waits for its disk to take the last version that {} published: check that disk, open with "
+        "a longer timeout, or raise agent_memory",
+        entrant.title));
+  }
   if (permit.is_disputed) {
     return site.no_agent(fmt::format(
         "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
@@ -161,8 +169,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
   const std::uint64_t request = Endpoint::request(seat.mailbox, view.now(), entrant.news_subjects,
                                                   entrant.role, entrant.fresh_queue);
   seat.agent_bell.ring();
-  // However short the timeout, an agent that is running gets the time to answer. A signal ends
-  // that extra time, so that a caller who polls in order to handle signals can do so.
+  // However short the timeout, an agent that is running gets the time to answer.
   for (Time until = std::max(deadline, os::now() + kSecond);;) {
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
@@ -174,12 +181,13 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
     const Time now = os::now();
     if (now >= until || view.removed(now) || seat.memory.is_unlinked()) break;
     header.life.store(view.view().time_at(now), std::memory_order_relaxed);
-    if (!os::futex_wait(header.futex, seen, std::min(until, now + kLifeEvery))) until = deadline;
+    if (has_caller_given_up()) break;
+    os::futex_wait(header.futex, seen, std::min(until, now + Interrupter::kAskedEvery));
   }
   if (const Permit permit = seat.permit->load(); permit.is_held)
     return explain_hold(view.view(), entrant, permit.held_by);
   return check_agent(view.view(), entrant).and_then([&]() -> Result<> {
-    return explain_wait(view.view(), entrant, seat.permit->load());
+    return explain_wait(view.view(), entrant, seat);
   });
 }
 

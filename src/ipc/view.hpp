@@ -1,7 +1,7 @@
 // What a machine knows about the fleet. The agent writes it; workers and observers map it
 // read-only and answer their queries from it. It survives a restart of the agent.
 //
-//   | header | matrix arena | earlier generations | superseded | groups of columns ... |
+//   | header | matrix arena | earlier generations | superseded | absences | groups of columns ... |
 #pragma once
 
 #include <vector>
@@ -103,6 +103,8 @@ struct Column {
   Latch<LifeRecord> life;
   std::array<std::atomic<Home>, 3> homes;  // Of its present owner, the latest first.
   Seqlock<LastingLives> lasting;
+  // Or 0. Only the running boot of its home can draw this, and had not by its latest beat.
+  std::atomic<Incarnation> awaited_start;
 };
 
 // Like parts lie together, so that a pass over one touches few lines and pages.
@@ -125,6 +127,8 @@ struct ColumnGroup {
 using SupersededBlock = std::array<Seqlock<SupersededPlaces>, kBlockCells>;
 enum class BlockUse : std::uint8_t { unwritten, in_use, found_no_room };
 inline constexpr std::size_t kSupersededBytes = blocks_for(kMaxWorkers) * sizeof(SupersededBlock);
+// Likewise, what a witness has counted of the absence of workers and machines: see `Janitor`.
+inline constexpr std::size_t kAbsenceBytes = 4 << 20;
 
 // A queue is `kept` from the end of one reader until the next, or until its grace has run out.
 enum class QueuePhase : std::uint8_t { ended, read, kept };
@@ -348,8 +352,10 @@ struct ViewHeader {
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   Latch<RecordInventory> record;                         // For the next agent.
   std::array<BlockUse, blocks_for(kMaxWorkers)> superseded_blocks;
+  std::atomic<std::uint32_t> absence_bytes;  // Those that are valid.
+  std::uint32_t absence_room;                // Those that are allocated.
 
-  std::array<std::uint64_t, 512> spare;  // For later releases.
+  std::array<std::uint64_t, 511> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -360,14 +366,15 @@ class View {
         arena(base + sizeof(ViewHeader)),
         earlier(reinterpret_cast<EarlierPlace*>(arena + header->geometry.matrix_bytes)),
         superseded(reinterpret_cast<SupersededBlock*>(earlier + earlier_places(kMaxWorkers))),
-        groups(reinterpret_cast<ColumnGroup*>(superseded + blocks_for(kMaxWorkers))) {}
+        absences(reinterpret_cast<std::byte*>(superseded + blocks_for(kMaxWorkers))),
+        groups(reinterpret_cast<ColumnGroup*>(absences + kAbsenceBytes)) {}
 
   // The file's size.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t column_count) {
-    return memory(geometry, column_count) + kSupersededBytes +
+    return memory(geometry, column_count) + kSupersededBytes + kAbsenceBytes +
            (earlier_places(kMaxWorkers) - earlier_places(column_count)) * sizeof(EarlierPlace);
   }
-  // What is allocated of it, but for `superseded`.
+  // What is allocated of it, but for `superseded` and `absences`.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t column_count) {
     return sizeof(ViewHeader) + geometry.matrix_bytes +
            earlier_places(column_count) * sizeof(EarlierPlace) +
@@ -455,10 +462,15 @@ class View {
       static_cast<StandingsHead&>(into) = stored.head;
       into.generations[0] = stored.newest;
       into.generations[1].incarnation = into.generations[2].incarnation = 0;
-      if (const std::size_t place = stored.earlier_place - std::size_t{1};
-          place < earlier_places(header->columns.load()))
-        std::ranges::copy(visit(earlier[place]).generations, into.generations.begin() + 1);
+      for (std::size_t rank = 0; rank < stored.seats.size(); ++rank) {
+        const std::size_t index = stored.seats[rank] - std::size_t{1};
+        if (index >= earlier_seats(header->columns.load())) break;
+        into.generations[rank + 1] = seat(index);
+      }
     });
+  }
+  [[nodiscard]] Generation& seat(std::size_t index) const {
+    return visit(earlier[index / EarlierPlace::kSeats].generations[index % EarlierPlace::kSeats]);
   }
   [[nodiscard]] bool trusts(const Canvassed& canvass, Time now) const {
     const Time from = header->covers_from[canvass.clerk % kMaxMachines].load();
@@ -622,6 +634,7 @@ class View {
   std::byte* arena;
   EarlierPlace* earlier;
   SupersededBlock* superseded;
+  std::byte* absences;
   ColumnGroup* groups;
   PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the view.
   // Fewer for a client whose addresses are limited. Later workers count as left out.

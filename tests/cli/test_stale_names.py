@@ -1,10 +1,14 @@
 """Backups, fetches and edits that go by names which the fleet has since changed."""
 
+import fcntl
 import json
+import os
+import re
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from conftest import eventually
@@ -209,8 +213,57 @@ def test_an_id_of_another_lineage_does_not_show_whose_a_backup_is(shell):
     assert shell.until("fetch a") == "newer"
 
 
+def test_a_backup_replaces_the_older_version_that_a_recovery_brings_back(shell):
+    found(shell, "--machines 4 --workers 0")
+    work(shell, "m0", "a", "save=monday")
+    keeper = eventually(lambda: [m for m in ("m1", "m2", "m3") if metric(shell, m, "copies_kept")])[
+        0
+    ]
+    shell.until(f"status -m {keeper} --safe-to-stop")
+    shell.agents[keeper].terminate()
+    shell.agents[keeper].finish()
+    power_off(shell, keeper)
+    work(shell, "m0", "a", "save=tuesday")
+    shell.until("snapshot")
+    back_up(shell)
+    rest = list(shell.agents)
+    for machine in rest:
+        power_off(shell, machine, loses_disk=True)
+    shell.start_agents(keeper)
+    shell.until(f"fleet recover -m {keeper}")
+    shell.start_agents(*rest)
+    assert shell.until("fetch a -m m0") == "monday"
+    assert restore(shell, "saved.jsonl --timeout 50s") == {"a": "restored"}
+    assert shell.until("fetch a") == "tuesday"
+
+
 def test_an_empty_disk_does_not_show_its_file_as_the_running_fleet(shell):
     found_five(shell, "--workers 0")
     power_off(shell, "m4", loses_disk=True)
     return_alone(shell, "m4")
     shell.run("fleet show -m m4", 4)
+
+
+def test_a_worker_that_retires_as_a_snapshot_begins_does_not_fail_it(shell):
+    shell.boot("--machines 1 --workers 1")
+    job, agent = keep_open(shell, "m0", "job", "retire"), shell.agents["m0"]
+    agent.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.pid, os.WUNTRACED)
+    snapshot = shell.start("snapshot --timeout 50s")
+    maps = Path(f"/proc/{snapshot.pid}/maps")
+    eventually(lambda: "/m0/state" in maps.read_text())
+    # Once its agent has answered, it opens the names again. A lease on a copy holds it up there.
+    names = Path(re.search(r"/\S+\.names", maps.read_text())[0])
+    original = names.rename(names.with_name("original"))
+    shutil.copy(original, names)
+    with names.open() as copy:
+        fcntl.fcntl(copy, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(copy, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        agent.send_signal(signal.SIGCONT)
+        eventually(lambda: fcntl.fcntl(copy, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        original.rename(names)
+        job.stdin.close()
+        assert job.finish() == 0
+        eventually(lambda: "job" not in shell.run("members"))
+    assert snapshot.finish() == 0
+    assert "w0" in snapshot.text() and "job" not in snapshot.text()

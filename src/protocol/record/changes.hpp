@@ -129,6 +129,11 @@ struct ChangeWitness {
   bool sits = false;
 };
 
+// The machine has synced the entry that set its `may_claim_seat`.
+struct YieldSeat {
+  AdmittedMachine machine;
+};
+
 // Sets `FleetRecord::sidelined`, until the witnesses change. Expects the machine to be one.
 struct Sideline {
   MachineId machine = 0;
@@ -141,11 +146,33 @@ struct RetireWorker {
   std::optional<EntryNumber> term = 0;
 };
 
-// Expects that revision, and the machine to be retired, no witness, and in no set.
+// Expects that revision, and the machine to be retired, in no set, and without a seat or a claim to
+// one.
 struct RemoveMachine {
   MachineId machine = 0;
   EntryNumber revision = 0;
   bool is_own_word = false;  // It has evicted its workers, so it is written off too.
+};
+
+// Moves a worker to a machine that is written off, as if that had left with it, so that it takes no
+// machine's room. Expects that revision, and the worker to be one that outlasts the machine.
+struct HandBackWorker {
+  WorkerId worker = 0;
+  EntryNumber revision = 0;
+  MachineId machine = 0;
+};
+
+inline EditWorker move_of(const FleetRecord& record, const HandBackWorker& change) {
+  EditWorker move{change.revision, record.workers.find(change.worker)->as_listed()};
+  move.worker.machine = change.machine;
+  ++move.worker.moves;
+  return move;
+}
+
+// Sets `RecordedMachine::may_stay_away`.
+struct ExpectAbsence {
+  AdmittedMachine machine;
+  bool may_stay_away = false;
 };
 
 // Raises `FleetRecord::rested`.
@@ -173,10 +200,11 @@ struct RaiseLevel {
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
-using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
-                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
-                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel,
-                                  ExtendStay, AskLevels, ReportDisk, Settle, Sideline, Absorb>;
+using RecordChange =
+    std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
+                 ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
+                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle,
+                 Sideline, Absorb, YieldSeat, HandBackWorker, ExpectAbsence>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

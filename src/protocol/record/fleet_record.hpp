@@ -42,6 +42,7 @@ struct RecordedMachine : MachineEntry {
   std::uint16_t workers = 0;     // How many it has that are not retired.
   Level newest_level = 0;        // That its agent has, if it has said so. Otherwise the fleet's.
   bool owes_level = false;       // It has not said so since `FleetRecord::levels_asked`.
+  bool may_stay_away = false;    // Its agent said so as it stopped, having failed to leave.
   bool is_dismissed = false;     // An operator retired it.
   bool is_disk_failing = false;  // Or hung, and has long been.
   // These two last until it says otherwise, by `Settle`. Its disk may have a record from before a
@@ -49,6 +50,9 @@ struct RecordedMachine : MachineEntry {
   bool may_have_past = false;
   bool may_have_ownerless = false;
   bool keeps_ownerless = false;  // It has told of one of `FleetRecord::ownerless_ids`.
+  // It lost one of three seats, which two disks can decide, and may not have synced that. Its disk
+  // and two old ones would then pass for the whole fleet.
+  bool may_claim_seat = false;
 
   [[nodiscard]] bool lacks_disk() const { return admitted != 0 && (disk == 0 || is_disk_failing); }
   [[nodiscard]] const MachineEntry& as_listed() const { return *this; }

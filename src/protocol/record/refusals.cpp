@@ -172,9 +172,26 @@ Verdict check(const FleetRecord& record, const RemoveMachine& change) {
   if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(change.machine);
   if (machine.removed) return refuse(retired, "machine {} has been removed", machine.name);
-  if (!machine.retired || record.witnesses.contains(machine.id) || record.is_in_any_set(machine.id))
+  if (!machine.retired || record.witnesses.contains(machine.id) || machine.may_claim_seat ||
+      record.is_in_any_set(machine.id))
     return refuse(outdated, "the fleet still counts on machine {}", machine.name);
   return check_edit(record, record.machines, machine, change.revision);
+}
+
+Verdict check(const FleetRecord& record, const HandBackWorker& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
+  const EditWorker move = move_of(record, change);
+  const RecordedMachine& home = *record.machines.find(change.machine);
+  if (!home.written_off || !may_outlast(move.worker, home))
+    return refuse(invalid, "worker {} cannot be left with machine {}", move.worker.name, home.name);
+  // It must be able to come back, and late moves leap.
+  if (is_late(move.worker.moves + 1)) return refuse_moves(move.worker);
+  return check_edit(record, record.workers, move.worker, change.revision);
+}
+
+Verdict check(const FleetRecord& record, const ExpectAbsence& change) {
+  return check_life(record, change.machine);
 }
 
 Verdict check(const FleetRecord& record, const RestIds& change) {
@@ -278,6 +295,10 @@ Verdict check(const FleetRecord& record, const ChangeWitness& change) {
     return refuse(outdated, "the witnesses were changed meanwhile");
   if (change.sits) return check_in_service(record.machines, change.machine);
   return record.witnesses.size() > 1 ? Verdict() : refuse(invalid, "a fleet needs a witness");
+}
+
+Verdict check(const FleetRecord& record, const YieldSeat& change) {
+  return check_life(record, change.machine);
 }
 
 Verdict check(const FleetRecord& record, const Sideline& change) {

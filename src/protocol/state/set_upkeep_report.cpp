@@ -14,6 +14,17 @@ bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
          });
 }
 
+// One whose disk fails is heard in its named life, which only an entry could end, and cannot vote.
+Impasse SetUpkeep::lack_of_witnesses() const {
+  MachineList awaited = record_.witnesses_in_the_way();
+  for (const MachineId witness : record_.current().witnesses) {
+    if ((context_.failing_disks[witness] || context_.voteless[witness]) &&
+        placement_.is_present(witness))
+      awaited.insert(witness);
+  }
+  return Impasse::of(StateObstacle::too_few_witnesses, awaited);
+}
+
 // Witnesses that are heard can still be of no use, with empty disks or another history.
 bool SetUpkeep::may_record_be_stuck() const {
   const FleetRecord& record = record_.current();
@@ -34,10 +45,9 @@ Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
       worker->moves != resident.permit().moves) {
     return record_.hears_enough_witnesses()
                ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
-               : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
+               : lack_of_witnesses();
   }
-  if (!is_sound(*worker) && may_record_be_stuck())
-    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_the_way());
+  if (!is_sound(*worker) && may_record_be_stuck()) return lack_of_witnesses();
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
   if (saving_.are_all_late(resident.id)) {
     if (has_trial_failed_)
@@ -68,11 +78,15 @@ void SetUpkeep::tell_operator(Impasse impasse) {
 void SetUpkeep::report() {
   std::uint64_t lacking = 0;
   std::uint64_t awaited = scattered_.size() + (record_.is_named() && store_.is_open() ? 0 : 1);
-  // A retired witness is still waited for, until the others have stored that it is none.
-  if (record_.current().witnesses.contains(context_.self))
-    seated_until_ = context_.now + context_.tuning.record.store_gap;
-  if (const RecordedMachine* self = record_.current().machines.find(context_.self))
-    awaited += self->retired && context_.now <= seated_until_ ? 1 : 0;
+  // A retired witness is still waited for, until the others have stored that it is none. Only the
+  // next entry shows that.
+  const FleetRecord& record = record_.current();
+  if (const RecordedMachine* self = record.machines.find(context_.self);
+      self != nullptr && self->retired)
+    awaited +=
+        record.witnesses.contains(self->id) || (record.seated == record.entry && record.entry != 1)
+            ? 1
+            : 0;
   bool has_lost = false;
   Impasse impasse;
   if (record_.current().entry == 0)
@@ -98,8 +112,8 @@ void SetUpkeep::report() {
   context_.metrics.copies_awaited = awaited;
   MachineList failing;
   for (const MachineEntry& one : context_.fleet.machines) {
-    if (context_.failing_disks[one.id] && !one.retired && one.id != context_.self &&
-        placement_.is_present(one.id))
+    if ((context_.failing_disks[one.id] || context_.voteless[one.id]) && !one.retired &&
+        one.id != context_.self && placement_.is_present(one.id))
       failing.insert(one.id);
   }
   context_.metrics.peer_disks_failing = failing.size();

@@ -51,11 +51,16 @@ set_tests_properties(Planted.SubstitutionsMatch PROPERTIES FIXTURES_SETUP substi
 
 set(planted hearsay-sim-planted --jobs 1)
 set(scarce_seeds 150)
+set(in_a_test 25)
 if(HEARSAY_SANITIZE)
   set(scarce_seeds 10)
+  set(in_a_test 1)
 endif()
-add_test(NAME Simulator.Scarce COMMAND ${planted} --count ${scarce_seeds})
-set_tests_properties(Simulator.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarce COST 100)
+foreach(first RANGE 1 ${scarce_seeds} ${in_a_test})
+  add_test(NAME Simulator.ScarceFrom${first} COMMAND ${planted} --seed ${first} --count ${in_a_test})
+  set_tests_properties(Simulator.ScarceFrom${first} PROPERTIES
+    ENVIRONMENT HEARSAY_PLANT=scarce COST 100)
+endforeach()
 
 # The simulator must catch the bug by the check that is meant for it. It stops once it has,
 # which is sooner if it is given the faults that the bug needs.
@@ -167,6 +172,12 @@ hearsay_expect_caught(every_stamp_counts overstated --churn)
 hearsay_expect_caught(rows_pass_entries overstated sender stranger --churn)
 hearsay_expect_caught(namesake_inherits stranger --churn)
 hearsay_expect_caught(state_is_no_reason "lost state" --churn)
+# Churn has rules of its own for these. `churn` plants nothing, and only keeps the names apart.
+hearsay_expect_caught(churn,no_merge knowledge --churn)
+hearsay_expect_caught(churn,drop_outcome "no outcome" --churn)
+hearsay_expect_caught(churn,stall_unwatched blamed --churn)
+hearsay_expect_caught(churn,news_revives "missed flag" --churn)
+hearsay_expect_caught(churn,changes_untold "stale freshest" --churn)
 hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
 # The textbook comparison and the fuzz targets must be able to fail too.
