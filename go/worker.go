@@ -18,7 +18,7 @@ type ConfirmMode uint8
 const (
 	// OneAtATime fails a receive with ErrUnsettled until the last message is settled.
 	OneAtATime ConfirmMode = C.HEARSAY_CONFIRM_ONE_AT_A_TIME
-	// Manual is for batches: a Confirm covers that sender's earlier messages too.
+	// Manual is for batches: a Confirm covers that sender's earlier messages on that track too.
 	Manual ConfirmMode = C.HEARSAY_CONFIRM_MANUAL
 	// Individual is for several goroutines that handle messages at once.
 	Individual ConfirmMode = C.HEARSAY_CONFIRM_INDIVIDUAL

@@ -84,7 +84,7 @@ struct Outcome {
 /// How many messages may be unsettled, and which of them one `confirm` covers.
 enum class Confirm : std::uint8_t {
   one_at_a_time,  ///< One on each track. Until then, a receive from it fails with `unsettled`.
-  manual,         ///< Any number. A `confirm` covers that sender's earlier ones too. For batches.
+  manual,         ///< Any number. A `confirm` covers its channel's earlier ones too. For batches.
   individual,     ///< Any number. A `confirm` covers just the one. For handlers that run at once.
 };
 
@@ -207,7 +207,7 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline, From from) = 0;
   [[nodiscard]] Result<Message> receive(Deadline deadline) { return receive(deadline, From::any); }
   /// "This message's work is done." Nothing else gives its sender `delivered`. With
-  /// `Confirm::manual` it covers that sender's earlier messages too, except rejected ones. It does
+  /// `Confirm::manual` it covers that sender's earlier messages on that track too, except rejected ones. It does
   /// so even if this one was rejected.
   ///
   /// Any thread may settle any message. The first settlement counts, and a later one does nothing.

@@ -10,3 +10,5 @@
 ## How it showed
 
 It showed while [fitting 40,000 ids](../fitting-forty-thousand.md), and is not traced.
+
+That run's agent was overloaded, and a refusal is how a sender is then held back. It breaks a promise only if an idle channel was refused, which the run did not record. It has not been staged again.

@@ -21,4 +21,11 @@
 
 ## Fix
 
-None has been tried yet.
+None was built, since each that we see can give a false `delivered`. The documents now say what the code does, and the script stays.
+
+| Option | What goes wrong |
+|---|---|
+| Cover both tracks | With a thread on each, one confirms the other's unfinished work |
+| Cover what one `From::any` loop has received | A batch reader answers a request in the middle of a batch, and settles it, as the manual says to. That would confirm the uncommitted batch, and a crash would lose it |
+
+As it is, the error is on the safe side: the message is `unknown`, and `close` fails with `unsettled`. Confirm the last message of each sender on each track.

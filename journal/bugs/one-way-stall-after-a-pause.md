@@ -24,3 +24,9 @@ Messages from 27 to 19 flowed from second 5.0 on, and 3, 21 and 25 reached 27 me
 ## Cause
 
 Not traced. One guess is that the pause was taken for a round trip, so that `SendStream::timeout` was about 10 s when a piece was lost. Against it, later messages should have drawn an acknowledgement sooner.
+
+That guess is wrong as it stands: `Delay::note` limits a sample to twice the usual delay and 100 ms. The delay that all lanes share can still make a timeout of up to 15 s, but only after many long samples.
+
+## Attempts
+
+We staged those faults on 36 simulated machines, with random sides, and with all agents starved in about half of the runs. In 40 seeds, every message had its outcome within 1.5 s of the last fault or its send. So nothing was changed.

@@ -8,9 +8,10 @@ Outcomes wait in bounded tables. With both full, either the reader stops or old 
 
 The reader waits 2 s plus `delivery_timeout` for a sender that learns of no gap, whatever the reason. It still waits only 2 s where more would not help, or would harm a third party:
 
-- the sender has ended;
+- the sender has ended, or its machine has been unheard for that long already;
+- the queue [is stopping](../bugs/full-table-stalls-drain-past-timeout.md);
 - the reader has an earlier message of that sender unsettled;
-- a sender that is in reach, and has few gaps, has a message unread.
+- a sender with few gaps has a message unread, [even one out of reach](../bugs/unreachable-bystander-waits-for-timeout.md).
 
 ## Options
 

@@ -12,6 +12,13 @@ std::span<OpenRequests::Entry> OpenRequests::Server::from(std::uint64_t number) 
   return {std::ranges::partition_point(entries, is_earlier), entries.end()};
 }
 
+bool OpenRequests::Server::may_answer_doubted() const {
+  return std::ranges::any_of(entries, [&](const Entry& entry) {
+    return entry.number <= doubted && entry.stage == Stage::waiting &&
+           (entry.reader == 0 || entry.reader >= replier);
+  });
+}
+
 std::span<OpenRequests::Entry> OpenRequests::entries_from(const MessageId& request) {
   const auto server = servers_.find(request.receiver);
   if (server == servers_.end() || request.sender != last_.sender ||
@@ -79,6 +86,8 @@ void OpenRequests::note_named(WorkerId receiver, Entry& entry) {
 }
 
 void OpenRequests::note_reply(const MessageId& request, const Message& reply) {
+  if (const auto server = servers_.find(request.receiver); server != servers_.end())
+    server->second.replier = reply.id.incarnation;
   Entry* entry = find(request);
   if (entry == nullptr || entry->stage == Stage::answered) return;
   replies_[request] = {{reply.payload.begin(), reply.payload.end()}, reply.stamp};
@@ -101,7 +110,7 @@ void OpenRequests::give_up_on_gone(Time elapsed, Time patience,
                                    const std::function<Standing(WorkerId)>& standing_of) {
   for (auto& [receiver, server] : servers_) {
     const Standing standing = standing_of(receiver);
-    if (!standing.may_reply_wait) server.doubted_for += elapsed;
+    if (!standing.may_reply_wait || !server.may_answer_doubted()) server.doubted_for += elapsed;
     const bool knows_readers = standing.newest_as_of >= server.settled_by;
     bool goes_on = false;
     std::uint64_t newest = 0;

@@ -71,8 +71,10 @@ class OpenRequests {
     // The readers of those up to this number have been gone for so long.
     std::uint64_t doubted = 0;
     Time doubted_for = 0;
+    Incarnation replier = 0;  // Replies come in order, so none of an earlier one is still to come.
 
     std::span<Entry> from(std::uint64_t number);
+    [[nodiscard]] bool may_answer_doubted() const;
   };
 
   // That server's entries from there on, if the id is of this incarnation.

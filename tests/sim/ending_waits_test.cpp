@@ -164,6 +164,40 @@ TEST_F(EndingWaits, ARequestToADeadServerFailsAmidAnothersLargeReplies) {
   EXPECT_EQ(result, "unanswered");
 }
 
+TEST_F(EndingWaits, ARequestToADeadReaderFailsAmidItsSuccessorsLargeReplies) {
+  const MessageId request = settled(ask());
+  restart_server();
+  rig->idle_worker = kAsker;
+  const std::vector<std::byte> large(40'000);
+  const Postage reply = server().postage_of_reply(settled(ask())).value();
+  std::string_view result = "empty";
+  for (int round = 0; round < 80 && result == "empty"; ++round) {
+    while (rig->send(kServer, kAsker, large, reply)) rig->run_for(5 * kMillisecond);
+    rig->run_for(100 * kMillisecond);
+    result = result_of(request, kMillisecond);
+  }
+  EXPECT_EQ(result, "unanswered");
+}
+
+TEST_F(EndingWaits, AnAgentThatRestartsAfterACutHasTimeToDialAFarMachine) {
+  for (const std::size_t other : {1, 2}) {
+    rig->network.path(computer(kServer).station, computer(other).station).extra_delay =
+        rig->network.path(computer(other).station, computer(kServer).station).extra_delay =
+            500 * kMillisecond;
+  }
+  restart_agent(kServer);
+  rig->run_for(20 * kSecond);
+  isolate(kServer);
+  send(kAsker, kServer);
+  rig->run_for(4500 * kMillisecond);
+  for (const std::size_t other : {1, 2}) rig->mend(computer(kServer), computer(other));
+  computer(kAsker).kill_agent();
+  ASSERT_TRUE(computer(kAsker).start_agent());
+  EXPECT_EQ(read(kServer, 1, 10 * kSecond), 1U);
+  rig->workers[kServer]->finish_work();
+  EXPECT_EQ(fates(kAsker, 1, 5 * kSecond), std::vector{Fate::delivered});
+}
+
 TEST_F(EndingWaits, RestartsOfTheSendersAgentPutOffNoTimeout) {
   const auto expect_timeout = [&](WorkerId receiver, Fate fate) {
     const std::size_t count = fates(kAsker).size() + 1;

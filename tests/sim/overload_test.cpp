@@ -90,6 +90,14 @@ TEST_F(Overload, AgentsThatAreShortOfCpuFailNothing) {
   EXPECT_EQ(load->total(&Metrics::outcomes_delivered), heavy.sent);
 }
 
+TEST_F(Overload, OneAgentThatFallsEverFurtherBehindFailsNothing) {
+  start(26, 104, small_settings());
+  rig->computers[25].processor.thousandths = 100;
+  rig->computers[25].processor.message_weight = 300;
+  const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
+  EXPECT_EQ(load->run({flow}, 20 * kSecond, 10 * kMillisecond).failed, 0);
+}
+
 TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {
   constexpr WorkerId kMachines = 8;
   start(kMachines, 8 * kMachines, {});

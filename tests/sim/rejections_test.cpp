@@ -165,6 +165,24 @@ TEST_F(Rejecting, ASenderThatLooksLateIsAwaitedForTheTimeoutAndNoLonger) {
   EXPECT_TRUE(read_for(10 * kSecond));
 }
 
+TEST_F(Rejecting, ASenderOutOfReachHoldsUpNoDrainOrOtherSenderForLong) {
+  constexpr std::size_t kCount = 10'000;
+  for (const std::string_view beside : {"drain", "other sender", "long cut"}) {
+    start_with(Confirm::individual, 50);
+    for (std::size_t index = 0; index < kCount; ++index) send(kSender, kReader);
+    rig->run_for(kSecond);
+    if (beside == "other sender") send(kOther, kReader);
+    if (beside == "drain") reader().stop_receiving();
+    rig->run_for(kSecond);
+    rig->cut(computer(0), computer(1));
+    rig->run_for(beside == "long cut" ? 10 * kSecond : 1500 * kMillisecond);
+    std::size_t got = 0;
+    EXPECT_TRUE(
+        rig->run_until([&] { return (got += reject_odd_ones_of(kSender)) == kCount; }, 3 * kSecond))
+        << beside;
+  }
+}
+
 // The queue is kept, is taken over unheard, or ends.
 TEST_F(Rejecting, ThoseConfirmedBehindOneInHandAtACrashAreDelivered) {
   for (const std::string_view then : {"kept", "taken", "ended"}) {

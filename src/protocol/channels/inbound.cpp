@@ -519,12 +519,18 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
 Gaps::Senders Inbound::senders_to(Port& port) const {
   return {
       .round_trip = [this](WorkerId id) { return 2 * roster_.transit(roster_.life(id).machine); },
-      .has_ended = [this](WorkerId id) { return roster_.life(id).phase > Phase::running; },
-      .is_held_up =
+      // During a drain, the messages of others time out at their senders.
+      .is_worth_waiting_for =
           [this, &port](WorkerId id) {
-            return port.inbox.unread_from(id) != 0 &&
-                   roster_.is_reachable(roster_.life(id).machine);
-          }};
+            const LifeRecord& life = roster_.life(id);
+            return life.phase <= Phase::running &&
+                   port.resident.reception(port.permit().binding) == Reception::open &&
+                   context_.now - std::max(roster_.heard_at(life.machine), context_.started_at) <
+                       context_.fleet.settings.delivery_timeout.count() +
+                           context_.tuning.residents.time_to_learn +
+                           4 * roster_.transit(life.machine);
+          },
+      .is_held_up = [&port](WorkerId id) { return port.inbox.unread_from(id) != 0; }};
 }
 
 void Inbound::poll(Port& port) {

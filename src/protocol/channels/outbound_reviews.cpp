@@ -16,6 +16,10 @@ constexpr Time kLongestDialledTrip = 2500 * kMillisecond;
 // A machine that is written off gets this long to tell the true outcomes, however long the timeout.
 constexpr Time kWaitForWrittenOff = 5 * kSecond;
 
+Time time_to_dial(Time transit) {
+  return kLastDial + kTripsToDial * std::min(transit, kLongestDialledTrip);
+}
+
 }  // namespace
 
 // Fails the messages at the front that have not left, and have expired or are for a retired worker.
@@ -57,9 +61,14 @@ Time Outbound::waited_since(Time span) const {
 // A new agent has heard nobody, which counts only from where the last one had lost them too.
 Time Outbound::watched_since(const Channel& channel, MachineId machine) const {
   if (channel.stuck_since == 0) return context_.started_at;
-  const Time last_beat = context_.view.header->beats[machine].load();
+  const ViewHeader& view = *context_.view.header;
+  const Time dial = time_to_dial(view.least_transits[machine].load() * kTransitUnit);
+  // It has had to dial afresh, however far the last one had got.
+  const Time for_own_dial =
+      context_.started_at + kCatchUp + dial - context_.fleet.settings.delivery_timeout.count();
   return std::min(context_.started_at,
-                  std::max(channel.stuck_since, last_beat + kRanUnheard + kLastDial));
+                  std::max({channel.stuck_since, view.beats[machine].load() + kRanUnheard + dial,
+                            for_own_dial}));
 }
 
 // Whether its messages have left for a machine that has long been unheard, and the receiver now
@@ -145,8 +154,7 @@ void Outbound::review(Port& sender, WorkerId receiver) {
   }
   if (found) channel.obstacle = *found;
   if (found && *found != Obstacle::receiver_full) {
-    const Time last_dial =
-        kLastDial + kTripsToDial * std::min(roster_.transit(machine), kLongestDialledTrip);
+    const Time last_dial = time_to_dial(roster_.transit(machine));
     // A message sent to a receiver that had long been gone waits its full time all the same.
     const Time since =
         !unreachable ? channel.stuck_since

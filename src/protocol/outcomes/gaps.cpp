@@ -73,12 +73,12 @@ bool Gaps::keep(const FateRange& gap) {
 
 // A sender hears of gaps by a status, asks for them, and shows by its next question that it has
 // them. A cut or pause that ends within the timeout must cost it no outcome. But no wait helps one
-// that has ended, or whose earlier message the stopped reader has yet to settle.
+// whose earlier message the stopped reader has yet to settle.
 bool Gaps::is_learning(const FateRange& oldest, const Senders& senders) const {
   const WorkerId sender = oldest.peer;
   if (have_bystanders_waited() || sender >= progress_at_.size()) return false;
-  const bool can_learn =
-      !senders.has_ended(sender) && mailbox_.contact(sender).confirmed.load() >= oldest.after;
+  const bool can_learn = senders.is_worth_waiting_for(sender) &&
+                         mailbox_.contact(sender).confirmed.load() >= oldest.after;
   return (wrapped_ms(context_.now) - progress_at_[sender]) * kMillisecond <
          context_.tuning.residents.time_to_learn + 2 * senders.round_trip(sender) +
              (can_learn ? context_.fleet.settings.delivery_timeout.count() : 0);

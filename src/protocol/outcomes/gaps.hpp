@@ -14,8 +14,8 @@ class Gaps {
  public:
   struct Senders {
     std::function<Time(WorkerId)> round_trip;  // Of word to its machine and back.
-    std::function<bool(WorkerId)> has_ended;
-    std::function<bool(WorkerId)> is_held_up;  // It is in reach, and has a message unread.
+    std::function<bool(WorkerId)> is_worth_waiting_for;
+    std::function<bool(WorkerId)> is_held_up;  // It has a message unread.
   };
 
   Gaps(Context& context, const Mailbox& mailbox);
