@@ -207,8 +207,8 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline, From from) = 0;
   [[nodiscard]] Result<Message> receive(Deadline deadline) { return receive(deadline, From::any); }
   /// "This message's work is done." Nothing else gives its sender `delivered`. With
-  /// `Confirm::manual` it covers that sender's earlier messages on that track too, except rejected ones. It does
-  /// so even if this one was rejected.
+  /// `Confirm::manual` it covers that sender's earlier messages on that track too, except rejected
+  /// ones. It does so even if this one was rejected.
   ///
   /// Any thread may settle any message. The first settlement counts, and a later one does nothing.
   /// The sender hears of it once its earlier messages are settled too. Fails with

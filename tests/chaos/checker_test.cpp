@@ -469,6 +469,17 @@ TEST_F(Checker, ARejectionExcusesOnlyItsOwnMessage) {
   expect_violations({Rule::rejection_spares_others, Rule::calm_means_delivered});
 }
 
+TEST_F(Checker, AConfirmOutOfTurnCoversOnlyItsOwnMessage) {
+  b2.insert(b2.end() - 2,
+            {Sent{at(8950), kC, 2}, Sent{at(8950), kC, 3}, Told{kC, {21, 2}, {21, 3}, kDelivered}});
+  c.insert(c.end() - 2, {Received{kB, {21, 2}, 2, 1}, Received{kB, {21, 3}, 3, 1},
+                         ConfirmingAlone{kB, {21, 3}}});
+  nth<Closed>(c).error = static_cast<Word>(Errc::unsettled);
+  expect_violations({Rule::delivered_was_confirmed});
+  c.insert(c.end() - 2, ConfirmingAlone{kB, {21, 2}});
+  expect_violations({});
+}
+
 TEST_F(Checker, CloseFailsWithUnsettledJustIfAMessageIs) {
   nth<Closed>(c).error = static_cast<Word>(Errc::unsettled);
   expect_violations({Rule::close_tells_the_truth});

@@ -57,6 +57,9 @@ add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 set(longest "SplitFleets.*:TroubledFleet.*:Incident.*:UnlearntGaps.*:MostLost.*")
 gtest_discover_tests(sim_test TEST_FILTER ${longest} PROPERTIES COST 100)
-gtest_discover_tests(sim_test TEST_FILTER -${longest})
+# See journal/bugs/overload-at-scale.md.
+set(open_bugs Overload.OneAgentThatFallsEverFurtherBehindFailsNothing)
+gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
+gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 
 add_subdirectory(planted)

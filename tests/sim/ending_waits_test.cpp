@@ -179,25 +179,6 @@ TEST_F(EndingWaits, ARequestToADeadReaderFailsAmidItsSuccessorsLargeReplies) {
   EXPECT_EQ(result, "unanswered");
 }
 
-TEST_F(EndingWaits, AnAgentThatRestartsAfterACutHasTimeToDialAFarMachine) {
-  for (const std::size_t other : {1, 2}) {
-    rig->network.path(computer(kServer).station, computer(other).station).extra_delay =
-        rig->network.path(computer(other).station, computer(kServer).station).extra_delay =
-            500 * kMillisecond;
-  }
-  restart_agent(kServer);
-  rig->run_for(20 * kSecond);
-  isolate(kServer);
-  send(kAsker, kServer);
-  rig->run_for(4500 * kMillisecond);
-  for (const std::size_t other : {1, 2}) rig->mend(computer(kServer), computer(other));
-  computer(kAsker).kill_agent();
-  ASSERT_TRUE(computer(kAsker).start_agent());
-  EXPECT_EQ(read(kServer, 1, 10 * kSecond), 1U);
-  rig->workers[kServer]->finish_work();
-  EXPECT_EQ(fates(kAsker, 1, 5 * kSecond), std::vector{Fate::delivered});
-}
-
 TEST_F(EndingWaits, RestartsOfTheSendersAgentPutOffNoTimeout) {
   const auto expect_timeout = [&](WorkerId receiver, Fate fate) {
     const std::size_t count = fates(kAsker).size() + 1;

@@ -55,6 +55,7 @@ struct Channel {
   std::vector<std::pair<const Life*, ReadRun>> read;
   std::vector<std::pair<const Life*, InHand>> in_hand;
   std::set<Position> rejected;
+  std::vector<Range> confirmed_alone;
 };
 
 class ChannelCheck {
@@ -70,6 +71,7 @@ class ChannelCheck {
 
   void run() {
     check_reads();
+    for (const Range& message : channel_.confirmed_alone) confirmed_.add(message);
     for (const auto& [life, run] : channel_.told) {
       if (is_repeat(*life, run.told)) continue;
       for (const Range& range : sent_within(run.told)) check_outcome(*life, run, range);
@@ -271,6 +273,7 @@ class ChannelCheck {
       return;  // No successor lived long enough to be told.
     }
     for (const auto& [life, run] : channel_.read) add_confirmed(settled_, run);
+    for (const Range& message : channel_.confirmed_alone) settled_.add(message);
     for (auto life = lives.rbegin(); life != lives.rend(); ++life) {
       const LifeSummary& summary = (*life)->summary;
       for (const auto& [holder, failure] : to_repeat_) {
@@ -318,6 +321,9 @@ void check_delivery(const History& history, Findings& findings) {
       for (const InHand& failure : life->in_hand) {
         channels[{worker, failure.told.peer}].in_hand.emplace_back(life, failure);
       }
+      for (const auto& [sender, at] : life->confirmed_alone)
+        channels[{sender, worker}].confirmed_alone.push_back(
+            {at.incarnation, at.number, at.number});
       for (const auto& [sender, position] : life->rejected) {
         channels[{sender, worker}].rejected.insert(position);
       }

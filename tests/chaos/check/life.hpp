@@ -99,6 +99,7 @@ struct Life {
   std::vector<ToldRun> told;
   std::vector<ReadRun> read;
   std::vector<Rejecting> rejected;
+  std::vector<ConfirmingAlone> confirmed_alone;
   std::vector<Knows> knows;
   std::vector<Claimed> claimed;
   std::vector<Judged> judged;

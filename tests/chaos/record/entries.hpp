@@ -88,6 +88,11 @@ struct Confirming {
   Word sender;
   Position position;
 };
+// Of one message, behind another that is unsettled.
+struct ConfirmingAlone {
+  Word sender;
+  Position position;
+};
 struct Rejecting {
   Word sender;
   Position position;
@@ -339,12 +344,12 @@ struct RequestTaken {
 };
 
 // New kinds go last, so that the journals of an earlier release can still be read.
-using Entry =
-    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
-                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
-                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
-                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
-                 BusyUntil, Purging, Purged, Resuming, DiskLost, Polled, Rejecting, Dismissing,
-                 DismissingLoss, GivingUpQueue, Requested, RequestTaken, Reassigned>;
+using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
+                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
+                           LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
+                           Refused, HoldCalled, HoldMade, KeeperNamed, BestKept, Publishing,
+                           Published, Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged,
+                           Resuming, DiskLost, Polled, Rejecting, Dismissing, DismissingLoss,
+                           GivingUpQueue, Requested, RequestTaken, Reassigned, ConfirmingAlone>;
 
 }  // namespace hearsay::chaos
