@@ -1,9 +1,9 @@
 #include "fleet/create.hpp"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
@@ -11,6 +11,7 @@
 #include "fleet/keys.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
+#include "os/accounts.hpp"
 #include "os/procfs.hpp"
 
 namespace hearsay {
@@ -37,17 +38,20 @@ Result<std::vector<MachineEntry>> local_machines(const FleetPlan& plan) {
   return machines;
 }
 
-// Any other folder may be meant for another user or host.
+// Only in a folder that is plainly meant for this host and this user.
 void mark_as_new(const std::filesystem::path& file, const Fleet& fleet) {
   const auto is_local = [](const MachineEntry& one) { return one.address.starts_with("127."); };
-  if (fleet.machines.size() >= 3 || !fleet.access.agent_user.empty() ||
-      (fleet.state_dir.parent_path() != folder_of(file) &&
-       !std::ranges::all_of(fleet.machines, is_local)))
+  const std::string& user = fleet.access.agent_user;
+  if (fleet.machines.size() >= 3 || (!user.empty() && os::user_id(user) != geteuid())) return;
+  const std::filesystem::path parent = fleet.state_dir.parent_path();
+  struct stat about {};
+  const bool is_own = stat(parent.c_str(), &about) == 0 && about.st_uid == geteuid();
+  if (parent != folder_of(file) && !(is_own && std::ranges::all_of(fleet.machines, is_local)))
     return;
-  std::error_code ignored;
-  std::filesystem::create_directories(fleet.state_dir.parent_path(), ignored);
   mkdir(fleet.state_dir.c_str(), 0700);
-  for (const MachineEntry& machine : fleet.machines) std::ofstream{mark_of_novelty(fleet, machine)};
+  // Without its mark a machine only waits.
+  for (const MachineEntry& machine : fleet.machines)
+    (void)write_config(mark_of_novelty(fleet, machine), {}, Readers::owner, Outlasts::process);
 }
 
 }  // namespace

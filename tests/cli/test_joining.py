@@ -307,6 +307,8 @@ def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell, has_
     for name in "abcd":
         shell.agents[name].send_signal(signal.SIGSTOP)
     shell.start_agents("m0")
+    if not has_backup:
+        shell.until("fleet recover -m m0")
     first_sure_fetch(shell, "fetch w0 -m m0")
     for name in "abcd":
         shell.agents[name].send_signal(signal.SIGCONT)

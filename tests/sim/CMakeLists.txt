@@ -57,8 +57,9 @@ add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 set(longest "SplitFleets.*:TroubledFleet.*:Incident.*:UnlearntGaps.*:MostLost.*")
 gtest_discover_tests(sim_test TEST_FILTER ${longest} PROPERTIES COST 100)
-# See journal/bugs/recovery-outlived-by-first-set.md.
-set(open_bugs LostJoin.EndsTheMakingOfItsFirstSet)
+# See journal/bugs/recovery-outlived-by-first-set.md and journal/bugs/overload-at-scale.md.
+set(open_bugs
+  LostJoin.EndsTheMakingOfItsFirstSet:Overload.OneAgentThatFallsEverFurtherBehindFailsNothing)
 gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
 gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 

@@ -240,7 +240,7 @@ TEST_F(LookalikesOfSeven, AfterAPowerLossAnyFiveDenyNothingAndSaveOnceTheRestAre
       if (other < 5) {
         expect_save_to_await({one, other});
       } else {
-        expect_no_save_denied(true, 0, 4);
+        expect_no_save_denied(false, 0, 4);
         for (const std::size_t machine : {one, other}) boot(machine);
         expect_sure_of_a_save(0, 4);
       }

@@ -164,6 +164,21 @@ TEST_F(EndingWaits, ARequestToADeadServerFailsAmidAnothersLargeReplies) {
   EXPECT_EQ(result, "unanswered");
 }
 
+TEST_F(EndingWaits, ARequestToADeadReaderFailsAmidItsSuccessorsLargeReplies) {
+  const MessageId request = settled(ask());
+  restart_server();
+  rig->idle_worker = kAsker;
+  const std::vector<std::byte> large(40'000);
+  const Postage reply = server().postage_of_reply(settled(ask())).value();
+  std::string_view result = "empty";
+  for (int round = 0; round < 80 && result == "empty"; ++round) {
+    while (rig->send(kServer, kAsker, large, reply)) rig->run_for(5 * kMillisecond);
+    rig->run_for(100 * kMillisecond);
+    result = result_of(request, kMillisecond);
+  }
+  EXPECT_EQ(result, "unanswered");
+}
+
 TEST_F(EndingWaits, RestartsOfTheSendersAgentPutOffNoTimeout) {
   const auto expect_timeout = [&](WorkerId receiver, Fate fate) {
     const std::size_t count = fates(kAsker).size() + 1;

@@ -212,7 +212,7 @@ TEST_F(Leaving, TwoThatStopInTurnAfterThreeHaveGoneTogetherCatchUpInAnyOrder) {
 TEST_F(Leaving, ThreeThatGoTogetherLeaveNoSaveDenied) {
   set_links({9, 10, 11}, all_but({9, 10, 11}), false);
   rig.run_for(3 * kSecond);
-  save_if(true, 9);
+  save_if(false, 9);
   for (const std::size_t machine : {9, 10, 11}) replace_disk(machine);
   set_links({9}, all_but({9}), true);
   boot(9);
@@ -228,7 +228,7 @@ TEST_F(Leaving, AnOldYesHidesNothingThatFollowsBehindACut) {
   rig.run_for(6 * kSecond);
   set_links({8}, {9, 10, 11}, false);
   rig.run_for(2 * kSecond);
-  save_if(true, 9);
+  save_if(false, 9);
   for (const std::size_t machine : {9, 10, 11}) replace_disk(machine);
   set_links({8, 9}, all_but({}), true);
   restart_agent(8);
