@@ -110,3 +110,6 @@ Nobody has followed these.
 | Edits | `fleet add worker` lost its id to a join in 4 of 33 tries, and exited with 0. An offline move on a file that is two moves behind is dropped with no log line |
 | The record | With `joinable`, a rebooted survivor of three had not started 20 s after both write-offs. `discard-unclaimed` does not confirm its record |
 | Messages | Past 64 gaps, `join_two_gaps` may shorten a timeout. With over 380 servers, dead requests may stay open. Among 36 machines under reboots, healthy channels took up to 2.9 s |
+| Answers | `ends_of` names a channel by its newest message, but counts all of it. Polling over 256 third incarnations may leave some `awaited`. `last_counted_` does not outlast a restart |
+| Run folders | A mailbox or `state` file that was cut short stayed so until its agent restarted, with no log line |
+| The simulator | In checks/silences.cpp, `has_skipped` lets one untold life excuse every later `missed` of that worker. Narrow it |

@@ -22,3 +22,5 @@
 Half of it. The stage in which names are compared is now timed from the last byte heard, so the machine does get its links: in the finder's script, 7.9 s after the restart, where it had none after 61 s. But one message still fails meanwhile, since all names still cross every link at once.
 
 Left to try: compare no names between agents whose records have one lineage. That needs the lineage in the greeting, and another way to pass on moves and the workers that only a file has.
+
+Greetings now compare a large fleet's names by blocks, and tests/sim/narrow_machine_test.cpp passes. This stays open until that test has been seen to fail without the change.

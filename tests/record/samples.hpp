@@ -22,7 +22,7 @@ inline std::vector<RecordEntry> sample_entries() {
       {ReleaseWorker{300, 2, {1, 2}}, EditMachine{2, gone}, DeclareLevel{0, 8}, DeclareLevel{1, 8},
        RaiseLevel{8}, AskLevels(), EditWorker{1, late}, ExtendStay{0, kFirstLateMoves, 9},
        Sideline{1}, ReportDisk{{0, 1}, 0}, Settle{{0, 1}, {5}, true}, YieldSeat{{0, 1}},
-       HandBackWorker{300, 4, 1}, ExpectAbsence{{0, 1}, true}}};
+       ExpectAbsence{{0, 1}, true}}};
   std::vector<RecordEntry> entries;
   for (const std::vector<RecordChange>& batch : changes) {
     const std::uint64_t count = entries.size();
