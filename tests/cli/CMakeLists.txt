@@ -27,3 +27,6 @@ if(TARGET hearsay-shared)
   set_property(TEST cli.test_embedded APPEND
     PROPERTY ENVIRONMENT HEARSAY_LIBRARY=$<TARGET_FILE:hearsay-shared>)
 endif()
+
+# A command with no fleet file finds any agent in the default run folder, so these take turns.
+set_tests_properties(cli.test_files  PROPERTIES RESOURCE_LOCK default_run_folder)
