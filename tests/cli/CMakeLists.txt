@@ -28,5 +28,5 @@ if(TARGET hearsay-shared)
     PROPERTY ENVIRONMENT HEARSAY_LIBRARY=$<TARGET_FILE:hearsay-shared>)
 endif()
 
-# A command with no fleet file finds any agent in the default run folder, so these take turns.
-set_tests_properties(cli.test_files  PROPERTIES RESOURCE_LOCK default_run_folder)
+# A command with no fleet file finds any agent in the default run folder, so this runs alone.
+set_tests_properties(cli.test_files PROPERTIES RUN_SERIAL ON)
