@@ -19,13 +19,11 @@ var (
 
 // An ingest keeps nothing that it has sent. It counts what becomes of it, at /stats.
 func ingest(running context.Context, w *hearsay.Worker) {
-	var stats, doneWith atomic.Value
-	doneWith.Store(roll{})
-	go serve(w, func(leaver hearsay.WorkerID, _ any) (any, error) { return doneWith.Load().(roll)[leaver], nil })
+	defer closeWorker(w)
+	var stats atomic.Value
 	stats.Store(json.RawMessage(`{"accepted":0,"fates":{},"aggregators":0}`))
 	go serveJSON("/stats", func(*http.Request) any { return stats.Load() })
-	var cutOff atomic.Int64
-	samples := serveStatsd(running, *statsd, &cutOff)
+	samples := serveStatsd(running, *statsd)
 	log.Print("running")
 
 	out, accepted := newSharder(w, *batchRows), 0
@@ -34,10 +32,7 @@ func ingest(running context.Context, w *hearsay.Worker) {
 		select {
 		case sample, more := <-samples:
 			if !more {
-				finish(out)
-				if cutOff.Load() > 0 {
-					log.Fatalf("at least %d clients may have been cut off", cutOff.Load())
-				}
+				out.sendAll()
 				return
 			}
 			accepted++
@@ -45,28 +40,10 @@ func ingest(running context.Context, w *hearsay.Worker) {
 		case <-sending.C:
 			out.sendAll()
 		case <-counting.C:
-			out.countOutcomes()
-			members := must(w.Group(aggregators))
-			doneWith.Store(out.doneWith(members))
+			readOutcomes(w, func(fate hearsay.Fate, messages uint64) { out.fates[fate.String()] += messages })
 			stats.Store(json.RawMessage(must(json.Marshal(map[string]any{
-				"accepted": accepted, "fates": out.fates, "aggregators": len(members),
+				"accepted": accepted, "fates": out.fates, "aggregators": len(must(w.Group(aggregators))),
 			}))))
 		}
-	}
-}
-
-// finish waits until every batch has left this machine, which may be about to go. Nobody will read
-// /stats again, so a failure from here on decides the exit code.
-func finish(out *sharder) {
-	before := out.failures()
-	out.sendAll()
-	for must(out.w.Stats()).SendBufferBytes > 0 {
-		out.countOutcomes()
-		time.Sleep(20 * time.Millisecond)
-	}
-	out.countOutcomes()
-	closeWorker(out.w)
-	if lost := out.failures() - before; lost > 0 {
-		log.Fatalf("%d of the last batches failed", lost)
 	}
 }

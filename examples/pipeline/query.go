@@ -31,13 +31,11 @@ func gather(w *hearsay.Worker, prefix string) (all answer) {
 	began := time.Now()
 	var lock sync.Mutex
 	var asking sync.WaitGroup
-	members := must(w.Group(aggregators))
-	asked := question{Kind: askSummary, Prefix: prefix, Members: rollOf(members)}
-	for _, member := range members {
+	for _, member := range must(w.Group(aggregators)) {
 		asking.Add(1)
 		go func(member hearsay.Member) {
 			defer asking.Done()
-			part, server, found := summaryOf(w, member.ID, asked)
+			part, server, found := summaryOf(w, member.ID, prefix)
 			lock.Lock()
 			defer lock.Unlock()
 			all.add(part)
@@ -53,8 +51,8 @@ func gather(w *hearsay.Worker, prefix string) (all answer) {
 	return all
 }
 
-func summaryOf(w *hearsay.Worker, subject hearsay.WorkerID, asked question) (summary, hearsay.WorkerID, bool) {
-	asked.Subject = subject
+func summaryOf(w *hearsay.Worker, subject hearsay.WorkerID, prefix string) (summary, hearsay.WorkerID, bool) {
+	asked := question{Kind: askSummary, Subject: subject, Prefix: prefix}
 	if !must(w.Presence(subject)).IsSilent {
 		if part, err := call[summary](w, subject, asked); err == nil {
 			return part, subject, true

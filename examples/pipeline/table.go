@@ -59,38 +59,28 @@ func (t *table) cutLog(through hearsay.Stamp) {
 	t.log.cut(through)
 }
 
-// settleGifts takes in those whose givers have retired, and drops the rest.
-func (t *table) settleGifts(members roll) {
-	t.lock.Lock()
-	defer t.lock.Unlock()
-	for at, r := range t.rows {
-		if !r.gift.isEmpty() {
-			t.rows[at] = row{key: r.key, own: r.among(members)}
-			t.log.note(at)
-		}
-	}
-}
-
 // A summary answers a query.
 type summary struct {
-	tally
+	Count  [replicas]uint64
 	Rows   int
+	Time   uint64
+	Last   float64
 	Logged int // Entries in the logs.
 }
 
 func (s *summary) add(other summary) {
-	s.tally.add(other.tally)
-	s.Rows += other.Rows
-	s.Logged += other.Logged
+	total := row{count: s.Count, time: s.Time, last: s.Last}
+	total.add(row{count: other.Count, time: other.Time, last: other.Last})
+	*s = summary{total.count, s.Rows + other.Rows, total.time, total.last, s.Logged + other.Logged}
 }
 
-func (t *table) summarise(prefix string, members roll) summary {
+func (t *table) summarise(prefix string) summary {
 	t.lock.Lock()
 	defer t.lock.Unlock()
 	sum := summary{Logged: len(t.log.entries)}
 	for _, r := range t.rows {
-		if counted := r.among(members); strings.HasPrefix(r.key, prefix) && !counted.isEmpty() {
-			sum.add(summary{tally: counted, Rows: 1})
+		if strings.HasPrefix(r.key, prefix) {
+			sum.add(summary{Count: r.count, Rows: 1, Time: r.time, Last: r.last})
 		}
 	}
 	return sum

@@ -17,7 +17,7 @@ from ._base_worker import (
     Steps,
     opener,
 )
-from ._errors import Closed, Empty, Error, Undelivered
+from ._errors import Closed, Empty, Error
 from ._fanout import Fanout
 from ._handlers import current_handler
 from ._modes import Confirm
@@ -30,7 +30,8 @@ from ._waiting import (
     SLICE,
     Deadline,
     Interests,
-    expiry_in,
+    left_of,
+    life_of,
     open_patiently,
     pause,
     room_wait,
@@ -91,17 +92,17 @@ class Worker(BaseWorker, BlockingQueries):
         urgent: bool = False,
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
-        expiry = None if expires is None else expiry_in(expires)
+        life = None if expires is None else Deadline(expires)
         sent = (
             _native.try_send(self._live, peer, payload)
-            if expiry is None and tag == 0 and not urgent
-            else _native.send(self._live, peer, payload, 0, expiry, tag, urgent)
+            if life is None and tag == 0 and not urgent
+            else _native.send(self._live, peer, payload, 0, left_of(life), tag, urgent)
         )
         if sent is None:
             waits = self._room_slices(timeout, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
                 wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
-                sent = _native.send(self._live, peer, payload, wait, expiry, tag, urgent)
+                sent = _native.send(self._live, peer, payload, wait, left_of(life), tag, urgent)
         return sent
 
     def send_to_all(
@@ -119,7 +120,7 @@ class Worker(BaseWorker, BlockingQueries):
         It waits up to `timeout` for the channels that have no room, and by default not at all.
         """
         fanout, wait = Fanout(peers, payload, timeout, expires, tag, urgent), 0.0
-        while not fanout.attempt(self, wait):
+        while not fanout.attempt(self._live, wait):
             wait = self._share_wait(Interest.ROOM, fanout.next_wait())
         return fanout.results
 
@@ -130,9 +131,9 @@ class Worker(BaseWorker, BlockingQueries):
 
         Raises Undelivered if it was never received. After TimedOut or Unanswered it may have been.
         """
-        expiry, wait, waits = expiry_in(timeout), 0.0, self._room_slices(timeout, ROOM_SLICE)
-        while (sent := _native.send_request(self._live, peer, payload, wait, expiry, tag)) is None:
-            wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
+        life, waits = life_of(timeout), self._room_slices(timeout, POLL_SLICE)
+        while (sent := _native.try_request(self._live, peer, payload, left_of(life), tag)) is None:
+            pause(next(waits))
         try:
             return self.wait_for_reply(sent)
         finally:
@@ -140,12 +141,10 @@ class Worker(BaseWorker, BlockingQueries):
 
     def wait_for_reply(self, request: MessageId) -> Reply:
         """The rest of `request`, after `try_request`."""
-        while (reply := _native.take_reply[self._live, request]) is None:
+        wait = 0.0
+        while (reply := _native.wait_for_reply(self._live, request, wait)) is None:
             # Another request's reply would keep the descriptor readable, so a greenlet polls.
-            if shares_its_thread():
-                pause(POLL_SLICE)
-            else:
-                _native.wait_for_result(self._live, request, SLICE)
+            wait = self._share_wait(0, POLL_SLICE) if shares_its_thread() else SLICE
         return reply
 
     def reply(
@@ -206,11 +205,7 @@ class Worker(BaseWorker, BlockingQueries):
 
         Raises TimedOut, Undelivered or OutcomesUnread.
         """
-        try:
-            self._run(self._flushing(timeout))
-        except Undelivered as error:
-            self._raised_failure = error.args[0]
-            raise
+        self._run(self._flushing(timeout))
 
     def leave_group(self, timeout: float | None = 10) -> None:
         """Gives its keys to the rest of its group, until it starts again. Raises NoAgent."""

@@ -1,5 +1,4 @@
-// Lets a benchmark try other shapes and pacing without another build. See
-// docs/reference/operations.md.
+// Lets a benchmark try other shapes and pacing without another build. See docs/operations.md.
 #pragma once
 
 #include <hearsay/types.hpp>

@@ -11,11 +11,9 @@ Result<> Levels::check(Level level, std::string_view who) const {
   if (level > newest)
     return fail(Errc::incompatible,
                 start + " ends at level " + std::to_string(newest) + ": upgrade it");
-  const char* const cure =
-      level < kFirstLevel
-          ? ": stop the whole fleet, and upgrade every machine"
-          : ": first upgrade to the release before, and run `hearsay fleet finalize`";
-  return fail(Errc::incompatible, start + " begins at level " + std::to_string(oldest) + cure);
+  return fail(Errc::incompatible,
+              start + " begins at level " + std::to_string(oldest) +
+                  ": first upgrade to the release before, and run `hearsay fleet finalize`");
 }
 
 Result<> Levels::check_peer(Level own, Level peers, Level peers_newest) const {

@@ -1,10 +1,11 @@
 // The two parts of an incarnation number: its worker's moves, above a serial number.
 #pragma once
 
-#include "base/moves.hpp"
+#include <hearsay/types.hpp>
 
 namespace hearsay {
 
+inline constexpr unsigned kMovesShift = 54;
 inline constexpr std::uint64_t kEpochLimit = std::uint64_t{1} << kMovesShift;
 
 constexpr std::uint64_t serial_of(Incarnation incarnation) { return incarnation % kEpochLimit; }

@@ -5,7 +5,7 @@
 #include "protocol/common/topology.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim::grid_test {
+namespace hearsay::sim {
 namespace {
 
 constexpr std::size_t kMachines = 36;
@@ -113,4 +113,4 @@ TEST(Ring, ALinkThatStalledAndIsThenCutIsRoutedRoundAsSoonAsAnyOther) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim::grid_test
+}  // namespace hearsay::sim

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "protocol/holders/canvasses.hpp"
 
@@ -111,7 +110,6 @@ class Clerk {
   [[nodiscard]] Time cost_of(std::size_t machines, std::size_t subjects) const;
   void plan_canvasses();
   void plan_exact_canvass();
-  [[nodiscard]] bool begins_recall(WorkerId subject);
   void recall();
 
   Context& context_;
@@ -127,8 +125,7 @@ class Clerk {
   std::vector<WorkerId> exact_;
   Time paid_at_ = 0;  // When the budget will have paid for the canvasses so far.
   Time exact_paid_at_ = 0;
-  std::set<WorkerId> to_recall_;
-  Time recall_at_ = 0;
+  Time recalled_at_ = kEndOfTime;
   std::uint64_t ticks_ = 0;
   Extract extract_;
 };

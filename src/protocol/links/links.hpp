@@ -8,8 +8,6 @@
 
 namespace hearsay {
 
-struct NameSums;
-
 // Routes are sets of neighbours in one word.
 inline constexpr std::size_t kMaxNeighbours = 64;
 
@@ -88,7 +86,6 @@ class Links {
   void handle_frame(Link& link, Reader& in);
   void handle_slice(Link& link, Reader& in);
   void note_refusal(const Link& link, const Error& error);
-  void tell_names(Link& link, const NameSums& peers);
   void handle_names(Link& link, Reader& in);
   void open(Link& link);
   bool make_place_for(const Link& link);

@@ -10,10 +10,6 @@ constexpr std::array kEnrolledTexts{&MachineEntry::name, &MachineEntry::address,
                                     &MachineEntry::listen, &MachineEntry::metrics,
                                     &MachineEntry::zone};
 
-constexpr std::uint64_t kIsShortLived = 1;
-constexpr std::uint64_t kHasFleetId = 2;
-constexpr std::uint64_t kIsTrial = 4;
-
 Result<> check_spelling(const std::string& address) {
   return parse_address(address).and_then([&](const Address& parsed) {
     return parsed.to_string() == address ? Result<>() : fail(Errc::bad_config, "a bad address");
@@ -22,37 +18,30 @@ Result<> check_spelling(const std::string& address) {
 
 }  // namespace
 
-void put_enrolment(Buffer& out, const Enrolment& enrolment) {
-  const MachineEntry& machine = enrolment.machine;
+void put_enrolment(Buffer& out, const MachineEntry& machine) {
   put_record(out, Record::enrolment, [&] {
     out.fixed(Levels().oldest);
     out.fixed(Levels().newest);
     for (const auto text : kEnrolledTexts) out.sized(as_bytes(machine.*text));
-    out.varint((machine.short_lived ? kIsShortLived : 0) | (enrolment.fleet_id ? kHasFleetId : 0) |
-               (enrolment.is_trial ? kIsTrial : 0));
-    if (enrolment.fleet_id) out.fixed(*enrolment.fleet_id);
+    out.varint(machine.short_lived ? 1 : 0);
   });
 }
 
-Result<Enrolment> take_enrolment(Reader& in, Level level) {
+Result<MachineEntry> take_enrolment(Reader& in, Level level) {
   if (const Result<> known =
           Levels{in.fixed<Level>(), in.fixed<Level>()}.check(level, "this agent");
       !known)
     return fail(known.error());
-  Enrolment enrolment{.machine = {.joined = true}};
-  MachineEntry& machine = enrolment.machine;
+  MachineEntry machine{.joined = true};
   for (const auto text : kEnrolledTexts) machine.*text = as_text(in.sized());
-  const std::uint64_t flags = in.varint();
-  machine.short_lived = (flags & kIsShortLived) != 0;
-  enrolment.is_trial = (flags & kIsTrial) != 0;
-  if ((flags & kHasFleetId) != 0) enrolment.fleet_id = in.fixed<std::uint64_t>();
+  machine.short_lived = (in.varint() & 1) != 0;
   for (const Result<>& valid :
        {check_name(machine.name), check_spelling(machine.address), check_spelling(machine.listen),
         machine.metrics.empty() ? Result<>() : check_spelling(machine.metrics),
         machine.zone.empty() ? Result<>() : check_name(machine.zone)}) {
     if (!valid) return fail(valid.error());
   }
-  return enrolment;
+  return machine;
 }
 
 void put_welcome(Buffer& out, const Result<Welcome>& welcome) {

@@ -76,7 +76,6 @@ class Fates final : Requester {
     ChannelName name;
     Binding binding = 0;
     Mark accepted = {};
-    Readership readers = {};
     std::deque<FateRun> runs = {};
   };
 

@@ -23,8 +23,7 @@ class Putter {
   explicit Putter(Buffer& out) : out_(out) {}
 
   void number(std::uint64_t value, std::uint64_t /*limit*/ = 0) { out_.varint(value); }
-  void format(std::uint32_t value) { out_.varint(format_ = value); }
-  [[nodiscard]] bool has_format(std::uint32_t least) const { return format_ >= least; }
+  void constant(std::uint64_t value) { out_.varint(value); }
   void random(std::uint64_t value) { out_.fixed(value); }
   void flags(std::same_as<bool> auto... values) {
     unsigned bits = 0;
@@ -52,7 +51,6 @@ class Putter {
 
  private:
   Buffer& out_;
-  std::uint32_t format_ = kRecordFormat;
 };
 
 // Fails the reader at the first value that is out of bounds.
@@ -66,11 +64,9 @@ class Taker {
   void number(T& value, std::uint64_t limit = kEntryLimit) {
     value = in_.below<T>(limit);
   }
-  void format(std::uint32_t& value) {
-    format_ = value = in_.below<std::uint32_t>(kRecordFormat + 1);
-    if (value == 0) in_.fail();
+  void constant(std::uint64_t value) {
+    if (in_.varint() != value) in_.fail();
   }
-  [[nodiscard]] bool has_format(std::uint32_t least) const { return format_ >= least; }
   void random(std::uint64_t& value) { value = in_.fixed<std::uint64_t>(); }
   void flags(std::same_as<bool> auto&... values) {
     std::size_t bits = in_.below(1U << sizeof...(values));
@@ -113,7 +109,6 @@ class Taker {
 
  private:
   Reader& in_;
-  std::uint32_t format_ = kRecordFormat;
 };
 
 template <class T>

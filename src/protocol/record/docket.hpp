@@ -11,8 +11,6 @@ namespace hearsay::consensus {
 
 class Docket {
  public:
-  using Test = std::function<bool(const RecordChange&)>;
-
   Docket(const Surroundings& world, const History& history) : world_(world), history_(history) {}
 
   void on_petition(MachineId asker, Petition petition);
@@ -22,8 +20,7 @@ class Docket {
   [[nodiscard]] bool is_empty() const { return petitions_.empty(); }
   [[nodiscard]] MachineList written_off() const;
   // Appends an entry's worth. Machines take turns at being first.
-  void fill(std::vector<Proposal>& proposals, const Test& is_ready = {});
-  [[nodiscard]] bool has_any(const Test& test) const;
+  void fill(std::vector<Proposal>& proposals);
 
  private:
   struct Waiting {

@@ -16,8 +16,7 @@ class History {
 
   // The entry must be the next, and `bytes` its encoding.
   AppliedEntry advance(const RecordEntry& entry, Bytes bytes);
-  // Returns the one that it had.
-  FleetRecord replace(FleetRecord record);
+  void replace(FleetRecord record);
 
   // Whether it has every entry after that one.
   [[nodiscard]] bool reaches_back_to(EntryNumber entry) const {

@@ -102,7 +102,6 @@ void StateQuestion::put(Buffer& out) const {
     out.varint(goal.length);
     out.varint(goal.machine);
   }
-  out.fixed(owner);
 }
 
 StateQuestion StateQuestion::take(Reader& in, const StateGeometry& geometry) {
@@ -118,7 +117,6 @@ StateQuestion StateQuestion::take(Reader& in, const StateGeometry& geometry) {
     if (!goal.stamp.known()) in.fail();
     question.goals.add(goal);
   }
-  question.owner = in.fixed<Owner>();
   return question;
 }
 

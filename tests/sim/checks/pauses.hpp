@@ -12,8 +12,7 @@ class Pauses {
  public:
   explicit Pauses(const Timeline& timeline) : timeline_(timeline) {}
 
-  // Returns whether it has just met a copy that looks like a pause.
-  bool note_heard(const Computer& listener, const Voice& voice, std::size_t bytes);
+  void note_heard(const Computer& listener, const Voice& voice, std::size_t bytes);
   // After a step of its agent. Returns whether that has made up for a pause.
   bool check(const Computer& computer);
 
