@@ -18,6 +18,7 @@ class BuildWithCMake(build_ext):
         build = Path(self.build_temp).resolve()
         options = {
             "CMAKE_BUILD_TYPE": "Release",
+            "CMAKE_UNITY_BUILD": "ON",
             "HEARSAY_BUILD_PYTHON": "ON",
             "HEARSAY_BUILD_PROGRAM": "OFF",
             "HEARSAY_BUILD_TESTS": "OFF",

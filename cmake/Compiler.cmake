@@ -31,3 +31,8 @@ endif()
 if(HEARSAY_SANITIZE STREQUAL thread AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wno-tsan)
 endif()
+# g++ takes a source that a unity build includes for a header.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  add_compile_options(
+    $<$<AND:$<COMPILE_LANGUAGE:CXX>,$<BOOL:$<TARGET_PROPERTY:UNITY_BUILD>>>:-Wno-subobject-linkage>)
+endif()

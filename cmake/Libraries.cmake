@@ -18,7 +18,7 @@ function(hearsay_layer folder)
   set_target_properties(${layer} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(${layer} PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${layer} PUBLIC ${ARGN})
-  hearsay_profile_layer(${layer} "${sources}")
+  hearsay_profile_layer(${layer})
 endfunction()
 
 # Follows the given layers' links, and splits what it finds into layers and outside libraries.

@@ -14,7 +14,7 @@ elseif(HEARSAY_PROFILE)
   add_link_options(-flto=auto -fno-semantic-interposition --param=hot-bb-count-ws-permille=999)
 endif()
 
-function(hearsay_profile_layer layer sources)
+function(hearsay_profile_layer layer)
   # Names each object's counts by its path within its build folder, which both builds share.
   set(relative -fprofile-prefix-path=${PROJECT_BINARY_DIR})
   if(HEARSAY_PROFILE STREQUAL record)
@@ -25,7 +25,9 @@ function(hearsay_profile_layer layer sources)
     # counters, which the correction allows for. Fat objects also serve the static libraries.
     target_compile_options(${layer} PRIVATE ${relative} -fprofile-use=${HEARSAY_PROFILE}/counts
       -fprofile-partial-training -fprofile-correction -Wno-missing-profile -flto -ffat-lto-objects)
-    set_source_files_properties(${sources} PROPERTIES OBJECT_DEPENDS ${HEARSAY_PROFILE}/trained)
+    # New counts change the command, so that all is compiled again.
+    file(TIMESTAMP ${HEARSAY_PROFILE}/trained trained_at %s)
+    target_compile_definitions(${layer} PRIVATE HEARSAY_TRAINED_AT=${trained_at})
   endif()
 endfunction()
 

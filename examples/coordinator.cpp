@@ -40,6 +40,11 @@ struct Recovery {
   bool is_unpublished = false;  // Only then can it be lost: machines that are away may come back.
   bool is_late = false;         // And has been called so.
   std::string told;             // The last answer, which was not the final one.
+  std::string told_by_keeper;   // Likewise.
+  std::uint64_t best_state = 0;
+  // What `freshest` said as this round began.
+  bool is_ranking_reliable = false;
+  bool has_lost_reader = false;
 };
 
 // Between two lives of a worker that were seen, others may have passed.
@@ -107,10 +112,16 @@ class Coordinator {
     Recovery& recovery = found->second;
     if (note.kind == "have") {
       const bool is_first = !recovery.unanswered.empty() && recovery.unanswered[0] == keeper;
-      std::cout << "recovered " << name_of(note.subject) << " at state " << note.state << " from "
-                << name_of(keeper) << (is_first ? doubt_about(found->first) : kMayBeStale)
-                << std::endl;
-      recoveries_.erase(found);
+      recovery.unanswered.clear();
+      const bool is_best = is_first && recovery.is_ranking_reliable;
+      const bool is_newest = is_best && !recovery.has_lost_reader;
+      recovery.best_state = std::max(recovery.best_state, note.state);
+      if (note.state == recovery.best_state) {
+        tell(note.subject, recovery.told_by_keeper,
+             std::to_string(note.state) + " from " + name_of(keeper) +
+                 (is_newest ? doubt_about(found->first) : kMayBeStale));
+      }
+      if (is_newest || (is_best && !may_have_silent_keeper(note.subject))) recoveries_.erase(found);
     } else if (note.kind == "none") {
       std::erase(recovery.unanswered, keeper);
       recovery.without.push_back(keeper);
@@ -189,7 +200,8 @@ class Coordinator {
     if (has_keeper || !recovery.is_unpublished || may_have_silent_keeper(life.first))
       recovery.last_hope = Clock::now();
     if (Clock::now() >= recovery.last_hope + kGiveUpAfter) {
-      std::cout << "lost the state of " << name_of(life.first) << std::endl;
+      if (recovery.told_by_keeper.empty())
+        std::cout << "lost the state of " << name_of(life.first) << std::endl;
       return true;
     }
     if (Clock::now() >= recovery.began + 2 * kGiveUpAfter && !std::exchange(recovery.is_late, true))
@@ -223,9 +235,13 @@ class Coordinator {
     const bool is_newest = !state->newer.known() && !state->out_of_reach;
     const std::string answer = std::string(hearsay::as_text(state->bytes)) + " from its agents" +
                                (is_newest ? doubt_about(life) : kMayBeStale);
-    if (std::exchange(recovery.told, answer) != answer)
-      std::cout << "recovered " << name_of(life.first) << " at state " << answer << std::endl;
+    tell(life.first, recovery.told, answer);
     return is_newest;
+  }
+
+  void tell(WorkerId subject, std::string& told, const std::string& answer) {
+    if (std::exchange(told, answer) != answer)
+      std::cout << "recovered " << name_of(subject) << " at state " << answer << std::endl;
   }
 
   // Returns whether one may still have it. Each round begins with the best again, since a question
@@ -237,6 +253,10 @@ class Coordinator {
     passed_over.push_back(worker_.id());
     const hearsay::Freshest found =
         worker_.freshest(subject, {.exclude = passed_over, .incarnation = incarnation});
+    if (recovery.unanswered.empty()) {
+      recovery.is_ranking_reliable = found.coverage.reliable;
+      recovery.has_lost_reader = found.lost_reader.incarnation != 0;
+    }
     // A worker holds one state of each subject. So once it has the successor's, it is named only as
     // a reader of this life's messages.
     const bool is_reader_ahead =

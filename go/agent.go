@@ -119,7 +119,7 @@ func (a *Agent) Stop() { _ = a.handle.do(func() { C.hearsay_agent_stop(a.agent) 
 // Wait waits until the agent has stopped, and says why if it stopped by itself.
 func (a *Agent) Wait(ctx context.Context) error {
 	return inSlices(ctx, func(slice time.Duration) error {
-		return a.handle.try(ErrTimedOut, func() C.hearsay_code { return C.hearsay_agent_wait(a.agent, C.int64_t(slice)) })
+		return a.handle.tryWaiting(ErrTimedOut, func() C.hearsay_code { return C.hearsay_agent_wait(a.agent, C.int64_t(slice)) })
 	})
 }
 

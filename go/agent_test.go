@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMachineJoinsAndItsNewWorkerIsAnswered(t *testing.T) {
-	f := newFleet(t)
+	f := newFleet(t, "--joinable=true")
 	w0 := f.open("w0")
 	f.echo(w0)
 	run := must(os.MkdirTemp("/dev/shm", "hearsay-test-"))

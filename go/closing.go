@@ -22,6 +22,10 @@ func (w *Worker) Close(ctx context.Context) error {
 	if w.closing.Swap(true) {
 		return ErrClosed
 	}
+	w.poller.wake()
+	// A receive that began before may still take a message.
+	w.copying.Lock()
+	w.copying.Unlock()
 	w.awaitHandlers(ctx)
 	_ = w.handle.do(func() { C.hearsay_worker_begin_close(w.worker) })
 	flushed := w.Flush(ctx)

@@ -5,5 +5,6 @@
 // contract. The build tag hearsay_client leaves out [Agent], and with it OpenSSL.
 //
 // Every call is safe from any goroutine, and results belong to the caller. A call that waits takes
-// a context. If that ends the wait, the call has sent or taken nothing.
+// a context. If that ends the wait, the call has sent or taken nothing. But SendToAll keeps the
+// messages that it has sent, and a Request that was sent may still be handled.
 package hearsay

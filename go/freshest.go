@@ -91,7 +91,7 @@ func (q *Queries) FreshestExact(ctx context.Context, subject WorkerID, options F
 	go func() {
 		defer free()
 		var err error
-		exact, err = answer(q.handle, exactOf, func(out **C.hearsay_exact_freshest) C.hearsay_code {
+		exact, err = answerBy(q.handle.callWaiting, exactOf, func(out **C.hearsay_exact_freshest) C.hearsay_code {
 			return C.hearsay_query_freshest_exact(q.queries, subject.c(), asked, C.int64_t(timeout), out)
 		})
 		done <- err

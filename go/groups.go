@@ -44,6 +44,11 @@ func (q *Queries) Owners(group string, key []byte, count int) (Owners, error) {
 // receives, so go on reading while the news spreads, and then drain.
 func (w *Worker) LeaveGroup(ctx context.Context) error {
 	return askPatiently(ctx, func() error {
-		return w.whileOpen(noCode, func() C.hearsay_code { return C.hearsay_worker_leave_group(w.worker, 0) })
+		if w.closing.Load() {
+			return ErrClosed
+		}
+		return w.handle.callWaiting(func() C.hearsay_code {
+			return unlessCancelled(ctx, func() C.hearsay_code { return C.hearsay_worker_leave_group(w.worker, 0) })
+		})
 	})
 }

@@ -16,12 +16,22 @@ func Version() string { return C.GoString(C.hearsay_version()) }
 
 // A handle keeps a C object from being destroyed under a call. Its calls must not nest.
 type handle struct {
+	// The library runs one call at a time. A goroutine that waited for its turn in C would hold a
+	// thread, and the runtime ends a program that has too many.
+	turn      sync.Mutex
 	calls     sync.RWMutex
 	destroyed bool
 }
 
-// try is check, unless the object is gone.
+// try is check, unless the object is gone. The call must not wait.
 func (h *handle) try(routine Code, call func() C.hearsay_code) error {
+	h.turn.Lock()
+	defer h.turn.Unlock()
+	return h.tryWaiting(routine, call)
+}
+
+// tryWaiting is for a call that may wait, and so must not keep others from their turns.
+func (h *handle) tryWaiting(routine Code, call func() C.hearsay_code) error {
 	h.calls.RLock()
 	defer h.calls.RUnlock()
 	if h.destroyed {
@@ -31,6 +41,8 @@ func (h *handle) try(routine Code, call func() C.hearsay_code) error {
 }
 
 func (h *handle) call(call func() C.hearsay_code) error { return h.try(noCode, call) }
+
+func (h *handle) callWaiting(call func() C.hearsay_code) error { return h.tryWaiting(noCode, call) }
 
 // do makes a call that cannot fail.
 func (h *handle) do(call func()) error {
@@ -51,9 +63,13 @@ func (h *handle) destroy(destroy func()) {
 }
 
 // answer makes a call whose result the library allocates, and copies that out.
-func answer[From, To any](h *handle, convert func(*From) To, call func(**From) C.hearsay_code) (to To, err error) {
+func answer[From, To any](h *handle, convert func(*From) To, call func(**From) C.hearsay_code) (To, error) {
+	return answerBy(h.call, convert, call)
+}
+
+func answerBy[From, To any](run func(func() C.hearsay_code) error, convert func(*From) To, call func(**From) C.hearsay_code) (to To, err error) {
 	var from *From
-	if err := h.call(func() C.hearsay_code { return call(&from) }); err != nil {
+	if err := run(func() C.hearsay_code { return call(&from) }); err != nil {
 		return to, err
 	}
 	defer C.hearsay_free(unsafe.Pointer(from))

@@ -75,6 +75,13 @@ func (w *Worker) Flush(ctx context.Context) error {
 }
 
 func (w *Worker) flushSent(ctx context.Context) error {
+	// The first flush to find its messages settled clears the sign for the others.
+	w.flushes.Add(1)
+	defer func() {
+		if w.flushes.Add(-1) != 0 {
+			w.poller.wake()
+		}
+	}()
 	stats, err := w.Stats()
 	for err == nil {
 		err = w.handle.try(ErrTimedOut, func() C.hearsay_code {

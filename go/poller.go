@@ -22,6 +22,9 @@ import (
 	"time"
 )
 
+// Another goroutine's call may clear the sign that one waits for, or put off the library's alarm.
+const longestRound = 100 * time.Millisecond
+
 // A poller lets goroutines wait on one of the library's descriptors, each for its own reason. It
 // calls the library only for a caller that waits: a call shows life, and a stuck program has none.
 type poller struct {
@@ -55,6 +58,9 @@ func newPoller(fd C.int, setInterest func(uint)) (*poller, error) {
 // close ends every wait, now and later.
 func (p *poller) close() { _ = p.file.Close() }
 
+// wake has all who wait now try again, after a change that the descriptor does not show.
+func (p *poller) wake() { _ = p.file.SetReadDeadline(time.Now()) }
+
 // wait returns when a call is worth another try, or when retry fires, which may be nil.
 func (p *poller) wait(ctx context.Context, interest uint, retry <-chan time.Time) error {
 	round := p.join(interest)
@@ -77,6 +83,7 @@ func (p *poller) join(interest uint) <-chan struct{} {
 	}
 	if p.round == nil {
 		p.round = make(chan struct{})
+		_ = p.file.SetReadDeadline(time.Now().Add(longestRound))
 		go p.watch()
 	}
 	return p.round
@@ -93,7 +100,7 @@ func (p *poller) leave() {
 
 // watch ends one round. Go's poller reports only edges, so it must look at the level first.
 func (p *poller) watch() {
-	// It fails only once the file is closed, and the waiters' next calls then say so.
+	// It fails at the round's deadline, or once the file is closed, as the waiters' next calls say.
 	_ = p.raw.Read(func(fd uintptr) bool { return bool(C.is_readable(C.int(fd))) })
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -27,7 +27,8 @@ type Observer struct {
 	observer *C.hearsay_observer
 }
 
-// Observe opens an observer. It waits for the agent as [Open] does.
+// Observe opens an observer. It waits for the agent as [Open] does, and then for up to 2 s until
+// the holders are known.
 func Observe(ctx context.Context, options ObserverOptions) (*Observer, error) {
 	var text texts
 	defer text.free()
@@ -42,7 +43,25 @@ func Observe(ctx context.Context, options ObserverOptions) (*Observer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Observer{Queries{new(handle), C.hearsay_observer_queries(observer)}, observer}, nil
+	o := &Observer{Queries{new(handle), C.hearsay_observer_queries(observer)}, observer}
+	o.awaitHolders(ctx)
+	return o, nil
+}
+
+// awaitHolders is for a large fleet, whose machines learn of holders only once somebody asks.
+func (o *Observer) awaitHolders(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for rest := 10 * time.Millisecond; ; rest += rest / 2 {
+		all, _ := o.FreshestAll(FreshestOptions{})
+		awaited := false
+		for i := range all {
+			awaited = awaited || all[i].Coverage.Doubt == DoubtAwaited
+		}
+		if !awaited || pause(ctx, rest) != nil {
+			return
+		}
+	}
 }
 
 // Close frees the observer, and every call then fails with ErrClosed.

@@ -12,6 +12,7 @@ func (w *Worker) StopReceiving(only ...From) error {
 	if err != nil {
 		return err
 	}
+	defer w.poller.wake()
 	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_stop_receiving_from(w.worker, C.hearsay_from(from)) })
 }
 
@@ -22,6 +23,7 @@ func (w *Worker) StopForSuccessor(only ...From) error {
 	if err != nil {
 		return err
 	}
+	defer w.poller.wake()
 	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_stop_for_successor_from(w.worker, C.hearsay_from(from)) })
 }
 

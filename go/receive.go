@@ -171,10 +171,17 @@ func (w *Worker) Confirm(id MessageID) error {
 
 // Reject says that a message's work failed. Its sender gets Unknown, and it is not delivered again.
 func (w *Worker) Reject(id MessageID) error {
-	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_reject(w.worker, id.c()) })
+	return w.reject(func() C.hearsay_code { return C.hearsay_worker_reject(w.worker, id.c()) })
 }
 
 // RejectAll rejects every message that is unsettled, for a program that has lost track of one.
 func (w *Worker) RejectAll() error {
-	return w.handle.call(func() C.hearsay_code { return C.hearsay_worker_reject_all(w.worker) })
+	return w.reject(func() C.hearsay_code { return C.hearsay_worker_reject_all(w.worker) })
+}
+
+// reject has a line of its own, since a burst of rejections may wait for the agent.
+func (w *Worker) reject(call func() C.hearsay_code) error {
+	w.rejecting.Lock()
+	defer w.rejecting.Unlock()
+	return w.handle.callWaiting(call)
 }

@@ -4,11 +4,11 @@ package hearsay
 #include <hearsay/hearsay.h>
 
 // Given a void*, cgo would refuse bytes that lie in a struct with pointers.
-static hearsay_sent try_request(uintptr_t worker, hearsay_worker_id peer, const char* payload,
-                                size_t size, int64_t timeout, uint64_t tag) {
+static hearsay_sent send_request(uintptr_t worker, hearsay_worker_id peer, const char* payload,
+                                 size_t size, int64_t timeout, hearsay_send_options options) {
   hearsay_sent sent = {0};
-  sent.code = hearsay_worker_try_request((hearsay_worker*)worker, peer, payload, size, timeout, tag,
-                                         &sent.id);
+  sent.code = hearsay_worker_send_request((hearsay_worker*)worker, peer, payload, size, timeout,
+                                          &options, &sent.id);
   return sent;
 }
 
@@ -48,19 +48,17 @@ func (w *Worker) Request(ctx context.Context, peer WorkerID, payload []byte, opt
 	if err != nil {
 		return Reply{}, err
 	}
+	how := SendOptions{Tag: chosen.Tag}
+	how.Expires, _ = ctx.Deadline()
 	var sent C.hearsay_sent
-	attempt := func() error {
-		timeout := C.int64_t(C.HEARSAY_FOREVER)
-		if deadline, ok := ctx.Deadline(); ok {
-			timeout = timeUntil(deadline)
-		}
-		return w.whileOpen(ErrNoRoom, func() C.hearsay_code {
-			sent = C.try_request(w.address(), peer.c(), lend[C.char](payload), C.size_t(len(payload)), timeout, C.uint64_t(chosen.Tag))
+	attempt := func(timeout C.int64_t) error {
+		return w.whileOpen(ErrTimedOut, func() C.hearsay_code {
+			sent = C.send_request(w.address(), peer.c(), lend[C.char](payload), C.size_t(len(payload)), timeout, how.c())
 			return sent.code
 		})
 	}
-	if err = attempt(); err == ErrNoRoom {
-		err = w.sendInTurn(ctx, channel{peer, TrackUrgent}, ErrNoRoom, attempt)
+	if err = attempt(0); err == ErrTimedOut {
+		err = w.sendInTurn(ctx, channel{peer, TrackUrgent}, func() error { return attempt(keepingPlace) })
 	}
 	if err != nil {
 		return Reply{}, err
@@ -76,7 +74,7 @@ func (w *Worker) Reply(ctx context.Context, request MessageID, payload []byte) e
 	if err := w.attemptReply(request, payload, 0, ErrNoRoom); err != ErrNoRoom {
 		return err
 	}
-	return w.sendInTurn(ctx, channel{request.Sender, C.HEARSAY_TRACK_REPLY}, ErrTimedOut, func() error {
+	return w.sendInTurn(ctx, channel{request.Sender, C.HEARSAY_TRACK_REPLY}, func() error {
 		return w.attemptReply(request, payload, keepingPlace, ErrTimedOut)
 	})
 }

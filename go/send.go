@@ -2,6 +2,13 @@ package hearsay
 
 /*
 #include <hearsay/hearsay.h>
+#include <time.h>
+
+static int64_t monotonic_ns(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * HEARSAY_SECOND + now.tv_nsec;
+}
 
 // A result that C wrote through a pointer would cost an allocation.
 static hearsay_sent send_one(uintptr_t worker, hearsay_worker_id peer, const char* payload,
@@ -30,6 +37,7 @@ import (
 // SendOptions is the optional last argument of a send.
 type SendOptions struct {
 	// After Expires, if it is set, the message is never handed over, and ends as NotDelivered.
+	// The exception is a machine whose clocks stood still, until it hears a neighbour.
 	Expires time.Time
 	Tag     uint64 // The receiver finds it in Message.Tag.
 	Urgent  bool   // It passes any backlog of ordinary messages, and may have MaxUrgentBytes.
@@ -51,18 +59,29 @@ func (o *SendOptions) c() C.hearsay_send_options {
 		options.flags |= C.HEARSAY_SEND_URGENT
 	}
 	if !o.Expires.IsZero() {
-		options.flags |= C.HEARSAY_SEND_EXPIRING
-		options.lifetime_ns = timeUntil(o.Expires)
+		options.flags |= C.HEARSAY_SEND_EXPIRING_AT
+		options.lifetime_ns = onMonotonicClock(o.Expires)
 	}
 	return options
 }
 
-// timeUntil is never negative, which to C means for ever.
-func timeUntil(moment time.Time) C.int64_t {
-	if left := time.Until(moment); left > 0 {
-		return C.int64_t(left)
+// onMonotonicClock is never late, and never negative, which to C means for ever. A pause between
+// the readings of the two clocks would make it early, so they are then taken again.
+func onMonotonicClock(moment time.Time) C.int64_t {
+	const century = 100 * 365 * 24 * time.Hour
+	for tries := 1; ; tries++ {
+		start := time.Now()
+		now, left := C.monotonic_ns(), time.Until(moment)
+		if left <= 0 {
+			return 0
+		}
+		if left > century {
+			left = century
+		}
+		if time.Since(start) < 100*time.Microsecond || tries == 8 {
+			return now + C.int64_t(left)
+		}
 	}
-	return 0
 }
 
 const (
@@ -96,19 +115,19 @@ func (w *Worker) Send(ctx context.Context, peer WorkerID, payload []byte, option
 	if len(options) == 1 && options[0].Urgent {
 		to.track = TrackUrgent
 	}
-	err = w.sendInTurn(ctx, to, ErrTimedOut, func() error {
+	err = w.sendInTurn(ctx, to, func() error {
 		id, err = w.attemptSend(peer, payload, keepingPlace, options)
 		return err
 	})
 	return id, err
 }
 
-// sendInTurn waits in the channel's line, and then repeats an attempt while it gives that refusal.
-func (w *Worker) sendInTurn(ctx context.Context, to channel, refusal Code, attempt func() error) (err error) {
+// sendInTurn waits in the channel's line, and then repeats an attempt while it gives a bare ErrTimedOut.
+func (w *Worker) sendInTurn(ctx context.Context, to channel, attempt func() error) (err error) {
 	over := w.senders.inTurn(ctx, to, func() error {
 		return w.awaitRoom(ctx, func() bool {
 			err = attempt()
-			return err != refusal
+			return err != ErrTimedOut
 		})
 	})
 	if over != nil {

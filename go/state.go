@@ -73,7 +73,7 @@ func (w *Worker) Publish(state []byte) (Stamp, error) {
 // fleet.
 func (w *Worker) WaitForCopies(ctx context.Context, version Stamp) error {
 	return inSlices(ctx, func(slice time.Duration) error {
-		return w.handle.call(func() C.hearsay_code {
+		return w.handle.callWaiting(func() C.hearsay_code {
 			return C.hearsay_worker_wait_for_copies(w.worker, version.c(), C.int64_t(slice))
 		})
 	})
@@ -125,7 +125,7 @@ func (q *Queries) Snapshot(ctx context.Context, options SnapshotOptions, visit f
 	for {
 		var state State
 		err := inSlices(ctx, func(slice time.Duration) (err error) {
-			state, err = answer(q.handle, stateOf, func(out **C.hearsay_state) C.hearsay_code {
+			state, err = answerBy(q.handle.callWaiting, stateOf, func(out **C.hearsay_state) C.hearsay_code {
 				return C.hearsay_snapshot_next(stream, C.int64_t(slice), out)
 			})
 			return err

@@ -93,10 +93,16 @@ func inSlices(ctx context.Context, attempt func(time.Duration) error) error {
 // askPatiently repeats an attempt that does not wait for the agent. At the context's deadline it
 // gives the last attempt's error, which says what was missing.
 func askPatiently(ctx context.Context, attempt func() error) error {
+	if err := ended(ctx); err != nil && err != ErrTimedOut {
+		return err
+	}
 	// A killed process keeps its worker's name until the kernel has taken its memory apart.
-	dying := time.Now().Add(time.Second)
+	var dying time.Time
 	for rest := time.Millisecond; ; {
 		err := attempt()
+		if errors.Is(err, ErrNameInUse) && dying.IsZero() {
+			dying = time.Now().Add(time.Second)
+		}
 		if !errors.Is(err, ErrNoAgent) && !(errors.Is(err, ErrNameInUse) && time.Now().Before(dying)) {
 			return err
 		}

@@ -16,9 +16,9 @@ import (
 type ConfirmMode uint8
 
 const (
-	// OneAtATime fails a receive with ErrUnsettled until the last message is settled.
+	// OneAtATime fails a receive with ErrUnsettled until the last message on its track is settled.
 	OneAtATime ConfirmMode = C.HEARSAY_CONFIRM_ONE_AT_A_TIME
-	// Manual is for batches: a Confirm covers that sender's earlier messages too.
+	// Manual is for batches: a Confirm covers that sender's earlier messages on that track too.
 	Manual ConfirmMode = C.HEARSAY_CONFIRM_MANUAL
 	// Individual is for several goroutines that handle messages at once.
 	Individual ConfirmMode = C.HEARSAY_CONFIRM_INDIVIDUAL
@@ -54,9 +54,11 @@ type Worker struct {
 	receivers [3]line // By From.
 	requests  openRequests
 	copying   sync.Mutex // Each receive ends the last payload's life, so that must be copied first.
+	rejecting sync.Mutex
 	arrival   *C.hearsay_message
 	closing   atomic.Bool
 
+	flushes      atomic.Int32 // Under way.
 	flushFailure atomic.Value // The words of the last ErrUndelivered that a flush gave.
 }
 
@@ -130,7 +132,7 @@ func (o *Options) open(ctx context.Context) (worker *C.hearsay_worker, err error
 	}
 	err = askPatiently(ctx, func() error {
 		return check(noCode, func() C.hearsay_code {
-			return C.hearsay_worker_open_with(&options, &worker)
+			return unlessCancelled(ctx, func() C.hearsay_code { return C.hearsay_worker_open_with(&options, &worker) })
 		})
 	})
 	return worker, err

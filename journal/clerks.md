@@ -35,18 +35,21 @@ The last column is of a machine that itself asks about all 8,000 workers. One ru
 | | Before | Now |
 |---|---|---|
 | A first answer, above 256 ids or 32 machines | Up to 0.8 s old, and reliable | `awaited` for about a round trip, and perhaps empty |
-| A late read of a dead subject's message shows after | Under 75 ms on average | The next canvass: 200 ms in a small fleet, and by its budget about 2 s among 1,000 machines |
+| A late read of a dead subject's message shows after | Under 75 ms on average | At first the next canvass, and [now as before](bugs/late-reads-wait-for-a-canvass.md) |
 | `feed_age` of a busy subject's holders | Under 250 ms | The same up to 100 machines, and about 500 from 250 |
-| A subject 2.3 s away, one way | Reliable, with that age | `awaited` |
+| A subject 2.3 s away, one way | Reliable, with that age | At first `awaited`, and [now as before](bugs/very-far-subject-is-awaited.md) |
+| Doubt after the best holder is lost | At least a second | Until a canvass from after its last sign of life. A tester saw 76 ms |
 | Excluding the only worker that knows a dropped incarnation | Reliable | `forgotten` |
 | A boot | A repair from each machine | One canvass |
+
+That second was a wait for claims to come. A canvass asks for them, and the promise is the same: nothing is missing that was known 2 s before `feed_age`. So the wait was not put back.
 
 `Observer::open` subscribes to every subject, which costs each machine a little for 10 s. A health check on every machine would make that the square of the fleet, hence `awaits_holders`.
 
 ## Wrong guesses
 
 - **That a proof of any recent moment would do.** A ceiling from just before a crash named a stale last reader as reliable, at the very moment that a coordinator asks. A proof must now be from after the subject's last sign of life, and a canvass from after that of a better holder.
-- **That one exact canvass at a time was enough.** A machine that is heard but does not answer held it for 4 s, and every other exact question timed out. Up to seven now run side by side. Only one at a time gives a subject floors.
+- **That one exact canvass at a time was enough.** A machine that is heard but does not answer held it for 4 s, and every other exact question timed out. Up to seven now run side by side.
 - **That only `freshest` used claims.** A machine that had booted learnt from them when its workers' state was last heard. Without them it would have sworn to a silence that never was. It now canvasses once.
 - **That the extra traffic was harmless in a small fleet,** where all machines follow all subjects. Urgent claims took every waiting status along. They are now urgent only while a client asks.
 - **That one nominee at a time was enough.** With 11 of 12 receivers dead, answers lagged by 100 to 350 ms. A retry now nominates all the receivers of that turn, which keeps the old limit of 75.

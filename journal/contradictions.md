@@ -18,3 +18,18 @@
 | D7 | Rows that do not fit must take turns, or memory would pass its bound. [asked-rows-go-stale](bugs/asked-rows-go-stale.md) is about those that do fit |
 | D8 | The weaker stands, and the stronger was not tried: while a subject is busy, a holder on a third machine may be missing |
 | D12 | The weaker stands: a machine that has booted since an optional worker was lost cannot tell that from a close |
+
+# Those of 0127566e
+
+A later list of promises found 19 more. A model settled them in the same way.
+
+| About | How it was settled |
+|---|---|
+| Who is needed for a sure fetch; starts without witnesses; 128 busy workers; the wait for a dead worker's last claims; a queue's grace | The rewritten manual says each once |
+| Ids after a recovery; `unknown_worker` and `members`; where `no_agent` comes from; a retired name; outcomes of requests | One place was older than joining, or a short form of the other. It now names the case |
+| One unsettled message on each track; a payload's life | The stronger holds: both go by the track |
+| Go's cancelled calls; expiry while clocks stand still; Python's `freshest_exact` | The bindings' comments left out an exception that cannot be removed, or only by a new call |
+| What the bindings lack | Adding it would be a feature, so the manual lists it |
+| Message numbers in a reused column | The weaker stands. They go on from the last owner's. Numbering afresh was not tried |
+| How late a deadline ends | Both hold, at different loads. Ending the 6.4 ms would undo [the ration of wake-ups](rationing-sooner.md) |
+| A sender that reads no outcomes holds up others for 2 s | The weaker stands, as a cost of bounded memory |

@@ -21,7 +21,7 @@ starts of each worker and every event of each. A worker never touches the disk.
 The first plan had a moved worker's new agent reserve above the old machine's range. That fails when
 the old machine, which has not yet got the new fleet file, reboots and reserves higher still. So the
 fleet file counts each worker's moves, and the count is the top ten bits of its incarnations. No word
-from the old machine is needed. The price is a limit of 1,023 moves a worker.
+from the old machine is needed. The price was a limit of 1,023 moves a worker, until [late stays](late-stays.md).
 
 ## Witnesses
 

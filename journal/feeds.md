@@ -49,7 +49,7 @@ request is written from the present state when its session has room, so a stale 
 ## Skipping what is not known
 
 Two of three upgrades stopped the whole fleet, since an unknown record closed its link. Giving each field a tag would let anything be added anywhere, but by
-estimate doubles a claim's bytes. So only records and sections have a type and a length, and [the rule](../docs/formats/wire.md#what-a-later-version-may-add) says where a later
+estimate doubles a claim's bytes. So only records and sections have a type and a length, and [the rule](../docs/internals/formats/wire.md#what-a-later-version-may-add) says where a later
 version may add. A missing section of a feed means that it is empty, which is also what an agent that does not know the topic has to say.
 
 ## A bulletin from before the restart

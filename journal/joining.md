@@ -11,7 +11,7 @@ A fleet under an autoscaler has new names all day. Every table is indexed by wor
 | Put the count of reuses in each stamp | Wider cells, on the wire and in every row |
 | **Count a reuse as a move** | Chosen. Stamps already rank by moves, so the agent's tables need no change |
 
-Only what a program is told passes through the column's owner. The price is that moves end at 1,023: a column is not reused after its 511th, so that its last owner can still move.
+Only what a program is told passes through the column's owner. The price was that moves ended at 1,023, until [late stays](late-stays.md).
 
 An agent that is behind could still take the next owner's stamp for the old one's. Making rows wait for the peer's entry would stall all traffic at every change. Instead an id rests for 15 s, and links wait only for the entries that have rested. A healthy agent never waits. `tests/model/reuse.cpp` fails without any one of these rules.
 

@@ -80,7 +80,7 @@ SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on
 - Source: docs/benchmarks.md "Recorded faults"; journal/real-machines.md "On 1,000 one-core machines", "Still open"; journal/gathering.md.
 
 ### 2. After a hypervisor's pause, reliable answers have short ages and expired messages are handed over
-- Kind: wrong answer (an exception was written into the promise). Promise 1 "no age looks short"; docs/api.md still says flatly "An age is never too short" and "`receive` never returns it after that time".
+- Kind: wrong answer (an exception was written into the promise). Promise 1 "no age looks short"; docs/reference/api.md still says flatly "An age is never too short" and "`receive` never returns it after that time".
 - Showed: a pause of 10 s with stopped clocks; messages with 2 s to live were delivered (the case paused-vm.sh).
   6c1bce1 and e2e55fd correct the clock only once a neighbour is heard that was known before and not paused too. Without one, the time is never made up;
   only a fleet of three or more turns unreliable, after 0.7 s.
@@ -100,7 +100,7 @@ SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on
 - Source: SIM "Seeds from 50,000,001", Open.
 
 ### 5. A starved machine names a dead worker's last reader seconds late, so an earlier reader is named meanwhile
-- Kind: wrong or stale answer. The brief; docs/state.md "allow half a second"; the target of 0.5 s.
+- Kind: wrong or stale answer. The brief; docs/reference/state.md "allow half a second"; the target of 0.5 s.
 - Showed: real stand-in at `cb70242`, 3.1 and 1.1 s. After the fix (0ac3f25), `return_costs --publish 0 --rate 100 --stalled-percent 60` on `4a7c579`:
   9 of 1,312 readers over 1.5 s late, and the worst not named within 4 s.
 - Cause: that machine's budget for claims is spent. "We left that." The fixes never ran on real machines.
@@ -115,7 +115,7 @@ SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on
 - Source: docs/benchmarks.md "4,000 workers on 500 agents"; journal/certainty-for-each-entry.md "The rule"; journal/one-swamped-host.md "Starved agents and `silent`"; journal/one-verdict-for-a-link.md "When a link is down".
 
 ### 7. A worker whose receivers are all full is not listed as unheard while sessions keep resetting
-- Kind: wrong answer (an omission). docs/api.md `silent(t, Silence::state)`; check `missed state flag`.
+- Kind: wrong answer (an omission). docs/reference/api.md `silent(t, Silence::state)`; check `missed state flag`.
 - Showed: 4 of 500 scarce seeds with three machines and only `flood` and `stop_reading`
   (`HEARSAY_PLANT=scarce build/bin/hearsay-sim-planted --count 500 --machines 3 --faults flood stop_reading`; this command is put together from the text, and the seeds are not recorded).
 - Cause: each planted reset resends a refused message, so the agent always sees a flight. A channel forgets across a reset that it has no room. Not fixed.
@@ -146,15 +146,15 @@ SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on
 - Stopping `hearsay up`, a reboot, or removing the run folders before step 5 deletes the state that 0.2 reported as copied. 6f28860 only added "take a snapshot first".
 - `hearsay restore` of a 0.2 folder, which has no manifest, takes a truncated file as a state, with a warning (5dade67).
 - 3 of 8,085 fleet files at the least bounds do not start. An agent within 20 MiB of the least `agent_memory` may not. Incarnation records of format 2 cannot be read by 0.2.
-- Source: CHANGELOG.md "Upgrading to 0.3.0"; docs/operations.md "Backups"; journal/copies-on-disk.md "Backups and bounds".
+- Source: CHANGELOG.md "Upgrading to 0.3.0"; docs/reference/operations.md "Backups"; journal/copies-on-disk.md "Backups and bounds".
 
 ### 12. Saving and fetching can stay stuck until an operator acts
-- Kind: hang (documented after failing runs). Promise 8's availability; docs/operations.md "A power loss, even of the whole fleet, needs no operator".
+- Kind: hang (documented after failing runs). Promise 8's availability; docs/reference/operations.md "A power loss, even of the whole fleet, needs no operator".
 - After three machines lose power together and one stays away, fetches are `out_of_reach` and `--safe-to-stop` says no until it returns or is written off. The same among three, for a boot while another is away.
 - A booted machine saves nothing until over half of the others know of the boot (1357be7). One that "hears only those it shuns and one that has booted still waits, until another is back or retired".
   "Still unsure: machines that boot together while others are away, and one that boots before it could pledge."
 - Seed **32035106 on 039aa02** (`lost state`): out of reach until a write-off, though the retired machine had handed on. Only the simulated operator changed (e21545b, 9109d63).
-- Source: journal/copies-on-disk.md "When there is no state", "Catching up while machines stay away", "Clones"; docs/operations.md "Published state".
+- Source: journal/copies-on-disk.md "When there is no state", "Catching up while machines stay away", "Clones"; docs/reference/operations.md "Published state".
 
 ### 13. Fetches failed on 500 real machines, and that was never reproduced
 - Kind: broken promise (unsure; it may be an honest `out_of_reach`). Promise 8.
@@ -176,13 +176,13 @@ SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on
 - Source: journal/one-verdict-for-a-link.md "A scattered one-way cut"; docs/benchmarks.md.
 
 ### 16. Rows that are asked about are staler than the documented 1 s
-- Kind: broken promise. docs/api.md "Asking keeps a row fresh ... within 1 s under any traffic".
+- Kind: broken promise. docs/reference/api.md "Asking keeps a row fresh ... within 1 s under any traffic".
 - Showed: `return_costs --rate 100` on 125 machines: 1.0 to 1.2 s with no fault, and 1.4 with starved machines. Real: 1.4 s twice on the stand-in; 1.7 and 2.4 s on 1,000 under faults; 17.5 s on 500 (earlier build; mended, but not rerun at 500).
   Scarce seed **10901757*** (`stale row`): a machine could not decode another's rows for over a second, probably for want of their base; why is not known.
 - Source: journal/knowledge-at-a-return.md "Stale rows", "Still open"; SIM "The deadline for outcomes", Open.
 
 ### 17. A keeper can stay missing from one machine's `freshest`
-- Kind: wrong answer (partly mended; unsure). docs/state.md "Keep it yourself"; check `stale keeper`.
+- Kind: wrong answer (partly mended; unsure). docs/reference/state.md "Keep it yourself"; check `stale keeper`.
 - Showed: seed 7710260 on `2c5ecee`, with a seventh keeper. 1070b93 keeps two spare claims. "It still takes the keeper's machine to bring back a third", and a machine with bare mailboxes has spares only where its bound has room.
 - Source: journal/kept-state.md "What was wrong at first".
 
@@ -194,7 +194,7 @@ SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on
 - Source: SIM "The deadline for outcomes", Open; journal/feeds.md "Recaps"; journal/certainty-for-each-entry.md "Keepers that are far behind".
 
 ### 19. Answers stay unreliable too long just after a start
-- Kind: broken promise (mild). docs/api.md on `coverage.reliable`; check `unreliable` (300 ms).
+- Kind: broken promise (mild). docs/reference/api.md on `coverage.reliable`; check `unreliable` (300 ms).
 - Showed: **40437411 on 4a29344** (0.38 s; pages of 32 bytes fell behind their logs; 2407559 did not help) and **60098707 on 0d6dd22** (0.36 s, links of 9 ms; not traced).
 - Source: SIM "Seeds from 50,000,001", Open.
 
@@ -209,7 +209,7 @@ SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on
 - Kind: hang (accepted by design; no failing run is recorded). Promises 4 and 7.
 - `delivery_timeout` counts only while no route exists: "a machine whose links work, but whose sessions never answer, would hold messages for ever" (4703a01; words in eb8c4a1).
 - A hung disk: spilled messages have no outcome for as long as it hangs, and there is one disk thread (words in fd1c5a3). A stopping agent serves on until its disk's work has ended (7e081e6).
-- Source: journal/one-verdict-for-a-link.md "When messages fail"; journal/word-of-failures.md "A disk that hangs"; docs/operations.md "Stopping a machine".
+- Source: journal/one-verdict-for-a-link.md "When messages fail"; journal/word-of-failures.md "A disk that hangs"; docs/reference/operations.md "Stopping a machine".
 
 ### 22. Incarnation numbers can fall or repeat in three documented cases
 - Kind: broken promise of the brief ("never reused after restart"), stated as limits of promise 3. They predate d4d7cd7.

@@ -98,3 +98,20 @@ Independent testers (models) raised these while they tried the fixes. "Seen" is 
 | A withdrawn retirement that reached one keeper may stop a publisher among three from saving | **Not tried** |
 | Another fleet's `spill/` is not moved aside | **Not tried** |
 | The chaos checker's `has_late_reader` also excuses 2 s for a successor that read only messages which had been accepted before | Read by a reviewer. It is a little wider than the promise, and was not narrowed |
+
+## Leads from the testers of 0.5.0
+
+Nobody has followed these.
+
+| Part | Lead |
+|---|---|
+| Python | 5,000 greenlets that wait in `request` take a whole core, since each polls. That is speed alone. `request(timeout=inf)` raises `InvalidArgument` |
+| The pipeline | Without zones, an aggregator, its keepers and both copies of a sample can share a machine. The ingest's exit code ignores failures during its close. A recovery asks only the first coordinator |
+| Edits | `fleet add worker` lost its id to a join in 4 of 33 tries, and exited with 0. An offline move on a file that is two moves behind is dropped with no log line |
+| The record | With `joinable`, a rebooted survivor of three had not started 20 s after both write-offs. `discard-unclaimed` does not confirm its record |
+| Messages | Past 64 gaps, `join_two_gaps` may shorten a timeout. With over 380 servers, dead requests may stay open. Among 36 machines under reboots, healthy channels took up to 2.9 s |
+| Answers | `ends_of` names a channel by its newest message, but counts all of it. Polling over 256 third incarnations may leave some `awaited`. `last_counted_` does not outlast a restart |
+| Run folders | A mailbox or `state` file that was cut short stayed so until its agent restarted, with no log line |
+| The simulator | In checks/silences.cpp, `has_skipped` lets one untold life excuse every later `missed` of that worker. Narrow it |
+| Saved state | Seed 8073 failed with `lost state`, near commit 734aee68. It is not traced |
+| Requests | `make_room` may set `is_far_behind` after `Ledger::next_number` has checked it. In one staging of a cut and a restart on a far link, a message had no outcome in 60 s |

@@ -9,7 +9,7 @@ change it. That would have been a new wire and a new shared memory. It was not n
 
 A profile of a collapsed fleet says what it is busy with, not what began it. What helped was a line from every agent each
 second, with its CPU, slowdown, queues and bytes by kind, while all clocks were
-[slowed](../docs/benchmark-method.md#with-slowed-clocks) so that 18 cores stood in for 32, or for 200. Each run below is a single
+[slowed](../docs/internals/benchmark-method.md#with-slowed-clocks) so that 18 cores stood in for 32, or for 200. Each run below is a single
 one, on a host that had other work.
 
 ## One host

@@ -3,7 +3,7 @@
 ## The problem
 
 In 0.4 a copy could be on any machine, so a reader had to account for the whole fleet. Any three dead machines made fetches unsure, one slow link held others' saves for 35 s, and a bystander's backlog held a fetch for 5 s.
-Surveys, pledges, leavers and notices all existed to narrow that. The fleet record now names three machines for each worker, and those four are gone. [How it works](../docs/how-it-works.md#published-state) has the rules.
+Surveys, pledges, leavers and notices all existed to narrow that. The fleet record now names three machines for each worker, and those four are gone. [How it works](../docs/internals/how-it-works.md#published-state) has the rules.
 
 ## Choices
 
@@ -107,4 +107,4 @@ An earlier commit had two runs of each. In one, a save took 1.51 s as a zone was
 
 - None of the cases in which 0.4.0 was more available has been shrunk. An upgrade also waits for every machine.
 - [The sweeps](seeds-that-fail.md#after-the-fleet-record) ran on several commits. An upgrade of many machines has not run.
-- Five small rules came from failing seeds, and have no staged test: a member spreads what an abandoned change left on it, a rival history or doubtful witnesses are a reason, advice waits after a pause, it names the machines of all sets together, and vetting asks no witness. The shorter patience after a rehearsal came from reading, and has none either.
+- Four small rules came from failing seeds, and have no staged test: a member spreads what an abandoned change left on it, a rival history or doubtful witnesses are a reason, advice waits after a pause, and vetting asks no witness. Tests of the second and third were written and dropped, since they passed without their rules. The shorter patience after a rehearsal came from reading, and has none either.

@@ -12,7 +12,7 @@ Nothing could measure such a change at that size.
 | Real agents on one host | About 100 fit. Ids that are only listed send no signs of life |
 | A node fed hand-written bytes | An earlier trial did that in 10 s. It had no messages or TLS, and a second copy of every encoder |
 | A whole node for each neighbour | Not tried. Thirty of them would each cost what the measured agent does, and would still need a script behind them |
-| **One real agent, and a script made of the product's parts** | Chosen: `hearsay-lone-agent`. [The method](../docs/benchmark-method.md#one-agent-among-scripted-machines) describes it |
+| **One real agent, and a script made of the product's parts** | Chosen: `hearsay-lone-agent`. [The method](../docs/internals/benchmark-method.md#one-agent-among-scripted-machines) describes it |
 
 ## Decisions
 
@@ -114,9 +114,22 @@ A real rise to 65,000 also needs these:
 - Clients ask for excerpts by `kMaxWorkers + 1` plus an id, in 16 bits, through `AskBoard`, `AskDoors` and `Host::take_asked_rows`.
 - The view's header and the largest record grow with the limits, and so may every fleet's least bounds.
 
+## A loss that was the script's
+
+One run among 5,000 machines, on an overloaded host, had 63,000 messages missing and 27,000 "damaged or out of order". `--pause` reproduces that by stopping a process for 4 s at a time.
+
+| Stopped | Missing | After a gap | Damaged | The agent |
+|---|---|---|---|---|
+| The agent | 132,356 | 27,891 | 0 | Lacked the bases of 10,111 rows |
+| The script | 183,234 | 25,681 | 0 | Stopped hearing every machine |
+| The workers | 106,108 | 24,576 | 0 | Had only a pool of contacts, which cannot fold while their messages are unread |
+
+An agent may turn any message away, since its sender keeps it. The script kept none. It also marked every run as leading, which says that all earlier messages are accepted or given up, so the agent rightly took the next one.
+Now the script leads only after an acceptance, and sends the rest again. In the same three runs it sent 160,000 to 524,000 again, and every message arrived once and in order. `--fault give-up` is the old behaviour.
+
 ## What it leaves out
 
-- Waits, and all feedback. Scripted machines never slow down, gather, resend a message that was turned away, or lose a link, so an overloaded run shows only that the agent is overloaded.
+- Waits, and all feedback. Scripted machines never slow down, gather or lose a link, so an overloaded run shows only that the agent is overloaded.
 - A network card. Packets cross loopback, where the sender's core also does the receiver's TCP.
 - Published state. The script answers no survey or notice, so the agent keeps asking. With the relayed copies, that is about 4% of the idle bytes.
 - Queries and their previews, payloads of 200 KB, ticks, quiet workers and skewed receivers.

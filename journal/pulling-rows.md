@@ -46,3 +46,27 @@ Idle sessions of a small fleet now carry a few bytes twice a second, and two tes
 
 - A list that was lost at a relay held up the next message by over 100 ms. A lost tally could do the same. Up to 64 lazy bytes now go again in that message's own piece.
 - When every path suddenly slowed, the p99 of the next 8 s was 880 to 1,010 ms, and 645 to 725 without lists (12 seeds). All of the rise was in the first seconds, and it went when links' windows were held fixed. Shorter delays of acknowledgements and statuses, and quicker estimates of lanes and of answers, changed nothing. A window now learns a sudden delay four times as fast: 780 to 830 ms (8 seeds).
+
+## Rows that are left over
+
+A recorded run on 500 machines broke `rows_keep_up` in 372 of 560 checks. That rule dated from when every machine got every row. The recorder asks about rows at random, so among thousands nearly every question is a first one.
+
+In the run's last 30 s, 400 of 610 answers were over 5 s stale. Each of them stated an age above 5 s, every stated age was true, and none had a recorded question about that row on its machine 1 to 10 s before.
+
+An independent tester (a model) judged that **the rule was wrong, and not the product**. 0.4.0's manual promised 1 s only to a row that is asked about, and said that a first answer may be older. Its first answers about busy workers were in fact at most 3 s old. Pulling gives that up on purpose, and the changelog has the step.
+
+| Replacement | Finding |
+|---|---|
+| Above 1,024 ids, excuse an answer that states its age, unless its machine asked 1 to 10 s before | True to the promise, but it checks only two answers of that run |
+| That, with `--follow 1` in large runs | Not built. One row is followed for good, so none is seen to lapse and return. A thinned digest breaks the chain of questions, and a run without the option passes |
+| **That, and the recorder asks again a second after each old or empty answer** | Chosen. The repeat is held to the 5 s, even if it is empty, and needs no other entry of the digest. A record with excuses and no repeat fails |
+
+The variant `pulled` shows the same with 25 workers, one of which has id 1,100. Failures of checks, in one run each, with both rules on the same record:
+
+| Agents | Old rule | New rule |
+|---|---|---|
+| As they are | 50 of 490 | 0 of 727 |
+| Changed to pull each row only once | 266 of 318 | 901 of 1,061 |
+| Changed to pull nothing | **0 of 23**, since empty answers passed | 448 of 471 |
+
+The run on 500 machines has no repeats, so **it says next to nothing about rows that are asked about**.

@@ -36,3 +36,34 @@ At nice 10, on a host with a load of 50, the same test failed 14 of those 32 run
 **Planted bugs that one seed in hundreds catches** are lost whenever the protocol changes. `owed_row_ignored` took 198 s, and then was not caught at all, nor by any of 13 mixes of faults. A staged test now catches it. So nothing shows at present that the simulator's `untaught` check can fail: it looks only at the end of a run, when later messages have nearly always taught the same.
 
 **The scenario that restarts whole zones** wipes three of five witnesses within 3 s. In about one run of twenty, the record had admitted none of them again, and stopped as designed. It now recovers the record if an agent advises that. A second reader (a model) noted that false advice would then pass, so a second form waits for each admission and allows no recovery.
+
+**`test_a_publisher_is_told_when_its_copies_cannot_be_made`** failed 39 of 72 runs at nice 19, on a host with a load of 50. It took a machine away as soon as all three were heard, which can be before the record's first entry, and that needs every witness. The fetch was then rightly unsure. The program's tests now wait for that entry when they boot a fleet, and it passed 48 of 48 runs. `PublishedState.BadCallsAreRefused` had the same race, in 11 of 20 runs on a starved core.
+
+**`test_a_crash_loop_is_flagged_although_the_worker_is_up`** found a stall in its reader's history, under ASan at a load of 130. Its fleet now has a `silence_threshold` of 60 s, and `EveryCrashOfALoopIsCountedThroughRestartsOfAgents` holds in simulated time that crashes make no stall at the default. In that run, the twenty commands of **`test_waiting_messages_are_left_for_the_next_program`** outlasted the 30 s for which its senders waited. They now wait for an hour.
+
+**`NoneIsRefusedForOutcomesThatAreAllDelivered`** took a passing `no_room` for the refusal that it looks for. In 60 runs of it and its sibling on a busy host there were 14, and each ended with no outcome read. They now try again after that code alone, so `outcomes_unread` or a lasting refusal still fails them.
+
+## A hang limit that a slower host could reach
+
+CI failed once in the busy half of `asan`, which passed here, and only the end of its log was kept. We first guessed ctest's timeout, but the step had taken its usual share of the time. The tests that draw their own seeds passed 100 times.
+
+The simulator ends a seed after 300 s of CPU. Under ASan, seed 5 of `scarce` takes 245 s here, and CI's host took about 1.45 times as long over each step. That is the likely cause, though not a proven one. The limit is now five times as long with sanitizers, and the log ends with whatever failed.
+
+## A test that measured the host
+
+`Fd.NeverStallsALoopThatReadsOneMessageAWakeUp` failed in all three builds of one CI run, at about 81,000 of its 100,000 messages in 90 s. It inferred lost rings from the total time, and so allowed about 900.
+It now takes the alarm out of the descriptor, so that one lost ring stops it for good. With one ring in a thousand dropped on purpose, which the old form allowed, it failed at message 5,607. Counting the wake-ups by the alarm was the other option, but those depend on the host too.
+
+## Batches everywhere
+
+Parsing was 69% of one protocol file's compilation. Three targets were barred from unity builds, since the planted simulator replaced single objects and the simulator's tests shared private names. It now builds its three layers again whole, and each test file has a namespace.
+On a loaded host the protocol's 155 files took 1,233 s alone, and 315 to 808 s in batches.
+
+The linter takes the same batches: 34 s for eight files, where one of them alone took 13. Its analyzer skips included files unless the path has `UnifiedSource` in it, and two checks see only the main file, so files that they concern also go alone. A planted null dereference, unused alias and unused `using` were each reported.
+
+## Two failures by chance that are not traced
+
+Each came once on `b280cae9`, and not in over 120 runs of that test alone.
+
+- `test_a_task_that_forgets_to_settle_is_told_too`: the receiver closed with the message unsettled, and its sender had no outcome in 60 s. That may be a bug of the product.
+- `Allocation.NoneWhileSendingReceivingRefusingOrAsking` counted one allocation. A guess is that the record's first entry renewed the names meanwhile.

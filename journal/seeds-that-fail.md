@@ -51,17 +51,70 @@ Six commits ran 14,538 fresh seeds while much else was changing, and 26 failed. 
 
 The simulator's operator used to recover the record whenever it was stuck and any witness was off, which could hide any stall. Now it takes an agent's advice and too many lost disks, or the loss of half of the witnesses.
 
-Of 600 fresh seeds of `--churn`, two failed, both by the traces on what the manual allows. The checks are not yet mended. In 5122 a cut-off original opened a worker below its clone's number. In 5056 one member of a set died and the other two booted, and the operator never wrote the dead one off.
+Of 600 fresh seeds of `--churn`, two failed, both by the traces on what the manual allows. In 5122 a cut-off original opened a worker below its clone's number. In 5056 one member of a set died and the other two booted, and the operator never wrote the dead one off. It now does, and an original's numbers need only differ from its clone's, which 720288 also met. In 720325 an agent started after its id had been reused, and failed with `bad_config`. It is now `evicted`.
 
 ## After clerks and beats
 
-On `9ecfb1d3`, four of nearly 1,500 fresh seeds failed. None is traced.
+On `9ecfb1d3`, four of nearly 1,500 fresh seeds failed.
 
 | Seed | Check |
 |---|---|
-| 880000249 | `feed age`: claims were called a second behind without need |
-| 880000303 | `waited`: a message took 6.8 s, and said 0.4 ms |
-| 880000964 | `stale freshest`: an answer lacked what a holder had known for 3 s |
-| 880001297 | `held up`: a message took 1.7 s |
+| 880000249 | `feed age`: claims were called a second behind without need. [Fixed](bugs/recount-overflows-its-tail.md) |
+| 880000303 | `waited`: a message took 6.8 s, and said 0.4 ms. [It was dated by a clone's clock](bugs/message-dated-by-clones-clock.md) |
+| 880000964 | `stale freshest`: an answer lacked what a holder had known for 3 s. [Fixed](bugs/deaf-clerk-keeps-its-subjects.md) |
+| 880001297 | `held up`: a message took 1.7 s. Its 64 KB were sent again from the start, after its session was reset and had waited 0.5 s for memory. A trace confirms that `SlowShare` gave up two sessions after 0.2 s each, for machines that it had not yet timed. But sparing a resuming session from another that resumes made it 1.9 s: the pool holds two such records, and each takes 0.2 s or more at a start. Not mended |
 
-One run of the lone agent among 5,000 scripted machines, on an overloaded host and an earlier commit, had 63,000 messages missing and 27,000 damaged or out of order. It is not traced either. Three runs on `9ecfb1d3` were clean.
+One run of the lone agent among 5,000 scripted machines, on an overloaded host and an earlier commit, had 63,000 messages missing and 27,000 damaged or out of order. [The script was at fault](one-agent-among-scripted-machines.md#a-loss-that-was-the-scripts).
+
+## 16,000 seeds on `0127566e`
+
+Of 12,000 from 930000001 and 4,000 from 900000001, 14 failed. No sweep of 20,000 has passed. A bug's file names its seed once it is mended.
+
+| Seeds | Check |
+|---|---|
+| 930007280 | `missed state`: [fixed](bugs/small-fleet-grows-past-its-file.md) |
+| 900002458 | `wrong holder`: a subscriber's floor was below a holder that it did not list |
+| 930002928, 930011250 | `copies` and `no progress`: [fixed](bugs/lost-history-is-awaited.md) |
+| 930009216 | `no progress`: 38 machines were still taking up a backlog of files 5 s after the heal, at 0.2 s an entry. Not traced further |
+| 930003424, 930008597 | `stale freshest`: a deaf clerk still beats, and so gets no deputy |
+| 900003784 | `stale freshest`: `unheard_for` was 0.33 s too long after messages that expired. [Fixed](bugs/given-up-message-is-not-dated.md) |
+| 930000897, 930009240 | `stale row`: whole rows arrived, and the asker's copy stayed old. [Fixed](bugs/rows-name-dropped-bases.md) |
+| 930004551, 930009374 | `feed age` |
+| 930001134, 930008469 | `unreliable` in a calm fleet. Fixed: [a stalled session](bugs/old-round-trip-hides-a-loss.md), and [a way of 16 hops](bugs/probation-never-ends.md) |
+
+A seed takes 1.5 s of CPU. About a quarter of that is the checks' reading of mailboxes, and the rest of the profile is flat.
+
+## Fixes that were reverted for a while
+
+`9889764f` and `501a6463` mend the `feed age` and `wrong holder` seeds above and the deaf clerk, and `289df5d2` the `missed state`. With them, three tests had failed:
+
+- `OldFleets.StartAtTheLeastBoundsOfTheSecondRelease`, [since the view grew](bugs/returned-holder-is-missed.md).
+- `SavedOnTwo.AddedMachinesDenyNothingThatTheFirstTwoSaved`, which grew a fleet in a way that `289df5d2` forbade.
+- Seed 93 of `scarce`, as `wrong reader`. That was [an older bug](bugs/exact-answer-rests-on-old-proof.md).
+
+Seeds 73100114 (`feed age`, on `2d91180c`) and 947000079 (`clock`) are not traced.
+
+## 1,900 seeds on `b280cae9`
+
+Of 1,500 from 990000001, three failed, and one of 400 with `--churn` from 991000001. None is traced to its cause.
+
+| Seed | Check |
+|---|---|
+| 990000282 | `waited`: a message took 0.2 s and said 10.2. [Fixed](bugs/waited-is-seconds-too-long.md) |
+| 990000253 | `stuck record`, with more disks lost than it survives. An agent advised a recovery, in words that the simulator's operator may not know |
+| 990001250 | `unsaved state`, also past that limit. Among three machines, one was called slow again and again |
+| 991000143, `--churn` | `agent failed`: it stopped for a later copy of its machine |
+
+Seed 771000052 failed on `75c22ded` as `unreliable`. On commits that were not kept, 7710179 failed as `missed state` and 977 as `wrong holder`, before the fixes that they resemble.
+
+On a swamped host, `test_big_state` once counted 9,685 samples as lost. Its tally gives up after 10 s without progress, so that may be a stall. It is not traced.
+
+Seed 266 of `PauseLookalikes` failed on `4b176f39` as `unreliable`. The check was wrong. The asker had just met a clone whose wall clock was ahead, and rightly doubted its own clock for 400 ms, where the check allowed 300. It now leaves out those 400 ms, from when its own model finds such a clone.
+
+Seed 925 then failed as `cause`, and that check was wrong too. A machine that had lost its record held its own worker back, and rightly called it `machine_unheard`. The check allowed that for a held worker only if another machine held it.
+
+## Two later replays
+
+Seed 880001524 still fails on `879dc418` as `reused`. Machine 0 started a worker that had moved, lost power, and came back with an old disk. It then started that worker under a number from before any move, while the fleet of two or three was changing its witnesses amid further old disks. That resembles [the exception for an old machine that lacks the move](../docs/reference/faults.md). We did not check whether every machine that it met lacked the move too, and did not stage it on the present code.
+
+Seed 53000004 failed as `stale freshest`: a machine that nobody heard tried one deputy after another, and for 3 s its unreliable answer lacked its own worker. It now takes its own workers' claims whenever a subject goes to a deputy. That reshuffled the seed, so `Recalling.AMachineThatNobodyHearsSoonNamesItsOwnHolder` stages it. While the subject's own machine is still heard, that worker can still be missing for over 2 s.

@@ -4,7 +4,7 @@ At 4,000 workers nearly every cell of a row changes between two sends, so a list
 no saving. The aim was an exact row in 100 bytes at an `event_resolution` of 100 ms, for about a
 microsecond each to write, read and merge. The first design, with a reference for each stream, met the
 bytes (55) but not the time, because a reference was seldom in the cache. [Snapshots](#snapshots) met
-both, until [bases](bases-and-resolution.md) replaced them. The result is in [docs/formats/difference.md](../docs/formats/difference.md).
+both, until [bases](bases-and-resolution.md) replaced them. The result is in [docs/internals/formats/difference.md](../docs/internals/formats/difference.md).
 
 ## The model
 

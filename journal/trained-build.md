@@ -30,3 +30,9 @@ On an idle host of 32 cores, three runs of each in turn. The load is 640 workers
 
 We expected a tenth of the agent's CPU, and on this host the difference is within the noise. Our guess is that the kernel has most of the agent's time
 there: on loopback a send also does the receiver's work, and waking an idle virtual core costs the waker 16 µs.
+
+## One function that took 25 minutes to link
+
+Each link came to take ten minutes, and the client library's over 25, in one partition. We first linked with `-fno-lto`, to get on. A debugger on the compiler then named `Endpoint::accept`. It was marked `gnu::flatten`, which across files inlined the whole ledger many times over, into 591 kB of code, where the next largest function had 25 kB. The mark is gone. The profile still inlines its hot calls.
+
+Both builds now compile eight files as one, as the others do. Such a batch cannot be given a dependency on the counts, so their date is in its command.

@@ -1,5 +1,5 @@
 # Prometheus alert rules for Hearsay's agents, scraped as the job "hearsay".
-# docs/monitoring.md says what to do about each.
+# docs/reference/monitoring.md says what to do about each.
 groups:
   - name: hearsay
     rules:
@@ -186,6 +186,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The fleet record has two histories"
+
+      - alert: HearsayUpgradeUnfinished
+        expr: max by (job) (hearsay_newest_level) > max by (job) (hearsay_fleet_level)
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The upgrade to level {{ $value }} has not been finalized"
+
+      # One that cannot follow hears nobody, so the fleet's level is that of those who hear most.
+      - alert: HearsayAgentCannotFollow
+        expr: >-
+          hearsay_fleet_level != on (job) group_left
+          max by (job) (hearsay_fleet_level and hearsay_view_reliable == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The agent at {{ $labels.instance }} is at level {{ $value }}, and its fleet is not"
 
       - alert: HearsayStateDiskFailing
         expr: >-

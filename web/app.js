@@ -1,5 +1,5 @@
 // Polls the API, and says how far the page can be trusted.
-import { byId, clockTime, count, duration, element, oneAtATime, plural, render } from "./common.js";
+import { byId, clockTime, count, duration, element, oneAtATime, plural, render, selectedMachineName } from "./common.js";
 import { drawFleet } from "./fleet.js";
 import "./gestures.js";
 import { drawHealth } from "./health.js";
@@ -135,6 +135,9 @@ window.onhashchange = () => refresh().then(revealWorker);
 document.onclick = ({ target }) => {
   if (target.closest("a")?.hash === location.hash) revealWorker();
 };
+document.addEventListener("keydown", ({ key, target }) => {
+  if (key === "Escape" && target !== byId("search") && selectedMachineName()) location.hash = "";
+});
 document.onvisibilitychange = () => {
   if (Date.now() - answeredAt > OVERDUE_MS) drawUnanswered("this tab was asleep");
   else if (model.view) drawTitle();

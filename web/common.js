@@ -66,7 +66,7 @@ export const STATES = {
   none: { label: "alive", meaning: "It shows life." },
   unheard: { label: "state unheard", meaning: "It shows life, but nobody hears from it." },
   backlog: { label: "backlog", meaning: "It shows life, but its messages wait." },
-  held_up: { label: "held up", meaning: "It shows life, but messages to or from it are stuck or slow." },
+  held_up: { label: "held up", meaning: "It shows life, but its messages or saves are stuck or slow." },
   crash_loop: { label: "crash loop", meaning: "It shows life now, but keeps crashing." },
   stalled: { label: "stalled", meaning: "Its process exists, but is not calling the library." },
   crashed: { label: "crashed", meaning: "It ended without closing." },
@@ -99,6 +99,7 @@ export function duration(ms) {
   if (ms < 1000) return `${ms} ms`;
   if (ms < 10_000) return `${(Math.ceil(ms / 100) / 10).toFixed(1)} s`;
   if (ms < 120_000) return `${Math.ceil(ms / 1000)} s`;
+  if (ms < 600_000) return `${(Math.ceil(ms / 6000) / 10).toFixed(1)} min`;
   if (ms < 7_200_000) return `${Math.ceil(ms / 60_000)} min`;
   return `${(Math.ceil(ms / 360_000) / 10).toFixed(1)} h`;
 }
@@ -113,7 +114,7 @@ export function clockTime(ms) {
 export async function ask(path, parameters = {}) {
   const url = `api/${path}?${new URLSearchParams(parameters)}`;
   const response = await fetch(url, { signal: AbortSignal.timeout(3000) });
-  if (!response.ok) throw new Error(`${path} gave status ${response.status}`);
+  if (!response.ok) throw new Error(`${path} gave status ${response.status}`, { cause: response.status });
   return response.json();
 }
 

@@ -24,8 +24,9 @@ function buildTile(machine, label) {
   for (const worker of machine.workers) {
     squares.set(worker, group.appendChild(element("a", { href: workerHash(worker), tabIndex: -1 })));
   }
-  const tile = element("div", { className: "machine", title: machine.name },
-    element("span", {}, label), group);
+  const mark = machine.hasLeft ? " (left)" : "";
+  const tile = element("div", { className: "machine", title: machine.name + mark },
+    element("span", {}, label + mark), group);
   tiles.set(machine.id, tile);
   return tile;
 }

@@ -70,12 +70,13 @@ export function slowRow({ id, holdup, machine_name: machine, percent, wait_ms })
 
 export const SAVING_HEADINGS = ["Saves of", "Waiting for", "Because"];
 
-export const savingRow = ({ id, awaited, reason }) => [linkTo(id), awaited.join(", "), reason];
+export const savingRow = ({ id, awaited, reason }) =>
+  [linkTo(id), ...[awaited.join(", "), reason].map((text) => element("span", { className: "prose" }, text))];
 
 export const STUCK_HEADINGS = ["Stuck channel", "Because", "Waiting", "For"];
 
-export const stuckRow = ({ sender, receiver, receiver_name: name, obstacle, waiting, stuck_for_ms }) =>
-  [element("span", {}, linkTo(sender), " → ", linkTo(receiver, name)),
+export const stuckRow = ({ sender, sender_name: from, receiver, receiver_name: name, obstacle, waiting, stuck_for_ms }) =>
+  [element("span", {}, linkTo(sender, from), " → ", linkTo(receiver, name)),
     OBSTACLES[obstacle], count(waiting), duration(stuck_for_ms)];
 
 export function drawHealth() {

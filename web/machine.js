@@ -16,6 +16,7 @@ export function machinePanel() {
     element("h2", {}, machine.name, element("small", {}, `a machine with ${plural(workers.length, "worker")}`),
       ...(lost ? [badge("machine_unheard")] : [])),
     ...(lost ? [note(allClear(`Down or cut off, and perhaps still running. Unheard for: ${duration(lost.unheard_for_ms)}.`))] : []),
+    ...(machine.hasLeft ? [note("It has left the fleet. Its workers stay until they start elsewhere or are retired.")] : []),
     ...(workers.length > 0 ? [table(["Worker", "State"], workers.map(workerRow))] : []),
   ];
 }

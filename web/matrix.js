@@ -72,9 +72,10 @@ function paint({ behind_ms: cells, history_ms, columns }) {
 
 export const refreshMatrix = oneAtATime(async () => {
   if (total !== model.workers.length) {
+    const isZoomed = viewport.span < total;
     total = model.workers.length;
     overview = tile = null;
-    setViewport(0, 0, total);
+    setViewport(viewport.row, viewport.column, isZoomed ? Math.min(viewport.span, total) : total);
   }
   if (total === 0) {
     canvas.width = canvas.height = 1; // Which also clears it.

@@ -1,6 +1,10 @@
 // The latest answers about the fleet, indexed for the page's parts.
 import { STATES, ask, count, selectedMachineName, selectedName, sinceMoved, workerLink } from "./common.js";
 
+// What has just joined gets this long in which to be heard.
+const MACHINE_GRACE_MS = 3000;
+const STATE_GRACE_MS = 5000;
+
 const indexed = (entries) => new Map(entries.map((entry) => [entry.id, entry]));
 
 export const model = {
@@ -16,6 +20,7 @@ export const model = {
   unheard: new Set(), // Only those that are not silent as well.
   listed: { silent: [], unheard: [] }, // By the lists' own thresholds, and for nothing else.
   excused: new Set(),
+  silentIsReliable: true,
   unheardIsReliable: true,
   unheardMachines: new Map(),
   backlogs: new Map(),
@@ -24,19 +29,41 @@ export const model = {
   saving: [],
   stuck: [],
   stuckChannels: 0, // `stuck` names only some of them.
-  heldUp: new Set(), // The workers of those two.
+  heldUp: new Set(), // The workers of those three.
   history: [], // The newest first.
   historyIsCut: false,
 };
+
+let polledAt = -Infinity;
+
+// A newcomer came after the poll before, which may be long ago in a tab that was asleep.
+function dateArrivals(entries, known) {
+  for (const entry of entries) {
+    const last = known.get(entry.id);
+    entry.cameAfter = last?.name === entry.name ? last.cameAfter : polledAt;
+  }
+}
+
+const isNewer = (entry, ms) => entry !== undefined && Date.now() - entry.cameAfter < ms;
+
+// The list of machines has one a moment before its first word.
+function excuseJoiners({ view, unheard_machines: unheard }) {
+  const lost = unheard.filter(({ id, unheard_for_ms: age }) => age !== null || !isNewer(model.machines.get(id), MACHINE_GRACE_MS));
+  view.machines_excused += unheard.length - lost.length;
+  if (view.quality === "partial" && view.machines_heard + view.machines_excused >= view.machines) view.quality = "whole";
+  return lost;
+}
 
 function setMembers({ version, workers, machines: all }) {
   const machines = new Map(all.map((machine) => [machine.id, { ...machine, workers: [] }]));
   workers.forEach((worker, position) => {
     const { machine: id, machine_name: name } = worker;
-    if (!machines.has(id)) machines.set(id, { id, name, workers: [] });
+    if (!machines.has(id)) machines.set(id, { id, name, hasLeft: true, workers: [] });
     machines.get(id).workers.push(worker);
     worker.position = position;
   });
+  dateArrivals(workers, model.byId);
+  dateArrivals(machines.values(), model.machines);
   const named = (entries) => new Map([...entries].map((entry) => [entry.name, entry]));
   Object.assign(model,
     { version, workers, machines, byName: named(workers), machinesByName: named(machines.values()), byId: indexed(workers) });
@@ -46,8 +73,10 @@ function setMembers({ version, workers, machines: all }) {
 export const causeOf = ({ cause, incarnation }) => (cause === "never_started" && incarnation ? "not_restarted" : cause);
 
 export async function refreshModel(thresholds) {
+  const askedAt = Date.now();
   const fleet = await ask("fleet", thresholds);
   if (fleet.members_version !== model.version) setMembers(await ask("members"));
+  polledAt = askedAt;
   // The fleet file may have changed between the two answers. Until an agent that waits for witnesses
   // has listened to the others, what it lists says nothing of the workers.
   const hasListened = fleet.view.agent !== "waiting" || fleet.view.reliable_in_view;
@@ -56,11 +85,13 @@ export async function refreshModel(thresholds) {
   model.excused = new Set(fleet.excused.filter((id) => isKnown({ id })));
   model.silent = indexed(fleet.flagged.filter(isKnown));
   model.neverStarted = [...model.silent.values()].filter((entry) => causeOf(entry) === "never_started").length;
+  model.silentIsReliable = fleet.silent_reliable_in_view;
   model.unheardIsReliable = fleet.unheard_reliable_in_view;
-  const isOnlyUnheard = ({ id }) => model.unheardIsReliable && isKnown({ id }) && !model.silent.has(id);
+  const isOnlyUnheard = ({ id }) => model.unheardIsReliable && isKnown({ id }) && !model.silent.has(id) &&
+    !isNewer(model.byId.get(id), STATE_GRACE_MS);
   model.unheard = new Set(fleet.flagged_unheard.filter((id) => isOnlyUnheard({ id })));
   model.listed = { silent: fleet.silent.filter(isKnown), unheard: fleet.unheard.filter(isOnlyUnheard) };
-  model.unheardMachines = indexed(hasListened ? fleet.unheard_machines : []);
+  model.unheardMachines = indexed(hasListened ? excuseJoiners(fleet) : []);
   model.backlogs = indexed(fleet.backlogs.filter(isKnown));
   model.crashLoops = indexed(fleet.crash_loops.filter(isKnown));
   model.slow = fleet.slow.filter(isKnown).sort((a, b) => b.wait_ms - a.wait_ms);
@@ -68,7 +99,7 @@ export async function refreshModel(thresholds) {
   model.stuck = fleet.stuck;
   model.stuckChannels = fleet.stuck_channels;
   model.heldUp = new Set([
-    ...model.slow.map(({ id }) => id),
+    ...[...model.slow, ...model.saving].map(({ id }) => id),
     ...model.stuck.flatMap(({ sender, receiver }) => [sender, receiver]),
   ].filter((id) => isKnown({ id }) && !model.silent.has(id)));
   model.history = fleet.history;
@@ -96,8 +127,14 @@ export function stateOf(id) {
   return model.unheard.has(id) ? "unheard" : "none";
 }
 
+// The API has only "#id" for one whose column was reused before the dashboard started.
+export const formerName = (name) => (name.startsWith("#") ? `retired worker ${name}` : name);
+
+// A backlog's count is the newer one.
+export const unreadOf = ({ id, unread }) => model.backlogs.get(id)?.unread ?? unread;
+
 // A worker that has been retired has no panel to link to.
-export const linkTo = (id, name = `worker ${id}`) => (model.byId.has(id) ? workerLink(model.byId.get(id)) : name);
+export const linkTo = (id, name = `worker ${id}`) => (model.byId.has(id) ? workerLink(model.byId.get(id)) : formerName(name));
 
 export const selectedWorker = () => model.byName.get(selectedName());
 export const selectedMachine = () => model.machinesByName.get(selectedMachineName());

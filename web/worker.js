@@ -8,7 +8,7 @@ import {
   streakOf, stuckRow, trend,
 } from "./health.js";
 import { machinePanel } from "./machine.js";
-import { causeOf, isTrusted, linkTo, model, selectedWorker, stateOf } from "./model.js";
+import { causeOf, formerName, isTrusted, linkTo, model, selectedWorker, stateOf, unreadOf } from "./model.js";
 
 const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
 const heading = (title, explanation) => element("h3", {}, title, element("small", {}, explanation));
@@ -44,9 +44,9 @@ function facts({ presence, newest, published, busy_for_ms, queue }) {
     ["Newest event", newest?.incarnation === presence.incarnation && newest ? count(newest.event)
       : "none known"],
     ["Incarnation", presence.incarnation ?? "none known"],
-    ["Restarts", count(presence.restarts)],
+    ["Restarts", element("span", {}, count(presence.restarts), element("small", {}, " since its last move or reboot"))],
     ...(loop ? [["Crash loop", streakOf(loop)]] : []),
-    ["Unread messages", count((backlog ?? presence).unread)],
+    ["Unread messages", count(unreadOf(presence))],
     ...(backlog ? [["Oldest unread", oldestOf(backlog)], ["Trend", trend(backlog)],
       ["Filled by", feedersOf(backlog)]] : []),
     ...(queue ? queueFacts(queue) : []),
@@ -84,11 +84,12 @@ const ownHistory = ({ history, history_is_cut: isCut }) => [
 // Each of `columns` is a heading and what it shows of a holder.
 function ranking(title, explanation, holders, columns) {
   const lateness = ({ behind, feed_age_ms }) =>
-    (behind ? [element("small", { className: "behind warning" }, `as of ${ago(feed_age_ms)}`)] : []);
+    (behind ? [element("small", { className: "behind warning" },
+      feed_age_ms === null ? "of unknown age" : `as of ${ago(feed_age_ms)}`)] : []);
   const rows = holders.map((holder) => {
     const cells = Object.values(columns).map((show) => show(holder));
     const last = element("span", {}, cells.pop(), ...lateness(holder));
-    return [located(linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? ""), ...cells, last];
+    return [located(linkTo(holder.id, holder.name), model.byId.get(holder.id)?.machine_name ?? ""), ...cells, last];
   });
   return [
     heading(title, explanation),
@@ -108,7 +109,7 @@ function keepersOf({ freshest: { keepers }, presence }) {
 
 function lostReader(reader) {
   if (!reader) return [];
-  const name = model.byId.get(reader.id)?.name ?? `Worker ${reader.id}`;
+  const name = model.byId.get(reader.id)?.name ?? formerName(reader.name);
   return [element("p", { className: "note warning" }, `${name} read it last, at send ` +
     `${count(reader.send_count)}, but has since gone silent or restarted.`)];
 }
@@ -142,7 +143,12 @@ let latest = null;
 
 export async function refreshWorker() {
   const worker = selectedWorker();
-  latest = worker && { worker, answer: await ask("worker", { name: worker.name }) };
+  try {
+    latest = worker && { worker, answer: await ask("worker", { name: worker.name }) };
+  } catch (error) {
+    if (error.cause !== 404) throw error;
+    latest = null; // It has retired since the members were listed.
+  }
   drawWorker();
 }
 
@@ -171,8 +177,9 @@ export function drawWorker() {
     ...ownHistory(answer));
 }
 
-// On a small screen the panel may be far from the link or cell that picked the worker.
+// On a small screen the panel may be far from the link or cell that picked its subject.
 export function revealWorker() {
   const { top } = byId("worker-panel").getBoundingClientRect();
-  if (selectedName() && (top < 0 || top > innerHeight / 2)) byId("worker-panel").scrollIntoView();
+  const isPicked = selectedName() || selectedMachineName();
+  if (isPicked && (top < 0 || top > innerHeight / 2)) byId("worker-panel").scrollIntoView();
 }

@@ -1,4 +1,5 @@
-// The same load through Hearsay and its peers, on this host. See docs/benchmark-method.md.
+// The same load through Hearsay and its peers, on this host. See
+// docs/internals/benchmark-method.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

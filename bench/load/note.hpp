@@ -44,6 +44,9 @@ struct Note {
     longest_wait,     // Nanoseconds, from the machine `subject` to the host of the machine `who`.
     polls,            // Of the `Call` in `subject`,
     usable_polls,  // and those that were reliable in view and called no machine in reach unheard.
+    // The others of one second that had one reason: the `Doubt` in `stamp`'s event, which is `none`
+    // if a machine in reach was called unheard. `who` is the worker that the last was about.
+    unusable_polls,
   };
 
   [[nodiscard]] RunTime as_of() const { return RunTime(static_cast<RunTime::rep>(stamp.event)); }

@@ -49,8 +49,10 @@ inline constexpr std::array kUseNames{"payloads", "channels", "differences", "se
 struct MessageCounts {
   Counter sent;
   Counter received;
-  Counter wrong;   // Of those: damaged, out of order, or without their sender's knowledge.
-  Counter failed;  // Refused, or with an outcome other than delivered.
+  Counter wrong;      // Of those: damaged, or without their sender's knowledge.
+  Counter misplaced;  // Of those: repeated, out of order, or after a gap.
+  Counter refused;
+  Counter failed;  // With an outcome other than delivered.
   Counter delivered;
 };
 
@@ -60,6 +62,9 @@ struct ScriptCounts {
   MessageCounts messages;
   Counter difference_bytes;  // In the messages that it sent.
   Counter exact_received;
+  Counter resent;
+  // Their senders had moved, and the agent said so. A real sender would report them as failed.
+  Counter overtaken;
   Counter segments_sent;
   Counter segments_received;
   Counter relays_sent;

@@ -40,21 +40,28 @@ Faults check_hearing(const Options& options, const Scene& scene) {
   return faults;
 }
 
-Faults check_messages(const Reading& warm, const Reading& reading) {
+Faults check_messages(const Options& options, const Reading& warm, const Reading& reading) {
   const MessageCounts& real = reading.real;
   const MessageCounts& scripted = reading.script.messages;
   Faults faults;
-  expect_all(faults, real.received.get(), scripted.sent.get(),
+  const std::uint64_t sent = scripted.sent.get();
+  const std::uint64_t least = sent - (options.paused.empty() ? 0 : reading.script.overtaken.get());
+  expect_all(faults, real.received.get(), std::clamp(real.received.get(), least, sent),
              "messages that reached real workers");
   expect_all(faults, scripted.received.get(), real.sent.get(),
              "messages that reached scripted workers");
   expect_all(faults, real.delivered.get(), real.sent.get(), "messages that ended as delivered");
-  expect_none(faults, real.failed.get(), "messages that were refused or failed");
+  expect_none(faults, real.failed.get(), "messages that failed");
   expect_none(faults, real.wrong.get() + scripted.wrong.get(),
-              "messages that were damaged, out of order or without their knowledge");
+              "messages that were damaged or without their knowledge");
+  expect_none(faults, real.misplaced.get() + scripted.misplaced.get(),
+              "messages that came twice, out of order or after a gap");
   expect_none(faults, reading.metrics.malformed_input, "records that the agent found malformed");
+  // A pause fills send buffers and links.
+  if (!options.paused.empty()) return faults;
+  expect_none(faults, real.refused.get(), "sends that were refused");
   expect_none(faults, reading.metrics.bases_missed + reading.metrics.messages_turned_away,
-              "messages that the agent turned away, which the script does not send again");
+              "messages that the agent turned away");
   // A relay may drop or repeat a segment.
   const std::uint64_t given = reading.script.relays_sent.get() - warm.metrics.segments_dropped;
   if (const std::uint64_t passed = reading.script.relays_received.get(); passed <= given * 99 / 100)
@@ -86,6 +93,17 @@ Faults check_answers(const Options& options, const Scene& scene) {
   expect_all(faults, lives, scripted, "incarnations that the agent knows");
   expect_all(faults, rows, scripted, "rows that the agent knows");
   expect_all(faults, holders, claims, "best holders that the agent knows");
+  return faults;
+}
+
+Faults check_bound([[maybe_unused]] const Scene& scene) {
+  Faults faults;
+// A sanitizer's own memory counts as the process's.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  const std::uint64_t bound = scene.fleet().settings.agent_memory;
+  expect_none(faults, std::max(scene.agent_peak_bytes(), bound) - bound,
+              "bytes by which the agent passed its bound");
+#endif
   return faults;
 }
 

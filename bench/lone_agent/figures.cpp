@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/common/memory_costs.hpp"
 #include "protocol/control/cpu_sample.hpp"
 
 namespace hearsay::lone {
@@ -121,6 +122,31 @@ Figures load_figures(const Window& window) {
                                       rise(from.script_cpu.running + from.script_cpu.waiting,
                                            to.script_cpu.running + to.script_cpu.waiting) /
                                       span)}};
+}
+
+Figures setback_figures(const Reading& last) {
+  return {{"bases_missed", last.metrics.bases_missed},
+          {"resent_in", last.script.resent.get()},
+          {"overtaken_in", last.script.overtaken.get()},
+          {"refused_out", last.real.refused.get()}};
+}
+
+Figures memory_figures(const Scene& scene, const Shares& resident) {
+  const Census census(scene.fleet(), kReal);
+  const memory_costs::Costs costs(census, census.own_workers, Mailboxes::lean);
+  const memory_costs::AgentParts least =
+      costs.agent_parts(least_geometry(costs.sizing(), census.columns), census.columns);
+  Shares planned{
+      {"view", least.view},   {"mailboxes", least.mailboxes},   {"process", least.process},
+      {"links", least.links}, {"fleet", least.fleet},           {"residents", least.residents},
+      {"state", least.state}, {"references", least.references}, {"buffers", least.buffers}};
+  for (auto& [part, size] : planned) size /= 1 << 20;
+  return {{"agent_mib", in_parts(resident)},
+          {"agent_peak_mib", scene.agent_peak_bytes() >> 20},
+          {"agent_least_plan_mib", in_parts(planned)},
+          {"agent_bound_mib", census.settings.agent_memory >> 20},
+          {"worker_mib", scene.worker_peak_bytes() >> 20},
+          {"worker_bound_mib", census.settings.worker_memory >> 20}};
 }
 
 Figures idle_figures(const Window& window) {

@@ -1,5 +1,5 @@
 // hearsay-lone-agent: what one real agent costs in a fleet of any size, whose other machines are a
-// script. docs/benchmark-method.md has the method.
+// script. docs/internals/benchmark-method.md has the method.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -7,6 +7,7 @@
 #include "bench/lone_agent/checks.hpp"
 #include "bench/lone_agent/figures.hpp"
 #include "bench/run/children.hpp"
+#include "os/clock.hpp"
 
 namespace hearsay::lone {
 namespace {
@@ -31,24 +32,23 @@ class Run {
     const Time patience = (options_.fault == Fault::none ? 30 : 2) * kSecond;
     scene_.board().is_loaded = true;
     watch(options_.warmup);
+    pause_at_ = 0;
     const Window load = watch(options_.seconds);
     const Time resolution = scene_.event_resolution();
     const Shares memory = scene_.agent_memory();
     scene_.board().is_loaded = false;
     watch(options_.idle);
     const Window idle = watch(options_.idle);
-    eventually([&] { return check_messages(load.before, scene_.read()); }, patience);
+    eventually([&] { return check_messages(options_, load.before, scene_.read()); }, patience);
     // Last, since an agent that is asked takes in more.
     eventually([&] { return check_answers(options_, scene_); }, patience);
+    eventually([&] { return check_bound(scene_); }, 0);
 
     figures["load"] = load_figures(load);
     figures["load"]["event_resolution_ms"] = resolution / kMillisecond;
+    figures["setbacks"] = setback_figures(scene_.read());
     figures["idle"] = idle_figures(idle);
-    const Settings& settings = scene_.fleet().settings;
-    figures["memory"] = {{"agent_mib", in_parts(memory)},
-                         {"agent_bound_mib", settings.agent_memory >> 20},
-                         {"worker_mib", scene_.worker_peak_bytes() >> 20},
-                         {"worker_bound_mib", settings.worker_memory >> 20}};
+    figures["memory"] = memory_figures(scene_, memory);
   }
 
   Window watch(unsigned seconds) {
@@ -56,12 +56,23 @@ class Run {
     const Reading before = scene_.read();
     const auto look = [&] {
       profile.collect();
-      if (faults_.empty()) faults_ = check_hearing(options_, scene_);
+      if (!options_.paused.empty()) {
+        pause_if_due();
+      } else if (faults_.empty()) {
+        faults_ = check_hearing(options_, scene_);
+      }
       return false;
     };
     scene_.wait_until(look, seconds * kSecond);
     profile.stop();
     return {before, scene_.read(), std::move(profile)};
+  }
+
+  void pause_if_due() {
+    if (!scene_.board().is_loaded || os::now() < pause_at_) return;
+    const Time span = options_.pause_ms * kMillisecond;
+    scene_.pause(options_.paused[pauses_++ % options_.paused.size()], span);
+    pause_at_ = os::now() + span;
   }
 
   void eventually(const std::function<Faults()>& check, Time limit) {
@@ -73,6 +84,8 @@ class Run {
   const Options& options_;
   Scene scene_;
   Faults faults_;
+  Time pause_at_ = kEndOfTime;
+  std::size_t pauses_ = 0;
 };
 
 void add_options(CLI::App& app, Options& options) {
@@ -114,6 +127,17 @@ void add_options(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->check(CLI::Range(0, CPU_SETSIZE - 1));
   app.add_option("--seed", options.seed);
+  const auto set_paused = [&options](const std::vector<std::string>& names) {
+    for (const std::string& name : names)
+      options.paused.push_back(
+          static_cast<Role>(std::ranges::find(kRoleNames, name) - kRoleNames.begin()));
+  };
+  app.add_option_function<std::vector<std::string>>(
+         "--pause", set_paused, "Processes to stop in turn, for half of the measured load")
+      ->delimiter(',')
+      ->check(CLI::IsMember(std::vector<std::string>(kRoleNames.begin(), kRoleNames.end())));
+  app.add_option("--pause-ms", options.pause_ms, "How long each pause lasts")
+      ->check(CLI::Range(1, 60'000));
   const auto set_fault = [&options](const std::string& name) {
     options.fault = static_cast<Fault>(std::ranges::find(kFaultNames, name) - kFaultNames.begin());
   };

@@ -22,15 +22,19 @@ enum class Fault : std::uint8_t {
   mute,
   lose_in,
   lose_out,
+  give_up,
   garble,
   overstate,
   lose_relayed,
   no_claims,
   no_rows
 };
-inline constexpr std::array kFaultNames{"none",         "mute",      "lose-in",
-                                        "lose-out",     "garble",    "overstate",
-                                        "lose-relayed", "no-claims", "no-rows"};
+inline constexpr std::array kFaultNames{"none",      "mute",   "lose-in",   "lose-out",
+                                        "give-up",   "garble", "overstate", "lose-relayed",
+                                        "no-claims", "no-rows"};
+
+enum class Role : std::uint8_t { script, agent, workers };
+inline constexpr std::array kRoleNames{"script", "agent", "workers"};
 
 struct Options {
   std::size_t machines = 500;
@@ -53,6 +57,8 @@ struct Options {
   std::vector<unsigned> cores;  // The real machine's. Empty: any.
   std::uint64_t seed = 1;
   Fault fault = Fault::none;
+  std::vector<Role> paused;  // They take turns to be stopped, while the load is measured.
+  unsigned pause_ms = 1000;
 
   [[nodiscard]] std::size_t workers() const { return machines * workers_each; }
   // Workers are dealt to the machines in turn, and the real ones never move.

@@ -35,7 +35,7 @@ class RealWorker {
       ++numbers_[id.receiver];
       counts_.sent += 1;
     } else {
-      counts_.failed += 1;
+      counts_.refused += 1;
     }
     return bench::poisson_gap(random_, options_.rate);
   }
@@ -47,7 +47,8 @@ class RealWorker {
       const bool is_next = id.incarnation == last.incarnation
                                ? id.number == last.number + 1
                                : id.incarnation > last.incarnation && id.number == 1;
-      if (!is_next || !letters_.is_right(message->payload, id, worker_.knows(letters_.quoted(id))))
+      if (!is_next) counts_.misplaced += 1;
+      if (!letters_.is_right(message->payload, id, worker_.knows(letters_.quoted(id))))
         counts_.wrong += 1;
       must(worker_.confirm(id));
       counts_.received += 1;

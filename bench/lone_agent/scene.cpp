@@ -4,6 +4,7 @@
 #include <malloc.h>
 #include <sched.h>
 
+#include <csignal>
 #include <hearsay/agent.hpp>
 
 #include "bench/lone_agent/real_worker.hpp"
@@ -97,18 +98,30 @@ bool Scene::wait_until(const std::function<bool()>& is_done, Time limit) {
     if (os::now() >= deadline) return false;
     os::sleep_until(std::min(deadline, os::now() + 100 * kMillisecond));
     bench::check_interrupt();
+    if (agent_ != nullptr) {
+      agent_peak_bytes_ =
+          std::max(agent_peak_bytes_, memory_.charged_bytes(agent_->pid(), fleet().run_dir));
+    }
     if (options_.has_coordinators && observer_) static_cast<void>(observer_->freshest_all());
     for (Process& process : processes_) {
       if (const std::optional<int> code = process.exit_code()) {
-        throw Failure(fmt::format("{} ended early, with code {}",
-                                  &process == script_  ? "the script"
-                                  : &process == agent_ ? "the agent"
-                                                       : "a worker",
-                                  *code));
+        throw Failure(fmt::format("the {} ended early, with code {}",
+                                  kRoleNames[static_cast<std::size_t>(role_of(process))], *code));
       }
     }
   }
   return true;
+}
+
+void Scene::pause(Role role, Time span) {
+  const auto signal = [&](int number) {
+    for (Process& process : processes_) {
+      if (role_of(process) == role) process.signal(number);
+    }
+  };
+  signal(SIGSTOP);
+  os::sleep_until(os::now() + span);
+  signal(SIGCONT);
 }
 
 Reading Scene::read() const {
@@ -118,6 +131,7 @@ Reading Scene::read() const {
                   .script = board_->script};
   for (const Board::RealWorker& worker : board_->workers) {
     for (const auto count : {&MessageCounts::sent, &MessageCounts::received, &MessageCounts::wrong,
+                             &MessageCounts::misplaced, &MessageCounts::refused,
                              &MessageCounts::failed, &MessageCounts::delivered})
       reading.real.*count += (worker.messages.*count).get();
   }

@@ -38,17 +38,22 @@ class Scene {
 
   // Calls `is_done` ten times a second. False if the time ran out. Throws if a process has ended.
   bool wait_until(const std::function<bool()>& is_done, Time limit);
+  void pause(Role role, Time span);
   [[nodiscard]] Reading read() const;
   [[nodiscard]] CpuProfile profile_agent() const { return CpuProfile(agent_->pid()); }
   [[nodiscard]] Shares agent_memory() const {
     return memory_.measure(agent_->pid(), fleet().run_dir);
   }
+  [[nodiscard]] std::uint64_t agent_peak_bytes() const { return agent_peak_bytes_; }
   [[nodiscard]] std::uint64_t worker_peak_bytes() const {
     return processes_.back().usage().peak_bytes -
            board_->workers[options_.workers_each - 1].bytes_before;
   }
 
  private:
+  [[nodiscard]] Role role_of(const Process& process) const {
+    return &process == script_ ? Role::script : &process == agent_ ? Role::agent : Role::workers;
+  }
   Process& spawn(std::string name, bool is_real, const std::function<void()>& body);
 
   const Options& options_;
@@ -60,6 +65,7 @@ class Scene {
   Process* script_ = nullptr;
   Process* agent_ = nullptr;
   Time started_at_ = 0;
+  std::uint64_t agent_peak_bytes_ = 0;
   std::unique_ptr<Observer> observer_;
   std::unique_ptr<MappedView> view_;
 };

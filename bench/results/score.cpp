@@ -104,7 +104,12 @@ class Judge {
     const auto higher = std::ranges::upper_bound(records, answer.stamp, {}, &Note::stamp);
     if (higher == records.end()) return;
     const RunTime rose = (higher == records.begin() ? higher : std::prev(higher))->time;
-    freshness.stalest_row_ms = std::max(freshness.stalest_row_ms, to_ms(answer.time - rose));
+    const double stale_ms = to_ms(answer.time - rose);
+    double& of_second = freshness.stalest_row_ms_by_second[answer.time / 1s];
+    of_second = std::max(of_second, stale_ms);
+    if (stale_ms <= freshness.stalest_row_ms) return;
+    freshness.stalest_row_ms = stale_ms;
+    freshness.stalest_cell = answer;
   }
 
   // The fault that had befallen the flag's subject by then, if it was to be listed for that.

@@ -7,6 +7,7 @@
 #include "bench/results/outages.hpp"
 #include "bench/results/score.hpp"
 #include "bench/results/stretch.hpp"
+#include "hearsay/answers.hpp"
 
 namespace hearsay::bench {
 namespace {
@@ -72,6 +73,12 @@ void add_freshness(Summary& out, const Freshness& freshness) {
   out["freshest_lag_p99_ms"] = if_judged(lags.total(), lags.quantile_ms(0.99));
   out["freshest_lag_max_ms"] = if_judged(lags.total(), lags.quantile_ms(1));
   out["stalest_row_ms"] = if_judged(freshness.cells_checked, freshness.stalest_row_ms);
+  if (const Note& cell = freshness.stalest_cell; freshness.stalest_row_ms > 0) {
+    Summary& row = out["stalest_row"];
+    row = {{"owner", cell.who}, {"subject", cell.subject}, {"was_empty", !cell.stamp.known()}};
+    for (const auto& [second, ms] : freshness.stalest_row_ms_by_second)
+      row["ms_by_second"][std::to_string(second)] = std::llround(ms);
+  }
   out["answers_checked"] = lags.total() + freshness.cells_checked;
 }
 
@@ -90,6 +97,18 @@ void add_polls(Summary& out, const Report& report, Call call, const char* name) 
     if (note.kind == Note::Kind::usable_polls) usable += static_cast<double>(note.value);
   }
   if (polls > 0) out[name] = usable / polls;
+}
+
+// By reason and second: how many, and a worker that one of them was about.
+void add_unusable_polls(Summary& out, const Report& report) {
+  for (const Note& note : report.notes) {
+    if (note.kind != Note::Kind::unusable_polls) continue;
+    const auto doubt = static_cast<Doubt>(note.stamp.event);
+    const char* call = static_cast<Call>(note.subject) == Call::silent ? "silent" : "freshest";
+    const std::string reason(doubt == Doubt::none ? "unheard_in_reach" : hearsay::name(doubt));
+    out["unusable_polls"][call][reason][std::to_string(note.time / std::chrono::seconds(1))] = {
+        {"polls", note.value}, {"worker", note.who}};
+  }
 }
 
 void add_score(Summary& out, const Score& score, const Plan& plan) {
@@ -255,6 +274,7 @@ Summary summarise(const Report& report, bool per_host) {
   if (plan.queries) add_score(out, score, plan);
   add_polls(out, report, Call::silent, "usable_polls_share");
   add_polls(out, report, Call::freshest, "usable_freshest_share");
+  add_unusable_polls(out, report);
   if (plan.churn > 0 || plan.replace > 0) add_churn(out, report);
   if (plan.alternate_queries) out["query_effect"] = query_effect(report);
   if (plan.publish != 0) add_fetching(out, report);

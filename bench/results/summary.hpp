@@ -1,4 +1,4 @@
-// The figures of a run. docs/benchmark-method.md says what each one means.
+// The figures of a run. docs/internals/benchmark-method.md says what each one means.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -50,17 +50,30 @@ Note time_calls(const Board& board, Call call, std::uint32_t count, Ask ask) {
 class Polls {
  public:
   explicit Polls(Call call)
-      : notes_{{{.kind = Note::Kind::polls, .subject = static_cast<WorkerId>(call)},
-                {.kind = Note::Kind::usable_polls, .subject = static_cast<WorkerId>(call)}}} {}
+      : notes_{{.kind = Note::Kind::polls, .subject = static_cast<WorkerId>(call)},
+               {.kind = Note::Kind::usable_polls, .subject = static_cast<WorkerId>(call)}} {}
 
-  void count(bool is_usable) {
+  void count_usable() {
     ++notes_[0].value;
-    notes_[1].value += is_usable ? 1 : 0;
+    ++notes_[1].value;
+  }
+  void count_unusable(Doubt doubt, WorkerId about, RunTime now) {
+    ++notes_[0].value;
+    const auto [place, is_new] = places_.try_emplace({now / 1s, doubt}, notes_.size());
+    if (is_new) {
+      notes_.push_back({.kind = Note::Kind::unusable_polls,
+                        .subject = notes_[0].subject,
+                        .time = now,
+                        .stamp = {.event = static_cast<std::uint64_t>(doubt)}});
+    }
+    notes_[place->second].who = about;
+    ++notes_[place->second].value;
   }
   [[nodiscard]] std::span<const Note> notes() const { return notes_; }
 
  private:
-  std::array<Note, 2> notes_;
+  std::vector<Note> notes_;
+  std::map<std::pair<std::int64_t, Doubt>, std::size_t> places_;  // By second and reason.
 };
 
 class Coordinator {
@@ -142,6 +155,12 @@ class Coordinator {
     }
   }
 
+  void poll(WorkerId subject) {
+    const Coverage coverage = queries_.freshest(subject).coverage;
+    coverage.reliable_in_view ? polls_.count_usable()
+                              : polls_.count_unusable(coverage.doubt, subject, board_.now());
+  }
+
   // The bulk of the questions, a third of each kind.
   void ask_at_random(bool keep_times) {
     const auto count = std::max<std::uint32_t>(1, stage_.plan.query_rate / kTurnsInSecond / 3);
@@ -150,8 +169,7 @@ class Coordinator {
         time_calls(board_, Call::knows, count, [&] { std::ignore = queries_.knows(anyone()); }),
         time_calls(board_, Call::knows_pair, count,
                    [&] { std::ignore = queries_.knows(anyone(), anyone()); }),
-        time_calls(board_, Call::freshest, count,
-                   [&] { polls_.count(queries_.freshest(anyone()).coverage.reliable_in_view); })};
+        time_calls(board_, Call::freshest, count, [&] { poll(anyone()); })};
     if (keep_times) notes_.insert(notes_.end(), times.begin(), times.end());
   }
 
@@ -279,7 +297,7 @@ void play_dashboard(Stage& stage, Queries& queries) {
     const RunTime asked_at = timed.time;
     const RunTime answered_at = asked_at + timed.span();
     const bool reliable = silent.coverage.reliable_in_view;
-    bool is_usable = reliable;
+    std::optional<WorkerId> wronged;
 
     for (const Presence& entry : silent.workers) {
       flagged.add(entry, answered_at, asked_at);
@@ -289,8 +307,8 @@ void play_dashboard(Stage& stage, Queries& queries) {
       } else if (reliable) {
         unheard.add(entry, answered_at, asked_at);
         const MachineId machine = stage.plan.machine_of.at(entry.worker);
-        is_usable = is_usable && (stage.plan.fails(machine) || stage.roster.replaces(machine) ||
-                                  board.absent(machine));
+        if (!stage.plan.fails(machine) && !stage.roster.replaces(machine) && !board.absent(machine))
+          wronged = entry.worker;
       }
     }
     for (const Fault& fault : stage.roster.faults) {
@@ -300,7 +318,9 @@ void play_dashboard(Stage& stage, Queries& queries) {
     flagged.end_answer();
     blamed.end_answer();
     if (reliable) unheard.end_answer();
-    polls.count(is_usable);
+    if (reliable && !wronged) return polls.count_usable();
+    polls.count_unusable(reliable ? Doubt::none : silent.coverage.doubt, wronged.value_or(0),
+                         asked_at);
   });
   for (Spells* spells : {&flagged, &blamed, &unheard}) spells->end_answer();
   board.write(polls.notes());

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,10 +26,10 @@ type aggregator struct {
 	w      *hearsay.Worker
 	table  *table
 	rounds chan round // Those still to be made safe. Its size bounds what a crash can lose.
+	leaver roll       // The sender of the last roll, whose gifts alone are taken.
 }
 
 func aggregate(running context.Context, w *hearsay.Worker) {
-	defer closeWorker(w)
 	member, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR1)
 	defer stop()
 	staying, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR2)
@@ -37,8 +38,9 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 
 	own, k := &keptTable{}, &keeper{w: w}
 	go serve(w, k.answer)
-	a := aggregator{w, &own.table, make(chan round, 2)}
+	a := aggregator{w: w, table: &own.table, rounds: make(chan round, 2)}
 	if !a.recover(running) {
+		closeWorker(w)
 		return
 	}
 	a.table.endRound(must(w.Tick()))
@@ -46,16 +48,21 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 	a.awaitKeepers(a.table.lastRound())
 	committed := make(chan struct{})
 	go func() { a.commit(); close(committed) }()
-	log.Print("running")
 
-	for running.Err() == nil && member.Err() == nil && staying.Err() == nil {
-		a.readRound()
+	for isOwner := false; running.Err() == nil && member.Err() == nil && staying.Err() == nil; a.readRound() {
+		// The next aggregator may be stopped on this word, so it waits until the keys are back.
+		if !isOwner && !a.isDraining() {
+			isOwner = true
+			log.Print("running")
+		}
 	}
+	a.awaitCopy()
 	retiring := member.Err() != nil
-	if retiring {
-		a.leave()
-	}
 	if retiring || staying.Err() != nil {
+		a.leave()
+		if retiring {
+			a.awaitTurn(running, k)
+		}
 		check(w.StopReceiving(hearsay.FromOrdinary))
 		a.readAll()
 	} else if *drain {
@@ -64,10 +71,20 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 	}
 	close(a.rounds)
 	<-committed
+	var failure error
 	if retiring {
-		a.handOver()
+		failure = a.handOver(running)
 	}
 	k.awaitRelief()
+	if retiring && failure == nil {
+		check(w.RetireAtClose())
+		failure = w.Close(context.Background())
+	} else {
+		closeWorker(w)
+	}
+	if failure != nil {
+		log.Fatal("it has not retired, so start it again: ", failure)
+	}
 }
 
 // readRound reports how many messages it read, and whether a drain is over.
@@ -94,9 +111,20 @@ func (a *aggregator) readRound() (count int, drained bool) {
 	if count > 0 {
 		stamp := must(a.w.Tick())
 		a.table.endRound(stamp)
-		a.rounds <- round{stamp, last}
+		a.rounds <- round{stamp, last, len(a.table.rows) == 0}
 	}
 	return count, drained
+}
+
+// awaitCopy reads on for as long as the table would end with this process.
+func (a *aggregator) awaitCopy() {
+	self, round := a.w.ID(), a.table.lastRound()
+	for tries := 0; len(a.table.rows) > 0 && len(lacking(a.w, self, round)) == len(keepersOf(a.w, self)); tries++ {
+		if tries == 10 {
+			log.Print("it stays until another aggregator keeps its table")
+		}
+		a.readRound()
+	}
 }
 
 func (a *aggregator) readAll() {
@@ -106,15 +134,27 @@ func (a *aggregator) readAll() {
 }
 
 func (a *aggregator) apply(m hearsay.Message) error {
+	if m.Tag == 0 { // A hand-over begins.
+		var members roll
+		err := json.Unmarshal(m.Payload, &members)
+		if err == nil {
+			a.table.settleGifts(members)
+			a.leaver = roll{m.Sender: true}
+		}
+		return err
+	}
 	rows, err := decodeRows(m.Payload)
+	if len(rows) > 0 && !rows[0].gift.isEmpty() && !a.leaver[m.Sender] {
+		return errors.New("it missed the start of this hand-over")
+	}
 	for _, r := range rows {
 		a.table.add(r)
 	}
 	// Two series of its own count the batches, and those that a time-series database would refuse
 	// for coming behind a later one. A batch's tag is when it was sent.
-	one := [replicas]uint64{1}
-	if a.table.add(row{key: fmt.Sprint("pipeline.batches.", m.Sender), count: one, time: m.Tag}).time > m.Tag {
-		a.table.add(row{key: "pipeline.late", count: one})
+	one := tally{Count: [replicas]uint64{1}, Time: m.Tag}
+	if a.table.add(row{key: fmt.Sprint("pipeline.batches.", m.Sender), own: one}).own.Time > m.Tag {
+		a.table.add(row{key: "pipeline.late", own: one})
 	}
 	return err
 }

@@ -16,6 +16,7 @@ const pullTime = 5 * time.Second
 type round struct {
 	stamp hearsay.Stamp
 	last  map[hearsay.WorkerID]hearsay.MessageID // From each sender.
+	empty bool                                   // The table has no row yet, so a successor needs no copy.
 }
 
 // commit confirms each round once the keepers hold it. The table is too large to publish, so only
@@ -33,7 +34,9 @@ func (a *aggregator) commit() {
 				return
 			}
 			a.awaitKeepers(r.stamp)
-			a.save(r.stamp)
+			if !r.empty {
+				a.save(r.stamp)
+			}
 			for _, id := range r.last {
 				check(a.w.Confirm(id))
 			}
@@ -71,7 +74,7 @@ func (a *aggregator) tend(stamp hearsay.Stamp) bool {
 	// A prompt that fails is made good by the next.
 	a.w.TrySendToAll(prompted, must(json.Marshal(question{Kind: askToKeep, Subject: self})),
 		hearsay.SendOptions{Urgent: true, Expires: time.Now().Add(roundTime)})
-	readOutcomes(a.w, func(hearsay.Fate, uint64) {})
+	readOutcomes(a.w, func(hearsay.Outcome) {})
 	return len(behind) == 0 || len(prompted) == 0 && len(behind) < len(keepersOf(a.w, self))
 }
 

@@ -10,7 +10,7 @@ import (
 	"hearsay"
 )
 
-var giveUp = flag.Duration("give-up", 8*time.Second, "coordinator: how long a machine may be unheard")
+var giveUp = flag.Duration("give-up", 8*time.Second, "coordinator, aggregator: how long a machine may be unheard; ingest: how long a stop waits for clients")
 
 // The coordinator prints orders for a supervisor: "start NAME", or "take-over NAME", for which the
 // supervisor must first switch the old machine off.
@@ -21,33 +21,43 @@ func coordinate(running context.Context, w *hearsay.Worker) {
 	})
 	log.Print("running")
 
-	ordered := map[hearsay.WorkerID]time.Time{}
+	troubles := map[hearsay.WorkerID]trouble{}
 	for rest(running, 100*time.Millisecond) {
-		for id, when := range ordered {
-			if time.Since(when) > 5*time.Second {
-				delete(ordered, id)
-			}
-		}
+		before := troubles
+		troubles = map[hearsay.WorkerID]trouble{}
 		for _, member := range must(w.Group(aggregators)) {
-			order := orderFor(must(w.Presence(member.ID)))
+			presence, _ := w.Presence(member.ID) // It has no cause if it has just retired.
+			order, wait := orderFor(presence.Cause)
+			t := before[member.ID]
+			if t.order != order {
+				t = trouble{order, time.Now().Add(wait)}
+			}
 			// Without coverage, this machine may be the one that is cut off.
-			if order != "" && ordered[member.ID].IsZero() && must(w.Coverage()).Reliable {
-				ordered[member.ID] = time.Now()
+			if order != "" && !time.Now().Before(t.due) && must(w.Coverage()).Reliable {
+				t.due = time.Now().Add(5 * time.Second)
 				fmt.Println(order, member.Name)
 			}
+			troubles[member.ID] = t
 		}
 	}
 }
 
-func orderFor(presence hearsay.Presence) string {
-	switch {
-	case presence.Cause == hearsay.CauseCrashed:
-		return "start"
-	case presence.Cause == hearsay.CauseMachineUnheard && presence.SilentFor > *giveUp &&
-		presence.SilentFor != hearsay.UnknownAge:
-		return "take-over"
+// A trouble is timed from when this coordinator saw it, since its age may be unknown here.
+type trouble struct {
+	order string
+	due   time.Time
+}
+
+func orderFor(cause hearsay.Cause) (order string, wait time.Duration) {
+	switch cause {
+	case hearsay.CauseCrashed:
+		return "start", 0
+	case hearsay.CauseNeverStarted: // Its machine has booted, unless it is just now joining.
+		return "start", *giveUp
+	case hearsay.CauseMachineUnheard:
+		return "take-over", *giveUp
 	}
-	return ""
+	return "", 0
 }
 
 // pickKeeper names the keeper with the freshest copy of a table, if that has all that was confirmed.

@@ -19,11 +19,13 @@ var (
 
 // An ingest keeps nothing that it has sent. It counts what becomes of it, at /stats.
 func ingest(running context.Context, w *hearsay.Worker) {
-	defer closeWorker(w)
-	var stats atomic.Value
+	var stats, doneWith atomic.Value
+	doneWith.Store(roll{})
+	go serve(w, func(leaver hearsay.WorkerID, _ any) (any, error) { return doneWith.Load().(roll)[leaver], nil })
 	stats.Store(json.RawMessage(`{"accepted":0,"fates":{},"aggregators":0}`))
 	go serveJSON("/stats", func(*http.Request) any { return stats.Load() })
-	samples := serveStatsd(running, *statsd)
+	var cutOff atomic.Int64
+	samples := serveStatsd(running, *statsd, &cutOff)
 	log.Print("running")
 
 	out, accepted := newSharder(w, *batchRows), 0
@@ -32,7 +34,10 @@ func ingest(running context.Context, w *hearsay.Worker) {
 		select {
 		case sample, more := <-samples:
 			if !more {
-				out.sendAll()
+				finish(out)
+				if cutOff.Load() > 0 {
+					log.Fatalf("at least %d clients may have been cut off", cutOff.Load())
+				}
 				return
 			}
 			accepted++
@@ -40,10 +45,28 @@ func ingest(running context.Context, w *hearsay.Worker) {
 		case <-sending.C:
 			out.sendAll()
 		case <-counting.C:
-			readOutcomes(w, func(fate hearsay.Fate, messages uint64) { out.fates[fate.String()] += messages })
+			out.countOutcomes()
+			members := must(w.Group(aggregators))
+			doneWith.Store(out.doneWith(members))
 			stats.Store(json.RawMessage(must(json.Marshal(map[string]any{
-				"accepted": accepted, "fates": out.fates, "aggregators": len(must(w.Group(aggregators))),
+				"accepted": accepted, "fates": out.fates, "aggregators": len(members),
 			}))))
 		}
+	}
+}
+
+// finish waits until every batch has left this machine, which may be about to go. Nobody will read
+// /stats again, so a failure from here on decides the exit code.
+func finish(out *sharder) {
+	before := out.failures()
+	out.sendAll()
+	for must(out.w.Stats()).SendBufferBytes > 0 {
+		out.countOutcomes()
+		time.Sleep(20 * time.Millisecond)
+	}
+	out.countOutcomes()
+	closeWorker(out.w)
+	if lost := out.failures() - before; lost > 0 {
+		log.Fatalf("%d of the last batches failed", lost)
 	}
 }

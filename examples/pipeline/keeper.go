@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hearsay"
@@ -18,10 +19,12 @@ type question struct {
 	Subject hearsay.WorkerID
 	At      cursor
 	Prefix  string
+	Members roll // As the asker sees them, so that all who answer count the same gifts.
 }
 
 const (
 	askToKeep  = "keep"
+	askToYield = "yield"
 	askPage    = "page"
 	askSummary = "summary"
 )
@@ -32,6 +35,14 @@ func keepersOf(w *hearsay.Worker, subject hearsay.WorkerID) (keepers []hearsay.W
 	for _, id := range owners.Workers {
 		if id != subject && len(keepers) < copies {
 			keepers = append(keepers, id)
+		}
+	}
+	if len(keepers) == 0 { // One that is leaving is better than none.
+		members, _ := w.Group(aggregators)
+		for _, m := range members {
+			if m.ID != subject {
+				return []hearsay.WorkerID{m.ID}
+			}
 		}
 	}
 	return keepers
@@ -54,8 +65,9 @@ func lacking(w *hearsay.Worker, subject hearsay.WorkerID, round hearsay.Stamp) (
 
 // A keeper is the part of an aggregator that answers questions, and keeps others' tables.
 type keeper struct {
-	w    *hearsay.Worker
-	kept sync.Map // From a subject's id to its *keptTable. Its own is there once it is whole.
+	w      *hearsay.Worker
+	kept   sync.Map    // From a subject's id to its *keptTable. Its own is there once it is whole.
+	giving atomic.Bool // Its aggregator is handing over, or has.
 }
 
 type keptTable struct {
@@ -63,7 +75,10 @@ type keptTable struct {
 	stale chan struct{}
 }
 
-func (k *keeper) answer(_ hearsay.WorkerID, q question) (any, error) {
+func (k *keeper) answer(asker hearsay.WorkerID, q question) (any, error) {
+	if q.Kind == askToYield {
+		return k.yieldsTo(asker), nil
+	}
 	if q.Kind == askToKeep {
 		k.refresh(q.Subject)
 		return nil, nil
@@ -76,7 +91,7 @@ func (k *keeper) answer(_ hearsay.WorkerID, q question) (any, error) {
 	if q.Kind == askPage {
 		return t.pageAt(q.At, k.w), nil
 	}
-	return t.summarise(q.Prefix), nil
+	return t.summarise(q.Prefix, q.Members), nil
 }
 
 func (k *keeper) refresh(subject hearsay.WorkerID) {

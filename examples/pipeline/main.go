@@ -56,7 +56,7 @@ func main() {
 	})))
 }
 
-// closeWorker does not wait for long, since the agent still delivers what is under way.
+// closeWorker does not wait for long, since what is queued at its receiver needs no sender.
 func closeWorker(w *hearsay.Worker) {
 	ctx, cancel := patiently()
 	defer cancel()

@@ -7,13 +7,14 @@ type cursor struct {
 	Server      hearsay.WorkerID
 	Incarnation hearsay.Incarnation // Places mean nothing to another.
 	Row, Logged int
+	fresh       *table // The puller's rows since it started over, until they are whole.
 }
 
 type page struct {
-	Rows  []byte
-	Next  cursor
-	Done  bool
-	Stamp hearsay.Stamp // Once Done, the puller has every round up to this one.
+	Rows        []byte
+	Next        cursor
+	First, Done bool
+	Stamp       hearsay.Stamp // Once Done, the puller has every round up to this one.
 }
 
 // pageAt starts over for a cursor that is another's, or whose part of the log has been cut.
@@ -21,7 +22,7 @@ func (t *table) pageAt(at cursor, server *hearsay.Worker) (p page) {
 	t.lock.Lock()
 	defer t.lock.Unlock()
 	if at.Server != server.ID() || at.Incarnation != server.Incarnation() || at.Logged < t.log.start {
-		at = cursor{server.ID(), server.Incarnation(), 0, t.log.end()}
+		at, p.First = cursor{Server: server.ID(), Incarnation: server.Incarnation(), Logged: t.log.end()}, true
 	}
 	for len(p.Rows) < fullBytes && !p.Done {
 		switch {
@@ -51,16 +52,31 @@ func (t *table) pull(w *hearsay.Worker, server, subject hearsay.WorkerID, at *cu
 		if err != nil {
 			return err
 		}
-		t.lock.Lock()
-		for _, r := range rows {
-			place := t.place(r.key)
-			t.rows[place] = r
-		}
-		t.lock.Unlock()
-		*at = p.Next
+		t.take(p, rows, at)
 		if p.Done {
 			t.endRound(p.Stamp)
 			return nil
 		}
+	}
+}
+
+// take keeps the old copy until a new one is whole, and then none of its rows.
+func (t *table) take(p page, rows []row, at *cursor) {
+	t.lock.Lock()
+	defer t.lock.Unlock()
+	if p.Next.fresh = at.fresh; p.First {
+		p.Next.fresh = &table{}
+	}
+	*at = p.Next
+	into := t
+	if at.fresh != nil {
+		into = at.fresh
+	}
+	for _, r := range rows {
+		place := into.place(r.key)
+		into.rows[place] = r
+	}
+	if p.Done {
+		t.rows, t.index, at.fresh = into.rows, into.index, nil
 	}
 }

@@ -31,11 +31,13 @@ func gather(w *hearsay.Worker, prefix string) (all answer) {
 	began := time.Now()
 	var lock sync.Mutex
 	var asking sync.WaitGroup
-	for _, member := range must(w.Group(aggregators)) {
+	members := must(w.Group(aggregators))
+	asked := question{Kind: askSummary, Prefix: prefix, Members: rollOf(members)}
+	for _, member := range members {
 		asking.Add(1)
 		go func(member hearsay.Member) {
 			defer asking.Done()
-			part, server, found := summaryOf(w, member.ID, prefix)
+			part, server, found := summaryOf(w, member.ID, asked)
 			lock.Lock()
 			defer lock.Unlock()
 			all.add(part)
@@ -51,8 +53,8 @@ func gather(w *hearsay.Worker, prefix string) (all answer) {
 	return all
 }
 
-func summaryOf(w *hearsay.Worker, subject hearsay.WorkerID, prefix string) (summary, hearsay.WorkerID, bool) {
-	asked := question{Kind: askSummary, Subject: subject, Prefix: prefix}
+func summaryOf(w *hearsay.Worker, subject hearsay.WorkerID, asked question) (summary, hearsay.WorkerID, bool) {
+	asked.Subject = subject
 	if !must(w.Presence(subject)).IsSilent {
 		if part, err := call[summary](w, subject, asked); err == nil {
 			return part, subject, true

@@ -12,7 +12,8 @@ type sharder struct {
 	w       *hearsay.Worker
 	most    int // Rows in a batch.
 	filling map[hearsay.WorkerID]batch
-	fates   map[string]uint64 // Batches, by what became of them.
+	open    map[hearsay.WorkerID]hearsay.MessageID // The last to each, until it has an outcome.
+	fates   map[string]uint64                      // Batches, by what became of them.
 }
 
 type batch struct {
@@ -21,7 +22,7 @@ type batch struct {
 }
 
 func newSharder(w *hearsay.Worker, most int) *sharder {
-	return &sharder{w, most, map[hearsay.WorkerID]batch{}, map[string]uint64{}}
+	return &sharder{w, most, map[hearsay.WorkerID]batch{}, map[hearsay.WorkerID]hearsay.MessageID{}, map[string]uint64{}}
 }
 
 func (s *sharder) add(r row) {
@@ -30,12 +31,11 @@ func (s *sharder) add(r row) {
 		s.fates["refused"]++
 		return
 	}
-	for replica, count := range r.count {
-		if count == 0 {
+	for replica := 0; replica < replicas; replica++ {
+		part := row{r.key, r.own.only(replica), r.gift.only(replica), r.giver}
+		if part.own.isEmpty() && part.gift.isEmpty() {
 			continue
 		}
-		part := row{key: r.key, time: r.time, last: r.last}
-		part.count[replica] = count
 		to := owners.Workers[replica%len(owners.Workers)]
 		b := batch{part.appendTo(s.filling[to].bytes), s.filling[to].rows + 1}
 		if s.filling[to] = b; b.rows >= s.most || len(b.bytes) >= fullBytes {
@@ -54,21 +54,46 @@ func (s *sharder) sendAll() {
 func (s *sharder) send(to hearsay.WorkerID) {
 	payload, options := s.filling[to].bytes, hearsay.SendOptions{Tag: uint64(time.Now().UnixNano())}
 	delete(s.filling, to)
-	_, err := s.w.TrySend(to, payload, options)
+	id, err := s.w.TrySend(to, payload, options)
 	for (errors.Is(err, hearsay.ErrNoRoom) || errors.Is(err, hearsay.ErrTimedOut)) &&
 		must(s.w.Presence(to)).Cause != hearsay.CauseMachineUnheard {
 		ctx, cancel := patiently()
-		_, err = s.w.Send(ctx, to, payload, options)
+		id, err = s.w.Send(ctx, to, payload, options)
 		cancel()
 	}
 	if err != nil {
 		s.fates["refused"]++
+		return
 	}
+	s.open[to] = id
 }
 
-func readOutcomes(w *hearsay.Worker, count func(fate hearsay.Fate, messages uint64)) {
+func (s *sharder) countOutcomes() {
+	readOutcomes(s.w, func(outcome hearsay.Outcome) {
+		s.fates[outcome.Fate.String()] += outcome.Last.Number - outcome.First.Number + 1
+		if s.open[outcome.Last.Receiver] == outcome.Last {
+			delete(s.open, outcome.Last.Receiver)
+		}
+	})
+}
+
+func (s *sharder) failures() uint64 {
+	return s.fates["refused"] + s.fates[hearsay.NotDelivered.String()] + s.fates[hearsay.Unknown.String()]
+}
+
+// doneWith gives those of the members that own no key, and are owed nothing more.
+func (s *sharder) doneWith(members []hearsay.Member) roll {
+	done := roll{}
+	for _, member := range members {
+		_, isOpen := s.open[member.ID]
+		done[member.ID] = member.Draining && !isOpen && s.filling[member.ID].rows == 0
+	}
+	return done
+}
+
+func readOutcomes(w *hearsay.Worker, note func(hearsay.Outcome)) {
 	for _, outcome := range must(w.Outcomes()) {
-		count(outcome.Fate, outcome.Last.Number-outcome.First.Number+1)
+		note(outcome)
 		if outcome.Fate != hearsay.Delivered {
 			check(w.Dismiss(outcome))
 		}

@@ -59,28 +59,38 @@ func (t *table) cutLog(through hearsay.Stamp) {
 	t.log.cut(through)
 }
 
+// settleGifts takes in those whose givers have retired, and drops the rest.
+func (t *table) settleGifts(members roll) {
+	t.lock.Lock()
+	defer t.lock.Unlock()
+	for at, r := range t.rows {
+		if !r.gift.isEmpty() {
+			t.rows[at] = row{key: r.key, own: r.among(members)}
+			t.log.note(at)
+		}
+	}
+}
+
 // A summary answers a query.
 type summary struct {
-	Count  [replicas]uint64
+	tally
 	Rows   int
-	Time   uint64
-	Last   float64
 	Logged int // Entries in the logs.
 }
 
 func (s *summary) add(other summary) {
-	total := row{count: s.Count, time: s.Time, last: s.Last}
-	total.add(row{count: other.Count, time: other.Time, last: other.Last})
-	*s = summary{total.count, s.Rows + other.Rows, total.time, total.last, s.Logged + other.Logged}
+	s.tally.add(other.tally)
+	s.Rows += other.Rows
+	s.Logged += other.Logged
 }
 
-func (t *table) summarise(prefix string) summary {
+func (t *table) summarise(prefix string, members roll) summary {
 	t.lock.Lock()
 	defer t.lock.Unlock()
 	sum := summary{Logged: len(t.log.entries)}
 	for _, r := range t.rows {
-		if strings.HasPrefix(r.key, prefix) {
-			sum.add(summary{Count: r.count, Rows: 1, Time: r.time, Last: r.last})
+		if counted := r.among(members); strings.HasPrefix(r.key, prefix) && !counted.isEmpty() {
+			sum.add(summary{tally: counted, Rows: 1})
 		}
 	}
 	return sum

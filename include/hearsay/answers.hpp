@@ -72,7 +72,7 @@ struct Holder {
   WorkerId worker = 0;
   Incarnation incarnation = 0;
   Stamp stamp;                   ///< The subject's event that it knows.
-  Duration age{};                ///< Since that event was first reported, or `kUnknownAge`.
+  Duration age{};                ///< Since that event was made, or `kUnknownAge`.
   std::uint64_t send_count = 0;  ///< Of the subject's message that it read; 0 if none is known.
   /// The answer has the best holder and reader as of this long ago. A keeper kept the stamp then,
   /// or later.
@@ -190,8 +190,9 @@ struct Change {
     came_back,    ///< The same incarnation shows life again.
     started,      ///< Its first incarnation that this machine has heard of.
     restarted,
-    /// Changes were lost, since the reader fell behind, or a worker started or moved twice before
-    /// this machine heard of it. Ask `silent` and `presence` for the present state.
+    /// Changes were lost, since the reader fell behind, a worker started or moved twice before
+    /// this machine heard of it, or one retired while its machine was unheard. Ask `silent` and
+    /// `presence` for the present state.
     missed,
     closed,  ///< An optional worker has closed, or is excused now. Any other goes silent instead.
   };

@@ -109,6 +109,17 @@ struct Incident {
 };
 std::string_view name(Incident::Kind kind);
 
+/// A worker has joined or moved since this machine booted. That tells which incidents of machines
+/// have touched it.
+struct Relocation {
+  WorkerId worker = 0;
+  Duration age{};                   ///< Since it came to its machine.
+  std::optional<MachineId> from;    ///< Its machine before that.
+  Duration from_age = kUnknownAge;  ///< Since it came to that one.
+  /// If it had gone there from its present machine: since it came to this one that time.
+  std::optional<Duration> earlier_age = {};
+};
+
 struct Health {
   static constexpr std::size_t kMostIncidents = 2048;
 
@@ -119,8 +130,9 @@ struct Health {
   /// `kMostIncidents` of them, earlier ones have been forgotten.
   std::vector<Incident> history;
   Coverage coverage;
-  std::vector<Slowness> slow;              ///< In order of receiver.
-  std::vector<SavingTrouble> saving = {};  ///< In order of id.
+  std::vector<Slowness> slow;                ///< In order of receiver.
+  std::vector<SavingTrouble> saving = {};    ///< These two are in order of id.
+  std::vector<Relocation> relocations = {};  ///< Only if `history` is about any machine.
 };
 
 }  // namespace hearsay

@@ -130,7 +130,7 @@ typedef struct hearsay_message {
   hearsay_stamp stamp;
   uint64_t send_count;
   hearsay_news news;
-  /* Valid until the next receive, or destroy. Copy it before a fork. */
+  /* Valid until the next receive that covers its track, or destroy. Copy it before a fork. */
   const void* payload;
   size_t size;
   bool may_have_expired;
@@ -276,7 +276,9 @@ typedef struct hearsay_send_options {
   int64_t lifetime_ns; /* With HEARSAY_SEND_EXPIRING. */
   uint64_t tag;
 } hearsay_send_options;
-enum { HEARSAY_SEND_EXPIRING = 1, HEARSAY_SEND_URGENT = 2 };
+/* With the third in place of the first, `lifetime_ns` is the moment of expiry on CLOCK_MONOTONIC. A
+ * pause of the caller cannot put that off. */
+enum { HEARSAY_SEND_EXPIRING = 1, HEARSAY_SEND_URGENT = 2, HEARSAY_SEND_EXPIRING_AT = 4 };
 /* The calls above, with all options. `options` may be null. */
 hearsay_code hearsay_worker_try_send_with(hearsay_worker* worker, hearsay_worker_id peer,
                                           const void* payload, size_t size,
@@ -345,6 +347,13 @@ hearsay_stats hearsay_worker_stats(hearsay_worker* worker);
 hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns);
 hearsay_code hearsay_worker_wait_for_message_from(hearsay_worker* worker, hearsay_from from,
                                                   int64_t timeout_ns);
+/* `timeout_ns` is for the wait for room. The options' expiry is the request's deadline. */
+hearsay_code hearsay_worker_send_request(hearsay_worker* worker, hearsay_worker_id peer,
+                                         const void* payload, size_t size, int64_t timeout_ns,
+                                         const hearsay_send_options* options,
+                                         hearsay_message_id* request);
+hearsay_code hearsay_worker_wait_for_result(hearsay_worker* worker, hearsay_message_id request,
+                                            int64_t timeout_ns);
 /* HEARSAY_EMPTY if there is none. */
 hearsay_code hearsay_worker_next_finished_request(hearsay_worker* worker,
                                                   hearsay_message_id* request);
@@ -355,6 +364,15 @@ bool hearsay_worker_has_unsettled(hearsay_worker* worker);
 bool hearsay_worker_has_unsettled_from(hearsay_worker* worker, hearsay_from from);
 void hearsay_worker_begin_close(hearsay_worker* worker);
 hearsay_code hearsay_worker_try_retire(hearsay_worker* worker);
+/* However short its timeout, an open or a `leave_group` gives a running agent over a second to
+ * answer. Meanwhile it asks the calling thread's interrupter every 10 ms, with no lock held, and
+ * ends that attempt with HEARSAY_NO_AGENT if it says true. What was asked for may still be done. */
+typedef struct hearsay_interrupter {
+  bool (*has_given_up)(void* context); /* May be null. */
+  void* context;
+} hearsay_interrupter;
+/* Returns the one before. */
+hearsay_interrupter hearsay_set_interrupter(hearsay_interrupter interrupter);
 
 /* ---- Answers (answers.hpp) ---- */
 

@@ -76,8 +76,8 @@ class Queries {
   /// The least that any of `group` knows of `q`, and who lags.
   [[nodiscard]] virtual KnownBy known_by(std::span<const WorkerId> group, WorkerId q) = 0;
 
-  /// The workers that are not retired, in order of id. Follows changes to the fleet file, and a
-  /// move that has not reached this machine's file once the worker has started there.
+  /// The workers that are not retired, in order of id. Follows joins and other changes, and a
+  /// move that has not reached this machine's record once the worker has started there.
   [[nodiscard]] virtual std::vector<Member> members() = 0;
   /// Those of one group, running or not, and draining ones too.
   [[nodiscard]] virtual std::vector<Member> members(std::string_view group) = 0;

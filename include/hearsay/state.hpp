@@ -63,7 +63,9 @@ class StateStream {
 
   /// The next worker's state, or nothing once each has had its turn. Fails with `timed_out` at
   /// `deadline` or at the snapshot's own, whichever is first, and may then be called again.
-  /// Also fails with `no_agent`, `forked` or `io`.
+  /// A snapshot of all ends with `out_of_reach` instead if too few witnesses confirm that there are
+  /// no others, and one of a single worker fails with `unknown_worker` if that turns out to have
+  /// retired. Also fails with `no_agent`, `forked` or `io`.
   [[nodiscard]] virtual Result<std::optional<State>> next(Deadline deadline = kNever) = 0;
 };
 

@@ -40,6 +40,14 @@ class Stepwise {
   /// there is nothing to do. `close` must follow, and fails as the last attempt did.
   [[nodiscard]] virtual Result<> try_retire() = 0;
 
+  /// `try_request`, but it waits for room as `send` does until `room_until`, and keeps its place.
+  [[nodiscard]] virtual Result<MessageId> send_request(WorkerId peer, Bytes payload,
+                                                       Deadline deadline, std::uint64_t tag,
+                                                       Deadline room_until) = 0;
+  /// Waits as `wait_for_reply` does, but takes nothing, and a signal handler ends the wait.
+  /// Succeeds when `try_take_reply` is worth trying, and fails with `timed_out`.
+  [[nodiscard]] virtual Result<> wait_for_result(const MessageId& request, Deadline until) = 0;
+
  protected:
   ~Stepwise() = default;
 };

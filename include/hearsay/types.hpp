@@ -15,6 +15,7 @@ namespace hearsay {
 
 using Clock = std::chrono::steady_clock;
 /// On a busy machine, one that comes within 2 ms of the last timeout may be put off by under 1 ms.
+/// If at most two cores are idle, one can end 6.4 ms late.
 using Deadline = Clock::time_point;
 using Duration = std::chrono::nanoseconds;
 using Bytes = std::span<const std::byte>;
@@ -24,6 +25,8 @@ inline constexpr Deadline kNever = Deadline::max();
 
 /// No two workers of a fleet ever have the same id, and a worker keeps its own when it moves. Ids
 /// start at 0 and may have gaps. One of 65,536 or more belongs to a worker that joined by itself.
+/// Only `hearsay fleet recover` can give away the id of a worker that it lacked, which gets
+/// another.
 using WorkerId = std::uint32_t;
 /// The id of a machine that joined by itself may go to another once it has been removed.
 using MachineId = std::uint16_t;
@@ -54,7 +57,9 @@ struct MessageId {
   WorkerId sender = 0;
   WorkerId receiver = 0;
   Incarnation incarnation = 0;  ///< The sender's.
-  std::uint64_t number = 0;     ///< From 1, on each channel and sender incarnation.
+  /// From 1, on each channel and sender incarnation. Those to a worker in a reused column go on
+  /// from any that this incarnation sent to the column's last owner.
+  std::uint64_t number = 0;
   Track track = Track::ordinary;
 
   friend constexpr bool operator==(const MessageId&, const MessageId&) = default;
@@ -75,7 +80,7 @@ enum class Errc : std::uint8_t {
   name_in_use,      ///< Another handle has this worker or this agent open.
   // The same call will fail again.
   too_large,         ///< Over `max_message_bytes`, or a state over `max_state_bytes`.
-  unknown_worker,    ///< No such name or id in the fleet file, or it is retired.
+  unknown_worker,    ///< No such name or id in the fleet, or it is retired.
   invalid_argument,  ///< The detail says which.
   undelivered,       ///< A message failed: `outcomes` says which. Or a request was never received.
   closed,            ///< `close` was called.

@@ -45,7 +45,8 @@ struct Message {
   bool is_request = false;  ///< Its sender waits for a `reply`.
   std::uint64_t tag = 0;    ///< As in `SendOptions`.
   /// From its send until this receive, within a tick of the kernel. From another machine it is too
-  /// long by up to the way's round trip and 2 ms a hop, or `kUnknownAge` just after a start.
+  /// long by up to the way's round trip and 2 ms a hop. It can be `kUnknownAge` just after a start,
+  /// or once a newer clone of that machine has been heard.
   Duration waited{};
 };
 
@@ -83,7 +84,7 @@ struct Outcome {
 /// How many messages may be unsettled, and which of them one `confirm` covers.
 enum class Confirm : std::uint8_t {
   one_at_a_time,  ///< One on each track. Until then, a receive from it fails with `unsettled`.
-  manual,         ///< Any number. A `confirm` covers that sender's earlier ones too. For batches.
+  manual,         ///< Any number. A `confirm` covers its channel's earlier ones too. For batches.
   individual,     ///< Any number. A `confirm` covers just the one. For handlers that run at once.
 };
 
@@ -206,8 +207,8 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline, From from) = 0;
   [[nodiscard]] Result<Message> receive(Deadline deadline) { return receive(deadline, From::any); }
   /// "This message's work is done." Nothing else gives its sender `delivered`. With
-  /// `Confirm::manual` it covers that sender's earlier messages too, except rejected ones. It does
-  /// so even if this one was rejected.
+  /// `Confirm::manual` it covers that sender's earlier messages on that track too, except rejected
+  /// ones. It does so even if this one was rejected.
   ///
   /// Any thread may settle any message. The first settlement counts, and a later one does nothing.
   /// The sender hears of it once its earlier messages are settled too. Fails with
@@ -216,9 +217,9 @@ class Worker : public Queries {
   /// "This message's work failed." Settles that one message, as `confirm` would. It may be partly
   /// handled, so its sender gets `unknown`. It is not delivered again.
   ///
-  /// It waits only if the agent has yet to take about a thousand rejections (15 in a compact
-  /// mailbox), and then for at most a second in all. After that, confirmed messages between further
-  /// rejections may be `unknown` too.
+  /// It waits only if the agent has yet to take about a thousand rejections (120 urgent ones, or 15
+  /// in a compact mailbox), and then for at most a second in all. After that, confirmed messages
+  /// between further rejections may be `unknown` too.
   [[nodiscard]] virtual Result<> reject(const MessageId& id) = 0;
   /// Rejects every message that is unsettled, if any. For a program that has lost track of one.
   [[nodiscard]] virtual Result<> reject() = 0;
@@ -230,7 +231,9 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<Reply> request(WorkerId peer, Bytes payload, Deadline deadline,
                                               std::uint64_t tag = 0) = 0;
   /// Its first half, for many requests at once. It refuses as `try_send` does, and with `no_room`
-  /// while `kMostRequests` are open. Their replies count as the program's own memory.
+  /// while `kMostRequests` are open. Their replies count as the program's own memory. They are
+  /// numbered among the urgent messages. Once 18,000 outcomes are unread, a `delivered` range of
+  /// those may span requests, and says nothing of them.
   [[nodiscard]] virtual Result<MessageId> try_request(WorkerId peer, Bytes payload,
                                                       Deadline deadline, std::uint64_t tag = 0) = 0;
   static constexpr std::size_t kMostRequests = 65536;
@@ -307,7 +310,8 @@ class Worker : public Queries {
   static constexpr Duration kLongestQueueGrace = std::chrono::hours(24);
   /// What the last incarnation that received anything on this machine left unsettled, as one
   /// `unknown` range for each channel. None is delivered again. A range ends with the last message
-  /// that was received, and may also cover some that were dropped, or settled out of turn.
+  /// that was received, and may also cover some that were dropped, or settled out of turn. It
+  /// names up to 4,096 retired senders on each track.
   [[nodiscard]] virtual std::vector<Outcome> left_unsettled() const = 0;
   /// Waits until every message sent before the call has an outcome. Fails with `timed_out`,
   /// with `outcomes_unread` if too many failures are unread for the rest to come, or

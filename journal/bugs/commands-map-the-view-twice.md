@@ -3,7 +3,7 @@
 - Rank: 3
 - State: fixed
 - Found by: the model that mended the limit on addresses
-- Promises: the limit on addresses in docs/operations.md
+- Promises: the limit on addresses in docs/reference/operations.md
 - Test: `AddressSpace` in tests/scenarios/memory_test.cpp
 - Cost: none
 

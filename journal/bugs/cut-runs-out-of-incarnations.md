@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), leads2
 - Promises: N11, U11
-- Test: tests/bugs/cut-runs-out-of-incarnations.sh, expected to fail; `WaitingAgents.OneThatIsCutOffSaysThatItsNumbersWillRunOut` in tests/sim/waiting_agents_test.cpp
+- Test: tests/python/test_starts.py; `WaitingAgents.OneThatIsCutOffSaysThatItsNumbersWillRunOut` in tests/sim/waiting_agents_test.cpp
 - Cost: none
 
 ## How it showed
@@ -21,6 +21,6 @@ No number of starts can be promised without limit. Let a cut-off machine start a
 
 That proves a limit, but not this one. A reservation of many eras would raise it, say a hundredfold. It was not tried: witnesses would have to refuse ranges that overlap, which changes their record and the model, and a quick reboot would wait for its clock to pass the range.
 
-The manual gives the limit, and the agent warns once half are used and no new era comes. The test shows the warning. The script still fails.
+The table of limits gives it, the agent warns once half are used and no new era comes, and the `open` that fails names the cause and the cure.
 
-**Checked by a second model: the limit is proved, and its size is a choice.** Drawing on the clock once the era is used up is no way out, since that successor's clock is set back. Sixteen eras would cost a boot 160 ms and pass the script, but only move the limit: at ten starts a second, from 20 minutes to five hours. It was not built. The start waits, and nothing is lost or wrong.
+**Checked by two other models: the limit is proved, and its size is a choice.** Drawing on the clock once the era is used up is no way out, since that successor's clock is set back. Sixteen eras would cost a boot 160 ms and only move the limit: at ten starts a second, from 20 minutes to five hours. It was not built. The start waits, and nothing is lost or wrong.

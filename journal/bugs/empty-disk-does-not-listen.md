@@ -1,10 +1,10 @@
 # A machine with an empty disk does not listen to machines that have joined
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
 - Promises: none
-- Test: tests/bugs/empty-disk-does-not-listen.sh, expected to fail
+- Test: `test_an_empty_disk_listens_to_machines_that_its_file_lacks`
 - Cost: none
 
 ## How it showed
@@ -13,8 +13,8 @@ Every machine of the fleet file was off, and three that had joined ran on. One o
 
 ## Cause
 
-Not traced. Without a record it knows only the machines of its file, and none of those runs.
+Without a record it knows only the machines of its file, and none of those runs. The others dialled it, and it closed their links since it had no era.
 
 ## Fix
 
-None yet.
+Such a link now stays to carry the record alone, if the dialled machine has none. It then knows whom to listen to.

@@ -1,10 +1,10 @@
 # What an expired message taught is dated as if a query had taught it
 
 - Rank: 3
-- State: open
-- Found by: the simulator
+- State: fixed
+- Found by: the simulator, seed 806 of aeb1c683
 - Promises: none
-- Test: none is staged; `hearsay-sim --seed 806` at commit aeb1c683
+- Test: `Grounds.WhatAnExpiredMessageTaughtIsDatedByTheDepartureOfItsRow`
 - Cost: none
 
 ## How it showed
@@ -15,6 +15,6 @@
 
 This is from the trace and from reading. A sender's agent dates a hearing by the departure of a message that is accepted. Knowledge that arrives with no acceptance shows only in the receiver's claim, which is dated by when the event was made, or 0.4 s before it was noticed.
 
-## A likely fix
+## Fix
 
-Let a claim say that its time is exact, as it is for a row that the agent merged itself.
+The row that is sent for an expired message carries its time of departure. The answer gives that back if the row had news of its worker, and the sender's agent dates the hearing by it. The test's age was 407 ms too long, and is now under 10. The seed's own commit was not run again.

@@ -1,10 +1,10 @@
 # After a power loss, seven machines save nothing while two stay down
 
 - Rank: 2
-- State: fixed
+- State: impossible
 - Found by: the model that fixed split fleets
 - Promises: S27
-- Test: `LookalikesOfSeven.AnyFiveSaveAfterAPowerLoss` and `LookalikesOfSeven.FourWithTheOriginalsOfTwoClonesVouchForNothing` in tests/sim/agreed_machines_test.cpp
+- Test: `ExpectedToFail_AnyFiveSaveAfterAPowerLoss`, `Model.sets.FailWith.TWO_DISKS_SEAL` and `Model.record.NeedsSixOfSeven`
 - Cost: While three of seven machines are away, every fetch is out of reach. A machine used to vouch for its own workers then
 
 ## How it showed
@@ -20,3 +20,7 @@ Two of the five could be clones. Their originals and the two that are down would
 The two histories look the same to the five, so only one can go on. A fleet of seven must work with any two down, so [four of seven no longer vouch](../rules/agreed-machines.md#boots). Both tests failed before, for want of a save.
 
 What was saved before the power loss is still out of reach until the two are back or written off, since the disks of the five may be old.
+
+## It is back
+
+Named sets chose the other of the two histories: a whole set answers surely with no witness. Two booted members may be clones, so [they cannot go on without the third](../rules/three-disks-of-every-quorum.md), whatever the record does. Other workers wait too if a witness is absent, since five of seven disks need not include three of a majority. A write-off ends both waits.

@@ -1,12 +1,20 @@
 # A late read of a dead worker's message shows only at the next canvass
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the simulator
 - Promises: none
-- Test: `LastReader.DoesNotWaitAgainForEachEarlierReader`, which expects its limit to be missed
+- Test: `LastReader.DoesNotWaitAgainForEachEarlierReader`
 - Cost: none
 
-Four such reads in turn took under 300 ms in all with 0.4.0. They now take 2.3 s, or up to 300 ms each while a client asks. Among 1,000 machines the budget allows a canvass about every 2 s. The answer's `feed_age` admits the lag.
+## How it showed
 
-A [clerk](../clerks.md) polls, since a reader's machine does not know who is asking. It could remember the last machine that canvassed, and push to that.
+Four such reads in turn took under 300 ms in all with 0.4.0, and 2.3 s with clerks. Among 1,000 machines the budget allows a canvass about every 2 s. The answer's `feed_age` admitted the lag.
+
+## Cause
+
+A [clerk](../clerks.md) polled, since a reader's machine did not know who was asking.
+
+## Fix
+
+A canvass about an incarnation that nominates nobody also asks for later reads. A machine remembers that only for its workers that have unread messages from the subject, and looks at those once a tick, so a message costs nothing more. Past 512 such channels on one machine, the rest wait for the next canvass.

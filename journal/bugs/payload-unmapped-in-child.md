@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: none (C6 and C13 were silent)
-- Test: none: the fix is a sentence
+- Test: `Forking.LeavesAPayloadToTheParentAndItsCopyToTheChild` holds the code to the sentence that is the fix
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model)
 - Promises: U1
-- Test: none: the fix is in the manual
+- Test: `test_the_witnesses_have_names_and_pods_before_any_is_ready`, for the manual and the chart
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27
-- Test: `LookalikesOfNine.AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss` in tests/sim/agreed_machines_test.cpp
+- Test: `AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss`
 - Cost: none
 
 ## How it showed
@@ -22,3 +22,7 @@ Since [the fix for split fleets](minority-of-witnesses-splits-fleet.md), that ma
 The finder's script had a second form, with two changes of witness and no power loss, and that holds too. `LookalikesOfThree.AMachineThatMissedTwoChangesHoldsUpNoBoot` stages it, but passed on the simulator's rig before the fix as well.
 
 **Not built:** to ignore a set that the asker has itself left behind. An empty disk takes its first file as settled, and so cannot be told from one that has.
+
+## It came back
+
+The fleet record waited for every witness after a power loss. This fleet has six, and [five of those are enough](../rules/three-disks-of-every-quorum.md), so the test has its old form again. Before, it asserted the wait. A worker whose set has the dead machine [still waits](power-loss-with-one-absent-stops-saves.md).

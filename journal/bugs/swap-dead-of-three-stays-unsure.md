@@ -1,11 +1,11 @@
 # Swapping a dead machine of three for one with a new name leaves every fetch out of reach
 
 - Rank: 2
-- State: fixed
+- State: impossible
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S9
-- Test: `LookalikesOfThree.ADeadMachineIsSwappedForANewOneWithoutAWriteOff` in tests/sim/agreed_machines_test.cpp
-- Cost: none
+- Test: `ExpectedToFail_ADeadMachineIsSwappedForANewOneWithoutAWriteOff`, and `Model.growth.FailsWith.CLAIMS_ARE_IGNORED`
+- Cost: the swap takes a write-off
 
 ## How it showed
 
@@ -18,3 +18,7 @@ The added machine put the other two in doubt, as in [any growth with a machine d
 ## Fix
 
 That doubt no longer begins. The test failed before.
+
+## Why it cannot stay fixed
+
+A swap without a write-off is just [the history that gives an old version as sure](swapped-out-machine-with-old-files.md). The dead machine's disk and two lost ones look like a fleet that never changed, which must answer. So the new machine now waits for the write-off, and the log says so. The two that are left save and answer surely meanwhile, which the test checks. A new machine under the old name needs no write-off.

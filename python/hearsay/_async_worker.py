@@ -22,7 +22,7 @@ from typing import TYPE_CHECKING, Any
 
 from . import _native
 from ._base_worker import ARRIVALS, NO_MESSAGE_IN_TIME, BaseWorker, NewsAbout, Steps, opener
-from ._errors import Closed, Empty, Error, TimedOut
+from ._errors import Closed, Empty, Error, TimedOut, Undelivered
 from ._fanout import Fanout
 from ._lines import Lines, Ticket
 from ._modes import Confirm
@@ -36,8 +36,9 @@ from ._waiting import (
     SLICE,
     Deadline,
     QuickAnswers,
+    T,
+    expiry_in,
     left_of,
-    life_of,
     open_patiently,
     room_wait,
     slices,
@@ -60,9 +61,9 @@ def line_for(peer: int, urgent: bool) -> Hashable:
     return (peer, Track.URGENT) if urgent else peer
 
 
-def in_background(call: Callable[[], object]) -> Future[object]:
+def in_background(call: Callable[[], T]) -> Future[T]:
     """Unlike an executor, it never holds up exit."""
-    future: Future[object] = Future()
+    future: Future[T] = Future()
     future.set_running_or_notify_cancel()
 
     def run() -> None:
@@ -83,9 +84,11 @@ async def open_in_background(attempt: Callable[[], object], timeout: float | Non
         return None if is_over.is_set() else attempt()
 
     try:
-        return await asyncio.wrap_future(
-            in_background(lambda: open_patiently(unless_over, timeout))
+        # The future lives until the task next waits, and must not keep an abandoned worker open.
+        box = await asyncio.wrap_future(
+            in_background(lambda: [open_patiently(unless_over, timeout)])
         )
+        return box.pop()
     finally:
         is_over.set()
 
@@ -165,17 +168,17 @@ class AsyncWorker(BaseWorker):
         urgent: bool = False,
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
-        life = None if expires is None else Deadline(expires)
+        expiry = None if expires is None else expiry_in(expires)
         if next(self._turn_is_over) or peer in self._giving_way:
             await self._give_way([peer])
-        if life is None and tag == 0 and not urgent and peer not in self._lines:
+        if expiry is None and tag == 0 and not urgent and peer not in self._lines:
             if (sent := _native.try_send(self._live, peer, payload)) is not None:
                 return sent
         deadline, waits = Deadline(timeout), self._room_slices(timeout, ROOM_SLICE)
         with Ticket(self._lines, [line := line_for(peer, urgent)]) as ticket:
             while not ticket.is_first(line) or not (
                 sent := _native.send(
-                    self._live, peer, payload, room_wait(timeout), left_of(life), tag, urgent
+                    self._live, peer, payload, room_wait(timeout), expiry, tag, urgent
                 )
             ):
                 await self._wait(ticket, Interest.ROOM, next(waits), deadline)
@@ -196,9 +199,7 @@ class AsyncWorker(BaseWorker):
         if next(self._turn_is_over) or any(peer in self._giving_way for peer in fanout.peers):
             await self._give_way(fanout.peers)
         with Ticket(self._lines, (line_for(peer, urgent) for peer in fanout.peers)) as ticket:
-            while not fanout.attempt(
-                self._live, 0, lambda peer: ticket.is_first(line_for(peer, urgent))
-            ):
+            while not fanout.attempt(self, 0, lambda peer: ticket.is_first(line_for(peer, urgent))):
                 ticket.keep_only([line_for(peer, urgent) for peer in fanout.waiting()])
                 await self._wait(ticket, Interest.ROOM, fanout.next_wait(), fanout.deadline)
         return fanout.results
@@ -207,11 +208,15 @@ class AsyncWorker(BaseWorker):
         self, peer: int, payload: ReadableBuffer, timeout: float | None = None, *, tag: int = 0
     ) -> Reply:
         """As in `Worker`. Many may be under way. One that is cancelled may still be handled."""
-        life, deadline = life_of(timeout), Deadline(timeout)
+        expiry, deadline = expiry_in(timeout), Deadline(timeout)
+        if peer in self._giving_way:
+            await self._give_way([peer])
         waits = self._room_slices(timeout, ROOM_SLICE)
         with Ticket(self._lines, [line := line_for(peer, True)]) as ticket:
             while not ticket.is_first(line) or not (
-                sent := _native.try_request(self._live, peer, payload, left_of(life), tag)
+                sent := _native.send_request(
+                    self._live, peer, payload, room_wait(timeout), expiry, tag
+                )
             ):
                 await self._wait(ticket, Interest.ROOM, next(waits), deadline)
         try:
@@ -226,7 +231,7 @@ class AsyncWorker(BaseWorker):
     async def _await_replies(self, ticket: Ticket, seconds: float) -> None:
         """The first in line watches for all, and wakes just those whose requests have ended."""
         await self._wait(ticket, Interest.REPLIES, min(seconds, SLICE), Deadline(seconds))
-        while (finished := _native.next_finished_request(self._live)) is not None:
+        while ticket.leads_any() and (finished := _native.next_finished_request(self._live)):
             if finished in self._asking:
                 self._asking[finished].wake()
 
@@ -234,9 +239,15 @@ class AsyncWorker(BaseWorker):
         self, request: MessageId | Message, payload: ReadableBuffer, timeout: float | None = None
     ) -> None:
         """Like `try_reply`, but waits for room. Raises TimedOut."""
-        waits = self._room_slices(timeout, ROOM_SLICE)
-        while not _native.reply(self._live, request, payload, room_wait(timeout)):
-            await self._readable.wait(self._descriptor, Interest.ROOM, next(waits))
+        if _native.reply(self._live, request, payload, 0):
+            return
+        line = "reply", request.sender if isinstance(request, Message) else request[0]
+        deadline, waits = Deadline(timeout), self._room_slices(timeout, ROOM_SLICE)
+        with Ticket(self._lines, [line]) as ticket:
+            while not ticket.is_first(line) or not _native.reply(
+                self._live, request, payload, room_wait(timeout)
+            ):
+                await self._wait(ticket, Interest.ROOM, next(waits), deadline)
 
     async def _give_way(self, peers: Collection[int]) -> None:
         """Later sends to these peers do so too, and the loop resumes them in the same order."""
@@ -290,7 +301,11 @@ class AsyncWorker(BaseWorker):
 
         Raises TimedOut, Undelivered or OutcomesUnread.
         """
-        await self._run(self._flushing(timeout), Deadline(timeout))
+        try:
+            await self._run(self._flushing(timeout), Deadline(timeout))
+        except Undelivered as error:
+            self._raised_failure = error.args[0]
+            raise
 
     async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""

@@ -17,7 +17,7 @@ from ._modes import Confirm
 from ._native import Message
 from ._queries import Path, Queries
 from ._values import Interest, MessageId, Outcome, Reply, Stamp, Stats, Track
-from ._waiting import Deadline, slices
+from ._waiting import Deadline, expiry_in, slices
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -102,7 +102,9 @@ class BaseWorker(Queries):
     _closure: Closure | None = None
     _is_ending = False
     _live: object = None  # The handle again, until closing begins.
-    _flush_failure = ""  # Why the last flush failed.
+    # The words of the last Undelivered that a flush has raised to the program. Nothing is called
+    # once they are stored, so no signal handler's exception can take its place.
+    _raised_failure = ""
 
     def __init__(self, confirm: Confirm) -> None:
         self._is_manual = confirm == Confirm.MANUAL
@@ -146,13 +148,14 @@ class BaseWorker(Queries):
     ) -> MessageId:
         """Copies the payload and accepts the message, or raises the refusal, such as NoRoom.
 
-        With `expires`, it is never handed over later than that many seconds from now. Its
-        receiver sees the `tag`, of 64 bits. An `urgent` one passes any backlog of ordinary ones.
+        With `expires`, it is never handed over later than that many seconds from now, unless
+        its machine's clocks stood still and no neighbour has been heard since. Its receiver
+        sees the `tag`, of 64 bits. An `urgent` one passes any backlog of ordinary ones.
         """
         sent = (
             _native.try_send(self._live, peer, payload)
             if expires is None and tag == 0 and not urgent
-            else _native.send(self._live, peer, payload, 0, expires, tag, urgent)
+            else _native.send(self._live, peer, payload, 0, expiry_in(expires), tag, urgent)
         )
         if sent is None:
             raise self._refusal()
@@ -162,13 +165,14 @@ class BaseWorker(Queries):
         self, peer: int, payload: ReadableBuffer, timeout: float | None = None, *, tag: int = 0
     ) -> MessageId:
         """Sends a request whose deadline is `timeout` from now, or raises as `try_send` does."""
-        if (sent := _native.try_request(self._live, peer, payload, timeout, tag)) is None:
+        sent = _native.send_request(self._live, peer, payload, 0, expiry_in(timeout), tag)
+        if sent is None:
             raise self._refusal()
         return sent
 
     def try_take_reply(self, request: MessageId) -> Reply | None:
         """None while that request stays open. Otherwise it ends as `request` does."""
-        return _native.wait_for_reply(self._live, request, 0)
+        return _native.take_reply[self._live, request]
 
     def cancel_request(self, request: MessageId) -> None:
         """Ends a request whose reply is no longer wanted. It may still be handled."""
@@ -317,18 +321,19 @@ class BaseWorker(Queries):
             self._live = self._handle = None
 
     def _flushing(self, timeout: float | None) -> Steps:
-        """The native flush of a count that has failed goes on failing, so one that is cancelled or
-        overtaken loses no failure. Its words name the messages, and so tell one that is old."""
+        """The native worker keeps the last failure, so a flush that is interrupted or overtaken
+        loses none. Its words name the messages, and so tell one that is old."""
         waits = slices(timeout, UNFLUSHED)
-        count, raised_before = self.stats().sent, self._flush_failure
+        count, raised_before = self.stats().sent, self._raised_failure
         wait = 0.0
-        try:
+        with suppress(Undelivered):
             while not _native.flush_first(self._handle, count, wait):
                 wait = yield FLUSH, next(waits)
-        except Undelivered as error:
-            if str(error) != raised_before:
-                self._flush_failure = str(error)
-                raise
+        self._raise_failure_since(raised_before)
+
+    def _raise_failure_since(self, raised: str) -> None:
+        if (words := _native.flush_failure(self._handle)) != raised:
+            raise Undelivered(words)
 
     def _retiring(self, deadline: Deadline) -> Steps:
         """An attempt that has begun is finished, even after the deadline."""
@@ -392,6 +397,7 @@ class BaseWorker(Queries):
                     with suppress(Error):
                         _native.try_retire(self._handle)  # After it, the native close never waits.
                     if _native.close(self._handle):
+                        self._raise_failure_since(self._raised_failure)
                         closure.failure = failure
                 except Error as error:
                     closure.failure = type(error), str(error)

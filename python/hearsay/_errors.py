@@ -134,9 +134,9 @@ class Io(Error, OSError):
     code = "io"
 
 
-_BY_CODE = {kind.code: kind for kind in Error.__subclasses__() + Retryable.__subclasses__()}
+# The native module reads it too.
+BY_CODE = {kind.code: kind for kind in Error.__subclasses__() + Retryable.__subclasses__()}
 
 
 def from_code(code: str, message: str) -> Error:
-    """Called by the native module."""
-    return _BY_CODE[code](message or _BY_CODE[code].__doc__)
+    return BY_CODE[code](message or BY_CODE[code].__doc__)

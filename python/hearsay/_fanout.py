@@ -8,10 +8,12 @@ from typing import TYPE_CHECKING
 from . import _native
 from ._errors import Closed, Error, NoRoom, TimedOut, from_code
 from ._values import MessageId
-from ._waiting import ROOM_SLICE, Deadline, left_of, room_wait
+from ._waiting import ROOM_SLICE, Deadline, expiry_in, room_wait
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
+
+    from ._base_worker import BaseWorker
 
 NO_ROOM = "the channel has used its share of the send buffer"
 NO_ROOM_IN_TIME = "the channel had no room in time"
@@ -31,7 +33,7 @@ class Fanout:
         self.deadline = Deadline(timeout)
         self._payload = payload
         self._timeout = timeout
-        self._life = None if expires is None else Deadline(expires)
+        self._expiry = expiry_in(expires)
         self._how = tag, urgent
         self._found: dict[int, MessageId | Error] = {}
         self._left = list(range(len(self.peers)))  # The indices of the peers without room so far.
@@ -47,20 +49,20 @@ class Fanout:
         return max(0.0, min(ROOM_SLICE, self.deadline.left()))
 
     def attempt(
-        self, worker: object, wait: float, has_turn: Callable[[int], bool] = lambda peer: True
+        self, worker: BaseWorker, wait: float, has_turn: Callable[[int], bool] = lambda peer: True
     ) -> bool:
         """Returns whether the results are final. A peer whose turn has not come has no room."""
         found = self._found
         if not self._left:
             return True
-        if worker is None and found:  # Those that were sent must still be told of.
+        if worker._live is None and found:  # Those that were sent must still be told of.
             found.update((index, Closed("it has been closed")) for index in self._left)
             return True
         due = [index for index in self._left if has_turn(self.peers[index])]
         peers = [self.peers[index] for index in due]
         wait = room_wait(self._timeout, wait)
         ids, why = _native.send_to_all(
-            worker, peers, self._payload, wait, left_of(self._life), *self._how
+            worker._live, peers, self._payload, wait, self._expiry, *self._how
         )
         for index, id in zip(due, ids):
             found[index] = from_code(id, why) if isinstance(id, str) else id
@@ -70,7 +72,7 @@ class Fanout:
         if self._left and self.deadline.left() > 0:
             return False
         if self._left:
-            _native.count_refusals(worker, len(self._left))
+            _native.count_refusals(worker._handle, len(self._left))
         if self._timeout != 0:
             found.update((index, TimedOut(NO_ROOM_IN_TIME)) for index in self._left)
         return True

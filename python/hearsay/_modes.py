@@ -31,7 +31,7 @@ class Confirm(StrEnum, metaclass=_Modes):
     """How many messages may be unsettled, and which of them one `confirm` covers."""
 
     ONE_AT_A_TIME = auto()
-    """One. Until it is settled, a receive raises Unsettled."""
+    """One on each track. Until it is settled, a receive of that track raises Unsettled."""
     MANUAL = auto()
     """Any number, of one thread or task. A `confirm` covers that sender's earlier ones too."""
     INDIVIDUAL = auto()

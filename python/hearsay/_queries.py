@@ -12,6 +12,7 @@ from ._values import (
     Change,
     Claim,
     Coverage,
+    Doubt,
     ExactFreshest,
     Freshest,
     Health,
@@ -25,10 +26,11 @@ from ._values import (
     State,
     Status,
 )
-from ._waiting import open_patiently, slices, wait_readable
+from ._waiting import Deadline, open_patiently, pause, slices, wait_readable
 
 Path = str | os.PathLike[str]
 Self = TypeVar("Self")
+LONGEST_FIRST_WAIT = 2.0
 
 
 class Handle:
@@ -99,7 +101,7 @@ class Watch(Handle):
 
 
 class Queries(Handle):
-    """Answers never overstate, but may lag. Only reading a snapshot waits for the network."""
+    """Answers never overstate, but may lag. Only snapshots and `freshest_exact` wait."""
 
     @overload
     def knows(self, q: int, /) -> Stamp:
@@ -220,7 +222,15 @@ class Observer(BlockingQueries):
 
     def __init__(self, fleet: Path, machine: str = "", *, timeout: float | None = 10) -> None:
         names = os.fsencode(fleet), os.fsencode(machine)
+        deadline = Deadline(timeout)
         self._handle = open_patiently(lambda: _native.open_observer(*names), timeout)
+        # A large fleet's machines learn of holders only once somebody asks.
+        deadline, rest = Deadline(deadline.slice(LONGEST_FIRST_WAIT)), 0.01
+        while deadline.left() > 0 and any(
+            one.coverage.doubt is Doubt.AWAITED for one in self.freshest_all()
+        ):
+            pause(deadline.slice(rest))
+            rest *= 1.5
 
     def close(self) -> None:
         self._handle = None

@@ -29,10 +29,10 @@ class Deadline:
     def __init__(self, timeout: float | None) -> None:
         if timeout is not None and math.isnan(timeout):
             raise InvalidArgument("the timeout is NaN")
-        self._end = math.inf if timeout is None else time.monotonic() + timeout
+        self.end = math.inf if timeout is None else time.monotonic() + timeout
 
     def left(self) -> float:
-        return self._end - time.monotonic()
+        return self.end - time.monotonic()
 
     def slice(self, longest: float) -> float:
         return max(0.0, min(longest, self.left()))
@@ -42,8 +42,9 @@ def left_of(deadline: Deadline | None) -> float | None:
     return None if deadline is None else deadline.left()
 
 
-def life_of(seconds: float | None) -> Deadline | None:
-    return None if seconds is None else Deadline(seconds)
+def expiry_in(seconds: float | None) -> float | None:
+    """A moment of `time.monotonic`, which a pause before the native call cannot put off."""
+    return None if seconds is None else Deadline(seconds).end
 
 
 def room_wait(timeout: float | None, seconds: float = 0) -> float:
@@ -154,7 +155,7 @@ def _yielding(call: Callable[[], T]) -> T:
 
 def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
     """Repeats an attempt that does not wait for the agent."""
-    deadline, dying = Deadline(timeout), Deadline(DYING_TIME)
+    deadline, dying = Deadline(timeout), Deadline(None)
     has_collected = False
     while True:
         started = time.monotonic()
@@ -163,7 +164,7 @@ def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
         except (NoAgent, NameInUse) as error:
             if isinstance(error, NameInUse) and not has_collected:
                 # A worker that was dropped may be in a cycle of references, as with a traceback.
-                has_collected = True
+                has_collected, dying = True, Deadline(DYING_TIME)
                 gc.collect()
                 continue
             if deadline.left() <= 0 or (isinstance(error, NameInUse) and dying.left() <= 0):

@@ -17,7 +17,7 @@ from ._base_worker import (
     Steps,
     opener,
 )
-from ._errors import Closed, Empty, Error
+from ._errors import Closed, Empty, Error, Undelivered
 from ._fanout import Fanout
 from ._handlers import current_handler
 from ._modes import Confirm
@@ -30,8 +30,7 @@ from ._waiting import (
     SLICE,
     Deadline,
     Interests,
-    left_of,
-    life_of,
+    expiry_in,
     open_patiently,
     pause,
     room_wait,
@@ -92,17 +91,17 @@ class Worker(BaseWorker, BlockingQueries):
         urgent: bool = False,
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
-        life = None if expires is None else Deadline(expires)
+        expiry = None if expires is None else expiry_in(expires)
         sent = (
             _native.try_send(self._live, peer, payload)
-            if life is None and tag == 0 and not urgent
-            else _native.send(self._live, peer, payload, 0, left_of(life), tag, urgent)
+            if expiry is None and tag == 0 and not urgent
+            else _native.send(self._live, peer, payload, 0, expiry, tag, urgent)
         )
         if sent is None:
             waits = self._room_slices(timeout, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
                 wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
-                sent = _native.send(self._live, peer, payload, wait, left_of(life), tag, urgent)
+                sent = _native.send(self._live, peer, payload, wait, expiry, tag, urgent)
         return sent
 
     def send_to_all(
@@ -120,7 +119,7 @@ class Worker(BaseWorker, BlockingQueries):
         It waits up to `timeout` for the channels that have no room, and by default not at all.
         """
         fanout, wait = Fanout(peers, payload, timeout, expires, tag, urgent), 0.0
-        while not fanout.attempt(self._live, wait):
+        while not fanout.attempt(self, wait):
             wait = self._share_wait(Interest.ROOM, fanout.next_wait())
         return fanout.results
 
@@ -131,9 +130,9 @@ class Worker(BaseWorker, BlockingQueries):
 
         Raises Undelivered if it was never received. After TimedOut or Unanswered it may have been.
         """
-        life, waits = life_of(timeout), self._room_slices(timeout, POLL_SLICE)
-        while (sent := _native.try_request(self._live, peer, payload, left_of(life), tag)) is None:
-            pause(next(waits))
+        expiry, wait, waits = expiry_in(timeout), 0.0, self._room_slices(timeout, ROOM_SLICE)
+        while (sent := _native.send_request(self._live, peer, payload, wait, expiry, tag)) is None:
+            wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
         try:
             return self.wait_for_reply(sent)
         finally:
@@ -141,10 +140,12 @@ class Worker(BaseWorker, BlockingQueries):
 
     def wait_for_reply(self, request: MessageId) -> Reply:
         """The rest of `request`, after `try_request`."""
-        wait = 0.0
-        while (reply := _native.wait_for_reply(self._live, request, wait)) is None:
+        while (reply := _native.take_reply[self._live, request]) is None:
             # Another request's reply would keep the descriptor readable, so a greenlet polls.
-            wait = self._share_wait(0, POLL_SLICE) if shares_its_thread() else SLICE
+            if shares_its_thread():
+                pause(POLL_SLICE)
+            else:
+                _native.wait_for_result(self._live, request, SLICE)
         return reply
 
     def reply(
@@ -205,7 +206,11 @@ class Worker(BaseWorker, BlockingQueries):
 
         Raises TimedOut, Undelivered or OutcomesUnread.
         """
-        self._run(self._flushing(timeout))
+        try:
+            self._run(self._flushing(timeout))
+        except Undelivered as error:
+            self._raised_failure = error.args[0]
+            raise
 
     def leave_group(self, timeout: float | None = 10) -> None:
         """Gives its keys to the rest of its group, until it starts again. Raises NoAgent."""

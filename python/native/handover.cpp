@@ -31,6 +31,7 @@ struct Belongings {
   std::array<std::optional<hearsay_message>, 2>
       messages;  // A payload lasts until the next native receive.
   OwnedOutcomes outcomes{nullptr, hearsay_free};
+  std::string flush_failure;
 };
 
 Belongings& belongings_of(PyObject* handle) {
@@ -83,6 +84,19 @@ PyObject* receive_now(PyObject* arguments) {
                       });
 }
 
+PyObject* take_reply(PyObject* arguments) {
+  if (!PyTuple_Check(arguments) || PyTuple_Size(arguments) != 2)
+    return PyErr_Format(PyExc_TypeError, "expected 2 arguments");
+  hearsay_worker* worker = nullptr;
+  hearsay_message_id request{};
+  if (!read(PyTuple_GetItem(arguments, 0), worker) || !read(PyTuple_GetItem(arguments, 1), request))
+    return nullptr;
+  const hearsay_reply* reply = nullptr;
+  const hearsay_code code = hearsay_worker_try_take_reply(worker, request, &reply);
+  if (code != HEARSAY_OK) return code == HEARSAY_EMPTY ? none() : raise(code);
+  return to_python(reply);
+}
+
 PyObject* outcomes(PyObject* handle) {
   hearsay_worker* worker = nullptr;
   if (!read(handle, worker)) return nullptr;
@@ -122,6 +136,8 @@ PyObject* worker_capsule(hearsay_worker* worker) {
   return made;
 }
 
+std::string& flush_failure_of(PyObject* handle) { return belongings_of(handle).flush_failure; }
+
 bool add_handovers(PyObject* module) {
   PyType_Slot slots[] = {{Py_mp_subscript, reinterpret_cast<void*>(hand_over)}, {}};
   PyType_Spec spec{.name = "hearsay._native._Handover",
@@ -135,7 +151,7 @@ bool add_handovers(PyObject* module) {
     return made && PyModule_AddObjectRef(module, name, made.get()) == 0;
   };
   return type && add("try_receive", try_receive) && add("receive_now", receive_now) &&
-         add("outcomes", outcomes);
+         add("take_reply", take_reply) && add("outcomes", outcomes);
 }
 
 }  // namespace hearsay::python

@@ -261,8 +261,9 @@ class FreshestMaker {
           feed_ages_.get(one.feed_age_ns / 1'000, one.feed_age_ns, seconds(one.feed_age_ns)),
           one.behind));
     };
-    // An answer says the same of a worker in both of its rankings.
-    return holders_.get(one.worker, {subject, one.worker}, whole)();
+    // An answer says the same of a worker in both of its rankings, but for `feed_age`.
+    const Pair key{std::uint64_t{subject} << 32 | one.worker, one.feed_age_ns};
+    return holders_.get(one.worker, key, whole)();
   }
 
   std::map<std::pair<hearsay_doubt, bool>, Owned> coverages_;
@@ -291,14 +292,16 @@ bool import_classes() {
                              [](hearsay_fate fate) { return Owned(fate_of(fate)) != nullptr; });
 }
 
+// It runs no Python code, in which the exception of a signal handler could take this one's place.
 PyObject* raise(hearsay_code code, const char* message) {
-  // First, since the Python code below may run a call that replaces the last error's text.
-  const Owned sentence(text(message)());
-  const Owned make(sentence ? find_name("from_code") : nullptr);
-  if (!make) return nullptr;
-  const Owned error(
-      PyObject_CallFunction(make.get(), "sO", hearsay_code_name(code), sentence.get()));
-  if (error) PyErr_SetObject(reinterpret_cast<PyObject*>(Py_TYPE(error.get())), error.get());
+  const bool is_bare = *message == '\0';
+  // First, since a finalizer may make a call that replaces the last error's text.
+  Owned sentence(text(message)());
+  const Owned kinds(sentence ? find_name("BY_CODE") : nullptr);
+  const Owned kind(kinds ? PyMapping_GetItemString(kinds.get(), hearsay_code_name(code)) : nullptr);
+  if (!kind) return nullptr;
+  if (is_bare) sentence.reset(PyObject_GetAttrString(kind.get(), "__doc__"));
+  if (sentence) PyErr_SetObject(kind.get(), sentence.get());
   return nullptr;
 }
 

@@ -17,6 +17,9 @@ class AddressBook {
  public:
   // How long a dial waits for a lookup, if there is an earlier answer.
   static constexpr Time kLookupTimeout = 50 * kMillisecond;
+  // The C library reports only the last source that nsswitch.conf has, so an outage of the name
+  // server can look like a name that is gone. That is believed once dials have failed this long.
+  static constexpr Time kGoneAfter = 600 * kSecond;
 
   AddressBook(Resolver& resolver, Log& log) : resolver_(resolver), log_(log) {}
 
@@ -41,7 +44,8 @@ class AddressBook {
     SocketAddresses addresses;
     std::optional<Time> asked_at;      // While a lookup is under way.
     bool failing = false;              // The last lookup failed.
-    bool is_denied = false;            // With the answer that there is no such name.
+    Time denied_since = kEndOfTime;    // Each since has said that there is no such name,
+    bool is_gone = false;              // and that is `kGoneAfter` ago.
     std::optional<Time> sought_since;  // The first of a run of dials that have all failed.
     Time next_lookup_at = 0;
   };

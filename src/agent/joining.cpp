@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <random>
 
+#include "agent/given_entry.hpp"
+#include "agent/machine_folders.hpp"
 #include "agent/member_call.hpp"
 #include "agent/record_disk.hpp"
 #include "fleet/ports.hpp"
@@ -20,10 +23,39 @@ constexpr Time kAskAgainAfter = 100 * kMillisecond;
 // In a wide outage every machine asks, and each answer is a whole record.
 constexpr Time kFirstScoutingGap = 2 * kSecond;
 constexpr Time kLongestScoutingGap = 60 * kSecond;
+// Each that is off takes a second to ask.
+constexpr std::size_t kMostAcquaintances = 3;
 
 // If so, it was removed in between.
 bool is_another(const MachineEntry& before, const MachineEntry& now) {
   return before.id != now.id || before.reuses != now.reuses;
+}
+
+// Whether it is about this machine, so that no other member would answer better.
+bool is_about_self(const Error& error) {
+  return error.code == Errc::name_in_use || error.code == Errc::superseded ||
+         error.code == Errc::io;
+}
+
+Result<> try_listening(const Address& address) {
+  const auto held = resolve(address).and_then([](const auto& found) { return listen_on(found); });
+  return held ? Result<>() : fail(Errc::io, held.error().detail);
+}
+
+bool is_on_this_host(const std::string& text) {
+  Result<Address> address = parse_address(text);
+  if (!address) return false;
+  address->port = 0;
+  return !address->numeric || try_listening(*address);
+}
+
+// As when another host has stood in under its name.
+bool is_on_another_host(const MachineEntry& entry, const MachineEntry& given) {
+  if (entry.address == given.address && entry.listen == given.listen) return false;
+  Result<Address> place = parse_address(entry.listen);
+  if (place && place->is_wildcard()) place = parse_address(entry.address);
+  if (place) place->port = 0;
+  return !place.and_then(try_listening);
 }
 
 // An address may be stale, and lead to a stranger. So a refusal is final only if no other is left.
@@ -31,9 +63,13 @@ Result<Welcome> ask_each(std::span<const Address> members, const std::filesystem
                          const std::function<Introduce(const SocketAddress&)>& introduce_to,
                          const std::atomic<bool>& is_abandoned) {
   std::optional<Error> error;
+  std::map<std::string, std::string> first_member_by_cause;
   const auto note = [&](const std::string& member, Errc code, const Error& cause) {
-    if (!error || error->code != Errc::no_agent)
-      error = Error{code, fmt::format("cannot join through {}: {}", member, cause.message())};
+    if (!error || is_about_self({code}) ||
+        (error->code != Errc::no_agent && !is_about_self(*error)))
+      error = Error{code};
+    std::string& first = first_member_by_cause.try_emplace(cause.message(), member).first->second;
+    first = std::min(first, member);
   };
   SocketAddresses all;
   for (const Address& member : members) {
@@ -51,13 +87,23 @@ Result<Welcome> ask_each(std::span<const Address> members, const std::filesystem
     if (welcome || is_abandoned) return welcome;
     note(member.to_string(), welcome.error().code, welcome.error());
   }
-  return fail(error.value_or(Error{Errc::no_agent}));
+  std::string detail;
+  for (const auto& [cause, member] : first_member_by_cause)
+    detail +=
+        fmt::format("{} through {}: {}", detail.empty() ? "cannot join" : "; nor", member, cause);
+  return fail(error ? error->code : Errc::no_agent, detail);
+}
+
+auto read_stored_record(const std::filesystem::path& state, std::uint64_t fleet_id) {
+  const std::string bytes = RecordDisk(state).read().value_or("");
+  return consensus::load_record_file(as_bytes(bytes), fleet_id);
 }
 
 class Joiner {
  public:
-  Joiner(const JoinOptions& options, std::string name)
+  Joiner(const JoinOptions& options, std::string name, const decltype(AgentOptions::log)& log)
       : options_(options),
+        log_(log),
         key_file_(resolve_path(folder_of("./"), options.key_file)),
         state_dir_(options.state_dir.empty() ? key_file_.parent_path() / "fleet.state"
                                              : resolve_path(folder_of("./"), options.state_dir)),
@@ -69,18 +115,32 @@ class Joiner {
 
  private:
   Result<> read_options();
-  [[nodiscard]] bool has_record(const Fleet& fleet) const;
-  [[nodiscard]] bool is_as_given(const Fleet& fleet) const;
-  Result<MachineEntry> introduce(const SocketAddress& member, const SocketAddress& own);
+  [[nodiscard]] auto stored_record(const Fleet& fleet) const {
+    return read_stored_record(file_.parent_path(), fleet.id);
+  }
+  [[nodiscard]] std::vector<Address> some_acquaintances(const Fleet& fleet) const;
+  [[nodiscard]] MachineEntry given_at(const std::string& usual_address) const;
+  [[nodiscard]] MachineEntry last_given() const;
+  Result<Enrolment> introduce(const SocketAddress& member, bool is_trial, const SocketAddress& own);
+  Result<Welcome> ask_around(bool is_trial);
+  [[nodiscard]] Fleet with_own_paths(Fleet fleet) const;
+  [[nodiscard]] Result<Fleet> read_file(const Welcome& welcome) const;
+  [[nodiscard]] Result<> try_starting(const Welcome& trial) const;
+  [[nodiscard]] Result<Papers> keep(Fleet fleet, std::string record) const;
   [[nodiscard]] Result<Papers> keep(Welcome welcome) const;
+  [[nodiscard]] Result<Papers> go_on(const FleetRecord& record, std::string encoded) const;
+  Result<Papers> go_on_alone();
 
   const JoinOptions& options_;
+  const decltype(AgentOptions::log)& log_;
   const std::filesystem::path key_file_;
   const std::filesystem::path state_dir_;
   const std::filesystem::path file_;
   MachineEntry machine_;  // With only what the options give.
+  MachineEntry given_;    // With the defaults too, as it was last introduced.
   std::vector<Address> members_;
-  std::optional<Fleet> earlier_;  // The file from the last join.
+  std::optional<Fleet> earlier_;           // The file from the last join.
+  std::optional<std::uint64_t> fleet_id_;  // As in `Enrolment`.
   std::uint16_t spare_port_ = 0;
 };
 
@@ -105,106 +165,221 @@ Result<> Joiner::read_options() {
   return check_name(machine_.zone);
 }
 
-bool Joiner::has_record(const Fleet& fleet) const {
-  const std::string bytes = RecordDisk(file_.parent_path()).read().value_or("");
-  const auto stored = consensus::load_record_file(as_bytes(bytes), fleet.id);
-  const RecordedMachine* own = stored ? stored->record.machines.find(machine_.name) : nullptr;
-  return own != nullptr && !own->removed && own->id == fleet.machine(machine_.name)->id;
+std::vector<Address> Joiner::some_acquaintances(const Fleet& fleet) const {
+  std::vector<Address> known;
+  const auto stored = stored_record(fleet);
+  if (!stored) return known;
+  for (const RecordedMachine& other : stored->record.machines) {
+    if (other.retired || other.name == machine_.name) continue;
+    if (const Result<Address> address = parse_address(other.address)) known.push_back(*address);
+  }
+  std::ranges::shuffle(known, std::minstd_rand(static_cast<unsigned>(os::now())));
+  known.resize(std::min(known.size(), kMostAcquaintances));
+  return known;
 }
 
-bool Joiner::is_as_given(const Fleet& fleet) const {
-  const MachineEntry& own = *fleet.machine(machine_.name);
-  return fleet.key_file == key_file_ && fleet.state_dir == state_dir_ &&
-         (options_.run_dir.empty() ||
-          fleet.run_dir == resolve_path(folder_of("./"), options_.run_dir)) &&
-         (machine_.address.empty() || own.address == machine_.address) &&
-         own.listen == (machine_.listen.empty() ? own.address : machine_.listen) &&
-         own.metrics == machine_.metrics && own.zone == machine_.zone &&
-         own.short_lived == machine_.short_lived;
+MachineEntry Joiner::given_at(const std::string& usual_address) const {
+  MachineEntry given = machine_;
+  if (given.address.empty()) given.address = usual_address;
+  if (given.listen.empty()) given.listen = given.address;
+  return given;
 }
 
-// The port is tried first, so that no machine joins which then cannot start.
-Result<MachineEntry> Joiner::introduce(const SocketAddress& member, const SocketAddress& own) {
+// Where an earlier release has noted none, an option that is left out asks for no change.
+MachineEntry Joiner::last_given() const {
+  if (std::optional<MachineEntry> noted = load_given_entry(file_.parent_path())) return *noted;
+  MachineEntry own = *earlier_->machine(machine_.name);
+  if (machine_.metrics.empty()) own.metrics.clear();
+  if (machine_.zone.empty()) own.zone.clear();
+  own.short_lived &= machine_.short_lived;
+  return own;
+}
+
+Result<Enrolment> Joiner::introduce(const SocketAddress& member, bool is_trial,
+                                    const SocketAddress& own) {
   const Result<Address> theirs = parse_address(member.to_string());
   Result<Address> address = parse_address(own.to_string());
   if (!theirs || !address) return fail((theirs ? address : theirs).error());
-  MachineEntry machine = machine_;
   const bool shares_host = address->host == theirs->host || theirs->is_loopback();
-  if (shares_host && spare_port_ == 0 && machine.address.empty()) {
+  if (shares_host && spare_port_ == 0 && machine_.address.empty()) {
     Result<ReservedPort> port = ReservedPort::reserve();
     if (!port) return fail(port.error());
     spare_port_ = port->number();
     std::move(*port).linger();
   }
   address->port = shares_host ? spare_port_ : theirs->port;
-  if (!machine.address.empty()) address = parse_address(machine.address);
-  const Address listen = machine.listen.empty() ? *address : *parse_address(machine.listen);
-  const auto held = resolve(listen).and_then([](const auto& found) { return listen_on(found); });
-  if (!held) return fail(Errc::io, held.error().detail);
-  machine.address = address->to_string();
-  if (machine.listen.empty()) machine.listen = machine.address;
-  if (machine.metrics == machine.listen)
+  given_ = given_at(address->to_string());
+  if (const Result<> free = parse_address(given_.listen).and_then(try_listening); !free)
+    return fail(free.error());
+  if (given_.metrics == given_.listen)
     return fail(Errc::invalid_argument, "metrics need a port of their own");
-  return machine;
+  return Enrolment{given_, fleet_id_, is_trial};
 }
 
-Result<Papers> Joiner::keep(Welcome welcome) const {
+// The members that it was given may have left long ago, so it also tries those of its record.
+Result<Welcome> Joiner::ask_around(bool is_trial) {
+  const auto introduce_to = [&](const SocketAddress& member) {
+    return std::bind_front(&Joiner::introduce, this, member, is_trial);
+  };
+  Result<Welcome> welcome = ask_each(members_, key_file_, introduce_to, false);
+  if (welcome || is_about_self(welcome.error()) || !earlier_) return welcome;
+  Result<Welcome> second = ask_each(some_acquaintances(*earlier_), key_file_, introduce_to, false);
+  return std::move(second || is_about_self(second.error()) ? second : welcome);
+}
+
+Fleet Joiner::with_own_paths(Fleet fleet) const {
+  fleet.key_file = key_file_;
+  fleet.state_dir = state_dir_;
+  if (!options_.run_dir.empty()) fleet.run_dir = resolve_path(folder_of("./"), options_.run_dir);
+  return fleet;
+}
+
+Result<Fleet> Joiner::read_file(const Welcome& welcome) const {
   Result<Fleet> fleet = parse_fleet(welcome.fleet_file, file_);
   if (!fleet) return fail(Errc::incompatible, fleet.error().detail);
   if (fleet->machine(machine_.name) == nullptr)
     return fail(Errc::incompatible, "the member's answer lacks this machine");
-  const MachineEntry& own = *fleet->machine(machine_.name);
-  if (earlier_ && earlier_->id == fleet->id) {
-    fleet->settings = earlier_->settings;
-    fleet->access = earlier_->access;
-    fleet->run_dir = earlier_->run_dir;
-    // It was removed meanwhile, so its shared memory is another machine's.
-    const MachineEntry& before = *earlier_->machine(own.name);
-    if (is_another(before, own)) unlink(os::RunFolder{earlier_->run_dir_of(before)}.view().c_str());
-  }
-  fleet->key_file = key_file_;
-  fleet->state_dir = state_dir_;
-  if (!options_.run_dir.empty()) fleet->run_dir = resolve_path(folder_of("./"), options_.run_dir);
-  return os::make_private_folder(file_.parent_path())
-      .and_then([&] { return save_fleet(*fleet, file_); })
-      .and_then([&] { return LoadedFleet::load(file_); })
-      .map([&](LoadedFleet&& loaded) {
-        return Papers{std::move(loaded), std::move(welcome.record), members_};
+  return with_own_paths(std::move(*fleet));
+}
+
+// The fleet counts on a machine from the moment that it has joined.
+Result<> Joiner::try_starting(const Welcome& trial) const {
+  return read_file(trial)
+      .and_then([&](const Fleet& fleet) { return MachineFolders::take(fleet, given_); })
+      .and_then(
+          [&](const MachineFolders& folders) { return save_given_entry(folders.state, given_); })
+      .and_then([&] {
+        return given_.metrics.empty() ? Result<>()
+                                      : parse_address(given_.metrics).and_then(try_listening);
       });
+}
+
+Result<Papers> Joiner::keep(Fleet fleet, std::string record) const {
+  fleet = with_own_paths(std::move(fleet));
+  if (const Result<> saved = fleet == earlier_ ? Result<>() : save_fleet(fleet, file_); !saved)
+    return fail(saved.error());
+  // Without it, the next start only asks for the same change again.
+  std::ignore = save_given_entry(file_.parent_path(), given_);
+  return LoadedFleet::load(file_).map([&](LoadedFleet&& loaded) {
+    return Papers{std::move(loaded), std::move(record), members_};
+  });
+}
+
+Result<Papers> Joiner::keep(Welcome welcome) const {
+  Result<Fleet> fleet = read_file(welcome);
+  if (!fleet) return fail(fleet.error());
+  if (earlier_ && earlier_->id == fleet->id) {
+    const MachineEntry& before = *earlier_->machine(machine_.name);
+    if (is_another(before, *fleet->machine(machine_.name))) {
+      // It was removed meanwhile, so its shared memory is another machine's.
+      unlink(os::RunFolder{earlier_->run_dir_of(before)}.view().c_str());
+    } else if (const auto record = consensus::decode_record(as_bytes(welcome.record))) {
+      return go_on(*record, std::move(welcome.record));
+    }
+    // It has missed the members' edits. But it gets its old workers back, which must still fit.
+    for (const auto bound : {&Settings::agent_memory, &Settings::worker_memory})
+      fleet->settings.*bound = std::max(fleet->settings.*bound, earlier_->settings.*bound);
+    fleet->run_dir = earlier_->run_dir;
+    if (fleet->settings != earlier_->settings || fleet->access != earlier_->access) {
+      const std::string old = file_.native() + ".old";
+      if (const Result<> saved = save_fleet(*earlier_, old); !saved) return fail(saved.error());
+      log_(LogLevel::warning,
+           "as a new machine, it takes the fleet's settings: its last are in " + old);
+    }
+  }
+  return keep(std::move(*fleet), std::move(welcome.record));
+}
+
+// As the machine that it was. Its file proposes what has changed, whenever the record can follow.
+Result<Papers> Joiner::go_on(const FleetRecord& record, std::string encoded) const {
+  Fleet fleet = *earlier_;
+  MachineEntry& own = *std::ranges::find(fleet.machines, machine_.name, &MachineEntry::name);
+  MachineEntry latest = own;
+  if (const MachineEntry* recorded = record.machines.find(own.id);
+      recorded != nullptr && recorded->edits >= own.edits) {
+    if (recorded->edits > own.edits) latest.take_addresses_of(*recorded);
+    latest.zone = recorded->zone;
+    latest.short_lived = recorded->short_lived;
+    latest.edits = recorded->edits;
+    if (std::ranges::any_of(fleet.machines, &MachineEntry::witness))
+      latest.witness = recorded->witness && !own.retired;
+  }
+  MachineEntry wanted = with_changes(latest, last_given(), given_);
+  if (is_on_another_host(wanted, given_)) {
+    wanted.take_addresses_of(given_);
+    wanted.edits = latest.edits + 1;
+  }
+  if (wanted != latest || wanted.listen != own.listen || wanted.metrics != own.metrics)
+    own = wanted;
+  return keep(std::move(fleet), std::move(encoded));
+}
+
+Result<Papers> Joiner::go_on_alone() {
+  given_ = given_at(last_given().address);
+  return stored_record(*earlier_).and_then(
+      [&](const auto& stored) { return go_on(stored.record, ""); });
 }
 
 Result<Papers> Joiner::join() {
   if (const Result<> valid = read_options(); !valid)
     return fail(Errc::invalid_argument, valid.error().detail);
-  std::optional<Papers> kept;
-  if (Result<LoadedFleet> loaded = LoadedFleet::load(file_);
-      loaded && loaded->fleet.machine(machine_.name) != nullptr) {
-    earlier_ = loaded->fleet;
-    const MachineEntry& own = *earlier_->machine(machine_.name);
-    spare_port_ = parse_address(own.address)->port;
-    if (is_as_given(*earlier_) && has_record(*earlier_))
-      kept = {.loaded = std::move(*loaded), .members = members_};
-    // Only a boot can have changed its address, and workers wait for a restart.
-    if (kept && access(os::RunFolder{earlier_->run_dir_of(own)}.view().c_str(), F_OK) == 0)
-      return std::move(*kept);
-  }
-  const auto introduce_to = [this](const SocketAddress& member) {
-    return std::bind_front(&Joiner::introduce, this, member);
+  bool is_member = false;
+  // Only the way to a member shows a new address.
+  const auto can_go_on_alone = [&] {
+    return is_member && (!machine_.address.empty() || is_on_this_host(last_given().address));
   };
+  // A file with a mistake still has this machine's own settings.
+  if (access(file_.c_str(), F_OK) == 0) {
+    Result<Fleet> loaded = load_fleet(file_);
+    if (!loaded) return fail(loaded.error());
+    if (loaded->machine(machine_.name) != nullptr) earlier_ = std::move(*loaded);
+  }
+  if (earlier_) {
+    const MachineEntry& own = *earlier_->machine(machine_.name);
+    spare_port_ = parse_address(last_given().address).value_or(Address()).port;
+    if (const auto stored = stored_record(*earlier_); stored && stored->record.entry != 0) {
+      fleet_id_ = earlier_->id;
+      const RecordedMachine* recorded = stored->record.machines.find(own.name);
+      is_member = recorded != nullptr && !recorded->removed && recorded->id == own.id;
+    }
+    // Workers wait for a restart. But a change must build on the latest entry.
+    const MachineEntry last = last_given();
+    const bool is_as_before = with_changes(last, last, given_at(last.address)) == last;
+    const std::filesystem::path view = os::RunFolder{earlier_->run_dir_of(own)}.view();
+    if (access(view.c_str(), F_OK) == 0 && is_as_before && can_go_on_alone()) return go_on_alone();
+  }
   for (const Time until = os::time_after(options_.timeout);;) {
-    Result<Welcome> welcome = ask_each(members_, key_file_, introduce_to, false);
+    const Result<> tried =
+        earlier_ ? Result<>()
+                 : ask_around(true).and_then(std::bind_front(&Joiner::try_starting, this));
+    Result<Welcome> welcome = tried.and_then([&] { return ask_around(false); });
     if (welcome) return keep(std::move(*welcome));
-    if (kept && welcome.error().code != Errc::name_in_use) return std::move(*kept);
-    if (!welcome.error().retryable() || os::now() >= until) return fail(welcome.error());
+    const Error& error = welcome.error();
+    // The last agent may not have let go of the port yet, which the start waits for.
+    if ((!is_about_self(error) || error.code == Errc::io) && can_go_on_alone()) {
+      log_(LogLevel::warning, error.message() + "; starting by the record on the disk");
+      return go_on_alone();
+    }
+    if (!error.retryable() || os::now() >= until) return fail(error);
     os::sleep_until(os::now() + kAskAgainAfter);
   }
+}
+
+// Another machine's file may have moved it, and it must listen before it can follow the record.
+void follow_own_move(Fleet& file, const std::string& name) {
+  const auto own = std::ranges::find(file.machines, name, &MachineEntry::name);
+  if (own == file.machines.end() || is_on_this_host(own->listen)) return;
+  const auto stored = read_stored_record(file.state_dir_of(*own), file.id);
+  const MachineEntry* recorded = stored ? stored->record.machines.find(name) : nullptr;
+  if (recorded != nullptr && recorded->edits > own->edits) own->take_addresses_of(*recorded);
 }
 
 }  // namespace
 
 Result<Papers> get_papers(const AgentOptions& options) {
-  if (options.join) return Joiner(*options.join, options.machine).join();
-  return LoadedFleet::load(options.fleet).map([](LoadedFleet&& loaded) {
+  if (options.join) return Joiner(*options.join, options.machine, options.log).join();
+  return LoadedFleet::load(options.fleet).map([&](LoadedFleet&& loaded) {
+    follow_own_move(loaded.fleet, options.machine);
     return Papers{std::move(loaded)};
   });
 }
@@ -221,7 +396,7 @@ void Scout::tend(const Fleet& fleet, const MachineEntry& own, const RecordServic
   thread_.post(
       [this, own, id = fleet.id, key_file = fleet.key_file, entry = record.current().entry] {
         const auto introduce_to = [&](const SocketAddress&) {
-          return [&](const SocketAddress&) { return own; };
+          return [&](const SocketAddress&) { return Enrolment{own, id}; };
         };
         const Result<Welcome> welcome = ask_each(members_, key_file, introduce_to, is_abandoned_);
         is_asking_ = false;

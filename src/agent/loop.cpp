@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 
 #include "agent/disposal.hpp"
+#include "agent/leave_order.hpp"
 #include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "fleet/create.hpp"
@@ -165,14 +166,16 @@ Result<> Loop::listen_and_start(Parts& parts) {
   if (!run_lock) return fail(run_lock.error());
   auto options = describe_host(folders_);
   if (!options) return fail(options.error());
-  if (const Fleet& file = parts.loaded.fleet;
-      machine_.id != file.machines.front().id || unlink(mark_of_novelty(file).c_str()) != 0)
-    options->tuning.record.founding_wait = 3 * kSecond;
+  novelty_ = mark_of_novelty(parts.loaded.fleet, machine_);
+  const bool is_new = access(novelty_.c_str(), F_OK) == 0;
+  options->tuning.record.check_gap = 2 * kSecond;
+  options->tuning.record.founding_wait = 3 * kSecond;
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);
   options->given_record = as_bytes(parts.given_record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
+  if (is_new) host_.node().record().note_novelty();
   file_read_at_ = parts.loaded.version.current_at;
   host_.keep_copy(parts.loaded.file, std::move(parts.loaded.text));
 
@@ -222,6 +225,8 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
     host_.tend(now);
     const Wait wait = node.turn(now);
     if (node.failure()) break;
+    if (!novelty_.empty() && node.record().current().entry != 0)
+      unlink(std::exchange(novelty_, {}).c_str());
     if (file_read_at_ != 0 && node.has_judged_file())
       host_.files().view().header->file_judged_at.store(std::exchange(file_read_at_, 0));
     if (const auto taken = take_input(wait); !taken) failure_ = taken.error();
@@ -230,6 +235,7 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
   node.stop(os::now());
   if (!failure_) return {};
   if (failure_->code != Errc::evicted) return fail(*failure_);
+  answer_leave_order(folders_.run);
   // No agent will use it again, and clients must not wait there.
   std::error_code ignored;
   std::filesystem::remove_all(folders_.run.path, ignored);
@@ -355,7 +361,7 @@ void Loop::on_recovery_order() {
 
 void Loop::on_leave_order(bool stands) {
   is_leaving_ = stands;
-  host_.node().order_to_leave(stands);
+  host_.node().order_to_leave(stands && may_follow_leave_order(folders_.run, host_.files().view()));
 }
 
 void Loop::follow_own_entry() {

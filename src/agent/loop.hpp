@@ -59,7 +59,8 @@ class Loop final : public FileEvents {
   SystemHost host_;
   std::unique_ptr<MetricsPort> metrics_port_;
   std::unique_ptr<FileWatcher> file_watcher_;
-  std::unique_ptr<Scout> scout_;  // If the machine joined by itself.
+  std::unique_ptr<Scout> scout_;   // If the machine joined by itself.
+  std::filesystem::path novelty_;  // The mark that `init` may have left, until there is a record.
 
   std::array<epoll_event, 256> events_{};
   Time alarm_at_ = kEndOfTime;  // Until its event is taken.

@@ -44,6 +44,12 @@ Result<> move_between(const std::filesystem::path& from, const std::filesystem::
   return {};
 }
 
+// Its fleet's run folder may outlast the other's visit. If this fails, its messages fail back.
+void move_spill(const std::filesystem::path& from, const std::filesystem::path& to) {
+  std::error_code ignored;
+  std::filesystem::rename(from, to, ignored);
+}
+
 // Each block says whose it is. A file can have those of several fleets, since version 0.3 let the
 // next one take it over.
 Result<> reclaim_copies(const std::filesystem::path& state, std::uint64_t fleet_id) {
@@ -104,6 +110,7 @@ Result<std::optional<std::filesystem::path>> MachineFolders::switch_to(
   if (const auto head = Floors::head_of(as_bytes(*record)); head && head->fleet_id != fleet_id) {
     aside = folder_of(head->fleet_id);
     moved = os::make_folders(*aside)
+                .map([&] { move_spill(spill_folder(), *aside / spill_folder().filename()); })
                 .and_then([&] { return move_between(state, *aside, kCopiesName); })
                 .and_then([&] { return move_between(state, *aside, RecordDisk::kName); })
                 .and_then([&] { return move_between(state, *aside, kRecordName); });
@@ -114,6 +121,7 @@ Result<std::optional<std::filesystem::path>> MachineFolders::switch_to(
       .and_then([&] { return move_between(own, state, RecordDisk::kName); })
       .and_then([&] { return reclaim_copies(state, fleet_id); })
       .map([&] {
+        move_spill(own / spill_folder().filename(), spill_folder());
         rmdir(own.c_str());
         return aside;
       });

@@ -58,9 +58,9 @@ Result<Welcome> ask_to_join(const SocketAddress& member, const TlsContext& tls,
   if (const auto ready = await_socket(*poller, kConnectWithin, is_abandoned); !ready)
     return fail(ready.error());
   if (const int error = connect_error(connection.socket()); error != 0) return unreached(error);
-  return introduce(local_address(connection.socket())).and_then([&](const MachineEntry& machine) {
+  return introduce(local_address(connection.socket())).and_then([&](const Enrolment& enrolment) {
     Buffer question;
-    put_enrolment(question, machine);
+    put_enrolment(question, enrolment);
     return converse(connection, *poller, question.bytes(), is_abandoned);
   });
 }

@@ -10,7 +10,7 @@
 namespace hearsay::agent {
 
 // Says who is joining, given this host's end of the connection.
-using Introduce = std::function<Result<MachineEntry>(const SocketAddress& own)>;
+using Introduce = std::function<Result<Enrolment>(const SocketAddress& own)>;
 
 // Fails with `no_agent` if that member, or another, may yet answer better. So it does at once
 // when `is_abandoned` is set.

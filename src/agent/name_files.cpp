@@ -8,6 +8,7 @@
 #include "base/bytes.hpp"
 #include "fleet/files.hpp"
 #include "fleet/name_table.hpp"
+#include "fleet/save.hpp"
 
 namespace hearsay::agent {
 
@@ -46,8 +47,24 @@ Result<> NameFiles::write_whole(const Fleet& fleet, std::uint64_t digest, std::u
   });
 }
 
+// Only `fleet show` needs it, so a full run folder fails nothing else.
+void NameFiles::write_setup(const Fleet& fleet) {
+  Fleet setup = fleet.with_entries_of(
+      {.machines = {{.name = "none", .address = "localhost:1", .witness = true}}});
+  setup.written = {};
+  if (setup == setup_) return;
+  const std::filesystem::path file = folder_.setup();
+  if (write_config_like(folder_.view(), file, format_fleet(setup, file), Outlasts::process)) {
+    setup_ = std::move(setup);
+  } else {
+    setup_.reset();
+    unlink(file.c_str());
+  }
+}
+
 Result<> NameFiles::publish(const Fleet& fleet, std::uint64_t digest, const FleetNews& news,
                             std::uint64_t in_force) {
+  write_setup(fleet);
   if (in_force == last_ && append(fleet.id, digest, news)) return {};
   return write_whole(fleet, digest, in_force);
 }

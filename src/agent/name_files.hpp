@@ -20,6 +20,7 @@ class NameFiles {
   [[nodiscard]] std::optional<Fleet> read(std::uint64_t digest) const;
 
  private:
+  void write_setup(const Fleet& fleet);
   bool append(std::uint64_t fleet_id, std::uint64_t digest, const FleetNews& news);
   Result<> write_whole(const Fleet& fleet, std::uint64_t digest, std::uint64_t in_force);
 
@@ -29,6 +30,7 @@ class NameFiles {
   std::size_t room_ = 0;    // For entries. Every client that opens it must read all of those.
   std::uint64_t last_ = 0;  // The digests that name a file.
   std::uint64_t before_last_ = 0;
+  std::optional<Fleet> setup_;  // As it was last written.
 };
 
 }  // namespace hearsay::agent

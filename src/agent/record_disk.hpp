@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <hearsay/types.hpp>
 
+#include "os/folders.hpp"
+
 namespace hearsay::agent {
 
 class RecordDisk {
@@ -13,14 +15,15 @@ class RecordDisk {
   explicit RecordDisk(const std::filesystem::path& state_folder) : file_(state_folder / kName) {}
 
   // Empty if none was ever stored.
-  [[nodiscard]] Result<std::string> read() const;
-  // Both sync. The second fails if the file is not of the size that the last call left.
+  [[nodiscard]] Result<std::string> read();
+  // Both sync. The second fails if the file is not of the size that the last call left. With no
+  // bytes it only looks, and fails if the file has been touched at all.
   Result<> replace(std::string_view bytes);
   Result<> append(std::string_view bytes);
 
  private:
   std::filesystem::path file_;
-  off_t size_ = 0;
+  os::FileVersion left_;  // As the last call left it.
 };
 
 }  // namespace hearsay::agent

@@ -42,6 +42,7 @@ Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
 Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
   const Result<std::byte*> memory = map_once(state_, folder_.state(), bytes, bytes);
   if (!memory) return fail(memory.error());
+  if (!state_guard_) state_guard_.emplace(*state_);
   // It is made after `publish_names` has shared the files that were there.
   return sharing_.apply(folder_, folder_.state()).map([&] { return *memory; });
 }
@@ -83,8 +84,10 @@ const os::Mapping& SharedFiles::mapping_of(std::span<std::byte> part) const {
 
 void SharedFiles::release(std::span<std::byte> part) {
   if (part.empty()) return;
-  if (!view_ || !view_->contains(part.data())) return mapping_of(part).release(part);
-  View(view_->data()).header->arena_round.fetch_add(1);
+  const bool is_of_arena = view_ && view_->contains(part.data()) &&
+                           part.data() < view().arena + view().header->geometry.matrix_bytes;
+  if (!is_of_arena) return mapping_of(part).release(part);
+  view().header->arena_round.fetch_add(1);
   view_->unmap_pages(part);
   release_arena();
 }
@@ -147,6 +150,7 @@ std::shared_ptr<void> SharedFiles::remove_all() {
   unlink(folder_.view().c_str());
   view_.reset();
   unlink(folder_.state().c_str());
+  state_guard_.reset();
   state_.reset();
   os::remove_entries(folder_.path, [](const std::filesystem::path& file) {
     return file.extension() == os::RunFolder::kMailboxExtension;

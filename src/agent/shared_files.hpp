@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/cut_guard.hpp"
 #include "agent/name_files.hpp"
 #include "agent/sharing.hpp"
 #include "ipc/view.hpp"
@@ -27,7 +28,7 @@ class SharedFiles {
   Result<std::byte*> map_state(std::size_t bytes);
   // The mapping that a part of shared memory is in.
   [[nodiscard]] const os::Mapping& mapping_of(std::span<std::byte> part) const;
-  // A part of the view is released only once no client can be about to read it: see `ArenaHold`.
+  // A part of the arena is released only once no client can be about to read it: see `ArenaHold`.
   void release(std::span<std::byte> part);
   // Call often.
   void tend(Time now) {
@@ -43,6 +44,11 @@ class SharedFiles {
   [[nodiscard]] std::shared_ptr<void> remove_all();
 
   [[nodiscard]] bool is_open(WorkerId worker) const;
+  [[nodiscard]] bool has(const std::string& name) const {
+    std::error_code error;
+    return name.find('/') == std::string::npos &&
+           std::filesystem::exists(folder_.path / name, error);
+  }
   void wake_futex(WorkerId worker) const;
   void ring_bell(WorkerId worker) const;
   void wake_desks() const;
@@ -56,6 +62,7 @@ class SharedFiles {
     os::Mapping memory;
     os::LockFile lock;
     os::Bell bell;
+    CutGuard guard{memory};
     const MailboxHeader* header = nullptr;  // Once the file is long enough.
   };
   using Residents = std::map<WorkerId, Resident>;
@@ -70,6 +77,7 @@ class SharedFiles {
   Sharing sharing_;
   std::optional<os::Mapping> view_;
   std::optional<os::Mapping> state_;
+  std::optional<CutGuard> state_guard_;  // Workers may write it, as they may mailboxes.
   std::optional<os::AskBoard> ask_board_;
   std::optional<os::AskDoors> ask_doors_;  // Only for a fleet that has an observer group.
   std::size_t doors_ = 0;

@@ -62,11 +62,14 @@ void SystemHost::store(const StoreJob& job) {
     Result<> result = job.file == StoredFile::incarnations ? folders_.store_record(copy)
                       : job.appends                        ? record_disk_.append(copy)
                                                            : record_disk_.replace(copy);
-    loop_.post([this, result = std::move(result), spent = os::now() - start] {
-      ++node_->metrics().syncs;
-      node_->metrics().sync_microseconds += static_cast<std::uint64_t>(spent / kMicrosecond);
-      node_->on_stored(result, os::now());
-    });
+    loop_.post(
+        [this, result = std::move(result), spent = os::now() - start, syncs = !copy.empty()] {
+          if (syncs) {
+            ++node_->metrics().syncs;
+            node_->metrics().sync_microseconds += static_cast<std::uint64_t>(spent / kMicrosecond);
+          }
+          node_->on_stored(result, os::now());
+        });
   });
 }
 

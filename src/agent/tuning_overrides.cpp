@@ -17,6 +17,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
   NetworkTuning& tuning = all.network;
   return {{"resumption_delay", &all.transport.resumption_delay},
           {"resumption_round", &all.transport.resumption_round},
+          {"most_contacts", &all.residents.most_contacts},
           {"standing_time", &tuning.links.standing_time},
           {"harmless_stall", &tuning.links.harmless_stall},
           {"frames_per_core", &tuning.cpu.frames_per_core},

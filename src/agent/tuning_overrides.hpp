@@ -1,4 +1,5 @@
-// Lets a benchmark try other shapes and pacing without another build. See docs/operations.md.
+// Lets a benchmark try other shapes and pacing without another build. See
+// docs/reference/operations.md.
 #pragma once
 
 #include <hearsay/types.hpp>

@@ -11,9 +11,11 @@ Result<> Levels::check(Level level, std::string_view who) const {
   if (level > newest)
     return fail(Errc::incompatible,
                 start + " ends at level " + std::to_string(newest) + ": upgrade it");
-  return fail(Errc::incompatible,
-              start + " begins at level " + std::to_string(oldest) +
-                  ": first upgrade to the release before, and run `hearsay fleet finalize`");
+  const char* const cure =
+      level < kFirstLevel
+          ? ": stop the whole fleet, and upgrade every machine"
+          : ": first upgrade to the release before, and run `hearsay fleet finalize`";
+  return fail(Errc::incompatible, start + " begins at level " + std::to_string(oldest) + cure);
 }
 
 Result<> Levels::check_peer(Level own, Level peers, Level peers_newest) const {

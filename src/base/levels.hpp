@@ -9,13 +9,13 @@ namespace hearsay {
 
 using Level = std::uint16_t;
 
-// That of 0.5.0, and of any record that has not been raised.
-inline constexpr Level kFirstLevel = 6;
+// That of any record that has not been raised. To come from a lower one, the whole fleet stops.
+inline constexpr Level kFirstLevel = 7;
 
 // What an agent can read and write. Only tests have others than these.
 struct Levels {
-  Level oldest = 6;
-  Level newest = 6;
+  Level oldest = 7;
+  Level newest = 7;
 
   // Whether `who`, which has these, can run in a fleet at that level. Fails with `incompatible`.
   [[nodiscard]] Result<> check(Level level, std::string_view who) const;

@@ -65,6 +65,7 @@
     "Segments sent another way because their link was late or had closed")                         \
   X(copies_lacking, false, "Sets of this machine or its workers that lack a sound member")         \
   X(copies_awaited, false, "Above 0 while some set cannot count on this machine's disk")           \
+  X(copies_unclaimed, false, "Versions on this disk whose workers the fleet does not have")        \
   X(copies_damaged, true, "Synced versions that this machine could not read back")                 \
   X(copy_file_bytes, false, "The length of the file that keeps published state")                   \
   X(copy_syncs, true, "Groups of versions written and synced")                                     \

@@ -8,13 +8,16 @@ using namespace hearsay::c;
 
 namespace {
 
+Result<MessageId> timed_out_if_full(Result<MessageId> sent) {
+  if (!sent && sent.error().code == Errc::no_room) sent = fail(Errc::timed_out);
+  return sent;
+}
+
 // One that does not wait must claim no room, even for a binding whose waits are made of slices.
 Result<MessageId> send_within(Worker& worker, WorkerId peer, Bytes payload, int64_t timeout_ns,
                               const SendOptions& options) {
   if (timeout_ns != 0) return worker.send(peer, payload, deadline(timeout_ns), options);
-  Result<MessageId> sent = worker.try_send(peer, payload, options);
-  if (!sent && sent.error().code == Errc::no_room) sent = fail(Errc::timed_out);
-  return sent;
+  return timed_out_if_full(worker.try_send(peer, payload, options));
 }
 
 Result<SendOptions> send_options_of(const hearsay_send_options* given) {
@@ -23,13 +26,14 @@ Result<SendOptions> send_options_of(const hearsay_send_options* given) {
     return fail(Errc::invalid_argument, "the options' size is not that of hearsay_send_options");
   const Bytes later = bytes(given, given->size).subspan(sizeof *given);
   if (std::ranges::count(later, std::byte{}) != std::ssize(later) ||
-      given->flags > (HEARSAY_SEND_EXPIRING | HEARSAY_SEND_URGENT))
+      given->flags > (HEARSAY_SEND_EXPIRING | HEARSAY_SEND_URGENT | HEARSAY_SEND_EXPIRING_AT))
     return fail(Errc::invalid_argument, "an option is set that this version does not know");
-  return SendOptions{.expires = (given->flags & HEARSAY_SEND_EXPIRING) != 0
-                                    ? deadline(given->lifetime_ns)
-                                    : kNever,
-                     .tag = given->tag,
-                     .urgent = (given->flags & HEARSAY_SEND_URGENT) != 0};
+  Deadline expires = kNever;
+  if ((given->flags & HEARSAY_SEND_EXPIRING) != 0) expires = deadline(given->lifetime_ns);
+  if ((given->flags & HEARSAY_SEND_EXPIRING_AT) != 0 && given->lifetime_ns >= 0)
+    expires = Deadline(Duration(given->lifetime_ns));
+  return SendOptions{
+      .expires = expires, .tag = given->tag, .urgent = (given->flags & HEARSAY_SEND_URGENT) != 0};
 }
 
 hearsay_send_options expiring_in(int64_t lifetime_ns) {
@@ -154,6 +158,30 @@ hearsay_code hearsay_worker_try_request(hearsay_worker* worker, hearsay_worker_i
   return guard([&] {
     return store(object(worker)->try_request(peer, bytes(payload, size), deadline(timeout_ns), tag),
                  request);
+  });
+}
+
+hearsay_code hearsay_worker_send_request(hearsay_worker* worker, hearsay_worker_id peer,
+                                         const void* payload, size_t size, int64_t timeout_ns,
+                                         const hearsay_send_options* options,
+                                         hearsay_message_id* request) {
+  return guard([&] {
+    return send_options_of(options).and_then([&](const SendOptions& how) {
+      Worker& asker = *object(worker);
+      const Bytes question = bytes(payload, size);
+      return store(timeout_ns == 0
+                       ? timed_out_if_full(asker.try_request(peer, question, how.expires, how.tag))
+                       : asker.stepwise().send_request(peer, question, how.expires, how.tag,
+                                                       deadline(timeout_ns)),
+                   request);
+    });
+  });
+}
+
+hearsay_code hearsay_worker_wait_for_result(hearsay_worker* worker, hearsay_message_id request,
+                                            int64_t timeout_ns) {
+  return guard([&] {
+    return object(worker)->stepwise().wait_for_result(from_c(request), deadline(timeout_ns));
   });
 }
 

@@ -2,6 +2,7 @@
 #include "c/boundary.hpp"
 #include "c/convert.hpp"
 #include "client/admission.hpp"
+#include "client/interrupter.hpp"
 
 using namespace hearsay;
 using namespace hearsay::c;
@@ -165,6 +166,12 @@ void hearsay_worker_begin_close(hearsay_worker* worker) {
 
 hearsay_code hearsay_worker_try_retire(hearsay_worker* worker) {
   return guard([&] { return object(worker)->stepwise().try_retire(); });
+}
+
+hearsay_interrupter hearsay_set_interrupter(hearsay_interrupter interrupter) {
+  const Interrupter earlier =
+      std::exchange(this_threads_interrupter, {interrupter.has_given_up, interrupter.context});
+  return {earlier.has_given_up, earlier.context};
 }
 
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest) {

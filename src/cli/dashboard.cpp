@@ -24,7 +24,7 @@ Exit run(const Options& options) {
   std::mutex names_mutex;
   const auto machine_name = [&](MachineId id) {
     const std::scoped_lock lock(names_mutex);
-    if (names.fleet().machine(id) == nullptr) names.reload();
+    names.reload();
     return names.machine(id);
   };
   const auto worker_name = [&](WorkerId id) {
@@ -49,7 +49,12 @@ Exit run(const Options& options) {
   }
   fmt::print("Dashboard at {} (Ctrl-C stops it)\n", dashboard->url());
   flush_output();
-  while (!stop_requested()) std::this_thread::sleep_for(kStopCheckInterval);
+  while (!stop_requested()) {
+    std::this_thread::sleep_for(kStopCheckInterval);
+    // The history outlasts the names of workers that come and go while no page is open.
+    const std::scoped_lock lock(names_mutex);
+    names.reload();
+  }
   return Exit::ok;
 }
 

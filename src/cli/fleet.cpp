@@ -14,6 +14,8 @@
 #include "fleet/save.hpp"
 #include "fleet/text.hpp"
 #include "os/accounts.hpp"
+#include "os/clock.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -34,23 +36,27 @@ struct Options {
   bool json = false;
 };
 
-// Whether the agent has all that the file asks for by a name, a count or a retirement.
+// Whether the agent has all that the file asks for.
 template <class Entry>
 bool has_taken_up(const std::vector<Entry>& in_force, const std::vector<Entry>& listed) {
   const auto progress = [](const Entry& entry) {
+    const auto common = std::tie(entry.id, entry.name, entry.edits, entry.retired);
     if constexpr (std::is_same_v<Entry, WorkerEntry>) {
-      return std::tie(entry.id, entry.name, entry.edits, entry.retired, entry.moves, entry.machine);
+      return std::tuple(common, entry.moves, entry.machine, entry.optional, entry.group.text());
     } else {
-      return std::tie(entry.id, entry.name, entry.edits, entry.retired, entry.written_off);
+      return std::tuple(common, entry.written_off, entry.short_lived, std::string_view(entry.zone));
     }
   };
   return std::ranges::includes(in_force, listed, {}, progress, progress);
 }
 
-void say_what_follows(const Fleet& edited, const std::string& file) {
-  const std::optional<Fleet> running = fleet_in_force(file);
-  if (running && has_taken_up(running->machines, edited.machines) &&
-      has_taken_up(running->workers, edited.workers)) {
+void say_what_follows(const Fleet& edited, const Options& options) {
+  const std::string& file = options.fleet;
+  const std::optional<RunningFleet> running = running_fleet(file);
+  // No entry shows whether a move was forced.
+  if (running && (running->has_judged_file || !options.force) &&
+      has_taken_up(running->fleet.machines, edited.machines) &&
+      has_taken_up(running->fleet.workers, edited.workers)) {
     fmt::print("The running fleet has taken it up.\n");
   } else {
     fmt::print(
@@ -66,14 +72,13 @@ Exit edit(const Options& options) {
   const EditLock lock(options.fleet);
   const std::string text = must(read_config(options.fleet, Readers::anyone));
   Fleet current = must(parse_fleet(text, options.fleet));
-  if (const std::optional<Fleet> running = fleet_in_force(options.fleet))
-    current = brought_up_to_date(std::move(current), *running);
+  const std::optional<RunningFleet> running = running_fleet(options.fleet);
+  if (running) current = brought_up_to_date(std::move(current), *running);
   Fleet next = current;
   const std::string report = Change(next, options);
-  next = without_joiners(std::move(next), [&](const WorkerEntry& worker) {
-    return worker == *current.worker(worker.id);
-  });
-  current = without_joiners(std::move(current), &WorkerEntry::joined);
+  if (running) next = without_joiners(std::move(next), *running);
+  // The bounds are compared for the same workers.
+  std::erase_if(current.workers, [&](const auto& one) { return next.worker(one.id) == nullptr; });
   const std::string rewritten = format_fleet(next, options.fleet);
   const auto checked = parse_fleet(rewritten, options.fleet);
   if (!checked) {
@@ -94,7 +99,7 @@ Exit edit(const Options& options) {
   }
   must(write_config_like(options.fleet, options.fleet, patched.value_or(rewritten)));
   fmt::print("{}\n", report);
-  say_what_follows(*checked, options.fleet);
+  say_what_follows(*checked, options);
   return Exit::ok;
 }
 
@@ -112,12 +117,6 @@ void append(std::vector<Entry>& entries, Entry entry) {
   }
   entry.id = entries.empty() ? 0 : entries.back().id + 1;
   entries.push_back(std::move(entry));
-}
-
-std::size_t workers_on(const Fleet& fleet, const MachineEntry& machine) {
-  return std::ranges::count_if(fleet.workers, [&](const WorkerEntry& worker) {
-    return !worker.retired && worker.machine == machine.id;
-  });
 }
 
 std::string add_workers(Fleet& fleet, const Options& options) {
@@ -166,7 +165,9 @@ std::string move_workers(Fleet& fleet, const Options& options) {
     if (worker.machine == home && !(options.force && worker.moves != 0)) {
       throw Failure(Exit::usage, fmt::format("{} is already on {}", name, options.machine));
     }
-    if (std::exchange(worker.machine, home) != home) ++worker.moves;
+    // By the clock, since the record may have raised late moves beyond what this file knows.
+    if (std::exchange(worker.machine, home) != home)
+      worker.moves = moves_after(worker.moves, era_at(os::wall_clock()));
     worker.takes_over = options.force;
   }
   return fmt::format("Moved {} to {}. {}", fmt::join(options.names, ", "), options.machine,
@@ -186,6 +187,8 @@ MachineEntry given_machine(const Options& options) {
 
 std::string add_machine(Fleet& fleet, const Options& options) {
   append(fleet.machines, given_machine(options));
+  if (fleet.machines_in_service() <= 3)
+    warn("start it soon: until then, a machine of so small a fleet may wait for it after a boot");
   return fmt::format("Added {} at {}. It also needs the key file.", fleet.machines.back().name,
                      fleet.machines.back().address);
 }
@@ -226,17 +229,24 @@ std::string move_machine(Fleet& fleet, const Options& options) {
 
 std::string retire_machine(Fleet& fleet, const Options& options) {
   MachineEntry& machine = editable(fleet.machines, active_machine(fleet, options.machine));
-  const std::size_t workers = workers_on(fleet, machine);
-  if (workers != 0 && !options.with_workers) {
-    throw Failure(Exit::usage, fmt::format("{} still has {}; move them, or give --with-workers",
-                                           machine.name, counted(workers, "worker")));
+  std::size_t workers = 0;
+  for (WorkerEntry& worker : fleet.workers) {
+    if (worker.retired || worker.machine != machine.id) continue;
+    worker.retired = options.with_workers || !may_outlast(worker, machine);
+    workers += worker.retired ? 1 : 0;
   }
-  for (WorkerEntry& worker : fleet.workers) worker.retired |= worker.machine == machine.id;
+  if (workers != 0 && !options.with_workers) {
+    throw Failure(
+        Exit::usage,
+        fmt::format(
+            "{} still has {}; move them, or give --with-workers, which deletes their saved state",
+            machine.name, counted(workers, "worker")));
+  }
   machine.retired = true;
   machine.witness = false;
   return fmt::format(
-      "Retired {0} and {1}. Its agent hands its copies of published state on: "
-      "stop it when `hearsay status -m {0} --safe-to-stop` allows.",
+      "Retired {0} and {1}. Once that is in force, its agent hands its copies of published state "
+      "on: then stop it when `hearsay status -m {0} --safe-to-stop` allows.",
       machine.name, counted(workers, "worker"));
 }
 
@@ -252,8 +262,8 @@ template <bool Witness>
 std::string set_witness(Fleet& fleet, const Options& options) {
   MachineEntry& machine = editable(fleet.machines, active_machine(fleet, options.machine));
   if (machine.witness == Witness) {
-    throw Failure(Exit::usage,
-                  fmt::format("{} is {} a witness", machine.name, Witness ? "already" : "not"));
+    throw Failure(Exit::usage, fmt::format("{} is {} marked as a witness", machine.name,
+                                           Witness ? "already" : "not"));
   }
   machine.witness = Witness;
   ++machine.edits;
@@ -277,7 +287,8 @@ std::string mark_machine(Fleet& fleet, const Options& options) {
 void warn_about_state(const Fleet& before, const Fleet& fleet) {
   std::vector<std::string> leaving;
   for (const MachineEntry& machine : before.machines) {
-    if (!machine.retired && fleet.machine(machine.id)->retired) leaving.push_back(machine.name);
+    const MachineEntry* after = fleet.machine(machine.id);
+    if (!machine.retired && after != nullptr && after->retired) leaving.push_back(machine.name);
   }
   if (leaving.empty()) return;
   warn(
@@ -287,6 +298,11 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
   const auto left = fleet.machines_in_service();
   if (left < 3)
     warn(fmt::format("published state will be kept on only {}", counted(left, "machine")));
+}
+
+void warn_about_joiners(const Fleet& before, const Fleet& fleet) {
+  if (before.is_joinable() && !fleet.is_joinable() && fleet.machines_in_service() < 3)
+    warn("if the fleet has any machine that this file lacks, it needs `joinable = true`");
 }
 
 // Each agent looks them up on its own host. A host that runs none shows nothing about those.
@@ -320,6 +336,7 @@ Exit check(const Options& options) {
     must(check_capacity_after(before, fleet));
     check_groups(fleet);
     warn_about_state(before, fleet);
+    warn_about_joiners(before, fleet);
     if (before.access.agent_user.empty() && !fleet.access.agent_user.empty())
       warn("agents take this file only if they run as " + fleet.access.agent_user);
   }

@@ -4,9 +4,11 @@
 
 #include <thread>
 
-#include "cli/view.hpp"
+#include "cli/confirmation.hpp"
 #include "client/applying.hpp"
+#include "fleet/namesakes.hpp"
 #include "fleet/save.hpp"
+#include "fleet/ties.hpp"
 #include "os/clock.hpp"
 #include "protocol/record/fleet_record.hpp"
 
@@ -16,19 +18,19 @@ namespace {
 using namespace std::chrono_literals;
 
 template <class Entry>
-void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
+void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force, bool is_judged) {
   // A file has no say about one that joined by itself and has gone.
   std::erase_if(listed, [&](const Entry& entry) {
     const auto same = std::ranges::lower_bound(in_force, entry.id, {}, &Entry::id);
-    return entry.joined &&
-           (same == in_force.end() || same->name != entry.name || same->reuses != entry.reuses);
+    return entry.joined && (same == in_force.end() || !is_same_joiner(entry, *same));
   });
   for (const Entry& entry : in_force) {
     const auto place = std::ranges::lower_bound(listed, entry.id, {}, &Entry::id);
     if (place == listed.end() || place->id != entry.id) {
       listed.insert(place, later_of(entry, entry));
     } else if (place->name == entry.name) {
-      *place = later_of(entry, *place);
+      // Until the agent has judged the file, it may be a hand edit that waits.
+      *place = later_of(entry, *place, !is_judged);
     } else {
       throw Failure(Error{Errc::bad_config,
                           fmt::format("the file gives {} the id that {} has in the running fleet; "
@@ -38,10 +40,31 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force) {
   }
 }
 
+void drop_removed_machines(Fleet& fleet, const std::function<bool(const MachineEntry&)>& may_go) {
+  std::set<MachineId> homes;
+  for (const WorkerEntry& worker : fleet.workers) homes.insert(worker.machine);
+  std::erase_if(fleet.machines, [&](const MachineEntry& one) {
+    return one.joined && one.removed && !homes.contains(one.id) && may_go(one);
+  });
+}
+
+Fleet without_departed(Fleet fleet) {
+  std::erase_if(fleet.workers, [](const WorkerEntry& one) { return one.joined && one.retired; });
+  drop_removed_machines(fleet, &MachineEntry::removed);
+  for (MachineEntry& machine : fleet.machines) {
+    machine.witness &= !machine.retired;
+    machine.marked = false;
+  }
+  return fleet;
+}
+
 // The newest copy that an agent of this host keeps of the file, if its state folder is in a usual
 // place. Nothing else says where that is, once the file is empty.
 std::optional<std::filesystem::path> kept_copy_of(const std::filesystem::path& file) {
   const std::filesystem::path folder = folder_of(file);
+  // The file of a machine that has joined is in its state folder.
+  if (auto beside = folder / kept_copy_name(file); os::FileVersion::of(beside).size > 0)
+    return beside;
   std::map<std::int64_t, std::filesystem::path> by_age;
   for (const std::filesystem::path& state_dir :
        {folder / (file.stem().native() + ".state"), folder / "fleet.state",
@@ -58,26 +81,38 @@ std::optional<std::filesystem::path> kept_copy_of(const std::filesystem::path& f
   return std::nullopt;
 }
 
-std::string with_running_fleet(const std::string& text, const ViewOptions& options) {
-  const Fleet file = must(parse_fleet(text, options.fleet));
-  const Finder finder = Finder::by({file.id, file.run_dir, file.access}, options.fleet);
-  const Names names(finder, must(finder.agent(options.machine)));
-  const std::uint64_t entry = observe(names)->status().metric("record_entry");
-  if (entry == 0) warn("the fleet has no record yet, so this is what the agent's own file says");
-  Fleet fleet =
-      without_joiners(file.with_entries_of(names.agent().names->fleet()), &WorkerEntry::retired);
-  for (MachineEntry& machine : fleet.machines) machine.witness &= !machine.retired;
-  return patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet));
+// Empty if the agent's fleet is the running one.
+std::string doubt_about(Names& names) {
+  if (may_confirm(names)) return confirm_by(names, deadline_after(kStateTimeout)).doubt;
+  const Status status = observe(names)->status();
+  if (status.metric("record_entry") == 0) return "it has no fleet record yet";
+  return status.coverage.reliable ? "" : "its view is not reliable";
 }
 
-// As much as a run folder tells.
+Exit print_with_running_fleet(const std::string& text, const ViewOptions& options) {
+  const Fleet file = must(parse_fleet(text, options.fleet));
+  const Finder finder = Finder::by({file.id, file.run_dir, file.access}, options.fleet);
+  Names names(finder, must(finder.agent(options.machine)));
+  const std::string doubt = doubt_about(names);
+  const Fleet fleet = without_departed(file.with_entries_of(names.agent().names->fleet()));
+  fmt::print("{}",
+             patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet)));
+  if (doubt.empty()) return Exit::ok;
+  warn("the running fleet may have more than this agent knows, since " + doubt);
+  return Exit::no_view;
+}
+
 Fleet setup_of(const Names& names) {
-  return {.id = names.fleet().id,
-          .key_file = "fleet.key",
-          .state_dir = "fleet.state",
-          .run_dir = names.agent().view.site().folder.path.parent_path(),
-          .settings = names.fleet().settings,
-          .machines = without_joiners({.machines = names.fleet().machines}, {}).machines};
+  const os::RunFolder& folder = names.agent().view.site().folder;
+  Fleet setup = must(load_fleet(folder.setup()).map_error([](Error error) {
+    error.detail +=
+        "; give a fleet file, which a machine that has joined keeps in its state folder";
+    return error;
+  }));
+  // A container may have it mounted elsewhere than the agent has.
+  setup.run_dir = folder.path.parent_path();
+  setup.machines = without_departed({.machines = names.fleet().machines}).machines;
+  return setup;
 }
 
 Exit show(const ViewOptions& options) {
@@ -93,7 +128,7 @@ Exit show(const ViewOptions& options) {
     text = must(read_config(copy.value_or(options.fleet), Readers::anyone));
   }
   try {
-    text = with_running_fleet(text, options);
+    return print_with_running_fleet(text, options);
   } catch (const Failure&) {
     if (is_emptied) {
       fmt::print("{}", text);
@@ -101,8 +136,6 @@ Exit show(const ViewOptions& options) {
     }
     throw;
   }
-  fmt::print("{}", text);
-  return Exit::ok;
 }
 
 // Whether the status comes to satisfy `is_so` in that time.
@@ -129,16 +162,31 @@ Exit recover(const ViewOptions& options) {
   if (!comes_to(*agent, 3s, is_unsound) || comes_to(*agent, 3s, is_record_sound))
     throw Failure(Exit::no, "there is nothing to recover: most of the witnesses are heard");
   const std::uint64_t before = agent->status().metric("record_entry");
-  if (before == 0) throw Failure(Exit::no, "this machine has no fleet record to recover from");
+  if (before == 0 && agent->status().machines.size() >= kSetSize)
+    throw Failure(Exit::no, "this machine has no fleet record to recover from");
 
   const std::filesystem::path order = names.agent().view.site().folder.recovery_order();
   must(write_config(order, "", Readers::anyone, Outlasts::process));
   const bool is_done = comes_to(*agent, 10s, [&](const Status& status) {
-    return status.metric("record_entry") / kLineageSpan > before / kLineageSpan;
+    const std::uint64_t entry = status.metric("record_entry");
+    return before == 0 ? entry != 0 : entry / kLineageSpan > before / kLineageSpan;
   });
   unlink(order.c_str());
-  if (!is_done) throw Failure(Exit::timed_out, "the agent has not recovered; its log may say why");
+  if (!is_done) {
+    throw Failure(Exit::timed_out,
+                  before == 0
+                      ? "the fleet is founded once this has been run on each of its machines"
+                      : "the agent has not recovered; its log may say why");
+  }
+  if (before == 0) {
+    fmt::print("Founded the fleet record.\n");
+    return Exit::ok;
+  }
 
+  // Machines that had no era before the recovery are heard only once they have one.
+  comes_to(*agent, 2s, [](const Status& status) {
+    return std::ranges::all_of(status.machines, &MachineStatus::heard);
+  });
   std::vector<std::string> witnesses;
   std::vector<std::string> unheard;
   for (const MachineStatus& machine : agent->status().machines) {
@@ -158,8 +206,9 @@ Exit finalize(const ViewOptions& options) {
   const Names names(options.fleet, options.machine);
   const auto agent = observe(names);
   const std::uint64_t before = agent->status().metric("fleet_level");
+  const Time began = names.agent().view.view().time_at(os::now());
   const Result<> raised = os::retry_until(os::time_after(5s), Errc::no_agent, [&] {
-    return apply(names.agent().view, {.wish = ApplicationForm::Wish::finalize});
+    return apply(names.agent().view, {.wish = ApplicationForm::Wish::finalize, .began = began});
   });
   if (!raised && raised.error().code == Errc::bad_config)
     throw Failure(Exit::no, raised.error().detail);
@@ -172,25 +221,37 @@ Exit finalize(const ViewOptions& options) {
 
 }  // namespace
 
-std::optional<Fleet> fleet_in_force(const std::string& file) {
-  const auto agent = Finder::at(file).and_then([](const Finder& found) { return found.agent(""); });
-  return agent ? std::optional(agent->names->fleet()) : std::nullopt;
+std::optional<RunningFleet> running_fleet(const std::string& file) {
+  auto agent = Finder::at(file).and_then([](const Finder& found) { return found.agent(""); });
+  if (!agent) return std::nullopt;
+  const ViewHeader& view = *agent->view.view().header;
+  RunningFleet running{agent->names->fleet(), view.record.load().entry != 0,
+                       view.file_judged_at.load() >= os::FileVersion::of(file).changed_at};
+  for (MachineEntry& machine : running.fleet.machines) {
+    const bool is_marked = std::exchange(machine.marked, false);
+    if (running.has_record) machine.witness = is_marked;
+  }
+  return running;
 }
 
-Fleet brought_up_to_date(Fleet file, const Fleet& in_force) {
-  take_news(file.machines, in_force.machines);
-  take_news(file.workers, in_force.workers);
+Fleet brought_up_to_date(Fleet file, const RunningFleet& running) {
+  take_news(file.machines, running.fleet.machines, running.has_judged_file);
+  take_news(file.workers, running.fleet.workers, running.has_judged_file);
   return file;
 }
 
-Fleet without_joiners(Fleet fleet, const std::function<bool(const WorkerEntry&)>& is_needless) {
-  std::erase_if(fleet.workers, [&](const auto& one) { return one.joined && is_needless(one); });
-  std::set<MachineId> homes;
-  for (const WorkerEntry& worker : fleet.workers) homes.insert(worker.machine);
-  std::erase_if(fleet.machines, [&](const MachineEntry& one) {
-    return one.joined && one.removed && !homes.contains(one.id);
+Fleet without_joiners(Fleet file, const RunningFleet& running) {
+  if (!running.has_record) return file;
+  const auto is_recorded = [](const auto& listed, const auto* in_force) {
+    return in_force != nullptr && listed == *in_force;
+  };
+  std::erase_if(file.workers, [&](const WorkerEntry& one) {
+    return one.joined && is_recorded(one, running.fleet.worker(one.id));
   });
-  return fleet;
+  drop_removed_machines(file, [&](const MachineEntry& one) {
+    return is_recorded(one, running.fleet.machine(one.id));
+  });
+  return file;
 }
 
 void add_record_commands(CLI::App& fleet) {
@@ -205,7 +266,9 @@ void add_record_commands(CLI::App& fleet) {
   add_machine_option(recovery.app, recovery.options.machine);
   recovery.app.footer(
       "By running this, on one machine, you state that the witnesses which it does not hear are\n"
-      "switched off. If they run on behind a cut, each side can deny what the other saves.");
+      "switched off. If they run on behind a cut, each side can deny what the other saves.\n"
+      "A joinable fleet of one or two machines needs it whenever all have booted. There you state\n"
+      "that no other machine has joined.");
 }
 
 }  // namespace hearsay::cli

@@ -6,17 +6,22 @@
 
 namespace hearsay::cli {
 
-// Adds `show` and `recover`.
-// Leaves out those of the workers that joined by themselves, and the machines of that kind that are
-// gone.
-Fleet without_joiners(Fleet fleet, const std::function<bool(const WorkerEntry&)>& is_needless);
-
+// Adds `show`, `finalize` and `recover`.
 void add_record_commands(CLI::App& fleet);
 
-// The fleet that an agent of this host has in force, once it has judged the file's last edit.
-std::optional<Fleet> fleet_in_force(const std::string& file);
+struct RunningFleet {
+  Fleet fleet;  // As in a file, its witnesses are those that are marked.
+  bool has_record = false;
+  bool has_judged_file = false;  // Nothing waits of what the agent's own file asks for.
+};
+// What an agent of this host has in force. It is given a moment to judge the file's last edit.
+std::optional<RunningFleet> running_fleet(const std::string& file);
+
+// Leaves out the workers that joined by themselves, and the machines of that kind that are gone, if
+// the record has them just so.
+Fleet without_joiners(Fleet file, const RunningFleet& running);
 
 // The file, with all that the fleet has taken from other copies of it.
-Fleet brought_up_to_date(Fleet file, const Fleet& in_force);
+Fleet brought_up_to_date(Fleet file, const RunningFleet& running);
 
 }  // namespace hearsay::cli

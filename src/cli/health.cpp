@@ -159,6 +159,7 @@ Exit show_health(const ViewOptions& options) {
                 {"remaining_ms", milliseconds(busy.remaining)}};
   };
   const std::uint64_t unanchored = status.metric("sets_unanchored");
+  const std::uint64_t unclaimed = status.metric("copies_unclaimed");
   if (options.json) {
     print_json({{"silent", list(silent.workers, presence_json)},
                 {"unheard_machines", list(lost, lost_json)},
@@ -167,6 +168,7 @@ Exit show_health(const ViewOptions& options) {
                 {"slow", list(health.slow, slowness_json)},
                 {"saving", list(health.saving, saving_json)},
                 {"unanchored", unanchored},
+                {"unclaimed", unclaimed},
                 {"busy", list(health.busy, busy_json)},
                 {"coverage", coverage_json(health.coverage)}});
   } else {
@@ -177,6 +179,12 @@ Exit show_health(const ViewOptions& options) {
           "\nThe saved state of {} is only on short-lived machines. Start or add lasting ones, or "
           "raise agent_memory.\n",
           counted(unanchored, "worker"));
+    }
+    if (unclaimed != 0) {
+      fmt::print(
+          "\nThis disk keeps {} of workers that the fleet does not have. If they will not return, "
+          "run `hearsay discard-unclaimed`.\n",
+          counted(unclaimed, "version"));
     }
   }
   return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty() &&

@@ -94,6 +94,16 @@ Exit run(const Options& options) {
         "  hearsay agent -f {} --machine NAME\n",
         options.fleet);
   }
+  if (fleet.is_joinable() && fleet.machines.size() < 3) {
+    fmt::print(
+        "Until it has three machines, it runs workers after a boot, or a first start on another\n"
+        "host, only once you have run: hearsay fleet recover\n");
+  } else if (fleet.machines.size() < 3 &&
+             (!plan.hosts.empty() || !fleet.access.agent_user.empty())) {
+    fmt::print(
+        "If the log of {} then asks whether the fleet is new, run there: hearsay fleet recover\n",
+        fleet.machines.front().name);
+  }
   return Exit::ok;
 }
 

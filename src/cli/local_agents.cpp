@@ -73,10 +73,14 @@ bool LocalAgents::start() {
 }
 
 bool LocalAgents::await_running() {
-  const auto is_retired = [&](MachineId id) { return file_.fleet.machine(id)->retired; };
+  const auto is_retired = [&](MachineId id) {
+    // `leave` edits no file.
+    return file_.fleet.machine(id)->retired ||
+           agents_.at(id).child->exit_code() == static_cast<int>(Exit::replaced);
+  };
   for (const auto& [id, unused] : agents_) {
     const MachineEntry& machine = *file_.fleet.machine(id);
-    while (!machine.retired &&
+    while (!is_retired(id) &&
            local_status(finder_, machine).value_or(Status{}).state != AgentState::running) {
       if (stop_requested()) return false;
       for (auto& [other, process] : agents_) {
@@ -98,7 +102,21 @@ bool LocalAgents::reload() {
   if (std::exchange(last_read_, version) == version && Clock::now() < retry_at_) return false;
   auto newer = LoadedFleet::load(file_.file);
   retry_at_ = newer ? kNever : Clock::now() + std::chrono::seconds(2);
-  if (!newer || !check_successor(file_.fleet, newer->fleet)) return false;
+  if (!newer) return false;
+  // Only the file's own entries must stay, but each agent that was started needs its machine's.
+  Fleet listed = file_.fleet;
+  std::erase_if(listed.workers, [](const WorkerEntry& one) { return one.joined; });
+  std::erase_if(listed.machines, [](const MachineEntry& one) { return one.joined; });
+  if (const Result<> follows = check_successor(listed, newer->fleet); !follows) {
+    warn("no agent is started or stopped for this fleet file: " + follows.error().detail);
+    return false;
+  }
+  std::vector<MachineEntry>& machines = newer->fleet.machines;
+  for (const auto& [id, unused] : agents_) {
+    if (newer->fleet.machine(id) == nullptr)
+      machines.insert(std::ranges::lower_bound(machines, id, {}, &MachineEntry::id),
+                      *file_.fleet.machine(id));
+  }
   file_ = std::move(*newer);
   return true;
 }

@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include "cli/failure.hpp"
-#include "cli/json.hpp"
 #include "fleet/files.hpp"
 
 namespace hearsay::cli {
@@ -21,9 +20,12 @@ Json contents_of(const Manifest& manifest) {
   Json list = Json::array();
   for (const auto& [name, entry] : manifest.states)
     list.push_back({{"worker", name}, {"bytes", entry.bytes}, {"xxh3", entry.checksum}});
-  return {{"format", kManifestFormat},       {"finished", manifest.is_finished},
-          {"fleet", manifest.fleet},         {"states", list},
-          {"stateless", manifest.stateless}, {"unsure", manifest.unsure}};
+  Json all{{"format", kManifestFormat},       {"finished", manifest.is_finished},
+           {"fleet", manifest.fleet},         {"states", list},
+           {"stateless", manifest.stateless}, {"unsure", manifest.unsure}};
+  for (const auto& [name, joined] : manifest.joined) all["joined"][name] = joined.to_json();
+  if (manifest.may_lack_workers) all["may_lack_workers"] = true;
+  return all;
 }
 
 }  // namespace
@@ -49,6 +51,9 @@ std::optional<Manifest> Manifest::parse(std::string_view text) try {
   all.at("fleet").get_to(manifest.fleet);
   all.at("stateless").get_to(manifest.stateless);
   all.at("unsure").get_to(manifest.unsure);
+  const Json joined = all.value("joined", Json::object());
+  for (const auto& [name, one] : joined.items()) manifest.joined[name] = JoinedAs::from_json(one);
+  manifest.may_lack_workers = all.value("may_lack_workers", false);
   if (all.at("format") != kManifestFormat ||
       all.at("xxh3") != checksum_of(contents_of(manifest).dump()))
     return std::nullopt;
@@ -57,9 +62,12 @@ std::optional<Manifest> Manifest::parse(std::string_view text) try {
   return std::nullopt;
 }
 
-std::string Seal::checksum(std::string_view worker, const State& state) const {
-  return checksum_of(fmt::format("{} {} {} {} {} {} {} {} {:d} {}", fleet, taken_at_ms, entries,
-                                 worker, state.stamp.incarnation, state.stamp.event,
+std::string Seal::checksum(std::string_view worker, const State& state,
+                           const std::optional<JoinedAs>& joined) const {
+  std::string marks = may_lack_workers ? "may_lack_workers " : "";
+  if (joined) marks += fmt::format("joined {} {} ", joined->id, joined->lineage);
+  return checksum_of(fmt::format("{}{} {} {} {} {} {} {} {} {:d} {}", marks, fleet, taken_at_ms,
+                                 entries, worker, state.stamp.incarnation, state.stamp.event,
                                  state.newer.incarnation, state.newer.event, state.out_of_reach,
                                  as_text(state.bytes)));
 }

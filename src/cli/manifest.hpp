@@ -1,5 +1,5 @@
 // What lets a snapshot show that it is whole: the manifest of a folder, and the seal of a line.
-// docs/formats/snapshot.md describes both.
+// docs/internals/formats/snapshot.md describes both.
 #pragma once
 
 #include <filesystem>
@@ -9,6 +9,8 @@
 #include <set>
 #include <string>
 
+#include "cli/json.hpp"
+
 namespace hearsay::cli {
 
 // Hidden, so that the folder's visible files are still just the states.
@@ -16,6 +18,17 @@ inline constexpr std::string_view kManifestName = ".manifest.json";
 
 // Whether the worker may have had a later state than this, or any if this is none.
 inline bool is_unsure(const State& state) { return state.out_of_reach || state.newer.known(); }
+
+// Which worker of that name, for one that joined by itself: such a name can retire and come again.
+struct JoinedAs {
+  WorkerId id = 0;
+  std::string lineage;  // Of the fleet record. Sixteen hexadecimal digits, all 0 if unknown.
+
+  [[nodiscard]] Json to_json() const { return {{"id", id}, {"lineage", lineage}}; }
+  static JoinedAs from_json(const Json& json) {
+    return {json.at("id").get<WorkerId>(), json.at("lineage").get<std::string>()};
+  }
+};
 
 struct Manifest {
   struct Entry {
@@ -32,6 +45,8 @@ struct Manifest {
   std::string fleet = {};
   std::set<std::string> stateless = {};
   std::set<std::string> unsure = {};  // Among both kinds.
+  std::map<std::string, JoinedAs> joined = {};
+  bool may_lack_workers = false;
 
   void save(const std::filesystem::path& folder) const;
   // Nothing if the text is not a whole manifest of a known format.
@@ -43,9 +58,11 @@ struct Seal {
   std::string fleet;
   std::int64_t taken_at_ms = 0;  // When it began, since 1970.
   std::size_t entries = 0;
+  bool may_lack_workers = false;
 
   // Covers this, and all that `restore` takes from a line.
-  [[nodiscard]] std::string checksum(std::string_view worker, const State& state) const;
+  [[nodiscard]] std::string checksum(std::string_view worker, const State& state,
+                                     const std::optional<JoinedAs>& joined) const;
   friend bool operator==(const Seal&, const Seal&) = default;
 };
 

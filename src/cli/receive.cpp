@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <hearsay/worker.hpp>
+#include <set>
 
 #include "cli/count_while.hpp"
 #include "cli/json.hpp"
@@ -106,6 +107,26 @@ class Unwritten {
   std::size_t bytes_ = 0;
 };
 
+// An asker that has gone, or takes no replies, must not stop the others' messages. So one that has
+// had no room for a whole wait is not waited for again until it has some.
+class Replier {
+ public:
+  explicit Replier(Worker& worker) : worker_(worker) {}
+
+  Result<> answer(const MessageId& request, Bytes reply) {
+    constexpr std::chrono::seconds kLongestWait(1);
+    const bool is_stuck = stuck_.erase(request.sender) != 0;
+    Result<> replied = is_stuck ? worker_.try_reply(request, reply)
+                                : worker_.reply(request, reply, Clock::now() + kLongestWait);
+    if (!replied && replied.error().retryable()) stuck_.insert(request.sender);
+    return replied;
+  }
+
+ private:
+  Worker& worker_;
+  std::set<WorkerId> stuck_;
+};
+
 Exit run(const Options& options) {
   const auto worker = open_worker({.fleet = options.fleet,
                                    .name = options.name,
@@ -123,6 +144,7 @@ Exit run(const Options& options) {
                      names.worker(left.last.sender), left.last.number));
   }
   Unwritten unwritten(*worker);
+  Replier replier(*worker);
   const Exit code = stream(options.limits, [&](Deadline deadline) {
     auto message = unless_timed_out(worker->receive(Deadline{}));
     if (!message) {
@@ -134,11 +156,13 @@ Exit run(const Options& options) {
     for (const News::Entry& entry : message->news.entries) names.learn(entry.worker);
     print_message(names, *message, options);
     if (message->is_request && options.reply) {
-      // An asker that has gone, or takes no replies, must not stop the others' messages.
-      const Result<> replied = worker->try_reply(message->id, as_bytes(*options.reply));
-      if (!replied)
-        warn("no reply went to " + names.worker(message->sender) + ": " +
-             replied.error().message());
+      if (const Result<> replied = replier.answer(message->id, as_bytes(*options.reply));
+          !replied) {
+        warn("no reply went to " + names.worker(message->sender) +
+             ", so its request is rejected: " + replied.error().message());
+        must(worker->reject(message->id));
+        return true;
+      }
     }
     unwritten.add(*message);
     return true;

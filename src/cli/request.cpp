@@ -1,6 +1,8 @@
 // `hearsay request`.
 #include <fmt/format.h>
 
+#include <hearsay/stepwise.hpp>
+
 #include "cli/command.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/signals.hpp"
@@ -18,8 +20,13 @@ struct RequestOptions {
 };
 
 Result<Reply> ask_until_stopped(Worker& worker, WorkerId peer, const RequestOptions& options) {
-  const Result<MessageId> sent = worker.try_request(peer, as_bytes(*options.message),
-                                                    deadline_after(options.timeout), options.tag);
+  const Deadline deadline = deadline_after(options.timeout);
+  Result<MessageId> sent;
+  do {
+    if (stop_requested()) return fail(Errc::empty);
+    sent = worker.stepwise().send_request(peer, as_bytes(*options.message), deadline, options.tag,
+                                          next_stop_check(deadline));
+  } while (!sent && sent.error().code == Errc::timed_out && Clock::now() < deadline);
   return sent.and_then([&](const MessageId& request) {
     for (;;) {
       Result<Reply> reply = worker.wait_for_reply(request, next_stop_check(kNever));

@@ -7,11 +7,13 @@
 #include <thread>
 
 #include "cli/command.hpp"
+#include "cli/confirmation.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/saved_states.hpp"
 #include "cli/table.hpp"
 #include "cli/this_host.hpp"
+#include "client/applying.hpp"
 #include "protocol/epochs/numbers.hpp"
 #include "protocol/record/fleet_record.hpp"
 
@@ -43,7 +45,7 @@ Order compare(const SavedState& saved, Stamp current, const Options& options) {
   if (saved.stamp <= current) return Order::not_later;
   const std::uint64_t era = era_of(current.incarnation);
   const bool is_from_before = era <= era_of(saved.stamp.incarnation);
-  if (is_from_before && saved.names_fleet) return Order::later;
+  if (is_from_before && saved.names_worker) return Order::later;
   if (!is_from_before && start_of_era(era) > saved.taken_at) return Order::unsure;
   return options.saved.unchecked ? Order::later : Order::seems_later;
 }
@@ -84,7 +86,26 @@ std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId>
   return versions;
 }
 
-// Its machine has gone, so it joins on the first host that restores it.
+Result<> apply_patiently(const LocalAgent& agent, const ApplicationForm& form,
+                         const Options& options) {
+  return os::retry_until(os::to_time(deadline_after(options.timeout)), Errc::no_agent,
+                         [&] { return apply(agent.view, form); });
+}
+
+Likeness recognise(const Names& names, const Options& options, const WorkerEntry& worker,
+                   WorkerId id, std::uint64_t lineage) {
+  const Result<> was = apply_patiently(names.agent(),
+                                       {.wish = ApplicationForm::Wish::recognise,
+                                        .name = FixedText<64>(worker.name),
+                                        .incarnation = lineage,
+                                        .worker = id},
+                                       options);
+  if (was) return Likeness::same;
+  if (was.error().code == Errc::no_agent) throw Failure(was.error());
+  return was.error().code == Errc::unknown_worker ? Likeness::other : Likeness::unsure;
+}
+
+// Its machine has gone, so it joins on the first host that restores it, for as long as that takes.
 bool is_orphan(const Fleet& fleet, WorkerId id) {
   return fleet.machine(fleet.worker(id)->machine)->retired;
 }
@@ -145,28 +166,38 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
 
 // Under a stamp below the saved one, whatever the worker went on to save would look older than the
 // backup, and a later run would replace it. So no flag allows that. Moves rank above any clock.
-Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const State& current) {
-  const std::uint64_t moves = saved.stamp.incarnation >> kMovesShift;
+Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const State& current,
+                               bool has_joined) {
+  const Moves moves = least_moves_of(saved.stamp.incarnation);
   std::string detail =
-      fmt::format("{}. To restore it, give it moves = {} in the fleet file",
-                  moves > own >> kMovesShift
+      fmt::format("{}. To restore it, give it moves = {} in {}",
+                  moves > least_moves_of(own)
                       ? "the fleet file lacks a move that the snapshot has"
                       : "the saved stamp is ahead of the clock that its machine booted with",
-                  moves + 1);
+                  moves_after(moves, era_of(saved.stamp.incarnation)),
+                  has_joined ? "the file that `hearsay fleet show` prints" : "the fleet file");
   if (current.stamp.known()) detail += ", but that gives up its version, which may be newer";
   return {"failed", current.stamp, detail, Exit::no_view};
 }
 
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
+  // Under a new stamp, an old state would pass for the newest.
+  if (!saved.doubt.empty())
+    return {"failed", {}, saved.doubt + "; --unchecked takes what is there", Exit::no_view};
   try {
-    const auto worker = open_worker(
-        {.fleet = options.fleet, .name = name, .join = is_orphan(fleet, fleet.worker(name)->id)},
-        Role::only_sends, options.timeout);
+    const WorkerEntry* entry = fleet.worker(name);
+    const bool is_member = entry != nullptr && !entry->retired;
+    const bool joins = !is_member || is_orphan(fleet, entry->id);
+    const auto worker = open_worker({.fleet = options.fleet, .name = name, .join = joins},
+                                    Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
+      if (entry == nullptr || worker->id() != entry->id) saved.stamp = {};
       if (saved.stamp.incarnation >= worker->incarnation()) {
-        if (saved.names_fleet) return refuse_lower_stamp(saved, worker->incarnation(), current);
+        if (saved.names_worker)
+          return refuse_lower_stamp(saved, worker->incarnation(), current,
+                                    entry != nullptr && entry->joined);
         saved.stamp = {};  // It may be another fleet's.
       }
       if (auto left = reason_to_leave(fleet, saved, current, options)) return *left;
@@ -174,42 +205,73 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
       must(worker->wait_for_copies(stamp, deadline_after(options.timeout)));
       return {"restored", stamp};
     };
-    // Without a close, the worker would be reported as crashed.
-    const std::unique_ptr<Worker, void (*)(Worker*)> closer(
-        worker.get(), [](Worker* open) { std::ignore = open->close(Clock::now()); });
+    const LocalAgent agent = must(agent_of(*worker));
+    const auto close = [&](Worker* open) {
+      // Otherwise it would be reported as crashed.
+      std::ignore = open->close(Clock::now());
+      if (!joins) return;
+      // No host need have room for all the workers of the machines that have ever left.
+      const Result<> gone = apply_patiently(
+          agent,
+          {.wish = ApplicationForm::Wish::hand_back,
+           .name = FixedText<64>(name),
+           .incarnation = open->incarnation(),
+           .group = FixedText<64>(is_member ? fleet.machine(entry->machine)->name : ""),
+           .worker = open->id()},
+          options);
+      if (!gone) warn(gone.error().message());
+    };
+    const std::unique_ptr<Worker, decltype(close)> closer(worker.get(), close);
     return publish();
   } catch (const Failure& failure) {
     return {"failed", {}, failure.what(), failure.code()};
   }
 }
 
-void print_results(const Names& names, const std::map<WorkerId, Restoration>& results, bool json) {
+using NamedRestorations = std::vector<std::pair<std::string, Restoration>>;
+
+Exit report_restorations(const NamedRestorations& results, bool json) {
   Table table({"WORKER", "RESULT", "VERSION", ""});
-  for (const auto& [id, done] : results) {
+  for (const auto& [name, done] : results) {
     if (json) {
-      print_json({{"worker", names.worker(id)},
+      print_json({{"worker", name},
                   {"result", done.result},
                   {"stamp", stamp_json(done.stamp)},
                   {"detail", done.detail}});
     } else {
-      table.add({names.worker(id), std::string(done.result),
-                 done.stamp.known() ? describe(done.stamp) : "-", done.detail});
+      table.add({name, std::string(done.result), done.stamp.known() ? describe(done.stamp) : "-",
+                 done.detail});
     }
   }
   if (!table.empty()) table.print();
+  Exit code = Exit::ok;
+  std::map<std::string_view, std::size_t> counts;
+  for (const auto& [name, done] : results) {
+    ++counts[done.result];
+    code = std::max(code, done.code);
+  }
+  if (const std::size_t count = counts["elsewhere"]; count != 0)
+    warn(counted(count, "state") + " can only be restored on other hosts");
+  if (const std::size_t count = counts["failed"]; count != 0)
+    warn(counted(count, "state") + " could not be restored");
+  return code;
 }
 
 Exit restore(const Options& options) {
   const Deadline deadline = deadline_after(options.timeout);
   const Finder finder = must(Finder::at(options.fleet));
-  const Names names(finder, must(os::retry_until(os::to_time(deadline), Errc::no_agent,
-                                                 [&] { return finder.agent(options.machine); })));
+  Names names(finder, must(os::retry_until(os::to_time(deadline), Errc::no_agent,
+                                           [&] { return finder.agent(options.machine); })));
+  const Confirmation confirmed = confirm_by(names, deadline_after(options.timeout));
   const Fleet& fleet = names.fleet();
-  ThisHost host = await_agents(names, options.machine, deadline);
+  ThisHost host = await_agents(names, options.machine, deadline_after(options.timeout));
   const auto is_local = [&](WorkerId id) {
     return host.running.contains(fleet.worker(id)->machine) || is_orphan(fleet, id);
   };
-  const auto saved = read_saved_states(options.saved, fleet, is_local);
+  const SavedStates all =
+      read_saved_states(options.saved, fleet, confirmed.lineage, is_local,
+                        std::bind_front(recognise, std::cref(names), std::cref(options)));
+  const std::map<WorkerId, SavedState>& saved = all.members;
 
   // Opening a worker needs it stopped, so it is done only where needed.
   std::map<WorkerId, Restoration> results = find_those_to_leave(names, saved, host, options);
@@ -224,31 +286,25 @@ Exit restore(const Options& options) {
     }
     if (!is_local(id) && !host.has(fleet.worker(id)->machine))
       return {"elsewhere", {}, "run this on " + names.home_of(id)};
-    // Under a new stamp, an old state would pass for the newest.
-    if (!state.doubt.empty())
-      return {"failed", {}, state.doubt + "; --unchecked takes what is there", Exit::no_view};
-    if (is_local(id)) return restore_one(fleet, names.worker(id), state, options);
+    if (is_local(id) || !state.doubt.empty())
+      return restore_one(fleet, names.worker(id), state, options);
     return {"failed",
             {},
-            "the agent of " + names.home_of(id) + " may belong on this host, but was not running",
+            "the agent of " + names.home_of(id) +
+                " may belong on this host, but was not running, or has another run folder: then "
+                "give -f its file",
             Exit::no_view};
   };
-  for (const auto& [id, state] : saved) {
-    if (!results.contains(id)) results[id] = settle(id, state);
-  }
-
-  print_results(names, results, options.json);
-  Exit code = Exit::ok;
-  std::map<std::string_view, std::size_t> counts;
-  for (const auto& [id, done] : results) {
-    ++counts[done.result];
-    code = std::max(code, done.code);
-  }
-  if (const std::size_t count = counts["elsewhere"]; count != 0)
-    warn(counted(count, "state") + " can only be restored on other hosts");
-  if (const std::size_t count = counts["failed"]; count != 0)
-    warn(counted(count, "state") + " could not be restored");
-  return code;
+  NamedRestorations named;
+  named.reserve(saved.size() + all.departed.size());
+  for (const auto& [id, state] : saved)
+    named.emplace_back(names.worker(id), results.contains(id) ? results.at(id) : settle(id, state));
+  for (const auto& [name, state] : all.departed)
+    named.emplace_back(name, restore_one(fleet, name, state, options));
+  const Exit code = report_restorations(named, options.json);
+  if (confirmed.doubt.empty()) return code;
+  warn("this host may have other workers than these, since " + confirmed.doubt);
+  return std::max(code, Exit::no_view);
 }
 
 }  // namespace

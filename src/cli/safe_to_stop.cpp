@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli/command.hpp"
+#include "cli/confirmation.hpp"
 #include "cli/published.hpp"
 #include "cli/table.hpp"
 #include "protocol/record/fleet_record.hpp"
@@ -105,13 +107,27 @@ void mention_backlog(const Status& status, StopAdvice& advice) {
       counted(unread, "unread message"), rough_size(sending)));
 }
 
+// The status is a moment old, and the record may take any time to follow the file.
+bool is_being_retired(const Names& names, MachineId id) {
+  // It has been removed, and has joined again under another id.
+  if (names.fleet().machine(id) == nullptr) return true;
+  const MachineEntry& own = *names.fleet().machine(id);
+  const std::optional<Fleet>& file = names.finder().hints();
+  const MachineEntry* listed = file ? file->machine(own.name) : nullptr;
+  std::error_code ignored;
+  return own.retired || (listed != nullptr && listed->retired && listed->reuses == own.reuses) ||
+         exists(names.agent().view.site().folder.leave_order(), ignored);
+}
+
 }  // namespace
 
 StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   StopAdvice advice;
   const bool is_retired =
       std::ranges::count(status.machines, status.machine, &MachineStatus::machine) == 0;
-  if (status.state == AgentState::waiting) {
+  if (status.state == AgentState::waiting && status.waiting_for.empty()) {
+    advice.obstacles.emplace_back("Its agent has not finished starting.");
+  } else if (status.state == AgentState::waiting) {
     advice.obstacles.push_back(fmt::format("Its agent has not finished starting: it waits for {}.",
                                            fmt::join(names.machines(status.waiting_for), ", ")));
   } else if (!status.coverage.reliable && !is_retired) {
@@ -127,14 +143,15 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   }
   if (is_retired && status.metric("record_seated") != 0)
     advice.obstacles.emplace_back("It is retired, but is still a witness of the fleet record.");
-  if (!is_retired && names.fleet().machine(status.machine)->retired)
-    advice.obstacles.emplace_back("Its agent has not yet taken up the file that retires it.");
+  if (!is_retired && is_being_retired(names, status.machine))
+    advice.obstacles.emplace_back(
+        "Its agent has not yet taken up the file or the order that retires it.");
   if (status.state != AgentState::waiting) count_copies(names, status, is_retired, advice);
   mention_backlog(status, advice);
   return advice;
 }
 
-StopAdvice advise_on_stopping_now(const Names& names, Queries& agent) {
+StopAdvice advise_on_stopping_now(Names names, Queries& agent) {
   using namespace std::chrono_literals;
   // The agent writes its status, and reviews its copies, several times a second.
   constexpr Duration kStatusLag = 300ms;
@@ -148,10 +165,21 @@ StopAdvice advise_on_stopping_now(const Names& names, Queries& agent) {
       return machine.unheard_for < covered - kStatusLag || machine.unheard_for > kLongestWait;
     };
     StopAdvice advice = advise_on_stopping(names, status);
-    if (!advice.obstacles.empty() || waited >= kLongestWait ||
-        std::ranges::all_of(status.machines, is_settled))
-      return advice;
+    if (!advice.obstacles.empty()) return advice;
+    if (waited >= kLongestWait || std::ranges::all_of(status.machines, is_settled)) break;
   }
+  // Another machine's file may have retired it. Nothing takes a retirement back.
+  names.reload();
+  const MachineEntry* own = names.fleet().machine(agent.status().machine);
+  const bool is_retired = own == nullptr || own->retired;
+  const Confirmation confirmed =
+      is_retired || !may_confirm(names) ? Confirmation() : confirm(names, deadline_after(5s));
+  StopAdvice advice = advise_on_stopping(names, agent.status());
+  if (!confirmed.doubt.empty() && !confirmed.lacks_only_room)
+    advice.obstacles.push_back(fmt::format("It may be behind, since {}.", confirmed.doubt));
+  if (!is_retired)
+    advice.notes.emplace_back("It is not retired: the fleet counts on its return, with its disk.");
+  return advice;
 }
 
 }  // namespace hearsay::cli

@@ -66,7 +66,7 @@ std::optional<Seal> read_seal(const Json& line) {
   if (!line.contains("fleet") && !line.contains("entries") && !line.contains("xxh3"))
     return std::nullopt;
   return Seal{line.at("fleet").get<std::string>(), line.at("taken_at_ms").get<std::int64_t>(),
-              line.at("entries").get<std::size_t>()};
+              line.at("entries").get<std::size_t>(), line.value("may_lack_workers", false)};
 }
 
 // Version 0.2 wrote none.
@@ -101,13 +101,17 @@ std::int64_t written_at_ms(const fs::path& path) {
 
 class SavedReader {
  public:
-  SavedReader(const SavedInput& input, const Fleet& fleet,
-              const std::function<bool(WorkerId)>& wanted)
-      : input_(input), fleet_(fleet), wanted_(wanted) {}
+  SavedReader(const SavedInput& input, const Fleet& fleet, std::uint64_t lineage,
+              const std::function<bool(WorkerId)>& wanted, const Recognise& recognise)
+      : input_(input), fleet_(fleet), lineage_(lineage), wanted_(wanted), recognise_(recognise) {}
 
   void read_folder() {
     const fs::path& folder = input_.path;
     std::optional<Manifest> manifest = read_manifest(folder);
+    if (manifest) {
+      joined_ = manifest->joined;
+      is_of_this_fleet_ = manifest->fleet == format_fleet_id(fleet_.id);
+    }
     for (const fs::path& file : fs::directory_iterator(folder)) {
       const std::string name = file.filename();
       // No worker's name starts so, and file managers leave such files behind.
@@ -130,6 +134,7 @@ class SavedReader {
       refuse(one_line((folder / manifest->states.begin()->first).string()), "this file is missing");
     for (const std::string& name : manifest->stateless)
       add(folder, name, std::nullopt, {}, manifest->unsure.contains(name));
+    if (manifest->may_lack_workers) return doubt_the_list();
     if (!manifest->fleet.empty()) return compare_fleets(manifest->fleet);
     warn("version 0.3 wrote this folder, and did not note whether any state was out of its reach");
   }
@@ -164,26 +169,29 @@ class SavedReader {
           fmt::format("it is cut short, or did not finish: it has {} of the snapshot's {}",
                       entries_.size(), counted(seal_->entries, "line")));
     }
-    compare_fleets(seal_->fleet);
+    seal_->may_lack_workers ? doubt_the_list() : compare_fleets(seal_->fleet);
   }
 
-  std::map<WorkerId, SavedState> states;
+  SavedStates states;
 
  private:
   void read_line(const std::string& place, const Json& line) try {
     const auto name = line.at("worker").get<std::string>();
     const State state = read_state(place, line);
     const std::optional<Seal> seal = read_seal(line);
-    if (seal && line.at("xxh3") != seal->checksum(name, state))
+    std::optional<JoinedAs> joined;
+    if (seal && line.contains("joined"))
+      joined = joined_[name] = JoinedAs::from_json(line.at("joined"));
+    if (seal && line.at("xxh3") != seal->checksum(name, state, joined))
       refuse(place, "this is damaged: its checksum is not the one that was saved");
     if (entries_.empty()) seal_ = seal;
     if (seal != seal_) refuse(place, "this is of another snapshot than the lines before it");
     check_size(place, state.bytes.size());
 
     const Stamp newest = input_.unchecked ? state.stamp : std::max(state.stamp, state.newer);
-    const bool is_foreign = seal && seal->fleet != format_fleet_id(fleet_.id);
+    is_of_this_fleet_ = seal && seal->fleet == format_fleet_id(fleet_.id);
     add(place, name, state.stamp.known() ? std::optional(as_text(state.bytes)) : std::nullopt,
-        is_foreign ? Stamp{} : newest, is_unsure(state));
+        seal && !is_of_this_fleet_ ? Stamp{} : newest, is_unsure(state));
   } catch (const Json::exception&) {
     refuse(place, kIsNoLine);
   }
@@ -197,8 +205,15 @@ class SavedReader {
   [[nodiscard]] SavedState state_at(Stamp stamp) const {
     const std::int64_t ms = seal_ ? seal_->taken_at_ms : written_at_ms_;
     return {.stamp = stamp,
-            .names_fleet = seal_.has_value(),
+            .names_worker = seal_.has_value(),
             .taken_at = std::clamp<Time>(ms, 0, kEndOfTime / kMillisecond) * kMillisecond};
+  }
+
+  // Another lineage may have given its id out again.
+  [[nodiscard]] Likeness likeness_of(const WorkerEntry& worker, const JoinedAs& joined) const {
+    if (joined.lineage == format_fleet_id(lineage_))
+      return joined.id == worker.id ? Likeness::same : Likeness::other;
+    return recognise_(worker, joined.id, std::strtoull(joined.lineage.c_str(), nullptr, 16));
   }
 
   void check_size(const std::string& place, std::size_t bytes) const {
@@ -211,21 +226,56 @@ class SavedReader {
     const WorkerEntry* worker = worker_named(name);
     if (!entries_.insert(worker != nullptr ? worker->name : name).second)
       refuse(place, quote(name) + " is there twice");
-    if (!bytes && (!unsure || worker == nullptr || worker->retired)) return;
-    if (worker == nullptr) {
-      refuse(place, "the fleet has no worker named " + quote(name) +
-                        ", so this is of another fleet or was left by an unfinished snapshot");
-    }
+    if (!bytes && !unsure) return;
+    const auto joined = joined_.find(name);
+    const bool had_joined = joined != joined_.end() && is_of_this_fleet_;
+    if (worker == nullptr ? had_joined : worker->retired && worker->joined)
+      return add_departed(name, bytes, unsure);
+    if (!bytes && (worker == nullptr || worker->retired)) return;
+    if (worker == nullptr) return refuse_stranger(place, name);
     if (worker->retired) return warn(name + " is retired, so its state is left out");
     // With more moves than the worker has made, a line that names no fleet is taken for another's.
-    if (!seal_ && stamp.incarnation >> kMovesShift > worker->moves) stamp = {};
-    if (bytes) (states[worker->id] = state_at(stamp)).bytes = wanted_(worker->id) ? *bytes : "";
+    if (!seal_ && least_moves_of(stamp.incarnation) > worker->moves) stamp = {};
+    // Each worker of a name counts its moves anew, so their stamps cannot be compared.
+    const Likeness likeness =
+        had_joined && stamp.known() ? likeness_of(*worker, joined->second) : Likeness::same;
+    if (likeness == Likeness::other) stamp = {};
+    if (bytes) {
+      SavedState& state = states.members[worker->id] = state_at(stamp);
+      state.bytes = wanted_(worker->id) ? *bytes : "";
+      state.names_worker &= had_joined == worker->joined && likeness == Likeness::same;
+    }
     if (unsure) doubt(*worker, stamp, kWasOutOfReach);
+  }
+
+  // Earlier releases did not note who had joined, and the fleet forgets such a name in time.
+  void refuse_stranger(const std::string& place, const std::string& name) const {
+    const std::string cause = "the fleet has no worker named " + quote(name);
+    if (is_of_this_fleet_) return require_unchecked(cause);
+    refuse(place, cause + ", so this is of another fleet or was left by an unfinished snapshot");
+  }
+
+  // A fleet that was founded again or recovered removes those of whose state it knows nothing. In
+  // one that ran on, somebody may have meant to delete the state, or its disks may have been lost.
+  void add_departed(const std::string& name, std::optional<std::string_view> bytes, bool unsure) {
+    const auto joined = joined_.find(name);
+    const bool is_new_fleet = joined != joined_.end() && lineage_ != 0 &&
+                              joined->second.lineage != format_fleet_id(0) &&
+                              joined->second.lineage != format_fleet_id(lineage_);
+    std::string_view doubt = unsure ? kWasOutOfReach : "";
+    if (!is_new_fleet)
+      doubt = "it has retired or was removed: to restore it, first open it once with `join`";
+    if (!doubt.empty() && !input_.unchecked) {
+      states.departed[name].doubt = doubt;
+      return;
+    }
+    if (!doubt.empty()) warn(fmt::format("{}: {}", name, doubt));
+    if (is_new_fleet && bytes) states.departed[name].bytes = *bytes;
   }
 
   void doubt(const WorkerEntry& worker, Stamp newest, std::string_view why) {
     if (input_.unchecked) return warn(fmt::format("{}: {}", worker.name, why));
-    (states[worker.id] = state_at(newest)).doubt = why;
+    (states.members[worker.id] = state_at(newest)).doubt = why;
   }
 
   void require_unchecked(const std::string& cause) const {
@@ -248,6 +298,12 @@ class SavedReader {
       doubt(worker, {}, "it has no line, so the file is cut short or older than this worker");
   }
 
+  void doubt_the_list() {
+    warn("this snapshot could not make sure that it had every worker");
+    for (const WorkerEntry& worker : absent())
+      doubt(worker, {}, "the snapshot's machine may not have known of it");
+  }
+
   // For a snapshot that has shown that it is whole.
   void compare_fleets(const std::string& id) const {
     if (id != format_fleet_id(fleet_.id))
@@ -260,7 +316,11 @@ class SavedReader {
 
   const SavedInput& input_;
   const Fleet& fleet_;
+  const std::uint64_t lineage_;
   const std::function<bool(WorkerId)>& wanted_;
+  const Recognise& recognise_;
+  bool is_of_this_fleet_ = false;
+  std::map<std::string, JoinedAs> joined_;
   std::set<std::string> entries_;  // The names read, with or without a state.
   std::optional<Seal> seal_;
   const std::int64_t written_at_ms_ = written_at_ms(input_.path);
@@ -268,9 +328,10 @@ class SavedReader {
 
 }  // namespace
 
-std::map<WorkerId, SavedState> read_saved_states(const SavedInput& input, const Fleet& fleet,
-                                                 const std::function<bool(WorkerId)>& wanted) {
-  SavedReader reader(input, fleet, wanted);
+SavedStates read_saved_states(const SavedInput& input, const Fleet& fleet, std::uint64_t lineage,
+                              const std::function<bool(WorkerId)>& wanted,
+                              const Recognise& recognise) {
+  SavedReader reader(input, fleet, lineage, wanted, recognise);
   if (input.path == "-") {
     reader.read_lines(std::cin);
   } else if (fs::is_directory(input.path)) {
@@ -280,7 +341,8 @@ std::map<WorkerId, SavedState> read_saved_states(const SavedInput& input, const 
     std::ifstream file(input.path);
     reader.read_lines(file);
   }
-  if (reader.states.empty()) warn(input.path.string() + " holds no state");
+  if (reader.states.members.empty() && reader.states.departed.empty())
+    warn(input.path.string() + " holds no state");
   return std::move(reader.states);
 }
 

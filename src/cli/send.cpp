@@ -69,6 +69,7 @@ class Sender {
     collect_outcomes();
     print_outcomes();
     if (count(Fate::delivered) == sent_) return Exit::ok;
+    if (!closed && closed.error().code == Errc::evicted) throw Failure(closed.error());
     return !closed && closed.error().code == Errc::timed_out ? Exit::timed_out : Exit::no;
   }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.hpp"
+#include "cli/confirmation.hpp"
 #include "cli/json.hpp"
 #include "cli/manifest.hpp"
 #include "cli/published.hpp"
@@ -50,10 +51,13 @@ std::map<WorkerId, std::string> find_missing(const Names& names, const Options& 
 // Writes each entry in the forms that were asked for.
 class Writer {
  public:
-  Writer(const Options& options, const Names& names, std::size_t entries)
+  Writer(const Options& options, const Names& names, Confirmation list, std::size_t entries)
       : options_(options),
         names_(names),
-        seal_{format_fleet_id(names.fleet().id), os::wall_clock() / kMillisecond, entries} {
+        list_(std::move(list)),
+        seal_{format_fleet_id(names.fleet().id), os::wall_clock() / kMillisecond, entries,
+              !list_.doubt.empty()} {
+    manifest_.may_lack_workers = seal_.may_lack_workers;
     manifest_.fleet = seal_.fleet;
     if (!options.folder) return;
     // A folder holds one snapshot, so that no file of an earlier one passes for part of this.
@@ -65,6 +69,10 @@ class Writer {
   }
 
   void add(const std::string& worker, const State& state) {
+    std::optional<JoinedAs> joined;
+    if (const WorkerEntry* entry = names_.fleet().worker(state.worker);
+        entry != nullptr && entry->joined)
+      joined = manifest_.joined[worker] = {entry->id, format_fleet_id(list_.lineage)};
     if (is_unsure(state)) manifest_.unsure.insert(worker);
     if (state.obstacle != StateObstacle::none) obstacles_.emplace(state.obstacle, state.awaited);
     if (!state.stamp.known()) manifest_.stateless.insert(worker);
@@ -74,7 +82,9 @@ class Writer {
     line["fleet"] = seal_.fleet;
     line["taken_at_ms"] = seal_.taken_at_ms;
     line["entries"] = seal_.entries;
-    line["xxh3"] = seal_.checksum(worker, state);
+    if (seal_.may_lack_workers) line["may_lack_workers"] = true;
+    if (joined) line["joined"] = joined->to_json();
+    line["xxh3"] = seal_.checksum(worker, state, joined);
     print_json(line);
   }
 
@@ -84,7 +94,8 @@ class Writer {
     Table table({"WORKER", "INCARNATION", "EVENT", "SIZE", "SOURCE", "COPIES", ""});
     for (auto& [id, row] : rows_) table.add(std::move(row));
     if (!table.empty()) table.print();
-    if (manifest_.unsure.empty()) return Exit::ok;
+    if (seal_.may_lack_workers) warn("workers may be missing, since " + list_.doubt);
+    if (manifest_.unsure.empty()) return seal_.may_lack_workers ? Exit::no_view : Exit::ok;
     warn("some state is out of reach");
     for (const auto& [obstacle, awaited] : obstacles_) warn(describe(names_, obstacle, awaited));
     return Exit::no_view;
@@ -116,26 +127,49 @@ class Writer {
 
   const Options& options_;
   const Names& names_;
+  const Confirmation list_;
   const Seal seal_;
   Manifest manifest_;
   std::map<WorkerId, std::vector<std::string>> rows_;
   std::map<StateObstacle, std::vector<MachineId>> obstacles_;  // The first of each kind.
 };
 
-Exit take_snapshot(const Options& options) {
-  const Names names(options.fleet, options.machine);
-  const auto observer = observe(names);
-  const std::map<WorkerId, std::string> missing = find_missing(names, options);
+std::vector<WorkerId> ids_in_service(const Fleet& fleet) {
   std::vector<WorkerId> ids;
-  for (const WorkerEntry& worker : names.fleet().workers) {
+  for (const WorkerEntry& worker : fleet.workers) {
     if (!worker.retired) ids.push_back(worker.id);
   }
-  Writer writer(options, names, ids.size() + missing.size());
-  if (!ids.empty()) {
+  return ids;
+}
+
+// Of all that the names then have. Null if there are none.
+std::unique_ptr<StateStream> open_stream(Names& names, Observer& observer, Deadline deadline) {
+  for (;; names.reload()) {
+    const std::vector<WorkerId> ids = ids_in_service(names.fleet());
+    if (ids.empty()) return nullptr;
+    auto stream = observer.snapshot(kNever, {.workers = ids});
+    // Otherwise one has just retired.
+    if (stream || stream.error().code != Errc::unknown_worker || Clock::now() >= deadline)
+      return must(std::move(stream));
+    os::sleep_until(os::now() + kMillisecond);
+  }
+}
+
+Exit take_snapshot(const Options& options) {
+  Names names(options.fleet, options.machine);
+  Confirmation list = confirm(names, deadline_after(options.timeout));
+  const auto observer = observe(names);
+  const auto stream = open_stream(names, *observer, deadline_after(options.timeout));
+  const std::map<WorkerId, std::string> missing = find_missing(names, options);
+  const std::vector<WorkerId> ids = ids_in_service(names.fleet());
+  Writer writer(options, names, std::move(list), ids.size() + missing.size());
+  for (std::size_t left = ids.size(); left != 0; --left) {
     // Time that is spent on writing, as into a slow pipe, is no wait for the keepers.
-    const auto snapshot = must(observer->snapshot(kNever, {.workers = ids}));
-    while (const auto state = must(snapshot->next(deadline_after(options.timeout))))
-      writer.add(names.worker(state->worker), *state);
+    Result<std::optional<State>> next = stream->next(deadline_after(options.timeout));
+    // The only worker has retired meanwhile.
+    if (!next && next.error().code == Errc::unknown_worker) next = State{.worker = ids.front()};
+    const State state = must(std::move(next)).value();
+    writer.add(names.worker(state.worker), state);
   }
   for (const auto& [id, name] : missing) writer.add(name, {.worker = id, .out_of_reach = true});
   return writer.finish();
@@ -151,7 +185,8 @@ void add_snapshot(CLI::App& app) {
   add_duration_option(command, "--timeout", options.timeout,
                       "The longest wait for each state; by default 10s");
   add_view_options(command, options);
-  command.footer("Exits with 4 if any worker's newest state may be out of reach.");
+  command.footer(
+      "Exits with 4 if any worker's newest state may be out of reach, or a worker missing.");
 }
 
 }  // namespace hearsay::cli

@@ -3,10 +3,13 @@
 #include <unistd.h>
 
 #include "cli/command.hpp"
+#include "cli/confirmation.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/published.hpp"
 #include "cli/table.hpp"
+#include "client/applying.hpp"
+#include "os/clock.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -64,11 +67,25 @@ struct FetchQuery : ViewOptions {
   std::optional<Duration> timeout = kStateTimeout;
 };
 
+// A name that has retired may have joined again, unknown to the agent.
+Result<State> fetch_by_name(Names& names, const FetchQuery& options) {
+  for (const Deadline deadline = deadline_after(options.timeout);;) {
+    const WorkerEntry* worker = names.fleet().worker(options.worker);
+    if (worker != nullptr && !worker->retired) {
+      Result<State> state =
+          observe(names)->fetch(worker->id, deadline, {.incarnation = options.incarnation});
+      if (state || state.error().code != Errc::unknown_worker || Clock::now() >= deadline)
+        return state;
+    }
+    if (const std::string doubt = confirm(names, deadline).doubt; !doubt.empty())
+      return fail(Errc::out_of_reach, "no such worker is known here, but " + doubt);
+    active_worker(names.fleet(), options.worker);
+  }
+}
+
 Exit fetch_state(const FetchQuery& options) {
-  const Names names(options.fleet, options.machine);
-  const WorkerId id = names.id_of(options.worker);
-  const Result<State> state = observe(names)->fetch(id, deadline_after(options.timeout),
-                                                    {.incarnation = options.incarnation});
+  Names names(options.fleet, options.machine);
+  const Result<State> state = fetch_by_name(names, options);
   if (!state) {
     const Error& error = state.error();
     if (error.code != Errc::empty && error.code != Errc::out_of_reach) throw Failure(error);
@@ -88,6 +105,17 @@ Exit fetch_state(const FetchQuery& options) {
       state->newer.known() ? describe(state->newer) + " exists" : "a later one may be"));
   if (state->out_of_reach) warn(describe(names, state->obstacle, state->awaited));
   return Exit::no_view;
+}
+
+Exit discard_unclaimed(const ViewOptions& options) {
+  const Names names(options.fleet, options.machine);
+  const Status before = observe(names)->status();
+  must(os::retry_until(os::time_after(kStateTimeout), Errc::no_agent, [&] {
+    return apply(names.agent().view, {.wish = ApplicationForm::Wish::discard});
+  }));
+  fmt::print("Machine {} has discarded {} of workers that the fleet does not have.\n",
+             names.machine(before.machine), counted(before.metric("copies_unclaimed"), "version"));
+  return Exit::ok;
 }
 
 }  // namespace
@@ -114,6 +142,11 @@ void add_state(CLI::App& app) {
   fetch.app.footer(
       "Prints the bytes as they are, except on a terminal. Exits with 1 if none were published,\n"
       "and with 4 if a newer version, or the only one, may be out of reach.");
+
+  auto discard =
+      add_command(app, "discard-unclaimed",
+                  "Delete one disk's state of workers that the fleet lacks", discard_unclaimed);
+  add_machine_option(discard.app, discard.options.machine);
 }
 
 }  // namespace hearsay::cli

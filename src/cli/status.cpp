@@ -116,7 +116,9 @@ void print_status(const Names& names, const Status& status, bool all) {
                names.machine(status.machine), name(status.state), status.pid,
                status.coverage.machines_heard, counted(status.coverage.machines, "machine"));
   }
-  if (status.state == AgentState::waiting) {
+  if (status.state == AgentState::waiting && status.waiting_for.empty()) {
+    fmt::print("Its start is not yet recorded. Its log says if that takes `fleet recover`.\n");
+  } else if (status.state == AgentState::waiting) {
     fmt::print("A majority of the witnesses must record its start. It waits for: {}.\n",
                fmt::join(names.machines(status.waiting_for), ", "));
   }

@@ -113,6 +113,14 @@ void note_latecomers(const Names& names, const std::string& only, ThisHost& host
   for (const MachineId id : look_around(names, only, heard).running) {
     if (!host.running.contains(id)) host.missing.insert(id);
   }
+  // One that has joined may have a run folder of its own.
+  for (const MachineEntry& machine : names.fleet().machines) {
+    if (machine.retired || host.running.contains(machine.id) || !only.empty()) continue;
+    Site usual = names.finder().site(machine.name);
+    usual.folder = {std::filesystem::path(kJoinersRunDir) / machine.name};
+    usual.fleet_id = names.fleet().id;
+    if (is_there(usual.folder.path) && LocalAgent::open(usual)) host.missing.insert(machine.id);
+  }
 }
 
 }  // namespace hearsay::cli

@@ -60,7 +60,12 @@ std::vector<WorkerId> Names::ids_of(const std::vector<std::string>& workers) con
   return ids;
 }
 
-std::string Names::worker(WorkerId id) const { return name_or_id(fleet().worker(id), id); }
+std::string Names::worker(WorkerId id) const {
+  const auto bygone = bygone_.find(id);
+  return bygone != bygone_.end() && fleet().worker(id) == nullptr
+             ? bygone->second
+             : name_or_id(fleet().worker(id), id);
+}
 
 std::string Names::machine(MachineId id) const { return name_or_id(fleet().machine(id), id); }
 
@@ -85,7 +90,7 @@ std::string Names::home_of(WorkerId id) const {
 bool Names::has_moved_since(const Presence& presence) const {
   const WorkerEntry* entry = fleet().worker(presence.worker);
   return entry != nullptr && presence.incarnation != 0 &&
-         presence.incarnation >> kMovesShift < entry->moves;
+         presence.incarnation < first_incarnation_of(entry->moves);
 }
 
 std::string Names::home_of(const Presence& presence) const {
@@ -103,7 +108,15 @@ bool Names::reload() {
   auto newer = MappedNames::open(agent_.view.site(), digest);
   if (!newer) return false;
   agent_.names = std::move(*newer);
-  fleet_ = read_fleet();
+  const Fleet before = std::exchange(fleet_, read_fleet());
+  for (const WorkerEntry& entry : before.workers) {
+    if (fleet_.worker(entry.id) == nullptr &&
+        bygone_.insert_or_assign(entry.id, entry.name).second) {
+      bygone_order_.push_back(entry.id);
+    }
+  }
+  for (; bygone_order_.size() > kMaxWorkers; bygone_order_.pop_front())
+    bygone_.erase(bygone_order_.front());
   return true;
 }
 

@@ -1,6 +1,7 @@
 // The fleet as an agent on this host sees it, in names instead of ids.
 #pragma once
 
+#include <deque>
 #include <hearsay/observer.hpp>
 #include <map>
 
@@ -28,7 +29,7 @@ class Names {
   [[nodiscard]] WorkerId id_of(std::string_view worker) const;
   [[nodiscard]] std::vector<WorkerId> ids_of(const std::vector<std::string>& workers) const;
 
-  // An id that the agent lacks reads as "#id".
+  // An id that the agent lacks reads as "#id", unless a worker had it before a recent `reload`.
   [[nodiscard]] std::string worker(WorkerId id) const;
   [[nodiscard]] std::string machine(MachineId id) const;
   [[nodiscard]] std::vector<std::string> machines(std::span<const MachineId> ids) const;
@@ -53,6 +54,9 @@ class Names {
   LocalAgent agent_;
   Fleet fleet_ = read_fleet();
   std::map<WorkerId, MachineId> homes_;
+  // Of the workers whose columns have been reused, and those ids in that order.
+  std::map<WorkerId, std::string> bygone_;
+  std::deque<WorkerId> bygone_order_;
 };
 
 std::unique_ptr<Observer> observe(const Names& names);

@@ -16,7 +16,8 @@ struct Options : ViewOptions {
 };
 
 void add_health_json(const Names& names, const Explanation& found, Json& json) {
-  const auto& [backlogs, crash_loops, busy, history, coverage, slow, saving] = found.health;
+  const auto& [backlogs, crash_loops, busy, history, coverage, slow, saving, relocations] =
+      found.health;
   json["backlog"] = backlogs.empty() ? Json() : backlog_json(names, backlogs[0]);
   json["feeds"] = array_of(found.feeds, [&](const http::Feeding& feeding) {
     return Json{{"messages", feeding.messages}, {"backlog", backlog_json(names, feeding.backlog)}};
@@ -53,8 +54,9 @@ Exit run(const Options& options) {
     lines.insert(lines.begin() + 1, *line);
   if (const Status asked = observer->status();
       asked.state == AgentState::waiting && !asked.coverage.reliable_in_view) {
-    lines = {fmt::format("Nothing is known of {} yet: the agent of {} waits for the witnesses {}.",
-                         worker.name, names.machine(asked.machine),
+    lines = {fmt::format("Nothing is known of {} yet: the agent of {} waits for {}{}.", worker.name,
+                         names.machine(asked.machine),
+                         asked.waiting_for.empty() ? "its start to be recorded" : "the witnesses ",
                          fmt::join(names.machines(asked.waiting_for), ", "))};
   } else if (found.presence.cause != Cause::machine_unheard &&
              std::ranges::count(agents, names.home_id(worker.id), &Status::machine) == 0) {

@@ -4,6 +4,7 @@
 
 #include "client/applying.hpp"
 #include "client/finder.hpp"
+#include "client/interrupter.hpp"
 #include "ipc/reserves.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -56,6 +57,43 @@ tl::unexpected<Error> explain_hold(View view, const Entrant& entrant, MachineId 
             "given them up"));
 }
 
+// Why an agent that hosts the worker has not started it.
+tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Seat& seat) {
+  const Site& site = entrant.site;
+  const Permit permit = seat.permit->load();
+  if (seat.mailbox.header->state.holds_up_start.load()) {
+    return site.no_agent(fmt::format(
+        "waits for its disk to take the last version that {} published: check that disk, open with "
+        "a longer timeout, or raise agent_memory",
+        entrant.title));
+  }
+  if (permit.is_disputed) {
+    return site.no_agent(fmt::format(
+        "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
+        "start or reconnect them, or take that file back",
+        entrant.title, entrant.names.machine_name(permit.disputed_by)));
+  }
+  if (serial_of(permit.incarnation) + 1 >= view.header->tenure.load().range.end) {
+    return site.no_agent(fmt::format(
+        "has no incarnation left for {}, which has started thousands of times while too few "
+        "witnesses answer: start or reconnect them, and have its supervisor back off",
+        entrant.title));
+  }
+  if (is_late(permit.moves)) {
+    return site.no_agent(fmt::format(
+        "waits for the witnesses to record incarnations for {}: start or reconnect them",
+        entrant.title));
+  }
+  if (permit.queue.phase == QueuePhase::kept && !entrant.fresh_queue) {
+    return site.no_agent(
+        fmt::format("has not given an incarnation to {}: after a pause, it hands over a kept queue "
+                    "only once it "
+                    "hears most of the witnesses, so reconnect them, or open with fresh_queue",
+                    entrant.title));
+  }
+  return site.no_agent("has not given an incarnation to " + entrant.title);
+}
+
 Result<> check_serving(View view, const Site& site, const MappedNames& machines) {
   const Time now = view.time_at(os::now());
   const Pulse pulse = view.header->pulse.load();
@@ -66,7 +104,11 @@ Result<> check_serving(View view, const Site& site, const MappedNames& machines)
     for (const MachineId witness : ViewReader(view, nullptr).status(now).waiting_for) {
       names.push_back(machines.machine_name(witness));
     }
-    if (names.empty()) return site.no_agent("is waiting for its start to be recorded");
+    if (names.empty()) {
+      return site.no_agent(
+          "is waiting for its start to be recorded: its log says if that takes `hearsay fleet "
+          "recover`");
+    }
     return site.no_agent(fmt::format("is waiting for witnesses: {}", fmt::join(names, ", ")));
   }
   return {};
@@ -103,8 +145,8 @@ Result<Seat> take_seat(View view, const Entrant& entrant, Time deadline) {
   auto memory =
       os::Mapping::open(file, os::Mapping::Access::write, mailbox_reserve(view.header->geometry));
   if (!memory) return explain(memory.error());
-  // The locked file still has the name, so it is the one that was mapped. While it is locked, the
-  // agent gives its place among the permits to no other worker.
+  // The locked file still has the name, so it is the one that was mapped. Until the agent removes
+  // it, its place among the permits goes to no other worker.
   const Latch<Permit>* permit = view.permit(entrant.id);
   if (permit == nullptr || lock->is_unlinked() || memory->size() < needed ||
       reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
@@ -127,31 +169,25 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
   const std::uint64_t request = Endpoint::request(seat.mailbox, view.now(), entrant.news_subjects,
                                                   entrant.role, entrant.fresh_queue);
   seat.agent_bell.ring();
-  // However short the timeout, an agent that is running gets the time to answer. A signal ends
-  // that extra time, so that a caller who polls in order to handle signals can do so.
+  // However short the timeout, an agent that is running gets the time to answer.
   for (Time until = std::max(deadline, os::now() + kSecond);;) {
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
     const Permit permit = seat.permit->load();
-    if (permit.request == request) return {};
+    if (permit.request == request && permit.worker == entrant.id) return {};
     if (!permit.hosted && !(permit.is_held && header.takes_over.load() == permit.moves))
       until = std::min(until, os::now() + kLifeEvery);
     const Time now = os::now();
     if (now >= until || view.removed(now) || seat.memory.is_unlinked()) break;
     header.life.store(view.view().time_at(now), std::memory_order_relaxed);
-    if (!os::futex_wait(header.futex, seen, std::min(until, now + kLifeEvery))) until = deadline;
+    if (has_caller_given_up()) break;
+    os::futex_wait(header.futex, seen, std::min(until, now + Interrupter::kAskedEvery));
   }
   if (const Permit permit = seat.permit->load(); permit.is_held)
     return explain_hold(view.view(), entrant, permit.held_by);
   return check_agent(view.view(), entrant).and_then([&]() -> Result<> {
-    if (const Permit permit = seat.permit->load(); permit.is_disputed) {
-      return entrant.site.no_agent(fmt::format(
-          "waits for the witnesses to decide a move of {}, which the fleet file of machine {} has: "
-          "start or reconnect them, or take that file back",
-          entrant.title, entrant.names.machine_name(permit.disputed_by)));
-    }
-    return entrant.site.no_agent("has not given an incarnation to " + entrant.title);
+    return explain_wait(view.view(), entrant, seat);
   });
 }
 

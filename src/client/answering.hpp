@@ -85,6 +85,7 @@ class Answering : public Interface {
     return answer;
   }
   Presence presence(WorkerId q) final {
+    if (origin_.forked()) return presence_of_stranger(q);
     Presence answer = ask([&](const ViewReader& reader, Time now) {
       Presence found = reader.presence(column_of(q), now);
       make_public(reader.view(), found, q);

@@ -17,12 +17,18 @@ class Applicant {
   Result<> proceed(bool waits);
 
  private:
+  struct RemoveFolder {
+    void operator()(const std::filesystem::path* folder) const;
+  };
+
+  void post();
   Result<> await_ruling(bool waits);
 
   MappedView view_;
   ApplicationForm form_;
   Result<os::Mapping> desks_ = view_.map_desks();
   Result<os::Bell> bell_ = os::Bell::open(view_.site().folder.agent_bell());
+  std::unique_ptr<const std::filesystem::path, RemoveFolder> warrant_;
   std::optional<Application> application_;
   Time until_ = view_.now() + ApplicationBoard::kRulingTime;
 };

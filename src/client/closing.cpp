@@ -1,5 +1,6 @@
 // A worker's outcomes, flushing and closing.
 #include "client/applying.hpp"
+#include "client/interrupter.hpp"
 #include "client/seated_worker.hpp"
 
 namespace hearsay {
@@ -8,6 +9,7 @@ namespace {
 // How long `close` waits for messages to be settled. A thread that has one may itself be waiting
 // for `close` to return.
 constexpr Time kHandlerGrace = kSecond;
+constexpr Time kLongestApplicantsNap = 8 * kMillisecond;
 
 Result<> unsettled_at_close(const Result<>& flushed) {
   std::string detail =
@@ -132,15 +134,38 @@ Result<> SeatedWorker::leave_group(Deadline deadline) {
       [&](Call& call) { return apply_for(call, ApplicationForm::Wish::leave_group, deadline); });
 }
 
+// Begins an attempt if there is none. Fails with `timed_out` for as long as that goes on.
+Result<> SeatedWorker::try_to_apply(const Call& call, std::optional<Applicant>& attempt,
+                                    ApplicationForm::Wish wish) {
+  if (view_.removed(call.now)) return fail(Errc::evicted);
+  if (!attempt)
+    attempt.emplace(view_, ApplicationForm{.wish = wish,
+                                           .name = FixedText<64>(name_),
+                                           .incarnation = incarnation(),
+                                           .worker = id()});
+  Result<> ruling = attempt->proceed(false);
+  if (ruling || ruling.error().code != Errc::timed_out) attempt.reset();
+  return ruling;
+}
+
+// An attempt that has begun is finished, even after the deadline.
 Result<> SeatedWorker::apply_for(Call& call, ApplicationForm::Wish wish, Deadline deadline) {
-  MappedView view = view_;
-  call.leave();
-  // Also if the thread is cancelled.
-  const std::unique_ptr<Call, void (*)(Call*)> entering(&call, [](Call* left) { left->enter(); });
-  return os::retry_until(os::to_time(deadline), Errc::no_agent, [&]() -> Result<> {
-    if (view.removed(os::now())) return fail(Errc::evicted);
-    return apply(view, {wish, FixedText<64>(name_), incarnation()});
-  });
+  const Stage stage = stage_;
+  std::optional<Applicant> attempt;
+  for (Time nap = kMillisecond / 2;; nap = std::min(2 * nap, kLongestApplicantsNap)) {
+    Result<> ruling = try_to_apply(call, attempt, wish);
+    if (ruling) return ruling;
+    const Errc code = ruling.error().code;
+    if (code != Errc::timed_out && (code != Errc::no_agent || Clock::now() >= deadline))
+      return ruling;
+    call.leave();
+    os::sleep_until(call.now + nap);
+    const bool has_given_up = has_caller_given_up();
+    call.enter();
+    if (has_given_up) return fail(Errc::no_agent, "the agent had not answered yet");
+    if (const auto obstacle = stage != Stage::closed ? call.obstacle(stage) : std::nullopt)
+      return fail(*obstacle);
+  }
 }
 
 Result<> SeatedWorker::end_incarnation(Call& call, std::optional<Errc> obstacle,
@@ -161,6 +186,7 @@ Result<> SeatedWorker::end_incarnation(Call& call, std::optional<Errc> obstacle,
   if (!result) advise(result.error());
 
   final_stats_ = endpoint_.stats();
+  closed_asker_.copy(endpoint_, view_.view().column_count());
   endpoint_.finish_close();
   enter_stage(Stage::closed);
   seat_.agent_bell.ring();
@@ -181,14 +207,8 @@ Result<> SeatedWorker::try_retire() {
   }
   auto& [ended, retired, attempt] = *retirement_;
   if (retired || retired.error().code != Errc::no_agent) return retired;
-  if (view_.removed(call.now)) return retired = fail(Errc::evicted);
-  if (!attempt) {
-    attempt.emplace(
-        view_, ApplicationForm{ApplicationForm::Wish::retire, FixedText<64>(name_), incarnation()});
-  }
-  Result<> ruling = attempt->proceed(false);
+  Result<> ruling = try_to_apply(call, attempt, ApplicationForm::Wish::retire);
   if (!ruling && ruling.error().code == Errc::timed_out) return ruling;
-  attempt.reset();
   return retired = std::move(ruling);
 }
 

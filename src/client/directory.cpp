@@ -65,7 +65,7 @@ bool Directory::has_moved_since(WorkerId id, Incarnation incarnation, std::uint6
   }
   const std::lock_guard lock(mutex_);
   const NameTable::Entry* entry = names_->worker(id);
-  return entry != nullptr && incarnation >> kMovesShift < entry->moves;
+  return entry != nullptr && incarnation < first_incarnation_of(entry->moves);
 }
 
 std::string Directory::machine_name(MachineId id) const {
@@ -75,7 +75,7 @@ std::string Directory::machine_name(MachineId id) const {
 
 std::string Directory::worker_name(WorkerId id) const {
   const std::lock_guard lock(mutex_);
-  const NameTable::Entry* entry = names_->worker(id);
+  const NameTable::Entry* entry = names_->worker(column_of(id));
   return std::string(entry != nullptr && entry->public_id() == id && !entry->retired()
                          ? names_->name_of(*entry)
                          : "");

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "client/public_ids.hpp"
 #include "client/versions.hpp"
 #include "knowledge/turns.hpp"
 
@@ -80,9 +81,12 @@ void Endpoint::heed_agent(Time now) {
     const std::uint32_t version = port.contacts_version.load();
     if (version == port.contacts_seen.load(std::memory_order_relaxed)) continue;
     ledger_.set_aside_retired(view_);
+    half(track).reader.set_aside_retired();
     port.contacts_seen.store(version);
   }
-  if (!is_closing_) take_replies(now);
+  if (is_closing_) return;
+  take_replies(now);
+  if (requests_.has_endless() || !ledger_.replies().empty()) end_hopeless_waits(now);
 }
 
 Stamp Endpoint::knows(WorkerId q) const {
@@ -135,10 +139,16 @@ Result<> Endpoint::busy_for(Duration span, Time now) {
   return {};
 }
 
-Result<> Endpoint::hold(WorkerId q, Stamp stamp, Time now) {
+Result<> Endpoint::hold(WorkerId subject, Stamp stamp, Time now) {
   show_life(now);
-  if (q >= view_.column_count() || (stamp.known() && !view_.is_member(q)))
-    return fail(Errc::unknown_worker);
+  const WorkerId q = column_of(subject);
+  if (stamp.known() && !may_send_to(subject)) return fail(Errc::unknown_worker);
+  const bool has_column = q < view_.column_count();
+  // The column's next owner may have a hold there, which this must not clear.
+  if (!stamp.known() && !view_.is_of(subject) &&
+      (!has_column || !view_.is_of(subject, mailbox_.hold(q).load().stamp.incarnation)))
+    return {};
+  if (!has_column) return fail(Errc::unknown_worker);
   if (q == id()) return fail(Errc::invalid_argument, "a worker cannot be its own keeper");
   if (!may_hold(q, stamp) || stamp.known() != (stamp.event != 0))
     return fail(Errc::invalid_argument, "this worker does not know of that event");
@@ -234,13 +244,13 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
     return heard != 0 && view_.is_of(receiver, heard);
   };
   return std::ranges::any_of(std::span(kTracks).first(mailbox_.tracks_in_use()), has_heard_it) &&
-         reuses_of(receiver) == view_.owner(column).reuses + (view_.is_retired(column) ? 1 : 0);
+         !has_retired(view_, receiver);
 }
 
-[[gnu::flatten]] Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,
-                                                    const Postage& postage, std::uint16_t copy,
-                                                    Spare spare) {
-  const auto& [expires_at, track, label] = postage;
+Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,
+                                   const Postage& postage, std::uint16_t copy, Spare spare) {
+  const auto& [expires_at, track, label, due] = postage;
+  refused_at_.reset();
   if (index_of(track) >= halves_.size() || payload.size() > half(track).buffer.most_payload_bytes())
     return fail(why_it_cannot_carry(track));
   if (!may_send_to(receiver)) return fail(Errc::unknown_worker);
@@ -253,7 +263,7 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
     mailbox_.on(track).note_refused(peer, now);
     return fail(Errc::outcomes_unread);
   }
-  if (label.is_request && !requests_.make_room(now)) return fail(Errc::no_room);
+  if (track != Track::ordinary && !make_room_to_follow(peer, postage)) return fail(Errc::no_room);
   SendBuffer& buffer = half(track).buffer;
   const std::size_t length = label.bytes(track).size() + payload.size();
   if (!(copy > 1 ? buffer.make_room_for_copy(peer, length, channels_)
@@ -264,12 +274,8 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
     return fail(Errc::no_room);
   }
   const MessageId sent{public_id(), receiver, incarnation(), number, track};
-  // Before it is sent, in case there is no memory for these.
-  if (label.is_request) {
-    requests_.add(sent, expires_at);
-    ledger_.note_request(peer, number);
-  }
-  refused_at_.reset();
+  // Before it is sent, in case there is no memory for that.
+  const Time expiry = track != Track::ordinary ? begin_to_follow(sent, postage) : expires_at;
   note_event(now);
   buffer.next_envelope() = {.length = static_cast<std::uint32_t>(length),
                             .reuses = reuses_of(receiver) % 256U,
@@ -280,7 +286,7 @@ bool Endpoint::may_send_to(WorkerId receiver) const {
                             .event = stamp_.event,
                             .send_count = ++stats_.sent,
                             .sent_at = now + lag_,
-                            .expires_at = expires_at};
+                            .expires_at = expiry};
   if (track == Track::ordinary)
     mailbox_.header->sends.store(stats_.sent, std::memory_order_relaxed);
   buffer.submit(label.bytes(track), payload);

@@ -20,6 +20,7 @@ struct Postage {
   Time expires_at = kEndOfTime;
   Track track = Track::ordinary;
   Label label = {};
+  std::optional<Time> due = {};  // A request's deadline, if its caller waits by another clock.
 };
 
 // The calls mean what they do in `Worker`.
@@ -75,7 +76,7 @@ class Endpoint final : public Asker {
     return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
            live_permit_->read([&](const Permit& permit) {
              return permit.incarnation != tenancy_.permit.incarnation ||
-                    permit.phase != Phase::running;
+                    permit.worker != tenancy_.permit.worker || permit.phase != Phase::running;
            });
   }
 
@@ -100,7 +101,10 @@ class Endpoint final : public Asker {
     return {deadline, Track::urgent, {.tag = tag, .is_request = true}};
   }
   [[nodiscard]] Result<Postage> postage_of_reply(const MessageId& request) const;
-  Result<Reply> try_take_reply(const MessageId& request, Time now);
+  // `own_now` is on the clock of `Postage::due`, if that is another.
+  Result<Reply> try_take_reply(const MessageId& request, Time now,
+                               std::optional<Time> own_now = std::nullopt);
+  [[nodiscard]] bool awaits_reply(const MessageId& request, Time own_now);
   std::optional<MessageId> next_finished_request();
   OpenRequests& requests() { return requests_; }
 
@@ -116,7 +120,7 @@ class Endpoint final : public Asker {
   [[nodiscard]] bool has_room_to_reject() const;
   [[nodiscard]] bool has_unsettled(From from = From::any) const;
   Stamp tick(Time now);
-  Result<> hold(WorkerId q, Stamp stamp, Time now);
+  Result<> hold(WorkerId subject, Stamp stamp, Time now);
   Result<Stamp> publish(Bytes state, Time now);
   [[nodiscard]] const StateWriter& state() const { return state_; }
   Result<> busy_for(Duration span, Time now);
@@ -159,7 +163,7 @@ class Endpoint final : public Asker {
     Half(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
         : port(*mailbox.port),
           buffer(mailbox, tenancy.view.column_count(), spare),
-          reader(tenancy, mailbox) {}
+          reader(tenancy, mailbox, spare) {}
 
     PortHeader& port;
     SendBuffer buffer;
@@ -185,10 +189,20 @@ class Endpoint final : public Asker {
   void explain_end_of_drain(Error& error, From from) const;
   void take_replies(Time now);
   void follow_requests();
+  [[nodiscard]] Life life_of(WorkerId peer) const {
+    return view_.within(tenancy_.page_budget).life(column_of(peer));
+  }
+  [[nodiscard]] bool make_room_to_follow(WorkerId peer, const Postage& postage);
+  // Returns when the message expires.
+  Time begin_to_follow(const MessageId& sent, const Postage& postage);
+  [[nodiscard]] Time reply_waited_at(WorkerId server) const;
+  void end_hopeless_waits(Time now);
+  void tell_of_lost_replies(Time now);
   [[nodiscard]] Error why_it_cannot_carry(Track track) const;
   [[nodiscard]] bool may_hold(WorkerId q, Stamp stamp) const;
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, const Postage& postage,
                            std::uint16_t copy, Spare spare);
+  [[nodiscard]] Time expiry_of_reply(WorkerId asker, Mark request) const;
   // Above every event and version so far.
   [[nodiscard]] std::uint64_t next_free_number() const;
   Stamp begin_event(std::uint64_t number, Time now);
@@ -217,6 +231,7 @@ class Endpoint final : public Asker {
   std::optional<std::uint64_t> refused_at_;
   Track refused_on_ = Track::ordinary;
 
+  Time waits_reviewed_at_ = 0;  // By the agent's pulse, so that its absence does not count.
   bool is_closing_ = false;
   unsigned urgent_in_a_row_ = 0;
   std::vector<Outcome> left_unsettled_;

@@ -46,7 +46,7 @@ Result<Message> Endpoint::try_receive(Time now, From from) {
     if (message) {
       note_event(now);
       ++stats_.received;
-    } else if (half(Track::ordinary).drain) {
+    } else if (covered[0]->drain) {
       explain_end_of_drain(message.error(), from);
     }
     return message;
@@ -81,20 +81,19 @@ Result<> Endpoint::set_queue_grace(Duration grace) {
   return {};
 }
 
-// The agent is told once which tracks to refuse. Any other stop is only a place in the queue.
+// A stop for a successor is only a place in the queue.
 void Endpoint::stop_receiving(Drain drain, From from) {
   if (tenancy_.permit.queue.phase != QueuePhase::read) return;
-  const bool tells_agent = drain == Drain::last_on_machine && from != From::urgent &&
-                           half(Track::ordinary).drain != drain;
+  const bool is_last = drain == Drain::last_on_machine;
   for (const auto& queue : queues(from)) {
-    if (queue->drain && !tells_agent) continue;
-    queue->drain = tells_agent ? drain : Drain::for_successor;
-    queue->reader.stop_at(tells_agent ? kEndOfTime : tenancy_.exact(life_ + kMillisecond));
+    if (queue->drain && !is_last) continue;
+    queue->drain = drain;
+    queue->reader.stop_at(is_last ? kEndOfTime : tenancy_.exact(life_ + kMillisecond));
+    if (!is_last) continue;
+    MailboxHeader& header = *mailbox_.header;
+    (queue == halves_[0] ? header.stopping : header.urgent_stopping).store(incarnation());
+    tenancy_.ring_reasons |= kRingForSends;
   }
-  if (!tells_agent) return;
-  if (from == From::ordinary) mailbox_.header->spares_urgent.store(incarnation());
-  mailbox_.header->stopping.store(incarnation());
-  tenancy_.ring_reasons |= kRingForSends;
 }
 
 // The agent queues nothing after it has seen the stop, so this order makes the count final. A new
@@ -105,19 +104,23 @@ bool Endpoint::drained(From from) const {
     const Pulse pulse = view_.header->pulse.load();
     const Time away = life_ - pulse.beat;
     const bool is_gone = pulse.state == AgentState::stopped || away >= kAgentGone;
-    const bool is_final = queue->drain == Drain::for_successor || is_gone ||
-                          mailbox_.header->stop_seen.load() == incarnation();
-    const bool awaits_disk = !is_gone || away < view_.header->delivery_timeout.load();
-    return queue->reader.drained(is_final, awaits_disk);
+    const auto& seen =
+        queue == halves_[0] ? mailbox_.header->stop_seen : mailbox_.header->urgent_stop_seen;
+    const bool is_final =
+        queue->drain == Drain::for_successor || is_gone || seen.load() == incarnation();
+    const bool awaits_agent = !is_gone || away < view_.header->delivery_timeout.load();
+    return queue->reader.drained(is_final, awaits_agent);
   });
 }
 
 [[gnu::noinline]] void Endpoint::explain_end_of_drain(Error& error, From from) const {
-  const InboxReader& reader = half(Track::ordinary).reader;
-  if (from == From::urgent || !drained(from) || reader.drained(true, true)) return;
-  error = {Errc::no_agent, "the drain cannot go on: " + std::to_string(reader.unread()) +
-                               " messages are on disk, and this machine's agent has been away for "
-                               "delivery_timeout"};
+  if (!drained(from)) return;
+  for (const auto& queue : queues(from)) {
+    if (queue->reader.drained(true, true)) continue;
+    error = {Errc::no_agent, "the drain cannot go on: " + std::to_string(queue->reader.unread()) +
+                                 " messages are on disk, or behind too many that failed, and this "
+                                 "machine's agent has been away for delivery_timeout"};
+  }
 }
 
 }  // namespace hearsay

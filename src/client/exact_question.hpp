@@ -18,8 +18,13 @@ class ExactQuestion {
                                             const FreshestOptions& options, RowInterest& interest,
                                             bool is_due, Time now) {
     const View view = mapped.view();
-    if (q_ >= view.column_count() || !(view.is_member(q_) || view.is_retired(q_)))
-      return fail(Errc::unknown_worker);
+    if (q_ >= view.column_count()) return fail(Errc::unknown_worker);
+    if (!view.is_member(q_) && !view.is_retired(q_)) {
+      // A stamp can overtake its worker's entry.
+      if (!reader.knows(q_).known()) return fail(Errc::unknown_worker);
+      if (!is_due) return std::nullopt;
+      return fail(Errc::timed_out, "this machine has yet to take up that worker");
+    }
     const Pulse pulse = view.header->pulse.load();
     if (pulse.state == AgentState::stopped || now - pulse.beat > kHeardWithin)
       return mapped.site().no_agent("is not running");

@@ -47,8 +47,8 @@ bool hosts(const LocalAgent& agent, std::string_view worker) {
 }  // namespace
 
 Result<Finder> Finder::at(const std::filesystem::path& fleet) {
-  if (fleet.empty()) return at(run_dir_without_file());
   Finder finder;
+  if (fleet.empty()) return finder;
   std::error_code ignored;
   if (fleet.native().ends_with('/') || is_directory(fleet, ignored)) {
     finder.run_dir_ = resolve_path(std::filesystem::absolute(fleet, ignored), "");
@@ -69,9 +69,14 @@ Finder Finder::by(const Signpost& signpost, const std::filesystem::path& file) {
   return finder;
 }
 
+// With no fleet, it depends on which folders there are, and an agent may make its own at any time.
+std::filesystem::path Finder::run_dir() const {
+  return run_dir_.empty() ? run_dir_without_file().parent_path() : run_dir_;
+}
+
 Site Finder::site(std::string_view machine) const {
-  if (!file_.empty()) return {{run_dir_ / machine}, fleet_id_, std::string(machine), access_};
-  const auto folder = is_machine_folder(run_dir_) ? run_dir_ : run_dir_ / machine;
+  if (!file_.empty()) return {{run_dir() / machine}, fleet_id_, std::string(machine), access_};
+  const auto folder = is_machine_folder(run_dir()) ? run_dir() : run_dir() / machine;
   return {{folder}, fleet_id_, std::string(machine), access_by_owner(folder)};
 }
 
@@ -86,11 +91,11 @@ const std::optional<Fleet>& Finder::hints() const {
 
 // In order of name.
 std::vector<std::string> Finder::folders() const {
-  if (file_.empty() && is_machine_folder(run_dir_)) return {run_dir_.filename()};
+  if (file_.empty() && is_machine_folder(run_dir())) return {run_dir().filename()};
   const os::Uncancelled uncancelled;
   std::vector<std::string> names;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(run_dir_, error), end; entry != end;
+  for (std::filesystem::directory_iterator entry(run_dir(), error), end; entry != end;
        entry.increment(error)) {
     if (is_machine_folder(entry->path()) || errno == EACCES)
       names.push_back(entry->path().filename());
@@ -98,7 +103,7 @@ std::vector<std::string> Finder::folders() const {
   // An operator's own `run_dir` may let this user enter it and no more.
   if (error == std::errc::permission_denied && hints()) {
     for (const MachineEntry& machine : hints()->machines) {
-      if (is_machine_folder(run_dir_ / machine.name) || errno == EACCES)
+      if (is_machine_folder(run_dir() / machine.name) || errno == EACCES)
         names.push_back(machine.name);
     }
   }
@@ -123,13 +128,27 @@ Result<LocalAgent> Finder::first_of(std::span<const std::string> machines) const
       Errc::no_agent,
       fmt::format("no agent of this fleet is running on this host (looked in {}); start one "
                   "with `hearsay agent`, or those of a local fleet with `hearsay up`",
-                  run_dir_.native())};
+                  run_dir().native())};
   for (const std::string& machine : machines) {
     Result<LocalAgent> agent = open(machine);
     if (agent || machines.size() == 1) return agent;
     if (agent.error().code != Errc::no_agent) error = agent.error();
   }
   return fail(error);
+}
+
+// A machine that the file lacks may have joined, with a run folder of its own or on another host.
+std::optional<Result<LocalAgent>> Finder::joiner(const std::string& machine) const {
+  Site usual = site(machine);
+  usual.folder = {std::filesystem::path(kJoinersRunDir) / machine};
+  if (Result<LocalAgent> found = LocalAgent::open(usual)) return found;
+  const Result<LocalAgent> any = first_of(folders());
+  if (!any) return hints() && hints()->is_joinable() ? std::optional(any) : std::nullopt;
+  if (any->names->fleet().machine(machine) == nullptr) return std::nullopt;
+  return site(machine).no_agent(
+      fmt::format("is not running on this host (looked in {}); ask on its own host, or give its "
+                  "--run-dir in place of the fleet file",
+                  run_dir().native()));
 }
 
 Result<LocalAgent> Finder::agent(const std::string& machine) const {
@@ -140,12 +159,12 @@ Result<LocalAgent> Finder::agent(const std::string& machine) const {
   if (!machine.empty()) {
     if (!check_name(machine)) return no_such_machine("the fleet");
     Result<LocalAgent> named = open(machine);
-    if (named && named->machine_name() != machine) return no_such_machine(run_dir_);
-    if (named || is_machine_folder(run_dir_ / machine) || !hints() ||
+    if (named && named->machine_name() != machine) return no_such_machine(run_dir());
+    if (named || is_machine_folder(run_dir() / machine) || !hints() ||
         hints()->machine(machine) != nullptr) {
       return named;
     }
-    return no_such_machine(file_);
+    return joiner(machine).value_or(no_such_machine("the fleet"));
   }
   const std::vector<std::string> here = folders();
   Result<LocalAgent> any = first_of(here);
@@ -204,7 +223,7 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
   const std::vector<std::string> here = folders();
   const std::string* asked = nullptr;
   std::optional<Error> obstacle;
-  std::uint16_t moves = 0;
+  Moves moves = 0;
   for (const std::string& folder : here) {
     Result<LocalAgent> agent = open(folder);
     if (!agent) continue;
@@ -223,7 +242,7 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
     } else if (!hosts(*agent, worker)) {
       obstacle = Error{Errc::no_agent, fmt::format("worker {} is on machine {}, but no agent in {} "
                                                    "has taken it up",
-                                                   worker, home, run_dir_.native())};
+                                                   worker, home, run_dir().native())};
     } else {
       if (agent->names->worker(worker)->retired()) return no_such_worker(worker, true);
       if (const Result<> known = check_knows(*agent, others); !known) return fail(known.error());

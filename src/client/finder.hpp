@@ -34,14 +34,17 @@ class Finder {
   [[nodiscard]] const std::optional<Fleet>& hints() const;
 
  private:
+  [[nodiscard]] std::filesystem::path run_dir() const;
   [[nodiscard]] std::vector<std::string> folders() const;
   [[nodiscard]] Result<LocalAgent> open(std::string_view machine) const;
   [[nodiscard]] Result<LocalAgent> first_of(std::span<const std::string> machines) const;
+  // Nothing if the fleet has no such machine.
+  [[nodiscard]] std::optional<Result<LocalAgent>> joiner(const std::string& machine) const;
   [[nodiscard]] tl::unexpected<Error> lacks(const LocalAgent& agent,
                                             const std::string& worker) const;
 
-  std::filesystem::path file_;  // Empty if a folder was given.
-  std::filesystem::path run_dir_;
+  std::filesystem::path file_;     // Empty if a folder was given.
+  std::filesystem::path run_dir_;  // Empty if no fleet was given.
   std::optional<std::uint64_t> fleet_id_;
   Access access_;
   Time edited_at_ = 0;  // By the wall clock.

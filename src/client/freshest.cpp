@@ -35,6 +35,17 @@ class Judge {
         columns_(view.column_count()),
         machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed)) {}
 
+  // No ceiling or canvass from before that time proves anything.
+  void demand_proofs_since(Time time) { proofs_since_ = time; }
+
+  Freshest answer_about(WorkerId q, const Coverage& coverage) {
+    expect(q);
+    Freshest one{
+        .subject = q, .holders = {}, .readers = {}, .coverage = coverage, .lost_reader = {}};
+    answer(one);
+    return one;
+  }
+
   void answer(Freshest& out) {
     const WorkerId q = out.subject;
     if (q >= columns_)
@@ -45,10 +56,13 @@ class Judge {
             Doubt::unknown_worker);
     sure_at_ = reads_sure_at_ = now_;
     field_.clear();
-    ceilings_from_ = now_ - kCeilingLasts - 2 * view_.transit(machine_of(q));
+    // A nomination, its claim and the standings each go that way, and one may have to go again.
+    ceilings_from_ = now_ - kCeilingLasts - 4 * view_.transit(machine_of(q));
     const bool is_whole = view_.read_standings(q, standings_);
     require(is_whole, Doubt::awaited);
+    forget_earlier_owners(q);
     has_canvass_ = is_whole && view_.trusts(standings_.canvass, now_);
+    has_canvass_ &= standings_.canvass.at >= proofs_since_;
     const bool is_of_previous = options_.previous_incarnation && options_.incarnation == 0;
     const Generation* generation = !is_whole                   ? nullptr
                                    : options_.incarnation != 0 ? weigh_named()
@@ -85,7 +99,8 @@ class Judge {
   [[nodiscard]] bool is_running(std::size_t p, Incarnation incarnation) const {
     if (incarnation == 0 || p >= columns_) return false;
     const Vitals& vitals = view_.vitals(p);
-    if (vitals.running.load() != incarnation) return false;
+    // The record can be far ahead of word that it has ended.
+    if (vitals.running.load() != incarnation || view_.is_bygone(p, incarnation)) return false;
     const Time silence = as_of_ - view_.alive_at(p);
     return silence < threshold_ || silence - view_.transit(vitals.machine.load()) < threshold_;
   }
@@ -98,19 +113,33 @@ class Judge {
     const bool is_last = life.incarnation == incarnation + 1 && life.phase == Phase::running;
     return is_last ? life.last_end_at - kEndHeardWithin : kLongAgo;
   }
-  // A claim can overtake the word of its holder's start.
-  [[nodiscard]] bool is_unannounced(std::size_t p, Incarnation incarnation) const {
+  // A claim can overtake the word of its holder's start. It was made after `since`.
+  [[nodiscard]] bool is_unannounced(std::size_t p, Incarnation incarnation, Time since) const {
     if (view_.vitals(p).running.load() >= incarnation) return false;
     const LifeRecord life = view_.column(p).life.load();
+    if (incarnation > std::max(life.incarnation, life.binding) && now_ - since < kHeardWithin)
+      return true;
     return (life.incarnation != 0 ? incarnation == life.incarnation + 1
                                   : view_.reported_at(p) <= 0) &&
            as_of_ - view_.header->feeds[life.machine % kMaxMachines].keepers.load() < kHeardWithin;
   }
   // Nobody here can send to a worker that this machine does not have yet, so it is not named.
-  [[nodiscard]] bool is_unlisted(std::size_t p, Incarnation incarnation) const {
+  [[nodiscard]] bool is_unlisted(std::size_t p, Incarnation incarnation, Time since) const {
     if (view_.is_retired(p) || is_excluded(p)) return false;
-    return p >= columns_ || is_unannounced(p, incarnation) ||
+    return p >= columns_ || is_unannounced(p, incarnation, since) ||
            (!view_.is_member(p) && is_running(p, incarnation));
+  }
+
+  void forget_earlier_owners(WorkerId q) {
+    earlier_ = view_.stored_standings(q).peek().earlier;
+    const Incarnation first = view_.owner(q).first;
+    if (first == 0) return;
+    auto& [newest, second, third] = standings_.generations;
+    for (Incarnation* one :
+         {&newest.incarnation, &second.incarnation, &third.incarnation,
+          &standings_.canvass.omissions.unplaced, &earlier_.front(), &earlier_.back()}) {
+      if (*one < first) *one = 0;
+    }
   }
 
   void rest_on(Time sure_at, Doubt otherwise) {
@@ -118,7 +147,7 @@ class Judge {
     sure_at_ = std::min(sure_at_, sure_at);
   }
   [[nodiscard]] Time if_recent(Time ceiling_at) const {
-    return ceiling_at > ceilings_from_ ? ceiling_at : kLongAgo;
+    return ceiling_at > ceilings_from_ && ceiling_at >= proofs_since_ ? ceiling_at : kLongAgo;
   }
   [[nodiscard]] Time canvassed_if(bool proves_it) const {
     return has_canvass_ && proves_it ? standings_.canvass.at : kLongAgo;
@@ -127,10 +156,11 @@ class Judge {
   // That no worker without a place had more than `best`, at some time `since` then. `hidden` is the
   // doubt if the places are what is lacking.
   void prove(const Proof& proof, std::uint64_t best, Time since, Doubt hidden) {
-    const Time sure_at =
-        std::max(if_recent(proof.capped_at(best)), canvassed_if(proof.floor <= best));
-    rest_on(sure_at >= since ? sure_at : kLongAgo, !has_canvass_ || standings_.canvass.at < since
-                                                       ? Doubt::awaited
+    const Time sure_at = std::max(if_recent(proof.capped_at(best)),
+                                  canvassed_if(view_.floor_of(proof, standings_.canvass) <= best));
+    const bool awaits_canvass =
+        !has_canvass_ || standings_.canvass.at < since || proof.floor <= best;
+    rest_on(sure_at >= since ? sure_at : kLongAgo, awaits_canvass            ? Doubt::awaited
                                                    : proof.floor == kNoFloor ? Doubt::forgotten
                                                                              : hidden);
   }
@@ -147,8 +177,10 @@ class Judge {
 
   // They have made way for those of other subjects, and come back when they are asked about.
   [[nodiscard]] bool lacks_earlier() const {
-    return standings_.generations[1].incarnation <
-           view_.stored_standings(out_->subject).peek().earlier;
+    const auto& [newest, second, third] = standings_.generations;
+    return second.incarnation < earlier_[0] ||
+           (third.incarnation < earlier_[1] &&
+            (options_.incarnation == 0 || options_.incarnation == earlier_[1]));
   }
 
   // Fills the field from that generation, and proves its winners. Null if none is kept there.
@@ -158,9 +190,8 @@ class Judge {
       note_ask_(kAskedAboutEarlier + out_->subject);
     if (index == kGenerations || all[index].incarnation == 0) return nullptr;
     const Generation& generation = all[index];
-    out_->earlier = index == 0 ? view_.stored_standings(out_->subject).peek().earlier
-                    : index + 1 < kGenerations ? all[index + 1].incarnation
-                                               : 0;
+    out_->earlier =
+        index < earlier_.size() && earlier_[index] < generation.incarnation ? earlier_[index] : 0;
     Holding lost;
     Holding named;  // The most of each, whoever has it.
     Holding unlisted;
@@ -171,7 +202,7 @@ class Judge {
       Holding* most = &named;
       if (view_.is_member(p) && is_running(p, held.incarnation)) {
         if (p == asker_id_ || is_excluded(p)) most = &left_out;
-      } else if (is_unlisted(p, held.incarnation)) {
+      } else if (is_unlisted(p, held.incarnation, held.since())) {
         most = &unlisted;
       } else {
         if (held.event > gone.event) gone = held;
@@ -223,8 +254,8 @@ class Judge {
   const Generation* weigh_previous() {
     const WorkerId q = out_->subject;
     const Incarnation held = standings_.generations[0].incarnation;
-    const Incarnation current =
-        current_incarnation(view_.column(q).life.load().incarnation, held, asker_, q);
+    const Incarnation current = current_incarnation(view_.column(q).life.load().incarnation,
+                                                    std::max(held, standings_.newest), asker_, q);
     const Generation* generation = weigh(held < current ? 0 : 1);
     prove_none_above(generation,
                      generation != nullptr && generation->successor == current ? now_ : kLongAgo);
@@ -251,7 +282,8 @@ class Judge {
     const bool has_best = rank_keepers(
         view_, out_->subject, of, now_,
         [&](const Keeping& held) {
-          if (is_unlisted(held.keeper, held.incarnation) && held.beats(unlisted)) unlisted = held;
+          if (is_unlisted(held.keeper, held.incarnation, held.since()) && held.beats(unlisted))
+            unlisted = held;
           return is_running(held.keeper, held.incarnation) && view_.is_member(held.keeper) &&
                  !is_excluded(held.keeper);
         },
@@ -262,7 +294,7 @@ class Judge {
   }
 
   [[nodiscard]] Holder holder_of(const Holding& held, Incarnation about) const {
-    Holder holder{.worker = static_cast<WorkerId>(held.worker),
+    Holder holder{.worker = held.public_id(),
                   .incarnation = held.incarnation,
                   .stamp = {about, held.event},
                   .age = age_of(view_.if_sure(held.since()), now_),
@@ -282,7 +314,9 @@ class Judge {
       holders.entries[holders.count] = holder_of(*field_[holders.count], about);
     for (Ranking& readers = out_->readers; readers.count < count; ++readers.count) {
       const auto rest = field_.begin() + static_cast<std::ptrdiff_t>(readers.count);
-      std::iter_swap(rest, std::ranges::max_element(rest, field_.end(), {}, &Holding::send_count));
+      std::iter_swap(rest, std::ranges::max_element(rest, field_.end(), {}, [](const Holding* one) {
+                       return send_read(*one);
+                     }));
       if ((*rest)->send_count == 0) return;
       date_reading(readers.entries[readers.count] = holder_of(**rest, about));
     }
@@ -310,10 +344,12 @@ class Judge {
   Time threshold_;
   std::size_t columns_;
   std::uint32_t machines_behind_;
+  Time proofs_since_ = kLongAgo;
 
   // Of the answer being made.
   Freshest* out_ = nullptr;
   Standings standings_;
+  std::array<Incarnation, kGenerations - 1> earlier_{};  // As in `StoredStandings`.
   bool has_canvass_ = false;
   Time ceilings_from_ = 0;
   Time sure_at_ = 0;
@@ -327,12 +363,7 @@ Freshest ViewReader::freshest(WorkerId q, const FreshestOptions& options, Time n
                               const NoteAsk& note_ask) const {
   if (note_ask && q < kMaxWorkers)
     note_ask((is_about_earlier(options) ? kAskedAboutEarlier : kAskedAboutSubject) + q);
-  Judge judge(view_, asker_, options, now, note_ask);
-  judge.expect(q);
-  Freshest answer{
-      .subject = q, .holders = {}, .readers = {}, .coverage = coverage(now), .lost_reader = {}};
-  judge.answer(answer);
-  return answer;
+  return Judge(view_, asker_, options, now, note_ask).answer_about(q, coverage(now));
 }
 
 std::vector<Freshest> ViewReader::freshest_all(const FreshestOptions& options, Time now,
@@ -374,7 +405,10 @@ std::optional<ExactFreshest> ViewReader::freshest_exact(WorkerId q, const Freshe
       best = one;
   }
   if (best.count == 0 || (!best.has_ended && !is_due)) return std::nullopt;
-  ExactFreshest exact{freshest(q, options, now), {}};
+  const NoteAsk no_note;
+  Judge judge(view_, asker_, options, now, no_note);
+  judge.demand_proofs_since(asked_at);
+  ExactFreshest exact{judge.answer_about(q, coverage(now)), {}};
   for (std::size_t word = 0; word < best.unanswered.size(); ++word) {
     for_each_bit(best.unanswered[word], [&](std::size_t bit) {
       exact.unanswered.push_back(static_cast<MachineId>(word * 64 + bit));

@@ -1,5 +1,5 @@
-// Which members of a group own a key. docs/formats/owners.md defines the ranking, which must never
-// change: workers on different versions have to agree.
+// Which members of a group own a key. docs/internals/formats/owners.md defines the ranking, which
+// must never change: workers on different versions have to agree.
 #pragma once
 
 #include <hearsay/answers.hpp>

@@ -1,6 +1,7 @@
 #include "client/inbox_reader.hpp"
 
 #include "base/error.hpp"
+#include "client/confirmed_ahead.hpp"
 #include "client/public_ids.hpp"
 #include "client/skipping.hpp"
 
@@ -11,16 +12,31 @@ Result<> not_received() {
   return fail(Errc::invalid_argument, "this incarnation has not received that message");
 }
 
+// Nothing for all workers, present and to come.
+std::optional<std::vector<WorkerId>> named_subjects(const View& view, const NewsSubjects& columns) {
+  if (std::ranges::all_of(columns, [](std::uint64_t word) { return ~word == 0; }))
+    return std::nullopt;
+  std::vector<WorkerId> ids;
+  for (std::size_t block = 0; block < columns.size(); ++block) {
+    for_each_bit(columns[block],
+                 [&](std::size_t cell) { ids.push_back(view.id_at(block * kBlockCells + cell)); });
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 }  // namespace
 
-InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox)
-    : tenancy_(tenancy), mailbox_(mailbox) {
+InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
+    : tenancy_(tenancy), mailbox_(mailbox), retired_(mailbox, spare) {
   mailbox_.port->letters_taken.store(start_.letters_before);
   mailbox_.port->inbox_head.store(head_);
   mailbox_.port->inbox_taken.store(head_);
   mailbox_.port->inbox_read.store(head_);
   if (tenancy.permit.queue.phase != QueuePhase::read && mailbox.track != Track::reply)
     letters_to_pass_ = 0;
+  if (mailbox.track == Track::ordinary)
+    subjects_ = named_subjects(view_, mailbox.header->news_subjects);
 }
 
 bool InboxReader::has_message() {
@@ -81,6 +97,27 @@ const std::byte* InboxReader::take_letter() {
   return mailbox_.inbox + offset;
 }
 
+// Moves what is in hand from the contact's last sender out of the contact. A retired sender may
+// still run behind a cut, so `confirmed` passes those messages only as a gap.
+[[gnu::noinline]] void InboxReader::set_aside(WorkerId column) {
+  const Contact contact = mailbox_.contact_at(mailbox_.slot(column));
+  const Reading read = contact.read.live();
+  const Mark confirmed = contact.confirmed.live();
+  if (read.reader != incarnation() || confirmed >= read.mark) return;
+  const WorkerId sender = hearsay::public_id(column, read.reuses);
+  retired_.add({incarnation(), confirmed, read.mark, sender});
+  note_rejected(sender, confirmed, read.mark);
+  contact.confirmed.store(read.mark);
+}
+
+void InboxReader::set_aside_retired() {
+  for (WorkerId column = 0; has_unsettled() && column < view_.column_count(); ++column) {
+    if (view_.is_retired(column) && mailbox_.slot(column) != 0 &&
+        mailbox_.contact(column).read.live().reuses <= view_.owner(column).reuses)
+      set_aside(column);
+  }
+}
+
 void InboxReader::note_reading(const Letterhead& letter) {
   const Contact contact = mailbox_.contact(letter.sender);
   const Reading before = contact.read.live();
@@ -92,18 +129,23 @@ void InboxReader::note_reading(const Letterhead& letter) {
                                : kUnmapped;
     contact.read_earlier.store(before, sender.lasting.copy());
   }
+  if (before.reuses != letter.reuses) set_aside(letter.sender);
   // With nothing unsettled, `confirmed` moves up to this letter, so that a successor can tell which
   // were in hand. All that it passes must have been logged as gaps.
   const Mark confirmed = contact.confirmed.live();
   if (const Mark previous{letter.mark.incarnation, letter.mark.number - 1};
       previous > confirmed && (before.reader != incarnation() || confirmed == before.mark)) {
     if (before.reader >= tenancy_.permit.binding)
-      log_rejection(mailbox_, letter.sender, confirmed, before.mark);
+      log_left_unsettled(mailbox_, letter.sender, confirmed, before.mark);
     contact.confirmed.store(previous);
   }
-  unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},
+  unconfirmed_.add(letter.public_sender(), before.reader == incarnation() ? before.mark : Mark{},
                    letter.mark);
-  contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal});
+  const bool goes_on =
+      before.reader == incarnation() && before.mark.incarnation == letter.mark.incarnation;
+  contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal,
+                      reuses_of(letter.public_sender()),
+                      goes_on ? before.began_after : letter.mark.number - 1});
   pass_letter();
 }
 
@@ -119,8 +161,7 @@ const std::byte* InboxReader::take_live_letter(Letterhead& letter, Time& now) {
     std::memcpy(&letter, place, sizeof letter);
     if (!may_be_dropped(mailbox_, letter)) return place;
     now = tenancy_.exact(now);
-    if (!skip_if_dropped(mailbox_, letter, view_.id_at(letter.sender, letter.mark.incarnation),
-                         place, now)) {
+    if (!skip_if_dropped(mailbox_, letter, place, now)) {
       if (is_gap_log_full(mailbox_)) tenancy_.ring_reasons |= kRingForSends;
       return place;
     }
@@ -140,6 +181,9 @@ News InboxReader::news_of(const Letterhead& letter) {
     last_payload_ =
         take_news_entries(last_payload_, letter.mark.incarnation, news_entries_, news.entries_cut);
     if (view_.header->reuses_ids.load() != 0) make_public(view_, news_entries_);
+    std::erase_if(news_entries_, [&](const News::Entry& entry) {
+      return subjects_ && !std::ranges::binary_search(*subjects_, entry.worker);
+    });
     news.entries = news_entries_;
   }
   if (mailbox_.track != Track::ordinary ||
@@ -170,18 +214,20 @@ News InboxReader::news_of(const Letterhead& letter) {
   last_answered_ = label.answers;
   const bool may_have_expired = letter.lifetime != 0 && view_.is_unsure(letter.arrived_at) &&
                                 letter.expires_at() - view_.header->unsure_time.load() <= now;
-  const WorkerId from = view_.id_at(letter.sender, letter.mark.incarnation);
-  return Message{
-      .id = {from, public_id(), letter.mark.incarnation, letter.mark.number, mailbox_.track},
-      .sender = from,
-      .stamp = {letter.mark.incarnation, letter.event},
-      .send_count = letter.send_count,
-      .news = news,
-      .payload = last_payload_,
-      .may_have_expired = may_have_expired,
-      .is_request = label.is_request,
-      .tag = label.tag,
-      .waited = letter.way.plus(std::max<Time>(now - letter.arrived_at, 0))};
+  const WorkerId from = letter.public_sender();
+  const MessageId id{from, public_id(), letter.mark.incarnation, letter.mark.number,
+                     mailbox_.track};
+  if (label.is_request && id.track == Track::urgent) deadlines_.note(id, letter.expires_at());
+  return Message{.id = id,
+                 .sender = from,
+                 .stamp = {letter.mark.incarnation, letter.event},
+                 .send_count = letter.send_count,
+                 .news = news,
+                 .payload = last_payload_,
+                 .may_have_expired = may_have_expired,
+                 .is_request = label.is_request,
+                 .tag = label.tag,
+                 .waited = letter.way.plus(std::max<Time>(now - letter.arrived_at, 0))};
 }
 
 bool InboxReader::may_have_received(const MessageId& message) const {
@@ -198,12 +244,13 @@ bool InboxReader::may_have_received(const MessageId& message) const {
 
 Result<> InboxReader::confirm(const MessageId& message) {
   if (!may_have_received(message)) return not_received();
-  const WorkerId sender = column_of(message.sender);
+  const WorkerId sender = message.sender;
   const Mark mark{message.incarnation, message.number};
   if (tenancy_.confirm == Confirm::manual) {
     unconfirmed_.remove_through(sender, mark);
-  } else {
-    unconfirmed_.remove(sender, mark);
+  } else if (unconfirmed_.remove(sender, mark) && !unconfirmed_.empty() &&
+             unconfirmed_.before_oldest(sender).value_or(mark) < mark) {
+    note_confirmed_ahead(mailbox_, column_of(sender), mark);
   }
   release_settled(sender);
   return {};
@@ -211,7 +258,7 @@ Result<> InboxReader::confirm(const MessageId& message) {
 
 Result<> InboxReader::reject(const MessageId& message) {
   if (!may_have_received(message)) return not_received();
-  const WorkerId sender = column_of(message.sender);
+  const WorkerId sender = message.sender;
   const Mark mark{message.incarnation, message.number};
   if (!unconfirmed_.remove(sender, mark)) return {};
   note_rejected(sender, {mark.incarnation, mark.number - 1}, mark);
@@ -227,7 +274,7 @@ void InboxReader::reject_oldest_run() {
 }
 
 void InboxReader::note_rejected(WorkerId sender, Mark after, Mark through) {
-  log_rejection(mailbox_, sender, after, through);
+  log_rejection(mailbox_, column_of(sender), after, through);
   if (is_gap_log_full(mailbox_)) tenancy_.ring_reasons |= kRingForSends;
 }
 
@@ -236,15 +283,22 @@ bool InboxReader::has_room_to_reject() const { return free_gap_places(mailbox_) 
 // Raises the channel's `confirmed` mark to just before its oldest unsettled message. A rejection
 // must be noted first, or a crash in between would give `delivered`.
 void InboxReader::release_settled(WorkerId sender) {
-  const ContactSlot slot = mailbox_.slot(sender);
-  if (slot == 0) return;
-  const Contact contact = mailbox_.contact_at(slot);
-  const Mark mark = unconfirmed_.before_oldest(sender).value_or(contact.read.live().mark);
+  if (tenancy_.confirm == Confirm::individual) {
+    if (const auto run = unconfirmed_.take_spoiled_sum())
+      note_rejected(run->sender, run->after, run->last);
+  }
+  const std::optional<Mark> through = unconfirmed_.before_oldest(sender);
+  if (!retired_.empty()) retired_.settle(sender, through);
+  const Contact contact = mailbox_.contact_at(mailbox_.slot(column_of(sender)));
+  const Reading read = contact.read.live();
+  // What an earlier reader had in hand, or another owner of the column has sent, is not settled.
+  if (read.reader != incarnation() || read.reuses != reuses_of(sender)) return;
+  const Mark mark = through.value_or(read.mark);
   if (mark > contact.confirmed.live()) contact.confirmed.store(mark);
   if (unconfirmed_.empty())
     mailbox_.port->letters_settled.store(start_.letters_before + letters_passed_,
                                          std::memory_order_release);
-  note_heard(sender);
+  note_heard(column_of(sender));
   tenancy_.ring_reasons |= kRingForRest;
 }
 
@@ -265,20 +319,30 @@ void InboxReader::list_left_unsettled(std::vector<Outcome>& ranges,
                                       Incarnation& last_reader) const {
   // Nothing was ever read from a new mailbox, and looking would only make its pages resident.
   if (head_ == 0) return;
-  for (std::size_t column = 0; column < view_.column_count(); ++column) {
-    const auto sender = static_cast<WorkerId>(column);
-    const Contact contact = mailbox_.contact(sender);
+  const auto list = [&](const UnsettledRange& range, bool may_be_listed) {
+    if (range.reader < last_reader) return;
+    if (std::exchange(last_reader, range.reader) != range.reader) ranges.clear();
+    if (range.after >= range.last) return;
+    const MessageId first{range.sender, public_id(), range.after.incarnation,
+                          range.after.number + 1, mailbox_.track};
+    const MessageId last{range.sender, public_id(), range.last.incarnation, range.last.number,
+                         mailbox_.track};
+    for (Outcome& listed : may_be_listed ? std::span(ranges) : std::span<Outcome>()) {
+      if (listed.last.sender != last.sender || listed.last.track != last.track) continue;
+      listed.first = first;
+      return;
+    }
+    ranges.push_back({first, last, Fate::unknown});
+  };
+  for (WorkerId column = 0; column < view_.column_count(); ++column) {
+    const Contact contact = mailbox_.contact(column);
     const Reading read = contact.read.live();
-    if (read.reader < last_reader) continue;
-    if (std::exchange(last_reader, read.reader) != read.reader) ranges.clear();
-    const Mark settled = contact.confirmed.live();
-    if (settled >= read.mark) continue;
-    const Mark first = {settled.incarnation, settled.number + 1};
-    const WorkerId from = view_.id_at(sender, read.mark.incarnation);
-    ranges.push_back({{from, public_id(), first.incarnation, first.number, mailbox_.track},
-                      {from, public_id(), read.mark.incarnation, read.mark.number, mailbox_.track},
-                      Fate::unknown});
+    list(
+        {read.reader, contact.confirmed.live(), read.mark, hearsay::public_id(column, read.reuses)},
+        false);
   }
+  // A sender's later messages may be in its contact again.
+  for (const UnsettledRange& range : retired_.inherited()) list(range, true);
 }
 
 // There must be a next letter.
@@ -296,10 +360,11 @@ void InboxReader::stop_at(Time time) {
       time == kEndOfTime ? UINT64_MAX : mailbox_.port->inbox.load().letters - start_.letters_before;
 }
 
-// Without an agent, nothing comes back from the disk.
-bool InboxReader::drained(bool is_final, bool awaits_disk) const {
+// Without an agent, nothing comes back from the disk, and the log of gaps stays full.
+bool InboxReader::drained(bool is_final, bool awaits_agent) const {
   const InboxState inbox = mailbox_.port->inbox.load();
-  return letters_passed_ >= letters_to_pass_ || (!awaits_disk && head_ >= inbox.tail) ||
+  return letters_passed_ >= letters_to_pass_ ||
+         (!awaits_agent && (head_ >= inbox.tail || is_gap_log_full(mailbox_))) ||
          (is_final && inbox.letters <= start_.letters_before + letters_passed_);
 }
 

@@ -1,6 +1,8 @@
 // The worker's side of one port's queue: taking its letters, and settling them.
 #pragma once
 
+#include "client/request_deadlines.hpp"
+#include "client/retired_senders.hpp"
 #include "client/tenancy.hpp"
 #include "client/unconfirmed.hpp"
 
@@ -10,7 +12,7 @@ namespace hearsay {
 class InboxReader {
  public:
   // Begins where the agent has said.
-  InboxReader(Tenancy& tenancy, const Mailbox& mailbox);
+  InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare);
 
   [[nodiscard]] bool has_message();
   // Whether a receive has anything to do.
@@ -20,6 +22,7 @@ class InboxReader {
   Result<Message> try_receive(Time now);
   // The request that the last message answers, if it is a reply.
   [[nodiscard]] Mark last_answered() const { return last_answered_; }
+  [[nodiscard]] Time deadline_of(const MessageId& request) const { return deadlines_.of(request); }
   [[nodiscard]] std::optional<Bytes> payload_in_hand() const;
 
   Result<> confirm(const MessageId& message);
@@ -27,13 +30,15 @@ class InboxReader {
   void reject_oldest_run();
   [[nodiscard]] bool has_room_to_reject() const;
   [[nodiscard]] bool has_unsettled() const { return !unconfirmed_.empty(); }
+  // Lets go of the contacts of retired senders, which the agent wants back.
+  void set_aside_retired();
 
   // Call before the first receive.
   void list_left_unsettled(std::vector<Outcome>& ranges, Incarnation& last_reader) const;
   // Leaves to a successor all that arrives from then on, or with `kEndOfTime` nothing.
   void stop_at(Time time);
   // `is_final` if the agent will queue nothing more.
-  [[nodiscard]] bool drained(bool is_final, bool awaits_disk) const;
+  [[nodiscard]] bool drained(bool is_final, bool awaits_agent) const;
   [[nodiscard]] std::uint64_t unread() const;
 
  private:
@@ -46,10 +51,12 @@ class InboxReader {
   void prefetch_next_contact() const;
   const std::byte* take_letter();
   const std::byte* take_live_letter(Letterhead& letter, Time& now);
+  void set_aside(WorkerId column);
   void note_reading(const Letterhead& letter);
   void pass_letter();
   News news_of(const Letterhead& letter);
   [[nodiscard]] bool may_have_received(const MessageId& message) const;
+  // These two take a public id.
   void note_rejected(WorkerId sender, Mark after, Mark through);
   void release_settled(WorkerId sender);
   [[nodiscard]] bool blocks_inbox() const;
@@ -71,7 +78,11 @@ class InboxReader {
   Bytes last_payload_;
   Mark last_answered_;
   std::vector<News::Entry> news_entries_;
+  // The public ids that `news_about` named, in order. The agent follows their columns.
+  std::optional<std::vector<WorkerId>> subjects_;
   Unconfirmed unconfirmed_;
+  RetiredSenders retired_;
+  RequestDeadlines deadlines_{mailbox_.track};
 };
 
 }  // namespace hearsay

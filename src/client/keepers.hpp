@@ -81,7 +81,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     count = 0;
     bool has_passed_better = false;
     for (const Keeping held : all.ranked) {
-      if (!held.stamp.known()) break;
+      if (!held.stamp.known() || view.is_bygone(subject, held.stamp.incarnation)) break;
       if (incarnation != 0 && held.stamp.incarnation != incarnation) continue;
       if (may_name(held)) {
         ages.note(count, held.keeper, keeper_feed_age(view, held.keeper, now));
@@ -94,7 +94,9 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     // never its best, and no other that can be named comes after it under the same stamp.
     const bool wins_ties =
         count == 0 || !has_passed_better || (count > 1 && table[1].stamp == table[0].stamp);
-    may_lack = all.may_lack(incarnation, count != 0 ? table[0].stamp : Stamp{}, wins_ties);
+    const Incarnation latest = std::max(all.left_out, all.left_out_before).incarnation;
+    may_lack = !view.is_bygone(subject, latest) &&
+               all.may_lack(incarnation, count != 0 ? table[0].stamp : Stamp{}, wins_ties);
   });
   if (!whole) return false;
   Stamp unchecked;
@@ -115,7 +117,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
   }
   for (const Keeping& held : std::span(table).first(std::min(count, Ranking::kCapacity))) {
     if (held.is_proven != 0) best_proven = std::max(best_proven, held.stamp);
-    out.entries[out.count++] = {.worker = static_cast<WorkerId>(held.keeper),
+    out.entries[out.count++] = {.worker = view.id_at(held.keeper, held.incarnation),
                                 .incarnation = held.incarnation,
                                 .stamp = held.stamp,
                                 .age = age_of(view.if_sure(held.since()), now),

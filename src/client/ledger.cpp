@@ -16,7 +16,7 @@ constexpr std::size_t kMostOutcomesAtOnce =
     kOutcomeRuns * (std::tuple_size_v<decltype(NumberJumps::newest)> + 3);
 // More than the agent's table holds.
 constexpr std::size_t kMostUntaken = 36'000;
-// A run ends at an urgent message that is no request, and stays until its outcome is read.
+// A run ends at an urgent message that is no request, and stays until its outcome is reported.
 constexpr std::size_t kMostRequestRuns = 4096;
 constexpr std::size_t kMostTargetBytes = 1 << 20;
 
@@ -107,10 +107,10 @@ void Ledger::split_around_requests(WorkerId peer, Mark after, Mark last, Emit em
 
 // Turns a span of marks into outcomes: inherited failures, then this incarnation's part.
 template <class Visit>
-void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate,
-                   Visit visit) const {
+void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) {
   const Track track = book.mailbox.track;
-  if (track == Track::reply) return;
+  if (track == Track::reply)
+    return replies_.note_fate(peer, last.incarnation == incarnation_ ? last.number : 0, fate);
   const auto range = [&](Mark from, Mark to, Fate its_fate) {
     const WorkerId receiver = public_id(peer, book.channels[peer].reuses);
     return Outcome{{self_, receiver, from.incarnation, from.number + 1, track},
@@ -128,7 +128,10 @@ void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate 
   if (track == Track::ordinary) return emit(after, last, fate);
   split_around_requests(peer, after, last, [&](Mark from, Mark to, bool are_requests) {
     if (!are_requests) return emit(from, to, fate);
-    if (from < to && fate != Fate::delivered) requests_.note_failure(range(from, to, fate));
+    if (from >= to || fate == Fate::delivered) return;
+    const Outcome failure = range(from, to, fate);
+    end_growing_range(failure.last.receiver);
+    requests_.note_failure(failure);
   });
 }
 
@@ -137,6 +140,17 @@ void Ledger::note_reported(Book& book, WorkerId peer, Mark last) {
   if (book.mailbox.track != Track::urgent || last.incarnation != incarnation_) return;
   request_runs_.erase(request_runs_.lower_bound({peer, 0}),
                       request_runs_.upper_bound({peer, last.number}));
+}
+
+bool Ledger::make_room_for_request(WorkerId peer) {
+  Book& book = books_[index_of(Track::urgent)];
+  const auto has_room = [&] {
+    return request_runs_.size() < kMostRequestRuns ||
+           request_runs_.contains({peer, std::uint64_t{book.channels[peer].sent}}) ||
+           request_runs_.lower_bound({peer, 0}) == request_runs_.lower_bound({peer + 1, 0});
+  };
+  if (!has_room()) report_unasked(book);
+  return has_room();
 }
 
 void Ledger::note_request(WorkerId peer, std::uint64_t number) {
@@ -201,10 +215,10 @@ void Ledger::count_failure(const Outcome& failure) {
 
 // Carries on from the rings into the agent's table. The agent drops what is `reported`. Returns
 // whether there may be more.
-bool Ledger::report_waiting(Book& book) {
+bool Ledger::report_waiting(Book& book, std::optional<WorkerId> only) {
   const std::vector<FateRange> ranges =
       read_waiting_outcomes(book.mailbox, read_, [&](const FateRange& range) {
-        return range.peer < book.channels.size() &&
+        return range.peer < book.channels.size() && range.peer == only.value_or(range.peer) &&
                range.through > book.mailbox.reported(range.peer).live();
       });
   bool any = false;
@@ -226,8 +240,8 @@ bool Ledger::report_waiting(Book& book) {
   return any && ranges.size() == kMostWaitingAtOnce;
 }
 
-void Ledger::collect(bool report) {
-  for (Book& book : books()) collect(book, report);
+void Ledger::collect() {
+  for (Book& book : books()) collect(book, false);
 }
 
 void Ledger::collect(Book& book, bool report) {
@@ -278,6 +292,12 @@ void Ledger::look_for_failures(Track track) {
   if (std::exchange(book.failures_settled, failures) != failures) collect(book, false);
 }
 
+std::uint64_t Ledger::settled_through(Track track, WorkerId peer) {
+  Book& book = books_[index_of(track)];
+  collect(book, false);
+  return book.channels[peer].settled;
+}
+
 // A channel's outcomes name one receiver at a time, so what is still open with the id's last owner
 // ends here.
 [[gnu::noinline]] void Ledger::turn_to(Book& book, WorkerId receiver) {
@@ -294,11 +314,24 @@ void Ledger::look_for_failures(Track track) {
              .listed = channel.listed};
 }
 
+// Reports every fate that the agent has for the channel. The agent moves them from its table to the
+// ring meanwhile, so none is left only if the table has nothing new, and then the ring has not.
+void Ledger::report_known(Book& book, WorkerId peer) {
+  const auto reported = book.mailbox.reported(peer);
+  Mark before;
+  do {
+    before = reported.live();
+    if (read_ && book.mailbox.contact(peer).send.load().runs >= kOutcomeRuns)
+      report_waiting(book, peer);
+    reserve_for_report();
+    update(book, peer, true);
+  } while (reported.live() != before);
+}
+
 // Reports the channel's outcomes up to there, with `unknown` for those that have none.
 void Ledger::give_up(Book& book, WorkerId peer, Mark last) {
   const auto reported = book.mailbox.reported(peer);
-  reserve_for_report();
-  update(book, peer, true);
+  report_known(book, peer);
   reserve_for_report();
   split(book, peer, reported.load(), last, Fate::unknown, [&](const Outcome& outcome) {
     report(outcome);
@@ -311,12 +344,13 @@ std::uint64_t Ledger::next_number(Track track, WorkerId receiver) {
   const WorkerId peer = column_of(receiver);
   look_for_failures(track);
   Book& book = books_[index_of(track)];
-  if (track == Track::urgent && request_runs_.size() >= book.channels.size() + kMostRequestRuns)
-    return 0;
   if (peer >= book.channels.size()) book.channels.resize(peer + std::size_t{1});
   Channel& channel = book.channels[peer];
   if (channel.reuses != reuses_of(receiver)) turn_to(book, receiver);
-  if (channel.is_far_behind) update(book, peer, false);
+  if (channel.is_far_behind) {
+    if (track != Track::ordinary) report_unasked(book);
+    update(book, peer, false);
+  }
   make_room(book, peer);
   const bool is_refused = channel.unread_failures >= kMaxUnreadFailures || channel.is_far_behind;
   return is_refused ? 0 : channel.sent + 1;
@@ -335,7 +369,7 @@ bool Ledger::has_outcomes() {
 
 // A report that failed half way would be made again, and the channels after it not at all.
 void Ledger::reserve_for_report() {
-  delivered_.reserve(kOutcomeRuns);
+  delivered_.reserve(kOutcomeRuns + growing_.size());
   failures_.reserve(kMostOutcomesAtOnce);
 }
 
@@ -348,21 +382,63 @@ bool Ledger::can_report() {
   }
 }
 
+// Requests cut the urgent messages between them into ranges of their own. If nobody reads those,
+// they must not pile up. Returns whether the outcome is now in a range that spans requests.
+bool Ledger::join_across_requests(const Outcome& outcome) {
+  const bool is_delivered = outcome.fate == Fate::delivered;
+  const auto range = growing_.find(outcome.last.receiver);
+  if (range == growing_.end()) {
+    if (!is_delivered || delivered_.size() < kMostUntaken / 2) return false;
+    try {
+      growing_.emplace(outcome.last.receiver, outcome);
+    } catch (const std::bad_alloc&) {
+      return false;
+    }
+  } else if (is_delivered) {
+    range->second.last = outcome.last;
+  } else {
+    end_growing_range(outcome.last.receiver);
+  }
+  return is_delivered;
+}
+
+// Such a range spans nothing that has failed.
+void Ledger::end_growing_range(WorkerId receiver) {
+  const auto range = growing_.find(receiver);
+  if (range == growing_.end()) return;
+  delivered_.reserve(1);
+  delivered_.add(range->second);
+  growing_.erase(range);
+}
+
 void Ledger::report(const Outcome& outcome) {
+  if (outcome.last.track == Track::urgent && join_across_requests(outcome)) return;
   outcome.fate == Fate::delivered ? delivered_.add(outcome) : failures_.add(outcome);
 }
 
+void Ledger::report_listed(Book& book) {
+  collect(book, true);
+  for (; !book.unreported.empty(); book.unreported.pop_back()) {
+    reserve_for_report();
+    update(book, book.unreported.back(), true);
+    book.channels[book.unreported.back()].listed = false;
+  }
+  while (read_ && report_waiting(book)) {
+  }
+  book.mailbox.clear_refused();
+}
+
 void Ledger::report_listed() {
-  collect(true);
-  for (Book& book : books()) {
-    for (; !book.unreported.empty(); book.unreported.pop_back()) {
-      reserve_for_report();
-      update(book, book.unreported.back(), true);
-      book.channels[book.unreported.back()].listed = false;
-    }
-    while (read_ && report_waiting(book)) {
-    }
-    book.mailbox.clear_refused();
+  for (Book& book : books()) report_listed(book);
+}
+
+// Requests and replies have no outcomes for the program, so it cannot be expected to read any.
+void Ledger::report_unasked(Book& book) {
+  try {
+    if (untaken() < kMostUntaken) report_listed(book);
+  } catch (const std::bad_alloc&) {
+    // The rest stays where it is, and the send is refused.
+    return;
   }
 }
 
@@ -385,6 +461,8 @@ std::vector<Outcome> Ledger::outcomes() {
   found.reserve(untaken());
   if (has_failures) failures_.take(found);
   delivered_.move_to(found);
+  for (const auto& [receiver, range] : growing_) found.push_back(range);
+  growing_.clear();
   if (has_failures) std::ranges::sort(found, {}, &Outcome::first);
   return found;
 }

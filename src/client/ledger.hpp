@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "client/awaited_replies.hpp"
 #include "client/failures.hpp"
 #include "client/open_requests.hpp"
 #include "client/waiting_outcomes.hpp"
@@ -30,10 +31,17 @@ class Ledger {
   // public id, as outcomes have.
   std::uint64_t next_number(Track track, WorkerId receiver);
   void note_sent(Track track, WorkerId peer);
+  // False while too many requests that lie between urgent messages have no outcome, and some of
+  // them are to this column.
+  bool make_room_for_request(WorkerId peer);
   // The next urgent message's outcome goes to the open requests alone. That of a reply goes
-  // nowhere.
+  // to `replies`.
   void note_request(WorkerId peer, std::uint64_t number);
   void look_for_failures(Track track);
+  // The number up to which the messages to that column have outcomes. Some must have been sent.
+  std::uint64_t settled_through(Track track, WorkerId peer);
+  [[nodiscard]] AwaitedReplies& replies() { return replies_; }
+  void follow_replies() { collect(books_[index_of(Track::reply)], false); }
 
   [[nodiscard]] bool has_outcomes();
   // If memory runs out, all is left for the next call.
@@ -48,7 +56,9 @@ class Ledger {
   // Takes in all that the agent knows, for the next call of `outcomes`.
   void report_listed();
   // How many wait for a call of `outcomes`, having left their rings.
-  [[nodiscard]] std::size_t untaken() const { return delivered_.size() + failures_.untaken(); }
+  [[nodiscard]] std::size_t untaken() const {
+    return delivered_.size() + growing_.size() + failures_.untaken();
+  }
   // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
   // `outcomes`, which from now on leaves the channels to the successor.
   void close();
@@ -98,16 +108,21 @@ class Ledger {
   [[nodiscard]] std::uint64_t last_to_flush(const Book& book, WorkerId peer) const;
   void note_reported(Book& book, WorkerId peer, Mark last);
   // Looks at the channels that the agent has settled further.
-  void collect(bool report = false);
+  void collect();
   void collect(Book& book, bool report);
   void make_room(Book& book, WorkerId peer);
   void turn_to(Book& book, WorkerId receiver);
+  void report_known(Book& book, WorkerId peer);
   void give_up(Book& book, WorkerId peer, Mark last);
   void update(Book& book, WorkerId peer, bool report);
   void reserve_for_report();
   [[nodiscard]] bool can_report();
+  bool join_across_requests(const Outcome& outcome);
+  void end_growing_range(WorkerId receiver);
   void report(const Outcome& outcome);
-  bool report_waiting(Book& book);
+  void report_listed(Book& book);
+  void report_unasked(Book& book);
+  bool report_waiting(Book& book, std::optional<WorkerId> only = std::nullopt);
   void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;
   void keep_target();
@@ -116,7 +131,7 @@ class Ledger {
   template <class Emit>
   void split_around_requests(WorkerId peer, Mark after, Mark last, Emit emit) const;
   template <class Visit>
-  void split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const;
+  void split(const Book& book, WorkerId peer, Mark after, Mark last, Fate fate, Visit visit);
 
   std::vector<Book> books_;
   OpenRequests& requests_;
@@ -127,8 +142,11 @@ class Ledger {
   NumberJumps jumps_;
   // Runs of requests whose outcomes are not all reported: the first number, by receiver and last.
   std::map<std::pair<WorkerId, std::uint64_t>, std::uint64_t> request_runs_;
+  AwaitedReplies replies_;
   Failures failures_;
   PackedOutcomes delivered_;  // Reported, but not yet taken.
+  // The same for each receiver's newest urgent messages, once very many wait.
+  std::map<WorkerId, Outcome> growing_;
   bool closing_ = false;
   bool closed_ = false;
 

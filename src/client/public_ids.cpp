@@ -3,16 +3,9 @@
 namespace hearsay {
 namespace {
 
-// Whether it holds anything of the subject.
-bool make_public(const View& view, Holder& holder, WorkerId subject) {
-  holder.worker = view.id_at(holder.worker, holder.incarnation);
-  return holder.stamp.known() && view.is_of(subject, holder.stamp.incarnation);
-}
-
 template <class Item>
-void name_owners(const View& view, std::vector<Item>& items,
-                 std::same_as<WorkerId Item::*> auto... fields) {
-  for (Item& item : items) ((item.*fields = view.id_at(item.*fields)), ...);
+void name_owners(const View& view, std::vector<Item>& items, WorkerId Item::*field) {
+  for (Item& item : items) item.*field = view.id_at(item.*field);
 }
 
 template <class Item>
@@ -33,26 +26,23 @@ std::vector<WorkerId> columns_of(const View& view, std::span<const WorkerId> pub
 
 void make_public(const View& view, Freshest& answer, WorkerId subject) {
   answer.subject = subject;
+  // The answer has nothing of earlier owners, but a retired worker's may have its successor.
+  const auto is_about_it = [&](const Holder& one) {
+    return view.is_of(subject, one.stamp.incarnation);
+  };
   for (Ranking* ranking : {&answer.holders, &answer.readers, &answer.keepers}) {
-    for (Holder holder : std::exchange(*ranking, {})) {
-      if (!make_public(view, holder, subject)) continue;
-      // The record can be far ahead of word that a holder has ended.
-      if (ranking == &answer.readers || reuses_of(holder.worker) != ColumnOwner::kForgotten)
-        ranking->entries[ranking->count++] = holder;
+    for (const Holder& holder : std::exchange(*ranking, {})) {
+      if (is_about_it(holder)) ranking->entries[ranking->count++] = holder;
     }
   }
-  if (!make_public(view, answer.lost_reader, subject)) answer.lost_reader = {};
+  if (!is_about_it(answer.lost_reader)) answer.lost_reader = {};
   if (!view.is_of(subject, answer.earlier)) answer.earlier = 0;
 }
 
 void make_public(const View& view, Presence& answer, WorkerId subject) {
   answer.worker = subject;
   if (view.is_of(subject, answer.incarnation)) return;
-  answer = {.worker = subject,
-            .cause = Cause::never_started,
-            .silent_for = kUnknownAge,
-            .unheard_for = kUnknownAge,
-            .optional = answer.optional};
+  answer.optional = std::exchange(answer, presence_of_stranger(subject)).optional;
 }
 
 void make_public(const View& view, std::vector<Freshest>& answers) {
@@ -66,21 +56,19 @@ void make_public(const View& view, Silent& answer) {
   std::ranges::sort(answer.workers, {}, &Presence::worker);
 }
 
-// The agent writes public ids into the history.
+// The agent writes public ids into the history, and those of senders.
 void make_public(const View& view, Health& answer) {
-  for (Backlog& backlog : answer.backlogs) name_owners(view, backlog.feeders, &Feeder::sender);
-  name_owners(view, answer.slow, &Slowness::sender);
   name_and_sort(view, answer.slow, &Slowness::receiver);
   name_and_sort(view, answer.backlogs, &Backlog::worker);
   name_and_sort(view, answer.crash_loops, &CrashLoop::worker);
   name_and_sort(view, answer.busy, &Busy::worker);
   name_and_sort(view, answer.saving, &SavingTrouble::worker);
+  name_and_sort(view, answer.relocations, &Relocation::worker);
 }
 
+// And those of a channel's two ends.
 void make_public(const View& view, Status& answer) {
   name_owners(view, answer.queues, &QueueStatus::worker);
-  name_owners(view, answer.stuck, &StuckChannel::sender, &StuckChannel::receiver);
-  name_owners(view, answer.fed_backlogs, &FedBacklog::sender, &FedBacklog::receiver);
 }
 
 void make_public(const View& view, std::vector<News::Entry>& entries) {

@@ -13,6 +13,25 @@ inline Stamp stamp_of(const View& view, WorkerId public_id, Stamp stamp) {
   return view.is_of(public_id, stamp.incarnation) ? stamp : Stamp{};
 }
 
+// Any other id that this machine lacks may have joined, since a message can overtake its sender's
+// entry. A column's owner changes a moment before its marks of membership do.
+inline bool has_retired(const View& view, WorkerId id) {
+  const WorkerId column = column_of(id);
+  if (column >= kMaxWorkers || reuses_of(id) == ColumnOwner::kForgotten) return true;
+  if (column >= view.column_count()) return false;
+  const ColumnOwner owner = view.owner(column);
+  if (reuses_of(id) != owner.reuses) return reuses_of(id) < owner.reuses;
+  return view.is_retired(column) && (owner.reuses == 0 || owner.successors_first != 0);
+}
+
+// Of a worker of which nothing is known.
+inline Presence presence_of_stranger(WorkerId id) {
+  return {.worker = id,
+          .cause = Cause::never_started,
+          .silent_for = kUnknownAge,
+          .unheard_for = kUnknownAge};
+}
+
 // The columns of those that still have theirs.
 std::vector<WorkerId> columns_of(const View& view, std::span<const WorkerId> public_ids);
 

@@ -37,8 +37,7 @@ void Readiness::set_interest(unsigned interest, MailboxHeader& header) {
 }
 
 void Readiness::update(Endpoint& endpoint, MailboxHeader& header, Time now, bool made_progress) {
-  // Putting the alarm off a little early spares a busy program its wake-up.
-  const bool alarm_due = now >= alarm_at_ - kLifeEvery / 10;
+  const bool alarm_due = is_alarm_due(now);
   if (alarm_due) {
     alarm_at_ = now + kLifeEvery;
     alarm_.set(alarm_at_);

@@ -20,6 +20,8 @@ class Readiness {
   // Until the program asks for the descriptor, nothing needs updating.
   [[nodiscard]] bool in_use() const { return in_use_; }
   void set_interest(unsigned interest, MailboxHeader& header);
+  // Putting the alarm off a little early spares a busy program its wake-up.
+  [[nodiscard]] bool is_alarm_due(Time now) const { return now >= alarm_at_ - kLifeEvery / 10; }
   // After each call. `made_progress` if it sent or received, and so was not a wasted wake-up.
   void update(Endpoint& endpoint, MailboxHeader& header, Time now, bool made_progress);
   // Leaves the descriptor readable for good, so that a loop makes the call that fails.

@@ -2,31 +2,64 @@
 #include "client/seated_worker.hpp"
 
 namespace hearsay {
+namespace {
+
+// Unlike the view's time, this gains nothing from a pause or a suspend of the machine.
+Time on_callers_clock(Deadline moment) {
+  const Time time = Duration(moment.time_since_epoch()).count();
+  return time < kEndOfTime / 2 ? time : kEndOfTime;
+}
+
+}  // namespace
+
+Result<MessageId> SeatedWorker::post_request(WorkerId peer, Bytes payload, Deadline deadline,
+                                             std::uint64_t tag, const Deadline* room_until) {
+  if (origin_.forked()) return fail(Errc::forked);
+  Postage postage = Endpoint::postage_of_request(expiry_at(deadline), tag);
+  postage.due = on_callers_clock(deadline);
+  return post(peer, payload, postage, room_until);
+}
 
 Result<MessageId> SeatedWorker::try_request(WorkerId peer, Bytes payload, Deadline deadline,
                                             std::uint64_t tag) {
-  if (origin_.forked()) return fail(Errc::forked);
-  return post(peer, payload, Endpoint::postage_of_request(expiry_at(deadline), tag), nullptr);
+  return post_request(peer, payload, deadline, tag, nullptr);
+}
+
+Result<MessageId> SeatedWorker::send_request(WorkerId peer, Bytes payload, Deadline deadline,
+                                             std::uint64_t tag, Deadline room_until) {
+  return post_request(peer, payload, deadline, tag, &room_until);
 }
 
 Result<Reply> SeatedWorker::request(WorkerId peer, Bytes payload, Deadline deadline,
                                     std::uint64_t tag) {
-  if (origin_.forked()) return fail(Errc::forked);
-  return post(peer, payload, Endpoint::postage_of_request(expiry_at(deadline), tag), &deadline)
-      .and_then([&](const MessageId& sent) { return wait_for_reply(sent, kNever); });
+  return send_request(peer, payload, deadline, tag, deadline).and_then([&](const MessageId& sent) {
+    return wait_for_reply(sent, kNever);
+  });
+}
+
+Result<> SeatedWorker::await_result(Call& call, const MessageId& request, Deadline until,
+                                    bool ends_at_signal) {
+  const auto is_over = [&] {
+    return (ends_at_signal && call.was_signalled) ||
+           !endpoint_.awaits_reply(request, on_callers_clock(Clock::now()));
+  };
+  const Deadline due(Duration(endpoint_.requests().deadline_of(request)));
+  Result<> waited = wait_for(call, kReplies, std::min(until, due), is_over);
+  // The request's deadline may have passed since the last look.
+  if (!waited && waited.error().code == Errc::timed_out && is_over()) return {};
+  return waited;
+}
+
+Result<> SeatedWorker::wait_for_result(const MessageId& request, Deadline until) {
+  return while_open([&](Call& call) { return await_result(call, request, until, true); });
 }
 
 Result<Reply> SeatedWorker::wait_for_reply(const MessageId& request, Deadline until) {
   return while_open([&](Call& call) -> Result<Reply> {
-    Result<Reply> reply = fail(Errc::empty);
-    const auto attempt = [&] {
-      reply = endpoint_.try_take_reply(request, call.view_time());
-      return reply || reply.error().code != Errc::empty;
-    };
-    if (const Time due = endpoint_.requests().deadline_of(request); due != kEndOfTime)
-      until = std::min(until, Clock::now() + Duration(due - call.view_time()));
-    const Result<> waited = wait_for(call, kReplies, until, attempt);
+    const Result<> waited = await_result(call, request, until, false);
     if (!waited && waited.error().code != Errc::timed_out) return fail(waited.error());
+    Result<Reply> reply =
+        endpoint_.try_take_reply(request, call.view_time(), on_callers_clock(Clock::now()));
     call.made_progress = reply.has_value();
     if (reply)
       conversation_.on_receive({.sender = request.receiver, .number = request.number}, call.now);

@@ -14,6 +14,9 @@ namespace hearsay {
 
 class RowInterest {
  public:
+  // `AnswerTuning::interest_lasts` allows for this.
+  static constexpr Time kRound = 3 * kSecond;
+
   explicit RowInterest(const os::RunFolder& folder)
       : board_path_(folder.ask_board()), doors_path_(folder.ask_doors()) {}
 
@@ -31,9 +34,6 @@ class RowInterest {
   }
 
  private:
-  // Well within `AnswerTuning::interest_lasts`.
-  static constexpr Time kRound = 3 * kSecond;
-
   // The board is opened afresh, since the run folder may have been replaced.
   void begin_round(Time now) {
     next_round_ = now + kRound;

@@ -9,6 +9,7 @@
 #include "client/answering.hpp"
 #include "client/applying.hpp"
 #include "client/call_lock.hpp"
+#include "client/closed_asker.hpp"
 #include "client/conversation.hpp"
 #include "client/deadline_rounding.hpp"
 #include "os/clock.hpp"
@@ -47,6 +48,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<MessageId> try_request(WorkerId peer, Bytes payload, Deadline deadline,
                                 std::uint64_t tag) override;
   Result<Reply> wait_for_reply(const MessageId& request, Deadline until) override;
+  Result<MessageId> send_request(WorkerId peer, Bytes payload, Deadline deadline, std::uint64_t tag,
+                                 Deadline room_until) override;
+  Result<> wait_for_result(const MessageId& request, Deadline until) override;
   void cancel_request(const MessageId& request) override;
   std::optional<MessageId> next_finished_request() override;
   Result<> reply(const MessageId& request, Bytes payload, Deadline deadline) override;
@@ -118,6 +122,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Time start_spinning(Time now);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
   Result<> last_flush(Call& call, Deadline deadline);
+  Result<> try_to_apply(const Call& call, std::optional<Applicant>& attempt,
+                        ApplicationForm::Wish wish);
   Result<> apply_for(Call& call, ApplicationForm::Wish wish, Deadline deadline);
   void enter_stage(Stage stage);
   void stop_reading();
@@ -135,6 +141,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   // With no deadline, it does not wait.
   Result<MessageId> post(WorkerId peer, Bytes payload, const Postage& postage,
                          const Deadline* deadline);
+  Result<MessageId> post_request(WorkerId peer, Bytes payload, Deadline deadline, std::uint64_t tag,
+                                 const Deadline* room_until);
+  Result<> await_result(Call& call, const MessageId& request, Deadline until, bool ends_at_signal);
   Result<> post_reply(const MessageId& request, Bytes payload, const Deadline* deadline);
   void count_send(Call& call, const Result<MessageId>& result);
   void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
@@ -174,6 +183,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   bool evicted_ = false;
   unsigned waiters_ = 0;
   Stats final_stats_;
+  ClosedAsker closed_asker_;
   const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();
 };
 
@@ -219,8 +229,10 @@ class SeatedWorker::Call {
       Readiness& readiness = worker_.seat_.readiness;
       if (readiness.in_use() && !worker_.close_called_ && !worker_.evicted_) {
         // Only a fruitless call needs the exact time, to tell whether a ring may be stray.
-        readiness.update(worker_.endpoint_, worker_.header(), made_progress ? now : os::now(),
-                         made_progress);
+        const Time ended_at = made_progress ? now : os::now();
+        // Nothing else tells a loop of an eviction, so the alarm must then go off.
+        if (!readiness.is_alarm_due(ended_at) || !obstacle(worker_.stage_))
+          readiness.update(worker_.endpoint_, worker_.header(), ended_at, made_progress);
       }
       ring = worker_.endpoint_.take_ring();
     }
@@ -316,8 +328,8 @@ inline View SeatedWorker::bounded_view() {
 template <class Question>
 auto SeatedWorker::consult(Question question) {
   const Call call(*this);
-  return question(ViewReader(bounded_view(), stage_ == Stage::closed ? nullptr : &endpoint_),
-                  call.view_time());
+  Asker* const asker = stage_ == Stage::closed ? static_cast<Asker*>(&closed_asker_) : &endpoint_;
+  return question(ViewReader(bounded_view(), asker), call.view_time());
 }
 
 // Reading the exact time would keep one question's cache misses from overlapping the next one's.

@@ -12,14 +12,15 @@ void log_gap(const Mailbox& mailbox, const FateRange& gap) {
 
 }  // namespace
 
-bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, WorkerId public_sender,
-                     const std::byte* place, Time now) {
+bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std::byte* place,
+                     Time now) {
   Drops& drops = mailbox.port->drops;
   const Contact contact = mailbox.contact(letter.sender);
   // The agent voids a channel and then looks at `inbox_taken`, which was moved before this. It
   // ends a purge only after voiding all that the purge covers.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  const auto purge = Purges::covering(drops.purges.load(), public_sender, letter.arrived_at);
+  const Purges::Orders orders = drops.purges.load();
+  const auto purge = Purges::covering(orders, letter.public_sender(), letter.arrived_at);
   const bool is_void = letter.mark <= contact.drops.voided.load().mark;
   if (purge || is_void || std::max(now, letter.arrived_at) >= letter.expires_at()) {
     if (purge && !is_void && is_first_to_count(mailbox.inbox + (place - mailbox.inbox)))
@@ -44,8 +45,12 @@ void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark thr
   mailbox.port->drops.begin();
   if (free_gap_places(mailbox) != 0) {
     log_gap(mailbox, {after, through, sender, Fate::unknown});
-  } else if (through > contact.drops.unlogged.live()) {
-    contact.drops.unlogged.store(through);
+  } else if (const Unlogged earlier = contact.drops.unlogged.live();
+             earlier.through > contact.drops.forgotten.load()) {
+    contact.drops.unlogged.store(
+        Unlogged::of(std::min(after, earlier.after()), std::max(through, earlier.through)));
+  } else {
+    contact.drops.unlogged.store(Unlogged::of(after, through));
   }
   // It is no later than the reading, so its ordinal is never used.
   if (through > contact.drops.skipped.live().mark) contact.drops.skipped.store({through, 0});

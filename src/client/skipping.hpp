@@ -8,12 +8,12 @@ namespace hearsay {
 // Call once the letter is taken, and before its reading is recorded. If it has expired, or is
 // purged or void, this records that and returns true. Otherwise it logs any gap before it. `place`
 // is where it lies in the inbox.
-bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, WorkerId public_sender,
-                     const std::byte* place, Time now);
+bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std::byte* place,
+                     Time now);
 
 // The sender's messages after `after`, up to `through`, end as `unknown`, but for those that were
-// dropped. Call in any order, before `confirmed` passes them. If the ring of gaps is full, so do
-// all earlier ones whose outcomes the sender lacks.
+// dropped. Call in any order, before `confirmed` passes them. So do all that lie between two
+// rejections which found the ring of gaps full.
 void log_rejection(const Mailbox& mailbox, WorkerId sender, Mark after, Mark through);
 
 inline std::size_t free_gap_places(const Mailbox& mailbox) {
@@ -24,7 +24,7 @@ inline std::size_t free_gap_places(const Mailbox& mailbox) {
 }
 
 // No letter may be taken while it is, since each may need three places: for the gap before it, for
-// what an earlier reader left unsettled, and for its own rejection. The agent makes room.
+// what its channel leaves behind unsettled, and for its own rejection. The agent makes room.
 inline bool is_gap_log_full(const Mailbox& mailbox) { return free_gap_places(mailbox) < 3; }
 
 // Whether entries of `news` went with dropped letters since the last call.

@@ -15,6 +15,16 @@ struct SnapshotOwner {
   std::function<void(WorkerId, Stamp version, Stamp event)> note_fetched;
 };
 
+// What the witnesses say of the agent's fleet record. Unless there is an `impasse`, the names that
+// the agent has in force from then on lack nothing that was decided before the question, but for
+// the view's `left_out`.
+struct RecordCheck {
+  Impasse impasse = {};
+  std::uint64_t lineage = 0;  // As in `FleetRecord`.
+};
+// Fails as `StateStream::next` does.
+Result<RecordCheck> check_record(MappedView view, Deadline deadline);
+
 Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
                                                    const SnapshotOptions& options,
                                                    Deadline deadline);

@@ -5,14 +5,19 @@
 namespace hearsay {
 
 void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
+  const auto is_covered_by = [&](Stamp known) {
+    return stamp.incarnation == known.incarnation && stamp <= known;
+  };
+  bool is_proven = is_covered_by(mailbox_.knows(q));
   // Sends in one interval share a stamp, so their order tells the later state from the earlier.
-  const Reading& read = mailbox_.contact(q).read.live();
-  const bool came_with_last_read =
-      read.reader == incarnation_ && Stamp{read.mark.incarnation, read.event} == stamp;
-  const Stamp known = mailbox_.knows(q);
-  const bool is_proven = (stamp.incarnation == known.incarnation && stamp <= known) ||
-                         (stamp.incarnation == read.mark.incarnation && stamp.event <= read.event);
-  const std::uint64_t send_count = came_with_last_read ? read.send_count : 0;
+  std::uint64_t send_count = 0;
+  for (const Track track : mailbox_.geometry.tracks().first(mailbox_.tracks_in_use())) {
+    const Reading read = mailbox_.on(track).contact(q).read.live();
+    const Stamp last{read.mark.incarnation, read.event};
+    is_proven |= is_covered_by(last);
+    if (read.reader == incarnation_ && last == stamp)
+      send_count = std::max(send_count, read.send_count);
+  }
   mailbox_.hold(q).store({incarnation_, stamp, is_proven ? send_count : Hold::kUnproven, now});
   StateHeader& header = mailbox_.header->state;
   mailbox_.mark(header.held, &IdGroup::newly_held, q);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/public_ids.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -14,22 +16,54 @@ Stamp best_held(const View& view, WorkerId q) {
   return whole && best.known() ? best : Stamp{};
 }
 
-// The report on the newest incarnation that the asker has heard of. What is left of an earlier
-// owner of the column says nothing of this one.
+// What is left of an earlier owner of the column says nothing of this one. But a machine that
+// reports on the column, and does not name that owner, has seen neither start.
+Life life_of_next_owner(const Life& last) {
+  if (last.is_firsthand()) return {.alive_at = kLongAgo, .heard_after = last.heard_after};
+  return {.alive_at = kLongAgo,
+          .machine_heard_at = last.machine_heard_at,
+          .transit = last.transit,
+          .heard_after = last.heard_after,
+          .heard_before = last.heard_before,
+          .machine = last.machine,
+          .steady = last.steady};
+}
+
+// No machine has spoken for this one, and how its predecessor ended says nothing about it. But only
+// the predecessor's boot can draw the very next number, and had not done so by its last report. The
+// same goes for the first number on the machine to which it has moved.
+Life life_of_successor(const View& view, WorkerId q, const Life& last, Incarnation successor) {
+  Life life{.alive_at = last.alive_at,
+            .heard_after = last.heard_after,
+            .restarts = last.restarts + 1,
+            .phase = Phase::running};
+  const auto began_after = [&](MachineId machine, Time heard_at) {
+    life.alive_at = std::max(last.alive_at, heard_at);
+    life.machine_heard_at = life.heard_before = heard_at;
+    life.transit = view.transit(machine);
+    life.machine = machine;
+    return life;
+  };
+  if (last.is_firsthand() && successor == last.incarnation + 1)
+    return began_after(last.machine, last.machine_heard_at);
+  const Column& column = view.column(q);
+  if (column.awaited_start.load() != successor) return life;
+  const auto home = static_cast<MachineId>(column.homes[0].load().machine % kMaxMachines);
+  const Time beat = view.header->beats[home].load();
+  // The agent clears it before either of those says anything else.
+  return column.awaited_start.load() == successor ? began_after(home, beat) : life;
+}
+
+// The report on the newest incarnation that the asker has heard of.
 Life current_life(const View& view, const Asker* asker, WorkerId q) {
   Life life = view.life(q);
-  if (view.is_bygone(q, life.incarnation)) life = {};
+  if (view.is_bygone(q, life.incarnation)) life = life_of_next_owner(life);
   Incarnation current =
       current_incarnation(life.incarnation, best_held(view, q).incarnation, asker, q);
   if (view.is_bygone(q, current)) current = 0;
   const bool is_lost_too = life.phase == Phase::lost && current <= life.binding;
-  if (life.incarnation != 0 && current != life.incarnation && !is_lost_too) {
-    // No machine has spoken for this one, and how its predecessor ended says nothing about it.
-    life = {.alive_at = life.alive_at,
-            .heard_after = life.heard_after,
-            .restarts = life.restarts + 1,
-            .phase = Phase::running};
-  }
+  if (life.incarnation != 0 && current != life.incarnation && !is_lost_too)
+    life = life_of_successor(view, q, life, current);
   life.incarnation = current;
   return life;
 }
@@ -74,8 +108,10 @@ std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause 
   // It may have been running on this machine's other copy.
   if (life.machine == view.header->machine && view.header->superseded.load() != 0)
     return Cause::machine_unheard;
+  // To abstain is no better than to be unheard, and is borne for as long.
   const bool is_judged =
-      life.is_machine_heard(as_of - life.transit) && !view.is_undecided(life.machine);
+      life.is_machine_heard(as_of - life.transit) &&
+      (!life.is_undecided() || as_of - life.transit - life.heard_before < kHeardWithin);
   if (life.is_surely_unheard(threshold))
     return is_judged || cause != Cause::none ? cause : Cause::machine_unheard;
   if (is_judged || age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;
@@ -123,6 +159,7 @@ Coverage ViewReader::coverage(Time now) const {
 }
 
 [[gnu::flatten]] Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
+  threshold = std::max(threshold, Duration(0));
   const Pulse pulse = view_.header->pulse.load();
   Silent answer{.workers = {}, .coverage = coverage_of(pulse, now)};
   const Time as_of = pulse.as_of(now);
@@ -164,11 +201,7 @@ Coverage ViewReader::coverage(Time now) const {
 }
 
 Presence ViewReader::presence(WorkerId q, Time now) const {
-  if (q >= view_.column_count())
-    return {.worker = q,
-            .cause = Cause::never_started,
-            .silent_for = kUnknownAge,
-            .unheard_for = kUnknownAge};
+  if (q >= view_.column_count()) return presence_of_stranger(q);
   const Life life = current_life(view_, asker_, q);
   const Cause cause = cause_of(life, view_.header->pulse.load().as_of(now), now,
                                view_.header->silence_threshold.load(std::memory_order_relaxed));
@@ -254,8 +287,7 @@ std::optional<Change> ViewReader::next_change(std::uint64_t& cursor, Time now) c
     return Change{.kind = Change::Kind::missed};
   }
   ++cursor;
-  return Change{entry.kind, view_.id_at(entry.worker, entry.incarnation), entry.incarnation,
-                entry.cause, age_of(entry.at, now)};
+  return Change{entry.kind, entry.worker, entry.incarnation, entry.cause, age_of(entry.at, now)};
 }
 
 }  // namespace hearsay

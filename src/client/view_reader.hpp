@@ -69,10 +69,10 @@ class ViewReader {
   [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;
   // The listed machine, unless `q` has started after a later move than the listed ones.
-  [[nodiscard]] MachineId home_of(WorkerId q, MachineId listed, std::uint16_t moves) const {
+  [[nodiscard]] MachineId home_of(WorkerId q, MachineId listed, Moves moves) const {
     if (q >= view_.column_count() || view_.vitals(q).machine.load() == listed) return listed;
     const Life life = view_.life(q);
-    return life.incarnation >> kMovesShift > moves ? life.machine : listed;
+    return life.stay > moves ? life.machine : listed;
   }
 
   void note_fetched(WorkerId q, Stamp version, Stamp event) const {

@@ -1,15 +1,18 @@
 #include "fleet/create.hpp"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
+#include "fleet/files.hpp"
 #include "fleet/keys.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
+#include "os/accounts.hpp"
+#include "os/procfs.hpp"
 
 namespace hearsay {
 namespace {
@@ -33,6 +36,22 @@ Result<std::vector<MachineEntry>> local_machines(const FleetPlan& plan) {
     if (plan.local_metrics) machine.metrics = *next++;
   }
   return machines;
+}
+
+// Only in a folder that is plainly meant for this host and this user.
+void mark_as_new(const std::filesystem::path& file, const Fleet& fleet) {
+  const auto is_local = [](const MachineEntry& one) { return one.address.starts_with("127."); };
+  const std::string& user = fleet.access.agent_user;
+  if (fleet.machines.size() >= 3 || (!user.empty() && os::user_id(user) != geteuid())) return;
+  const std::filesystem::path parent = fleet.state_dir.parent_path();
+  struct stat about {};
+  const bool is_own = stat(parent.c_str(), &about) == 0 && about.st_uid == geteuid();
+  if (parent != folder_of(file) && !(is_own && std::ranges::all_of(fleet.machines, is_local)))
+    return;
+  mkdir(fleet.state_dir.c_str(), 0700);
+  // Without its mark a machine only waits.
+  for (const MachineEntry& machine : fleet.machines)
+    (void)write_config(mark_of_novelty(fleet, machine), {}, Readers::owner, Outlasts::process);
 }
 
 }  // namespace
@@ -73,6 +92,9 @@ Result<Fleet> plan_fleet(const std::filesystem::path& file, const FleetPlan& pla
   if (std::ranges::none_of(fleet.machines, &MachineEntry::witness)) {
     choose_witnesses(fleet.machines);
   }
+  // The file says so only where that spares the founding a wait for machines that are no witnesses.
+  fleet.may_be_upgraded = std::ranges::all_of(
+      std::span(fleet.machines).first(std::min<std::size_t>(machines, 3)), &MachineEntry::witness);
   for (std::size_t index = 0; index < workers; ++index) {
     fleet.workers.push_back({
         .id = static_cast<WorkerId>(index),
@@ -98,13 +120,7 @@ Result<> write_new_fleet(const std::filesystem::path& file, const Fleet& fleet) 
         return save_keys(fleet.key_file, {&key, 1});
       })
       .and_then([&] { return save_fleet(fleet, file); })
-      .map([&] {
-        // It only saves a wait, and any other folder may be meant for another user or host.
-        if (fleet.machines.size() < 3 && fleet.access.agent_user.empty() &&
-            fleet.state_dir.parent_path() == folder_of(file) &&
-            mkdir(fleet.state_dir.c_str(), 0700) == 0)
-          std::ofstream{mark_of_novelty(fleet)};
-      });
+      .map([&] { mark_as_new(file, fleet); });
 }
 
 Result<Fleet> create_fleet(const std::filesystem::path& file, const FleetPlan& plan) {
@@ -113,13 +129,25 @@ Result<Fleet> create_fleet(const std::filesystem::path& file, const FleetPlan& p
   });
 }
 
+std::filesystem::path mark_of_novelty(const Fleet& fleet, const MachineEntry& machine) {
+  const std::string stem = ".new-" + machine.name + "-";
+  // A backup may bring back the mark of an earlier boot, which matters if the fleet could grow.
+  if (std::error_code ignored; !fleet.is_joinable()) {
+    for (const auto& entry : std::filesystem::directory_iterator(fleet.state_dir, ignored)) {
+      const std::string name = entry.path().filename();
+      if (name.substr(0, name.rfind('-') + 1) == stem) return entry.path();
+    }
+  }
+  return fleet.state_dir / (stem + std::to_string(os::boot_id().value_or(0)));
+}
+
 void remove_fleet_data(const Fleet& fleet) {
   std::error_code ignored;
   for (const MachineEntry& machine : fleet.machines) {
     std::filesystem::remove_all(fleet.state_dir_of(machine), ignored);
     std::filesystem::remove_all(fleet.run_dir_of(machine), ignored);
+    std::filesystem::remove(mark_of_novelty(fleet, machine), ignored);
   }
-  std::filesystem::remove(mark_of_novelty(fleet), ignored);
   // Only if empty: the two folders may be shared with other things.
   std::filesystem::remove(fleet.state_dir, ignored);
   std::filesystem::remove(fleet.run_dir, ignored);

@@ -42,9 +42,8 @@ Result<> write_new_fleet(const std::filesystem::path& file, const Fleet& fleet);
 // Deletes the state and run folders of a fleet's machines. Its agents must have stopped for good.
 void remove_fleet_data(const Fleet& fleet);
 
-// It lies there until a new fleet's first machine starts, to show that no disk can have been lost.
-inline std::filesystem::path mark_of_novelty(const Fleet& fleet) {
-  return fleet.state_dir / ".new";
-}
+// It lies there until that machine of a new fleet first starts, to show that it has lost no disk.
+// Its name has the host's boot, so that no image of the disk brings it back to a joinable fleet.
+std::filesystem::path mark_of_novelty(const Fleet& fleet, const MachineEntry& machine);
 
 }  // namespace hearsay

@@ -52,7 +52,14 @@ Fleet Fleet::with_entries_of(Fleet other) const {
           std::move(other.machines),
           std::move(other.workers),
           access,
-          written};
+          written,
+          may_be_upgraded};
+}
+
+bool Fleet::is_joinable() const {
+  const auto has_joined = [](const MachineEntry& one) { return one.joined && !one.retired; };
+  return settings.joinable.value_or(machines_in_service() >= 3 ||
+                                    std::ranges::any_of(machines, has_joined));
 }
 
 std::size_t Fleet::machines_in_service() const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/moves.hpp"
 #include "base/worker_ids.hpp"
 #include "fleet/group_name.hpp"
 
@@ -15,8 +16,6 @@ namespace hearsay {
 // highest values of 16 bits to mean "none".
 inline constexpr std::size_t kMaxWorkers = 65024;
 inline constexpr std::size_t kMaxMachines = 8192;
-// The count of a worker's moves is the top ten bits of its incarnations.
-inline constexpr std::uint32_t kMaxMoves = 1023;
 inline constexpr std::size_t kDefaultWitnesses = 5;
 inline constexpr std::int64_t kFleetFormat = 1;
 
@@ -34,6 +33,7 @@ struct Settings {
   std::optional<unsigned> agent_cpu;                   // In percent of one core.
   Duration remove_after = std::chrono::minutes(10);
   std::optional<Duration> state_retention;  // Unset: for ever.
+  std::optional<bool> joinable;             // Unset: as `Fleet::is_joinable` says.
 
   friend bool operator==(const Settings&, const Settings&) = default;
 };
@@ -62,6 +62,9 @@ struct MachineEntry {
   bool joined = false;   // By itself. It may then be removed if it stays away, and its id reused.
   bool removed = false;  // It is retired, has nothing to hand on, and is refused.
   std::uint16_t reuses = 0;  // How many machines had its id before.
+  // Only in a fleet in force that follows the record. There `witness` is the seat, and this the
+  // mark.
+  bool marked = false;
 
   void take_addresses_of(const MachineEntry& other) {
     address = other.address;
@@ -78,7 +81,7 @@ struct WorkerEntry {
   bool joined = false;
   std::string name;
   MachineId machine = 0;
-  std::uint32_t moves = 0;  // Rises whenever `machine` changes.
+  Moves moves = 0;  // Rises whenever `machine` changes.
   bool retired = false;
   bool optional = false;    // It is not silent before it starts, or after it closes.
   bool takes_over = false;  // Only in a file: its last move need not wait for its old machine.
@@ -116,7 +119,8 @@ struct Fleet {
   std::vector<MachineEntry> machines;  // In order of id.
   std::vector<WorkerEntry> workers;    // In order of id.
   Access access = {};
-  WrittenPaths written = {};  // With the default for each that the file leaves out.
+  WrittenPaths written = {};    // With the default for each that the file leaves out.
+  bool may_be_upgraded = true;  // From a release that had no fleet record.
 
   // Null if there is none. Retired entries are found too.
   [[nodiscard]] const MachineEntry* machine(MachineId machine_id) const;
@@ -129,6 +133,9 @@ struct Fleet {
 
   // How many are not retired.
   [[nodiscard]] std::size_t machines_in_service() const;
+  // Of a file: whether machines that it lacks may join. If not, it shows how large the fleet can
+  // be.
+  [[nodiscard]] bool is_joinable() const;
 
   [[nodiscard]] std::filesystem::path state_dir_of(const MachineEntry& entry) const;
   [[nodiscard]] std::filesystem::path run_dir_of(const MachineEntry& entry) const;
@@ -147,6 +154,10 @@ Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& fi
 // higher count, or the file's if the counts are equal. The exception is a worker's machine.
 MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed);
 WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed);
+
+// Whether the line retires the worker on a machine that it has left. That may be meant only for the
+// workers of that machine, and a retirement deletes saved state.
+bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed);
 
 // Whether a running agent can take the id, paths and settings of `next`. Fails with `bad_config`.
 Result<> check_same_setup(const Fleet& current, const Fleet& next);

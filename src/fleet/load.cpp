@@ -173,8 +173,10 @@ Settings read_settings(const Section& section) {
     if (!section.has(field.name)) continue;
     // A bare number is passed on as text, so that the error explains the missing unit.
     const auto* number = section.at(field.name).as_integer();
-    const std::string text =
-        number != nullptr ? std::to_string(number->get()) : std::string(section.text(field.name));
+    const auto* flag = section.at(field.name).as_boolean();
+    const std::string text = number != nullptr ? std::to_string(number->get())
+                             : flag != nullptr ? std::string(flag->get() ? "true" : "false")
+                                               : std::string(section.text(field.name));
     section.check(field.name, field.set(settings, text));
   }
   if (const auto valid = check_settings(settings); !valid) section.refuse(valid.error().detail);
@@ -283,7 +285,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
       .joined = entry.flag("joined"),
       .name = std::string(entry.name()),
       .machine = home->second->id,
-      .moves = entry.count("moves", kMaxMoves),
+      .moves = entry.has("moves") ? entry.number<Moves>("moves", kMovesLimit - 1) : 0,
       .retired = entry.flag("retired"),
       .optional = entry.flag("optional"),
       .edits = entry.count("edits", INT32_MAX),
@@ -294,7 +296,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
   }
   // It names its move, so that it cannot be left standing for the next.
   worker.takes_over =
-      entry.has("take_over") && entry.count("take_over", worker.moves) == worker.moves;
+      entry.has("take_over") && entry.number<Moves>("take_over", worker.moves) == worker.moves;
   if (home->second->retired && !worker.retired && !may_outlast(worker, *home->second)) {
     entry.refuse_key("machine", quote(home_name) + " is retired; move or retire this worker");
   }
@@ -317,8 +319,8 @@ Fleet read_head(const Section& top, const std::filesystem::path& folder) {
     top.refuse_key("format", "this version reads only format = " + std::to_string(kFleetFormat));
   }
   static constexpr auto kKeys =
-      std::to_array<std::string_view>({"format", "id", "key_file", "state_dir", "run_dir",
-                                       "settings", "access", "machines", "workers"});
+      std::to_array<std::string_view>({"format", "id", "upgraded", "key_file", "state_dir",
+                                       "run_dir", "settings", "access", "machines", "workers"});
   top.allow_only(kKeys);
 
   const auto id = parse_number<std::uint64_t>(top.text("id"), 16);
@@ -337,7 +339,8 @@ Fleet read_head(const Section& top, const std::filesystem::path& folder) {
               .key_file = resolve_path(folder, written.key_file),
               .state_dir = resolve_path(folder, written.state_dir),
               .run_dir = resolve_path(folder, written.run_dir),
-              .written = written};
+              .written = written,
+              .may_be_upgraded = !top.has("upgraded") || top.flag("upgraded")};
   // Agents delete what is in their run folder, and that must never include the incarnation record.
   if (fleet.run_dir / "" == fleet.state_dir / "") {
     top.refuse_key(top.has("run_dir") ? "run_dir" : "state_dir",

@@ -43,9 +43,10 @@ std::string NameTable::format(std::uint64_t fleet_id, std::uint64_t digest, cons
   for (const MachineEntry& one : fleet.machines) {
     entries.push_back({add_text(fmt::format("{}\n{}\n{}\n{}\n{}", one.name, one.address, one.listen,
                                             one.metrics, one.zone)),
-                       one.id, one.id, 0, one.reuses, one.edits,
+                       one.id, one.id, one.reuses, 0, one.edits,
                        flags_of({{one.retired, Entry::kRetired},
                                  {one.witness, Entry::kWitness},
+                                 {one.marked, Entry::kMarked},
                                  {one.short_lived, Entry::kShortLived},
                                  {one.written_off, Entry::kWrittenOff},
                                  {one.joined, Entry::kJoined},
@@ -54,12 +55,12 @@ std::string NameTable::format(std::uint64_t fleet_id, std::uint64_t digest, cons
   for (const WorkerEntry& one : fleet.workers) {
     entries.push_back(
         {add_text(one.group.empty() ? one.name : one.name + '\n' + std::string(one.group.text())),
-         column_of(one.id), one.machine, static_cast<std::uint16_t>(one.moves), one.reuses,
-         one.edits,
+         column_of(one.id), one.machine, one.reuses, 0, one.edits,
          flags_of({{one.retired, Entry::kRetired},
                    {one.optional, Entry::kOptional},
                    {one.drainer != 0, Entry::kDraining},
-                   {one.joined, Entry::kJoined}})});
+                   {one.joined, Entry::kJoined}}),
+         one.moves});
   }
   std::iota(by_name.begin(), by_name.end(), 0);
   std::ranges::sort(by_name, {}, [&](std::uint16_t index) {
@@ -191,7 +192,8 @@ Fleet NameTable::fleet() const {
                               .edits = entry.edits,
                               .joined = entry.has(Entry::kJoined),
                               .removed = entry.has(Entry::kRemoved),
-                              .reuses = entry.reuses});
+                              .reuses = entry.reuses,
+                              .marked = entry.has(Entry::kMarked)});
   }
   for (const Entry* next = worker_from(0); next != nullptr; next = worker_from(next->id + 1)) {
     const Entry& entry = *next;

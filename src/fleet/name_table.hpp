@@ -27,7 +27,7 @@ class NameTable {
     std::uint64_t end = 0;     // Of this part.
   };
   struct Entry {
-    enum Flag : std::uint8_t {
+    enum Flag : std::uint16_t {
       kRetired = 1,
       kOptional = 2,
       kWitness = 4,
@@ -36,6 +36,7 @@ class NameTable {
       kJoined = 32,
       kRemoved = 64,
       kDraining = 128,
+      kMarked = 256,
     };
 
     // Its name, and further lines: a machine's address, listen, metrics and zone, or a worker's
@@ -43,16 +44,17 @@ class NameTable {
     Text text;
     std::uint16_t id = 0;
     MachineId machine = 0;
-    std::uint16_t moves = 0;
     std::uint16_t reuses = 0;
+    std::uint16_t spare = 0;
     std::uint32_t edits = 0;
     std::uint32_t flags = 0;
+    Moves moves = 0;
 
     [[nodiscard]] bool has(Flag flag) const { return (flags & flag) != 0; }
     [[nodiscard]] bool retired() const { return has(kRetired); }
     [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(id, reuses); }
   };
-  static_assert(sizeof(Header) == 32 && sizeof(Entry) == 24);
+  static_assert(sizeof(Header) == 32 && sizeof(Entry) == 32);
 
   // The part that goes at that offset. At 0 it must have the whole fleet.
   static std::string format(std::uint64_t fleet_id, std::uint64_t digest, const FleetNews& fleet,

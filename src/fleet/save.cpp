@@ -68,7 +68,8 @@ std::string format_settings(const Settings& settings) {
     const std::string value = field.get(settings);
     if (value.empty()) continue;
     if (value == field.get(Settings{})) text += "# ";
-    text += std::string(field.name) + " = " + toml_string(value) + '\n';
+    const bool is_flag = value == "true" || value == "false";
+    text += std::string(field.name) + " = " + (is_flag ? value : toml_string(value)) + '\n';
   }
   return text;
 }
@@ -83,7 +84,11 @@ std::string format_access(const Access& access) {
   return text.empty() ? "" : "\n[access]\n" + text;
 }
 
-// Rewrites and adds the lines of one section. `lines[n - 1]` is line n, without its line feed.
+// No TOML has this byte.
+constexpr char kDeletedLine = '\1';
+
+// Rewrites, deletes and adds the lines of one section. `lines[n - 1]` is line n, without its line
+// feed.
 template <class Entry>
 void patch_section(std::vector<std::string>& lines, const toml::table& section,
                    const std::vector<Entry>& before, const std::vector<Entry>& after,
@@ -98,7 +103,7 @@ void patch_section(std::vector<std::string>& lines, const toml::table& section,
   const std::string_view carriage_return = lines.front().ends_with('\r') ? "\r" : "";
   std::string added;
   for (const Entry& entry : after) {
-    const Entry* old = known[entry.name];
+    const Entry* old = std::exchange(known[entry.name], nullptr);
     if (old == nullptr) {
       added.append("\n").append(format_entry(next, entry)).append(carriage_return);
     } else if (*old != entry) {
@@ -107,6 +112,9 @@ void patch_section(std::vector<std::string>& lines, const toml::table& section,
       const std::size_t start = line.find_first_not_of(" \t");
       line.replace(start, line.find('}') + 1 - start, format_entry(next, entry));
     }
+  }
+  for (const auto& [name, gone] : known) {
+    if (gone != nullptr) lines.at(section.get(name)->source().begin.line - 1) = kDeletedLine;
   }
   lines.at(last_line - 1) += added;
 }
@@ -121,6 +129,7 @@ std::string format_fleet(const Fleet& fleet, const std::filesystem::path& file) 
       "--help`.\n";
   text += "format = " + std::to_string(kFleetFormat) + '\n';
   text += "id = " + toml_string(format_fleet_id(fleet.id)) + '\n';
+  if (!fleet.may_be_upgraded) text += "upgraded = false\n";
   text += "key_file = " + toml_path(fleet.key_file, fleet.written.key_file, folder) + '\n';
   text += "state_dir = " + toml_path(fleet.state_dir, fleet.written.state_dir, folder) + '\n';
   text += "run_dir = " + toml_path(fleet.run_dir, fleet.written.run_dir, folder) + '\n';
@@ -163,7 +172,10 @@ std::optional<std::string> patch_fleet(std::string_view text, const Fleet& next,
   }
 
   std::string patched;
-  for (const std::string& line : lines) patched += line + '\n';
+  for (const std::string& line : lines) {
+    // Lines that were added follow it.
+    patched += (line + '\n').substr(line.starts_with(kDeletedLine) ? 2 : 0);
+  }
   // TOML has other layouts, for which these edits give nonsense.
   if (parse_fleet(patched, file) != next) return std::nullopt;
   return patched;

@@ -23,6 +23,14 @@ std::string show(std::optional<Duration> duration) { return duration ? show(*dur
 std::string show(std::optional<unsigned> percent) {
   return percent ? std::to_string(*percent) + '%' : "";
 }
+std::string show(std::optional<bool> flag) { return !flag ? "" : *flag ? "true" : "false"; }
+
+Result<> set_joinable(Settings& settings, std::string_view text) {
+  if (text != "true" && text != "false")
+    return fail(Errc::bad_config, quote(text) + " is neither true nor false");
+  settings.joinable = text == "true";
+  return {};
+}
 
 Result<> set_agent_cpu(Settings& settings, std::string_view text) {
   const auto percent =
@@ -112,6 +120,8 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.state_retention, parse_duration(text), 5s, 87'600h);
      },
      get<&Settings::state_retention>},
+    {"joinable", "Whether new machines may join by themselves; unset, if the file lists three",
+     true, set_joinable, get<&Settings::joinable>},
 });
 
 }  // namespace

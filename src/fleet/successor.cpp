@@ -46,7 +46,7 @@ Result<> check_entry(std::string_view kind, const Entry& before, const Entry* af
 
 Result<> check_moves(const WorkerEntry& before, const WorkerEntry& after) {
   const bool moved = after.machine != before.machine;
-  const std::uint32_t least = before.moves + (moved ? 1 : 0);
+  const Moves least = before.moves + (moved ? 1 : 0);
   if (after.moves >= least) return {};
   return refuse("worker " + quote(before.name) +
                 (moved ? " changed machine" : " has moved before") +
@@ -71,7 +71,8 @@ Result<> check_same_user(const Access& before, const Access& after) {
 }  // namespace
 
 MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) {
-  MachineEntry later = listed.edits < in_force.edits || in_force.retired ? in_force : listed;
+  MachineEntry later = listed.edits <= in_force.edits || in_force.retired ? in_force : listed;
+  if (listed.edits == in_force.edits && !in_force.retired) later.take_addresses_of(listed);
   later.retired |= listed.retired;
   later.written_off |= listed.written_off;
   later.witness &= !later.retired;
@@ -81,6 +82,10 @@ MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) 
   return later;
 }
 
+bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed) {
+  return listed.retired && listed.machine != in_force.machine && listed.moves <= in_force.moves;
+}
+
 WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
   WorkerEntry later = in_force;
   if (in_force.retired) return later;
@@ -88,12 +93,12 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
     later.machine = listed.machine;
     later.moves = listed.moves;
   }
-  if (listed.edits >= in_force.edits) {
+  if (listed.edits > in_force.edits) {
     later.optional = listed.optional;
     later.group = listed.group;
     later.edits = listed.edits;
   }
-  later.retired = listed.retired;
+  later.retired = listed.retired && !retires_at_old_home(in_force, listed);
   later.takes_over =
       listed.takes_over && listed.moves == later.moves && listed.machine == later.machine;
   return later;
@@ -142,8 +147,17 @@ Result<> check_successor(const Fleet& current, const Fleet& next) {
 }
 
 Result<> check_next_step(const Fleet& current, const Fleet& next) {
+  // The record has those that joined by themselves, so a file need not go on listing them.
+  Fleet listed = current;
+  const auto has_gone = [](const auto& before, const auto* after) {
+    return before.joined && (after == nullptr || after->reuses > before.reuses);
+  };
+  std::erase_if(listed.workers,
+                [&](const auto& one) { return has_gone(one, next.worker(one.id)); });
+  std::erase_if(listed.machines,
+                [&](const auto& one) { return has_gone(one, next.machine(one.id)); });
   for (const Result<>& allowed : {
-           check_successor(current, next),
+           check_successor(listed, next),
            check_same_spelling("state_dir", current.written.state_dir, next.written.state_dir),
            check_same_spelling("run_dir", current.written.run_dir, next.written.run_dir),
            check_same_user(current.access, next.access),

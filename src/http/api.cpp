@@ -74,10 +74,12 @@ std::vector<Member> members_by_machine(Queries& queries) {
   return members;
 }
 
-std::string version_of(const std::vector<Member>& members, const Status& status) {
+std::string version_of(const std::vector<Member>& members, const Status& status,
+                       const FleetNames& names) {
   std::string all;
   for (const MachineStatus& machine : status.machines)
-    fmt::format_to(std::back_inserter(all), "{}\n", machine.machine);
+    fmt::format_to(std::back_inserter(all), "{} {}\n", machine.machine,
+                   names.machine(machine.machine));
   for (const Member& member : members) {
     fmt::format_to(std::back_inserter(all), "{} {} {} {}\n", member.id, member.name, member.machine,
                    member.machine_name);
@@ -96,7 +98,7 @@ Json members_answer(Queries& queries, const Status& status, const FleetNames& na
   const auto machine_json = [&](const MachineStatus& machine) -> Json {
     return {{"id", machine.machine}, {"name", names.machine(machine.machine)}};
   };
-  return {{"version", version_of(members, status)},
+  return {{"version", version_of(members, status, names)},
           {"workers", array_of(members, member_json)},
           {"machines", array_of(status.machines, machine_json)}};
 }
@@ -125,6 +127,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
     }
     if (presence.is_excused()) excused.push_back(member.id);
   }
+  const Silent silent_life = queries.silent(silent, Silence::life);
   const Silent unheard_state = queries.silent(unheard, Silence::state);
   const Silent flagged_state = queries.silent(milliseconds(kUnheardMs), Silence::state);
   const Health health = queries.health();
@@ -132,11 +135,13 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
   for (const StuckTotal& total : status.stuck_totals) stuck_channels += total.channels;
   const std::size_t incidents =
       number(request, "history", kIncidentsByDefault, 0, Health::kMostIncidents);
-  return {{"members_version", version_of(members, status)},
+  return {{"members_version", version_of(members, status, names)},
           {"flagged", std::move(flagged)},
           {"flagged_unheard", array_of(flagged_state.workers, std::mem_fn(&Presence::worker))},
           {"excused", std::move(excused)},
-          {"silent", array_of(queries.silent(silent, Silence::life).workers, entry_json)},
+          {"silent", array_of(silent_life.workers, entry_json)},
+          {"silent_reliable", silent_life.coverage.reliable},
+          {"silent_reliable_in_view", silent_life.coverage.reliable_in_view},
           {"unheard", array_of(unheard_state.workers, entry_json)},
           {"unheard_reliable", unheard_state.coverage.reliable && flagged_state.coverage.reliable},
           {"unheard_reliable_in_view",
@@ -171,8 +176,8 @@ Json worker_answer(const Request& request, Queries& queries, const Status& statu
           {"presence", presence_json(found.presence, names)},
           {"newest", stamp_json(queries.knows(*id))},
           {"published", published_json(published, *id, names.machine)},
-          {"freshest", freshest_json(found.current)},
-          {"previous", freshest_json(found.previous)},
+          {"freshest", freshest_json(found.current, names)},
+          {"previous", freshest_json(found.previous, names)},
           {"busy_for_ms", health.busy.empty() ? Json() : Json(in_ms(health.busy[0].remaining))},
           {"queue", found.queue ? queue_json(*found.queue) : Json()},
           {"stuck", stuck_json(found.stuck, names)},

@@ -1,4 +1,4 @@
-// The dashboard's read-only JSON API. docs/monitoring.md describes each answer.
+// The dashboard's read-only JSON API. docs/reference/monitoring.md describes each answer.
 #pragma once
 
 #include <hearsay/observer.hpp>

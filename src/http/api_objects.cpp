@@ -23,17 +23,17 @@ Json presence_json(const Presence& presence, const FleetNames& names) {
           {"moved_since", names.has_moved_since(presence)}};
 }
 
-Json holder_json(const Holder& holder) {
-  return {{"id", holder.worker},
-          {"incarnation", incarnation_json(holder.incarnation)},
-          {"stamp", stamp_json(holder.stamp)},
-          {"age_ms", in_ms(holder.age)},
-          {"send_count", holder.send_count},
-          {"feed_age_ms", in_ms(holder.feed_age)},
-          {"behind", holder.behind}};
-}
-
-Json freshest_json(const Freshest& freshest) {
+Json freshest_json(const Freshest& freshest, const FleetNames& names) {
+  const auto holder_json = [&](const Holder& holder) -> Json {
+    return {{"id", holder.worker},
+            {"name", names.worker(holder.worker)},
+            {"incarnation", incarnation_json(holder.incarnation)},
+            {"stamp", stamp_json(holder.stamp)},
+            {"age_ms", in_ms(holder.age)},
+            {"send_count", holder.send_count},
+            {"feed_age_ms", in_ms(holder.feed_age)},
+            {"behind", holder.behind}};
+  };
   return {{"holders", array_of(freshest.holders, holder_json)},
           {"readers", array_of(freshest.readers, holder_json)},
           {"keepers", array_of(freshest.keepers, holder_json)},
@@ -107,11 +107,9 @@ Json history_json(std::vector<Incident> history, std::size_t most, MachineId her
 
 Json stuck_json(const std::vector<StuckChannel>& all, const FleetNames& names) {
   return array_of(all, [&](const StuckChannel& channel) -> Json {
-    return {{"sender", channel.sender},
-            {"receiver", channel.receiver},
-            {"receiver_name", names.worker(channel.receiver)},
-            {"obstacle", name(channel.obstacle)},
-            {"stuck_for_ms", in_ms(channel.stuck_for)},
+    return {{"sender", channel.sender},           {"sender_name", names.worker(channel.sender)},
+            {"receiver", channel.receiver},       {"receiver_name", names.worker(channel.receiver)},
+            {"obstacle", name(channel.obstacle)}, {"stuck_for_ms", in_ms(channel.stuck_for)},
             {"waiting", channel.waiting}};
   });
 }

@@ -1,4 +1,5 @@
-// The objects of which the dashboard's answers are made. docs/monitoring.md lists their fields.
+// The objects of which the dashboard's answers are made. docs/reference/monitoring.md lists their
+// fields.
 #pragma once
 
 #include "http/api.hpp"
@@ -8,8 +9,7 @@ namespace hearsay::http {
 
 Json in_ms(Duration duration);
 Json presence_json(const Presence& presence, const FleetNames& names);
-Json holder_json(const Holder& holder);
-Json freshest_json(const Freshest& freshest);
+Json freshest_json(const Freshest& freshest, const FleetNames& names);
 Json backlog_json(const Backlog& backlog, const FleetNames& names);
 Json crash_loop_json(const CrashLoop& loop);
 Json saving_json(const std::vector<SavingTrouble>& all, const FleetNames& names);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <hearsay/observer.hpp>
+#include <utility>
 
 namespace hearsay::http {
 
@@ -39,6 +40,16 @@ inline bool marks_gap(const Incident& incident, MachineId here) {
   return incident.is_about_machine() && incident.subject == here;
 }
 
+// Whether a machine's incident came while a worker was there, which is now on `home`.
+inline bool has_touched(const Incident& incident, int home, const Relocation& came) {
+  if (std::cmp_equal(incident.subject, home)) {
+    return incident.age <= came.age || (came.earlier_age && incident.first_age >= came.from_age &&
+                                        incident.age <= *came.earlier_age);
+  }
+  return came.from == incident.subject && incident.first_age >= came.age &&
+         incident.age <= came.from_age;
+}
+
 // `health`, with only what is about the worker or its machine, and the gaps in that record. The
 // backlogs are all kept, since it may feed any of them.
 inline Health health_of(Queries& queries, WorkerId worker) {
@@ -58,9 +69,12 @@ inline Health health_of(Queries& queries, WorkerId worker) {
            home_of(slow.sender) != machine;
   });
   const MachineId here = queries.status().machine;
+  std::erase_if(health.relocations, [&](const Relocation& one) { return one.worker != worker; });
+  const Relocation came =
+      health.relocations.empty() ? Relocation{worker, kUnknownAge, {}} : health.relocations[0];
   std::erase_if(health.history, [&](const Incident& incident) {
-    return incident.subject != (incident.is_about_machine() ? machine : worker) &&
-           !marks_gap(incident, here);
+    if (!incident.is_about_machine()) return incident.subject != worker;
+    return !has_touched(incident, machine, came) && !marks_gap(incident, here);
   });
   return health;
 }

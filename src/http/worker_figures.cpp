@@ -29,6 +29,13 @@ std::vector<MachineId> stood_in_for(const Status& status, std::size_t most_unhea
   return exported;
 }
 
+// A worker can outlast its machine. The next in service then has it.
+MachineId heir_of(MachineId machine, std::span<const MachineId> in_service) {
+  if (in_service.empty()) return machine;
+  const auto next = std::ranges::lower_bound(in_service, machine);
+  return next != in_service.end() ? *next : in_service.front();
+}
+
 }  // namespace
 
 std::vector<MachineId> exported_machines(const Status& status) {
@@ -54,13 +61,16 @@ FigurePages worker_figures(Queries& queries, const Status& status, MemberPages m
   constexpr std::size_t kPage = 128;
   std::vector<WorkerId> loops;
   for (const CrashLoop& loop : queries.health().crash_loops) loops.push_back(loop.worker);
-  return [&queries, machines = machines_in_detail(status), loops = std::move(loops),
-          members = std::move(members)](WorkerId first) {
+  std::vector<MachineId> in_service;
+  in_service.reserve(status.machines.size());
+  for (const MachineStatus& one : status.machines) in_service.push_back(one.machine);
+  return [&queries, machines = machines_in_detail(status), in_service = std::move(in_service),
+          loops = std::move(loops), members = std::move(members)](WorkerId first) {
     std::vector<WorkerFigures> figures;
     for (std::vector<Member> page; figures.empty() && !(page = members(first, kPage)).empty();) {
       first = page.back().id + 1;
       for (Member& member : page) {
-        if (!std::ranges::binary_search(machines, member.machine)) continue;
+        if (!std::ranges::binary_search(machines, heir_of(member.machine, in_service))) continue;
         const WorkerId id = member.id;
         figures.push_back(
             {std::move(member), queries.presence(id), std::ranges::binary_search(loops, id)});

@@ -28,15 +28,36 @@ struct FixedText {
 };
 
 struct ApplicationForm {
-  enum class Wish : std::uint64_t { join, take_over, retire, enter_group, leave_group, finalize };
-  static constexpr Wish kLastWish = Wish::finalize;
+  enum class Wish : std::uint64_t {
+    join,
+    take_over,
+    retire,
+    enter_group,
+    leave_group,
+    finalize,
+    discard,
+    hand_back,  // `group` has the name of its old machine.
+    recognise,  // Only asks whether it was `worker` in the lineage that `incarnation` has.
+    expect_absence
+  };
+  static constexpr Wish kLastWish = Wish::expect_absence;
+  static constexpr std::uint64_t kByName = ~std::uint64_t{0};
 
   Wish wish = Wish::join;
   FixedText<64> name;
   Incarnation incarnation = 0;  // The one that retires, or leaves its group.
   FixedText<64> group = {};     // The one to enter, also for a name that is new.
-  Time until = 0;               // Of its lease, which no other form in that place has had.
+  Time began = 0;               // When the command that finalizes did. It may ask many times.
+  // The id of the worker that has `incarnation`. A namesake can have the same number.
+  std::uint64_t worker = kByName;
+  Time until = 0;  // Of its lease, which no other form in that place has had.
 
+  // All who may run workers can post any form. Where a wish takes more than that, its sender also
+  // makes a folder of this name in the run folder, which only the agent's user and root can.
+  [[nodiscard]] std::string warrant() const {
+    return "warrant-" + std::to_string(static_cast<std::uint64_t>(wish)) + "-" + name.text() + "-" +
+           std::to_string(until);
+  }
   [[nodiscard]] std::uint64_t checksum() const {
     std::uint64_t sum = 0xcbf29ce484222325;  // FNV-1a.
     for (const std::byte byte : std::as_bytes(std::span(this, 1)))
@@ -44,7 +65,7 @@ struct ApplicationForm {
     return sum;
   }
 };
-static_assert(sizeof(ApplicationForm) == 152);
+static_assert(sizeof(ApplicationForm) == 168);
 
 struct ApplicationPlace {
   // Client.
@@ -54,7 +75,7 @@ struct ApplicationPlace {
   // Agent. The two after it are final once this is `asked`.
   std::atomic<std::uint64_t> answered;
   Errc refusal;  // 0 for none.
-  FixedText<207> reason;
+  FixedText<191> reason;
 };
 static_assert(sizeof(ApplicationPlace) == 384);
 

@@ -51,8 +51,11 @@ struct OutcomeRuns {
 struct Accepted {
   Binding binding = 0;
   Mark mark;
-  std::uint64_t letters = 0;         // That the channel has ever queued here.
-  std::uint64_t letters_before = 0;  // Those of earlier bindings.
+  std::uint64_t letters = 0;  // That the channel has ever queued here.
+  // How many of the last were queued under this binding, and came from this owner of the sender's
+  // column. Neither wraps.
+  std::uint32_t of_binding = 0;
+  std::uint32_t of_owner = 0;
 };
 
 struct Reading {
@@ -61,7 +64,60 @@ struct Reading {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint32_t ordinal = 0;
+  std::uint32_t reuses = 0;  // Of the sender. It matters only while anything is unsettled.
+  // The reader has had no message of `mark.incarnation` up to this number.
+  std::uint64_t began_after = 0;
 };
+
+// Who has read a channel's messages. A request that was confirmed waits only for that incarnation.
+struct Readership {
+  Incarnation last = 0;
+  Mark through;                   // No later one has read a message up to here,
+  std::uint64_t began_after = 0;  // and only earlier ones, up to this number.
+
+  static Readership of(const Reading& read) { return {read.reader, read.mark, read.began_after}; }
+
+  // Takes in other word, which may be older.
+  void merge(Readership other) {
+    if (std::pair(other.through, other.last) > std::pair(through, last)) std::swap(*this, other);
+    if (other.through.incarnation != through.incarnation || other.last > last) return;
+    began_after =
+        std::max(began_after, other.last < last ? other.through.number : other.began_after);
+  }
+  // The last that can have read the message, or 0 if this does not say.
+  [[nodiscard]] Incarnation last_of(Mark message) const {
+    if (last == 0 || message > through || message.incarnation != through.incarnation) return 0;
+    return message.number <= began_after ? last - 1 : last;
+  }
+};
+
+// For the next agent: since when a channel's messages have been timing out. Zero if they are not.
+struct StuckNote {
+  static constexpr Time kUnit = 16 * kMillisecond;
+  static constexpr Time kPeriod = kUnit << 29;
+
+  std::uint32_t is_stuck : 1;
+  std::uint32_t awaits_answer : 1;  // Only its receiver can say that it no longer is.
+  std::uint32_t is_outgrown : 1;
+  std::uint32_t units : 29;  // An instant, modulo the period.
+
+  // Never too early.
+  [[nodiscard]] Time since(Time now) const {
+    const Time age = ((now - Time{units} * kUnit) % kPeriod + kPeriod) % kPeriod;
+    return std::min(now - age + kUnit, now);
+  }
+};
+
+// What a reader has yet to settle of a retired sender, once their contact has moved on.
+struct UnsettledRange {
+  Incarnation reader = 0;  // 0 if the place is free.
+  Mark after;
+  Mark last;
+  WorkerId sender = 0;  // Its public id.
+};
+using UnsettledRegister =
+    Register<UnsettledRange, offsetof(UnsettledRange, sender) + sizeof(WorkerId)>;
+inline constexpr std::size_t kUnsettledPlaces = 4096;
 
 // The last reading of one of the sender's earlier incarnations.
 struct EarlierReading {
@@ -72,7 +128,8 @@ struct EarlierReading {
 };
 
 using SendRegister = Register<SendState, offsetof(SendState, machine) + 4>;
-using ReadingRegister = Register<Reading, offsetof(Reading, ordinal) + sizeof(Reading::ordinal)>;
+using ReadingRegister = Register<Reading>;
+using UnloggedRegister = Register<Unlogged, offsetof(Unlogged, count) + sizeof(Unlogged::count)>;
 using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::ordinal)>;
 
 // A contact has both channels with one other worker. Its three parts lie in three arrays, so that
@@ -86,14 +143,24 @@ struct alignas(64) ArrivalRecord {
   Register<Mark> confirmed;          // Worker.
   alignas(64) ReadingRegister read;  // Worker; stored before `receive` returns.
 };
-// Needed only after a restart, a failure or a drop.
+// Each track needs one of these. The first is the largest.
+union TrackNote {
+  TrackNote() : read_earliest() {}
+
+  Register<EarlierReading> read_earliest;  // Worker.
+  Register<Readership> readers;            // Agent: of the urgent messages that were sent.
+  Register<Time> reply_waited_at;          // Agent: when one last lacked room in this queue.
+};
+// Needed only after a restart, a failure or a drop, or for requests.
 struct alignas(64) RareRecord {
-  std::array<Register<EarlierReading>, 2> read_earlier;  // Worker.
-  PlaceRegister voided;      // Agent: no letter up to here may be handed over any more.
-  PlaceRegister skipped;     // Worker: the last letter that it skipped or rejected.
-  Register<Mark> unlogged;   // Worker: rejections up to here may have found the ring full.
-  Register<Mark> forgotten;  // Agent: gaps up to here may have left its table.
-  OutcomeRuns runs;          // Agent.
+  Register<EarlierReading> read_earlier;  // Worker.
+  TrackNote of_track;
+  PlaceRegister voided;          // Agent: no letter up to here may be handed over any more.
+  PlaceRegister skipped;         // Worker: the last letter that it skipped or rejected.
+  UnloggedRegister unlogged;     // Worker.
+  Register<Mark> forgotten;      // Agent: gaps up to here may have left its table.
+  std::atomic<StuckNote> stuck;  // Agent.
+  OutcomeRuns runs;              // Agent.
 };
 inline constexpr std::size_t kContactBytes =
     sizeof(SendRecord) + sizeof(ArrivalRecord) + sizeof(RareRecord);
@@ -133,7 +200,7 @@ struct Contact {
   struct Drops {
     PlaceRegister::Ref voided;
     PlaceRegister::Ref skipped;
-    Register<Mark>::Ref unlogged;
+    UnloggedRegister::Ref unlogged;
     Register<Mark>::Ref forgotten;
 
     [[nodiscard]] Mark last() const { return std::max(voided.load().mark, skipped.load().mark); }
@@ -160,7 +227,10 @@ struct Contact {
         accepted(arrivals.accepted, agent),
         confirmed(arrivals.confirmed, worker),
         read(arrivals.read, worker),
-        read_earlier{{rare.read_earlier[0], worker}, {rare.read_earlier[1], worker}},
+        read_earlier{{rare.read_earlier, worker}, {rare.of_track.read_earliest, worker}},
+        readers(rare.of_track.readers, agent),
+        reply_waited_at(rare.of_track.reply_waited_at, agent),
+        stuck(rare.stuck),
         drops{{rare.voided, agent},
               {rare.skipped, worker},
               {rare.unlogged, worker},
@@ -172,6 +242,9 @@ struct Contact {
   Register<Mark>::Ref confirmed;
   ReadingRegister::Ref read;
   EarlierReadings read_earlier;
+  Register<Readership>::Ref readers;
+  Register<Time>::Ref reply_waited_at;
+  std::atomic<StuckNote>& stuck;
   Drops drops;
 };
 
@@ -187,10 +260,11 @@ struct ContactMarks {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint32_t letters = 0;
-  std::uint32_t since_failure : 29 = 0;  // The messages up to `accepted` that were delivered.
+  std::uint32_t since_failure : 28 = 0;  // The messages up to `accepted` that were delivered.
   std::uint32_t has_failed : 1 = 0;
   std::uint32_t is_blurred : 1 = 0;     // The worker had failures to read.
   std::uint32_t lacks_earlier : 1 = 0;  // `reader` had read from an earlier sender too.
+  std::uint32_t owes_row : 1 = 0;       // As in `SendState`.
 
   // `reported` is how far the worker has read its outcomes.
   static ContactMarks of(const Contact& contact, Mark reported) {
@@ -206,7 +280,8 @@ struct ContactMarks {
     const Mark failed = contact.confirmed.load() < taken.mark ? taken.mark : contact.drops.last();
     marks.has_failed = failed != Mark{};
     const Mark from = std::clamp(failed, Mark{taken.mark.incarnation, 0}, taken.mark);
-    marks.since_failure = std::min<std::uint64_t>(taken.mark.number - from.number, (1U << 29) - 1);
+    marks.since_failure = std::min<std::uint64_t>(taken.mark.number - from.number, (1U << 28) - 1);
+    marks.owes_row = sent.owes_row;
     const unsigned newest = (sent.runs - 1U) % kOutcomeRuns;
     marks.is_blurred =
         sent.runs != 0 && sent.settled > reported &&
@@ -221,9 +296,10 @@ struct ContactMarks {
   void unfold(const Contact& contact) const {
     SendState sent{settled, settled, settled, sent_to};
     sent.runs = is_blurred;
+    sent.owes_row = owes_row;
     contact.send.store(sent);
     if (is_blurred != 0) contact.runs.fates[0] = Fate::unknown;
-    contact.accepted.store({binding, accepted, letters, letters});
+    contact.accepted.store({binding, accepted, letters});
     contact.confirmed.store(accepted);
     contact.read.store({reader, accepted, event, send_count, letters});
     if (lacks_earlier != 0) contact.read_earlier.last.store({reader, {.dropped_from = 1}});

@@ -25,6 +25,10 @@ inline constexpr std::size_t kMostLookups = 2048;
 // A client keeps no more of the areas in its resident memory than this, and one state.
 inline constexpr std::size_t kResidentAreaBytes = 512 << 10;
 
+// A subject that is no worker: the fleet record. Its stamp is the record's lineage and entry. A
+// sure reply says that the agent's record has all that was decided before the request.
+inline constexpr WorkerId kRecordSubject = 0xffff;
+
 // Whoever raises `number` has the desk. Others leave it alone before `until_ms`.
 struct DeskLease {
   std::uint64_t number : 24 = 0;

@@ -32,6 +32,24 @@ struct GapLog {
   std::atomic<std::uint64_t> taken;    // Agent: the places of these may be used again.
 };
 
+// A range of one channel that holds every rejection which found that ring full.
+struct Unlogged {
+  static constexpr std::uint32_t kAll = 0xffffffff;
+
+  Mark through;
+  std::uint32_t count = 0;
+
+  static Unlogged of(Mark after, Mark through) {
+    const bool fits =
+        after.incarnation == through.incarnation && through.number - after.number < kAll;
+    return {through, fits ? static_cast<std::uint32_t>(through.number - after.number) : kAll};
+  }
+  [[nodiscard]] Mark after() const {
+    if (count == kAll || count > through.number) return {};
+    return {through.incarnation, through.number - count};
+  }
+};
+
 // An order to drop the letters of one sender, or of all, that arrived before a time. Any process
 // may put one in a free place. The agent frees the place once it has voided all that it covers.
 class Purges {

@@ -1,6 +1,7 @@
 // The sizes of the parts of shared memory.
 #pragma once
 
+#include "ipc/confirmed_runs.hpp"
 #include "ipc/desks.hpp"
 #include "ipc/failure_log.hpp"
 #include "ipc/fate_ranges.hpp"
@@ -45,11 +46,15 @@ struct Geometry {
             .max_message_bytes = most,
             .failure_places = 0,
             .gap_places = 128,
-            .contact_slots = 384,
+            .contact_slots = 5120,
             .label_bytes = Label::most_bytes(Track::reply)};
   }
 
   [[nodiscard]] constexpr bool is_compact() const { return gap_places < GapLog::kCapacity; }
+  // The least bounds have no room for them, so the ordinary port of a compact mailbox has none.
+  [[nodiscard]] constexpr std::size_t confirmed_runs_bytes() const {
+    return is_compact() && overflow_bytes != 0 ? 0 : sizeof(ConfirmedRuns);
+  }
   // Of a label and a payload together.
   [[nodiscard]] std::size_t longest_content() const { return max_message_bytes + label_bytes; }
   // The most that a letter may have of those and entries.

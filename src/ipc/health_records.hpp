@@ -40,8 +40,9 @@ struct BacklogRecord {
   Time oldest_at = 0;       // When the oldest unread message arrived.
   std::int32_t growth = 0;  // In messages a minute.
   std::array<std::uint32_t, Backlog::kMostFeeders> counts{};
-  std::array<StoredWorker, Backlog::kMostFeeders> feeders{};
-  std::uint16_t senders = 0;  // 0 if there is no backlog.
+  std::array<WorkerId, Backlog::kMostFeeders> feeders{};  // Public ids.
+  std::uint16_t senders = 0;                              // Of those that can still be named.
+  bool exists = false;
 
   [[nodiscard]] std::size_t named() const {
     return std::min<std::size_t>(senders, Backlog::kMostFeeders);
@@ -50,7 +51,7 @@ struct BacklogRecord {
 
 struct SlownessRecord {
   std::uint32_t wait_ms = 0;
-  WorkerId sender = 0;
+  WorkerId sender = 0;  // Its public id.
   MachineId machine = 0;
   Holdup holdup = Holdup::reader;
   std::uint8_t percent = 0;  // 0 if messages are not slow.
@@ -69,8 +70,8 @@ struct HealthRecord {
 
   // Whether all but `crashes` still holds. The report that ended them may have
   // been lost.
-  [[nodiscard]] bool stands(Incarnation running, Time machine_heard_at) const {
-    return running != 0 && running == incarnation &&
+  [[nodiscard]] bool stands(Incarnation latest, Time machine_heard_at) const {
+    return latest != 0 && latest == incarnation &&
            machine_heard_at - reported_at < 4 * kHealthReportEvery;
   }
 };
@@ -81,15 +82,24 @@ struct IncidentEntry {
   Time first_at = 0;
   Time at = 0;
   std::uint32_t turn = 0;     // Rises with each entry that is added or folded into.
-  std::uint32_t subject = 0;  // A worker or a machine, by the kind.
+  std::uint32_t subject = 0;  // A worker's public id or a machine, by the kind.
   Incident::Kind kind = Incident::Kind::crashed;
 };
 
+// When a machine was last heard, or 0.
+struct LastHeard {
+  std::int64_t at_ms : 48;
+  std::uint64_t reuses : 16;  // As in its `MachineEntry`. The ring has no other's incidents.
+
+  [[nodiscard]] Time at() const { return Time{at_ms} * kMillisecond; }
+};
+
+// An entry whose `times` is 0 has been withdrawn.
 struct IncidentRing {
   std::atomic<std::uint64_t> written;
   std::array<Latch<IncidentEntry>, Health::kMostIncidents> entries;
-  // By machine, when it was last heard, or 0. Only agents read it, to date a loss across a restart.
-  std::array<Time, kMaxMachines> heard_at;
+  // By machine. Only agents read it, to date a loss across a restart.
+  std::array<LastHeard, kMaxMachines> last_heard;
 };
 
 }  // namespace hearsay

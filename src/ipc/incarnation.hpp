@@ -1,11 +1,10 @@
 // The two parts of an incarnation number: its worker's moves, above a serial number.
 #pragma once
 
-#include <hearsay/types.hpp>
+#include "base/moves.hpp"
 
 namespace hearsay {
 
-inline constexpr unsigned kMovesShift = 54;
 inline constexpr std::uint64_t kEpochLimit = std::uint64_t{1} << kMovesShift;
 
 constexpr std::uint64_t serial_of(Incarnation incarnation) { return incarnation % kEpochLimit; }

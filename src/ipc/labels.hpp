@@ -18,8 +18,8 @@ struct Label {
   static constexpr unsigned kRequest = 2;
 
   std::uint64_t tag = 0;
-  bool is_request = false;
-  Mark answers = {};  // A reply has this, and nothing else.
+  bool is_request = false;  // On the replies' track it stands in for a reply that was lost.
+  Mark answers = {};        // A reply has this, and no tag.
 
   static constexpr std::size_t most_bytes(Track track) {
     return track == Track::ordinary ? sizeof tag : sizeof answers;

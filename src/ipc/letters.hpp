@@ -58,11 +58,14 @@ struct Letterhead {
   std::uint8_t counted = 0;  // Either side, in the inbox: see `is_first_to_count`.
   Mark mark;
   std::uint64_t event = 0;
-  std::uint64_t send_count = 0;
+  std::uint64_t send_count : 48 = 0;
+  // Those in its sender's public id. The column may have had any number of owners since.
+  std::uint64_t reuses : 16 = 0;
   Time arrived_at = 0;
   std::uint32_t ordinal = 0;   // As in `Place`.
   std::uint32_t lifetime = 0;  // One more than its milliseconds from `arrived_at`; 0 for ever.
 
+  [[nodiscard]] WorkerId public_sender() const { return public_id(sender, reuses); }
   [[nodiscard]] Time expires_at() const {
     return lifetime == 0 ? kEndOfTime : arrived_at + (lifetime - 1) * kMillisecond;
   }

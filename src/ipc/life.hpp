@@ -33,6 +33,13 @@ struct Steady {
   static constexpr std::uint8_t kLively = 2;      // It has shown life within `kLifeLag`.
   static constexpr std::uint8_t kHeard = 4;       // Its state has been heard within `kHeardLag`,
   static constexpr std::uint8_t kMayBeHeard = 8;  // or may have been.
+  // The report is from the boot that ran it, which would tell of a successor. Not on the wire.
+  static constexpr std::uint8_t kFirsthand = 16;
+  // Its agent has yet to learn when its state was heard before that boot, or before it came there.
+  static constexpr std::uint8_t kUndecided = 32;
+
+  static constexpr std::uint8_t kOfHearing = kHeard | kMayBeHeard;
+  static constexpr std::uint8_t kOfReport = kFirsthand | kUndecided;  // These need no beat.
 
   static constexpr Time kLifeLag = 150 * kMillisecond;
   static constexpr Time kHeardLag = 300 * kMillisecond;
@@ -47,7 +54,8 @@ struct Life {
   Time transit = 0;           // Of its machine's latest bulletin.
   // For how long the agent, while running itself, had seen no life in it. At most `kSureStall`.
   Time quiet_for = 0;
-  // Its state was last heard between these two.
+  // Its state was last heard between these two. While it is undecided, the second is when any agent
+  // last judged that.
   Time heard_after = kLongAgo;
   Time heard_before = kLongAgo;
   std::uint64_t machine_epoch = 0;  // Of the agent that reported it.
@@ -57,6 +65,7 @@ struct Life {
   Phase phase = Phase::never_started;
   bool awaits_successor = false;  // Its queue takes messages meanwhile.
   std::uint8_t steady = 0;
+  Moves stay = 0;  // The worker's moves when it drew `incarnation`.
 
   // Makes it a report as of that beat of its machine.
   void advance_to(Time beat) {
@@ -66,6 +75,12 @@ struct Life {
     if ((steady & Steady::kHeard) != 0)
       heard_after = std::max(heard_after, beat - Steady::kHeardLag);
     if ((steady & Steady::kMayBeHeard) != 0) heard_before = std::max(heard_before, beat);
+  }
+  [[nodiscard]] bool is_firsthand() const { return (steady & Steady::kFirsthand) != 0; }
+  [[nodiscard]] bool is_undecided() const { return (steady & Steady::kUndecided) != 0; }
+  void forget_hearing() {
+    heard_after = heard_before = kLongAgo;
+    steady &= ~Steady::kOfHearing;
   }
   // Orders the reports on one worker.
   [[nodiscard]] std::pair<Incarnation, bool> progress() const {
@@ -96,7 +111,7 @@ struct Life {
   // Whether its agent was sure, when it reported, that its state had been unheard for this long.
   [[nodiscard]] bool is_surely_unheard(Time threshold) const {
     const Time latest = std::max(heard_after, heard_before);
-    return machine_heard_at != 0 &&
+    return machine_heard_at != 0 && !is_undecided() &&
            (is_unknown(latest) || std::max<Time>(machine_heard_at - latest, 0) >= threshold);
   }
 };

@@ -4,9 +4,9 @@
 //   | header | failures | a port for each track | groups, one for each 64 worker ids ... | marks |
 //   | two tables of outcomes for each port |
 //
-// A port is | its header | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
-// states | contacts |. That of a side track has no overflow or states, and ends with its own groups
-// and marks.
+// A port is | its header | confirmed runs | gaps | tickets | submissions | chain | send blocks |
+// inbox | overflow | states | contacts | unsettled |. That of a side track has no overflow or
+// states, and ends with its own groups and marks.
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
@@ -22,7 +22,7 @@
 
 namespace hearsay {
 
-inline constexpr std::uint64_t kMailboxMagic = 0x3658'4f42'5953'5248;  // "HRSYBOX6"
+inline constexpr std::uint64_t kMailboxMagic = 0x3758'4f42'5953'5248;  // "HRSYBOX7"
 
 // Finds the parts of a mapped mailbox, and of one of its ports.
 class Mailbox {
@@ -33,7 +33,12 @@ class Mailbox {
         header(reinterpret_cast<MailboxHeader*>(base)),
         port(reinterpret_cast<PortHeader*>(base + port_offset(layout, index_of(track)))),
         failures(reinterpret_cast<LoggedFailure*>(header + 1), layout.failure_places),
-        gaps(reinterpret_cast<FateRange*>(port + 1), geometry.gap_places),
+        confirmed_runs(geometry.confirmed_runs_bytes() != 0
+                           ? reinterpret_cast<ConfirmedRuns*>(port + 1)
+                           : nullptr),
+        gaps(reinterpret_cast<FateRange*>(reinterpret_cast<std::byte*>(port + 1) +
+                                          geometry.confirmed_runs_bytes()),
+             geometry.gap_places),
         tickets(reinterpret_cast<std::atomic<std::uint64_t>*>(gaps.data() + gaps.size())),
         submissions(reinterpret_cast<std::uint32_t*>(tickets + geometry.send_blocks)),
         chain(submissions + geometry.send_blocks),
@@ -46,13 +51,16 @@ class Mailbox {
         arrivals(contacts, geometry.contact_slots, sizeof(SendRecord), !geometry.is_compact()),
         rarities(contacts, geometry.contact_slots, sizeof(SendRecord) + sizeof(ArrivalRecord),
                  !geometry.is_compact()),
+        unsettled(
+            reinterpret_cast<UnsettledRegister*>(contacts + geometry.contact_slots * kContactBytes),
+            kUnsettledPlaces),
         groups(reinterpret_cast<IdGroup*>(base + bytes(layout, 0))),
         marks(reinterpret_cast<MarksRegister*>(base + bytes(layout, kMaxWorkers))),
         tables(base + tables_offset(layout, index_of(track)),
                base + tables_offset(layout, index_of(track) + 1)),
         peers_(reinterpret_cast<std::byte*>(groups) + offsetof(IdGroup, ordinary)) {
     if (track == Track::ordinary) return;
-    peers_ = contacts + geometry.contact_slots * kContactBytes;
+    peers_ = contacts + geometry.contact_slots * kContactBytes + unsettled.size_bytes();
     peers_stride_ = sizeof(PeerGroup);
     marks = reinterpret_cast<MarksRegister*>(&peers(kMaxWorkers));
   }
@@ -125,6 +133,10 @@ class Mailbox {
   }
   [[nodiscard]] Contact contact_at(ContactSlot place) const {
     return {sendings[place], arrivals[place], rarities[place], port->agent_redo, port->worker_redo};
+  }
+  [[nodiscard]] ConfirmedRuns::List confirmed_ahead(WorkerId sender, Mark after, Mark last) const {
+    if (confirmed_runs == nullptr) return {};
+    return confirmed_runs->within(sender, after, last);
   }
   // Starts loading what the owner has read from that worker.
   void expect_readings(std::size_t worker) const {
@@ -252,6 +264,7 @@ class Mailbox {
   MailboxHeader* header;
   PortHeader* port;
   std::span<LoggedFailure> failures;  // Worker.
+  ConfirmedRuns* confirmed_runs;      // Worker. It may be null.
   std::span<FateRange> gaps;          // Worker.
   // For a message's first block: its place in the submission ring, plus one. The worker sets it,
   // and the agent clears it to give the blocks back. A ticket above `submitted` was never sent.
@@ -266,6 +279,8 @@ class Mailbox {
   ContactParts<SendRecord> sendings;
   ContactParts<ArrivalRecord> arrivals;
   ContactParts<RareRecord> rarities;
+  // Worker, which allocates them as it needs them. The agent never reads them.
+  std::span<UnsettledRegister> unsettled;
   IdGroup* groups;
   // Agent, by worker id. They lie past the groups of the largest fleet, and are allocated only once
   // a contact is folded.
@@ -295,7 +310,8 @@ class Mailbox {
   }
   // Within a port.
   static constexpr std::size_t contacts_offset(const Geometry& geometry) {
-    const std::size_t bytes = sizeof(PortHeader) + geometry.gap_places * sizeof(FateRange) +
+    const std::size_t bytes = sizeof(PortHeader) + geometry.confirmed_runs_bytes() +
+                              geometry.gap_places * sizeof(FateRange) +
                               std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +
                               geometry.inbox_bytes + geometry.overflow_bytes +
                               2 * geometry.state.area_bytes();
@@ -306,7 +322,8 @@ class Mailbox {
     if (index == 0) return first;
     const std::size_t side = side_memory(layout, kMaxWorkers, layout.side().contact_slots);
     return first + contacts_offset(layout) + layout.contact_slots * kContactBytes +
-           (index - 1) * ((side + 63) / 64 * 64);
+           (index - 1) * ((side + 63) / 64 * 64) +
+           index * kUnsettledPlaces * sizeof(UnsettledRegister);
   }
 
   std::byte* peers_;

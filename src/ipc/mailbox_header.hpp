@@ -59,14 +59,15 @@ struct MailboxHeader {
   std::atomic<std::uint64_t> sends;
   alignas(64) std::atomic<Time> queue_grace;  // One more than its own, or 0 for the fleet's.
   // The `Permit::moves` of a held worker, if its process states that the old machine is off.
-  std::atomic<std::uint32_t> takes_over;
-  std::atomic<Incarnation>
-      spares_urgent;  // Stored before a `stopping` that leaves that track open.
+  std::atomic<Moves> takes_over;
+  std::atomic<Incarnation> urgent_stopping;  // Like `stopping`, which is for ordinary messages.
 
   // Agent.
   std::atomic<Incarnation> stop_seen;
+  std::atomic<Incarnation> urgent_stop_seen;
   // The last incarnation after whose end the row went on rising. All that it knew is in `learnt`.
   std::atomic<Incarnation> row_frozen;
+  std::atomic<Time> admitted_at;  // Of the last incarnation. Stored before its permit.
 
   // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
@@ -96,6 +97,7 @@ struct PortHeader {
   // Since when it refuses sends on any channel because it has not read their outcomes, or 0. Such a
   // channel may have no message under way, so its agent could not tell that it is stuck.
   std::atomic<Time> refused_since;
+  std::uint32_t unsettled_places;  // It has allocated so many of `Mailbox::unsettled`.
   alignas(64) std::atomic<std::uint64_t> submitted;   // The tail of the submission ring.
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
@@ -122,6 +124,7 @@ struct PortHeader {
   // The pages of the tables of outcomes, for what the worker sent and what it received.
   std::atomic<std::uint32_t> fates_logged;
   std::atomic<std::uint32_t> gaps_logged;
+  std::atomic<Time> contact_awaited_at;  // On the reply track: when one last found no place.
 
   Redo agent_redo;
   Redo worker_redo;

@@ -33,15 +33,16 @@ struct alignas(64) Redo {
   std::array<std::byte, 120> value;
 
   // A writer's successor calls this before it writes any register. The target must lie in
-  // `registers`, since whoever shares the memory may have changed it.
-  void finish(std::span<std::byte> registers) {
+  // `registers`, since whoever shares the memory may have changed it. Returns whether it does.
+  bool finish(std::span<std::byte> registers) {
     std::byte* const end = reinterpret_cast<std::byte*>(this) + target.load() / 4 * 4;
     const std::size_t count = std::min<std::size_t>(size.load(), value.size());
-    if (end < registers.data() + count || end >= registers.data() + registers.size()) return;
+    if (end < registers.data() + count || end >= registers.data() + registers.size()) return false;
     auto& version = *reinterpret_cast<std::atomic<std::uint32_t>*>(end);
-    if (version.load() % 2 == 0) return;
+    if (version.load() % 2 == 0) return true;
     std::memcpy(end - count, value.data(), count);
     version.fetch_add(1);
+    return true;
   }
 };
 

@@ -13,6 +13,19 @@ struct Remembered {
   [[nodiscard]] bool is_used() const { return incarnation != 0 || dropped_from != 0; }
 };
 
+// The workers of a machine that knew most of an incarnation when they learnt of a later one.
+struct Superseded {
+  struct [[gnu::packed]] Knower {
+    std::uint64_t event : 48 = 0;
+    std::uint64_t worker : 16 = 0;
+    std::uint32_t life = 0;  // The low half of its incarnation.
+  };
+  Remembered of;
+  std::uint64_t floor = 0;     // The others knew no more.
+  std::array<Knower, 4> best;  // An answer may leave three out.
+};
+using SupersededPlaces = std::array<Superseded, 2>;
+
 // Frees the first place, which is the later one's. A crash loop does not push out one that lasted.
 template <class Place>
 void make_way(std::array<Place, 2>& places, const LastingLives& lasting) {

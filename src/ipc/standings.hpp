@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/time.hpp"
+#include "base/worker_ids.hpp"
 #include "ipc/latch.hpp"
 
 namespace hearsay {
@@ -15,10 +16,12 @@ namespace hearsay {
 struct Holding {
   Incarnation incarnation = 0;  // The holder's; 0 marks a free place.
   std::uint64_t event = 0;
-  std::uint64_t send_count = 0;
+  std::uint64_t send_count : 48 = 0;
   std::uint64_t worker : 16 = 0;
-  std::int64_t since_ms : 48 = kLongAgo / kMillisecond;  // No worker learnt the event before this.
+  std::int64_t since_ms : 48 = kLongAgo / kMillisecond;  // The event was made after this.
+  std::uint64_t reuses : 16 = 0;                         // The top half of the holder's id.
 
+  [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(worker, reuses); }
   [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
   void set_since(Time time) { since_ms = std::max(time, kLongAgo) / kMillisecond; }
   // A total order, so that tables which have heard the same claims keep the same ones.
@@ -28,6 +31,11 @@ struct Holding {
   }
 };
 static_assert(sizeof(Holding) == 32);
+
+// What holdings are ranked by.
+using Measure = std::uint64_t (*)(const Holding&);
+inline std::uint64_t event_held(const Holding& one) { return one.event; }
+inline std::uint64_t send_read(const Holding& one) { return one.send_count; }
 
 // The subject itself had got no further than this by then, so neither had any worker.
 struct Ceiling {
@@ -44,7 +52,8 @@ struct Proof {
   std::array<Ceiling, 2> ceilings;  // For the winner, and for the last that an answer names.
   // At the last canvass, none of them had more. `kNoFloor` if some had forgotten.
   std::uint64_t floor = kNoFloor;
-  std::uint64_t next_floor = kNoFloor;  // Likewise for the one under way here.
+  // The same for workers that were silent, and may come back with what they had.
+  std::uint64_t away_floor = 0;
 
   // When it was last sure that nobody had more than this, or `kLongAgo`.
   [[nodiscard]] Time capped_at(std::uint64_t value) const {
@@ -93,17 +102,18 @@ struct Canvassed {
   Time cover = 0;  // Names the set of those machines: see `ViewHeader::covers_from`.
   Omissions omissions;
   MachineId clerk = 0;
+  // Since then a silent holder has lost its place here, though its clerk may still list it.
+  bool has_dropped_away = false;
 };
 
 // The two newest that anyone has learnt of, and then an earlier one that outlasts a crash loop.
 inline constexpr std::size_t kGenerations = 3;
 
 struct StandingsHead {
-  // By the word of the subject's machine, it had no later incarnation then.
+  // It has started. By the word of the subject's machine, it had no later incarnation then.
   Incarnation newest = 0;
   Time newest_at = 0;
   Canvassed canvass;
-  Omissions next_omissions;  // Of the canvass under way here.
 };
 
 struct Standings : StandingsHead {
@@ -113,6 +123,9 @@ struct Standings : StandingsHead {
     const auto* found = std::ranges::find(generations, incarnation, &Generation::incarnation);
     return incarnation != 0 && found != generations.end() ? found : nullptr;
   }
+  [[nodiscard]] std::size_t index_of(const Generation& own) const {
+    return static_cast<std::size_t>(&own - generations.data());
+  }
   [[nodiscard]] std::span<Generation> kept() {
     return {generations.begin(), std::ranges::find(generations, 0U, &Generation::incarnation)};
   }
@@ -121,18 +134,30 @@ struct Standings : StandingsHead {
 // As the view has them. Few questions are about earlier generations, so those share a pool.
 struct StoredStandings {
   StandingsHead head;
-  Incarnation earlier = 0;          // Of the second generation, even if that has lost its place.
-  std::uint32_t earlier_place = 0;  // From 1, or 0 for none.
+  // Of the second and third generations, even if they have lost their seats.
+  std::array<Incarnation, kGenerations - 1> earlier{};
+  // From 1, or 0 for none. The third has one only while the second has.
+  std::array<std::uint32_t, kGenerations - 1> seats{};
   Generation newest;
+
+  [[nodiscard]] bool lacks(std::size_t rank) const {
+    return earlier[rank] != 0 && seats[rank] == 0;
+  }
 };
-// Guarded by its subject's lock.
+// Each seat is guarded by its subject's lock.
 struct EarlierPlace {
-  std::array<Generation, kGenerations - 1> generations;
-  std::uint32_t owner = 0;  // The subject plus 1, or 0.
+  static constexpr std::size_t kSeats = 2;
+
+  std::array<Generation, kSeats> generations;
+  std::array<std::uint32_t, kSeats> owners{};  // The subject plus 1, or 0.
 };
+// They seat the second generation of each of 16,000 subjects, and 256 third ones.
 constexpr std::size_t earlier_places(std::size_t columns) {
   columns = blocks_for(columns) * kBlockCells;
   return std::min({columns, 128 + columns / 2, std::size_t{8192}});
+}
+constexpr std::size_t earlier_seats(std::size_t columns) {
+  return EarlierPlace::kSeats * earlier_places(columns);
 }
 
 // The last incarnations of a subject that have each lived as long as the one before them here, or a

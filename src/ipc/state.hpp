@@ -56,8 +56,9 @@ struct StateHeader {
   // Agent: this version, or a later one of its incarnation, is synced on every machine that should
   // have it.
   alignas(64) Latch<Stamp> copied;
-  std::atomic<bool> has_buffers;  // Agent. False where the memory bounds have no room for them.
-  std::atomic<Impasse> impasse;   // Agent.
+  std::atomic<bool> has_buffers;     // Agent. False where the memory bounds have no room for them.
+  std::atomic<bool> holds_up_start;  // Agent: a successor waits for room for the last version.
+  std::atomic<Impasse> impasse;      // Agent.
 };
 
 // That a worker or an agent keeps a subject's state as of a stamp.

@@ -1,7 +1,7 @@
 // What a machine knows about the fleet. The agent writes it; workers and observers map it
 // read-only and answer their queries from it. It survives a restart of the agent.
 //
-//   | header | matrix arena | earlier generations | groups of columns, one for each worker id ... |
+//   | header | matrix arena | earlier generations | superseded | absences | groups of columns ... |
 #pragma once
 
 #include <vector>
@@ -15,11 +15,12 @@
 #include "ipc/owner.hpp"
 #include "ipc/page_budget.hpp"
 #include "ipc/standings.hpp"
+#include "ipc/wakefulness.hpp"
 
 namespace hearsay {
 
 inline constexpr std::uint64_t kViewFamily = 0x0057'4556'5953'5248;  // "HRSYVEW"
-inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'6'} << 56);
+inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'7'} << 56);
 
 inline Duration age_of(Time then, Time now) {
   return is_unknown(then) ? kUnknownAge : Duration(std::max<Time>(0, now - then));
@@ -85,28 +86,49 @@ struct LifeRecord {
   Phase phase = Phase::never_started;
   bool awaits_successor = false;
   Time last_end_at = kLongAgo;  // When this machine last heard that an incarnation had ended.
+  Moves stay = 0;
 
   [[nodiscard]] bool takes_messages() const { return phase == Phase::running || awaits_successor; }
 };
 
+// Where the fleet puts a worker, and when this machine learnt that.
+struct Home {
+  std::int64_t since_ms : 48;  // 0 for none, and unknown if it was so when this machine booted.
+  std::uint64_t machine : 16;
+
+  [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
+};
+
 struct Column {
   Latch<LifeRecord> life;
+  std::array<std::atomic<Home>, 3> homes;  // Of its present owner, the latest first.
   Seqlock<LastingLives> lasting;
+  // Or 0. Only the running boot of its home can draw this, and had not by its latest beat.
+  std::atomic<Incarnation> awaited_start;
 };
 
 // Like parts lie together, so that a pass over one touches few lines and pages.
 struct ColumnGroup {
   alignas(64) std::array<Vitals, kBlockCells> vitals;
   std::array<HeardBounds, kBlockCells> heard;
+  std::array<std::atomic<std::uint16_t>, kBlockCells> heard_reuses;  // Of the owner that was heard.
   std::array<Seqlock<Lead>, kBlockCells> leads;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
   std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
   std::array<Seqlock<HealthRecord>, kBlockCells> health;
   std::array<std::atomic<SetMark>, kBlockCells> set_marks;
-  std::array<std::atomic<ColumnOwner>, kBlockCells> owners;
+  std::array<SharedColumnOwner, kBlockCells> owners;
   std::array<Seqlock<StoredStandings>, kBlockCells> standings;
 };
+
+// Only agents touch these. Each is allocated when it is first written, and counts among an agent's
+// own tables.
+using SupersededBlock = std::array<Seqlock<SupersededPlaces>, kBlockCells>;
+enum class BlockUse : std::uint8_t { unwritten, in_use, found_no_room };
+inline constexpr std::size_t kSupersededBytes = blocks_for(kMaxWorkers) * sizeof(SupersededBlock);
+// Likewise, what a witness has counted of the absence of workers and machines: see `Janitor`.
+inline constexpr std::size_t kAbsenceBytes = 4 << 20;
 
 // A queue is `kept` from the end of one reader until the next, or until its grace has run out.
 enum class QueuePhase : std::uint8_t { ended, read, kept };
@@ -131,11 +153,12 @@ struct Permit {
   StoredWorker worker = 0;
   Phase phase = Phase::never_started;
   bool hosted = false;       // The mailbox exists, and the fleet file puts the worker here.
-  std::uint16_t moves = 0;   // In any incarnation that it draws. If not `hosted`, the most known.
   bool is_held = false;      // It has moved here, but may still be open on `held_by`.
   bool is_disputed = false;  // The file of `disputed_by` has a later move, so it may not start.
   MachineId held_by = 0;
   MachineId disputed_by = 0;
+  Moves moves = 0;  // For any incarnation that it draws. If not `hosted`, the most known.
+  Moves stay = 0;   // Those for which it drew `incarnation`.
   CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;
@@ -179,7 +202,7 @@ struct ChangeEntry {
   std::uint64_t index = 0;
   Incarnation incarnation = 0;
   Time at = 0;
-  WorkerId worker = 0;
+  WorkerId worker = 0;  // Its public id.
   Change::Kind kind = Change::Kind::missed;
   Cause cause = Cause::none;
 };
@@ -316,6 +339,7 @@ struct ViewHeader {
   // By clerk. Its canvasses reached every machine that counts here, if their cover is this or a
   // later one. 0 if none did.
   std::array<std::atomic<Time>, kMaxMachines> covers_from;
+  std::atomic<Time> returned_at;  // When a worker last came back from silence.
   std::array<Seqlock<ExactCanvass>, 8> exact_canvasses;  // The latest, in turn.
   std::array<FeedTimes, kMaxMachines> feeds;
   // By machine: its workers' entries still held then. Stored after the entries of a new roll.
@@ -323,14 +347,15 @@ struct ViewHeader {
   // How old even the promptest bulletin would look by the way that each machine's latest came, in
   // `kTransitUnit`.
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
-  // A bit for each machine that is heard, but whose agent has not judged for `kHeardWithin` whether
-  // its workers' state is heard.
-  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxMachines)> undecided;
+  Latch<Wakefulness> served;  // Of all the agents that this memory has had.
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   Latch<RecordInventory> record;                         // For the next agent.
+  std::array<BlockUse, blocks_for(kMaxWorkers)> superseded_blocks;
+  std::atomic<std::uint32_t> absence_bytes;  // Those that are valid.
+  std::uint32_t absence_room;                // Those that are allocated.
 
-  std::array<std::uint64_t, 512> spare;  // For later releases.
+  std::array<std::uint64_t, 511> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -340,14 +365,16 @@ class View {
       : header(reinterpret_cast<ViewHeader*>(base)),
         arena(base + sizeof(ViewHeader)),
         earlier(reinterpret_cast<EarlierPlace*>(arena + header->geometry.matrix_bytes)),
-        groups(reinterpret_cast<ColumnGroup*>(earlier + earlier_places(kMaxWorkers))) {}
+        superseded(reinterpret_cast<SupersededBlock*>(earlier + earlier_places(kMaxWorkers))),
+        absences(reinterpret_cast<std::byte*>(superseded + blocks_for(kMaxWorkers))),
+        groups(reinterpret_cast<ColumnGroup*>(absences + kAbsenceBytes)) {}
 
   // The file's size.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t column_count) {
-    return memory(geometry, column_count) +
+    return memory(geometry, column_count) + kSupersededBytes + kAbsenceBytes +
            (earlier_places(kMaxWorkers) - earlier_places(column_count)) * sizeof(EarlierPlace);
   }
-  // What is allocated of it.
+  // What is allocated of it, but for `superseded` and `absences`.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t column_count) {
     return sizeof(ViewHeader) + geometry.matrix_bytes +
            earlier_places(column_count) * sizeof(EarlierPlace) +
@@ -411,6 +438,14 @@ class View {
   [[nodiscard]] HeardBounds& heard(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].heard[worker % kBlockCells]);
   }
+  [[nodiscard]] std::atomic<std::uint16_t>& heard_reuses(std::size_t worker) const {
+    return visit(groups[worker / kBlockCells].heard_reuses[worker % kBlockCells]);
+  }
+  // Whether `heard` is of a worker that the column had before. Read this first.
+  [[nodiscard]] bool is_hearing_bygone(std::size_t worker) const {
+    const std::uint16_t reuses = owner(worker).reuses;
+    return reuses != 0 && heard_reuses(worker).load() < reuses;
+  }
   [[nodiscard]] Latch<RowEntry>& row(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].rows[worker % kBlockCells]);
   }
@@ -427,14 +462,25 @@ class View {
       static_cast<StandingsHead&>(into) = stored.head;
       into.generations[0] = stored.newest;
       into.generations[1].incarnation = into.generations[2].incarnation = 0;
-      if (const std::size_t place = stored.earlier_place - std::size_t{1};
-          place < earlier_places(header->columns.load()))
-        std::ranges::copy(visit(earlier[place]).generations, into.generations.begin() + 1);
+      for (std::size_t rank = 0; rank < stored.seats.size(); ++rank) {
+        const std::size_t index = stored.seats[rank] - std::size_t{1};
+        if (index >= earlier_seats(header->columns.load())) break;
+        into.generations[rank + 1] = seat(index);
+      }
     });
+  }
+  [[nodiscard]] Generation& seat(std::size_t index) const {
+    return visit(earlier[index / EarlierPlace::kSeats].generations[index % EarlierPlace::kSeats]);
   }
   [[nodiscard]] bool trusts(const Canvassed& canvass, Time now) const {
     const Time from = header->covers_from[canvass.clerk % kMaxMachines].load();
     return now < canvass.good_until && from != 0 && canvass.cover >= from;
+  }
+  // The most that a living worker without a place had at that canvass.
+  [[nodiscard]] std::uint64_t floor_of(const Proof& proof, const Canvassed& canvass) const {
+    const bool counts_away =
+        proof.away_floor > proof.floor && header->returned_at.load() >= canvass.at;
+    return counts_away ? proof.away_floor : proof.floor;
   }
   [[nodiscard]] Column& column(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].columns[worker % kBlockCells]);
@@ -473,9 +519,6 @@ class View {
     }
     return ids;
   }
-  [[nodiscard]] bool is_undecided(MachineId machine) const {
-    return (header->undecided[machine % kMaxMachines / kBlockCells].load() & bit_of(machine)) != 0;
-  }
   [[nodiscard]] Time transit(MachineId machine) const {
     return header->least_transits[machine % kMaxMachines].load() * kTransitUnit;
   }
@@ -493,6 +536,7 @@ class View {
     return std::max(by_beat, one.alive_at.load());
   }
   [[nodiscard]] Time heard_after(std::size_t worker) const {
+    if (is_hearing_bygone(worker)) return kLongAgo;
     const Time by_beat = beat_of(vitals(worker), Steady::kHeard) - Steady::kHeardLag;
     return std::max(by_beat, heard(worker).after.load());
   }
@@ -504,6 +548,7 @@ class View {
   // The agent stores the vitals first, so they are at least as new as the rest.
   [[nodiscard]] Life life(std::size_t worker) const {
     const LifeRecord record = column(worker).life.load();
+    const bool was_another_heard = is_hearing_bygone(worker);
     const Time beat = beat_of(vitals(worker), Steady::kVouched);
     const std::uint8_t steady = vitals(worker).steady.load();
     const Time heard_at = vitals(worker).machine_heard_at.load();
@@ -521,7 +566,9 @@ class View {
                 .machine = record.machine,
                 .phase = record.phase,
                 .awaits_successor = record.awaits_successor,
-                .steady = steady};
+                .steady = steady,
+                .stay = record.stay};
+    if (was_another_heard) result.forget_hearing();
     result.advance_to(beat);
     return result;
   }
@@ -540,7 +587,7 @@ class View {
   }
   // Whether it is of a worker that the column had before.
   [[nodiscard]] bool is_bygone(WorkerId column, Incarnation incarnation) const {
-    return incarnation != 0 && incarnation >> kMovesShift < owner(column).first_moves;
+    return incarnation != 0 && incarnation < owner(column).first;
   }
 
   // Null unless the worker has a mailbox on this machine.
@@ -586,6 +633,8 @@ class View {
   ViewHeader* header;
   std::byte* arena;
   EarlierPlace* earlier;
+  SupersededBlock* superseded;
+  std::byte* absences;
   ColumnGroup* groups;
   PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the view.
   // Fewer for a client whose addresses are limited. Later workers count as left out.

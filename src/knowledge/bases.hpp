@@ -81,6 +81,9 @@ class Bases {
   [[nodiscard]] std::span<const Kept> all() const { return kept_; }
   // Null if it never came, or has been dropped.
   [[nodiscard]] const Kept* find(std::uint64_t id) const;
+  [[nodiscard]] bool has_dropped(std::uint64_t generation) const {
+    return generation <= dropped_.generation;
+  }
   // A copy of the highest base, or an empty one, that ranks above all. It is yet to be kept.
   [[nodiscard]] std::shared_ptr<Base> successor(std::uint64_t random) const;
   // False if it is kept already, or ranks below one that was dropped. So each is new only once.

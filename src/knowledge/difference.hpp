@@ -1,5 +1,5 @@
 // Rows on the wire, as differences from a reference row that both ends of a stream hold.
-// docs/formats/difference.md gives the bytes.
+// docs/internals/formats/difference.md gives the bytes.
 //
 // A difference is made from one of the fleet's bases, which it names, or from the stream's own
 // reference, or from nothing. It gives the count of those before it, so one that is lost, repeated

@@ -1,5 +1,5 @@
 // One row against one reference: its length, and an entry for each block that differs. Writing and
-// reading take time in proportion to those. docs/formats/difference.md gives the bytes.
+// reading take time in proportion to those. docs/internals/formats/difference.md gives the bytes.
 #pragma once
 
 #include "knowledge/block_set.hpp"

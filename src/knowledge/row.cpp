@@ -21,11 +21,6 @@ HighsRef HighsPool::intern(const Highs& highs) {
   return interned_.intern(XXH3_64bits(&highs, sizeof highs), highs);
 }
 
-std::size_t HighsPool::bytes() const {
-  constexpr std::size_t kBookkeepingBytes = 160;  // The table's slots and the reference counts.
-  return interned_.size() * (sizeof(Highs) + kBookkeepingBytes);
-}
-
 void Row::resize(std::size_t block_count) {
   // Growth by doubling would break `bytes_for`.
   lows_.reserve(block_count);

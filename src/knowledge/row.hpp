@@ -43,12 +43,15 @@ using HighsRef = std::shared_ptr<const Highs>;
 // Makes equal highs the same pointer. It must outlive its rows. For one thread.
 class HighsPool {
  public:
+  // With the table's slots and the reference counts.
+  static constexpr std::size_t kBytesForEach = sizeof(Highs) + 160;
+
   HighsPool() : zero_(intern({})) {}
 
   HighsRef intern(const Highs& highs);
   [[nodiscard]] const HighsRef& zero() const { return zero_; }
   // The memory held by the highs that are in use.
-  [[nodiscard]] std::size_t bytes() const;
+  [[nodiscard]] std::size_t bytes() const { return interned_.size() * kBytesForEach; }
   // It rises fast only while rows disagree about who has started.
   [[nodiscard]] std::uint64_t made() const { return interned_.made(); }
 

@@ -19,6 +19,10 @@ namespace {
 // A fork waits until no descriptor is being opened or closed. Those calls may wait for a disk, so
 // they run outside the mutex.
 struct Registry {
+  // A question may open a file, and must not allocate. This is the default of `fs.nr_open`, and
+  // only what is used gets touched.
+  Registry() { owned.reserve(1 << 20); }
+
   std::mutex mutex;  // Held across a fork.
   unsigned changing = 0;
   std::vector<bool> owned;

@@ -32,6 +32,8 @@ struct RunFolder {
   [[nodiscard]] std::filesystem::path names(std::uint64_t digest) const {
     return path / std::to_string(digest).append(kNamesExtension);
   }
+  // A fleet file with the paths, settings and access in force. Its one machine means nothing.
+  [[nodiscard]] std::filesystem::path setup() const { return path / "setup"; }
   // Where agents before version 0.5 left their names.
   [[nodiscard]] std::filesystem::path listing() const { return path / "names"; }
   // Left by `hearsay fleet recover`. Only the agent's user and root can make a file here.

@@ -24,6 +24,8 @@ class Mapping {
   ~Mapping();
 
   [[nodiscard]] std::byte* data() const { return data_; }
+  [[nodiscard]] std::size_t reserve() const { return reserve_; }
+  [[nodiscard]] const Descriptor& file() const { return file_; }
   // Asks the kernel, since another process may have grown the file.
   [[nodiscard]] std::size_t size() const;
   [[nodiscard]] bool is_unlinked() const { return os::is_unlinked(file_); }

@@ -37,8 +37,7 @@ Exchange::Exchange(Context& context, Network& network)
       fates(context, residents, sessions, requests),
       outbound(context, residents, roster, sessions, requests, network.extra_links, departures,
                fates),
-      inbound(context, residents, roster, holders, sessions,
-              Expiry(context, network.routes, clocks)),
+      inbound(context, residents, roster, holders, sessions, Expiry(context, sessions, clocks)),
       owed_rows(context, residents, roster, requests, departures),
       context_(context),
       network_(network) {
@@ -77,6 +76,8 @@ bool Exchange::grow_for_peer(std::size_t columns) {
 
 Result<> Exchange::follow_fleet(const FleetNews& news, bool has_new_plan) {
   if (Result<> followed = residents.follow_fleet(news, has_new_plan); !followed) return followed;
+  // First, so that no asker sees a new member of which nothing is said.
+  signs.follow_fleet(news);
   roster.follow_fleet(news);
   resolution.follow_fleet();
   news.machines.empty() ? size_streams(context_) : base_turns.follow_fleet();
@@ -169,6 +170,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   outbound.apply_statuses();
   outbound.begin_polls();
   state.poll();
+  clone_doubt_.review(context_, roster);
   const bool was_listening = std::exchange(is_listening_, false);
   const bool has_any_moved =
       std::exchange(stays_version_, context_.stays.version()) != context_.stays.version();
@@ -177,7 +179,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     if (was_listening)
       resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
     if (has_any_moved && !resident->permit().hosted) report_life(*resident);
-    if (resident->follow_life(look_for_deaths)) {
+    if (resident->follow_life(look_for_deaths, clone_doubt_.covers(*resident, context_.now))) {
       inbound.tell_all(*resident);
       report_life(*resident);
       gossip.hurry();
@@ -228,9 +230,11 @@ void Exchange::tick(unsigned phase) {
     // ran.
     if (resident->knows_of_clone(network_.reservation.own_floor()))
       network_.give_way("one of its workers");
-    if (resident->wants_new_range()) network_.reservation.begin();
+    if (resident->wants_new_range()) network_.reservation.begin(resident->least_era());
   }
-  residents.sweep();
+  residents.sweep([this](WorkerId sender) {
+    return roster.is_retired(sender) || roster.is_heard(roster.machine_of(sender));
+  });
   // Side tracks have taken back what the rows had borrowed.
   if (context_.plan.matrix_bytes < context_.view.header->matrix_limit.load()) matrix.grow();
   inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,

@@ -13,6 +13,7 @@
 #include "protocol/holders/holders.hpp"
 #include "protocol/liveness/signs_of_life.hpp"
 #include "protocol/network.hpp"
+#include "protocol/residents/clone_doubt.hpp"
 #include "protocol/rows/row_pulls.hpp"
 #include "protocol/state/state_service.hpp"
 
@@ -100,6 +101,7 @@ class Exchange final : SessionUser {
   WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
   std::uint64_t stays_version_ = 0;
   std::uint64_t roster_version_ = 0;
+  CloneDoubt clone_doubt_;
   bool is_listening_ = true;  // The last agent may have been.
   Time reviewed_at_ = 0;
   Time told_of_awaiting_at_ = kLongAgo;

@@ -69,6 +69,8 @@ class Host {
   virtual void remove_all() = 0;
   // Whether a live process holds the worker's lock.
   [[nodiscard]] virtual bool is_open(WorkerId worker) = 0;
+  // Whether the run folder has an entry of that name: see `ApplicationForm::warrant`.
+  [[nodiscard]] virtual bool has_warrant(const std::string& /*name*/) { return false; }
   // Wakes all who wait on the mailbox's futex.
   virtual void wake_futex(WorkerId worker) = 0;
   virtual void ring_bell(WorkerId worker) = 0;

@@ -127,6 +127,7 @@ void Network::on_hosts_record(Link& link, Record type, Reader& in) {
   if (type == Record::link_state) link_states.on_link_state(link, in);
   if (type == Record::state_offers) link_states.on_offers(link, in);
   if (type == Record::listener_word) listening.on_answer(in);
+  if (link.stage == Link::Stage::estranged) record_carrier.on_tidings(link, in);
 }
 
 // It dials again with its era, and acts on the link states that it has only been keeping.

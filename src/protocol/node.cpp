@@ -11,6 +11,8 @@
 #include "protocol/membership/leveller.hpp"
 #include "protocol/membership/registrar.hpp"
 #include "protocol/membership/steward.hpp"
+#include "protocol/record/lost_changes.hpp"
+#include "protocol/record/spreading.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
 
@@ -98,9 +100,12 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     const bool is_handed_over = !context_.ready() || exchange_.state.hand_over();
     // Otherwise a worker that has just closed would count as lost with its machine.
-    const bool has_told_lives = !context_.ready() || exchange_.has_told_lives();
+    const bool has_told_lives =
+        !context_.ready() || (!awaits_closes() && exchange_.has_told_lives());
     const bool has_told_outcomes = !context_.ready() || exchange_.hand_over_outcomes();
-    return network_.withdraw() && is_handed_over && has_told_lives && has_told_outcomes;
+    const bool is_recorded = network_.record_carrier.hand_over();
+    return network_.withdraw() && is_recorded && is_handed_over && has_told_lives &&
+           has_told_outcomes;
   }
   void stop(Time now) override {
     advance(now);
@@ -115,6 +120,16 @@ class RunningNode final : public Node, NetworkUser {
   [[nodiscard]] Metrics& metrics() override { return context_.metrics; }
 
  private:
+  // A host that shuts down signals its agent and its workers together. An optional one is excused
+  // only if its close is told.
+  bool awaits_closes() {
+    constexpr Time kWaitForCloses = 500 * kMillisecond;
+    closes_due_at_ = std::min(closes_due_at_, context_.now + kWaitForCloses);
+    return context_.now < closes_due_at_ &&
+           std::ranges::any_of(exchange_.residents, [&](const auto& one) {
+             return one->permit().phase == Phase::running && context_.view.is_optional(one->id);
+           });
+  }
   void expect_segment(Reader in) override { exchange_.sessions.expect_segment(in); }
   void on_segment(Reader in) override { exchange_.sessions.on_segment(in); }
   void on_gossip(Link& link, Record type, Reader& in) override {
@@ -166,6 +181,7 @@ class RunningNode final : public Node, NetworkUser {
   Doorkeeper doorkeeper_{context_, network_.record, network_.links, exchange_.roster};
   Janitor janitor_{context_, network_.record, exchange_.roster, exchange_.state.retirements()};
   std::int32_t pid_;
+  Time closes_due_at_ = kEndOfTime;
   Time expected_at_;  // When the last wait was to end.
   Time next_tick_ = 0;
   Time status_at_ = 0;
@@ -245,6 +261,7 @@ void RunningNode::advance(Time system_time) {
   if (late < kGap) return;
   context_.awake_since = now;
   context_.awake.note_gap(now - late, now);
+  context_.note_unserved_since(now - late);
   exchange_.roster.note_gap(before, late < kSecond ? 300 * kMillisecond : 1500 * kMillisecond);
 }
 
@@ -368,6 +385,21 @@ Wait RunningNode::turn(Time now) {
   return wait;
 }
 
+// As if a neighbour had brought it. But of two rivals, the agent needs one in which it has its id.
+void take_given_record(consensus::StoredRecord& stored, FleetRecord given,
+                       const MachineEntry& self) {
+  FleetRecord& own = stored.record;
+  const RecordedMachine* listed = own.machines.find(self.id);
+  if (consensus::outranks(consensus::position_of(given), own) &&
+      !consensus::is_another_branch(own, given)) {
+    if (consensus::has_gone_back(own, given))
+      stored.superseded.push_back(consensus::with_vote(std::move(own), stored.pledge));
+    own = std::move(given);
+  } else if (given.entry > own.entry && listed != nullptr && listed->name != self.name) {
+    own = std::move(given);
+  }
+}
+
 Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions& options) {
   auto stored = consensus::load_record_file(options.stored_fleet_record, options.fleet.id);
   if (!stored) {
@@ -378,7 +410,7 @@ Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions&
   if (!options.given_record.empty()) {
     std::optional<FleetRecord> given = consensus::decode_record(options.given_record);
     if (!given) return fail(Errc::incompatible, "the fleet's record has a later format");
-    if (given->entry > stored->record.entry) stored->record = std::move(*given);
+    take_given_record(*stored, std::move(*given), *options.fleet.machine(options.machine));
   }
   if (stored->disk == 0) stored->has_strays = !options.stored_record.empty();
   return stored;

@@ -16,7 +16,7 @@ Result<> check_arrivals(View view, const NodeOptions& options) {
       continue;
     const Life life = view.life(worker.id);
     if (life.incarnation == 0 || life.machine == options.machine) continue;
-    if (life.incarnation >> kMovesShift == worker.moves) {
+    if (life.stay == worker.moves) {
       return fail(Errc::bad_config, "worker " + worker.name +
                                         " changed machine, so it needs moves = " +
                                         std::to_string(worker.moves + 1) + " or more");
@@ -82,9 +82,11 @@ Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
                                         const Floors& floors, const FleetRecord& record) {
   const Fleet& file = options.fleet;
   Fleet fleet = record.entry != 0 ? with_members(file, members_of(record), options.machine) : file;
-  if (const std::string& name = fleet.machine(options.machine)->name;
-      name != file.machine(options.machine)->name)
-    return fail(Errc::bad_config, "the fleet record gives this machine's id to " + name);
+  const MachineEntry& own = *file.machine(options.machine);
+  if (const std::string& name = fleet.machine(options.machine)->name; name != own.name) {
+    return fail(own.joined ? Errc::evicted : Errc::bad_config,
+                "the fleet record gives this machine's id to " + name);
+  }
   const Result<std::byte*> memory = host.map_view(sizeof(ViewHeader));
   if (!memory) return fail(memory.error());
   const auto& header = *reinterpret_cast<const ViewHeader*>(*memory);

@@ -34,14 +34,33 @@ std::uint64_t queued_and_unsettled(const SendState& state) {
   return state.accepted.number - (one_incarnation ? state.settled.number : 0);
 }
 
-void list_stuck(StatusBoard& board, const StuckChannel& channel) {
-  board.stuck.push(channel);
+// The public ids of the workers between which a channel's newest message goes. Either column may
+// have another owner by now.
+std::pair<WorkerId, WorkerId> ends_of(Port& sender, WorkerId receiver, const View& view) {
+  const Channel& channel = sender.outbox.channel(receiver);
+  if (channel.head == kNoMessage) {
+    return {view.id_at(sender.id, channel.state.left.incarnation),
+            view.id_at(receiver, channel.state.binding)};
+  }
+  const Envelope& last = sender.outbox.message(channel.tail).envelope;
+  const int reuses = view.owner(receiver).reuses;
+  return {view.id_at(sender.id, last.mark.incarnation),
+          public_id(receiver, reuses - static_cast<std::int8_t>(reuses - last.reuses))};
+}
+
+bool can_name(WorkerId sender, WorkerId receiver) {
+  return std::max(reuses_of(sender), reuses_of(receiver)) != ColumnOwner::kForgotten;
+}
+
+void list_stuck(StatusBoard& board, const StuckChannel& channel, const View& view) {
+  if (can_name(channel.sender, channel.receiver)) board.stuck.push(channel);
   StuckTotal& total = board.stuck_totals.items[static_cast<std::size_t>(channel.obstacle)];
   ++total.channels;
   total.longest = std::max(total.longest, channel.stuck_for);
   const auto queues = std::span(board.queues.items).first(board.queues.count);
-  const auto queue = std::ranges::lower_bound(queues, channel.sender, {}, &QueueStatus::worker);
-  if (queue != queues.end() && queue->worker == channel.sender) ++queue->stuck_channels;
+  const auto queue =
+      std::ranges::lower_bound(queues, column_of(channel.sender), {}, &QueueStatus::worker);
+  if (queue != queues.end() && view.id_at(queue->worker) == channel.sender) ++queue->stuck_channels;
 }
 
 // Lists each once, whether the agent has trouble with it, the worker itself refuses sends on it,
@@ -53,9 +72,13 @@ void list_stuck_channels(StatusBoard& board, Port& sender, const Context& contex
   const auto list = [&](WorkerId receiver, Obstacle obstacle, Time since) {
     const Channel& channel = sender.outbox.channel(receiver);
     const bool is_kept = obstacle == Obstacle::receiver_not_running;
-    list_stuck(board, {sender.id, receiver, obstacle,
-                       Duration(context.now - std::clamp<Time>(since, 0, context.now)),
-                       channel.count + (is_kept ? queued_and_unsettled(channel.state) : 0)});
+    auto [from, to] = ends_of(sender, receiver, context.view);
+    if (obstacle == Obstacle::outcomes_unread)
+      from = context.view.id_at(sender.id, sender.permit().incarnation);
+    list_stuck(board,
+               {from, to, obstacle, Duration(context.now - std::clamp<Time>(since, 0, context.now)),
+                channel.count + (is_kept ? queued_and_unsettled(channel.state) : 0)},
+               context.view);
   };
   for (std::size_t index = 0; refused_since != 0 && index < context.columns; ++index) {
     const auto receiver = static_cast<WorkerId>(index);
@@ -84,7 +107,8 @@ void list_fed_backlogs(StatusBoard& board, Port& sender, const View& view) {
     if (view.health(receiver).peek().backlog.senders == 0) continue;
     const SendState& state = sender.outbox.channel(receiver).state;
     if (state.accepted <= state.settled) continue;
-    board.fed_backlogs.push({sender.id, receiver, queued_and_unsettled(state)});
+    if (const auto [from, to] = ends_of(sender, receiver, view); can_name(from, to))
+      board.fed_backlogs.push({from, to, queued_and_unsettled(state)});
   }
 }
 

@@ -11,7 +11,8 @@ namespace hearsay {
 namespace {
 
 struct LoneRun {
-  explicit LoneRun(const std::vector<std::string>& more) {
+  explicit LoneRun(const std::vector<std::string>& more,
+                   const std::vector<std::string>& environment = {}) {
     const test::TempFolder folder;
     std::vector<std::string> command{sibling_program("hearsay-lone-agent"),
                                      "--json",
@@ -21,7 +22,7 @@ struct LoneRun {
                                      "--seconds=2",
                                      "--idle=1"};
     command.insert(command.end(), more.begin(), more.end());
-    Process process(command, {.log = folder.path() / "log"});
+    Process process(command, {.log = folder.path() / "log", .environment = environment});
     process.wait();
     code = process.exit_code();
     std::ifstream lines(folder.path() / "log");
@@ -49,6 +50,24 @@ TEST(LoneAgent, CarriesMessagesAndHearsAllWhileScriptedWorkersRestartAndMove) {
     EXPECT_GT(run.figures.value(nlohmann::json::json_pointer(figure), 0.0), 0)
         << figure << " in " << run.log;
   }
+}
+
+// Each stopped worker hears from more senders than it has contacts for.
+const std::vector<std::string> kStoppedReaders{"--pause=workers", "--pause-ms=1500"};
+const std::vector<std::string> kFewContacts{"HEARSAY_TUNING=most_contacts=100"};
+
+TEST(LoneAgent, LosesNothingThatTheAgentTurnsAway) {
+  const LoneRun run(kStoppedReaders, kFewContacts);
+  ASSERT_EQ(run.code, 0) << run.log;
+  EXPECT_GT(run.figures.at("setbacks").at("resent_in"), 0) << run.log;
+}
+
+TEST(LoneAgent, FindsAGapInAChannel) {
+  std::vector<std::string> options = kStoppedReaders;
+  options.emplace_back("--fault=give-up");
+  const LoneRun run(options, kFewContacts);
+  ASSERT_EQ(run.code, 1) << run.log;
+  EXPECT_NE(run.figures.at("faults").dump().find("after a gap"), std::string::npos) << run.log;
 }
 
 void expect_found(const std::string& fault, std::string_view words) {

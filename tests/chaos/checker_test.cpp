@@ -123,6 +123,7 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::failure_is_told_again) continue;
     // These need only workers to have been hurt for longer, as in `Freshness`.
     if (static_cast<Rule>(rule) == Rule::rows_keep_up) continue;
+    if (static_cast<Rule>(rule) == Rule::freshest_lacks_nothing) continue;
     if (static_cast<Rule>(rule) == Rule::row_has_its_age) continue;
     if (static_cast<Rule>(rule) == Rule::old_state_is_listed) continue;
     if (static_cast<Rule>(rule) == Rule::new_state_is_not_listed) continue;
@@ -455,7 +456,7 @@ TEST_F(Checker, ARejectionExcusesOnlyItsOwnMessage) {
   c.insert(c.end() - 2,
            {Received{kB, {21, 2}, 2, 1}, Received{kB, {21, 3}, 3, 1}, Rejecting{kB, {21, 3}},
             Received{kB, {21, 4}, 4, 1}, Confirming{kB, {21, 4}}, Alive{at(9950), 1}});
-  expect_violations({Rule::rejection_spares_others});
+  expect_violations({Rule::rejection_spares_others, Rule::calm_means_delivered});
   c.emplace_back(Rejecting{kB, {21, 2}});
   expect_violations({});
   erase_all<Rejecting>(c);
@@ -465,7 +466,18 @@ TEST_F(Checker, ARejectionExcusesOnlyItsOwnMessage) {
     const auto* received = std::get_if<Received>(&entry);
     return received != nullptr && received->position == Position{21, 2};
   });
-  expect_violations({Rule::rejection_spares_others});
+  expect_violations({Rule::rejection_spares_others, Rule::calm_means_delivered});
+}
+
+TEST_F(Checker, AConfirmOutOfTurnCoversOnlyItsOwnMessage) {
+  b2.insert(b2.end() - 2,
+            {Sent{at(8950), kC, 2}, Sent{at(8950), kC, 3}, Told{kC, {21, 2}, {21, 3}, kDelivered}});
+  c.insert(c.end() - 2, {Received{kB, {21, 2}, 2, 1}, Received{kB, {21, 3}, 3, 1},
+                         ConfirmingAlone{kB, {21, 3}}});
+  nth<Closed>(c).error = static_cast<Word>(Errc::unsettled);
+  expect_violations({Rule::delivered_was_confirmed});
+  c.insert(c.end() - 2, ConfirmingAlone{kB, {21, 2}});
+  expect_violations({});
 }
 
 TEST_F(Checker, CloseFailsWithUnsettledJustIfAMessageIs) {
@@ -743,6 +755,62 @@ TEST_F(Freshness, ARowIsFiveSecondsStale) {
   expect_violations({});
   b2.emplace_back(Claimed{at(7100), Query::knows, kA, {10, 4}, kC, 30});
   expect_violations({Rule::rows_keep_up});
+}
+
+TEST_F(Freshness, FreshestLacksWhatAHolderKnewItsAgeAgo) {
+  b2.emplace_back(Claimed{at(7000), Query::best, kA, {10, 4}, kC, 30, 0, 5 * kSecond, at(7000)});
+  expect_violations({});
+  nth<Claimed>(b2).age = 4 * kSecond;
+  expect_violations({Rule::freshest_lacks_nothing});
+}
+
+// The same with one more worker, of a high id. B is told what C knew of A before 2.1 s.
+class PulledRows : public Freshness {
+ protected:
+  std::size_t violations(Word last_id = 1024) {
+    std::vector<Life> all = lives();
+    all.emplace_back().summary.worker = last_id;
+    all.back().summary.incarnation = 40;
+    all.back().summary.opening_at = at(1);
+    all.back().active = all.front().active;
+    return judge(all, circumstances).tallies[static_cast<std::size_t>(Rule::rows_keep_up)].violated;
+  }
+
+  void answer(Micros ms, Query query, Micros age, Stamp stamp = {10, 4}) {
+    const Word incarnation = stamp.known() ? 30 : 0;
+    b2.emplace_back(Claimed{at(ms), query, kA, stamp, kC, incarnation, 0, age, at(ms)});
+  }
+  void answer_freshly(Micros ms) { answer(ms, Query::repeated, kSecond, {10, 5}); }
+};
+
+TEST_F(PulledRows, AFirstAnswerMayBeStaleOnlyInALargeFleetAndIfItSaysSo) {
+  answer(7100, Query::knows, 7 * kSecond);
+  answer_freshly(8100);
+  EXPECT_EQ(violations(), 0U);
+  EXPECT_EQ(violations(1023), 1U);
+  nth<Claimed>(b2).age = 0;
+  EXPECT_EQ(violations(), 1U);
+}
+
+TEST_F(PulledRows, NoQuestionIsRepeated) {
+  answer(7100, Query::knows, 7 * kSecond);
+  EXPECT_EQ(violations(), 1U);
+}
+
+TEST_F(PulledRows, ARowIsStillStaleASecondAfterAQuestion) {
+  answer(7100, Query::knows, 7 * kSecond);
+  answer(8000, Query::knows, 7 * kSecond);
+  answer_freshly(8100);
+  EXPECT_EQ(violations(), 0U);
+  answer(8100, Query::knows, 7 * kSecond);
+  EXPECT_EQ(violations(), 1U);
+}
+
+TEST_F(PulledRows, ARepeatIsStaleOrEmptyThoughTheDigestLacksTheFirstQuestion) {
+  answer(8100, Query::repeated, 7 * kSecond);
+  EXPECT_EQ(violations(), 2U);
+  answer(8100, Query::repeated, 0, {});
+  EXPECT_EQ(violations(), 3U);
 }
 
 // B asks about C's row every 100 ms from the first time to the last.

@@ -89,6 +89,7 @@ class Shell:
         self.run("init " + options)
         self.start_agents(*self.fleet()["machines"])
         self.wait_until_all_heard()
+        self.wait_until_founded()
 
     def up(self, options):
         self.run("init " + options)
@@ -103,6 +104,15 @@ class Shell:
 
         for machine in self.agents:
             eventually(lambda: hears_all(machine))
+
+    def wait_until_founded(self):
+        """The first entry needs every witness, and comes a few syncs after all are heard."""
+
+        def has_record(machine):
+            return self.json(f"status -m {machine}", None).get("metrics", {}).get("record_entry")
+
+        for machine in self.agents:
+            eventually(lambda: has_record(machine))
 
     def cause(self, worker, machine="m0"):
         return self.json(f"why {worker} -m {machine}", None).get("cause")

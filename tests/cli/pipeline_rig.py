@@ -1,4 +1,7 @@
-"""Runs examples/pipeline on a fleet, and plays the parts of its supervisor and its cloud."""
+"""Runs examples/pipeline on a fleet, and plays the parts of its supervisor and its cloud.
+
+It is imported before it is loaded as a plugin, so: PYTEST_DONT_REWRITE
+"""
 
 import contextlib
 import json
@@ -7,13 +10,32 @@ import re
 import shutil
 import signal
 import socket
+import subprocess
 import threading
 import time
 import urllib.request
+from pathlib import Path
 
-from conftest import PATIENCE, eventually
+import pytest
+from conftest import BIN, PATIENCE, eventually
 
+TOP = Path(__file__).parents[2]
 INGESTS = ("ingest-0", "ingest-1")
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory):
+    if os.environ.get("SANITIZERS"):
+        pytest.skip("Go cannot link those")
+    built = tmp_path_factory.mktemp("go") / "pipeline"
+    argv = [TOP / "scripts/with-go", BIN.parent, "go", "build", "-o", built]
+    subprocess.run(argv, cwd=TOP / "examples/pipeline", check=True)
+    return built
+
+
+@pytest.fixture
+def rig(shell, program):
+    return Rig(shell, program)
 
 
 class Rig:
@@ -23,18 +45,18 @@ class Rig:
         self.shell, self.program = shell, program
         self.workers, self.homes, self.sent, self.obeyed, self.flags = {}, {}, 0, 0, ""
 
-    def start(self, flags="", first_aggregator=""):
+    def start(self, flags="", first_aggregator="", settings="", aggregators=6):
         self.flags = flags
-        self.shell.boot("--machines 5 --workers 1")
+        self.shell.boot(f"--machines 5 --workers 1 {settings}")
         self.run_dir = self.shell.fleet()["run_dir"]
         self.worker("coordinator", "m0", "-give-up 3s")
         self.worker("query", "m1")
-        for number in range(6):
+        for number in range(aggregators):
             self.machine(f"n{number}", number)
             self.worker(f"aggregator-{number}", f"n{number}", "" if number else first_aggregator)
         for name, machine in zip(INGESTS, ("m2", "m3")):
             self.worker(name, machine)
-        self.await_aggregators(6)
+        self.await_aggregators(aggregators)
 
     def machine(self, name, zone):
         os.mkdir(f"{self.run_dir}/{name}", 0o700)  # Its worker may start first.

@@ -8,10 +8,12 @@ from conftest import Shell, eventually
 
 @pytest.mark.parametrize("command", ["send --from w0 --to w3 hello", "publish --as w0 state"])
 def test_waiting_messages_are_left_for_the_next_program(shell: Shell, command: str) -> None:
-    shell.boot("--machines 2 --workers 4 --delivery-timeout 60s")
+    shell.boot("--machines 2 --workers 4 --delivery-timeout 1h")
     shell.listener("w3")
     # One sender shares the machine of w0, and one does not.
-    senders = [shell.start(f"send --from {name} --to w0 waiting") for name in ["w1", "w2"]]
+    senders = [
+        shell.start(f"send --from {name} --to w0 --timeout 1h waiting") for name in ["w1", "w2"]
+    ]
 
     def is_stuck(machine: str) -> Any:
         return shell.json(f"status -m {machine}")["stuck"]

@@ -134,3 +134,18 @@ def test_optional_workers_are_not_silent_until_they_crash(shell):
     assert "spare" in shell.until("silent", 1)
     shell.run("fleet mark required w0")
     eventually(lambda: "w0" in shell.run("silent", 1))
+
+
+def test_a_worker_moves_on_with_its_state_past_what_ten_bits_count(shell):
+    shell.run("init --machines 3 --workers 1")
+    file = shell.folder / "fleet.toml"
+    file.write_text(file.read_text().replace('machine = "m0"', 'machine = "m0", moves = 1022'))
+    shell.start_agents("m0", "m1", "m2")
+    shell.wait_until_all_heard()
+    shell.until("publish --as w0 0")
+    for move in range(1, 6):
+        shell.run(f"fleet move worker w0 --to m{move % 3}")
+        for asked in shell.agents:
+            eventually(lambda: f'machine = "m{move % 3}"' in shell.run(f"fleet show -m {asked}"))
+        assert shell.until("fetch w0") == str(move - 1)
+        shell.until(f"publish --as w0 {move}")

@@ -38,6 +38,11 @@ class Scene:
         return int(found[1]), found[2]
 
 
+def saved_on(shell, worker):
+    published = shell.json(f"freshest {worker}", None)["published"]
+    return published["machines"] if published else []
+
+
 def other(keeper):
     return "w2" if keeper == "w3" else "w3"
 
@@ -108,7 +113,8 @@ def test_the_coordinator_looks_again_when_a_worker_that_was_only_unheard_has_cra
     coordinator = shell.start("fleet.toml w0", "example_coordinator")
     subject = shell.start("fleet.toml w1 --publish", "example_worker")
     coordinator.wait_for("watching 2 workers")
-    shell.until("fetch w1")
+    # A fetch succeeds as soon as m1 alone has a version.
+    eventually(lambda: len(saved_on(shell, "w1")) == 3)
     shell.agents["m1"].send_signal(signal.SIGSTOP)
     eventually(lambda: shell.cause("w1") == "machine_unheard")
     coordinator.wait_for("recovered w1")
@@ -166,8 +172,8 @@ def test_the_coordinator_recovers_a_life_that_began_and_ended_while_it_did_not_l
 
 def test_the_coordinator_waits_for_a_state_that_is_out_of_reach(shell):
     def keepers():
-        published = shell.json("freshest w6", None)["published"]
-        return published and len(published["machines"]) == 3 and published["machines"]
+        machines = saved_on(shell, "w6")
+        return len(machines) == 3 and machines
 
     shell.boot("--machines 7 --workers 7")
     subject = shell.start("fleet.toml w6 --publish", "example_worker")
@@ -247,3 +253,28 @@ def test_the_coordinator_recovers_lives_that_published_while_its_agent_was_down(
     live("w2", 1)
     shell.start_agents("m0")
     eventually(lambda: all(line in coordinator.text() for line in lines))
+
+
+def test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent(shell):
+    def best_keeper():
+        keepers = shell.json("freshest w1 -m m0", None)["keepers"]
+        sent = shell.json("status -m m1", None)["metrics"]["messages_sent"]
+        return [one["send_count"] for one in keepers] == [sent, sent - 1, sent - 2] and keepers[0]
+
+    shell.boot("--machines 5 --workers 5")
+    keepers = {f"w{n}": shell.start(f"fleet.toml w{n}", "example_worker") for n in [2, 3, 4]}
+    subject = shell.start("fleet.toml w1 w2 w3 w4", "example_worker")
+    subject.wait_for("sent state 20 ")
+    subject.kill()
+    eventually(lambda: shell.cause("w1") == "crashed")
+    best = eventually(best_keeper)
+    keepers[best["worker"]].send_signal(signal.SIGSTOP)
+    eventually(lambda: shell.json("freshest w1 -m m0", None)["lost_reader"])
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    coordinator.wait_for("recovered w1")
+    assert "a newer one may be out of reach" in coordinator.text()
+    eventually(lambda: coordinator.text().count("asking") >= 4)
+    states = [int(state) for state in re.findall(r"w1 at state (\d+)", coordinator.text())]
+    assert states == sorted(states)
+    keepers[best["worker"]].send_signal(signal.SIGCONT)
+    coordinator.wait_for(f"recovered w1 at state {best['send_count']} from {best['worker']}\n")

@@ -6,7 +6,7 @@ from pathlib import Path
 import xxhash
 from conftest import eventually
 
-DEFINITION = Path(__file__).parents[2] / "docs/formats/owners.md"
+DEFINITION = Path(__file__).parents[2] / "docs/internals/formats/owners.md"
 ZONES = {"agg-0": "a", "agg-1": "a", "agg-2": "a", "agg-3": "b", "agg-4": "b", "agg-5": "c"}
 
 

@@ -39,7 +39,8 @@ def test_a_backlog_shows_with_who_fills_it(shell):
 
 
 def test_a_crash_loop_is_flagged_although_the_worker_is_up(shell):
-    shell.boot("--machines 2 --workers 2")
+    # A busy host can truly stall the reader for a second, and its history would say so.
+    shell.boot("--machines 2 --workers 2 --silence-threshold 60s")
     shell.listener("w0")
     reader = shell.listener("w1")
     shell.until("health")

@@ -1,5 +1,6 @@
 """Machines that join, leave and are removed, with no fleet file but the founders'."""
 
+import contextlib
 import shutil
 import signal
 import time
@@ -14,7 +15,7 @@ def metric(shell, asked, name):
 
 
 def found(shell, options):
-    shell.boot(options)
+    shell.boot(f"{options} --joinable true")
     eventually(lambda: metric(shell, "m0", "record_life_admitted"))
 
 
@@ -82,7 +83,7 @@ def test_a_joined_machine_restarts_and_boots_without_the_member_that_it_asked(sh
 
 
 def test_a_joiner_waits_for_the_fleet_and_founds_none(shell):
-    shell.run("init --machines 1")
+    shell.run("init --machines 1 --joinable true")
     start_joiner(shell, "a", more="--short-lived").wait_for("trying to join again")
     assert not (shell.folder / "fleet.state" / "a").exists()
     shell.start_agents("m0")
@@ -99,6 +100,34 @@ def test_a_wrong_key_a_name_in_use_and_bad_options_are_refused(shell):
     assert "cannot dial" in shell.run(f"{line} -m a --address 0.0.0.0", 2)
     assert "not a valid name" in shell.run(f"{line} -m ../a", 2)
     assert machines(shell, "m0") == 2
+
+
+def test_a_member_that_has_just_started_gives_no_machines_place_away(shell):
+    found(shell, "--machines 5")
+    join(shell, "a")
+    # So it is unheard for longer than the moment that a running one is.
+    shell.agents["a"].send_signal(signal.SIGSTOP)
+    kill(shell, "m0")
+    member, run_dir = shell.fleet()["machines"]["m0"]["address"], shell.fleet()["run_dir"]
+    twin = shell.start(f"agent --join {member} -m a --state-dir twin --run-dir {run_dir}/twin")
+    twin.wait_for("trying to join again")
+    started = time.monotonic()
+    shell.start_agents("m0")
+    twin.wait_for("listening on")
+    assert time.monotonic() - started >= 3
+
+
+def test_an_empty_disk_joins_under_the_name_of_a_machine_that_was_just_retired(shell):
+    found(shell, "--machines 3")
+    join(shell, "a")
+    eventually(lambda: metric(shell, "a", "record_seated"))
+    power_off(shell, "a", loses_disk=True)
+    shell.run("fleet retire machine a")
+    eventually(lambda: machines(shell, "m0") == 3)
+    start_joiner(shell, "a")
+    eventually(lambda: shell.agents["a"].poll() is not None or machines(shell, "m0") == 4)
+    assert shell.agents["a"].poll() is None
+    shell.wait_until_all_heard()
 
 
 def test_an_absent_joiner_is_removed_and_joins_again_when_it_wakes(shell):
@@ -159,11 +188,32 @@ def test_a_removed_machine_joins_again_though_all_that_it_knew_have_left(shell):
     assert machines(shell, "a") == 2
 
 
+def test_a_removed_machine_joins_again_though_the_member_that_it_was_given_has_left(shell):
+    found(shell, "--machines 4 --workers 1 --remove-after 5s")
+    given = shell.fleet()["machines"]["m3"]["address"]
+    join(shell, "old", through=given)
+    leave(shell, "m3")
+    kill(shell, "old")
+    eventually(lambda: "\nold = " not in shell.run("fleet show -m m0"))
+    start_joiner(shell, "old", given).wait_for("has been removed")
+    eventually(lambda: machines(shell, "m0") == 4)
+    shell.wait_until_all_heard()
+
+
 def power_off(shell, name, loses_disk=False):
     kill(shell, name)
     shutil.rmtree(Path(shell.fleet()["run_dir"]) / name)
     if loses_disk:
         shutil.rmtree(shell.folder / "fleet.state" / name)
+
+
+def test_an_empty_disk_listens_to_machines_that_its_file_lacks(shell):
+    found(shell, "--machines 5 --workers 1")
+    join(shell, *"abc")
+    for name in ("m0", "m1", "m2", "m3", "m4"):
+        power_off(shell, name, loses_disk=name == "m0")
+    shell.agents["m0"] = shell.start("agent -m m0")
+    eventually(lambda: "hears 4 of 8" in shell.run("status -m m0", None))
 
 
 def first_sure_fetch(shell, line):
@@ -200,11 +250,65 @@ def test_a_lone_founder_that_lost_its_disk_founds_nothing_beside_its_fleet(shell
 
 
 @pytest.mark.parametrize("has_backup", [False, True])
-def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell, has_backup):
+def test_a_lone_founder_that_lost_its_disk_is_not_sure_behind_a_cut(shell, has_backup):
     outgrow_founder_and_lose_its_disk(shell, has_backup)
     for name in "abcd":
         shell.agents[name].send_signal(signal.SIGSTOP)
     shell.start_agents("m0")
+    time.sleep(5)  # Longer than it waits to be dialled.
+    fetch = shell.start("fetch w0 -m m0 --timeout 3s")
+    assert fetch.finish() not in (0, 1)
+    assert "fleet recover" in fetch.err.read_text()
+    for name in "abcd":
+        shell.agents[name].send_signal(signal.SIGCONT)
+    assert first_sure_fetch(shell, "fetch w0 -m m0") == "precious"
+
+
+def test_a_fleet_of_one_takes_joiners_only_once_its_file_says_so(shell):
+    shell.boot("--machines 1")
+    joiner = start_joiner(shell, "a")
+    assert joiner.finish() != 0
+    assert "joinable = true" in joiner.err.read_text()
+    file = shell.folder / "fleet.toml"
+    file.write_text(file.read_text().replace("[settings]", "[settings]\njoinable = true"))
+    shell.agents["m0"].wait_for("took up the changed fleet file")
+    join(shell, "a")
+    assert machines(shell, "m0") == 2
+
+
+def test_a_machine_that_is_replaced_by_a_join_takes_no_joiners_if_its_fleet_does_not(shell):
+    shell.boot("--machines 2")
+    addresses = [shell.fleet()["machines"][name]["address"] for name in ("m0", "m1")]
+    eventually(lambda: metric(shell, "m1", "record_seated"))
+    power_off(shell, "m1", loses_disk=True)
+    run_dir = shell.fleet()["run_dir"]
+    shell.start(f"agent --join {addresses[0]} -m m1 --address {addresses[1]} --run-dir {run_dir}")
+    joiner = shell.start(f"agent --join {addresses[1]} -m a --run-dir {run_dir}")
+    joiner.wait_for("lets no new machine join")
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_a_joinable_fleet_of_one_goes_on_after_a_boot_by_the_operators_word(shell, loses_disk):
+    found(shell, "--machines 1 --workers 1")
+    shell.run("publish --as w0", stdin=b"before")
+    power_off(shell, "m0", loses_disk)
+    shell.start_agents("m0")
+    shell.agents["m0"].wait_for("run hearsay fleet recover")
+    shell.run("fleet recover")
+    assert first_sure_fetch(shell, "fetch w0") == ("" if loses_disk else "before")
+    shell.run("publish --as w0", stdin=b"after")
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell, has_backup):
+    outgrow_founder_and_lose_its_disk(shell, has_backup)
+    file = shell.folder / "fleet.toml"
+    file.write_text(file.read_text().replace("joinable = true", ""))
+    for name in "abcd":
+        shell.agents[name].send_signal(signal.SIGSTOP)
+    shell.start_agents("m0")
+    if not has_backup:
+        shell.until("fleet recover -m m0")
     first_sure_fetch(shell, "fetch w0 -m m0")
     for name in "abcd":
         shell.agents[name].send_signal(signal.SIGCONT)
@@ -266,3 +370,27 @@ def test_the_state_of_a_worker_whose_machine_has_left_is_restored(shell):
     shell.wait_until_all_heard()
     shell.run("restore saved")
     assert shell.run("fetch w0 -m m1") == "precious"
+
+
+def test_a_joined_machine_is_found_though_the_file_lacks_it(shell):
+    found(shell, "--machines 3")
+    member, name = shell.fleet()["machines"]["m0"]["address"], "of-" + shell.fleet()["id"]
+    joiner = shell.start(f"agent --join {member} -m {name}")
+    try:
+        assert name in shell.until(f"status -m {name}")
+    finally:
+        joiner.kill()
+        joiner.wait()
+        shutil.rmtree(f"/dev/shm/hearsay/{name}", ignore_errors=True)
+        with contextlib.suppress(OSError):
+            Path("/dev/shm/hearsay").rmdir()
+
+
+def test_a_joined_machine_that_runs_elsewhere_is_not_called_unknown(shell):
+    found(shell, "--machines 3")
+    member, far = shell.fleet()["machines"]["m0"]["address"], shell.fleet()["run_dir"] + "/far"
+    shell.start(f"agent --join {member} -m a --run-dir {far}")
+    eventually(lambda: machines(shell, "m0") == 4)
+    assert "ask on its own host" in shell.run("status -m a", 4)
+    shell.until(f"status -m a -f {far}")
+    assert 'no machine named "b"' in shell.run("status -m b", 2)

@@ -162,7 +162,8 @@ def test_only_a_recovery_gives_up_most_of_the_witnesses(shell, are_replaced):
             shell.run(f"fleet write-off {machine} -f m0.toml")
     assert "not yet in force" in shell.run("fleet add worker late --on m1 -f m0.toml")
     shell.agents["m0"].wait_for("hearsay fleet recover")
-    assert "late" not in shown(shell, "m0")["workers"]
+    shell.run("fleet show -m m0", 4)
+    assert "late" not in tomllib.loads(shell.last.stdout.decode())["workers"]
     assert "Recovered" in shell.run("fleet recover -m m0")
     await_home(shell, "late", "m1")
     assert shell.until("fetch -m m1 w0") == "before"

@@ -6,32 +6,15 @@ PIPELINE_BACKLOG and PIPELINE_RATE set the sizes.
 import os
 import signal
 import socket
-import subprocess
-from pathlib import Path
 
-import pytest
-from conftest import BIN, eventually
-from pipeline_rig import INGESTS, Rig
+from conftest import eventually
+from pipeline_rig import INGESTS
 
-TOP = Path(__file__).parents[2]
 BACKLOG = int(os.environ.get("PIPELINE_BACKLOG", 40_000))
 RATE = int(os.environ.get("PIPELINE_RATE", 4_000))  # Samples fed, and messages read by SLOW.
 SLOW = "aggregator-0"
 
-pytestmark = pytest.mark.skipif(bool(os.environ.get("SANITIZERS")), reason="Go cannot link those")
-
-
-@pytest.fixture(scope="module")
-def program(tmp_path_factory):
-    built = tmp_path_factory.mktemp("go") / "pipeline"
-    argv = [TOP / "scripts/with-go", BIN.parent, "go", "build", "-o", built]
-    subprocess.run(argv, cwd=TOP / "examples/pipeline", check=True)
-    return built
-
-
-@pytest.fixture
-def rig(shell, program):
-    return Rig(shell, program)
+pytest_plugins = ["pipeline_rig"]
 
 
 def fall_behind(rig, flags=""):

@@ -92,3 +92,41 @@ def test_retired_witnesses_are_safe_to_stop_only_once_they_are_unseated(shell):
         shell.until(f"status -m {machine} --safe-to-stop")
         assert metrics(shell, machine)["record_seated"] == 0
         kill(shell, machine)
+
+
+def test_the_last_of_three_boots_once_its_file_writes_off_the_others(shell):
+    shell.boot("--machines 3 --workers 1")
+    shell.run("publish --as w0 saved --timeout 60s")
+    kill(shell, "m0", "m1", "m2")
+    shutil.rmtree(shell.fleet()["run_dir"])
+    shell.start_agents("m0")
+    for machine in ("m1", "m2"):
+        shell.run(f"fleet retire machine {machine}")
+        shell.run(f"fleet write-off {machine}")
+    assert shell.until("fetch w0 -m m0") == "saved"
+
+
+def test_a_small_file_and_an_empty_disk_found_a_fleet_only_by_the_operators_word(shell):
+    shell.boot("--machines 1 --workers 2")
+    shell.run("publish --as w0 saved --timeout 60s")
+    kill(shell, "m0")
+    shutil.rmtree(shell.fleet()["run_dir"])
+    shutil.rmtree(shell.folder / "fleet.state")
+    shell.start_agents("m0")
+    log = shell.agents["m0"].err
+    eventually(lambda: "recover" in log.read_text() or metrics(shell, "m0").get("record_entry"))
+    assert "fleet recover" in shell.run("fetch w0 -m m0 --timeout 1s", 4)
+    listener = shell.listener("w1")
+    shell.run("send --as w0 --to w1", stdin=b"hello\n")
+    listener.wait_for("hello")
+    assert "Founded" in shell.run("fleet recover")
+    shell.run("publish --as w0 again --timeout 60s")
+
+
+def test_the_mark_of_a_small_fleet_outlasts_a_boot_before_its_first_start(shell):
+    shell.run("init --machines 1")
+    (mark,) = (shell.folder / "fleet.state").iterdir()
+    mark = mark.rename(mark.with_name(".new-m0-1"))
+    shell.start_agents("m0")
+    shell.wait_until_founded()
+    eventually(lambda: not mark.exists())

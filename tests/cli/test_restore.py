@@ -105,11 +105,17 @@ def go_back_to_the_image(shell):
     (shell.folder / "image").rename(shell.folder / "fleet.state")
 
 
-def lose_every_disk(shell):
-    stop_and_wipe(shell)
+def found_again(shell):
     shell.start_agents(*shell.agents)
     shell.wait_until_all_heard()
+    if len(shell.agents) < 3:
+        shell.until("fleet recover -m m0")
     shell.until("snapshot")
+
+
+def lose_every_disk(shell):
+    stop_and_wipe(shell)
+    found_again(shell)
 
 
 def back_up(shell, options="", code=0):
@@ -339,8 +345,7 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
     back_up_with_clock(shell, days_ahead)
     stop_and_wipe(shell)
     file.write_text(first if same_id else first.replace(shell.fleet()["id"], "ab", 1))
-    shell.start_agents("m0", "m1")
-    shell.until("snapshot")
+    found_again(shell)
     if same_id:
         assert_no_flag_restores(shell)
         shell.run("fetch w0", 1)

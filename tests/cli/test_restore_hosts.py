@@ -1,5 +1,6 @@
 """`restore` leaves a worker to another host only if that is where it lives."""
 
+import contextlib
 import json
 import os
 import re
@@ -8,6 +9,8 @@ import time
 from pathlib import Path
 
 from conftest import Background, Shell, eventually
+from test_joining import found, join, leave, power_off
+from test_stale_names import work
 
 BACKUP = Path(__file__).parent / "released/0.3.0/snapshot.jsonl"
 
@@ -111,3 +114,47 @@ def test_a_named_machine_that_is_heard_only_later_is_left_to_its_host(shell: She
     restore = shell.start(f"restore {BACKUP} -f aliases.toml --timeout 2s --json")
     restore.finish()
     assert results_of(restore)["w1"] == "elsewhere"
+
+
+def test_a_machine_that_joined_on_this_host_is_not_called_elsewhere(shell: Shell) -> None:
+    found(shell, "--machines 3 --workers 6")
+    member, name = shell.fleet()["machines"]["m0"]["address"], "of-" + shell.fleet()["id"]
+    joiner = shell.start(f"agent --join {member} -m {name}")
+    try:
+        shell.until(f"status -m {name}")
+        shell.until(f"fleet move worker w1 --to {name}")
+        eventually(lambda: f'machine = "{name}"' in shell.run("fleet show"))
+        restore = shell.start(f"restore {BACKUP} --timeout 50s --json")
+        assert restore.finish() == 4 and results_of(restore)["w1"] == "failed"
+        shell.run(f"restore {BACKUP} --timeout 50s -m {name} -f fleet.state/{name}/fleet.toml")
+        shell.run("fetch w1")
+    finally:
+        joiner.kill()
+        joiner.wait()
+        shutil.rmtree(f"/dev/shm/hearsay/{name}", ignore_errors=True)
+        with contextlib.suppress(OSError):
+            Path("/dev/shm/hearsay").rmdir()
+
+
+def test_workers_whose_machines_have_left_take_no_room_where_they_are_restored(
+    shell: Shell,
+) -> None:
+    found(shell, "--machines 3 --workers 0 --agent-memory 96MiB")
+    names = {machine: [f"{machine}{number}" for number in range(4)] for machine in "abc"}
+    for machine, workers in names.items():
+        join(shell, machine)
+        work(shell, machine, ",".join(workers), f"save=on-{machine}")
+        leave(shell, machine)
+    (shell.folder / "saved").write_text(shell.until("snapshot --json -m m0"))
+    shown = shell.run("fleet show -m m0")
+    for machine in ("m0", "m1", "m2"):
+        power_off(shell, machine, loses_disk=True)
+    (shell.folder / "fleet.toml").write_text(shown)
+    shell.start_agents("m0", "m1", "m2")
+    shell.wait_until_all_heard()
+    for result in ("restored", "kept"):
+        assert shell.run("restore saved --timeout 50s").count(f" {result} ") == 12
+    for machine, workers in names.items():
+        assert {shell.run(f"fetch {worker} -m m1") for worker in workers} == {f"on-{machine}"}
+    work(shell, "m0", "fresh,a0", "save=later")
+    work(shell, "m1", "b0", "save=later")

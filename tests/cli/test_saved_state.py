@@ -37,6 +37,23 @@ def test_a_saved_state_survives_a_power_loss_of_every_machine(shell):
     assert shell.until("fetch w0 -m m1") == "precious"
 
 
+def test_copies_of_a_worker_that_the_fleet_lacks_are_counted_until_they_are_discarded(shell):
+    shell.boot("--machines 3")
+    shell.run("publish --as w0 orphan")
+    shell.run("publish --as w1 precious")
+    for machine in MACHINES:
+        cut_power(shell, machine)
+        copies_of(shell, machine).with_name("record").unlink()
+    file = shell.folder / "fleet.toml"
+    file.write_text(file.read_text().replace("\nw0 ", "\nv0 "))
+    shell.start_agents(*MACHINES)
+    eventually(lambda: "hearsay discard-unclaimed" in shell.run("health -m m1", None))
+    assert "has discarded 1 version" in shell.run("discard-unclaimed -m m1")
+    eventually(lambda: shell.json("health -m m1", None)["unclaimed"] == 0)
+    eventually(lambda: shell.json("health -m m2", None)["unclaimed"] == 1)
+    assert shell.until("fetch w1 -m m1") == "precious"
+
+
 def test_health_counts_the_states_that_only_short_lived_machines_keep(shell):
     shell.boot("--machines 4")
     shell.run("publish --as w0 precious")

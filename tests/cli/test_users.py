@@ -83,6 +83,14 @@ def test_by_default_only_the_agents_user_gets_in(host):
     assert not host.may("worker", "-r", host.run_folder / "view")
 
 
+def test_only_the_agents_user_and_root_may_finalize(host):
+    host.boot(ACCESS)
+    assert "only the agent's user" in host.run("worker", "fleet finalize", 7)
+    assert "already" in host.run("agent", "fleet finalize")
+    assert "already" in host.shell.run("fleet finalize")
+    assert not list(host.run_folder.glob("warrant*"))
+
+
 def test_one_group_runs_workers_and_another_only_asks(host):
     host.boot(ACCESS)
     host.exchange()
@@ -257,3 +265,11 @@ def test_a_stranger_who_makes_the_lock_in_a_sticky_folder_holds_up_no_edit(host)
     host.shell.folder.chmod(0o1777)
     host.run("stranger", ".fleet.toml.lock", program=shutil.which("touch"))
     assert "takes no lock" in host.run("agent", "fleet retire worker w0")
+
+
+def test_init_makes_no_state_folder_in_another_users(host):
+    theirs = host.shell.folder / "theirs"
+    theirs.mkdir()
+    os.chown(theirs, USERS["agent"][0], -1)
+    host.shell.run(f"init --machines 1 --state-dir {theirs}/state")
+    assert not (theirs / "state").exists()

@@ -14,7 +14,8 @@ void expect_golden(std::string_view name, const std::string& text) {
   const auto file = std::filesystem::path(HEARSAY_GOLDEN_FOLDER) / name;
   if (std::getenv("HEARSAY_UPDATE_GOLDEN") != nullptr) std::ofstream(file) << text;
   EXPECT_EQ(read_config(file, Readers::anyone).value_or(""), text)
-      << "A format has changed. If that is meant, raise its version, update docs/formats, and run "
+      << "A format has changed. If that is meant, raise its version, update "
+         "docs/internals/formats, and run "
          "HEARSAY_UPDATE_GOLDEN=1 formats_test";
 }
 

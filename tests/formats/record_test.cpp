@@ -1,6 +1,9 @@
 // The bytes of the fleet record, and what becomes of a file that has been harmed.
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "formats/golden.hpp"
 #include "protocol/record/record_file.hpp"
 #include "record/samples.hpp"
@@ -101,7 +104,51 @@ TEST_F(RecordFormat, ACutOrAFlippedBitCostsTheFramesFromThereOn) {
 TEST_F(RecordFormat, ALaterFormatAndAnotherFleetAreToldApart) {
   EXPECT_EQ(load_record_file(stored.bytes(), 1).error().code, Errc::io);
   stored.patch(8, kRecordFormat + 1);
+  EXPECT_EQ(load(stored.bytes()).error().code, Errc::io) << "only damage changes that alone";
+  stored.patch(20, ~(kRecordFormat + 1));
   EXPECT_EQ(load(stored.bytes()).error().code, Errc::incompatible);
+}
+
+// The same samples, as the first format's release wrote them.
+Blob first_format_sample(std::string_view title) {
+  std::ifstream file(HEARSAY_GOLDEN_FOLDER "/record-1.txt");
+  std::string line;
+  while (std::getline(file, line) && line != title) {
+  }
+  Blob bytes;
+  while (std::getline(file, line) && line.starts_with(' ')) {
+    std::istringstream words(line);
+    for (unsigned value = 0; words >> std::hex >> value;)
+      bytes.push_back(static_cast<std::byte>(value));
+  }
+  return bytes;
+}
+
+TEST_F(RecordFormat, TheFirstGivesOneRecordByEntriesOrSnapshotAndKeepsItsVote) {
+  const StoredRecord loaded = load(first_format_sample("a file of three frames")).value();
+  EXPECT_EQ(loaded.record, decode_record(first_format_sample("a snapshot of entry 3")));
+  EXPECT_EQ(loaded.record.workers.find("w")->owner, owner_of({.name = "w"}));
+  EXPECT_EQ(loaded.record.workers.find("w")->set, sample_record().workers.find("w")->set);
+  FleetRecord record;
+  for (const char* title : {"entry 1", "entry 2", "entry 3"})
+    apply_entry(record, decode_entry(first_format_sample(title)).value());
+  EXPECT_EQ(record, loaded.record);
+
+  const RecordEntry voted = decode_entry(loaded.pledge.value).value();
+  EXPECT_EQ(encode(voted), first_format_sample("entry 4"));
+  apply_entry(record, voted);
+  EXPECT_FALSE(record.workers.find("w")->held_by);
+  EXPECT_TRUE(record.machines.find("beta")->written_off);
+  EXPECT_EQ(record.machines.find("beta")->newest_level, 7);
+  EXPECT_EQ(decode_record(encode(record)), record);
+}
+
+TEST_F(RecordFormat, TheFirstOpensAtALevelThatItsOwnReleaseIsRefusedAt) {
+  const Level level = decode_record(first_format_sample("a snapshot of entry 3")).value().level;
+  EXPECT_TRUE(Levels().check(level, "this agent"));
+  const Result<> met = Levels().check_peer(level, 6, 6);
+  ASSERT_FALSE(met);
+  EXPECT_EQ(met.error().code, Errc::incompatible);
 }
 
 }  // namespace

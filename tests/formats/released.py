@@ -52,7 +52,7 @@ def c_facts(header):
         if fields[0].split() != ["size_t", "size"]:  # Otherwise the caller says how much it has.
             code.append(say(f"sizeof {name} is", f"sizeof({name})"))
         for field in fields:
-            member = re.search(r"(\w+)(\[\w+\])?$", field)[1]
+            member = re.search(r"(\w+)(\[\w+\]|\)\(.*\))?$", field)[1]
             if member != "reserved":
                 code.append(say(f"{name}: {field} at", f"offsetof({name}, {member})"))
     code += map(say, re.sub(r"#.*", "", definition.sub("", text)).split(";")[:-1])

@@ -1,5 +1,6 @@
-// Plays machine 1 to a real node, with records written field by field as docs/formats/wire.md gives
-// them. It pins what a node reads, and so what nodes must write to understand each other.
+// Plays machine 1 to a real node, with records written field by field as
+// docs/internals/formats/wire.md gives them. It pins what a node reads, and so what nodes must
+// write to understand each other.
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
@@ -79,7 +80,7 @@ class ScriptedPeer : public testing::Test {
   void greet(U8 errand) {
     const Fleet fleet = sample_fleet();
     host.node->on_connected(kLink, host.now);
-    const Buffer hello = record(1, U16{6}, U16{6}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun},
+    const Buffer hello = record(1, U16{7}, U16{7}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun},
                                 kCopy, errand, digest_of(fleet), Var{1024}, Var{65536}, host.now,
                                 Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{1});
     host.node->on_bytes(kLink, hello.bytes(), host.now);
@@ -106,7 +107,7 @@ class ScriptedPeer : public testing::Test {
   }
   // An extract: worker 1 has read this message of worker 0, at event 1.
   [[nodiscard]] Buffer reading(std::uint64_t send_count) const {
-    const Buffer no_proof = fields(Var{1}, Var{0}, Var{0});
+    const Buffer no_proof = fields(Var{1}, Var{0}, Var{0}, Var{0});
     return fields(Var{0}, U8{0}, Var{1}, local(), Var{0}, Var{1}, no_proof, no_proof, Var{1},
                   Var{1}, step(local(), kRemote), Var{0}, Var{send_count}, Var{32});
   }
@@ -310,7 +311,7 @@ TEST_F(ScriptedPeer, ListsGiveRowsAndOneThatIsLeftOutIsAskedFor) {
   EXPECT_NEAR(queries().knows(1, 0, host.now).age.count(), 42 * kMillisecond, 30 * kMillisecond);
 
   list_rows(U8{0}, owner(14, 23));
-  const Buffer ask = fields(U8{1}, Var{1}, Var{2 * ((kRun << 44) + 22) + 1});
+  const Buffer ask = fields(U8{1}, Var{1}, Var{4 * ((kRun << 44) + 22) + 1});
   ASSERT_TRUE(heard(ask));
   say_in_session(repair(ask, U8{1}, owner(14, 23), difference(lane, 0, {local(), 3})));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 3}));
@@ -321,7 +322,7 @@ TEST_F(ScriptedPeer, ARowWhoseBaseIsNotHereIsAskedFor) {
   list_rows(U8{1}, owner(14, 22), difference(lane, 0, {local(), 2}));
   list_rows(U8{2}, owner(15, 23), std::uint64_t{77});
   EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 14}));
-  EXPECT_TRUE(heard(fields(U8{1}, Var{1}, Var{2 * ((kRun << 44) + 22) + 1})));
+  EXPECT_TRUE(heard(fields(U8{1}, Var{1}, Var{4 * ((kRun << 44) + 22) + 1})));
 }
 
 TEST_F(ScriptedPeer, ClaimsAndAnswersGiveReaders) {

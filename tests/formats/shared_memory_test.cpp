@@ -32,39 +32,45 @@ std::string describe_mailbox() {
             AT(refusals), AT(busy_until), AT(send_lag), AT(uses_side_tracks), AT(wants_names),
             AT(awaits_outcomes), AT(flushes), AT(only_sends), AT(fresh_queue), AT(life),
             AT(spins_until), AT(stamp), AT(sends), AT(queue_grace), AT(takes_over),
-            AT(spares_urgent), AT(stop_seen), AT(row_frozen), AT(worker_waits_for), AT(futex),
-            AT(sleeps_until), AT(agent_waits_for), AT(learnt), AT(state), AT(news_subjects),
-            AT(subjects_changed_at), AT(failures), AT(jumps));
+            AT(urgent_stopping), AT(stop_seen), AT(urgent_stop_seen), AT(row_frozen),
+            AT(admitted_at), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
+            AT(learnt), AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures),
+            AT(jumps));
   STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
-            AT(refused_since), AT(submitted), AT(inbox_head), AT(letters_taken),
-            AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox), AT(spilled_since),
-            AT(start), AT(releases), AT(send_limit), AT(send_reserved), AT(send_ring),
-            AT(contacts_used), AT(contacts_version), AT(fates_logged), AT(gaps_logged),
-            AT(agent_redo), AT(worker_redo), AT(failures_settled), AT(heard), AT(settled),
-            AT(drops));
+            AT(refused_since), AT(unsettled_places), AT(submitted), AT(inbox_head),
+            AT(letters_taken), AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox),
+            AT(spilled_since), AT(start), AT(releases), AT(send_limit), AT(send_reserved),
+            AT(send_ring), AT(contacts_used), AT(contacts_version), AT(fates_logged),
+            AT(gaps_logged), AT(contact_awaited_at), AT(agent_redo), AT(worker_redo),
+            AT(failures_settled), AT(heard), AT(settled), AT(drops));
+  STRUCTURE(ConfirmedRuns, AT(used), AT(places));
+  STRUCTURE(ConfirmedRun, AT(through), AT(count), AT(sender));
   STRUCTURE(QueueStart, AT(position), AT(letters_before));
   STRUCTURE(Envelope, AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at),
             AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(news_count), AT(way), AT(flags),
-            AT(counted), AT(mark), AT(event), AT(send_count), AT(arrived_at), AT(ordinal),
-            AT(lifetime));
+            AT(counted), AT(mark), AT(event), AT(arrived_at), AT(ordinal), AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
             AT(spilled_letters), AT(binding), AT(last), AT(last_sender), AT(damaged), AT(staged));
   STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(used));
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
   STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number), AT(track));
-  STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(letters_before));
+  STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(of_binding), AT(of_owner));
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine));
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
-  STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
+  STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count), AT(ordinal), AT(reuses),
+            AT(began_after));
+  STRUCTURE(Readership, AT(last), AT(through), AT(began_after));
+  STRUCTURE(Unlogged, AT(through), AT(count));
+  STRUCTURE(UnsettledRange, AT(reader), AT(after), AT(last), AT(sender));
   STRUCTURE(EarlierReading, AT(reader), AT(of), AT(event), AT(send_count));
   STRUCTURE(Remembered, AT(incarnation), AT(dropped_from));
   STRUCTURE(SendRecord, AT(send));
   STRUCTURE(ArrivalRecord, AT(accepted), AT(confirmed), AT(read));
-  STRUCTURE(RareRecord, AT(read_earlier), AT(voided), AT(skipped), AT(unlogged), AT(forgotten),
-            AT(runs));
+  STRUCTURE(RareRecord, AT(read_earlier), AT(of_track), AT(voided), AT(skipped), AT(unlogged),
+            AT(forgotten), AT(stuck), AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
   STRUCTURE(PeerGroup, AT(slots), AT(reported), AT(addressed), AT(refused));
   STRUCTURE(IdGroup, AT(row), AT(ordinary), AT(learnt), AT(holds), AT(newly_learnt),
@@ -81,10 +87,10 @@ std::string describe_view() {
             AT(deadline_grain), AT(hidden_time), AT(unsure_time), AT(unsure_before),
             AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
             AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
-            AT(covers_from), AT(exact_canvasses), AT(feeds), AT(beats), AT(least_transits),
-            AT(undecided), AT(dealings), AT(offsets), AT(record), AT(reuses_ids));
-  STRUCTURE(ColumnOwner, AT(reuses), AT(successors_first_moves), AT(first_moves),
-            AT(predecessors_first_moves));
+            AT(covers_from), AT(returned_at), AT(exact_canvasses), AT(feeds), AT(beats),
+            AT(least_transits), AT(served), AT(dealings), AT(offsets), AT(record), AT(reuses_ids),
+            AT(superseded_blocks));
+  STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested));
   STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead));
@@ -102,27 +108,29 @@ std::string describe_view() {
   STRUCTURE(QueueRecord, AT(left_at), AT(grace), AT(idle_since), AT(phase), AT(had_letters),
             AT(idle_readers));
   STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(queue),
-            AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
+            AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves), AT(stay));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(rows), AT(columns), AT(keepers),
-            AT(set_marks), AT(owners), AT(standings));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(heard_reuses), AT(leads), AT(rows), AT(columns),
+            AT(keepers), AT(set_marks), AT(owners), AT(standings));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
             AT(quiet), AT(steady));
   STRUCTURE(HeardBounds, AT(after), AT(before));
   STRUCTURE(Lead, AT(best), AT(learnt_at));
-  STRUCTURE(Column, AT(life), AT(lasting));
+  STRUCTURE(Column, AT(life), AT(homes), AT(lasting), AT(awaited_start));
+  STRUCTURE(Superseded, AT(of), AT(floor), AT(best));
   STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(awaits_successor), AT(machine_epoch),
-            AT(restarts), AT(machine), AT(phase), AT(last_end_at));
+            AT(restarts), AT(machine), AT(phase), AT(last_end_at), AT(stay));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
-  STRUCTURE(StoredStandings, AT(head), AT(earlier), AT(earlier_place), AT(newest));
-  STRUCTURE(EarlierPlace, AT(generations), AT(owner));
-  STRUCTURE(StandingsHead, AT(newest), AT(newest_at), AT(canvass), AT(next_omissions));
-  STRUCTURE(Canvassed, AT(at), AT(good_until), AT(cover), AT(omissions), AT(clerk));
+  STRUCTURE(StoredStandings, AT(head), AT(earlier), AT(seats), AT(newest));
+  STRUCTURE(EarlierPlace, AT(generations), AT(owners));
+  STRUCTURE(StandingsHead, AT(newest), AT(newest_at), AT(canvass));
+  STRUCTURE(Canvassed, AT(at), AT(good_until), AT(cover), AT(omissions), AT(clerk),
+            AT(has_dropped_away));
   STRUCTURE(Generation, AT(incarnation), AT(successor), AT(best_event), AT(events), AT(sends),
             AT(lost_reader), AT(holdings));
-  STRUCTURE(Proof, AT(ceilings), AT(floor), AT(next_floor));
+  STRUCTURE(Proof, AT(ceilings), AT(floor), AT(away_floor));
   return text;
 }
 
@@ -233,6 +241,8 @@ std::string describe_values() {
          dump_value("a latch, after storing aa", latch) +
          dump_value("a seqlock, after storing bb", seqlock) +
          dump_value("an envelope of copy 3 and label 2", Envelope{.copy = 3, .label = 2}) +
+         dump_value("a letterhead of send count 3 and reuses 2",
+                    Letterhead{.send_count = 3, .reuses = 2}) +
          dump_value("flags of newer, with entries and label 2",
                     Letterhead::Flags{News::Verdict::newer, false, true, 2}) +
          dump_value("spans of 1 ms, 1 s and unknown",

@@ -19,6 +19,10 @@ constexpr std::array kListenerRecords{
     Record::listener_word,  Record::listener_word, Record::listener_word, Record::subscription,
     Record::bulletin,       Record::link_state,    Record::base,          Record::hello,
     Record::record_tidings, Record::beats,         Record::roll_offers,   Record::roll_asks};
+constexpr std::array kChangeRecords{
+    Record::listed_moves,   Record::moves,        Record::versions_lead,
+    Record::record_tidings, Record::state_offers, Record::state_asks,
+    Record::names,          Record::bulletin,     Record::name_sums};
 
 class Editor {
  public:
@@ -111,6 +115,17 @@ void keep_busy(sim::Rig& rig, std::size_t round) {
   }
 }
 
+// Requests and exact questions, which have records of their own.
+void ask_around(sim::Rig& rig, std::size_t round) {
+  for (WorkerId worker = 0; worker < kWorkers; ++worker) {
+    const Time deadline = rig.computer_of(worker).now() + round % 4 * 100 * kMillisecond;
+    static_cast<void>(rig.send(worker, (worker + 1) % kWorkers, {},
+                               Endpoint::postage_of_request(deadline, round)));
+  }
+  rig.computers[round % 3].asked_rows.insert(
+      {static_cast<AskId>(kAskedToCanvass + round % kWorkers), kAskedAboutAllEarlier});
+}
+
 }  // namespace
 
 void links(Bytes input) {
@@ -148,6 +163,38 @@ void links(Bytes input) {
             .poll());
     // Health and traces are sent about once a second.
     rig.run_for(((options & 128) != 0 ? 60 : 15) * kMillisecond);
+  }
+}
+
+void changes(Bytes input) {
+  if (input.empty()) return;
+  const auto options = std::to_integer<unsigned>(input[0]);
+  Fleet fleet = sim::make_fleet(3, kWorkers);
+  fleet.settings.event_resolution = Duration((options & 1) * 100 * kMillisecond);
+  sim::Rig rig(fleet);
+  // This one never opens. With its higher id, rows are only pulled.
+  fleet.workers.push_back(sim::make_worker((options & 2) != 0 ? 1100 : kWorkers, 0));
+  for (sim::Computer& computer : rig.computers) computer.install(fleet);
+  if (!rig.boot()) sim::violate("set-up", "the fleet has not started");
+
+  sim::Computer& broken = rig.computers[kBrokenMachine];
+  Editor editor(input.subspan(1), kChangeRecords);
+  rig.network.tamper = [&](const sim::Station& from, std::vector<std::byte>& frame) {
+    if (&from == &broken.station) editor.edit(frame);
+  };
+  fleet.workers.back().machine = kBrokenMachine;
+  ++fleet.workers.back().moves;
+  broken.install(fleet);
+  if ((options & 4) != 0) rig.cut(rig.computers[0], rig.computers[2]);
+  for (std::size_t round = 0; round < 16; ++round) {
+    if (round == 4) {
+      sim::Computer& restarted = rig.computers[options / 8 % 3];
+      restarted.kill_agent();
+      if (!restarted.start_agent()) return;
+    }
+    ask_around(rig, round);
+    keep_busy(rig, round);
+    rig.run_for(60 * kMillisecond);
   }
 }
 

@@ -44,8 +44,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Target{"mailbox", mailbox, 300}, Target{"record", record, 200},
                     Target{"spill", spill, 100}, Target{"tls_records", tls_records, 5000},
                     Target{"tls_handshake", tls_handshake, 1000}, Target{"copies", copies, 300},
-                    Target{"fleet_record", fleet_record, 3000},
-                    Target{"listeners", listeners, 200}));
+                    Target{"fleet_record", fleet_record, 3000}, Target{"listeners", listeners, 200},
+                    Target{"changes", changes, 100}, Target{"enrolment", enrolment, 5000}));
 
 }  // namespace
 }  // namespace hearsay::fuzz

@@ -11,6 +11,10 @@ namespace hearsay::fuzz {
 void links(Bytes input);
 // The same, between a machine that has no era and those that it listens to.
 void listeners(Bytes input);
+// The same, with requests and exact questions, while a worker moves and an agent restarts.
+void changes(Bytes input);
+// The input edits what a machine that joins says, and is answered.
+void enrolment(Bytes input);
 // The input is a stream of differences.
 void differences(Bytes input);
 // The input says what a worker scribbles on its mailbox, and when its agent restarts.

@@ -373,3 +373,38 @@ tests:
         exp_alerts:
           - exp_labels: {job: hearsay, severity: critical}
             exp_annotations: {summary: "The fleet record has two histories"}
+
+  # One upgrade is finalized after an hour, and the next is left half done.
+  - interval: 5m
+    input_series:
+      - {series: 'hearsay_newest_level{job="hearsay", instance="a"}', values: 6 7x299 8x300}
+      - {series: 'hearsay_newest_level{job="hearsay", instance="b"}', values: 6x5 7x595}
+      - {series: 'hearsay_fleet_level{job="hearsay", instance="a"}', values: 6x11 7x589}
+      - {series: 'hearsay_fleet_level{job="hearsay", instance="b"}', values: 6x11 7x589}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: HearsayUpgradeUnfinished}
+      - {eval_time: 25h, alertname: HearsayUpgradeUnfinished}
+      - eval_time: 50h
+        alertname: HearsayUpgradeUnfinished
+        exp_alerts:
+          - exp_labels: {job: hearsay, severity: warning}
+            exp_annotations: {summary: "The upgrade to level 8 has not been finalized"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_fleet_level{job="hearsay", instance="a"}', values: 6 7x10}
+      - {series: 'hearsay_fleet_level{job="hearsay", instance="old"}', values: 6 6 7x3 6x6}
+      - {series: 'hearsay_fleet_level{job="hearsay", instance="new"}', values: 6 7x4 8x6}
+      - {series: 'hearsay_view_reliable{job="hearsay", instance="a"}', values: 1x12}
+      - {series: 'hearsay_view_reliable{job="hearsay", instance="old"}', values: 1x5 0x6}
+      - {series: 'hearsay_view_reliable{job="hearsay", instance="new"}', values: 1x5 0x6}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HearsayAgentCannotFollow}
+      - {eval_time: 5m, alertname: HearsayAgentCannotFollow}
+      - eval_time: 10m
+        alertname: HearsayAgentCannotFollow
+        exp_alerts:
+          - exp_labels: {job: hearsay, instance: old, severity: critical}
+            exp_annotations: {summary: "The agent at old is at level 6, and its fleet is not"}
+          - exp_labels: {job: hearsay, instance: new, severity: critical}
+            exp_annotations: {summary: "The agent at new is at level 8, and its fleet is not"}

@@ -1,6 +1,6 @@
 // Usage: chatter FLEET ROUND_MS WORKER...
 // Runs those workers on one thread until standard input ends. In each round, each reads its queue
-// and sends to a random member.
+// and sends to a random member. A last one whose name begins with x joins, and retires at the end.
 #include <poll.h>
 
 #include <hearsay/worker.hpp>
@@ -14,8 +14,9 @@ int main(int argc, char** argv) {
   const int round_ms = std::stoi(arguments.at(2));
   std::vector<std::unique_ptr<Worker>> workers;
   for (const std::string& name : std::span(arguments).subspan(3)) {
-    workers.push_back(test::must(
-        Worker::open({.fleet = arguments[1], .name = name, .timeout = std::chrono::seconds(60)})));
+    WorkerOptions options{.fleet = arguments[1], .name = name, .timeout = std::chrono::seconds(60)};
+    options.join = name.starts_with('x');
+    workers.push_back(test::must(Worker::open(options)));
   }
   const std::vector<Member> members = workers.at(0)->members();
   std::minstd_rand random(workers[0]->id() + 1);
@@ -27,4 +28,7 @@ int main(int argc, char** argv) {
       std::ignore = worker->try_send(members[random() % members.size()].id, as_bytes("hello"));
     }
   }
+  if (!arguments.back().starts_with('x')) return 0;
+  workers.back()->retire_at_close();
+  std::ignore = workers.back()->close(Clock::now() + std::chrono::seconds(30));
 }

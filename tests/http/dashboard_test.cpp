@@ -32,6 +32,15 @@ class DashboardTest : public testing::Test {
   httplib::Client client{"127.0.0.1", dashboard->port()};
 };
 
+TEST_F(DashboardTest, PassesOnADoubtAboutWhoIsSilent) {
+  EXPECT_EQ(get("/api/fleet")["silent_reliable"], true);
+  fleet.is_far = true;
+  const json answer = get("/api/fleet");
+  EXPECT_EQ(answer["view"]["reliable"], true);
+  EXPECT_EQ(answer.value("silent_reliable", true), false);
+  EXPECT_EQ(answer.value("silent_reliable_in_view", true), false);
+}
+
 TEST_F(DashboardTest, AnswersOnlyToLoopbackNames) {
   for (const char* host : {"localhost", "LOCALHOST:9000", "127.0.0.1:1", "[::1]:8470"}) {
     EXPECT_EQ(client.Get("/", {{"Host", host}})->status, 200) << host;

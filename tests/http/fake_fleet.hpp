@@ -55,6 +55,7 @@ class FakeFleet final : public Queries {
   std::atomic<unsigned> excused = 0xffff;
   std::atomic<bool> scaled_in = false;  // The machines that are cut off.
   std::atomic<bool> is_slow = false;
+  std::atomic<bool> is_far = false;
   std::atomic<unsigned> old_incidents = 0;
   std::atomic<bool> is_stuck = false;       // The channel from `kSender` to `kStopped`.
   std::atomic<bool> is_paused = false;      // `kPaused`, for less than the fleet's threshold.
@@ -120,6 +121,8 @@ class FakeFleet final : public Queries {
 
   Silent silent(Duration threshold, Silence kind) override {
     Silent answer{.coverage = coverage()};
+    if (is_far && kind == Silence::life)
+      answer.coverage.reliable = answer.coverage.reliable_in_view = false;
     for (WorkerId q = 0; q < workers(); ++q) {
       const Presence entry = presence(q);
       const Duration age = kind == Silence::life ? entry.silent_for : entry.unheard_for;

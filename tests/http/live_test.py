@@ -1,5 +1,6 @@
 """The page and the metrics over a real fleet of 3 machines, where worker i is on machine i % 3."""
 
+import itertools
 import os
 import re
 import signal
@@ -10,6 +11,22 @@ from urllib.request import ProxyHandler, build_opener
 import pytest
 import tomllib
 from live_fleet import LiveFleet
+
+ID_OF = """
+const [name, done] = arguments;
+import("/model.js").then(({ model }) => done(model.byName.get(name).id));
+"""
+
+KEEP_TITLES = """
+window.titles = [];
+new MutationObserver(() => titles.push(document.title))
+  .observe(document.querySelector("title"), { childList: true });
+"""
+
+OPACITY = """
+const of = (node) => (node ? getComputedStyle(node).opacity * of(node.parentElement) : 1);
+return of(arguments[0]);
+"""
 
 
 def scrape(fleet, path, machine="m0"):
@@ -52,6 +69,65 @@ def test_causes_and_last_readers(page, fleet):
     page.shows("#history", "w4 crashed")
     page.shows("#history", "w4 restarted")
     page.shows("#backlogs", "w5")
+
+
+def test_joins_moves_and_reuse_keep_names_and_raise_no_false_alarm(page, fleet):
+    def join(name, machine):
+        (folder,) = fleet.file.parent.glob(f"run/**/{machine}")
+        process = fleet.start(os.environ["CHATTER"], folder, 20, name, stdin=subprocess.PIPE)
+        page.has(f"#fleet a[title='{name} on {machine}: alive']", 1)
+        return process
+
+    def id_of(name):
+        return page.execute_async_script(ID_OF, name)
+
+    page.execute_script(KEEP_TITLES)
+    join("x0", "m1").kill()
+    page.shows("#history", "x0 crashed")
+    moved = join("x0", "m2")
+    first_id = id_of("x0")
+    moved.stdin.close()
+    page.has("#fleet a[href$='=x0']", 0)
+    for number in itertools.count(1):
+        worker = join(f"x{number}", "m1")
+        if id_of(f"x{number}") % 65536 == first_id:
+            break
+        assert number < 60
+        worker.stdin.close()
+        page.has(f"#fleet a[href$='=x{number}']", 0)
+    assert "x0 crashed" in page.one("#history").text
+    page.one(f"#fleet a[href$='=x{number}']").click()
+    page.shows("#worker", "Restarts\n0")
+    assert "crashed" not in page.one("#worker").text
+    assert [title for title in page.execute_script("return titles") if "unheard" in title] == []
+
+
+def test_a_machine_that_has_left_says_so(page, fleet):
+    folder = fleet.file.parent
+    seed = tomllib.loads(fleet.file.read_text())["machines"]["m0"]["address"]
+    program = os.environ["HEARSAY"]
+    agent = fleet.start(program, "agent", "--join", seed, "-m", "guest", cwd=folder)
+    page.shows("#total-machines", "4 / 4")
+    (home,) = folder.glob("run/**/guest")
+    worker = fleet.start(os.environ["CHATTER"], home, 20, "x0", stdin=subprocess.PIPE)
+    page.has("#fleet a[title='x0 on guest: alive']", 1)
+    worker.kill()
+    worker.wait()
+    subprocess.run([program, "publish", "-f", home, "--as", "x0"], input=b"state", check=True)
+    subprocess.run([program, "leave", "-f", home], check=True)
+    agent.wait()
+    page.shows("#fleet", "guest (left)")
+    page.execute_script("location.hash = 'machine=guest'")
+    page.shows("#worker", "It has left the fleet")
+
+
+def test_picking_a_machine_fades_no_trouble(page, fleet):
+    fleet.workers[4].kill()
+    page.shows("#silent", "w4 m1 crashed")
+    page.execute_script("location.hash = 'machine=m0'")
+    page.has("#fleet .faded", 2)
+    assert page.execute_script(OPACITY, page.one("#fleet a[href$='=w4']")) == 1
+    assert page.execute_script(OPACITY, page.one("#fleet a[href$='=w11']")) < 0.5
 
 
 def test_a_lost_machine_and_its_return(page, fleet):

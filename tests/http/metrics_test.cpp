@@ -178,7 +178,7 @@ TEST(Metrics, CoverWhatTheAlertsRead) {
 }
 
 TEST(Metrics, AndAlertsAreAllDocumented) {
-  const std::string manual = source_file("docs/monitoring.md");
+  const std::string manual = source_file("docs/reference/monitoring.md");
   for (const auto& names : {captures(get(busy_agent(), "/metrics").body, R"(# TYPE (\w+))"),
                             captures(source_file("ops/alerts.yml"), R"(- alert: (\w+))")}) {
     ASSERT_FALSE(names.empty());

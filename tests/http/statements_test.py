@@ -62,7 +62,8 @@ def test_slow_messages_show_on_their_worker(page, server):
     page.get(server.url + "#worker=worker-8")
     page.shows("#worker h2", "held up")
     page.shows("#worker", "the reader 69% 525 ms")
-    assert (page.one("#total-held").text, page.count("#fleet .held_up")) == ("2", 2)
+    # The third is worker-7, whose saves wait.
+    assert (page.one("#total-held").text, page.count("#fleet .held_up")) == ("3", 3)
 
 
 def test_an_unreliable_ranking_is_marked(page, server):
@@ -137,7 +138,7 @@ def test_a_readers_row_gives_no_age_that_reads_as_that_of_the_read(page, server)
 
 def test_no_age_looks_short(page, server):
     ages = [999, 1001, 10_400, 109_000, 121_000, 7_200_001]
-    expected = ["999 ms", "1.1 s", "11 s", "109 s", "3 min", "2.1 h"]
+    expected = ["999 ms", "1.1 s", "11 s", "109 s", "2.1 min", "2.1 h"]
     assert page.execute_async_script(DURATIONS, ages) == expected
 
 
@@ -170,3 +171,38 @@ def test_the_heat_map_of_a_fleet_with_no_workers_is_empty(page, server):
     server.order("retire 4000")
     page.shows("#matrix-scale", "no workers")
     assert page.hue(0.5, 0.5) == "blank"
+
+
+def test_a_worker_that_retires_under_its_panel_leaves_the_page_current(page, server):
+    page.get(server.url + "#worker=worker-8")
+    page.shows("#worker h2", "worker-8")
+    page.execute_script(
+        """const fetch = window.fetch;
+        window.fetch = (url, options) => fetch(url.replace("worker-8", "retired"), options);"""
+    )
+    page.shows("#worker", "The fleet has no worker named worker-8")
+    assert "stale" not in page.title
+
+
+def test_the_heat_map_stays_zoomed_when_the_fleet_changes(page, server):
+    server.order("retire 3800")
+    page.shows("#matrix-scale", "200 × 200")
+    page.execute_async_script(
+        'import("/matrix.js").then(({ zoom }) => arguments[0](zoom(0.25, { x: 0, y: 0 })))'
+    )
+    page.shows("#matrix-scale", "50 × 50")
+    server.order("retire 3799")
+    page.has("#fleet a", 201)
+    page.execute_async_script(
+        """import("/matrix.js").then(({ refreshMatrix }) => refreshMatrix())
+          .then(() => requestAnimationFrame(arguments[0]))"""
+    )
+    assert "50 × 50" in page.one("#matrix-scale").text
+
+
+def test_a_picked_machine_comes_into_view_and_escape_lets_it_go(phone, server):
+    phone.get(server.url + "#machine=host-2")
+    phone.shows("#worker h2", "host-2")
+    phone.until(lambda: phone.is_in_view("#worker h2"), "the panel in view")
+    phone.one("body").send_keys(Keys.ESCAPE)
+    phone.has("#fleet .faded", 0)

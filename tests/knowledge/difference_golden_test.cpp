@@ -1,4 +1,5 @@
-// Pins the bytes of docs/formats/difference.md. A change here is a new version of the wire format.
+// Pins the bytes of docs/internals/formats/difference.md. A change here is a new version of the
+// wire format.
 #include "stream.hpp"
 
 namespace hearsay::test {

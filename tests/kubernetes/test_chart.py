@@ -2,13 +2,16 @@
 
 import itertools
 import json
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from pods import Pod, eventually, sh
 
 INSTALL = "helm install hearsay ops/kubernetes/chart --set image=hearsay"
+LONG = "node." * 49  # Names that differ only past the 63 characters of a machine's.
 
 
 def test_the_server_refuses_a_bad_manifest(cluster):
@@ -19,6 +22,52 @@ def test_the_server_refuses_a_bad_manifest(cluster):
         )
     with pytest.raises(AssertionError, match="set image"):
         sh("helm template ops/kubernetes/chart")
+
+
+@pytest.mark.parametrize("part", ["agents", "witnesses"])
+def test_the_resources_reach_the_pods(part):
+    line = INSTALL.replace("install", "template") + f" --set {part}.resources.requests.cpu=321m"
+    assert "321m" in sh(line)
+
+
+def test_the_witnesses_have_names_and_pods_before_any_is_ready():
+    manifest = sh(INSTALL.replace("install", "template"))
+    manual = Path("docs/reference/operations.md").read_text()
+    for setting in ("publishNotReadyAddresses: true", "podManagementPolicy: Parallel"):
+        assert setting in manifest and setting in manual
+
+
+def test_the_manuals_way_to_remove_a_node_ends_its_pods_and_starts_no_others(cluster):
+    def pods():
+        listed = json.loads(sh("kubectl get pods -n removal -o json"))["items"]
+        return [pod["metadata"] for pod in listed]
+
+    def create(**fields):
+        sh(f"echo '{json.dumps({'apiVersion': 'v1', **fields})}' | kubectl create -n removal -f -")
+
+    sh("kubectl create namespace removal; kubectl create serviceaccount default -n removal")
+    sh(INSTALL.replace("install", "template") + " | kubectl apply -n removal -f -")
+    sh("kubectl apply -n removal -f ops/kubernetes/workers/in-place.yaml")
+    create(kind="Node", metadata={"name": "old"})
+    sh("kubectl taint node old node.kubernetes.io/not-ready-")
+    controllers = sh(
+        "kube-controller-manager --kubeconfig $KUBECONFIG --leader-elect=false --secure-port 0 "
+        "--controllers daemonset,taint-eviction-controller >$HOME/controllers.log 2>&1 & echo $!"
+    )
+    try:
+        eventually(lambda: len(pods()) == 2)
+        for pod in pods():
+            create(kind="Binding", metadata={"name": pod["name"]}, target={"name": "old"})
+        # The second is what the node controller would do.
+        sh("kubectl drain old --ignore-daemonsets")
+        sh("kubectl taint node old node.kubernetes.io/unschedulable:NoSchedule")
+        manual = Path("docs/reference/kubernetes.md").read_text()
+        sh(re.search(r"Remove a node .*?`(.*?)`", manual)[1].replace("NODE", "old"))
+        eventually(lambda: all("deletionTimestamp" in pod for pod in pods()))
+        wanted = "kubectl get daemonsets -n removal -o jsonpath={..desiredNumberScheduled}"
+        eventually(lambda: sh(wanted) == "0 0")
+    finally:
+        sh(f"kill {controllers}")
 
 
 def add_node(cluster, node, pool):
@@ -59,7 +108,7 @@ def test_no_message_is_lost(cluster):
 
     template = cluster.get("statefulset", "hearsay")
     witnesses = [Pod(cluster, template, f"hearsay-{number}", "lasting") for number in range(5)]
-    first_agent, sender = add_node(cluster, "first.internal", "a")
+    first_agent, sender = add_node(cluster, LONG + "first", "a")
     agent, collector = add_node(cluster, "second.internal", "a")
     shard = Pod(cluster, cluster.get("statefulset", "shard"), "shard-0", agent.node).ready()
     names, stop = (collector.name, shard.name), threading.Event()
@@ -68,7 +117,7 @@ def test_no_message_is_lost(cluster):
     with ThreadPoolExecutor() as threads:
         sending = threads.submit(send_until, stop, sender, names)
         try:
-            spot_agent, spot_collector = add_node(cluster, "spot.internal", "spot")
+            spot_agent, spot_collector = add_node(cluster, LONG + "spot", "spot")
             eventually(lambda: hears(witnesses[0]) == (8, 8))
 
             witnesses = [witness.replace() for witness in witnesses]

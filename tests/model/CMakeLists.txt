@@ -43,9 +43,13 @@ search_test(record HoldsForAReader holds READER=1 ROUNDS=1)
 search_test(record HoldsAcrossAnAdmission holds WITNESSES=3 LOST=1 ENTRIES=2)
 search_test(record HoldsAcrossANewSeat holds WITNESSES=3 MACHINES=4 SEATS=1 DISKS=3 ENTRIES=2)
 search_test(record HoldsAcrossALostSeat holds WITNESSES=4 SEATS=-1 DISKS=3 ENTRIES=2 LOST=1)
+search_test(record HoldsWithOneSidelined holds ONE_IS_SIDELINED WITNESSES=4 READER=1)
+search_test(record NeedsToBreakTies fails ANY_HALF_WILL_DO WITNESSES=4)
 search_test(record NeedsLives fails DISKS_ARE_TRUSTED LOST=1)
 search_test(record NeedsAdmission fails CATCH_UP_IS_ENOUGH LOST=1)
 search_test(record NeedsEveryDoubtfulWitness fails ALL_BUT_ONE)
+search_test(record HoldsWithAllButOneOfSix holds WITNESSES=6 READER=1 ROUNDS=1)
+search_test(record NeedsSixOfSeven fails ALL_BUT_ONE WITNESSES=7 READER=1 ROUNDS=1)
 search_test(record NeedsLivesForNewSeats fails
   NEW_SEATS_ARE_TRUSTED WITNESSES=4 MACHINES=5 SEATS=1 ENTRIES=2 READER=1 LOST=1)
 search_test(record NeedsTheUnseatedToRemember fails THE_UNSEATED_FORGET SEATS=-1 ENTRIES=2 LIVES=1)
@@ -53,11 +57,16 @@ search_test(record NeedsThreeForEveryAnswer fails ONLY_DECISIONS_NEED_THREE WITN
 search_test(record CanForkIfThreeDisksAreLost fails LOST=3)
 search_test(record CanForkIfTwoOfThreeAre fails WITNESSES=3)
 
+search_test(growth Holds holds)
+foreach(flag CLAIMS_ARE_IGNORED ANY_THREE_ARE_THE_SAME)
+  search_test(growth FailsWith.${flag} fails ${flag})
+endforeach()
+
 search_test(sets HoldAcrossABoot holds BOOTS=1)
 search_test(sets HoldWithTwoLostDisks holds MACHINES=3 BOOTS=2)
 search_test(sets HoldWhenChangesRace holds MACHINES=3 CHANGES=2 BOOTS=0)
 search_test(sets FailWith.NO_COMPARE fails NO_COMPARE CHANGES=2 BOOTS=0)
-foreach(flag DISKS_ARE_TRUSTED TWO_DISKS_ARE_ENOUGH NO_SEAL TWO_OPEN_ARE_ENOUGH
+foreach(flag DISKS_ARE_TRUSTED TWO_DISKS_ARE_ENOUGH NO_SEAL TWO_DISKS_SEAL TWO_OPEN_ARE_ENOUGH
     WITNESSES_ARE_NOT_ASKED ANY_LIFE_MAY_JOIN DROP_BEFORE_ADMISSION LOST=3)
   search_test(sets FailWith.${flag} fails ${flag})
 endforeach()
@@ -69,4 +78,5 @@ foreach(flag A_REUSE_IS_NO_MOVE EARLIER_STAMPS_COUNT LATER_STAMPS_COUNT NO_REST
 endforeach()
 
 # Only so that clang-tidy knows their flags.
-add_library(hearsay_models OBJECT EXCLUDE_FROM_ALL record.cpp reuse.cpp sets.cpp)
+add_library(hearsay_models OBJECT EXCLUDE_FROM_ALL growth.cpp record.cpp reuse.cpp sets.cpp)
+set_target_properties(hearsay_models PROPERTIES UNITY_BUILD OFF)

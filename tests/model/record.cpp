@@ -49,6 +49,7 @@ struct Machine {
   u8 votes[ROUNDS + 1];  // In each round's present phase. The last is the reader's.
   u8 admits[ROUNDS];     // The life that the round's own value would name.
   u8 first_seat;
+  u8 is_sidelined;
   u8 toggles[ROUNDS];  // Whether the round's own value would change its seat.
 };
 struct Round {
@@ -95,7 +96,15 @@ struct State {
 #ifdef ALL_BUT_ONE
     ++all;
 #endif
-    return (2 * sure > seats && all >= disks) || all >= seats;
+#ifdef ONE_IS_SIDELINED
+    int in_play = 0;
+    for (const Machine& one : machines) in_play += one.votes[round] == kNamed && !one.is_sidelined;
+    if (2 * in_play == seats && 2 * all > seats) return true;
+#endif
+#ifdef ANY_HALF_WILL_DO
+    if (2 * sure == seats && 2 * all > seats) return true;
+#endif
+    return (2 * sure > seats && all >= disks) || all >= seats || all + (seats / 2 + 1) - seats >= 3;
   }
   void clear_votes(int round) {
     for (Machine& one : machines) one.votes[round] = kNone;
@@ -252,5 +261,8 @@ int main() {
   State first{};
   for (Machine& machine : first.machines) machine.copies[0].life = machine.last_life = 1;
   for (int m = 0; m < WITNESSES; ++m) first.machines[m].first_seat = 1;
+#ifdef ONE_IS_SIDELINED
+  first.machines[0].is_sidelined = 1;
+#endif
   return Search<State>::run(first);
 }

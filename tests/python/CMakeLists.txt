@@ -16,10 +16,10 @@ function(add_python_tests prefix)
   foreach(file IN LISTS files)
     cmake_path(GET file STEM name)
     add_test(NAME ${prefix}.${name} COMMAND ${ARGN} -q -p no:cacheprovider ${file})
-    set_tests_properties(${prefix}.${name} PROPERTIES ENVIRONMENT "${environment}")
+    set_tests_properties(${prefix}.${name} PROPERTIES ENVIRONMENT "${environment}" COST 100)
   endforeach()
   # It starts an interpreter for each of 150 rows.
-  set_tests_properties(${prefix}.test_endings PROPERTIES TIMEOUT 1800 COST 1000)
+  set_tests_properties(${prefix}.test_endings PROPERTIES TIMEOUT 1800 COST 100000)
 endfunction()
 
 add_python_tests(python ${PYTEST})

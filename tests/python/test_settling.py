@@ -96,6 +96,16 @@ async def test_a_task_that_forgets_to_settle_is_told_too(fleet, w0):
     assert fates(w0) == [Fate.UNKNOWN]
 
 
+@in_event_loop
+async def test_a_task_that_fails_before_it_has_waited_ends_its_worker(fleet, w0):
+    with pytest.raises(LookupError):
+        async with AsyncWorker(fleet, "w1") as worker:
+            w0.send(1, b"")
+            eventually(worker.try_receive)
+            raise LookupError
+    assert fates(w0) == [Fate.UNKNOWN]
+
+
 @pytest.mark.parametrize("mode", Confirm)
 def test_a_close_ends_the_worker_and_then_says_what_to_add(w0, open_worker, mode):
     with pytest.raises(Unsettled, match=WHAT_TO_ADD), open_worker("w1", confirm=mode) as worker:

@@ -9,7 +9,7 @@ import threading
 import time
 
 import pytest
-from conftest import PATIENCE
+from conftest import PATIENCE, eventually
 
 import hearsay
 
@@ -89,3 +89,56 @@ def test_opening_while_the_agent_has_just_stalled(fleet_file):
             assert any(ends_promptly() for _ in range(10))  # A busy host may hold up any one.
         finally:
             agent.kill()
+
+
+@pytest.fixture
+def agent_process(fleet_file):
+    command = [os.environ["HEARSAY_PROGRAM"], "agent", "-f", fleet_file, "-m", "m0"]
+    with hearsay.Agent(fleet_file, "m1"), subprocess.Popen(command) as agent:
+        yield agent
+        agent.kill()
+
+
+@contextlib.contextmanager
+def paused(process):
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("wish", ["join", "enter_group", "leave_group"])
+def test_awaiting_a_change_of_the_fleet(fleet_file, agent_process, wish):
+    w0 = hearsay.Worker(fleet_file, "w0", group="g", timeout=PATIENCE)
+    call = {
+        "join": lambda: hearsay.Worker(fleet_file, f"new{time.time_ns()}", join=True),
+        "enter_group": lambda: hearsay.Worker(fleet_file, "w2", group=f"g{time.time_ns()}"),
+        "leave_group": w0.leave_group,
+    }[wish]
+
+    def ends_promptly():
+        eventually(lambda: w0.coverage().reliable)
+        with paused(agent_process), pytest.raises(KeyboardInterrupt), interrupted():
+            began = time.monotonic()
+            call()
+        return time.monotonic() - began < 0.3
+
+    assert any(ends_promptly() for _ in range(10))  # A busy host may hold up any one.
+
+
+def test_a_harmless_signal_costs_an_open_no_incarnation(fleet_file, agent_process):
+    def open_and_close():
+        with hearsay.Worker(fleet_file, "w0", timeout=PATIENCE) as worker:
+            return worker.incarnation
+
+    first = open_and_close()
+    previous = signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+    try:
+        incarnations = [open_and_close() for _ in range(200)]
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous)
+    assert incarnations[-1] - first == len(incarnations)

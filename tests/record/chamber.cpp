@@ -18,7 +18,7 @@ Member::Member(Chamber& chamber, MachineId machine)
 const RecordTuning& Member::tuning() const { return chamber_.tuning; }
 Time Member::now() const { return chamber_.timeline.now(); }
 std::uint64_t Member::random() { return chamber_.timeline.random.next(); }
-const Fleet& Member::file() const { return chamber_.file; }
+const Fleet& Member::file() const { return own_file ? *own_file : chamber_.file; }
 
 void Member::start() {
   if (runs()) return;
@@ -29,7 +29,10 @@ void Member::start() {
   }
   const auto stored = load_record_file(disk.record().fleet_record.bytes(), file().id);
   if (!stored && chamber_.is_honest) violate("malformed", "{}", stored.error().message());
-  keeper = std::make_unique<Keeper>(*this, stored.value_or(StoredRecord()));
+  StoredRecord found = stored.value_or(StoredRecord());
+  found.has_strays |= has_strays;
+  keeper = std::make_unique<Keeper>(*this, std::move(found));
+  if (!has_joinable_file && !file().is_joinable()) keeper->note_novelty();
   const auto notice = [this](const RecordNews&) {
     if (chamber_.is_honest) chamber_.chronicle.notice(record());
   };
@@ -107,7 +110,8 @@ void Member::store(const StoreJob& job, Stores::Then then) {
   interrupt_store_ = [this, kept] {
     if (random() % 2 == 0) disk.store_without_sync(kept());
   };
-  const Time latency = chamber_.timeline.random.spread(disk_latency / 8, disk_latency);
+  const Time latency =
+      least_disk_latency + chamber_.timeline.random.spread(disk_latency / 8, disk_latency);
   chamber_.timeline.after(latency, [this, kept, then = std::move(then), deaths = deaths_] {
     if (deaths != deaths_) return;
     is_disk_failing ? interrupt_store_() : disk.store_and_sync(kept());

@@ -31,8 +31,13 @@ class Member final : public consensus::Surroundings {
   std::unique_ptr<consensus::Keeper> keeper;
   bool is_disk_failing = false;
   Time disk_latency = 2 * kMillisecond;
-  Time lag = 0;            // Added to each word that it is sent.
-  MachineList overlooked;  // It takes these for out of reach, though words pass.
+  Time least_disk_latency = 0;
+  Time lag = 0;                   // Added to each word that it is sent.
+  MachineList overlooked;         // It takes these for out of reach, though words pass.
+  std::vector<MachineId> listed;  // The first three in service by its own file, if that matters.
+  std::optional<Fleet> own_file;  // If not the chamber's.
+  bool has_strays = false;
+  bool has_joinable_file = false;
   std::vector<Chronicle::Asked> asked;
   std::vector<std::string> warnings;
 
@@ -43,8 +48,12 @@ class Member final : public consensus::Surroundings {
   [[nodiscard]] Time now() const override;
   std::uint64_t random() override;
   void warn(std::string_view line) override { warnings.emplace_back(line); }
+  [[nodiscard]] std::span<const MachineId> first_listed() const override { return listed; }
+  [[nodiscard]] bool is_joinable() const override { return has_joinable_file; }
   [[nodiscard]] const Fleet& file() const override;
-  [[nodiscard]] bool may_keep_strays(const MachineEntry&) const override { return true; }
+  [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override {
+    return !machine.written_off;
+  }
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;
   void send(MachineId machine, const consensus::Word& word) override;
   void tell(LinkId link, const consensus::Tidings& tidings) override;

@@ -166,6 +166,45 @@ TEST_F(RecordChanges, ANewLineageLooksForCopiesOnEveryMachineThatMayHaveThem) {
   EXPECT_EQ(reason(AdmitLife{1, {.epoch = 10}}), "");
 }
 
+class UpgradedRecord : public RecordChanges {
+ protected:
+  UpgradedRecord() {
+    for (MachineId id = 0; id < 4; ++id)
+      reasons({Settle{{id, 1}, std::vector<WorkerId>(id < 2 ? 1 : 0, kUnlisted), true}});
+    for (const RecordedWorker& worker : record.workers) {
+      EXPECT_TRUE(worker.set.is_scattered()) << "one old copy shows that any may have some";
+      reasons({ReplaceSet{worker.id, worker.set.term, first_set().members}});
+    }
+  }
+  std::vector<MachineId> set_of_new(WorkerId id) {
+    EXPECT_EQ(reason(AddWorker{make_worker(id, 0)}), "");
+    return record.members_of(record.workers.find(id)->set);
+  }
+
+  static constexpr WorkerId kUnlisted = 1;
+};
+
+TEST_F(UpgradedRecord, KeepsTheIdsOfOwnerlessCopiesForTheFile) {
+  ASSERT_EQ(reason(AddWorker{{.joined = true, .name = "joiner"}, true}), "");
+  EXPECT_EQ(record.workers.find("joiner")->id, 3);
+  EXPECT_EQ(record.workers.find("joiner")->set.term, 0);
+  EXPECT_EQ(set_of_new(kUnlisted), (std::vector<MachineId>{0, 1}));
+}
+
+TEST_F(UpgradedRecord, AsksAMachineThatAFileAddsUntilItHasSettled) {
+  ASSERT_EQ(reason(AddMachine{make_machine(4)}), "");
+  EXPECT_EQ(set_of_new(10), (std::vector<MachineId>{0, 1, 4}));
+  ASSERT_EQ(reason(AdmitLife{4, {.epoch = 10}, 1}), "");
+  ASSERT_EQ(reason(Settle{{4, record.entry}, {}, true}), "");
+  EXPECT_EQ(set_of_new(11), std::vector<MachineId>());
+}
+
+TEST_F(UpgradedRecord, AsksNoMachineThatRetiredWithoutEverStarting) {
+  ASSERT_EQ(reason(AddMachine{make_machine(4)}), "");
+  ASSERT_EQ(reason(retirement(4)), "");
+  EXPECT_EQ(set_of_new(10), std::vector<MachineId>());
+}
+
 class Turnover : public RecordChanges {
  protected:
   static AddWorker joining(const std::string& name, MachineId machine = 0) {
@@ -210,6 +249,25 @@ TEST_F(Turnover, ReusesTheIdThatHasRestedLongest) {
   EXPECT_EQ(reason(joining("w0")), "worker w0 is retired");
 }
 
+TEST_F(Turnover, AnEntryOfTheFirstFormatKeepsItsLimits) {
+  const WorkerId id = join("a");
+  EditWorker edit{record.entry, record.workers.find("a")->as_listed()};
+  edit.worker.moves = 511;
+  ASSERT_EQ(reason(edit), "");
+  ASSERT_EQ(reason(retiring("a")), "");
+  rest();
+  EditWorker far = move_to(1);
+  far.worker.moves = 1024;
+  for (const std::uint32_t format : {1, 2}) {
+    FleetRecord next = record;
+    const RecordEntry entry{next.entry + 1, next.mark, 1, {{0, joining("b")}, {0, far}}, format};
+    const auto refusals =
+        apply_entry(next, *consensus::decode_entry(consensus::encode(entry))).refusals;
+    EXPECT_EQ(next.workers.find("b")->id == id, format != 1);
+    EXPECT_EQ(refusals[1].has_value(), format == 1);
+  }
+}
+
 TEST_F(Turnover, KeepsWhatStateDependsOn) {
   ASSERT_EQ(reason(first_set()), "");
   EXPECT_EQ(reason(retiring("w0")), "worker w0 may have saved state meanwhile");
@@ -252,8 +310,7 @@ TEST_F(Turnover, StaysSmallThrough100000NamesAnd10000Machines) {
     rest();
   }
   EXPECT_EQ(record.machines.size(), 4U + 10);
-  // An id serves 512 workers.
-  EXPECT_EQ(record.workers.size(), 3U + 200);
+  EXPECT_EQ(record.workers.size(), 3U + 100);
 }
 
 }  // namespace

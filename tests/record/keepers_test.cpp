@@ -1,63 +1,10 @@
 // Staged histories of the record's keepers.
-#include <gtest/gtest.h>
-
-#include "record/chamber.hpp"
-#include "sim/world/site.hpp"
+#include "record/settled.hpp"
 
 namespace hearsay::sim {
 namespace {
 
 using enum ChangeOutcome::Kind;
-using Indices = std::vector<std::size_t>;
-
-class Settled : public Chamber {
- public:
-  explicit Settled(std::size_t machines) : Settled(make_fleet(machines, machines)) {}
-  explicit Settled(Fleet fleet) : Chamber(std::move(fleet)) {
-    EXPECT_TRUE(settle());
-    timeline.run_for(kSecond);
-  }
-
-  bool decides(std::size_t index) { return propose(index, NoChange()).kind == made; }
-  void switch_off(const Indices& indices) {
-    for (const std::size_t index : indices) members[index].lose_power();
-  }
-  void switch_on(const Indices& indices) {
-    for (const std::size_t index : indices) members[index].start();
-  }
-  void empty(const Indices& indices) {
-    switch_off(indices);
-    for (const std::size_t index : indices) members[index].disk.restore({});
-    switch_on(indices);
-  }
-  EditMachine edit_of(MachineId id, const std::function<void(MachineEntry&)>& change) {
-    const RecordedMachine& machine = *members[0].record().machines.find(id);
-    EditMachine edit{machine.revision, machine.as_listed()};
-    change(edit.machine);
-    return edit;
-  }
-  EditMachine write_off(MachineId id) {
-    chronicle.write_off(id);
-    return edit_of(id, [](MachineEntry& machine) { machine.retired = machine.written_off = true; });
-  }
-  bool seats(const MachineList& witnesses, Time limit = 10 * kSecond) {
-    return run_until([&] { return members[*witnesses.begin()].record().witnesses == witnesses; },
-                     limit);
-  }
-  [[nodiscard]] bool has_warned_of(std::string_view text) const {
-    return std::ranges::any_of(members, [&](const Member& member) {
-      return std::ranges::any_of(member.warnings, [&](const std::string& line) {
-        return line.find(text) != std::string::npos;
-      });
-    });
-  }
-};
-
-Fleet with_witnesses(std::size_t machines, std::size_t witnesses) {
-  Fleet fleet = make_fleet(machines, 1);
-  for (MachineEntry& machine : fleet.machines) machine.witness = machine.id < witnesses;
-  return fleet;
-}
 
 TEST(RecordKeepers, FoundTheFleetFromItsFile) {
   Settled fleet(7);
@@ -247,6 +194,25 @@ TEST(RecordKeepers, AnAgentKnowsThatItsRecordHasGoneBack) {
   fleet[6].start();
   EXPECT_TRUE(fleet[6].keeper->has_regressed());
   fleet.heal();
+  EXPECT_TRUE(fleet.run_until([&] { return !fleet[6].keeper->has_regressed(); }));
+}
+
+TEST(RecordKeepers, NobodyWaitsForEntriesThatEveryWitnessHasLost) {
+  Settled fleet(7);
+  fleet.timeline.run_for(10 * kSecond);
+  const Indices others{0, 1, 2, 3, 4, 5};
+  std::vector<RecordFiles> earlier;
+  earlier.reserve(fleet.members.size());
+  for (const Member& member : fleet.members) earlier.push_back(member.disk);
+  fleet[6].is_disk_failing = true;
+  for (int count = 0; count < 30; ++count) ASSERT_TRUE(fleet.decides(6));
+  fleet[6].kill();
+  fleet[6].is_disk_failing = false;
+  fleet.switch_off(others);
+  for (Member& member : fleet.members) member.disk.restore(earlier[member.index].backups().back());
+  fleet.switch_on(others);
+  fleet[6].start();
+  ASSERT_TRUE(fleet[6].keeper->has_regressed());
   EXPECT_TRUE(fleet.run_until([&] { return !fleet[6].keeper->has_regressed(); }));
 }
 

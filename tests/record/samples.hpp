@@ -13,13 +13,18 @@ inline std::vector<RecordEntry> sample_entries() {
   gone.retired = gone.written_off = true;
   const WorkerEntry worker{.id = 300, .name = "w", .machine = 1};
   const WorkerEntry moved{.id = 300, .name = "w", .machine = 0, .moves = 2, .optional = true};
+  const WorkerEntry joiner{.id = 301, .joined = true, .name = "j"};
+  const WorkerEntry late{.name = "first", .moves = kFirstLateMoves};
   const std::vector<std::vector<RecordChange>> changes{
       {FoundFleet{0x11, {alpha}, {{.name = "first"}}, {0}, {0}}, AdmitLife{0, {5, 6, 7}, 0xd1}},
       {AddMachine{beta, true}, AddWorker{worker}, AdmitLife{1, {8, 9}, 0xd2},
        ChangeWitness{1, 1, true}},
-      {EditWorker{2, moved}, ReplaceSet{300, 0, {{0, 1}, {1, 2}}, {{0, 1}}, 2}, NoChange()},
-      {ReleaseWorker{300, 2, {1, 2}}, EditMachine{2, gone}, DeclareLevel{0, 7}, DeclareLevel{1, 7},
-       RaiseLevel{7}}};
+      {EditWorker{2, moved}, ReplaceSet{300, 2, {{0, 1}, {1, 2}}, {{0, 1}}, 2}, NoChange(),
+       AddWorker{joiner}},
+      {ReleaseWorker{300, 2, {1, 2}}, EditMachine{2, gone}, DeclareLevel{0, 8}, DeclareLevel{1, 8},
+       RaiseLevel{8}, AskLevels(), EditWorker{1, late}, ExtendStay{0, kFirstLateMoves, 9},
+       Sideline{1}, ReportDisk{{0, 1}, 0}, Settle{{0, 1}, {5}, true}, YieldSeat{{0, 1}},
+       HandBackWorker{301, 3, 1}, ExpectAbsence{{0, 1}, true}}};
   std::vector<RecordEntry> entries;
   for (const std::vector<RecordChange>& batch : changes) {
     const std::uint64_t count = entries.size();
@@ -54,7 +59,7 @@ inline std::vector<Tidings> sample_tidings(const FleetRecord& record) {
   FleetRecord after = record;
   apply_entry(after, next);
   const Blob snapshot = encode(after);
-  return {Position{after.entry, after.lineage, after.mark}, Pull{1, record.entry, 20},
+  return {position_of(after), Pull{1, record.entry, 20},
           Part{after.entry, snapshot.size(), 0, snapshot}, Entries{{{encode(next)}}},
           Drafted{{{0xd1}, {0xd2}}}};
 }

@@ -33,7 +33,7 @@ class Turmoil {
     timeline_.tracing = tracing;
   }
 
-  void run() {
+  void run(bool has_blackouts) {
     chamber_.longest_delay = random_.spread(1, 400) * kMillisecond;
     chamber_.loss_percent = random_.pick({0, 0, 2, 20});
     const Time gap = random_.spread(10, 400) * kMillisecond;
@@ -41,6 +41,7 @@ class Turmoil {
       timeline_.run_for(random_.between(0, gap));
       Member& member = random_.pick(chamber_.members);
       random_.one_in(3) ? strike(member) : use(member);
+      if (has_blackouts && random_.one_in(40)) black_out();
       note_if_repaired();
     }
     heal();
@@ -109,6 +110,14 @@ class Turmoil {
         return chamber_.cut(member, other);
       default:
         return mend();
+    }
+  }
+
+  void black_out() {
+    for (Member& member : chamber_.members) member.lose_power();
+    for (int count = 0; count < 2; ++count) lose_disk(random_.pick(chamber_.members));
+    for (Member& member : chamber_.members) {
+      if (!random_.one_in(5)) member.start();
     }
   }
 
@@ -182,22 +191,32 @@ class Turmoil {
   std::map<std::string, bool> outcomes_;
 };
 
-TEST(RecordTurmoil, LeavesOneHistoryAndGoesOn) {
+void run_seeds(std::uint64_t count, const std::function<Fleet(Random&)>& draw, bool has_blackouts) {
   std::uint64_t first = 1;
-  std::uint64_t count = 1500;
 #ifdef HEARSAY_SANITIZED
-  count = 50;
+  count /= 30;
 #endif
   if (const char* seeds = std::getenv("HEARSAY_SEEDS")) std::istringstream(seeds) >> first >> count;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
       Random random(~seed);
-      const Fleet fleet = draw_fleet(random);
-      Turmoil(seed, fleet, draw_record_tuning(random), count == 1).run();
+      const Fleet fleet = draw(random);
+      Turmoil(seed, fleet, draw_record_tuning(random), count == 1).run(has_blackouts);
     } catch (const Violation& violation) {
       FAIL() << "seed " << seed << ": " << violation.check << ": " << violation.what();
     }
   }
+}
+
+TEST(RecordTurmoil, LeavesOneHistoryAndGoesOn) { run_seeds(1500, draw_fleet, false); }
+
+TEST(RecordTurmoil, SoDoBlackoutsAmongManyWitnesses) {
+  const auto draw = [](Random& random) {
+    Fleet fleet = make_fleet(random.pick({6, 6, 7, 7, 8}), 4);
+    for (MachineEntry& machine : fleet.machines) machine.witness = true;
+    return fleet;
+  };
+  run_seeds(300, draw, true);
 }
 
 }  // namespace

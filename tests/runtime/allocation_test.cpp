@@ -1,4 +1,5 @@
 // Its own program, since it replaces operator new.
+#include <execinfo.h>
 #include <hearsay/hearsay.h>
 
 #include <cstdlib>
@@ -9,17 +10,24 @@ namespace {
 constexpr std::size_t kUnlimited = SIZE_MAX;
 thread_local std::size_t allocations = 0;
 thread_local std::size_t allocation_limit = kUnlimited;
+thread_local bool none_is_due = false;
+
+void count_allocation() {
+  if (allocations >= allocation_limit) throw std::bad_alloc();
+  ++allocations;
+  // One that is rare may never be seen again.
+  if (std::array<void*, 20> callers{}; std::exchange(none_is_due, false))
+    backtrace_symbols_fd(callers.data(), backtrace(callers.data(), callers.size()), STDERR_FILENO);
+}
 }  // namespace
 
 [[gnu::noinline]] void* operator new(std::size_t bytes) {
-  if (allocations >= allocation_limit) throw std::bad_alloc();
-  ++allocations;
+  count_allocation();
   return std::malloc(std::max<std::size_t>(bytes, 1));
 }
 // Memory resources ask in this way.
 [[gnu::noinline]] void* operator new(std::size_t bytes, std::align_val_t alignment) {
-  if (allocations >= allocation_limit) throw std::bad_alloc();
-  ++allocations;
+  count_allocation();
   const auto step = static_cast<std::size_t>(alignment);
   return std::aligned_alloc(step, (bytes / step + 1) * step);
 }
@@ -38,6 +46,7 @@ TEST(Allocation, NoneWhileSendingReceivingRefusingOrAsking) {
 
   const std::size_t before = allocations;
   bool all_well = true;
+  none_is_due = true;
   for (std::size_t round = 0; round < 3000; ++round) {
     const Bytes bytes = as_bytes(payload).first(round % 500 == 0 ? payload.size() : round);
     all_well &= a->try_send(1, bytes) && a->send(1, bytes, patiently());
@@ -52,12 +61,24 @@ TEST(Allocation, NoneWhileSendingReceivingRefusingOrAsking) {
     std::ignore = b->knows(0, 1);
     std::ignore = a->try_send(2, round % 10 == 0 ? as_bytes(payload) : bytes);
   }
+  none_is_due = false;
   EXPECT_EQ(allocations, before);
   EXPECT_TRUE(all_well);
   EXPECT_GT(a->stats().refused, 0U);
   // The counter does count.
   EXPECT_EQ(a->members().size(), 3U);
   EXPECT_GT(allocations, before);
+}
+
+TEST(Allocation, NoneForAQuestionOfAProgramThatHasOpenedManyFilesSince) {
+  const RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
+  const auto asker = fleet.open(0);
+  std::array<int, 700> files{};
+  for (int& file : files) file = dup(STDERR_FILENO);
+  const std::size_t before = allocations;
+  std::ignore = asker->knows(1, 0);
+  EXPECT_EQ(allocations, before);
+  for (const int file : files) EXPECT_EQ(close(file), 0);
 }
 
 TEST(Allocation, NoneInABurstNorWhenItsSpareMemoryGoesBack) {

@@ -338,15 +338,26 @@ TEST_F(LookingUp, SlowsDownWhileAMachineStaysAway) {
   EXPECT_EQ(dial_for(2 * kSecond), 4);
 }
 
-TEST_F(LookingUp, ForgetsAFailedAddressOnlyIfItsNameIsGone) {
+TEST_F(LookingUp, ForgetsAFailedAddressOnlyIfItsNameHasLongBeenGone) {
   dial_for(kSecond / 2);
   for (const int error : {EAI_AGAIN, EAI_NONAME}) {
     answer = fail(Errc::io, gai_strerror(error));
-    dial_for(kSecond / 2);
+    dial_for(610 * kSecond);
     EXPECT_EQ(book.addresses(name), last_known);
     book.note_failure(name, last_known.front());
   }
   EXPECT_TRUE(book.addresses(name).empty());
+}
+
+TEST_F(LookingUp, KeepsAnAddressThroughEachRestartInAnOutageThatLooksLikeADenial) {
+  dial_for(kSecond / 2);
+  answer = fail(Errc::io, gai_strerror(EAI_NONAME));
+  for (int restart = 0; restart < 3; ++restart) {
+    dial_for(300 * kSecond);
+    book.note_failure(name, last_known.front());
+    ASSERT_EQ(book.addresses(name), last_known);
+    book.note_success(name);
+  }
 }
 
 TEST(Connections, StayWhereTheyListenIfTheNewAddressIsTaken) {

@@ -1,4 +1,6 @@
 // `Worker::fd`.
+#include <sys/epoll.h>
+
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -67,17 +69,29 @@ TEST_F(Fd, AsksAnIdleLoopForCallsWithoutSpinning) {
   }));
 }
 
-// The alarm would hide a lost ring as a delay. But it comes only ten times a second, so a loop that
-// depended on it for even one message in a hundred would not get through these in time.
+// Leaves only the bell in a worker's descriptor, which is an epoll set.
+void remove_alarm(int fd) {
+  int removed = 0;
+  for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code closed_meanwhile;
+    if (std::filesystem::read_symlink(open, closed_meanwhile) == "anon_inode:[timerfd]" &&
+        epoll_ctl(fd, EPOLL_CTL_DEL, std::stoi(open.path().filename()), nullptr) == 0)
+      ++removed;
+  }
+  EXPECT_EQ(removed, 1);
+}
+
+// The alarm would hide a lost ring as a delay. Without it, a single one stops the loop for good.
 TEST_F(Fd, NeverStallsALoopThatReadsOneMessageAWakeUp) {
   constexpr int kCount = 100'000;
   constexpr int kWindow = 7;
-  const Deadline deadline = Clock::now() + 90s;
+  remove_alarm(a->fd());
+  remove_alarm(b->fd());
   const auto echo = [&](Worker& worker, WorkerId peer, int to_send) {
     const int fd = worker.fd();
     int fruitless = 0;
     for (int received = 0; received < kCount;) {
-      ASSERT_TRUE(readable(fd, 30s) && Clock::now() < deadline) << received;
+      ASSERT_TRUE(readable(fd, 30s)) << received;
       const auto message = worker.try_receive();
       if (!message) {
         ++fruitless;

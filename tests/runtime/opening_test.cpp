@@ -1,5 +1,6 @@
 // Starting agents, opening handles, and losing them to a fork or to missing files.
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <future>
@@ -154,6 +155,22 @@ TEST(Forking, GivesTheChildErrorsAndLeavesTheParentUnharmed) {
     return refused;
   })));
   pass(*a, *b);
+}
+
+TEST(Forking, LeavesAPayloadToTheParentAndItsCopyToTheChild) {
+  RunningFleet fleet({.machines = 1, .workers = 2});
+  const auto a = fleet.open(0);
+  const auto b = fleet.open(1);
+  send(*a, 1, "in hand");
+  const Message message = must(b->receive(patiently()));
+  const std::string copy(as_text(message.payload));
+  EXPECT_TRUE(succeeds(forked([&] {
+    const auto* payload = reinterpret_cast<const char*>(message.payload.data());
+    return syscall(SYS_faccessat, AT_FDCWD, payload, F_OK) != 0 && errno == EFAULT &&
+           copy == "in hand";
+  })));
+  EXPECT_EQ(as_text(message.payload), "in hand");
+  EXPECT_TRUE(b->confirm(message.id) && a->flush(patiently()));
 }
 
 TEST(Forking, KeepsNeitherTheParentsNameNorItsPorts) {

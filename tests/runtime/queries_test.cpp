@@ -140,6 +140,8 @@ TEST_F(Asking, AChannelThatRefusesSendsIsStuckUntilItsOutcomesAreRead) {
     EXPECT_EQ(code_of(a->flush(patiently())), Errc::undelivered);
   }
   EXPECT_EQ(code_of(a->try_send(1, {})), Errc::outcomes_unread);
+  // The status is empty until the agent first writes it.
+  ASSERT_TRUE(eventually([&] { return !observer->status().stuck_totals.empty(); }));
   ASSERT_TRUE(eventually([&] { return refused() == 1; }));
   const Status status = observer->status();
   EXPECT_EQ(status.stuck.at(0).receiver, 1);
@@ -246,20 +248,22 @@ TEST(Arena, IsReleasedOnlyOnceNoQuestionCanBeReadingIt) {
   const auto allocated = [&] {
     struct stat status {};
     EXPECT_EQ(stat(file.c_str(), &status), 0);
-    return status.st_blocks;
+    return status.st_blocks * 512;
   };
   EXPECT_FALSE(observer->knows(1, 0).stamp.known());
   EXPECT_FALSE(worker->knows(1, 0).stamp.known());
-  const auto before = allocated();
   const std::uint32_t limit = view.header->matrix_limit.load();
 
   fleet.edit([](Fleet& changed) { changed.settings.worker_memory = 14 << 20; });
   ASSERT_TRUE(fleet.logs("took up the changed fleet file"));
   ASSERT_LT(view.header->matrix_limit.load(), limit);
-  EXPECT_EQ(allocated(), before);
+  // Unused columns may have gone already. All of the spare arena's whole pages must be yet to go.
+  const auto held = allocated();
+  const auto spare = limit - view.header->matrix_limit.load() - 2 * sysconf(_SC_PAGESIZE);
+  ASSERT_GT(spare, 0);
   EXPECT_FALSE(observer->knows(1, 0).stamp.known());
   EXPECT_FALSE(worker->try_receive());
-  EXPECT_TRUE(eventually([&] { return allocated() < before; }));
+  EXPECT_TRUE(eventually([&] { return allocated() <= held - spare; }));
 }
 
 }  // namespace

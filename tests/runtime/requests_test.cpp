@@ -11,6 +11,15 @@ namespace {
 class Requesting : public testing::TestWithParam<std::size_t> {
  protected:
   MessageId ask() { return must(a->try_request(1, as_bytes("?"), patiently())); }
+  // Room comes back only with word from the receiver's agent, which may lag behind the receiver.
+  MessageId ask_once_there_is_room(WorkerId peer, Deadline deadline) {
+    Result<MessageId> sent;
+    std::ignore = eventually([&] {
+      sent = a->try_request(peer, as_bytes("?"), deadline);
+      return code_of(sent) != Errc::no_room;
+    });
+    return must(sent);
+  }
   void echo() {
     const Message request = must(b->receive(patiently(), From::urgent));
     must(b->reply(request.id, request.payload, patiently()));
@@ -105,6 +114,68 @@ TEST_P(Requesting, AReplyOutlivesItsSenderAndMakesTheDescriptorReadable) {
   EXPECT_TRUE(is_readable(fd, 20'000));
   const Reply reply = must(a->wait_for_reply(request));
   EXPECT_GE(a->knows(1), reply.stamp);
+}
+
+TEST_P(Requesting, NoneIsRefusedForOutcomesThatAreAllDelivered) {
+  MessageId last;
+  for (int round = 0; round < 400; ++round) {
+    std::vector<MessageId> requests;
+    for (int turn = 0; turn < 100; ++turn) {
+      last = must(a->send(1, {}, patiently(), {.urgent = true}));
+      requests.push_back(ask_once_there_is_room(1, patiently()));
+      if (turn % 50 != 49) continue;
+      for (int taken = 0; taken < 100; ++taken) consume(*b, patiently());
+    }
+    for (const MessageId& request : requests) a->cancel_request(request);
+  }
+  must(a->flush(patiently()));
+  const MessageId rejected = must(a->send(1, {}, patiently(), {.urgent = true}));
+  must(b->reject(must(b->receive(patiently())).id));
+  const MessageId after = must(a->send(1, {}, patiently(), {.urgent = true}));
+  consume(*b, patiently());
+  EXPECT_EQ(code_of(a->flush(patiently())), Errc::undelivered);
+
+  const std::vector<Outcome> outcomes = a->outcomes();
+  ASSERT_GT(outcomes.size(), 2);
+  std::uint64_t next = 1;
+  for (const Outcome& outcome : std::span(outcomes).first(outcomes.size() - 2)) {
+    ASSERT_EQ(std::pair(outcome.first.number, outcome.fate), std::pair(next, Fate::delivered));
+    next = outcome.last.number + 2;
+  }
+  EXPECT_EQ(next, last.number + 2);
+  EXPECT_EQ(outcomes.end()[-2], (Outcome{rejected, rejected, Fate::unknown}));
+  EXPECT_EQ(outcomes.back(), (Outcome{after, after, Fate::delivered}));
+}
+
+TEST_P(Requesting, NoneIsRefusedForRequestsThatFailed) {
+  // Its asker does not look while these fail, so their outcomes pile up in the agent.
+  constexpr std::size_t kCount = 4000;
+  std::vector<MessageId> taken;
+  const auto server = must(Worker::open({fleet.file(), "w2", Confirm::manual}));
+  while (taken.size() < kCount) {
+    for (int turn = 0; turn < 100; ++turn) ask_once_there_is_room(2, kNever);
+    for (int turn = 0; turn < 100; ++turn) taken.push_back(must(server->receive(patiently())).id);
+  }
+  for (const MessageId& id : taken)
+    must(id.number % 2 == 0 ? server->reject(id) : server->confirm(id));
+  std::this_thread::sleep_for(500ms);
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_TRUE(a->try_request(2, {}, patiently()));
+    return code_of(a->try_take_reply(taken.back())) == Errc::unanswered;
+  }));
+}
+
+TEST_P(Requesting, RepliesGiveUpTheirRoomOnceNobodyWaitsForThem) {
+  const std::vector<std::byte> large(b->max_urgent_bytes());
+  const Deadline deadline = Clock::now() + 2s;
+  std::vector<MessageId> requests(16);
+  for (MessageId& id : requests) id = must(a->try_request(1, {}, deadline));
+  for (std::size_t count = 0; count < requests.size(); ++count) consume(*b, patiently());
+  // The asker's queue and the send buffer hold only a few, so the rest must wait for those to go.
+  for (const MessageId& id : requests) must(b->reply(id, large, patiently()));
+  EXPECT_GE(Clock::now(), deadline);
+  // One that came in time is kept, however late its asker looks.
+  EXPECT_EQ(must(a->try_take_reply(requests[0])).payload, large);
 }
 
 TEST_P(Requesting, ClosingEndsAWaitForAReply) {

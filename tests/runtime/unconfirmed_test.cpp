@@ -97,6 +97,26 @@ TEST(Unconfirmed, RemovesBatchesAndGivesUpJustWhatIsLeft) {
   }
 }
 
+TEST(Unconfirmed, IsExactWithRepeatsForTwentyThousandHoweverScattered) {
+  std::mt19937 random(4);
+  for (const std::uint64_t together : {1, 2, 4}) {
+    Unconfirmed table;
+    Channel channel;
+    std::vector<Mark> left;
+    for (std::uint64_t count = 0; count < 20'000; ++count) {
+      left.push_back({1 + count / 15'000, 1 + count / together * kApart + count % together * 3});
+      channel.receive(table, left.back());
+    }
+    std::shuffle(left.begin() + 5000, left.end(), random);
+    for (const Mark mark : left) {
+      channel.confirm(table, mark);
+      ASSERT_FALSE(table.remove(channel.sender, mark));
+      ASSERT_EQ(channel.told(table), channel.truth());
+    }
+    EXPECT_TRUE(table.empty());
+  }
+}
+
 TEST(Unconfirmed, PastItsBoundLagsButNeverOverstatesAndEndsExact) {
   std::mt19937 random(2);
   Unconfirmed table;
@@ -121,12 +141,30 @@ TEST(Unconfirmed, PastItsBoundLagsButNeverOverstatesAndEndsExact) {
 TEST(Unconfirmed, PastItsBoundARepeatConfirmsNoOtherMessage) {
   Unconfirmed table;
   Channel channel;
-  for (std::uint64_t count = 1; count <= 2 * Unconfirmed::kMostSpans; ++count)
+  for (std::uint64_t count = 1; count <= 20 * Unconfirmed::kMostSpans; ++count)
     channel.receive(table, {1, kApart * count});
   for (int repeat = 0; repeat < 100; ++repeat) {
     channel.confirm(table, {1, 2 * kApart});
     ASSERT_EQ(channel.told(table), Mark{});
   }
+}
+
+TEST(Unconfirmed, PastItsBoundARepeatSpoilsOneSumAndNoMore) {
+  constexpr std::uint64_t kCount = 20 * Unconfirmed::kMostSpans;
+  Unconfirmed table;
+  Channel channel;
+  for (std::uint64_t count = 1; count <= kCount; ++count)
+    channel.receive(table, {1, kApart * count});
+  channel.confirm(table, {1, kApart});
+  std::vector<Unconfirmed::Run> spoiled;
+  for (std::uint64_t count = 1; count <= kCount; ++count) {
+    channel.confirm(table, {1, kApart * count});
+    if (const auto run = table.take_spoiled_sum()) spoiled.push_back(*run);
+  }
+  ASSERT_EQ(spoiled.size(), 1U);
+  EXPECT_EQ(spoiled[0].after, (Mark{1, kApart - 1}));
+  EXPECT_LE(spoiled[0].last, (Mark{1, 200 * kApart}));
+  EXPECT_TRUE(table.empty());
 }
 
 }  // namespace

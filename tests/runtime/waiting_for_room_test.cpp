@@ -123,6 +123,7 @@ class WithoutRoom : public testing::TestWithParam<bool> {};
 
 TEST_P(WithoutRoom, ANewWorkerIsNotLeftOutOfAnAnswerAboutAllWorkersInSilence) {
   constexpr WorkerId kFar = 30'000;
+  constexpr WorkerId kUnlisted = kFar + 1;
   RunningFleet fleet({.machines = 2,
                       .workers = 1,
                       .settings = {.max_message_bytes = 1024, .agent_memory = 1 << 30}},
@@ -142,8 +143,14 @@ TEST_P(WithoutRoom, ANewWorkerIsNotLeftOutOfAnAnswerAboutAllWorkersInSilence) {
   const auto unsure = [&] {
     std::vector<WorkerId> workers;
     const auto stream = must(asker->snapshot(patiently()));
-    while (const std::optional<State> state = must(stream->next())) {
-      if (state->out_of_reach) workers.push_back(state->worker);
+    auto state = stream->next();
+    for (; state && *state; state = stream->next()) {
+      if ((*state)->out_of_reach) workers.push_back((*state)->worker);
+    }
+    // A machine has no links while it makes room, and then the list itself is unsure.
+    if (!state) {
+      EXPECT_EQ(state.error().code, Errc::out_of_reach);
+      workers.push_back(kUnlisted);
     }
     return workers;
   };

@@ -8,8 +8,9 @@ namespace {
 
 class Overloads : public Scenario {
  protected:
-  // Workers 1 to `senders` send to worker 0 all that they can, until it has had `count` from each,
-  // in fair shares, and `length` has passed. Then all that was accepted must be delivered.
+  // Workers 1 to `senders` send to worker 0 all that they can, until it has had `count` from each
+  // and `length` has passed. Their shares must be fair by then, and all that was accepted must be
+  // delivered.
   void flood(WorkerId senders, std::size_t bytes, std::size_t count, Duration length) {
     RecordedWorker& reader = open(0);
     std::vector<RecordedWorker*> workers;
@@ -32,9 +33,10 @@ class Overloads : public Scenario {
         while (worker->send(0, bytes)) ++open_messages;
       }
       take_in();
-      const auto [least, most] = std::ranges::minmax(received);
-      return least >= count && most <= 4 * least && Clock::now() >= end;
+      return std::ranges::min(received) >= count && Clock::now() >= end;
     })) << testing::PrintToString(received);
+    EXPECT_LE(std::ranges::max(received), 4 * std::ranges::min(received))
+        << testing::PrintToString(received);
     ASSERT_TRUE(until([&] {
       take_in();
       return open_messages == 0;

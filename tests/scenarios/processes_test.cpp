@@ -20,24 +20,24 @@ class Processes : public Scenario {
       return life.summary.opening_at != 0 && life.summary.worker == id;
     });
   }
+
+  void kill_at_random_instants(bool rejects);
 };
 
-// iceoryx 2193
-TEST_F(Processes, KillsAtRandomInstantsHurtNobodyElseAndLeakNothing) {
+void Processes::kill_at_random_instants(bool rejects) {
   constexpr WorkerId kVictim = 7;
-  // A mailbox takes a page while word of a rejection is under way, which would count as a leak.
-  start({.plan = {.machines = 1, .workers = 8},
-         .load = {.rate = sized(5000.0, 1000),
-                  .large_one_in = 50,
-                  .quiet_share = 0,
-                  .reject_one_in = 0}},
-        8);
+  LocalFleetOptions options{
+      .plan = {.machines = 1, .workers = 8},
+      .load = {.rate = sized(5000.0, 1000), .large_one_in = 50, .quiet_share = 0}};
+  if (!rejects) options.load.reject_one_in = 0;
+  start(options, 8);
   expect_calm({kVictim});
   const auto observer = observe(0);
   Host& host = fleet().host(0);
   const auto state_bytes = [&] { return std::filesystem::file_size(host.run_folder() / "state"); };
   const auto other_bytes = [&] { return allocated_bytes(host.run_folder()) - state_bytes(); };
-  const std::uint64_t space_before = other_bytes();
+  // A mailbox takes a page while word of a rejection is under way.
+  const std::uint64_t space_before = other_bytes() + (rejects ? 8 * 4096 : 0);
   // It grows to hold seven workers' versions, four of the victim's, and one being written.
   const std::uint64_t most_state_bytes = state_bytes() + std::uint64_t{12} * 17 * 4096;
   const std::uint64_t descriptors_before = host.agent().usage().descriptors;
@@ -57,6 +57,13 @@ TEST_F(Processes, KillsAtRandomInstantsHurtNobodyElseAndLeakNothing) {
       << other_bytes() << " bytes, from " << space_before << ", and " << state_bytes()
       << " of state";
 }
+
+// iceoryx 2193
+TEST_F(Processes, KillsAtRandomInstantsHurtNobodyElseAndLeakNothing) {
+  kill_at_random_instants(false);
+}
+
+TEST_F(Processes, KillsAmidRejectionsLeakNothing) { kill_at_random_instants(true); }
 
 // iceoryx 653
 TEST_F(Processes, RestartsWithNoGapNeedNoCleanUpAndSpareTheSuccessor) {

@@ -22,19 +22,30 @@ target_link_libraries(hearsay-sim PRIVATE hearsay_sim_run)
 set(pause_lookalikes --machines 3
   --faults clone_machine step_clock power_loss isolate cut_pair pause_agent kill_agent)
 if(HEARSAY_SANITIZE MATCHES address)
-  add_test(NAME Simulator.Seeds COMMAND hearsay-sim --jobs 1 --count 20)
+  foreach(seed RANGE 1 20)
+    add_test(NAME Simulator.Seed${seed} COMMAND hearsay-sim --jobs 1 --seed ${seed} --count 1)
+  endforeach()
 elseif(NOT HEARSAY_SANITIZE)
-  foreach(first RANGE 1 1000 125)
+  function(hearsay_sweep first count)
     add_test(NAME Simulator.SeedsFrom${first}
-      COMMAND hearsay-sim --jobs 1 --seed ${first} --count 125)
+      COMMAND hearsay-sim --jobs 1 --seed ${first} --count ${count} ${ARGN})
+  endfunction()
+  foreach(first RANGE 1 1000 50)
+    hearsay_sweep(${first} 50)
   endforeach()
   add_test(NAME Simulator.Turnover COMMAND hearsay-sim --jobs 1 --count 100 --faults
     replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)
   add_test(NAME Simulator.PauseLookalikes COMMAND hearsay-sim --jobs 1 --count 300 ${pause_lookalikes})
   add_test(NAME Simulator.Churn COMMAND hearsay-sim --jobs 1 --count 100 --churn)
+  add_test(NAME Simulator.LateChurn COMMAND hearsay-sim --jobs 1 --count 30 --churn --late-stays)
+  add_test(NAME Simulator.LateStays COMMAND hearsay-sim --jobs 1 --count 30 --late-stays --faults
+    move_worker kill_worker kill_agent power_loss old_disk isolate)
   add_test(NAME Simulator.MostLost COMMAND hearsay-sim --jobs 1 --count 60 --faults lose_most)
   add_test(NAME Simulator.Cube COMMAND hearsay-sim --machines 150 --seed 3)
 endif()
+# The longest tests start first, so that none is left running alone at the end.
+get_property(sweeps DIRECTORY PROPERTY TESTS)
+set_property(TEST ${sweeps} PROPERTY COST 100)
 
 find_library(RAPIDCHECK rapidcheck REQUIRED)
 add_library(hearsay_textbook_tests OBJECT textbook_test.cpp named_news_test.cpp)
@@ -44,7 +55,12 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 list(FILTER test_sources EXCLUDE REGEX "textbook_test|named_news_test")
 add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
-set_target_properties(sim_test PROPERTIES UNITY_BUILD OFF)
-gtest_discover_tests(sim_test)
+set(longest "SplitFleets.*:TroubledFleet.*:Incident.*:UnlearntGaps.*:MostLost.*")
+gtest_discover_tests(sim_test TEST_FILTER ${longest} PROPERTIES COST 100)
+# See journal/bugs/recovery-outlived-by-first-set.md and journal/bugs/overload-at-scale.md.
+set(open_bugs
+  LostJoin.EndsTheMakingOfItsFirstSet:Overload.OneAgentThatFallsEverFurtherBehindFailsNothing)
+gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
+gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 
 add_subdirectory(planted)

@@ -1,7 +1,7 @@
 // Promise 8 while machines stay away: those that restart catch up wherever that can be known.
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::absent_machines_test {
 namespace {
 
 class Absent : public Saved {
@@ -376,7 +376,7 @@ class FourMachines : public Absent {
   FourMachines() : Absent(make_fleet(4, 4)) {}
 };
 
-TEST_F(FourMachines, OneThatRebootsWhileAnotherIsAwayWasWarnedAndAwaitsIt) {
+TEST_F(FourMachines, WhileOneIsAwayAnotherCanRebootButTwoAwaitIt) {
   publish_all();
   cut_power(3);
   rig.run_for(2 * kSecond);
@@ -385,6 +385,10 @@ TEST_F(FourMachines, OneThatRebootsWhileAnotherIsAwayWasWarnedAndAwaitsIt) {
   replace_disk(1);
   rig.run_for(2 * kSecond);
   boot(1);
+  ASSERT_TRUE(becomes_safe(1));
+  for (WorkerId q = 0; q < 4; ++q) expect_sure(0, q);
+  for (const std::size_t machine : {1, 2}) cut_power(machine);
+  for (const std::size_t machine : {1, 2}) boot(machine);
   EXPECT_FALSE(becomes_safe(1));
   boot(3);
   ASSERT_TRUE(becomes_safe(1));
@@ -442,4 +446,4 @@ TEST_P(SmallFleet, AMachineThatHearsNoMajorityGivesItsVersionAndVouchesForNone) 
 INSTANTIATE_TEST_SUITE_P(Of, SmallFleet, testing::Values(2, 3, 4));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::absent_machines_test

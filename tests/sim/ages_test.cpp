@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::ages_test {
 namespace {
 
 constexpr std::size_t kMachines = 10;
@@ -72,4 +72,4 @@ TEST_F(Ages, ALaterHolderOfTheSameEventDoesNotShortenOne) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::ages_test

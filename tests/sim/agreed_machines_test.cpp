@@ -2,7 +2,7 @@
 // its witnesses are back, whatever the file has changed.
 #include "sim/lookalikes_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::agreed_machines_test {
 namespace {
 
 using LookalikesOfFourWithThreeWitnesses = Lookalikes<4, 3>;
@@ -74,7 +74,7 @@ TEST_F(LookalikesWithFourWitnesses, HalvesThatEachRetireAWitnessSplitNoFleet) {
   const Fleet file = with_machines(with_witnesses(with_move(first_file(), 0, 2), {1, 2, 3}), 8);
   give(file, near);
   for (const std::size_t added : {5, 6, 7}) start_beyond(far, added, file);
-  expect_no_save_denied(2, 0);
+  expect_no_save_denied(false, 2, 0);
 }
 
 // Each side hears three of four at every moment.
@@ -240,7 +240,7 @@ TEST_F(LookalikesOfSeven, AfterAPowerLossAnyFiveDenyNothingAndSaveOnceTheRestAre
       if (other < 5) {
         expect_save_to_await({one, other});
       } else {
-        expect_no_save_denied(0, 4);
+        expect_no_save_denied(false, 0, 4);
         for (const std::size_t machine : {one, other}) boot(machine);
         expect_sure_of_a_save(0, 4);
       }
@@ -267,14 +267,22 @@ TEST_F(LookalikesOfNine, AFleetThatBootsWithAWriteOffAwaitsAWitness) {
   expect_save_to_await({4});
 }
 
-TEST_F(LookalikesOfNine, AMachineThatMissedAChangeAwaitsOnlyAWitnessAfterAPowerLoss) {
+TEST_F(LookalikesOfNine, AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss) {
   power_off({8});
   install(with_witnesses(first_file(), {0, 1, 2, 3, 4, 5}));
   rig.run_for(12 * kSecond);
   power_off({0, 1, 2, 3, 4, 5, 6, 7});
   for (const std::size_t machine : {8, 0, 1, 2, 3, 5, 6, 7}) boot(machine);
-  expect_save_to_await({4});
+  EXPECT_TRUE(save_on(0).known());
+}
+
+using LookalikesWithSevenWitnesses = Lookalikes<7, 7>;
+
+TEST_F(LookalikesWithSevenWitnesses, SixThatBootTogetherSaveWithoutTheSeventh) {
+  power_off({4});
+  reboot({0, 1, 2, 3, 5, 6});
+  expect_sure_of_a_save(0, 6);
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::agreed_machines_test

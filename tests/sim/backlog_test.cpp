@@ -2,7 +2,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::backlog_test {
 namespace {
 
 class Backlog : public testing::TestWithParam<std::uint64_t> {};
@@ -72,4 +72,4 @@ TEST(DeepBacklog, GrowsAtALimitedPace) {
 TEST(DeepBacklog, DoesNotSlowAReaderThatCatchesUp) { EXPECT_GT(rate_behind(40'000, true), 500e6); }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::backlog_test

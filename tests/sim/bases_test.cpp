@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::bases_test {
 namespace {
 
 constexpr WorkerId kWorkers = 270;
@@ -132,5 +132,47 @@ TEST(Bases, ARunWhoseBaseIsGoneIsSentAgain) {
   EXPECT_EQ(busy.failed + rest.failed + busy.refused, 0U);
 }
 
+// Everybody sends to worker 0, in a fleet that stands in for one too large for streams to keep
+// rows.
+class FallingBehind : public testing::Test {
+ protected:
+  FallingBehind() { fleet.run(500 * kMillisecond); }
+
+  Load::Result run(Time duration) {
+    return fleet.load.run(
+        {{{1, kWorkers}, {1, kWorkers}, 16, 50}, {{1, kWorkers}, {0, 1}, 400, 10}}, duration,
+        2 * kMillisecond);
+  }
+  [[nodiscard]] std::uint64_t knowledge_bytes() const {
+    return fleet.load.total(&Metrics::difference_bytes) +
+           fleet.load.total(&Metrics::machine_row_bytes);
+  }
+
+  Busy fleet{{.kept = 4, .most_stream_blocks = 0}, Duration(kShortest)};
+  Computer& behind = fleet.rig.computers[0];
+};
+
+TEST_F(FallingBehind, RunsThatAreSentAgainShareTheirKnowledge) {
+  behind.pause_agent(true);
+  run(300 * kMillisecond);
+  behind.kill_agent();
+  ASSERT_TRUE(behind.start_agent());
+  const std::uint64_t before = knowledge_bytes();
+  EXPECT_EQ(fleet.load.run({}, kSecond).failed, 0U);
+  const std::uint64_t resent = fleet.load.total(&Metrics::messages_resent);
+  EXPECT_GT(resent, 500U);
+  EXPECT_LT(knowledge_bytes() - before, 100 * resent);
+}
+
+// Bases last for about a third of the pause. What follows it would queue for longer than that too.
+TEST_F(FallingBehind, ALaneStopsNamingBasesThatWouldBeGone) {
+  behind.pause_agent(true);
+  const Load::Result paused = run(600 * kMillisecond);
+  behind.pause_agent(false);
+  EXPECT_EQ(run(kSecond).failed, 0U);
+  EXPECT_LT(fleet.load.total(&Metrics::bases_missed), paused.sent - paused.received);
+  EXPECT_GT(fleet.exact_share(200 * kMillisecond), 0.95);
+}
+
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::bases_test

@@ -4,7 +4,7 @@
 #include "protocol/common/machine_bits.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::beats_test {
 namespace {
 
 TEST(SetsOfMachines, SurviveTheWireInAtMostABitEach) {
@@ -66,4 +66,4 @@ TEST(Beating, KeepsAnIdleGridHeardWithFewRolls) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::beats_test

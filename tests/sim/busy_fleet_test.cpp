@@ -6,7 +6,7 @@
 #include "protocol/common/topology.hpp"
 #include "protocol/routing/relay.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::busy_fleet_test {
 namespace {
 
 class TroubledFleet : public testing::Test {
@@ -104,4 +104,4 @@ TEST(ZonedFleet, NoSegmentPassesAThirdZoneWhileMachinesFailAndReturn) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::busy_fleet_test

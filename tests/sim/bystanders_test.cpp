@@ -4,7 +4,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::bystanders_test {
 namespace {
 
 // Every machine has one worker, and is short of CPU. Faults strike one machine after another.
@@ -105,4 +105,4 @@ TEST_F(AmidFaults, AConfirmedMessageIsUnknownOnlyIfItsMachineIsLostSoonAfter) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::bystanders_test

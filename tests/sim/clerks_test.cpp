@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::clerks_test {
 namespace {
 
 constexpr WorkerId kWorkers = 288;
@@ -161,4 +161,4 @@ INSTANTIATE_TEST_SUITE_P(AtEachResolution, Clerks,
                          testing::Values(100 * kMillisecond, 500 * kMillisecond));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::clerks_test

@@ -4,7 +4,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::clone_test {
 namespace {
 
 class OutdatedClone : public testing::Test {
@@ -81,5 +81,49 @@ TEST_F(OutdatedClone, ItDoesNotVouchForTheOtherCopysClaims) {
   EXPECT_LE(times.keepers.load(), cut_at);
 }
 
+// The receiver's machine has the clone's rolls before its link state, and so still has a session
+// with the original. The two copies' clocks are hours apart.
+TEST(NewerClone, ItsClockDoesNotDateTheOriginalsMessages) {
+  const Fleet fleet = make_fleet(5, 2);
+  Rig rig(fleet);
+  Computer& receiver = rig.computers[0];
+  Computer& original = rig.computers[1];
+  original.clocks.origin += 20'000 * kSecond;
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  rig.require_delivery(1, 0);
+  Computer& clone = rig.add_computer(1, fleet);
+  for (std::size_t other = 2; other < rig.computers.size(); ++other) {
+    rig.cut(receiver, rig.computers[other]);
+    rig.cut(original, rig.computers[other]);
+  }
+  rig.run_for(kSecond);
+  ASSERT_TRUE(clone.start_agent());
+  auto twin = std::make_unique<WorkerProcess>(clone, 1);
+  ASSERT_TRUE(rig.run_until([&] { return twin->try_open(); }, 10 * kSecond));
+  rig.lose_records(Record::link_state);
+  rig.mend(receiver, rig.computers[2]);
+
+  // The original would stop if it heard of the clone first. The receiver's machine asks for another
+  // roll once the original's beat is overdue.
+  original.pause_agent(true);
+  ASSERT_TRUE(rig.send(1, 0, {}));
+  const auto reported = [&] { return receiver.view()->life(1); };
+  ASSERT_TRUE(rig.run_until(
+      [&] { return reported().incarnation == twin->endpoint().incarnation(); }, 3 * kSecond))
+      << std::hex << reported().incarnation << " " << twin->endpoint().incarnation();
+  twin.reset();
+  ASSERT_TRUE(rig.run_until([&] { return reported().phase == Phase::crashed; }, kSecond));
+  original.pause_agent(false);
+  std::optional<Duration> waited;
+  ASSERT_TRUE(rig.run_until(
+      [&] {
+        if (const Result<Message> message = rig.receive(0)) waited = message->waited;
+        return waited.has_value();
+      },
+      kSecond));
+  EXPECT_EQ(waited.value().count(), kUnknownAge.count());
+}
+
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::clone_test

@@ -5,7 +5,7 @@
 #include "protocol/epochs/floors.hpp"
 #include "sim/world/site.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::cloned_witness_test {
 namespace {
 
 // Machine 0 has the two copies. The other machines take sides in turn.
@@ -96,4 +96,4 @@ TEST(OnlyWitness, StartsAboveTheWholeOfARecordedEraThatIsAheadOfItsClock) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::cloned_witness_test

@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::contacts_test {
 namespace {
 
 TEST(Contacts, AreMadeOnlyForChannelsInUse) {
@@ -215,4 +215,4 @@ TEST(Register, IsWholeWhereverItsWriterDies) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::contacts_test

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-namespace hearsay::sim {
+namespace hearsay::sim::controller_test {
 namespace {
 
 class Shedding : public testing::Test {
@@ -99,4 +99,4 @@ TEST_F(Throttled, OneThatIsOverloadedOnlyWithAllItsFramesSeldomTriesThem) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::controller_test

@@ -3,7 +3,7 @@
 
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::crowded_keepers_test {
 namespace {
 
 class CrowdedKeepers : public Asking {
@@ -136,6 +136,26 @@ TEST_F(CrowdedKeepers, ALongRecountLeavesNoKeeperBehind) {
   expect_none_behind_in_recount();
 }
 
+TEST_F(CrowdedKeepers, ARecountLeavesNoKeeperBehindThoughItsFeedIsBusy) {
+  rig.computers[4].tuning.answers.most_open_asks = 1;
+  rig.computers[4].tuning.answers.ask_timeout = 4 * kSecond;
+  restart_agent(4);
+  hand_over({5, 12});
+  begin_long_recount();
+  const Computer& asker = rig.computers[4];
+  // Its one ask is kept waiting, and so is the retake.
+  rig.lose_records(Record::segment, &asker);
+  for (int round = 0; round < 30; ++round) {
+    for (WorkerId subject = 7; subject < 4 * kMachines; ++subject)
+      ASSERT_TRUE(rig.endpoint(1).hold(subject,
+                                       round % 2 == 0 ? Stamp{} : rig.endpoint(1).knows(subject),
+                                       rig.computers[1].now()));
+    rig.run_for(100 * kMillisecond);
+    ASSERT_LT(asker.now() - asker.view()->header->feeds[1].keepers.load(), kFeedBehind / 2)
+        << round;
+  }
+}
+
 TEST_F(CrowdedKeepers, ARecountThatWaitsForALostMachineLeavesNoKeeperBehind) {
   rig.computers[4].tuning.answers.most_open_asks = 1;
   rig.computers[4].tuning.answers.ask_timeout = 2 * kSecond;
@@ -208,4 +228,4 @@ TEST_F(CrowdedKeepers, AnAgeCanBeLongerThanTheAskersUptime) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::crowded_keepers_test

@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::deadline_grain_test {
 namespace {
 
 class Grain : public testing::Test {
@@ -52,4 +52,4 @@ TEST(RationedGrain, HoldsWhileFramesAreFull) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::deadline_grain_test

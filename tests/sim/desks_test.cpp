@@ -8,7 +8,7 @@
 #include "sim/world/fetch_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::desks_test {
 namespace {
 
 class SharedDesks : public testing::Test {
@@ -219,4 +219,4 @@ TEST(ManyDesks, RequestsBeyondWhatTheAgentTakesAtOnceWaitTheirTurn) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::desks_test

@@ -1,9 +1,8 @@
 // No verdict on a worker rests on the length of the way to it.
-#include <gtest/gtest-spi.h>
 
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::distance_test {
 namespace {
 
 // The asker's machine is 4. Machines 0 and 3 are always beside it.
@@ -74,8 +73,7 @@ TEST_F(Distance, AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName) {
   rig.require_delivery(kSubject, 5);
   rig.run_for(2200 * kMillisecond);
   const Freshest answer = observe(kAsker);
-  // Expected to fail: journal/bugs/very-far-subject-is-awaited.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.coverage.reliable), "reliable");
+  EXPECT_TRUE(answer.coverage.reliable);
   ASSERT_EQ(answer.holders[0].worker, 1);
   EXPECT_GE(answer.holders[0].feed_age.count(), 2200 * kMillisecond);
   EXPECT_TRUE(answer.holders[0].behind);
@@ -161,4 +159,4 @@ TEST_F(HeldFrames, InTwoBatchesBringNoneBack) {
 INSTANTIATE_TEST_SUITE_P(Moments, HeldFrames, testing::Range(10, 110, 10));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::distance_test

@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::drops_test {
 namespace {
 
 constexpr WorkerId kReader = 0;
@@ -467,4 +467,4 @@ TEST_F(Dropping, APurgeByAgeHoldsAtOnceEvenWithoutAnAgent) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::drops_test

@@ -2,7 +2,7 @@
 // else.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::earlier_messages_test {
 namespace {
 
 constexpr WorkerId kWriter = 0;
@@ -148,4 +148,4 @@ TEST_F(EarlierMessages, WaitNoLongerForStartsThatOnlySend) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::earlier_messages_test

@@ -3,7 +3,7 @@
 
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::exclusions_test {
 namespace {
 
 // The subject's machine has twelve workers, and holders elsewhere have the places that
@@ -120,4 +120,4 @@ TEST(AllSubjects, CostAWorkerLittleMoreThanAnObserver) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::exclusions_test

@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::failed_starts_test {
 namespace {
 
 // With no other witness, only the clock keeps the numbers of an empty disk above the last.
@@ -30,4 +30,4 @@ TEST(FailedStarts, DoNotRunTheErasAheadOfTheClock) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::failed_starts_test

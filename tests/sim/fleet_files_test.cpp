@@ -1,7 +1,7 @@
 // Promise 8 while machines disagree on who the machines are, or have forgotten who has run.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::fleet_files_test {
 namespace {
 
 using FilesOfThree = SavedAmong<3>;
@@ -188,4 +188,4 @@ TEST_F(FilesOfSeven, AnyTwoMayBeDownAndAnswersAreStillSure) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::fleet_files_test

@@ -1,7 +1,7 @@
 // Edits of a fleet whose record has no first entry, since one witness has never started.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::founding_test {
 namespace {
 
 // Of seven machines, one witness and m6 have not started. w5 is open on m5, behind a cut.
@@ -103,4 +103,4 @@ TEST(FirstStart, AWorkerThatHadMovedBeforeOpensWithoutTheLastWitness) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::founding_test

@@ -3,7 +3,7 @@
 #include "sim/world/load.hpp"
 #include "sim/world/lone_context.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::frugal_test {
 namespace {
 
 class Frugal : public Channels {
@@ -82,4 +82,4 @@ TEST_F(Channels, ARowsPagesCountTowardsWhatAWorkerMaps) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::frugal_test

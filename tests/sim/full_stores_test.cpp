@@ -1,7 +1,7 @@
 // Saving goes on while stores are short of memory, and while disks are full or slow.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::full_stores_test {
 namespace {
 
 // With the default bounds and 24 workers a machine, a store has room for a few versions.
@@ -170,4 +170,4 @@ TEST_F(SlowFetches, AreAnsweredOnceAndSoGetNoSlower) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::full_stores_test

@@ -3,7 +3,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::gap_bounds_test {
 namespace {
 
 // Readers have even ids, and senders odd ones.
@@ -139,4 +139,4 @@ TEST_F(UnlearntGaps, OnAFullDiskStayWithinTheLeastBound) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::gap_bounds_test

@@ -5,7 +5,7 @@
 #include "protocol/common/topology.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::grid_test {
 namespace {
 
 constexpr std::size_t kMachines = 36;
@@ -113,4 +113,4 @@ TEST(Ring, ALinkThatStalledAndIsThenCutIsRoutedRoundAsSoonAsAnyOther) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::grid_test

@@ -7,7 +7,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::growth_test {
 namespace {
 
 class Growth : public testing::Test {
@@ -234,4 +234,4 @@ TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndAnOldFileRevivesNobody) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::growth_test

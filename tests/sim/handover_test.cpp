@@ -4,7 +4,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::handover_test {
 namespace {
 
 Duration longest_silence(Time cut_for) {
@@ -33,4 +33,4 @@ TEST(Handover, ALiveWorkerIsNotFlaggedWhenACutHealsAsTheRelayIsLost) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::handover_test

@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::health_test {
 namespace {
 
 using Kind = Incident::Kind;
@@ -368,6 +368,7 @@ TEST_F(HealthOfAFleet, EveryCrashOfALoopIsCountedThroughRestartsOfAgents) {
   EXPECT_EQ(cause(0), Cause::none);
   EXPECT_EQ(health().crash_loops.at(0).crashes, 15U);
   EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 15);
+  EXPECT_EQ(incident(Kind::stalled, 0).times, 0U);
 
   rig.run_for(CrashLoop::kWindow.count());
   EXPECT_TRUE(health().crash_loops.empty());
@@ -448,4 +449,4 @@ TEST_F(HealthOfAFleet, TheHistoryHasStallsAndCutsWithTheirTimes) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::health_test

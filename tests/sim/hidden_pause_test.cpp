@@ -1,7 +1,7 @@
 // A machine counts the time that its neighbours show its clock to have missed, and no other.
 #include "sim/pause_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::hidden_pause_test {
 namespace {
 
 TEST_P(HiddenPause, AgesCountIt) {
@@ -45,6 +45,50 @@ TEST_P(HiddenPause, WhatItSentBeforeIsNotHandedOverLate) {
     send_expiring(GetParam(), 2, 100 * kMillisecond);
     EXPECT_TRUE(receives(2)) << duration;
   }
+}
+
+TEST_P(HiddenPause, WhatIsSentOnceItIsCountedHasNotWaitedForIt) {
+  for (const Time span : {600 * kMillisecond, 1500 * kMillisecond, 5 * kSecond}) {
+    const Time total = made_up(guest) + span;
+    pause(span);
+    ASSERT_TRUE(rig.run_until([&] { return made_up(guest) >= total; }, kSecond));
+    for (int round = 0; round < 60; ++round, rig.run_for(50 * kMillisecond)) {
+      expect_true_wait(GetParam(), 2);
+      expect_true_wait(2, GetParam());
+    }
+  }
+}
+
+// Rolls reach machine 2 by one of two relays. When that one reboots, the other is asked for a roll
+// that it had before, and dates it as if it had been paused since.
+TEST_P(HiddenPause, ARelayThatIsUnsureOfOneLengthensNoWait) {
+  rig.cut(guest, rig.computers[2]);
+  Time worst = 0;
+  const auto stream = [&](Time span) {
+    for (const Time end = rig.timeline.now() + span; rig.timeline.now() < end;
+         rig.run_for(2 * kMillisecond)) {
+      const Time now = rig.timeline.now();
+      std::ignore = rig.send(GetParam(), 2, std::as_bytes(std::span(&now, 1)));
+      while (const auto message = rig.receive(2)) {
+        const Time error = message->waited.count() - (now - Reader(message->payload).fixed<Time>());
+        ASSERT_GE(error, 0);
+        worst = std::max(worst, error);
+      }
+    }
+  };
+  for (Time off = 0; off < 300 * kMillisecond; off += 30 * kMillisecond) {
+    for (const WorkerId relay : {1 - GetParam(), WorkerId{3}}) {
+      rig.run_for(2 * kSecond);
+      stream(100 * kMillisecond);
+      power_off(relay);
+      rig.computers[relay].clocks.wall_origin += 20 * kSecond;
+      stream(off);
+      power_on(relay);
+      stream(500 * kMillisecond);
+    }
+  }
+  EXPECT_GT(worst, 0);
+  EXPECT_LT(worst, 100 * kMillisecond);
 }
 
 TEST_P(HiddenPause, WhatWaitedInItsQueueExpires) {
@@ -289,4 +333,4 @@ TEST_P(HiddenPause, AnOriginalThatIsHeardAgainAfterItsCloneShowsNone) {
 INSTANTIATE_TEST_SUITE_P(Machines, HiddenPause, testing::Values(0, 1));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::hidden_pause_test

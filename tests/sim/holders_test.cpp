@@ -1,5 +1,4 @@
 // Cases of `freshest` that random runs reach too seldom.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -8,7 +7,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::holders_test {
 namespace {
 
 // Worker w is on machine w % 5.
@@ -343,7 +342,7 @@ TEST_F(LastReader, StaysNamedWhenAClaimAboutTheSuccessorOvertakesItsBulletin) {
   const Presence presence = queries.presence(kSubject, now());
   EXPECT_EQ(presence.incarnation, successor);
   EXPECT_EQ(presence.restarts, 1U);
-  EXPECT_EQ(presence.cause, Cause::machine_unheard);
+  EXPECT_EQ(presence.cause, Cause::none);
   EXPECT_FALSE(rig.run_until([&] { return last_reader(queries, lost) != 2; }, 2 * kSecond));
   EXPECT_EQ(in_the_roster(), successor);
 }
@@ -373,7 +372,7 @@ TEST_F(LastReader, IsNamedToAWorkerThatKnowsOfTheSuccessorBeforeItsMachineDoes) 
 
   const Presence presence = queries.presence(kSubject, now());
   EXPECT_EQ(presence.incarnation, successor);
-  EXPECT_EQ(presence.cause, Cause::machine_unheard);
+  EXPECT_EQ(presence.cause, Cause::none);
   EXPECT_EQ(last_reader(queries, lost), 2);
 }
 
@@ -439,7 +438,6 @@ TEST_F(LastReader, IsFoundThoughItsSubjectsAgentIsGone) {
   }
 }
 
-// Expected to fail: journal/bugs/late-reads-wait-for-a-canvass.md.
 TEST_F(LastReader, DoesNotWaitAgainForEachEarlierReader) {
   const std::array<WorkerId, 4> readers{1, 2, 3, 6};
   for (const WorkerId reader : readers) ASSERT_TRUE(rig.send(kSubject, reader, {}));
@@ -453,7 +451,7 @@ TEST_F(LastReader, DoesNotWaitAgainForEachEarlierReader) {
     ASSERT_TRUE(
         rig.run_until([&] { return last_reader(observer(kAsking), lost) == reader; }, kSecond));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(now() - began, 300 * kMillisecond), "began");
+  EXPECT_LT(now() - began, 300 * kMillisecond);
 }
 
 class LapsedSubject : public testing::Test {
@@ -522,7 +520,7 @@ TEST(Nominations, DoNotOvertakeTheirLargeMessages) {
   // The channel stays busy after the first has arrived.
   while (rig.send(kSubject, 2, std::vector<std::byte>(200'000))) {
   }
-  ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, 3 * kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, kSecond));
   const auto is_claimed = [&] {
     const Freshest answer =
         rig.workers[kSubject]->queries().freshest(kSubject, {}, rig.computers[0].now());
@@ -532,4 +530,4 @@ TEST(Nominations, DoNotOvertakeTheirLargeMessages) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::holders_test

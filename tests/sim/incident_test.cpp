@@ -5,7 +5,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::incident_test {
 namespace {
 
 constexpr std::size_t kMachines = 50;
@@ -154,4 +154,4 @@ TEST_F(Incident, AnAgentThatReturnsDoesNotWaitForMachinesThatAreGone) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::incident_test

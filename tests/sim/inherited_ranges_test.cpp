@@ -5,7 +5,7 @@
 #include "sim/world/site.hpp"
 #include "sim/world/worker_process.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::inherited_ranges_test {
 namespace {
 
 class InheritedRanges : public testing::Test {
@@ -73,4 +73,4 @@ TEST_F(InheritedRanges, AreUnknownWhereTheMailboxNoLongerListsItsIncarnations) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::inherited_ranges_test

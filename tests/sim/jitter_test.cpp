@@ -3,7 +3,7 @@
 
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::jitter_test {
 namespace {
 
 constexpr WorkerId kMachines = 25;
@@ -63,4 +63,4 @@ TEST_F(Jitter, OfAProxyThatSeldomRunsCostsNoMoreThanItsDelay) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::jitter_test

@@ -5,7 +5,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::keepers_test {
 namespace {
 
 // The limits for a live subject and for a dead one.
@@ -499,4 +499,4 @@ TEST_F(Pipeline, TheFirstKeeperOfADeadAggregatorHasItsNewestSurvivingState) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::keepers_test

@@ -2,7 +2,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::kept_fates_test {
 namespace {
 
 constexpr WorkerId kReader = 0;
@@ -368,4 +368,4 @@ TEST_F(KeptFates, CostNoMessageOnAFullDisk) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::kept_fates_test

@@ -1,7 +1,7 @@
 // What `freshest` still knows of a subject's earlier incarnations, and of readers that have ended.
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::kept_incarnations_test {
 namespace {
 
 class KeptIncarnations : public Asking {
@@ -113,6 +113,7 @@ TEST_F(KeptIncarnations, AReaderThatCatchesUpIsTheLastOfWhicheverIsKept) {
   rig.run_for(kSecond);
   EXPECT_EQ(ids_of(observe(4, {.incarnation = kept}).readers), Ids{2});
   EXPECT_EQ(observe(4, {.incarnation = kept}).readers[0].stamp.incarnation, kept);
+  EXPECT_TRUE(observe(4, {.incarnation = kept}).coverage.reliable);
 }
 
 // The successor is the first of its machine's boot, so it has no restarts.
@@ -322,4 +323,4 @@ TEST_F(KeptIncarnations, ASubjectsMachineThatLearnsLateOfALostReaderPassesItOn) 
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::kept_incarnations_test

@@ -1,7 +1,7 @@
 // A backlog outlives its reader.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::kept_queues_test {
 namespace {
 
 constexpr WorkerId kReader = 0;
@@ -167,6 +167,34 @@ TEST_F(KeptQueue, OutlastsALongAbsenceOfItsAgent) {
   rig->run_for(kSecond);
   succeed();
   EXPECT_EQ(take(), Numbers{1});
+}
+
+TEST_F(KeptQueue, GetsNoNewGraceFromARestartOfItsAgent) {
+  queue(1);
+  close();
+  for (int restarts = 0; restarts < 4; ++restarts) {
+    ASSERT_TRUE(fates(kSender, 1, kGrace / 5).empty());
+    kill_and_start_agent();
+  }
+  EXPECT_EQ(fates(kSender, 1, 2 * kGrace / 5), std::vector{not_delivered});
+}
+
+TEST_F(KeptQueue, FailsNoMessageEarlyThoughReadersKeepCrashing) {
+  std::vector<Time> sent_at;
+  crash();
+  for (int round = 0; round < 60; ++round) {
+    if (round < 20) {
+      sent_at.push_back(rig->timeline.now());
+      send(kSender, kReader);
+    }
+    succeed();
+    rig->run_for(200 * kMillisecond);
+    crash();
+    const std::size_t failed = fates(kSender).size();
+    if (failed == 0) continue;
+    ASSERT_GT(rig->timeline.now() - sent_at[failed - 1], kGrace - 50 * kMillisecond) << round;
+  }
+  EXPECT_EQ(fates(kSender), std::vector(20, not_delivered));
 }
 
 TEST_F(KeptQueue, FailsBackAtOnceForASuccessorThatWantsAFreshOne) {
@@ -354,4 +382,4 @@ TEST_F(KeptQueue, TeachesTheSuccessorAndNotTheReaderThatEnded) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::kept_queues_test

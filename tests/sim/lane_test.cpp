@@ -8,7 +8,7 @@
 #include "protocol/sessions/send_stream.hpp"
 #include "sim/world/random.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lane_test {
 namespace {
 
 constexpr std::size_t kPiece = 4 << 10;
@@ -118,6 +118,23 @@ class Lanes : public testing::Test {
   std::size_t acks = 0;
   std::array<std::size_t, 3> bytes_via{};
 };
+
+TEST_F(Lanes, ALossIsFoundSoonOnceALongQueueHasGone) {
+  Time delay = 0;
+  fate = [&](std::size_t) { return std::vector{delay}; };
+  for (const int ms : {100, 200, 400, 800, 1600, 3200}) {
+    delay = ms * kMillisecond;
+    for (int count = 0; count < 4; ++count, run_for(100 * kMillisecond)) queue(1, 100);
+    finish();
+  }
+  run_for(delay);
+  fate = lost;
+  queue(1, 3000);
+  step();
+  fate = on_time;
+  for (int count = 0; count < 3; ++count, run_for(300 * kMillisecond)) queue(1, 100);
+  EXPECT_LT(finish(), 500 * kMillisecond);
+}
 
 TEST_F(Lanes, SegmentsThatOvertakeEachOtherAreNeitherResentNorHeldUp) {
   Random random(1);
@@ -242,4 +259,4 @@ TEST_F(Lanes, RecordsOfAnySizeComeWholeAndInOrderOverAnyPath) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lane_test

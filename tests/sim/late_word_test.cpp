@@ -1,7 +1,7 @@
 // Promise 8 when word of a retirement, a start or a change of witnesses has not come everywhere.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::late_word_test {
 namespace {
 
 template <std::size_t MachineCount, std::size_t WitnessCount, std::size_t WorkerCount = 1>
@@ -59,6 +59,7 @@ TEST_F(LateWordOfThree, EmptyDisksDoNotAgreeToAChangeOfWitnesses) {
   install(file);
   rig.run_for(8 * kSecond);
   file = with_witnesses(with_machines(file, 7), {3, 4, 5});
+  for (MachineEntry& machine : file.machines) ++machine.edits;  // Or the marks would not count.
   start_added(file);
   rig.run_for(10 * kSecond);
   part({0, 1, 2}, {3, 4, 5, 6});
@@ -195,4 +196,4 @@ TEST_F(ShunnedMajority, SavesOnceTheHoldersAreWrittenOff) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::late_word_test

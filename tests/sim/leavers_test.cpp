@@ -6,7 +6,7 @@
 
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::leavers_test {
 namespace {
 
 class Leaving : public Saved {
@@ -25,9 +25,10 @@ class Leaving : public Saved {
     for (WorkerId q = 0; q < kFleet; ++q) save(q);
   }
   void save(WorkerId q) { saved[q] = publish_and_wait(q, "state"); }
-  void try_to_save(WorkerId q) {
+  void save_if(bool can, WorkerId q) {
     const Stamp stamp = publish(q, "state");
-    if (is_copied_within(q, 5 * kSecond)) saved[q] = stamp;
+    EXPECT_EQ(is_copied_within(q, 5 * kSecond), can);
+    if (can) saved[q] = stamp;
   }
   bool becomes_safe(std::size_t machine) {
     return rig.run_until([&] { return is_safe_to_stop(machine); }, 20 * kSecond);
@@ -211,7 +212,7 @@ TEST_F(Leaving, TwoThatStopInTurnAfterThreeHaveGoneTogetherCatchUpInAnyOrder) {
 TEST_F(Leaving, ThreeThatGoTogetherLeaveNoSaveDenied) {
   set_links({9, 10, 11}, all_but({9, 10, 11}), false);
   rig.run_for(3 * kSecond);
-  try_to_save(9);
+  save_if(false, 9);
   for (const std::size_t machine : {9, 10, 11}) replace_disk(machine);
   set_links({9}, all_but({9}), true);
   boot(9);
@@ -227,7 +228,7 @@ TEST_F(Leaving, AnOldYesHidesNothingThatFollowsBehindACut) {
   rig.run_for(6 * kSecond);
   set_links({8}, {9, 10, 11}, false);
   rig.run_for(2 * kSecond);
-  try_to_save(9);
+  save_if(false, 9);
   for (const std::size_t machine : {9, 10, 11}) replace_disk(machine);
   set_links({8, 9}, all_but({}), true);
   restart_agent(8);
@@ -327,4 +328,4 @@ TEST_P(LeavingAtRandom, EveryMachineThatComesBackCatchesUp) {
 INSTANTIATE_TEST_SUITE_P(Seed, LeavingAtRandom, testing::ValuesIn(leaving_seeds()));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::leavers_test

@@ -2,7 +2,7 @@
 #include "ipc/applications.hpp"
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::levels_test {
 namespace {
 
 constexpr Levels kOld{kFirstLevel, kFirstLevel};
@@ -11,14 +11,14 @@ constexpr Levels kAfterNew{kFirstLevel + 1, kFirstLevel + 2};
 
 class Upgrade : public SavedAmong<6, 5, 6> {
  protected:
-  void install(std::size_t machine, Levels levels) {
+  void install(std::size_t machine, Levels levels, Time wait = 2 * kSecond) {
     Computer& computer = rig.computers[machine];
     computer.kill_agent();
     computer.tuning.record.levels = levels;
     computer.on_log = [this](std::string_view line) { said += line; };
     computer.on_exit = [this](const auto& failure) { said += failure ? failure->detail : ""; };
     EXPECT_TRUE(computer.start_agent());
-    rig.run_for(2 * kSecond);
+    rig.run_for(wait);
   }
   void upgrade_all() {
     for (const Computer& computer : rig.computers) {
@@ -26,18 +26,26 @@ class Upgrade : public SavedAmong<6, 5, 6> {
       rig.require_delivery(0, 5);
     }
   }
-  // Why it is refused, if it is.
-  std::string apply(ApplicationForm::Wish wish) {
+  Result<> apply(const ApplicationForm& form) {
     Computer& computer = rig.computers[0];
     const Desks desks{computer.state_file->base(), computer.view()->header->geometry.state};
-    const auto application =
-        Application::post(desks.header().applications, {.wish = wish}, computer.now());
+    const auto application = Application::post(desks.header().applications, form, computer.now());
     computer.wake_agent();
+    std::optional<Result<>> ruling;
+    rig.run_until([&] { return ruling || (ruling = application.value().take_ruling()); },
+                  ApplicationBoard::kLease);
+    return ruling.value();
+  }
+  // As the command does. Says why it is refused, if it is.
+  std::string finalize() {
+    const ApplicationForm form{.wish = ApplicationForm::Wish::finalize,
+                               .began = rig.computers[0].now()};
+    Result<> ruling;
+    rig.run_until([&] { return (ruling = apply(form)) || ruling.error().code != Errc::no_agent; },
+                  5 * kSecond, 20 * kMillisecond);
     rig.run_for(kSecond);
-    const Result<> ruling = application.value().take_ruling().value();
     return ruling ? "" : ruling.error().detail;
   }
-  std::string finalize() { return apply(ApplicationForm::Wish::finalize); }
   void expect_level(Level level) {
     for (const Computer& computer : rig.computers)
       EXPECT_EQ(metrics(computer.index()).fleet_level, level);
@@ -61,6 +69,21 @@ TEST_F(Upgrade, EndsOnlyOnceEveryMachineHasTheNewRelease) {
   expect_level(kNew.newest);
 }
 
+TEST_F(Upgrade, DoesNotEndJustAfterAnAgentHasGoneBack) {
+  upgrade_all();
+  install(5, kOld, 0);
+  EXPECT_TRUE(finalize().ends_with("first upgrade or retire m5"));
+  expect_level(kOld.newest);
+}
+
+TEST_F(Upgrade, DoesNotEndJustAfterAnAgentHasStopped) {
+  upgrade_all();
+  rig.computers[5].kill_agent();
+  EXPECT_TRUE(finalize().starts_with("machine m5 "));
+  install(5, kOld);
+  EXPECT_TRUE(rig.computers[5].serving());
+}
+
 TEST_F(Upgrade, RefusesTheOldReleaseAfterwardsEvenWithAnEmptyDisk) {
   upgrade_all();
   ASSERT_EQ(finalize(), "");
@@ -71,14 +94,14 @@ TEST_F(Upgrade, RefusesTheOldReleaseAfterwardsEvenWithAnEmptyDisk) {
     said.clear();
     install(5, kOld);
     EXPECT_FALSE(rig.computers[5].serving());
-    EXPECT_NE(said.find("this agent ends at level 6: upgrade it"), said.npos) << said;
+    EXPECT_NE(said.find("this agent ends at level 7: upgrade it"), said.npos) << said;
   }
   install(5, kNew);
   expect_level(kNew.newest);
 }
 
 TEST_F(Upgrade, OfAWorkerBeforeItsAgentGetsNothingThatItDidNotAskFor) {
-  EXPECT_TRUE(apply(ApplicationForm::Wish{99}).starts_with("the agent is older"));
+  EXPECT_TRUE(apply({ApplicationForm::Wish{99}}).error().detail.starts_with("the agent is older"));
 }
 
 TEST_F(Upgrade, RefusesToSkipARelease) {
@@ -88,4 +111,4 @@ TEST_F(Upgrade, RefusesToSkipARelease) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::levels_test

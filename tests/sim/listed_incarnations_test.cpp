@@ -1,7 +1,7 @@
 // A fetch names the incarnations that can be fetched.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::listed_incarnations_test {
 namespace {
 
 class ListedIncarnations : public SavedAmong<6> {
@@ -61,4 +61,4 @@ TEST_F(ListsAmongTwelve, ACutWhileOneIsCompletedDeniesNoVersion) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::listed_incarnations_test

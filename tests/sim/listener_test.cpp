@@ -6,7 +6,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::listener_test {
 namespace {
 
 // The parameter is the number of machines, each with the worker of its own number. The first 60%,
@@ -221,4 +221,4 @@ TEST(FormerListener, ClosesALinkThatHadARivalWhenTheEraCame) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::listener_test

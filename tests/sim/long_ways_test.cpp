@@ -1,7 +1,7 @@
 // Promises 4 and 7 where a round trip takes seconds, from the first dial on.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::long_ways_test {
 namespace {
 
 constexpr WorkerId kNear = 0;
@@ -75,4 +75,4 @@ TEST_P(LongWay, FailsNoMessageInAShortRestartOfAnAgent) {
 INSTANTIATE_TEST_SUITE_P(OfSeconds, LongWay, testing::Values(1100, 1400, 2000));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::long_ways_test

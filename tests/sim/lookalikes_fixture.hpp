@@ -44,12 +44,11 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
     EXPECT_EQ(saved.known(), can) << "whether c" << computer << " saves";
     return std::max(first, saved);
   }
-  // If w0 can save on that computer, the asker must not deny it.
-  Stamp expect_no_save_denied(std::size_t computer, std::size_t asker) {
-    const Stamp saved = save_on(computer);
+  // w0 must save on that computer just if it `can`, and the asker must deny nothing.
+  void expect_no_save_denied(bool can, std::size_t computer, std::size_t asker) {
+    const Stamp saved = save_if(can, computer);
     this->rig.run_for(3 * kSecond);
-    this->expect_not_denied(asker, 0, std::max(first, saved));
-    return saved;
+    this->expect_not_denied(asker, 0, saved);
   }
   // Most of the witnesses that run have booted, so the record waits for the rest.
   void expect_save_to_await(const Machines& absent, std::size_t computer = 0) {

@@ -2,7 +2,7 @@
 // must wait, and that they do not wait otherwise.
 #include "sim/lookalikes_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lookalikes_test {
 namespace {
 
 TEST_F(LookalikesOfThree, AMachineAddedBehindACutGivesACloneNoMajority) {
@@ -12,7 +12,7 @@ TEST_F(LookalikesOfThree, AMachineAddedBehindACutGivesACloneNoMajority) {
   give(file, {1});
   const std::size_t clone = start_beyond(far, 0, file);
   start_beyond(far, 3, file);
-  expect_no_save_denied(clone, 2);
+  expect_no_save_denied(false, clone, 2);
 }
 
 TEST_F(LookalikesOfFive, WitnessesRememberThroughAPowerLossThatTheFileIsNew) {
@@ -23,7 +23,7 @@ TEST_F(LookalikesOfFive, WitnessesRememberThroughAPowerLossThatTheFileIsNew) {
   reboot({1, 2});
   const std::size_t clone = start_beyond(far, 0, file);
   for (const std::size_t added : {5, 6}) start_beyond(far, added, file);
-  expect_no_save_denied(clone, 3);
+  expect_no_save_denied(false, clone, 3);
 }
 
 TEST_F(LookalikesOfFive, AnOriginalThatLacksTheNewFileDeniesNothingOfItsClones) {
@@ -33,7 +33,7 @@ TEST_F(LookalikesOfFive, AnOriginalThatLacksTheNewFileDeniesNothingOfItsClones) 
   start_added(file);
   rig.run_for(5 * kSecond);
   part({1, 2, 5, 6}, far);
-  expect_no_save_denied(start_beyond(far, 0, file), 3);
+  expect_no_save_denied(false, start_beyond(far, 0, file), 3);
 }
 
 TEST_F(LookalikesOfFive, ARetirementBehindACutGivesACloneNoMajority) {
@@ -41,7 +41,7 @@ TEST_F(LookalikesOfFive, ARetirementBehindACutGivesACloneNoMajority) {
   part({1, 2}, far);
   const Fleet file = with_retirements(first_file(), {4}, 0);
   give(file, {1, 2});
-  expect_no_save_denied(start_beyond(far, 0, file), 3);
+  expect_no_save_denied(false, start_beyond(far, 0, file), 3);
 }
 
 TEST_F(LookalikesOfSeven, ARetirementBehindACutGivesTheOriginalNoMajority) {
@@ -49,7 +49,7 @@ TEST_F(LookalikesOfSeven, ARetirementBehindACutGivesTheOriginalNoMajority) {
   give(with_retirements(first_file(), {5, 6}, 0), far);
   rig.run_for(kSecond);
   part({1, 2, 5, 6}, far);
-  EXPECT_FALSE(expect_no_save_denied(start_beyond(far, 0, first_file()), 3).known());
+  expect_no_save_denied(false, start_beyond(far, 0, first_file()), 3);
 }
 
 TEST_F(LookalikesOfFive, OnceItHasGrownAWitnessThatBootsWithTwoOthersDownAwaitsThem) {
@@ -78,7 +78,7 @@ TEST_F(LookalikesOfFive, ThreeEmptyDisksDoNotShowThatTheOtherTwoNeverStarted) {
   const Machines far{0, 3, 4};
   power_off({1, 2});
   for (const std::size_t machine : {1, 2}) start_beyond(far, machine, first_file());
-  expect_no_save_denied(start_beyond(far, 0, first_file()), 4);
+  expect_no_save_denied(false, start_beyond(far, 0, first_file()), 4);
 }
 
 // To the five, two machines are down. To the two, five have died.
@@ -89,7 +89,7 @@ TEST_F(LookalikesWithThreeWitnesses, TwoWitnessesCannotGiveUpTheRestByTheFileAlo
   for (const std::size_t machine : far) file.machines[machine].written_off = true;
   give(file, {0, 1});
   rig.run_for(3 * kSecond);
-  EXPECT_FALSE(expect_no_save_denied(0, 4).known());
+  expect_no_save_denied(false, 0, 4);
 }
 
 // To m0, m1 and the new m2, it is a fleet of three in which two disks were replaced.
@@ -102,14 +102,14 @@ TEST_F(LookalikesOfThree, WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive) 
   const Machines far{2, 3, 4, 5, 6};
   part({1}, far);
   start_beyond(far, 2, first_file());
-  EXPECT_FALSE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
+  expect_no_save_denied(false, start_beyond(far, 0, first_file()), 4);
 }
 
 TEST_F(LookalikesOfFive, TwoClonedWitnessesSplitNoFleet) {
   const Machines far{0, 3, 4};
   part({1, 2}, far);
   start_beyond(far, 3, first_file());
-  expect_no_save_denied(start_beyond(far, 0, first_file()), 4);
+  expect_no_save_denied(false, start_beyond(far, 0, first_file()), 4);
 }
 
 TEST_F(LookalikesOfFive, TwoClonesAndAGrowthSplitNoFleet) {
@@ -118,7 +118,7 @@ TEST_F(LookalikesOfFive, TwoClonesAndAGrowthSplitNoFleet) {
   const Fleet file = with_machines(first_file(), 7);
   give(file, {1, 2});
   for (const std::size_t machine : {3, 5, 6}) start_beyond(far, machine, file);
-  expect_no_save_denied(start_beyond(far, 0, file), 4);
+  expect_no_save_denied(false, start_beyond(far, 0, file), 4);
 }
 
 // No worker runs on the clone, but it takes notice of the added machines.
@@ -128,7 +128,7 @@ TEST_F(LookalikesOfFive, ACloneMakesNoAddedMachineAKeeper) {
   const Fleet file = with_machines(first_file(), 9);
   give(file, {0, 1});
   for (const std::size_t machine : {2, 5, 6, 7, 8}) start_beyond(far, machine, file);
-  expect_no_save_denied(0, 3);
+  expect_no_save_denied(false, 0, 3);
 }
 
 // To m2, one machine has died and two have booted.
@@ -138,14 +138,14 @@ TEST_F(LookalikesOfFour, TwoClonesAndARetirementSplitNoFleet) {
   const Fleet file = with_retirements(first_file(), {0}, 2);
   give(file, {2});
   for (const std::size_t machine : {1, 3}) start_beyond(far, machine, file);
-  expect_no_save_denied(2, 1);
+  expect_no_save_denied(false, 2, 1);
 }
 
 TEST_F(LookalikesOfSeven, ACloneGivesAnotherNoMajorityOfTheMachines) {
   const Machines far{0, 3, 4, 5};
   part({1, 2, 6}, far);
   start_beyond(far, 5, first_file());
-  expect_no_save_denied(start_beyond(far, 0, first_file()), 4);
+  expect_no_save_denied(false, start_beyond(far, 0, first_file()), 4);
 }
 
 TEST_F(LookalikesOfSeven, ACloneGivesAMoveNoMajority) {
@@ -154,14 +154,14 @@ TEST_F(LookalikesOfSeven, ACloneGivesAMoveNoMajority) {
   const Fleet file = with_forced_move(first_file(), 0, 1);
   give(file, {1, 2, 5});
   start_beyond(far, 3, file);
-  expect_no_save_denied(1, 4);
+  expect_no_save_denied(false, 1, 4);
 }
 
 TEST_F(LookalikesOfFive, WitnessesRetiredInTurnBehindACutSplitNoFleet) {
   const Machines far{0, 3, 4};
   part({1, 2}, far);
   retire_in_turn(far, 1, {1, 2});
-  expect_no_save_denied(1, 4);
+  expect_no_save_denied(false, 1, 4);
 }
 
 // The worker does not move, and its machine does not boot.
@@ -169,7 +169,7 @@ TEST_F(LookalikesOfFive, TwoThatRetireTheRestBehindACutSaveNothingThatThoseDeny)
   const Machines far{2, 3, 4};
   part({0, 1}, far);
   retire_in_turn(far, 1, {0, 1});
-  expect_no_save_denied(0, 4);
+  expect_no_save_denied(false, 0, 4);
 }
 
 TEST_F(LookalikesOfFive, WitnessesAddedInTurnBehindACutSplitNoFleet) {
@@ -184,7 +184,7 @@ TEST_F(LookalikesOfFive, WitnessesAddedInTurnBehindACutSplitNoFleet) {
     rig.run_for(5 * kSecond);
   }
   start_beyond(far, 7, file);
-  expect_no_save_denied(1, 4);
+  expect_no_save_denied(false, 1, 4);
 }
 
 // m0 is down while the witnesses become m2 alone, and comes back with the first file.
@@ -203,7 +203,7 @@ TEST_F(LookalikesOfThree, AMachineThatMissedSomeFilesCountsTheOthersWitnessesToo
   part({2}, far);
   give(file, {2});
   for (const std::size_t added : {3, 4, 5}) start_beyond(far, added, file);
-  expect_no_save_denied(2, 0);
+  expect_no_save_denied(false, 2, 0);
 }
 
 TEST_F(LookalikesOfNine, OriginalsThatRetireTheirClonesNeighboursVouchForNothing) {
@@ -211,7 +211,7 @@ TEST_F(LookalikesOfNine, OriginalsThatRetireTheirClonesNeighboursVouchForNothing
   part({2, 5, 6, 7, 8}, far);
   give(with_retirements(first_file(), {5, 6, 7, 8}, 0), far);
   start_beyond(far, 3, first_file());
-  EXPECT_FALSE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
+  expect_no_save_denied(false, start_beyond(far, 0, first_file()), 4);
 }
 
 TEST_F(LookalikesOfFive, TwoSaveAgainOnceTheDeadAreWrittenOffAndTheFleetIsRecovered) {
@@ -312,8 +312,8 @@ TEST_F(LookalikesOfFive, AMajorityThatIsReplacedWhileItRunsSplitsNoFleet) {
   part({1, 2}, far);
   for (const std::size_t machine : {3, 4}) start_beyond(far, machine, first_file());
   const std::size_t clone = start_beyond(far, 0, first_file());
-  expect_no_save_denied(clone, 4);
+  expect_no_save_denied(false, clone, 4);
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lookalikes_test

@@ -1,7 +1,7 @@
 // Copies that cannot be read, have been lost or have been dropped, and the receipts for them.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lost_copies_test {
 namespace {
 
 class ReadErrors : public SavedAmong<3, 3, 6> {
@@ -292,4 +292,4 @@ TEST_F(LostCopies, AStoppingAgentDoesNotCountOnAStandInThatHasDroppedItsCopy) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lost_copies_test

@@ -1,7 +1,7 @@
 // A recovery from a record that lacks a worker, whose saved state is on the machines that are off.
-#include "sim/changing_fixture.hpp"
+#include "sim/joined_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::lost_names_test {
 namespace {
 
 class LostName : public SavedAmong<7, 5, 7> {
@@ -77,5 +77,75 @@ TEST_F(LostName, KeepsItsStateFromTheNextOwnerOfItsId) {
   expect_state("missed", "of missed");
 }
 
+// A job joins and retires unknown to m3 and m4, from which the fleet is then recovered.
+class LostRetirement : public JoinedAmong<5> {
+ protected:
+  void SetUp() override {
+    Saved::SetUp();
+    power_off({3, 4});
+    ASSERT_TRUE(joins(1, "job"));
+    retire(1, kJoiner);
+    lost_line = record_of(1).workers.find(kJoiner)->as_listed();
+    power_off({0, 1, 2});
+    for (const std::size_t machine : {3, 4}) boot(machine);
+    rig.run_for(3 * kSecond);
+    recover_on(3);
+    rig.run_for(5 * kSecond);
+  }
+  void give_its_id_to(const std::string& name) {
+    ASSERT_TRUE(joins(3, name));
+    ASSERT_EQ(rig.endpoint(kJoiner).public_id(), lost_line.public_id());
+    close(kJoiner);
+    for (const std::size_t machine : {0, 1, 2}) boot(machine);
+    rig.run_for(10 * kSecond);
+    ASSERT_TRUE(joins(1, name));
+  }
+
+  WorkerEntry lost_line;
+};
+
+TEST_F(LostRetirement, DoesNotEndTheWorkerThatNowHasTheId) {
+  give_its_id_to("heir");
+  const Stamp saved = publish_and_wait(kJoiner, "precious");
+  for (const Computer& computer : rig.computers)
+    EXPECT_TRUE(computer.view()->is_of(kJoiner, saved.incarnation)) << computer.index();
+}
+
+TEST_F(LostRetirement, InAFileSparesANamesakeThatItsOwnLineRetires) {
+  give_its_id_to("job");
+  const auto is_retired_by = [&](WorkerEntry line) {
+    line.retired = true;
+    Fleet file = first_file();
+    file.workers.push_back(line);
+    give(file, {1});
+    rig.run_for(2 * kSecond);
+    return record_of(3).workers.find(kJoiner)->retired;
+  };
+  EXPECT_FALSE(is_retired_by(lost_line));
+  EXPECT_TRUE(is_retired_by(record_of(3).workers.find(kJoiner)->as_listed()));
+}
+
+using LostJoin = JoinedAmong<5>;
+
+TEST_F(LostJoin, EndsTheMakingOfItsFirstSet) {
+  isolate(0);
+  rig.run_for(3 * kSecond);
+  recover_on(0);
+  ASSERT_TRUE(joins(1, "job"));
+  for (Computer& computer : rig.computers)
+    computer.disk.hung_until = rig.timeline.now() + 800 * kMillisecond;
+  // So that the worker is still lacking when its members have their copies.
+  rig.computers[0].disk.failing = 1;
+  const Stamp version =
+      rig.endpoint(kJoiner).publish(as_bytes("first"), rig.computers[1].now()).value();
+  for (std::size_t other = 1; other < 5; ++other) rig.mend(rig.computers[0], rig.computers[other]);
+  ASSERT_TRUE(rig.run_until([&] { return record_of(1).workers.find(kJoiner) == nullptr; },
+                            700 * kMillisecond));
+  rig.run_for(2 * kSecond);
+  rig.computers[0].disk.failing = 0;
+  rig.run_for(10 * kSecond);
+  expect_sure(0, kJoiner, version);
+}
+
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::lost_names_test

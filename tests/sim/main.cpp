@@ -18,7 +18,12 @@
 namespace hearsay::sim {
 namespace {
 
+// Only ends a hang. Sanitizers make a seed over ten times as slow.
+#ifdef HEARSAY_SANITIZED
+constexpr rlim_t kMostCpuSeconds = 1500;
+#else
 constexpr rlim_t kMostCpuSeconds = 300;
+#endif
 constexpr std::uint64_t kReplayEvery = 50;
 
 volatile std::sig_atomic_t told_to_stop = 0;
@@ -44,12 +49,13 @@ struct Slot {
 
 [[noreturn]] void run_child(Slot& slot, const Options& options) {
   std::signal(SIGTERM, SIG_DFL);
-  const rlimit limit{kMostCpuSeconds, kMostCpuSeconds};
+  // The lower limit's signal names the cause, where the higher one's says only "Killed".
+  const rlimit limit{kMostCpuSeconds, kMostCpuSeconds + 1};
   setrlimit(RLIMIT_CPU, &limit);
   // So that a crash loses none of the trace.
   if (options.trace) setvbuf(stdout, nullptr, _IOLBF, 0);
   const auto run = [&](bool tracing) {
-    return options.churn ? simulate_churn(slot.seed, tracing)
+    return options.churn ? simulate_churn(slot.seed, options.choices.late_stays, tracing)
                          : simulate(slot.seed, options.choices, tracing);
   };
   Report report = run(options.trace);
@@ -150,6 +156,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 500));
   app.add_flag("--churn", options.churn, "Have machines and workers join and leave by themselves")
       ->excludes("--faults", "--machines");
+  app.add_flag("--late-stays", options.choices.late_stays,
+               "Begin with workers that have made 1,022 moves");
   app.add_option("--expect", options.expect, "Succeed only if one of these checks fails");
   CLI11_PARSE(app, argc, argv);
   return hearsay::sim::Runner(options).run();

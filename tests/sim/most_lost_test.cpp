@@ -5,7 +5,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::most_lost_test {
 namespace {
 
 constexpr WorkerId kMachines = 50;
@@ -95,4 +95,4 @@ TEST_F(MostLost, FreshestIsRightThroughoutAndUsableAsTheyReturn) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::most_lost_test

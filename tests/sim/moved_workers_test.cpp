@@ -1,7 +1,7 @@
 // A worker that has moved must not go on, or start again, where an older fleet file puts it.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::moved_workers_test {
 namespace {
 
 class Moved : public SavedAmong<5, 5, 5> {
@@ -300,6 +300,20 @@ TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatHasMovedToo) {
   EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{});
 }
 
+TEST_F(Moved, ItsOldMessageStillReachesAReceiverThatHasBeenOpenAllAlong) {
+  rig.run_for(2 * kSecond);
+  rig.computers[1].kill_agent();
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("first")));
+  rig.workers[0].reset();
+  install(with_move(first_file(), 0, 2));
+  ASSERT_TRUE(opens_on(0, 2));
+  rig.computers[0].pause_agent(true);
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.run_for(500 * kMillisecond);
+  rig.computers[0].pause_agent(false);
+  EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{"first"});
+}
+
 // The receiver's old home is cut off with a message from its neighbour, and both are moved.
 TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatStartsAgainAtItsOldHome) {
   const Fleet together = with_move(first_file(), 0, 1);
@@ -540,4 +554,4 @@ TEST_F(ReplacedMachines, StopOnTheirReturnThoughAllWhoHeardTheReplacementHaveBoo
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::moved_workers_test

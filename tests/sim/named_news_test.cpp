@@ -5,7 +5,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::named_news_test {
 namespace {
 
 constexpr WorkerId kSender = 0;
@@ -161,4 +161,4 @@ TEST(NamedNews, AListThatDoesNotFitSaysSo) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::named_news_test

@@ -4,7 +4,7 @@
 #include "protocol/record/record_service.hpp"
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::named_sets_test {
 namespace {
 
 // Three zones of six machines, with two workers each. Machine m is in zone m % 3.
@@ -162,6 +162,44 @@ TEST_F(NamedSets, AWholeSetSavesAndIsSureWithNoWitnessAndABrokenOneSaysWhyNot) {
   EXPECT_EQ(fetch(q, q).obstacle, StateObstacle::too_few_witnesses);
 }
 
+TEST_F(NamedSets, WitnessesThatAreHeardButCannotVoteAreNamed) {
+  const WorkerId q = a_plain_worker();
+  Machines others = members_of(q);
+  others.erase(q % kFleet);
+  for (const WorkerId witness : {0, 1, 2}) {
+    rig.computers[witness].disk.failing = 1;
+    publish(witness, "second");
+  }
+  cut_power(*others.begin());
+  publish(q, "second");
+  rig.run_for(5 * kSecond);
+  expect_save_held_up(q, StateObstacle::too_few_witnesses);
+  EXPECT_EQ(rig.endpoint(q).state().impasse().machines(), (std::vector<MachineId>{0, 1, 2}));
+  for (const WorkerId witness : {0, 1, 2}) rig.computers[witness].disk.failing = 0;
+  EXPECT_TRUE(is_copied_within(q, 3 * kSecond));
+}
+
+TEST_F(NamedSets, AMachineNamesWhatAllOfItsSetsAwaitTogether) {
+  const WorkerId q = a_plain_worker();
+  const std::size_t common = q % kFleet;
+  const auto lone_member = [&](WorkerId one, WorkerId other) -> MachineId {
+    for (const std::size_t member : members_of(one)) {
+      if (member >= 5 && !members_of(other).contains(member)) return member;
+    }
+    return 0;
+  };
+  WorkerId other = 0;
+  while (!members_of(other).contains(common) || lone_member(other, q) == 0) ++other;
+  const std::set<MachineId> absent{lone_member(q, other), lone_member(other, q)};
+  for (std::size_t machine = 0; machine < kFleet; ++machine) cut_power(machine);
+  for (MachineId machine = 0; machine < kFleet; ++machine) {
+    if (!absent.contains(machine)) boot(machine);
+  }
+  rig.run_for(8 * kSecond);
+  EXPECT_EQ(rig.computers[common].view()->header->dealings.impasse.load().machines(),
+            std::vector(absent.begin(), absent.end()));
+}
+
 TEST_F(NamedSets, AFetchWaitsForNoMachineOutsideItsSet) {
   const WorkerId q = a_plain_worker();
   cut_power(q);
@@ -311,8 +349,32 @@ TEST_F(SlowSource, KeepsNoOtherSetFromTheMachineThatCopiesFromIt) {
   };
   ASSERT_FALSE(has_heir());
   EXPECT_TRUE(rig.run_until(has_heir, 700 * kMillisecond)) << "it is held up";
-  // m5 is a member too, and must pull that entry over its slow links before it gives a receipt.
+  // m5 is a member too, so the change waits for its slow answers or its replacement.
   EXPECT_TRUE(is_copied_within(healthy, due - rig.timeline.now()));
+}
+
+using ReusedColumn = SavedAmong<6>;
+
+TEST_F(ReusedColumn, SavesThoughItsAgentRestartsWithTheLastOwnersRecord) {
+  Computer& home = rig.computers[5];
+  const auto make = [&](const RecordChange& change) {
+    home.agent()->use_record(
+        [&](RecordService& record) { record.propose(change, home.now() + kSecond, {}); });
+    rig.run_for(kSecond);
+  };
+  make(AddWorker{{.joined = true, .name = "old", .machine = 5}, true});
+  make(RetireWorker{1, home.agent()->record().current().workers.find("old")->revision});
+  rig.run_for(home.tuning.record.id_rest + 5 * kSecond);
+  const auto before = home.disk.record();
+  make(AddWorker{{.joined = true, .name = "new", .machine = 5}, true});
+  ASSERT_EQ(home.in_force().worker("new")->id, 1U);
+  rig.workers.emplace_back();
+  ASSERT_TRUE(opens_on(1, 5));
+  home.kill_agent();
+  home.disk.restore(before);
+  ASSERT_TRUE(rig.endpoint(1).publish(as_bytes("first"), home.now()));
+  ASSERT_TRUE(home.start_agent());
+  EXPECT_TRUE(is_copied_within(1, 5 * kSecond));
 }
 
 // The parameter is the bytes a second of m5's own link, which its four workers share.
@@ -361,4 +423,4 @@ TEST_P(SetsOfThree, AFirstSaveIsFoundOnTheOneDiskThatIsLeft) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::named_sets_test

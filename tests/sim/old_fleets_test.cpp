@@ -4,7 +4,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "sim/world/site.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::old_fleets_test {
 namespace {
 
 TEST(OldFleets, FitTheLeastBoundsThatTheLastReleaseTook) {
@@ -169,4 +169,4 @@ TEST(OldFleets, HaveSpareKeepersOnlyWhereTheBoundHasRoomForThem) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::old_fleets_test

@@ -3,7 +3,7 @@
 #include "sim/changing_fixture.hpp"
 #include "sim/world/agent_process.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::one_file_test {
 namespace {
 
 using OneFile = SavedAmong<7, 5, 7>;
@@ -48,4 +48,4 @@ TEST_F(OneFile, RetiredWitnessesGiveUpTheirSeatsOneAtATime) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::one_file_test

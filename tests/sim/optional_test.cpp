@@ -4,7 +4,7 @@
 #include "client/view_reader.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::optional_test {
 namespace {
 
 using Ids = std::vector<WorkerId>;
@@ -75,6 +75,24 @@ TEST_F(OptionalWorkers, AreExcusedIfTheirAgentIsStoppedJustAfterTheyClose) {
   EXPECT_TRUE(reader().presence(1, rig.computers[0].now()).is_excused());
 }
 
+TEST_F(OptionalWorkers, AreExcusedIfTheyCloseJustAfterTheirAgentIsToldToStop) {
+  start();
+  rig.computers[1].ask_agent_to_stop();
+  rig.run_for(400 * kMillisecond);
+  rig.endpoint(1).begin_close();
+  rig.endpoint(1).finish_close();
+  end();
+  EXPECT_EQ(rig.computers[1].agent(), nullptr);
+  EXPECT_TRUE(reader().presence(1, rig.computers[0].now()).is_excused());
+}
+
+TEST_F(OptionalWorkers, ThatStayOpenHoldUpAStopOnlyBriefly) {
+  start();
+  rig.computers[1].ask_agent_to_stop();
+  rig.run_for(700 * kMillisecond);
+  EXPECT_EQ(rig.computers[1].agent(), nullptr);
+}
+
 TEST_F(OptionalWorkers, AreNotSilentBeforeTheyStartOrAfterTheyClose) {
   EXPECT_EQ(silent(), Ids{});
   EXPECT_EQ(silent(Silence::state), Ids{});
@@ -136,4 +154,4 @@ TEST_F(OptionalWorkers, AreSilentOnceTheyAreRequiredAgain) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::optional_test

@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::outage_test {
 namespace {
 
 // To the agent, a message that is sent during a long turn seems to be from the future.
@@ -90,4 +90,4 @@ TEST(Outage, AMachineThatWasStoppedRelaysNoMoreThanItsShare) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::outage_test

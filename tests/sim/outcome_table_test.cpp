@@ -6,7 +6,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::outcome_table_test {
 namespace {
 
 constexpr std::uint64_t kMessages = 2000;
@@ -117,4 +117,4 @@ TEST_F(TableOfOutcomes, ThatNobodyTakesFromGivesPagesBackToOneThatLacksRoom) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::outcome_table_test

@@ -4,7 +4,7 @@
 #include "protocol/residents/room_grants.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::overload_test {
 namespace {
 
 class Overload : public testing::Test {
@@ -88,6 +88,14 @@ TEST_F(Overload, AgentsThatAreShortOfCpuFailNothing) {
   for (int round = 0; round < 10 && load->total(&Metrics::outcomes_delivered) < heavy.sent; ++round)
     EXPECT_EQ(load->run({}, 4 * kSecond, 5 * kMillisecond).failed, 0);
   EXPECT_EQ(load->total(&Metrics::outcomes_delivered), heavy.sent);
+}
+
+TEST_F(Overload, OneAgentThatFallsEverFurtherBehindFailsNothing) {
+  start(26, 104, small_settings());
+  rig->computers[25].processor.thousandths = 100;
+  rig->computers[25].processor.message_weight = 300;
+  const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
+  EXPECT_EQ(load->run({flow}, 20 * kSecond, 10 * kMillisecond).failed, 0);
 }
 
 TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {
@@ -280,4 +288,4 @@ TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::overload_test

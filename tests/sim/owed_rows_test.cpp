@@ -1,7 +1,7 @@
 // The knowledge of a message that expires before it is queued arrives all the same.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::owed_rows_test {
 namespace {
 
 // Each is on a machine of its own.
@@ -141,4 +141,4 @@ TEST_F(ExpiredUnsent, LeavesTheNewsToALaterMessageThatIsStillOnItsWay) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::owed_rows_test

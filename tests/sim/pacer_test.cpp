@@ -6,7 +6,7 @@
 #include "protocol/control/wake_ration.hpp"
 #include "sim/world/lone_context.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::pacer_test {
 namespace {
 
 class Pacing : public testing::Test {
@@ -90,6 +90,19 @@ TEST_F(Pacing, DearFramesStopShortOfTheLimit) {
   run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
   EXPECT_EQ(slot(), 400 * kMicrosecond);
   EXPECT_LT(last.busy, CpuTuning().busy_share * 4);
+}
+
+// Four frames in each slot of half that length would take more than the whole thread.
+TEST_F(Pacing, DearFramesInTheAgentsOwnThreadGetTheShortestSlotsThatItCanFill) {
+  run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
+  EXPECT_EQ(slot(), 800 * kMicrosecond);
+  EXPECT_LT(last.busy, CpuTuning().busy_share * 4);
+  stolen = 0.8;
+  for (const Time each : {Time{0}, 30 * kMillisecond}) {
+    stall = each;
+    run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
+    EXPECT_EQ(slot(), 800 * kMicrosecond);
+  }
 }
 
 TEST_F(Pacing, StolenTimeLengthensSlotsOnceItComesInStalls) {
@@ -182,6 +195,7 @@ TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyBusyWorkersOfABusyMachine) {
 TEST_F(Pacing, AnAgentAmongIdleCoresLeavesRoomInItsOwnThread) {
   run(10 * kSecond, 100'000, 64, 1, 40 * kMicrosecond);
   EXPECT_LT(last.own, CpuTuning().own_share);
+  EXPECT_LE(slot(), 200 * kMicrosecond);
 }
 
 TEST_F(Pacing, ARequestsStatusBesideItsReplyIsNoReasonForSlots) {
@@ -235,4 +249,4 @@ INSTANTIATE_TEST_SUITE_P(Cores, PingPong,
                          testing::Combine(testing::Values(1, 2, 8), testing::Values(1, 2, 8)));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::pacer_test

@@ -1,7 +1,7 @@
 // Stalls, pauses and refusals that pass must cost no message, and put off no outcome for good.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::passing_trouble_test {
 namespace {
 
 using PassingTrouble = Channels;
@@ -120,4 +120,4 @@ TEST_F(PassingTrouble, AReaderThatIsBehindDoesNotWakeItsAgentForEachMessage) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::passing_trouble_test

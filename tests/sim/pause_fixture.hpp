@@ -59,6 +59,15 @@ class HiddenPause : public testing::TestWithParam<WorkerId> {
   bool receives(WorkerId worker) {
     return rig.run_until([&] { return rig.receive(worker).has_value(); }, 2 * kSecond);
   }
+  void expect_true_wait(WorkerId from, WorkerId to) {
+    const Time sent_at = rig.timeline.now();
+    ASSERT_TRUE(rig.send(from, to, {}));
+    Result<Message> message = rig.receive(to);
+    ASSERT_TRUE(rig.run_until([&] { return message || (message = rig.receive(to)); }, 3 * kSecond));
+    const Time error = message->waited.count() - (rig.timeline.now() - sent_at);
+    EXPECT_GE(error, 0) << from;
+    EXPECT_LT(error, 100 * kMillisecond) << from;
+  }
   static Time made_up(const Computer& computer) { return computer.now() - computer.system_time(); }
   static Time unsure(const Computer& computer) { return computer.view()->header->unsure_time; }
 

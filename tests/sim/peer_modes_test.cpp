@@ -5,7 +5,7 @@
 
 #include "sim/world/busy_fleet.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::peer_modes_test {
 namespace {
 
 class Modes : public testing::Test {
@@ -129,4 +129,4 @@ TEST(Resuming, ManyBacklogsArePacedAndStillArrive) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::peer_modes_test

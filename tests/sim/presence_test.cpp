@@ -4,7 +4,7 @@
 #include "client/view_reader.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::presence_test {
 namespace {
 
 using Kind = Change::Kind;
@@ -319,6 +319,41 @@ TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAStay) {
   EXPECT_EQ(changes(), (Kinds{Kind::missed, Kind::restarted}));
 }
 
+TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedTheLastStartBeforeABootOrAMove) {
+  for (const bool moves : {false, true}) {
+    for (const int other : {1, 2}) rig.cut(rig.computers[0], rig.computers[other]);
+    restart();
+    close(1);
+    if (moves) {
+      move_to(2);
+      install({1, 2});
+    } else {
+      reboot();
+    }
+    start(1);
+    rig.run_for(15 * kSecond);
+    for (const int other : {1, 2}) rig.mend(rig.computers[0], rig.computers[other]);
+    rig.run_for(3 * kSecond);
+    const Kinds kinds = changes();
+    EXPECT_GE(std::ranges::count(kinds, Kind::missed) + std::ranges::count(kinds, Kind::restarted),
+              2)
+        << moves;
+  }
+}
+
+TEST_F(PresenceOfAWorker, AWatchSaysSoWhenAnOldHomeTellsLateOfAStartBehindItsCut) {
+  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+  restart();
+  move_to(2);
+  fleet.workers[1].takes_over = true;
+  install({0, 2});
+  restart();
+  EXPECT_EQ(changes(), (Kinds{Kind::went_silent, Kind::restarted}));
+  for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(changes(), Kinds{Kind::missed});
+}
+
 // Link states tell of the boot before any bulletin has reached the new agent.
 TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedTheFirstIncarnationOfABoot) {
   rig.computers[0].kill_agent();
@@ -343,4 +378,4 @@ TEST_F(PresenceOfAWorker, ARestartOfTheAskersAgentRepeatsNoChange) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::presence_test

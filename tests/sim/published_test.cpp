@@ -4,7 +4,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "sim/published_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::published_test {
 namespace {
 
 TEST_F(Published, EveryMachineFetchesTheVersionJustPublished) {
@@ -196,4 +196,4 @@ TEST_F(LeastMemory, EarlierIncarnationsGiveWayToEveryWorkersNewestVersion) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::published_test

@@ -1,7 +1,7 @@
 // Queues that are deep, damaged, purged or scribbled on.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::queue_trouble_test {
 namespace {
 
 class TroubledQueue : public Channels {
@@ -136,4 +136,4 @@ TEST_F(Channels, YearsOfUptimeMakeNoRecordMalformed) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::queue_trouble_test

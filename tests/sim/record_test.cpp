@@ -6,7 +6,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::record_test {
 namespace {
 
 bool is_named(const Computer& computer) { return computer.agent()->record().is_named(); }
@@ -68,6 +68,28 @@ TEST(RecordInAgents, ABootHasTheRecordOfThoseThatItAsksBeforeItServes) {
   EXPECT_GE(far.agent()->record().current().entry, entry);
 }
 
+TEST(RecordInAgents, AFarMachineThatHasMissedARestOfIdsGetsAWholeRecord) {
+  Agents fleet(with_retired_workers(6, 4000, 63));
+  ASSERT_TRUE(fleet.settle());
+  Computer& far = fleet.computers[5];
+  fleet.timeline.run_for(kSecond);
+  far.kill_agent();
+  fleet.computers[0].agent()->use_record(
+      [](RecordService& record) { record.propose(RestIds{1}, kEndOfTime, {}); });
+  fleet.timeline.run_for(kSecond);
+  const EntryNumber missed = fleet.computers[0].agent()->record().current().entry;
+  fleet.computers[0].agent()->use_record(
+      [&](RecordService& record) { record.propose(RestIds{missed}, kEndOfTime, {}); });
+  fleet.timeline.run_for(kSecond);
+  // New agents have no entries to hand on.
+  for (Computer& other : fleet.computers) {
+    fleet.network.path(other.station, far.station).delay = 300 * kMillisecond;
+    if (&other != &far) other.kill_agent();
+    ASSERT_TRUE(other.start_agent());
+  }
+  EXPECT_TRUE(fleet.run_until([&] { return far.agent()->record().current().entry > missed; }));
+}
+
 TEST(RecordInAgents, ThoseThatWaitForDeadWitnessesFollowARecovery) {
   Agents fleet(make_fleet(7, 1));
   ASSERT_TRUE(fleet.settle());
@@ -108,4 +130,4 @@ TEST(RecordInAgents, TheLargestIsFoundedAndReplacedWithinItsShareOfTheMemoryPlan
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::record_test

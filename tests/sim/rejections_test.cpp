@@ -1,7 +1,7 @@
 // A rejected message is `unknown` to its sender, and costs no other message its exact fate.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::rejections_test {
 namespace {
 
 constexpr WorkerId kReader = 0;
@@ -120,6 +120,95 @@ TEST_F(Rejecting, MoreThanTheRingHoldsWithoutAnAgentNeverGivesDelivered) {
   EXPECT_EQ(told.back(), delivered);
 }
 
+TEST_F(Rejecting, MoreThanTheRingHoldsCostsNoEarlierMessageItsFate) {
+  constexpr std::size_t kRejected = GapLog::kCapacity + 100;
+  start_with(Confirm::individual);
+  std::vector<Fate> truth;
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<MessageId> ids = send_and_take(300 + kRejected);
+    computer(0).kill_agent();
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      ASSERT_TRUE(index < 300 ? reader().confirm(ids[index]) : reader().reject(ids[index]));
+      truth.push_back(index < 300 ? delivered : unknown);
+    }
+    ASSERT_TRUE(computer(0).start_agent());
+    EXPECT_TRUE(fates(kSender, truth.size(), 5 * kSecond) == truth) << round;
+    rig->run_for(kSecond);
+  }
+}
+
+TEST_F(Rejecting, FarMoreThanTheTableHoldsIsExactThroughACutWithinTheTimeout) {
+  constexpr std::size_t kCount = 10'000;
+  start_with(Confirm::individual, 50);
+  for (std::size_t index = 0; index < kCount; ++index) send(kSender, kReader);
+  rig->run_for(kSecond);
+  rig->cut(computer(0), computer(1));
+  rig->timeline.after(4500 * kMillisecond, [&] { rig->mend(computer(0), computer(1)); });
+  rig->run_until([&] { return reject_odd_ones_of(kSender), fates(kSender).size() == kCount; },
+                 20 * kSecond);
+  EXPECT_TRUE(fates(kSender) == odd_ones_unknown(kCount));
+}
+
+TEST_F(Rejecting, ASenderThatLooksLateIsAwaitedForTheTimeoutAndNoLonger) {
+  constexpr std::size_t kCount = 100'000;
+  start_with(Confirm::individual, 50);
+  std::size_t got = 0;
+  const auto read_for = [&](Time span) {
+    for (std::size_t index = 0; index < kCount; ++index) send(kSender, kReader);
+    got = 0;
+    return rig->run_until([&] { return (got += reject_odd_ones_of(kSender)) == kCount; }, span);
+  };
+  read_for(4500 * kMillisecond);
+  rig->run_until([&] { return reject_odd_ones_of(kSender), fates(kSender).size() == kCount; },
+                 20 * kSecond);
+  EXPECT_TRUE(fates(kSender) == odd_ones_unknown(kCount));
+  EXPECT_TRUE(read_for(10 * kSecond));
+}
+
+TEST_F(Rejecting, ASenderOutOfReachHoldsUpNoDrainOrOtherSenderForLong) {
+  constexpr std::size_t kCount = 10'000;
+  for (const std::string_view beside : {"drain", "other sender", "long cut"}) {
+    start_with(Confirm::individual, 50);
+    for (std::size_t index = 0; index < kCount; ++index) send(kSender, kReader);
+    rig->run_for(kSecond);
+    if (beside == "other sender") send(kOther, kReader);
+    if (beside == "drain") reader().stop_receiving();
+    rig->run_for(kSecond);
+    rig->cut(computer(0), computer(1));
+    rig->run_for(beside == "long cut" ? 10 * kSecond : 1500 * kMillisecond);
+    std::size_t got = 0;
+    EXPECT_TRUE(
+        rig->run_until([&] { return (got += reject_odd_ones_of(kSender)) == kCount; }, 3 * kSecond))
+        << beside;
+  }
+}
+
+// The queue is kept, is taken over unheard, or ends.
+TEST_F(Rejecting, ThoseConfirmedBehindOneInHandAtACrashAreDelivered) {
+  for (const std::string_view then : {"kept", "taken", "ended"}) {
+    start_with(Confirm::individual);
+    std::vector<Fate> truth(100, delivered);
+    truth[1] = truth[40] = truth[41] = truth[70] = truth[99] = unknown;
+    std::vector<MessageId> ids = send_and_take(truth.size());
+    std::ranges::reverse(std::span(ids).subspan(10, 20));
+    for (const MessageId& id : ids)
+      ASSERT_TRUE(truth[id.number - 1] == unknown || reader().confirm(id));
+    ASSERT_TRUE(reader().reject(ids[70]) && reader().confirm(ids[70]));
+    ASSERT_TRUE(then != "ended" || reader().set_queue_grace({}));
+    if (then == "taken") send(kSender, kReader);
+    rig->run_for(kSecond);
+    computer(1).kill_agent();
+    rig->workers[kReader].reset();
+    if (then == "taken") {
+      rig->workers[kReader] = open(0, kReader, Confirm::individual);
+      ASSERT_TRUE(reader().confirm(take(1).at(0)));
+      truth.push_back(delivered);
+    }
+    ASSERT_TRUE(computer(1).start_agent());
+    EXPECT_EQ(fates(kSender, truth.size(), 3 * kSecond), truth) << then;
+  }
+}
+
 // The second table has no room at all, as in a full run folder.
 TEST_F(Rejecting, FarMoreThanTheTableHoldsIsExactForASenderThatReadsItsOutcomes) {
   constexpr std::size_t kCount = 60'000;
@@ -196,4 +285,4 @@ TEST_F(Rejecting, ForASenderThatReadsNoOutcomeCostsAnotherNoneAndOneShortWait) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::rejections_test

@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::reliability_test {
 namespace {
 
 constexpr WorkerId kMachines = 20;
@@ -162,7 +162,11 @@ TEST_F(Reliability, AnAgeReachesBackBeforeTheAskersBoot) {
   computer.power_on();
   computer.clocks.origin += kSecond - computer.now();
   ASSERT_TRUE(computer.start_agent());
-  ASSERT_TRUE(rig.run_until([&] { return silent(Silence::state).coverage.reliable; }, 3 * kSecond));
+  const auto are_reliable = [&] {
+    return silent(Silence::state).coverage.reliable &&
+           asker().freshest(0, {}, now()).coverage.reliable;
+  };
+  ASSERT_TRUE(rig.run_until(are_reliable, 3 * kSecond));
   const Presence dead = asker().presence(0, now());
   for (const Duration age :
        {dead.silent_for, dead.unheard_for, asker().freshest(0, {}, now()).holders[0].age}) {
@@ -199,4 +203,4 @@ TEST(OldBulletins, OneFromBeforeAWorkersStartDoesNotPassForAReboot) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::reliability_test

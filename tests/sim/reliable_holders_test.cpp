@@ -1,7 +1,7 @@
 // A reliable `freshest` names the best holder and reader, whoever asks and whoever is lost.
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::reliable_holders_test {
 namespace {
 
 // To machine 1. It has yet to be started.
@@ -201,6 +201,8 @@ TEST_F(ReliableHolders, APlainQuestionDoesNotReliablySkipAnIncarnationThatIsNoLo
   EXPECT_FALSE(ask_as(3).coverage.reliable);
   EXPECT_FALSE(ask_as(3, {.exclude = Ids{1}}).coverage.reliable);
   EXPECT_EQ(ask_as(3).coverage.doubt, Doubt::forgotten);
+  EXPECT_EQ(ask_as(3, {.exclude = Ids{2}}).coverage.doubt, Doubt::forgotten);
+  EXPECT_EQ(ask_as(3, {.exclude = Ids{1, 2}}).coverage.doubt, Doubt::forgotten);
 }
 
 TEST_F(ReliableHolders, AnIncarnationThatIsNoLongerKeptIsNotReliablyEmpty) {
@@ -627,4 +629,4 @@ TEST_F(PatientFleet, NoAnswerIsReliableWhileAWorkerIsNeitherHeardNorSilent) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::reliable_holders_test

@@ -5,7 +5,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::repair_test {
 namespace {
 
 class Repair : public testing::Test {
@@ -113,6 +113,28 @@ TEST(TwoSites, TrafficKeepsOffLinksThatAreMeasuredToBeFar) {
             25 * kMillisecond);
 }
 
+// Machines 0 and 3 are joined by way of 1 and 2, so a step aside to machine 4 gains nothing.
+TEST(Probation, EndsThoughANewLinkStaysSlowerThanTheOthers) {
+  Rig rig(make_fleet(5, 5));
+  auto& all = rig.computers;
+  ASSERT_TRUE(rig.boot());
+  for (const auto& [one, other] : {std::pair(0, 2), {0, 3}, {0, 4}, {3, 1}, {3, 4}})
+    rig.cut(all[one], all[other]);
+  rig.network.path(all[2].station, all[1].station).extra_delay = 40 * kMillisecond;
+  const auto relayed_aside = [&](WorkerId from, WorkerId to, Time duration) {
+    const std::uint64_t before = all[4].agent()->metrics().segments_relayed;
+    for (Time run = 0; run < duration; run += 100 * kMillisecond) {
+      EXPECT_TRUE(rig.send(from, to, {}));
+      rig.run_for(100 * kMillisecond);
+    }
+    return all[4].agent()->metrics().segments_relayed - before;
+  };
+  relayed_aside(1, 2, 2 * kSecond);
+  ASSERT_GT(relayed_aside(0, 3, kSecond), 8U);
+  relayed_aside(0, 3, 2 * kSecond);
+  EXPECT_EQ(relayed_aside(0, 3, kSecond), 0U);
+}
+
 // The middle machine is near both others, which are far from each other.
 TEST(FarLinks, LeadRoundTheOnlyNearRelayWhenThatStalls) {
   Rig rig(make_fleet(3, 3));
@@ -199,4 +221,4 @@ TEST_F(DirectLinks, DoNotSwampASmallMachineAmongLargeOnes) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::repair_test

@@ -4,7 +4,7 @@
 #include "ipc/desks.hpp"
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::retirements_test {
 namespace {
 
 // The worker's set is machines 7 to 9, and the witnesses are 0 to 4.
@@ -59,7 +59,7 @@ TEST_F(Retiring, LeavesNothingThatSpeaksForTheNextOwnerOfTheColumn) {
   rig.run_for(kSecond);
   const View view = *rig.computers[0].view();
   view.header->reuses_ids.store(1);
-  view.groups[0].owners[kWorker].store({.reuses = 1, .first_moves = 1});
+  view.groups[0].owners[kWorker].store({.reuses = 1, .first = first_incarnation_of(1)});
   Presence presence = ViewReader(view, nullptr).presence(kWorker, rig.computers[0].now());
   make_public(view, presence, view.id_at(kWorker));
   EXPECT_EQ(presence.cause, Cause::machine_unheard);
@@ -104,4 +104,4 @@ TEST_F(Retiring, SparesAWorkerThatSavesThoughNobodyHearsOfItsLife) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::retirements_test

@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::roster_test {
 namespace {
 
 // The silence is noticed between two ticks, so as of the agent's last pulse the worker was alive.
@@ -44,6 +44,30 @@ bool return_is_reported(Time phase) {
 TEST(Roster, AWatchSeesAReturnThoughAnEarlierAgentSawTheSilence) {
   for (Time phase = 5 * kMillisecond; phase <= 25 * kMillisecond; phase += 5 * kMillisecond)
     EXPECT_TRUE(return_is_reported(phase)) << seconds(phase);
+}
+
+// How long a new agent's answers are not reliable, if another machine died so long before it began.
+Time doubted_for(Time dead_for, Time away_for) {
+  Rig rig(make_fleet(5, 1));
+  EXPECT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  rig.computers[4].power_off();
+  rig.run_for(dead_for - away_for);
+  Computer& here = rig.computers[0];
+  here.kill_agent();
+  rig.run_for(away_for);
+  EXPECT_TRUE(here.start_agent());
+  const Time began = here.now();
+  const ViewReader queries(*here.view(), nullptr);
+  EXPECT_TRUE(rig.run_until([&] { return queries.coverage(here.now()).reliable; }, 2 * kSecond));
+  return here.now() - began;
+}
+
+TEST(Roster, ANewAgentWaitsForEveryMachineThatWasNotGoneJustBefore) {
+  const Time settling = AnswerTuning().routes_settle;
+  EXPECT_LT(doubted_for(3 * kSecond, 100 * kMillisecond), settling / 2);
+  EXPECT_GE(doubted_for(200 * kMillisecond, 100 * kMillisecond), settling);
+  EXPECT_GE(doubted_for(5 * kSecond, 2 * kSecond), settling);
 }
 
 TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {
@@ -95,4 +119,4 @@ TEST(Roster, AMessageDoesNotLeaveForAWorkerOfABootThatIsKnownToBeOver) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::roster_test

@@ -4,13 +4,14 @@
 
 #include <numeric>
 
+#include "client/row_interest.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "sim/row_history.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::rows_test {
 namespace {
 
 constexpr std::size_t kMachines = 12;
@@ -92,6 +93,31 @@ TEST_F(Rows, TwoBusyGroupsThatShareNoBaseStayFresh) {
   talk(100, 200, 60);
   stalest(3 * kSecond, {});
   EXPECT_LT(stalest(3 * kSecond, {0, 50, 99, 100, 150, 199}), 1800 * kMillisecond);
+}
+
+// The observer keeps one base, and the next has always come by a quicker way than the row.
+TEST_F(Rows, StayFreshThoughTheirBasesAreDroppedWhileTheyTravel) {
+  Computer& here = rig.computers.back();
+  here.tuning.bases.kept = 1;
+  here.kill_agent();
+  ASSERT_TRUE(here.start_agent());
+  for (Computer& other : rig.computers)
+    rig.network.path(rig.computers[0].station, other.station).extra_delay = 150 * kMillisecond;
+  talk(0, 60, 60);
+  asked = {0};
+  stalest(kSecond, {});
+  EXPECT_LT(stalest(4 * kSecond, {0, 12}), 3 * kSecond);
+}
+
+// The agent is told only of the first question in a round.
+TEST(AskedRow, StaysFreshForTenSecondsAfterTheLastQuestionOfARound) {
+  Rig rig(make_fleet(2, 2));
+  Computer& here = rig.computers[0];
+  here.tuning.answers.most_columns_kept = 0;
+  ASSERT_TRUE(rig.boot());
+  here.asked_rows.insert(1);
+  rig.run_for(RowInterest::kRound + 10 * kSecond);
+  EXPECT_LT(ViewReader(*here.view(), nullptr).knows(1, 0, here.now()).age.count(), kSecond);
 }
 
 TEST_F(Rows, QuietWorkersAmongBusyOnesStayWithinTheTarget) {
@@ -392,4 +418,4 @@ TEST_F(RowsInLittleMemory, AnEventSpreadsOnlyByMessages) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::rows_test

@@ -1,7 +1,7 @@
 // Promise 8, one fault at a time.
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::saved_state_test {
 namespace {
 
 TEST_F(Saved, EveryVersionSurvivesAPowerLossOfAllMachinesTheMomentItIsSaved) {
@@ -198,6 +198,16 @@ TEST_F(SavedOnTwo, AddedMachinesDenyNothingThatTheFirstTwoSaved) {
   for (MachineId added = 2; added < 5; ++added)
     ASSERT_TRUE(rig.add_computer(added, fleet).start_agent());
   for (std::size_t added = 2; added < 5; ++added) await_serving(added);
+  rig.run_for(10 * kSecond);
+  cut_power(0);
+  cut_power(1);
+  rig.run_for(15 * kSecond);
+  // They are no members until one of the first two has the file, and must found nothing either.
+  EXPECT_TRUE(fetch(2, 0).out_of_reach);
+
+  rig.computers[1].install(fleet);
+  boot(0);
+  boot(1);
   rig.run_for(10 * kSecond);
   cut_power(0);
   cut_power(1);
@@ -497,4 +507,4 @@ TEST_F(Saved, TheFileHoldsLittleMoreThanWhatIsKept) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::saved_state_test

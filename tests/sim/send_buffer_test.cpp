@@ -4,7 +4,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::send_buffer_test {
 namespace {
 
 class StuckChannels : public testing::TestWithParam<std::uint64_t> {
@@ -138,4 +138,4 @@ INSTANTIATE_TEST_SUITE_P(LargestMessages, StuckChannels,
                          testing::Values(1 << 10, 12 << 10, 64 << 10, 1 << 20));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::send_buffer_test

@@ -5,7 +5,7 @@
 
 #include "sim/world/site.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::set_reading_test {
 namespace {
 
 using enum Stock::Standing;
@@ -78,4 +78,4 @@ TEST(Sightings, AreTheLatestOfTheFourNewestIncarnationsInAnyOrder) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::set_reading_test

@@ -3,7 +3,7 @@
 #include "sim/channel_fixture.hpp"
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::shared_pools_test {
 namespace {
 
 class SharedPools : public Channels {
@@ -219,4 +219,4 @@ TEST_F(DeadMachine, DoesNotKeepOthersFromAskingForFates) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::shared_pools_test

@@ -1,7 +1,7 @@
 // Saved state over a narrow link.
 #include "sim/saved_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::slow_copies_test {
 namespace {
 
 class SlowCopies : public Saved {
@@ -23,4 +23,4 @@ TEST_F(SlowCopies, AreSentOnce) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::slow_copies_test

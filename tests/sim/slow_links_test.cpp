@@ -3,7 +3,7 @@
 
 #include "sim/world/load.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::slow_links_test {
 namespace {
 
 class SlowLink : public testing::Test {
@@ -111,4 +111,4 @@ TEST_F(SlowLink, OneThatGrowsLongerIsNotTakenForAFullOne) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::slow_links_test

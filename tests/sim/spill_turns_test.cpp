@@ -1,7 +1,7 @@
 // A spilled queue has one window on its files, which refills, sweeps and checks share.
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::spill_turns_test {
 namespace {
 
 using SpillTurns = Channels;
@@ -31,4 +31,4 @@ TEST_F(SpillTurns, ASweepAndChecksDoNotKeepAReaderWaiting) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::spill_turns_test

@@ -8,7 +8,7 @@
 #include "protocol/epochs/witnesses.hpp"
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::split_fleets_test {
 namespace {
 
 template <std::size_t MachineCount, std::size_t WitnessCount>
@@ -149,7 +149,12 @@ bool split_fleet(Random& random) {
   return SplitFleet<MachineCount, WitnessCount>(random).run();
 }
 
-TEST(SplitFleets, NeitherSideDeniesWhatTheOtherHasSaved) {
+// Each part takes its share of the seeds.
+constexpr unsigned long kParts = 5;
+class SplitFleets : public testing::TestWithParam<unsigned long> {};
+INSTANTIATE_TEST_SUITE_P(, SplitFleets, testing::Range(0UL, kParts));
+
+TEST_P(SplitFleets, NeitherSideDeniesWhatTheOtherHasSaved) {
   unsigned long first = 1;
   unsigned long count = 300;
   if (const char* seeds = std::getenv("HEARSAY_SPLITS")) {
@@ -157,7 +162,7 @@ TEST(SplitFleets, NeitherSideDeniesWhatTheOtherHasSaved) {
     ASSERT_TRUE(std::istringstream(seeds) >> first >> comma >> count);
   }
   std::size_t saves = 0;
-  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+  for (std::uint64_t seed = first + GetParam(); seed < first + count; seed += kParts) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Random random(seed);
     saves += random.pick<bool (*)(Random&)>(
@@ -165,8 +170,8 @@ TEST(SplitFleets, NeitherSideDeniesWhatTheOtherHasSaved) {
          split_fleet<5, 3>, split_fleet<5, 5>, split_fleet<6, 4>, split_fleet<6, 5>,
          split_fleet<7, 3>, split_fleet<7, 5>, split_fleet<9, 5>})(random);
   }
-  EXPECT_GE(saves, count / 4) << "too few runs saved anything to deny";
+  EXPECT_GE(saves, count / kParts / 4) << "too few runs saved anything to deny";
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::split_fleets_test

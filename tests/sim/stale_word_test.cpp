@@ -1,7 +1,7 @@
 // What an agent once knew of saved state must not be taken to hold for longer than it does.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::stale_word_test {
 namespace {
 
 template <std::size_t MachineCount, std::size_t WitnessCount>
@@ -151,4 +151,4 @@ TEST_F(StaleWordOfSeven, AnAgentThatNeverReadItsDiskLeavesItsSuccessorNothingToV
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::stale_word_test

@@ -1,7 +1,7 @@
 // What must not keep `--safe-to-stop` from ever saying yes.
 #include "sim/changing_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::stalled_stops_test {
 namespace {
 
 class StopsAmongSeven : public SavedAmong<7, 5, 4> {
@@ -49,4 +49,4 @@ TEST_F(StopsAmongSeven, APublisherThatKeepsRestartingHoldsUpNoStopOrRetirement) 
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::stalled_stops_test

@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::statuses_test {
 namespace {
 
 constexpr WorkerId kMachines = 25;
@@ -229,4 +229,4 @@ TEST(Refusals, TimeOutThoughTheReceiversAgentKeepsRestarting) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::statuses_test

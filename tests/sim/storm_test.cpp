@@ -5,7 +5,7 @@
 #include "sim/checks/health.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::storm_test {
 namespace {
 
 constexpr std::size_t kMachines = 36;
@@ -71,4 +71,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Storm,
                          testing::Values(46, 162, 2004, 3068, 4088, 4194, 5072, 102167));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::storm_test

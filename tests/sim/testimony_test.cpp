@@ -4,7 +4,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::testimony_test {
 namespace {
 
 constexpr std::size_t kMachines = 20;
@@ -268,6 +268,66 @@ TEST_F(Grounds, AMessageThatExpiresInItsQueueIsDatedByItsDeparture) {
   rig->workers[0]->ring_if_needed();
   is_listed_while(chatter, kSecond);
   EXPECT_LT(asker().presence(0, now()).unheard_for.count(), kSecond + kStep);
+}
+
+TEST_F(Grounds, WhatAnExpiredMessageTaughtIsDatedByTheDepartureOfItsRow) {
+  boot();
+  for (const Computer& other : rig->computers) rig->cut(rig->computers[1], other);
+  rig->run_for(3 * kSecond);
+  const Time sent_at = rig->computers[0].now();
+  ASSERT_TRUE(rig->endpoint(0).try_send(1, {}, sent_at, sent_at + kStep));
+  rig->workers[0]->ring_if_needed();
+  rig->run_for(kSecond);
+  for (const Computer& other : rig->computers) rig->mend(rig->computers[1], other);
+  ASSERT_TRUE(
+      rig->run_until([&] { return rig->endpoint(1).knows(0).known(); }, 3 * kSecond, kMillisecond));
+  ASSERT_EQ(rig->computers[1].agent()->metrics().rows_without_message, 1U);
+  rig->run_for(kSecond);
+  const Time said = asker().presence(0, now()).unheard_for.count();
+  EXPECT_GE(said, kSecond);
+  EXPECT_LT(said, kSecond + kStep);
+}
+
+// The large message is still on its way when its receiver's agent says that it has none. The rates
+// cover the time between that and the row which is owed for it.
+TEST_F(Grounds, AMessageThatArrivesAfterItWasGivenUpIsDatedByItsDeparture) {
+  boot([](Settings& settings) {
+    settings.event_resolution = Duration(10 * kSecond);
+    settings.max_message_bytes = 64 << 10;
+  });
+  Computer& home = rig->computers[0];
+  const std::vector<std::byte> payload(60'000);
+  for (const int rate : {200'000, 220'000, 240'000, 260'000, 280'000}) {
+    for (Computer& other : rig->computers)
+      rig->network.path(home.station, other.station).throttle = rate;
+    rig->endpoint(0).tick(home.now());
+    rig->run_for(kSecond);
+    const Time sent_at = home.now();
+    ASSERT_TRUE(rig->endpoint(0).try_send(1, payload, sent_at, sent_at + 20 * kMillisecond));
+    rig->workers[0]->ring_if_needed();
+    rig->run_for(1500 * kMillisecond);
+    const Time said = asker().presence(0, now()).unheard_for.count();
+    EXPECT_LT(said, 1520 * kMillisecond) << rate;
+    EXPECT_GT(said, kSecond) << rate;
+  }
+}
+
+TEST_F(Grounds, SoIsAReplyThatExpiresOnItsWay) {
+  boot([](Settings& settings) { settings.event_resolution = Duration(10 * kSecond); });
+  Computer& home = rig->computers[0];
+  const Time deadline = rig->computers[1].now() + 100 * kMillisecond;
+  const auto request = rig->send(1, 0, {}, Endpoint::postage_of_request(deadline, 0));
+  ASSERT_TRUE(request);
+  ASSERT_TRUE(rig->run_until([&] { return rig->receive(0).has_value(); }, kSecond));
+  rig->run_for(deadline + 900 * kMillisecond - rig->computers[1].now());
+  for (Computer& other : rig->computers) rig->network.path(other.station, home.station).held = true;
+  ASSERT_TRUE(rig->send(0, 1, {}, *rig->endpoint(0).postage_of_reply(*request)));
+  rig->run_for(250 * kMillisecond);
+  for (Computer& other : rig->computers) rig->network.release(other.station, home.station);
+  rig->run_for(1250 * kMillisecond);
+  const Time said = asker().presence(0, now()).unheard_for.count();
+  EXPECT_LT(said, 1520 * kMillisecond);
+  EXPECT_GT(said, 1490 * kMillisecond);
 }
 
 TEST_F(Grounds, AMessageThatWaitedForRoomIsDatedByTheCopyThatWasAccepted) {
@@ -608,4 +668,4 @@ TEST_F(Grounds, AStarvedAgentElsewhereLeavesTheCheckOnStateUsable) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::testimony_test

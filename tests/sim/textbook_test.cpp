@@ -7,7 +7,7 @@
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::textbook_test {
 namespace {
 
 // A link that is held for much longer would be given up and routed around.
@@ -218,4 +218,4 @@ TEST(Textbook, AFewWorkersOnAFewMachinesAgreeWithIt) { check_histories(3, 5); }
 TEST(Textbook, ADozenWorkersOnSixMachinesAgreeWithIt) { check_histories(6, 12); }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::textbook_test

@@ -4,7 +4,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::turnover_test {
 namespace {
 
 // Worker 0 is alone on machine 0. The others come and go in batches larger than its spare contacts.
@@ -273,4 +273,4 @@ TEST_F(Outgrown, AFileThatIsRefusedForLackOfRoomLeavesNothingBehind) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::turnover_test

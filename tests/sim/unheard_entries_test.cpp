@@ -1,7 +1,7 @@
 // An answer that rests only on a machine's silence says so.
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::unheard_entries_test {
 namespace {
 
 // The subject's machine is the one that goes unheard.
@@ -81,4 +81,4 @@ TEST_F(PatientUnheardEntries, NorIsAnOldVerdictThatItWasQuiet) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::unheard_entries_test

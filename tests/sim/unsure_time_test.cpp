@@ -2,7 +2,7 @@
 #include "protocol/liveness/hidden_pauses.hpp"
 #include "sim/pause_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::unsure_time_test {
 namespace {
 
 // Machine 2 boots, and machine 3 shares the guest's host.
@@ -154,4 +154,4 @@ TEST(ForgottenBoot, HasNoWallClockForItsSuccessorToGainOn) {
 INSTANTIATE_TEST_SUITE_P(Machines, UnsureTime, testing::Values(0, 1));
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::unsure_time_test

@@ -2,7 +2,7 @@
 // bulletins are.
 #include "sim/asking_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::unvouched_senders_test {
 namespace {
 
 // Machine 1's bulletins are lost, and its messages are not. It has workers 1, 6, 11 and 16.
@@ -71,4 +71,4 @@ TEST_F(UnvouchedSenders, AnOldMessageIsNoSignOfLife) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::unvouched_senders_test

@@ -3,7 +3,7 @@
 
 #include "sim/channel_fixture.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::urgent_test {
 namespace {
 
 constexpr WorkerId kServer = 0;
@@ -280,4 +280,4 @@ TEST(ShortSpan, IsNeverShortAndAtMostATwoThousandthLong) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::urgent_test

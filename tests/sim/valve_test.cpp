@@ -7,7 +7,7 @@
 #include "protocol/control/controller.hpp"
 #include "sim/world/lone_context.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::valve_test {
 namespace {
 
 constexpr std::size_t kColumns = 4096;
@@ -130,4 +130,4 @@ TEST_F(Valves, AStarvedMachineTellsFewLanesAtATime) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::valve_test

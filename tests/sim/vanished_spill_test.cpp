@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::vanished_spill_test {
 namespace {
 
 class VanishedSpill : public testing::TestWithParam<bool> {};
@@ -42,4 +42,4 @@ TEST_P(VanishedSpill, FailsTheQueueWithinSecondsAndTheReaderCarriesOn) {
 INSTANTIATE_TEST_SUITE_P(AgentRestarts, VanishedSpill, testing::Bool());
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::vanished_spill_test

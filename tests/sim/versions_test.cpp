@@ -5,7 +5,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::versions_test {
 namespace {
 
 constexpr WorkerId kWorkers = 24;
@@ -183,4 +183,4 @@ TEST_F(TextbookVersions, CannotBeHeldOneAboveWhatIsKnown) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::versions_test

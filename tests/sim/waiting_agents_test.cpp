@@ -3,7 +3,7 @@
 
 #include "sim/world/rig.hpp"
 
-namespace hearsay::sim {
+namespace hearsay::sim::waiting_agents_test {
 namespace {
 
 bool logs_within(Rig& rig, std::string_view text, Time limit) {
@@ -38,4 +38,4 @@ TEST(WaitingAgents, OneThatIsCutOffSaysThatItsNumbersWillRunOut) {
 }
 
 }  // namespace
-}  // namespace hearsay::sim
+}  // namespace hearsay::sim::waiting_agents_test

@@ -3,6 +3,7 @@
 #include <execinfo.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -44,6 +45,7 @@ struct HeapSamples {
 
   std::array<std::atomic<void*>, kBuckets * kBucketSize> addresses{};
   std::array<Block, kBuckets * kBucketSize> blocks;
+  std::atomic<std::uint64_t> inherited_bytes = UINT64_MAX;
 };
 
 namespace {
@@ -97,6 +99,28 @@ Shares heap_of(pid_t process, const HeapSamples& samples) {
   return sort_into_parts(weights);
 }
 
+std::uint64_t status_bytes(pid_t process, std::string_view key) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(key)) return std::stoull(line.substr(key.size())) << 10;
+  }
+  return 0;
+}
+
+// Files come and go meanwhile, and one may have two names for a moment.
+std::uint64_t allocated_bytes(const std::filesystem::path& folder) {
+  std::map<ino_t, std::uint64_t> sizes;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator file(folder, error), end; file != end;
+       file.increment(error)) {
+    if (struct stat status{}; lstat(file->path().c_str(), &status) == 0)
+      sizes[status.st_ino] = status.st_blocks * S_BLKSIZE;
+  }
+  std::uint64_t total = 0;
+  for (const auto& [file, size] : sizes) total += size;
+  return total;
+}
+
 // `line` heads a mapping in smaps. Empty for the instrument's own shared memory.
 std::string kind_of_mapping(const std::string& line, const std::string& run_folder) {
   if (line.find("/dev/zero") != std::string::npos) return {};
@@ -110,7 +134,17 @@ std::string kind_of_mapping(const std::string& line, const std::string& run_fold
 
 MemoryProfile::MemoryProfile() : samples_(make_shared_with_forks<HeapSamples>()) {}
 
-void MemoryProfile::sample_this_process() const { own_samples = samples_.get(); }
+void MemoryProfile::sample_this_process() const {
+  samples_->inherited_bytes = status_bytes(getpid(), "RssAnon:");
+  own_samples = samples_.get();
+}
+
+std::uint64_t MemoryProfile::charged_bytes(pid_t process,
+                                           const std::filesystem::path& run_folder) const {
+  const std::uint64_t heap = status_bytes(process, "RssAnon:");
+  return heap - std::min(heap, samples_->inherited_bytes.load()) +
+         status_bytes(process, "RssFile:") + allocated_bytes(run_folder);
+}
 
 Shares MemoryProfile::measure(pid_t process, const std::filesystem::path& run_folder) const {
   Shares shares;

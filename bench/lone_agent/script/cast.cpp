@@ -43,7 +43,8 @@ void Cast::start(WorkerId id) {
     machine.workers.push_back(id);
     life = {.machine = entry.machine};
   }
-  life.incarnation = life.binding = Incarnation{entry.moves} << kMovesShift | ++machine.last_serial;
+  life.incarnation = life.binding = incarnation_of(entry.moves, ++machine.last_serial);
+  life.stay = entry.moves;
   life.phase = Phase::running;
   worker.event = 1;
   worker.started_at = context.now;

@@ -229,8 +229,10 @@ void Neighbours::pass_beats(const MachineBits& machines, Time made_at, unsigned 
   }
 }
 
+Links& Neighbours::links_of(MachineId machine) const { return all_.at(machine)->links; }
+
 Link* Neighbours::find(LinkId link) const {
-  return all_.at(ScriptHost::machine_of(link))->links.find(link);
+  return links_of(ScriptHost::machine_of(link)).find(link);
 }
 
 std::span<Link* const> Neighbours::subscribed_to(MachineId origin) {

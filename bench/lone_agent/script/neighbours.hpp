@@ -33,6 +33,7 @@ class Neighbours {
   void pass_beats(const MachineBits& machines, Time made_at, unsigned ticks);
 
   [[nodiscard]] Link* find(LinkId link) const;
+  [[nodiscard]] Links& links_of(MachineId machine) const;
   // The links on which the real agent has asked for that machine's bulletins, and that have room.
   // Valid until the next call.
   std::span<Link* const> subscribed_to(MachineId origin);

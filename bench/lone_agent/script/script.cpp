@@ -89,6 +89,8 @@ class Script final : Backstage, ScriptedSessions::User {
     switch (type) {
       case Record::tally:
         return channels_.on_tally(machine, in);
+      case Record::statuses:
+        return channels_.on_statuses(in);
       case Record::asks:
         return channels_.on_asks(machine, in);
       case Record::nomination:

@@ -5,6 +5,10 @@ namespace {
 
 // How long an answer waits for a message that is going its way.
 constexpr Time kAnswerDelay = 25 * kMillisecond;
+// An agent may turn any message away, as when it lacks the base of its row. A real sender tries
+// again when a status or the answer to an ask calls for that. The script needs only a timer.
+constexpr Time kResendDelay = 2 * kSecond;
+constexpr std::size_t kBlockedLaneBytes = 32 << 10;
 // After so long in one update, further messages share a row, so that the script keeps up.
 constexpr Time kTimeForRows = 500 * kMicrosecond;
 constexpr std::size_t kMostSharingARow = 8;
@@ -22,24 +26,34 @@ void ScriptedChannels::send(WorkerId sender, WorkerId receiver) {
   cast_.counts.messages.sent += 1;
   if (cast_.errs(Fault::lose_in)) return;
   Mark& mark = pair_of(sender, receiver).sent;
+  const Mark previous = mark;
   mark = {life.incarnation, mark.incarnation == life.incarnation ? mark.number + 1 : 1};
+  transmit({{sender, receiver, Track::ordinary}, life.machine, previous, mark}, false);
+}
+
+void ScriptedChannels::transmit(const Message& message, bool is_resent) {
+  const auto [sender, receiver, track] = message.name;
+  const Mark mark = message.mark;
+  const bool gives_up = cast_.options.fault == Fault::give_up;
+  if (!gives_up) under_way_.emplace_back(context_.now + kResendDelay, message);
   const MessageId id{sender, receiver, mark.incarnation, mark.number};
   Stamp quoted = row_.row().get(letters_.quoted(id));
   if (cast_.errs(Fault::overstate)) quoted.incarnation = ~Incarnation{0};
   Bytes payload = letters_.write(id, quoted, cast_.random);
   if (cast_.errs(Fault::garble)) payload = payload.subspan(1);
 
-  answer(life.machine);
-  Account& account = accounts_[life.machine];
-  Lane& lane = sessions_.lane_from(life.machine);
-  const RunHeader run{.name = {sender, receiver, Track::ordinary},
+  answer(message.machine);
+  Account& account = accounts_[message.machine];
+  Lane& lane = sessions_.lane_from(message.machine);
+  const RunHeader run{.name = message.name,
                       .binding = cast_.board.workers[cast_.options.place_of(receiver)].binding,
                       .first = mark,
                       .knowledge = choose_knowledge(lane),
-                      .leads = true,
-                      .tallied = account.awaited < kMostTallied,
+                      .leads = gives_up || taken_on(message.name) >= message.previous,
+                      .resent = is_resent,
+                      .tallied = account.awaited.size() < kMostTallied,
                       .alive_at = context_.now};
-  account.awaited += run.tallied ? 1 : 0;
+  if (run.tallied) account.awaited.push_back(message);
   const bool is_exact = run.knowledge == Knowledge::row;
   std::size_t knowledge_bytes = 0;
   put_record(lane.out, Record::run, [&] {
@@ -61,7 +75,56 @@ void ScriptedChannels::send(WorkerId sender, WorkerId receiver) {
   cast_.counts.difference_bytes += knowledge_bytes;
 }
 
+void ScriptedChannels::resend() {
+  std::vector<Message> due;
+  for (; !under_way_.empty() && under_way_.front().first <= context_.now; under_way_.pop_front()) {
+    const Message message = under_way_.front().second;
+    if (taken_on(message.name) >= message.mark) continue;
+    if (sessions_.lane_from(message.machine).kept() > kBlockedLaneBytes) {
+      under_way_.emplace_back(context_.now + kResendDelay, message);
+    } else {
+      due.push_back(message);
+    }
+  }
+  if (due.empty()) return;
+  knowledge_.draw_arriving_row(row_);
+  cast_.counts.resent += due.size();
+  for (const Message& message : due) transmit(message, true);
+}
+
+void ScriptedChannels::on_tally(MachineId machine, Reader& in) {
+  const Tally tally = Tally::take(in);
+  std::vector<Message>& awaited = accounts_[machine].awaited;
+  if (tally.count > awaited.size()) return in.fail();
+  for (std::uint32_t index = 0; index < tally.count; ++index) {
+    if (std::ranges::binary_search(tally.exceptions, index)) continue;
+    Mark& taken = taken_on(awaited[index].name);
+    taken = std::max(taken, awaited[index].mark);
+  }
+  awaited.erase(awaited.begin(), awaited.begin() + tally.count);
+}
+
+void ScriptedChannels::on_statuses(Reader& in) {
+  while (!in.empty()) {
+    const ChannelStatus status = ChannelStatus::take(in);
+    if (!in.ok()) return;
+    Mark& taken = taken_on(status.name);
+    if (status.accepted.number == 0 && status.accepted > taken) {
+      cast_.counts.overtaken += std::ranges::count_if(under_way_, [&](const auto& entry) {
+        const Message& message = entry.second;
+        return message.name.sender == status.name.sender &&
+               message.name.receiver == status.name.receiver && taken < message.mark &&
+               message.mark < status.accepted &&
+               message.mark.incarnation >> kMovesShift <
+                   context_.fleet.worker(message.name.sender)->moves;
+      });
+    }
+    taken = std::max(taken, status.accepted);
+  }
+}
+
 void ScriptedChannels::update() {
+  resend();
   for (; !owed_.empty() && owed_.front().first <= context_.now; owed_.pop_front()) {
     if (const MachineId machine = owed_.front().second; accounts_[machine].due <= context_.now)
       answer(machine);

@@ -25,21 +25,28 @@ class ScriptedChannels {
   void update();
   void on_run(MachineId machine, Lane& lane, Reader& in);
   void on_asks(MachineId machine, Reader& in);
-  void on_tally(MachineId machine, Reader& in) {
-    accounts_[machine].awaited -= Tally::take(in).count;
-  }
+  void on_tally(MachineId machine, Reader& in);
+  void on_statuses(Reader& in);
   void on_reset(MachineId machine) { accounts_[machine] = {}; }
 
  private:
   // The two channels between a scripted worker and a real one.
   struct Pair {
     Mark sent;
+    Mark taken;     // Of those, the last that the real agent is known to have accepted.
     Mark accepted;  // And so confirmed.
+  };
+  // One to a real worker.
+  struct Message {
+    ChannelName name;
+    MachineId machine = 0;
+    Mark previous;
+    Mark mark;
   };
   // A scripted machine's.
   struct Account {
-    std::size_t awaited = 0;  // Its tallied runs that have no answer yet.
-    Tally tally;              // These two it owes.
+    std::vector<Message> awaited;  // Its tallied runs that have no answer yet.
+    Tally tally;                   // These two it owes.
     std::vector<ChannelStatus> statuses;
     Time due = kEndOfTime;
   };
@@ -48,6 +55,9 @@ class ScriptedChannels {
     return pairs_[scripted * cast_.options.workers_each + cast_.options.place_of(real)];
   }
   void send(WorkerId sender, WorkerId receiver);
+  void transmit(const Message& message, bool is_resent);
+  void resend();
+  Mark& taken_on(ChannelName name) { return pair_of(name.sender, name.receiver).taken; }
   Knowledge choose_knowledge(const Lane& lane);
   const Row& read_knowledge(const RunHeader& run, Lane& lane, Reader& in);
   void accept(const RunHeader& run, const Row& row, Reader& in);
@@ -66,7 +76,8 @@ class ScriptedChannels {
   std::vector<Pair> pairs_;
   std::vector<Account> accounts_;
   std::deque<std::pair<Time, MachineId>> owed_;
-  std::vector<Stamp> newest_;  // Of each real worker.
+  std::deque<std::pair<Time, Message>> under_way_;  // With when each is to be sent again.
+  std::vector<Stamp> newest_;                       // Of each real worker.
   Time send_at_ = 0;
   TrackedRow row_{context_.bases};
   std::vector<Cell> cells_;

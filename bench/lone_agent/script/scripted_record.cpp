@@ -1,6 +1,7 @@
 #include "bench/lone_agent/script/scripted_record.hpp"
 
 #include "protocol/record/encoding.hpp"
+#include "protocol/record/link_tidings.hpp"
 
 namespace hearsay::lone {
 namespace {
@@ -97,12 +98,15 @@ void ScriptedRecord::update() {
 void ScriptedRecord::tell(LinkId id, const Tidings& tidings) {
   Link* link = neighbours_.find(id);
   if (link == nullptr) return;
-  put_record(link->control, Record::record_tidings, [&] { link->control.append(encode(tidings)); });
-  link->send_by(kLongAgo);
+  const MachineId speaker = self();
+  cast_.speak_as(ScriptHost::machine_of(id));
+  put_tidings(neighbours_.links_of(self()), *link, tidings, cast_.context.now);
+  cast_.speak_as(speaker);
 }
 
 void ScriptedRecord::on_tidings(const Link& link, Reader& in) {
-  std::optional<Tidings> tidings = decode_tidings(in.rest());
+  std::optional<Tidings> tidings =
+      take_tidings(*neighbours_.find(link.id), in.rest(), cast_.context.now);
   if (!tidings || !spreading_.on_tidings(link.id, std::move(*tidings))) in.fail();
 }
 
@@ -127,8 +131,8 @@ void ScriptedRecord::on_word(MachineId witness, Reader& in) {
     const FleetRecord& record = history_.record();
     const RecordedMachine& machine = *record.machines.find(witness);
     cast_.speak_as(witness);
-    send(kReal, consensus::Reply{
-                    query->nonce, record.lineage, record.entry, {machine.life, machine.disk}});
+    send(kReal,
+         consensus::Reply{query->nonce, record.mark, record.entry, {machine.life, machine.disk}});
   }
 }
 

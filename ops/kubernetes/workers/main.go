@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,7 +26,7 @@ func main() {
 	flag.Parse()
 	running, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	worker, err := hearsay.Open(running, hearsay.Options{Name: *name, Join: true})
+	worker, err := hearsay.Open(running, hearsay.Options{Name: shortened(*name), Join: true})
 	check(err)
 	go serve(worker)
 
@@ -37,6 +38,14 @@ func main() {
 	closing, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	check(worker.Close(closing))
+}
+
+// shortened fits a name into 63 characters, as the chart does with a node's.
+func shortened(name string) string {
+	if len(name) <= 63 {
+		return name
+	}
+	return fmt.Sprintf("%.46s-%.8x", name, sha256.Sum256([]byte(name)))
 }
 
 // read ends with its context, or when a drain is over.

@@ -4,6 +4,9 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kMostUnsent = 256 << 10;
+// A link is rationed for so long after bases have made it queue, and then passes one on so often.
+constexpr Time kRationedFor = 30 * kSecond;
+constexpr Time kRationedGap = 4 * kSecond;
 
 }  // namespace
 
@@ -25,17 +28,28 @@ void BaseFlood::put(Link& link, const BaseRef& base) {
     link.control.append(coded_.bytes());
   });
   context_.count_knowledge(&Metrics::base_bytes, size);
+  link.base_outweighed_at = link.health.sent() + 4 * size;
+  link.base_sent_at = context_.now;
+}
+
+// A link's window keeps the queue of its segments well below this, but does not bound bases.
+bool BaseFlood::must_spare(Link& link) const {
+  if (link.health.added_delay() > 3 * context_.tuning.network.links.queueing_target &&
+      link.health.sent() < link.base_outweighed_at)
+    link.bases_rationed_until = context_.now + kRationedFor;
+  return context_.now < std::min(link.bases_rationed_until, link.base_sent_at + kRationedGap);
 }
 
 void BaseFlood::put_owed(Link& link) {
   if (link.is_owed_base && context_.bases.highest()) put(link, context_.bases.highest());
 }
 
-void BaseFlood::hand_round(const BaseRef& base) {
+void BaseFlood::hand_round(const BaseRef& base, bool is_own) {
   if (!context_.bases.keep(base, context_.plan.comforts.bases) || !context_.ready()) return;
   // A new link's first base is absolute, and says nothing of what the others carry.
   std::optional<std::size_t> least;
   for (Link* link : links_.neighbours()) {
+    if (!is_own && must_spare(*link)) continue;
     put_owed(*link);
     if (link->base_sent != base) put(*link, base);
     least = std::min(least.value_or(coded_.size()), coded_.size());
@@ -62,7 +76,7 @@ void BaseFlood::on_base(Link& link, Reader& in) {
   read_base_row(in, context_.max_blocks(), *base);
   if (!in.ok()) return;
   link.base_read = base;
-  hand_round(base);
+  hand_round(base, false);
 }
 
 }  // namespace hearsay

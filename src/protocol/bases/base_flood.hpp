@@ -4,6 +4,9 @@
 // its segments. So whichever way a segment goes, each machine on it has had the base first, and
 // nothing in a segment's header need say which. Only a link that is new, or a segment that is
 // seconds late, can break that. The receiver then turns the run away.
+//
+// Each machine thus gets and sends a base once for each of its links. One that has too little
+// network for that would have none left for messages, so its links pass on only a few bases.
 #pragma once
 
 #include "protocol/links/links.hpp"
@@ -15,7 +18,7 @@ class BaseFlood {
   BaseFlood(Context& context, const Links& links) : context_(context), links_(links) {}
 
   // For a base that was cut here.
-  void hand_round(const BaseRef& base);
+  void hand_round(const BaseRef& base) { hand_round(base, true); }
   void on_base(Link& link, Reader& in);
   // Call before each frame. It gives the highest base to a link that lacks it.
   void put_owed(Link& link);
@@ -24,6 +27,8 @@ class BaseFlood {
   [[nodiscard]] Time busy_until() const { return busy_until_; }
 
  private:
+  void hand_round(const BaseRef& base, bool is_own);
+  bool must_spare(Link& link) const;
   void put(Link& link, const BaseRef& base);
 
   Context& context_;

@@ -116,6 +116,18 @@ inline Mark take_mark(Reader& in, Mark from) {
   return {in.step(from.incarnation), in.step(from.number)};
 }
 
+// Only requests need them, so other tracks leave them out.
+inline void put_readers(Buffer& out, Track track, const Readership& readers, Mark accepted) {
+  if (track != Track::urgent) return;
+  out.varint(readers.last);
+  put_mark(out, readers.through, accepted);
+  out.varint(readers.began_after);
+}
+inline Readership take_readers(Reader& in, Track track, Mark accepted) {
+  if (track != Track::urgent) return {};
+  return {in.varint(), take_mark(in, accepted), in.varint()};
+}
+
 // The receiver's side of a channel. confirmed <= read <= accepted.
 struct ChannelStatus {
   static constexpr unsigned kHasDropped = 16;
@@ -135,6 +147,7 @@ struct ChannelStatus {
   std::uint16_t gather_ms = 0;
   // Its machine has no room for some of the fleet's worker ids, and drops runs that tell of those.
   bool is_outgrown = false;
+  Readership readers = {};
 
   void put(Buffer& out) const {
     name.put(out);
@@ -148,6 +161,7 @@ struct ChannelStatus {
     put_mark(out, confirmed, accepted);
     if (dropped != Mark{}) put_mark(out, dropped, accepted);
     if (reception == Reception::ended) put_mark(out, read, accepted);
+    put_readers(out, name.track, readers, accepted);
   }
   static ChannelStatus take(Reader& in) {
     ChannelStatus status;
@@ -163,6 +177,7 @@ struct ChannelStatus {
     status.confirmed = take_mark(in, status.accepted);
     if ((bits & kHasDropped) != 0) status.dropped = take_mark(in, status.accepted);
     if (status.reception == Reception::ended) status.read = take_mark(in, status.accepted);
+    status.readers = take_readers(in, status.name.track, status.accepted);
     return status;
   }
 };

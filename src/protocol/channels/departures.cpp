@@ -21,6 +21,11 @@ bool exceeds(const Outbox& outbox, const Channel& channel, std::size_t bytes, st
   return bytes > limit && bytes > limit + outbox.message(channel.head).letter();
 }
 
+// The want of a base may be why a run is sent again.
+bool may_name_base(const Lane& lane, bool resent) {
+  return !resent && !lane.base_lag.is_too_long();
+}
+
 // 0 if that incarnation has ended. A successor that has made its request shows life in its place.
 Time last_sign_of(const Port& sender, Incarnation incarnation) {
   const MailboxHeader& header = *sender.mailbox.header;
@@ -63,15 +68,19 @@ RoomRequest Departures::request_of(const Outbox& outbox, const Channel& channel)
   return {outbox.message(channel.cursor).letter(), channel.bytes - channel.flight_bytes};
 }
 
-// A run that is sent again names no base, since the want of one may be why it was turned away.
-Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane, Port& sender,
+Knowledge Departures::choose_knowledge(const Session& session, Lane& lane, Port& sender,
                                        const Channel& channel, bool resent) {
+  lane.base_lag.review(lane, context_.bases);
   WorkerRow& row = sender.row;
   if (channel.row_version == row.version()) return Knowledge::unchanged;
   row.was_sent = true;
   if (row.changes_since(channel.row_version, changed_)) return Knowledge::cells;
   if (session.hops == 0) return Knowledge::row;
-  const bool exact = valve_.is_open() && ((!resent && valve_.admits_on_base(row.tracked())) ||
+  // A row with no base costs its reader many messages' worth, just when that is behind. One machine
+  // row serves a whole frame.
+  if (context_.bases.current() != nullptr && !may_name_base(lane, resent))
+    return Knowledge::machine_row;
+  const bool exact = valve_.is_open() && (valve_.admits_on_base(row.tracked()) ||
                                           valve_.admits_without_base(row.row(), lane.writer));
   return exact ? Knowledge::row : Knowledge::machine_row;
 }
@@ -79,9 +88,10 @@ Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane,
 std::size_t Departures::put_knowledge(Session& session, Lane& lane, Port& sender,
                                       const RunHeader& run) {
   const std::size_t before = lane.out.size();
+  const bool names_base = may_name_base(lane, run.resent);
   if (run.knowledge == Knowledge::cells)
-    lane.writer.write_cells(sender.row.row(), changed_, !run.resent, lane.out);
-  if (run.knowledge == Knowledge::row) sender.row.write(lane.writer, !run.resent, lane.out);
+    lane.writer.write_cells(sender.row.row(), changed_, names_base, lane.out);
+  if (run.knowledge == Knowledge::row) sender.row.write(lane.writer, names_base, lane.out);
   if (run.knowledge == Knowledge::machine_row) context_.machine_row.merge(sender.row.row());
   const std::size_t size = lane.out.size() - before;
   if (session.hops != 0) valve_.spend(size);
@@ -89,8 +99,8 @@ std::size_t Departures::put_knowledge(Session& session, Lane& lane, Port& sender
   return size;
 }
 
-// It is marked as resent, so that it depends on nothing that the receiver may lack. `Testimony`
-// finds out about what it teaches as it does about a query.
+// It is marked as resent, so that it depends on nothing that the receiver may lack. Its time
+// comes back with the answer, which may be to any of several offers.
 void Departures::send_row(Session& session, Port& sender, WorkerId receiver, Binding binding) {
   Lane& lane = session.small();
   holders_.absorb(sender.resident);
@@ -102,6 +112,7 @@ void Departures::send_row(Session& session, Port& sender, WorkerId receiver, Bin
   put_record(lane.out, Record::owed_row, [&] {
     run.put(lane.out);
     put_knowledge(session, lane, sender, run);
+    lane.out.fixed(context_.now);
   });
   if (run.knowledge == Knowledge::machine_row) lane.require_machine_row();
 }

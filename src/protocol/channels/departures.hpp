@@ -29,7 +29,7 @@ class Departures {
 
  private:
   [[nodiscard]] std::size_t ungranted_bytes(const Outbox& outbox) const;
-  Knowledge choose_knowledge(const Session& session, const Lane& lane, Port& sender,
+  Knowledge choose_knowledge(const Session& session, Lane& lane, Port& sender,
                              const Channel& channel, bool resent);
   // Returns its size.
   std::size_t put_knowledge(Session& session, Lane& lane, Port& sender, const RunHeader& run);

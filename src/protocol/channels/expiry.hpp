@@ -4,7 +4,7 @@
 #pragma once
 
 #include "protocol/liveness/origin_clocks.hpp"
-#include "protocol/routing/routes.hpp"
+#include "protocol/sessions/sessions.hpp"
 
 namespace hearsay {
 
@@ -16,8 +16,8 @@ inline std::uint64_t expiry_on_the_wire(Time expires_at) {
 
 class Expiry {
  public:
-  Expiry(const Context& context, const Routes& routes, const OriginClocks& clocks)
-      : context_(context), routes_(routes), clocks_(clocks) {}
+  Expiry(const Context& context, const Sessions& sessions, const OriginClocks& clocks)
+      : context_(context), sessions_(sessions), clocks_(clocks) {}
 
   // False until the clock of this boot of the machine is known.
   [[nodiscard]] bool can_place(MachineId machine) const { return !is_unknown(here(machine, 0)); }
@@ -42,7 +42,7 @@ class Expiry {
 
   // The latest that its clock can show by now.
   [[nodiscard]] std::optional<Time> now_on(MachineId machine) const {
-    if (!can_place(machine)) return std::nullopt;
+    if (!can_place(machine) || clocks_.is_vague(machine)) return std::nullopt;
     const Time without_drift = context_.now - here(machine, 0);
     return without_drift + context_.now - here(machine, without_drift);
   }
@@ -50,11 +50,11 @@ class Expiry {
  private:
   [[nodiscard]] Time here(MachineId machine, Time there) const {
     if (machine == context_.self) return there;
-    return clocks_.here(machine, routes_.identity(machine).epoch, there);
+    return clocks_.here(machine, sessions_.epoch(machine), there);
   }
 
   const Context& context_;
-  const Routes& routes_;
+  const Sessions& sessions_;
   const OriginClocks& clocks_;
 };
 

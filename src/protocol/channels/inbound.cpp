@@ -62,8 +62,7 @@ ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding bindi
   // What an earlier reader of the queue left unsettled is a gap. Its successor logs that before it
   // records a reading of its own, so this load comes before that of the drops.
   Mark unsettled;
-  if (status.reception != Reception::ended &&
-      (!receiver->is_reading() || binding != receiver->permit().incarnation)) {
+  if (!receiver->is_reading() || binding != receiver->permit().incarnation) {
     if (const Reading reading = contact.read.load();
         receiver->is_past(reading) && reading.reader >= binding)
       unsettled = std::min(reading.mark, accepted.mark);
@@ -74,8 +73,13 @@ ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding bindi
     status.dropped = std::min(contact.drops.last(), accepted.mark);
   status.dropped =
       std::max(status.dropped, receiver->sweeper.expired_through(name.sender, accepted.mark));
-  if (status.reception == Reception::ended)
+  if (status.reception == Reception::ended) {
     status.read = std::min(contact.read.load().mark, accepted.mark);
+    // That mark says it all, unless some were confirmed out of turn.
+    if (receiver->mailbox.confirmed_ahead(name.sender, status.confirmed, unsettled).empty())
+      unsettled = {};
+  }
+  if (name.track == Track::urgent) status.readers = Readership::of(contact.read.load());
   status.dropped = std::max(status.dropped, unsettled > status.confirmed ? unsettled : Mark{});
   return status;
 }
@@ -260,7 +264,7 @@ void Inbound::on_asks(Session& session, Reader& in) {
 }
 
 bool Inbound::has_room(Port& receiver, std::size_t kept, std::size_t payload_bytes) {
-  if (!receiver.inbox.has_room(payload_bytes)) return false;
+  if (!receiver.inbox.has_room(payload_bytes) || receiver.has_urgent_stop()) return false;
   if (kept == 0) return true;
   const QueueLevel level = receiver.inbox.level();
   // A short queue needs room only for an instant, and its reader must not wait for others' letters.
@@ -271,6 +275,8 @@ bool Inbound::has_room(Port& receiver, std::size_t kept, std::size_t payload_byt
 void Inbound::grant_room(Port& receiver) {
   senders_.clear();
   QueueLevel level = receiver.inbox.level();
+  if (receiver.has_urgent_stop())
+    level = {.read = level.read, .queued = level.ring, .ring = level.ring};
   level.is_cpu_short = context_.policy.pressure >= context_.tuning.transport.gathering_pressure;
   // Senders know only their payloads' sizes, so room is kept back for the entries.
   if (receiver.track() == Track::ordinary &&
@@ -381,8 +387,10 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
+  // A reply expires only at its sender: one that has come counts, however late it is taken.
+  const bool expires = run.expiring && receiver.track() != Track::reply;
   if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
-      (run.expiring && !expiry_.can_place(session.peer))) {
+      (expires && !expiry_.can_place(session.peer))) {
     // If the one before did not fit, another try can wait until the sender asks.
     if (!context_.is_outgrown()) receiver.correspondent(sender).turned_away = true;
     return 0;
@@ -395,7 +403,10 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
   const std::size_t kept = grants.has_accounts() && !had_turn ? grants.kept_from(sender) : 0;
   std::size_t used = 0;
   std::size_t refused = 0;
-  Letterhead letter{.sender = column_of(sender), .mark = run.first, .arrived_at = context_.now};
+  Letterhead letter{.sender = column_of(sender),
+                    .mark = run.first,
+                    .reuses = context_.view.owner(sender).reuses_at(run.first.incarnation),
+                    .arrived_at = context_.now};
   std::uint64_t queued = 0;
   MessageHead head = MessageHead::before(run);
   const Geometry& geometry = receiver.mailbox.geometry;
@@ -406,7 +417,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
     letter.flags.label = head.label;
     letter.event = head.event;
     letter.send_count = head.send_count;
-    if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, head.expiry);
+    if (expires) letter.lifetime = expiry_.lifetime(session.peer, head.expiry);
     Bytes payload = in.take(head.length);
     if (!in.ok()) break;
     // A repeat teaches nothing, since no letter would tell of that. What the next run leaves out as
@@ -460,6 +471,15 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
   return refused == 0 && run.first > before ? static_cast<std::uint32_t>(queued) : 0;
 }
 
+// Then all that its sender's successors have sent came later still, and no earlier reader had it.
+bool Inbound::was_sent_to_present_reader(const RunHeader& run, MachineId machine, Reader in) const {
+  const Port& receiver = *residents_.receiver_of(run.name);
+  const MessageHead first = MessageHead::take(in, MessageHead::before(run), run.expiring,
+                                              receiver.mailbox.geometry.longest_content());
+  const std::optional<Time> sent_at = expiry_.past(machine, first.sent_at());
+  return in.ok() && receiver.is_reading() && sent_at > receiver.mailbox.header->admitted_at.load();
+}
+
 void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   if (!expected_.empty()) load_expected();
   const RunHeader run = RunHeader::take(in);
@@ -471,9 +491,15 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   // The sender has moved, so its successor's messages may have been read already. It is told that
   // they have overtaken it.
   if (fits && context_.stays.is_over(run.name.sender, run.first.incarnation) &&
-      lacks_mark(residents_.receiver_of(run.name), run)) {
+      lacks_mark(residents_.receiver_of(run.name), run) &&
+      !was_sent_to_present_reader(run, session.peer, in)) {
     if (run.tallied) list_tallied({.channel = run.name}, session.peer, in);
-    const Mark successor{Incarnation{context_.stays.moves_of(run.name.sender)} << kMovesShift, 0};
+    if (!expiry_.can_place(session.peer)) {
+      if (Port* receiver = address(session, run.name, run.binding))
+        receiver->correspondent(run.name.sender).turned_away = true;
+      return;
+    }
+    const Mark successor{first_incarnation_of(context_.stays.moves_of(run.name.sender)), 0};
     answer_once(session, {run.name, run.binding, Reception::open, successor});
     return sessions_.wake(session.peer, context_.now);
   }
@@ -488,6 +514,23 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
     queue(*receiver, run, row, session, in);
     if (receiver->grants.has_waiters()) grant_room(*receiver);
   }
+}
+
+Gaps::Senders Inbound::senders_to(Port& port) const {
+  return {
+      .round_trip = [this](WorkerId id) { return 2 * roster_.transit(roster_.life(id).machine); },
+      // During a drain, the messages of others time out at their senders.
+      .is_worth_waiting_for =
+          [this, &port](WorkerId id) {
+            const LifeRecord& life = roster_.life(id);
+            return life.phase <= Phase::running &&
+                   port.resident.reception(port.permit().binding) == Reception::open &&
+                   context_.now - std::max(roster_.heard_at(life.machine), context_.started_at) <
+                       context_.fleet.settings.delivery_timeout.count() +
+                           context_.tuning.residents.time_to_learn +
+                           4 * roster_.transit(life.machine);
+          },
+      .is_held_up = [&port](WorkerId id) { return port.inbox.unread_from(id) != 0; }};
 }
 
 void Inbound::poll(Port& port) {
@@ -505,13 +548,7 @@ void Inbound::poll(Port& port) {
   }
   senders_.clear();
   port.has_queue() ? port.sweeper.advance(senders_) : port.sweeper.stop();
-  const auto round_trip = [this](WorkerId sender) {
-    const MachineId machine = roster_.life(sender).machine;
-    return roster_.is_reachable(machine) ? std::optional(2 * roster_.transit(machine))
-                                         : std::nullopt;
-  };
-  const auto has_unread = [&](WorkerId sender) { return port.inbox.unread_from(sender) != 0; };
-  if (port.gaps.has_logged() && port.gaps.advance(round_trip, has_unread))
+  if (port.gaps.has_logged() && port.gaps.advance(senders_to(port)))
     port.resident.wake_for(arrival_reasons(port.track()));
   for (const WorkerId sender : senders_) owe_status(port, sender);
   if (port.grants.has_accounts() || port.inbox.spilled_bytes() != 0) grant_room(port);

@@ -94,6 +94,9 @@ class Inbound {
   void owe_status(Port& receiver, WorkerId sender);
   [[nodiscard]] static bool has_room(Port& receiver, std::size_t kept, std::size_t payload_bytes);
   void grant_room(Port& receiver);
+  [[nodiscard]] Gaps::Senders senders_to(Port& port) const;
+  [[nodiscard]] bool was_sent_to_present_reader(const RunHeader& run, MachineId machine,
+                                                Reader in) const;
   [[nodiscard]] Time gathering_time(Port& receiver) const;
   [[nodiscard]] ChannelStatus status_of(Port* receiver, ChannelName name, Binding binding) const;
 

@@ -21,7 +21,7 @@ RunState state_of(const Port& receiver, const ArrivedRun& run) {
   const Contact contact = receiver.mailbox.contact(sender);
   const Accepted accepted = contact.accepted.live();
   const std::uint32_t later = static_cast<std::uint32_t>(accepted.letters) - run.ordinal;
-  if (later != 0 && later >= accepted.letters - accepted.letters_before) return RunState::told;
+  if (later != 0 && later >= accepted.of_binding) return RunState::told;
   // While statuses follow a channel, its sender may lack the outcomes of earlier runs.
   if (receiver.awaits_status[sender] || receiver.permit().binding != accepted.binding)
     return RunState::needs_status;

@@ -208,7 +208,7 @@ void Outbound::expect_way(const Outbox& outbox, WorkerId receiver) const {
 
 std::uint64_t Outbound::poll(Port& sender) {
   Outbox& outbox = sender.outbox;
-  const std::uint64_t count = outbox.untaken();
+  const std::uint64_t count = outbox.due_in_turn();
   if (count == 0) return 0;
   const std::size_t unexpected = count > kMostExpected ? count : 0;
   // A stream's one channel is in the cache already.
@@ -395,6 +395,7 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
   }
   channel.outgrown = status.is_outgrown;
   channel.note_answer(status.reception != Reception::stopping);
+  outbox.note_readers(receiver, status.readers);
 
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
   // about the messages here.
@@ -450,6 +451,7 @@ void Outbound::apply(const Delivered& delivered) {
   SendState& state = channel.state;
   const Mark first = delivered.run.first;
   const Mark last = delivered.run.last();
+  if (last <= state.settled || last > state.left) outbox.note_late_acceptance(name.receiver, last);
   if (state.machine != delivered.machine || last > state.left || last <= state.settled) return;
   // It says nothing of earlier messages, and outcomes are given in order.
   const bool is_next = state.settled >= Mark{first.incarnation, first.number - 1} ||
@@ -530,6 +532,7 @@ void Outbound::apply(const Noted& noted) {
   const auto& [machine, status] = noted;
   Port* sender = residents_.sender_of(status.name);
   if (sender == nullptr) return;
+  sender->outbox.note_late_acceptance(status.name.receiver, status.accepted);
   const SendState& state = sender->outbox.channel(status.name.receiver).state;
   if (state.binding != 0 && state.binding == status.binding && state.machine == machine)
     apply(*sender, status);

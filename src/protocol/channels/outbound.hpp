@@ -101,11 +101,13 @@ class Outbound final : Requester {
   void apply(const Noted& noted);
   void group_by_sender();
   void review(Port& sender, WorkerId receiver);
-  bool fail_expired(Port& sender, WorkerId receiver);
+  bool fail_hopeless(Port& sender, WorkerId receiver);
   [[nodiscard]] Time judged_at() const;
+  [[nodiscard]] Time waited_since(Time span) const;
   [[nodiscard]] Time timed_out_before() const {
-    return judged_at() - context_.fleet.settings.delivery_timeout.count();
+    return waited_since(context_.fleet.settings.delivery_timeout.count());
   }
+  [[nodiscard]] Time watched_since(const Channel& channel, MachineId machine) const;
   [[nodiscard]] bool is_stranded(const Channel& channel, WorkerId receiver) const;
   bool give_up_stranded(Port& sender, WorkerId receiver);
   bool expire(Port& sender, WorkerId receiver, Time since, bool unreachable);

@@ -16,21 +16,29 @@ constexpr Time kLongestDialledTrip = 2500 * kMillisecond;
 // A machine that is written off gets this long to tell the true outcomes, however long the timeout.
 constexpr Time kWaitForWrittenOff = 5 * kSecond;
 
+Time time_to_dial(Time transit) {
+  return kLastDial + kTripsToDial * std::min(transit, kLongestDialledTrip);
+}
+
 }  // namespace
 
-// Fails the messages at the front that have expired without leaving, and asks about those that
-// left. Returns false if the record of outcomes is full.
-bool Outbound::fail_expired(Port& sender, WorkerId receiver) {
+// Fails the messages at the front that have not left, and have expired or are for a retired worker.
+// Asks about those that expired after they left. Returns false if the record of outcomes is full.
+bool Outbound::fail_hopeless(Port& sender, WorkerId receiver) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
-  if (channel.state.settled < channel.state.accepted) return true;
-  const Mark last = outbox.last_expired(channel);
+  // Nobody is told the fate of a reply, so it need not be found out.
+  const bool needs_fates = sender.track() != Track::reply;
+  if (needs_fates && channel.state.settled < channel.state.accepted) return true;
+  const Mark last = std::max(outbox.last_expired(channel),
+                             channel.bound() ? Mark{} : outbox.last_for_retired(receiver));
   if (last == Mark{}) return true;
-  if (channel.bound()) {
+  if (needs_fates && channel.bound()) {
     fates_.ask({sender.id, receiver, sender.track()}, channel.state.machine);
     return true;
   }
-  if (!outbox.settle(receiver, last, Fate::not_delivered)) return false;
+  if (!outbox.settle(receiver, last, needs_fates ? Fate::not_delivered : Fate::unknown))
+    return false;
   outbox.commit(receiver);
   channel.give_up_flight();
   return true;
@@ -42,12 +50,33 @@ Time Outbound::judged_at() const {
   return has_caught_up ? context_.now : context_.awake.ago(kCatchUp, context_.now);
 }
 
+// What has waited since then has had that time, under this agent or earlier ones.
+Time Outbound::waited_since(Time span) const {
+  const Time judged = judged_at();
+  const Time earlier = context_.started_at - (judged - span);
+  if (is_unknown(judged) || earlier <= 0) return judged - span;
+  return context_.served().ago(earlier, context_.started_at);
+}
+
+// A new agent has heard nobody, which counts only from where the last one had lost them too.
+Time Outbound::watched_since(const Channel& channel, MachineId machine) const {
+  if (channel.stuck_since == 0) return context_.started_at;
+  const ViewHeader& view = *context_.view.header;
+  const Time dial = time_to_dial(view.least_transits[machine].load() * kTransitUnit);
+  // It has had to dial afresh, however far the last one had got.
+  const Time for_own_dial =
+      context_.started_at + kCatchUp + dial - context_.fleet.settings.delivery_timeout.count();
+  return std::min(context_.started_at,
+                  std::max({channel.stuck_since, view.beats[machine].load() + kRanUnheard + dial,
+                            for_own_dial}));
+}
+
 // Whether its messages have left for a machine that has long been unheard, and the receiver now
 // runs on another. After a cut of this machine's own, routes come before any word of the move.
 bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
   const MachineId machine = channel.state.machine;
   if (!channel.bound() ||
-      roster_.life(receiver).binding >> kMovesShift <= channel.state.binding >> kMovesShift ||
+      first_incarnation_of(roster_.life(receiver).stay) <= channel.state.binding ||
       roster_.is_reachable(machine) || sessions_.has_route(machine) ||
       !roster_.can_be_sent_to(receiver)) {
     return false;
@@ -56,14 +85,17 @@ bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
   const MachineEntry* entry = context_.fleet.machine(machine);
   // Any other may only be paused, and its queue would then be read after the successor's.
   const bool is_gone = entry != nullptr && entry->written_off;
-  return std::max(lost_at, context_.started_at) <=
-         std::max(timed_out_before(), is_gone ? judged_at() - kWaitForWrittenOff : kLongAgo);
+  return std::max(lost_at, watched_since(channel, machine)) <=
+         std::max(timed_out_before(), is_gone ? waited_since(kWaitForWrittenOff) : kLongAgo);
 }
 
+// A worker that sends to a column's next owner has taken the last one's open messages as `unknown`.
 // Returns false if the record of outcomes is full.
 bool Outbound::give_up_stranded(Port& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
-  if (!is_stranded(channel, receiver)) return true;
+  if (!channel.bound() ||
+      !(is_stranded(channel, receiver) || sender.outbox.has_turned_to_successor(receiver)))
+    return true;
   if (!sender.outbox.settle(receiver, channel.state.left, Fate::unknown)) return false;
   sender.outbox.commit(receiver);
   channel.give_up_flight();
@@ -97,7 +129,7 @@ bool Outbound::expire(Port& sender, WorkerId receiver, Time since, bool unreacha
 void Outbound::review(Port& sender, WorkerId receiver) {
   const Time now = context_.now;
   Channel& channel = sender.outbox.channel(receiver);
-  if (!give_up_stranded(sender, receiver) || !fail_expired(sender, receiver))
+  if (!give_up_stranded(sender, receiver) || !fail_hopeless(sender, receiver))
     channel.record_full = true;
   const MachineId machine = machine_of(channel, receiver);
   std::optional<Obstacle> found = obstacle(sender, channel, receiver);
@@ -122,19 +154,20 @@ void Outbound::review(Port& sender, WorkerId receiver) {
   }
   if (found) channel.obstacle = *found;
   if (found && *found != Obstacle::receiver_full) {
-    const Time last_dial =
-        kLastDial + kTripsToDial * std::min(roster_.transit(machine), kLongestDialledTrip);
+    const Time last_dial = time_to_dial(roster_.transit(machine));
     // A message sent to a receiver that had long been gone waits its full time all the same.
-    const Time since = !unreachable ? channel.stuck_since
-                       : mute       ? unanswered + kLastDial
-                                    : std::max({roster_.heard_at(machine) + kRanUnheard + last_dial,
-                                                context_.started_at, sessions_.excused_at(machine)});
+    const Time since =
+        !unreachable ? channel.stuck_since
+        : mute       ? unanswered + kLastDial
+                     : std::max({roster_.heard_at(machine) + kRanUnheard + last_dial,
+                                 watched_since(channel, machine), sessions_.excused_at(machine)});
     if (!expire(sender, receiver, since, unreachable || shut_out)) channel.record_full = true;
   }
   if (channel.record_full && !found) {
     channel.obstacle = Obstacle::outcomes_unread;
     if (channel.stuck_since == 0) channel.stuck_since = now;
   }
+  sender.outbox.note_stuck(receiver);
   // What a sender that is gone has left must not wait for ever to move on to a successor.
   channel.gives_way = channel.record_full && channel.head != kNoMessage &&
                       found == Obstacle::receiver_not_running && roster_.can_be_sent_to(receiver) &&

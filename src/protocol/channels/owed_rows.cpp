@@ -45,19 +45,23 @@ Requester::Written OwedRows::write(const Request& request, Session& session) {
 void Inbound::on_owed_row(Session& session, Lane& lane, Reader& in) {
   const RunHeader run = RunHeader::take(in);
   const CodedRow* row = nullptr;
-  if (!in.ok() || !read_knowledge(run, lane, in, row) || !in.ok() || !can_hold(run, row)) return;
+  if (!in.ok() || !read_knowledge(run, lane, in, row)) return;
+  const Time left_at = take_time(in);
+  if (!in.ok() || !can_hold(run, row)) return;
   Port* receiver = residents_.receiver_of(run.name);
   if (receiver == nullptr || receiver->reception(run.binding) > Reception::stopping) return;
   ++context_.metrics.rows_without_message;
   holders_.absorb(receiver->resident);
   const Stamp before = receiver->row.row().get(run.name.sender);
   merge_unnamed(*receiver, run, row);
-  if (receiver->row.row().get(run.name.sender) > before)
-    holders_.note_learnt(receiver->resident, run.name.sender);
+  const bool is_news = receiver->row.row().get(run.name.sender) > before;
+  if (is_news) holders_.note_learnt(receiver->resident, run.name.sender);
   if (!session.has_room(lane)) return;
   put_record(lane.out, Record::row_taken, [&] {
     run.name.put(lane.out);
     lane.out.fixed(run.first);
+    lane.out.fixed(is_news ? left_at : Time{0});
+    lane.out.fixed(receiver->mailbox.contact(run.name.sender).accepted.load().mark);
   });
   sessions_.wake(session.peer, context_.now);
 }
@@ -65,9 +69,13 @@ void Inbound::on_owed_row(Session& session, Lane& lane, Reader& in) {
 void OwedRows::on_taken(MachineId machine, Reader& in) {
   const ChannelName name = ChannelName::take(in);
   const auto through = in.fixed<Mark>();
+  const Time news_left_at = take_time(in);
+  const auto accepted = in.fixed<Mark>();
   Port* sender = residents_.sender_of(name);
   if (!in.ok() || sender == nullptr || name.receiver >= context_.columns) return;
   requests_.close(kind_, machine, key_of(name));
+  if (news_left_at != 0) sender->outbox.testimony.note_heard(news_left_at);
+  sender->outbox.note_late_acceptance(name.receiver, accepted);
   sender->outbox.note_row_taken(name.receiver, through);
 }
 

@@ -9,6 +9,7 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 
+#include "base/assert.hpp"
 #include "protocol/channels/channel_wire.hpp"
 
 namespace hearsay {
@@ -87,6 +88,7 @@ template <class Run, std::size_t Few>
 class Runs : public boost::container::small_vector<Run, Few> {
  public:
   void drop_first(std::size_t count) {
+    HEARSAY_ASSERT(count <= this->size());
     this->erase(this->begin(), this->begin() + static_cast<std::ptrdiff_t>(count));
     // A quiet session's list moves back from the heap, where each look at it is one more miss.
     if (this->empty() && this->capacity() > Few && this->capacity() <= 4 * Few) {

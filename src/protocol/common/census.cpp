@@ -11,8 +11,8 @@ namespace hearsay {
 namespace {
 
 std::uint64_t digest_of_entry(const auto& entry, std::string_view label,
-                              std::array<std::uint32_t, 3> more) {
-  const std::array<std::uint32_t, 6> numbers{entry.id, entry.reuses, entry.retired,
+                              std::array<std::uint64_t, 3> more) {
+  const std::array<std::uint64_t, 6> numbers{entry.id, entry.reuses, entry.retired,
                                              more[0],  more[1],      more[2]};
   std::uint64_t hash = XXH3_64bits(numbers.data(), sizeof numbers);
   for (const std::string_view text : {std::string_view(entry.name), label})

@@ -6,7 +6,6 @@
 #include "knowledge/machine_row.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/common/memory_plan.hpp"
-#include "protocol/common/wakefulness.hpp"
 
 namespace hearsay {
 
@@ -15,14 +14,16 @@ struct Context : MachineContext {
           View the_view, std::uint64_t seed, Time start, const Tuning& the_tuning = {})
       : MachineContext(the_host, std::move(the_fleet), machine, seed, start, the_tuning),
         plan(the_plan),
-        view(the_view) {}
+        view(the_view) {
+    note_unserved_since(view.header->pulse.live().beat);
+  }
 
   Census census{fleet, self};
   std::uint64_t fleet_digest = digest_of(fleet);
   MemoryPlan plan;
   std::size_t outcome_pages = 0;  // How many of the plan's are in use.
   View view;
-  Wakefulness awake{now};
+  Wakefulness awake{now};   // Of this process.
   bool has_record = false;  // The machines and workers of `fleet` come from the fleet record.
   std::uint64_t furthest_entry = 0;  // The last that any agent of this run folder has had.
 
@@ -36,6 +37,8 @@ struct Context : MachineContext {
 
   // A worker's row, which had that stamp of the subject, has moved on to a later incarnation.
   std::function<void(const Row& row, WorkerId subject, Stamp stamp)> on_superseded;
+  // Has a canvass soon bring what other machines know of the subject's holders.
+  std::function<void(WorkerId subject)> recall = [](WorkerId) {};
 
   // Moves `now` on by time that the system's clock has missed.
   std::function<void(Time)> make_up_time;
@@ -47,6 +50,14 @@ struct Context : MachineContext {
   Raised raised;  // By the last merge into a worker's row.
 
   [[nodiscard]] Time hidden_time() const { return view.time_at(0); }
+
+  // Timeouts and graces go by this, so that a restart of the agent does not put them off.
+  [[nodiscard]] const Wakefulness& served() const { return view.header->served.live(); }
+  void note_unserved_since(Time from) {
+    Wakefulness all = served();
+    all.note_gap(from, now);
+    view.header->served.store(all);
+  }
 
   // Makes room for a worker that a peer names, since its fleet file may be newer than this
   // machine's. That can move every table, so hold no reference into one across the call.

@@ -27,6 +27,13 @@ class Delay {
     smoothed_ += (sample - smoothed_) / 8;
   }
 
+  // Such a sample shows that a long queue has gone, which averaging would take dozens to learn.
+  void forget_far_above(Time sample) {
+    const Time most = 4 * sample + 250 * kMillisecond;
+    smoothed_ = std::min(smoothed_, most);
+    deviation_ = std::min(deviation_, most / 2);
+  }
+
   [[nodiscard]] Time smoothed() const { return smoothed_; }
   [[nodiscard]] Time deviation() const { return deviation_; }
   // 0 before the first sample.

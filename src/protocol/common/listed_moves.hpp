@@ -15,20 +15,20 @@ class ListedMoves {
  public:
   struct Move {
     WorkerId worker = 0;
-    std::uint16_t moves = 0;
+    Moves moves = 0;
     bool operator==(const Move&) const = default;
   };
-  using Moves = std::vector<Move>;  // By rising worker.
+  using List = std::vector<Move>;  // By rising worker.
 
   // Replaces all that was known of that machine's file.
-  void set(MachineId machine, Moves moves) {
+  void set(MachineId machine, List moves) {
     if (std::ranges::equal(moves, of(machine))) return;
     files_.erase(machine);
     if (!moves.empty()) files_[machine] = {std::move(moves)};
     ++version_;
   }
   void add(MachineId machine, Move move) {
-    Moves& moves = files_[machine].moves;
+    List& moves = files_[machine].moves;
     const auto place = std::ranges::lower_bound(moves, move.worker, {}, &Move::worker);
     if (place == moves.end() || place->worker != move.worker) moves.insert(place, move);
     ++version_;
@@ -66,7 +66,7 @@ class ListedMoves {
   static constexpr unsigned kRounds = 5;
 
   struct File {
-    Moves moves;
+    List moves;
     unsigned rounds = 0;
   };
 

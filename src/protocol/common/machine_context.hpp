@@ -45,13 +45,23 @@ struct MachineContext {
   Level level = tuning.record.levels.oldest;  // The fleet's. Write nothing that needs a later one.
   // The first three in service by this machine's own file, which the record may lack.
   std::vector<MachineId> first_listed;
+  bool is_joinable = false;  // By that file too.
+  // Those that it writes off, if it states that the fleet has only one or two machines left.
+  std::vector<MachineId> given_up;
+  // Whether all that are running may be machines which this one has never heard of.
+  bool may_lack_members = false;
+  // Whether the machines that it knows may be few of the fleet's, unless it hears three.
+  bool needs_third_disk = false;
+  // The least entry that a machine with an era has greeted this one with.
+  std::uint64_t vouched_entry = UINT64_MAX;
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead
   // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
   bool may_versions_lead = false;
   bool is_record_failing = false;  // The incarnation record's last write failed, or hangs.
   // By each machine's own last word, this one's included.
   std::bitset<kMaxMachines> failing_disks;  // They refuse or hang.
-  std::bitset<kMaxMachines> lost_copies;    // Of a set that names them, and has yet to change.
+  std::bitset<kMaxMachines> voteless;  // They cannot write `record`, though they may keep copies.
+  std::bitset<kMaxMachines> lost_copies;  // Of a set that names them, and has yet to change.
   std::mt19937_64 random;
   Time now;
   Time started_at;

@@ -26,6 +26,13 @@ inline constexpr std::size_t kFrugalLinkSaving = 256 * kKiB;
 inline constexpr std::size_t kMostMachinesWithOldLinks = 216;
 // Sessions whose rows hold more highs than this allows for are dropped.
 inline constexpr std::size_t kMostMachinesWithOwnHighs = 512;
+// The rows whose highs cannot be given up. A resident has its own and a frozen one. An agent has
+// the machine row, the highest base and some for working. Earlier bases pay for their own.
+inline constexpr std::size_t kRowsOfAResident = 2;
+inline constexpr std::size_t kRowsOfAnAgent = 12;
+// In so many blocks, and in all where streams keep rows, there is room for four times as many, so
+// that sessions and samples are seldom dropped.
+inline constexpr std::size_t kMostBlocksWithMargin = 128;
 // Heap for each worker id: in a worker, in the agent, and in the agent for each of its workers.
 inline constexpr std::size_t kWorkerColumnBytes = 112;
 inline constexpr std::size_t kAgentColumnBytes = 512;
@@ -33,6 +40,12 @@ inline constexpr std::size_t kResidentColumnBytes = 14;
 // The same, for each side track.
 inline constexpr std::size_t kWorkerSideColumnBytes = 48;
 inline constexpr std::size_t kResidentSideColumnBytes = 12;
+// The agent's tables take this much more for each id, and its sessions, routes and offers this much
+// for each machine. The allowance for the process covers that up to the usual size.
+inline constexpr std::size_t kFurtherColumnBytes = 512;
+inline constexpr std::size_t kFurtherMachineBytes = 5 * kKiB;
+inline constexpr std::size_t kUsualColumns = 4096;
+inline constexpr std::size_t kUsualMachines = 512;
 // The agent's heap for each of a worker's contacts and send blocks, and the worker's for a block.
 inline constexpr std::size_t kResidentContactBytes = 160;
 inline constexpr std::size_t kResidentBlockBytes = 72;
@@ -41,6 +54,8 @@ inline constexpr std::size_t kWorkerBlockBytes = 12;
 // As many channels again may wait for their receivers, and have only their heap.
 inline constexpr std::size_t kLeastContactPool = 3072;
 inline constexpr std::size_t kWaitingChannelBytes = 136;
+// A side track is sure of this many. It takes more only while it needs them.
+inline constexpr std::size_t kSideContactPool = 384;
 // A block, with its ticket, its place in the ring and its link.
 inline constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
 // A worker's queries touch at least this much of the view before it unmaps what it has seen.
@@ -57,10 +72,13 @@ inline constexpr std::size_t kOutcomePageBytes =
 inline constexpr std::uint16_t kCompactLogPlaces = 16;
 
 // The view's header has arrays with room for every machine id. Most fleets never touch their upper
-// halves, so those never become resident.
+// halves, so those never become resident. Nor do the last permits, which are taken from the front,
+// even with two departed workers for each that is here.
 inline std::size_t untouched_in_view(const Census& census) {
   const bool has_few = census.machine_ids <= kMaxMachines / 2;
-  return has_few ? ViewHeader::kBytesForEachMachine * kMaxMachines / 2 : 0;
+  const std::size_t permits = census.own_workers <= kMaxResidents / 4 ? kMaxResidents / 4 : 0;
+  return (has_few ? ViewHeader::kBytesForEachMachine * kMaxMachines / 2 : 0) +
+         permits * sizeof(Latch<Permit>);
 }
 
 // What a mailbox cannot give back, however the fleet grows.
@@ -139,6 +157,23 @@ inline Geometry modest_geometry(const Sizing& sizing, std::size_t columns) {
 // again.
 inline constexpr std::size_t kCopiesOfNames = 5;
 
+// The most that an agent takes, by what it is for.
+struct AgentParts {
+  std::size_t view = 0;
+  std::size_t mailboxes = 0;
+  std::size_t process = 0;
+  std::size_t links = 0;
+  std::size_t fleet = 0;      // Tables by worker id and by machine.
+  std::size_t residents = 0;  // The heap for their channels and queues.
+  std::size_t state = 0;
+  std::size_t references = 0;
+  std::size_t buffers = 0;
+
+  [[nodiscard]] std::size_t total() const {
+    return view + mailboxes + process + links + fleet + residents + state + references + buffers;
+  }
+};
+
 // What a machine needs at most, if its shared memory has a given geometry.
 class Costs {
  public:
@@ -175,6 +210,8 @@ class Costs {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
     contacts_ = commitments.contacts;
+    side_growth_ = commitments.side_growth;
+    most_side_growth_ = commitments.most_side_growth;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
@@ -184,43 +221,59 @@ class Costs {
     const std::size_t running =
         state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
         mapped_view(geometry, columns) - untouched_ + columns * kWorkerColumnBytes +
-        most_blocks * kWorkerBlockBytes +
+        most_blocks * kWorkerBlockBytes + most_side_growth_ * kContactBytes +
         side_tracks(columns, kWorkerSideColumnBytes, 0, kWorkerBlockBytes) +
         (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
   }
   // With each of the four budgets at its least.
-  [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
-    const std::size_t resident =
-        mailbox(geometry, columns) + geometry.read_window_bytes() +
-        (geometry.is_compact() ? 0 : kContactEdgeBytes) + columns * kResidentColumnBytes +
+  [[nodiscard]] AgentParts agent_parts(const Geometry& geometry, std::size_t columns) const {
+    const std::size_t side_ports = side_tracks(columns, 0, 0, 0);
+    const std::size_t shared =
+        mailbox(geometry, columns) + (geometry.is_compact() ? 0 : kContactEdgeBytes) + side_ports;
+    const std::size_t heap =
+        geometry.read_window_bytes() + columns * kResidentColumnBytes +
         contacts(columns) * kResidentContactBytes +
         (folds_contacts(columns) ? pool_ * kWaitingChannelBytes : 0) +
         geometry.send_blocks * kResidentBlockBytes +
         side_tracks(columns, kResidentSideColumnBytes, kResidentContactBytes + kWaitingChannelBytes,
-                    kResidentBlockBytes);
+                    kResidentBlockBytes) -
+        side_ports;
     std::size_t blocks_owed = 0;
     for (const std::uint32_t extent : extents_) {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
-    return kAgentProcessBytes + name_bytes_ + state_.agent_bytes(columns) + links_ * kBytesPerLink +
-           View::memory(geometry, columns) - untouched_ + added_to_arena_ +
-           columns * kAgentColumnBytes + residents_ * resident +
-           blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) + least_references(columns) +
-           6 * least_buffer(columns);
+    return {.view = View::memory(geometry, columns) - untouched_ + added_to_arena_,
+            .mailboxes = residents_ * shared + blocks_owed * kSharedBlockBytes +
+                         side_growth_ * kContactBytes,
+            .process = kAgentProcessBytes,
+            .links = links_ * kBytesPerLink,
+            .fleet = name_bytes_ + columns * kAgentColumnBytes + further_tables(columns),
+            .residents = residents_ * heap + blocks_owed * kResidentBlockBytes +
+                         side_growth_ * kResidentContactBytes,
+            .state = state_.agent_bytes(columns),
+            .references = least_references(columns),
+            .buffers = 6 * least_buffer(columns)};
   }
-  // One row each way for each machine and link, of the most blocks at which streams keep any.
-  // Dropping sessions frees none of the highs that residents, their samples and links
-  // hold, so there is room for all of those.
+  [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
+    return agent_parts(geometry, columns).total();
+  }
+  // What dropping sessions and samples cannot free, and if possible one row each way for each
+  // machine. Streams keep rows only in a smaller fleet, so a large one's tables take that room.
   [[nodiscard]] std::size_t least_references(std::size_t columns) const {
     const std::size_t blocks = blocks_for(columns);
     const std::size_t kept =
         std::min(blocks, (Bases::kMostStreamBlocks + machines_ - 1) / machines_);
-    return 2 * (machines_ + links_) * Reference::bytes_for(kept) +
-           (16 + Comforts().bases) * Reference::bytes_for(blocks) +
-           ((8 * residents_ + 36) * blocks + 2 * links_ * kept +
-            4 * std::min(machines_, kMostMachinesWithOwnHighs)) *
-               sizeof(Highs);
+    const std::size_t with_margin = std::max(kept, std::min(blocks, kMostBlocksWithMargin));
+    const std::size_t needed =
+        (kRowsOfAResident * residents_ + kRowsOfAnAgent) * blocks * HighsPool::kBytesForEach;
+    const std::size_t ample =
+        2 * machines_ * Reference::bytes_for(kept) +
+        ((8 * residents_ + 36) * with_margin + 4 * std::min(machines_, kMostMachinesWithOwnHighs)) *
+            sizeof(Highs);
+    return (16 + Comforts().bases) * Reference::bytes_for(blocks) +
+           2 * links_ * (Reference::bytes_for(kept) + kept * sizeof(Highs)) +
+           std::max(needed, room_under(ample, further_tables(columns)));
   }
   // How much less than that an agent needs with these comforts.
   [[nodiscard]] static std::size_t references_saved(const Comforts& comforts, std::size_t columns) {
@@ -272,7 +325,19 @@ class Costs {
   }
   // They fold once half are in use.
   [[nodiscard]] std::size_t side_contacts(std::size_t columns) const {
-    return std::min<std::size_t>(2 * peers(columns), Geometry().side().contact_slots);
+    return std::min<std::size_t>(2 * peers(columns), kSideContactPool);
+  }
+  // What the worker's bound allows each of its side tracks, and what the agent's has left for all.
+  [[nodiscard]] std::size_t most_side_contacts(const Geometry& geometry,
+                                               std::size_t columns) const {
+    const std::size_t room = room_under(settings_.worker_memory, worker(geometry, columns));
+    return side_contacts(columns) +
+           (most_side_growth_ + room / kContactBytes) / (kTracks.size() - 1);
+  }
+  [[nodiscard]] std::size_t spare_side_contacts(const Geometry& geometry,
+                                                std::size_t columns) const {
+    return room_under(settings_.agent_memory, agent(geometry, columns)) /
+           (kContactBytes + kResidentContactBytes);
   }
   [[nodiscard]] bool folds_contacts(std::size_t columns) const {
     const std::size_t extra = columns * sizeof(MarksRegister) + pool_ * kWaitingChannelBytes;
@@ -304,6 +369,10 @@ class Costs {
   [[nodiscard]] const Sizing& sizing() const { return sizing_; }
 
  private:
+  [[nodiscard]] std::size_t further_tables(std::size_t columns) const {
+    return room_under(columns, kUsualColumns) * kFurtherColumnBytes +
+           room_under(machines_, kUsualMachines) * kFurtherMachineBytes;
+  }
   // Their shared memory, and a process's heap at these rates.
   [[nodiscard]] std::size_t side_tracks(std::size_t columns, std::size_t for_id,
                                         std::size_t for_contact, std::size_t for_block) const {
@@ -336,6 +405,8 @@ class Costs {
   std::size_t links_;
   bool has_side_tracks_;
   std::size_t side_marks_ = 0;
+  std::size_t side_growth_ = 0;
+  std::size_t most_side_growth_ = 0;
   std::size_t row_columns_ = 0;
   std::size_t groups_limit_ = kLeastGroupsLimit;
   std::size_t added_to_arena_ = 0;

@@ -363,6 +363,10 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   Geometry tightest = used;
   tightest.send_blocks = std::min(least_blocks, used.send_blocks);
   plan.most_contacts = costs.most_contacts(tightest, columns);
+  tightest.send_blocks =
+      std::min(modest_geometry(costs.sizing(), columns).send_blocks, used.send_blocks);
+  plan.most_side_contacts = costs.most_side_contacts(tightest, columns);
+  plan.spare_side_contacts = costs.spare_side_contacts(tightest, columns);
   plan.send_blocks = used.send_blocks;
   plan.reserved_send_blocks = std::min(reserved, used.send_blocks);
   plan.groups_limit = mapping_limit(plan, settings, costs, used, columns);

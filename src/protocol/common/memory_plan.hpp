@@ -27,6 +27,9 @@ struct Commitments {
   std::size_t contacts = 0;  // The most in any mailbox, if that is more than the file calls for.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
   std::size_t side_marks = 0;  // The side tracks' ports that have allocated their marks.
+  // The contacts by which those ports have grown: in all, and the most in one mailbox.
+  std::size_t side_growth = 0;
+  std::size_t most_side_growth = 0;
 
   friend bool operator==(const Commitments&, const Commitments&) = default;
 };
@@ -49,12 +52,14 @@ struct MemoryPlan {
   std::uint32_t send_blocks = 0;
   std::uint32_t reserved_send_blocks = 0;  // Those of them that are allocated before they are used.
   std::size_t contacts = 0;                // For each mailbox, the empty one included.
-  std::size_t most_contacts = 0;   // With those of retired workers, for which send blocks give way.
-  std::size_t side_contacts = 0;   // For each side track's port. Those always fold.
-  bool folds_contacts = false;     // There are too few for every worker to have one.
-  std::uint32_t matrix_bytes = 0;  // Of the commitments, only the columns affect it.
-  std::size_t open_desks = 0;      // Those that were once closed stay so.
-  std::uint32_t groups_limit = 0;  // As in `ViewHeader`.
+  std::size_t most_contacts = 0;  // With those of retired workers, for which send blocks give way.
+  std::size_t side_contacts = 0;  // For each side track's port. Those always fold.
+  std::size_t most_side_contacts = 0;   // One may grow to so many, and send blocks then give way.
+  std::size_t spare_side_contacts = 0;  // For all such growth, which counts this down.
+  bool folds_contacts = false;          // There are too few for every worker to have one.
+  std::uint32_t matrix_bytes = 0;       // Of the commitments, only the columns affect it.
+  std::size_t open_desks = 0;           // Those that were once closed stay so.
+  std::uint32_t groups_limit = 0;       // As in `ViewHeader`.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
   std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.

@@ -6,6 +6,7 @@
 // starts.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -18,14 +19,12 @@ namespace hearsay {
 
 class Stays {
  public:
-  static constexpr std::uint64_t kMovesLimit = std::uint64_t{1} << (64 - kMovesShift);
-
-  [[nodiscard]] std::uint16_t moves_of(WorkerId worker) const {
+  [[nodiscard]] Moves moves_of(WorkerId worker) const {
     return worker < moves_.size() ? moves_[worker] : 0;
   }
   // Whether the worker has moved since it drew that number.
   [[nodiscard]] bool is_over(WorkerId worker, Incarnation incarnation) const {
-    return incarnation >> kMovesShift < moves_of(worker);
+    return incarnation < first_incarnation_of(moves_of(worker));
   }
   // Whether the worker has moved by a later file than the one with this entry.
   [[nodiscard]] bool is_outdated(const WorkerEntry& entry) const {
@@ -34,10 +33,10 @@ class Stays {
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_ + listed.version(); }
 
-  void note(WorkerId worker, std::uint64_t moves) {
+  void note(WorkerId worker, Moves moves) {
     if (moves <= moves_of(worker) || moves >= kMovesLimit) return;
     if (worker >= moves_.size()) moves_.resize(worker + std::size_t{1});
-    moves_[worker] = static_cast<std::uint16_t>(moves);
+    moves_[worker] = moves;
     ++version_;
   }
 
@@ -73,24 +72,40 @@ class Stays {
   void merge(Reader& in) {
     while (!in.empty()) {
       const WorkerId worker = take_worker(in);
-      if (const std::uint64_t moves = in.below(kMovesLimit); in.ok()) note(worker, moves);
+      if (const Moves moves = in.below(kMovesLimit); in.ok()) note(worker, moves);
     }
   }
 
   ListedMoves listed;
   // The fleet has a record that is not yet in force here, so no worker may start.
   bool awaits_record = false;
-  // Their moves are from the record's last entry, which a power loss can take back out of force.
-  std::set<WorkerId> newly_moved;
+  // They have yet to start here, and a power loss could still undo their arrival.
+  std::set<WorkerId> too_new;
 
-  [[nodiscard]] bool may_start(const WorkerEntry& worker, Incarnation last) const {
-    return !awaits_record &&
-           (last >> kMovesShift == worker.moves || !newly_moved.contains(worker.id));
+  [[nodiscard]] bool may_start(WorkerId worker) const {
+    return !awaits_record && !too_new.contains(worker);
   }
+
+  // The eras that the record has given to the late stay of each of this machine's workers.
+  struct Grant {
+    Moves stay = 0;
+    std::uint64_t last_era = 0;
+  };
+  std::map<WorkerId, Grant> grants;
+
+  // Whether that number is known to belong to that stay, and so to no other.
+  [[nodiscard]] bool includes(WorkerId worker, Moves stay, Incarnation number) const {
+    if (!is_late(stay)) return least_moves_of(number) == stay;
+    const auto grant = grants.find(worker);
+    return grant != grants.end() && grant->second.stay == stay &&
+           number >= first_incarnation_of(stay) && era_of(number) <= grant->second.last_era;
+  }
+  // Whether the last version of a worker that has moved away is still on its way to its set.
+  std::function<bool(WorkerId)> is_handing_over_state;
 
  private:
   std::map<WorkerId, MachineId> holders_;
-  std::vector<std::uint16_t> moves_;  // By worker, up to the last that has moved.
+  std::vector<Moves> moves_;  // By worker, up to the last that has moved.
   std::uint64_t version_ = 0;
 };
 

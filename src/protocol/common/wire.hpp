@@ -39,6 +39,7 @@ enum class Record : std::uint8_t {
   roll_asks = 72,
   state_offers = 73,
   state_asks = 74,
+  name_sums = 77,
   // End to end, inside a session.
   run = 32,
   statuses = 33,

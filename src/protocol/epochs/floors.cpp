@@ -10,7 +10,8 @@ namespace hearsay {
 namespace {
 
 constexpr std::uint64_t kFloorsMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
-constexpr std::uint32_t kFloorsFormat = 2;
+// It has the layout of 2. Releases that would pass over the fleet record refuse the folder by it.
+constexpr std::uint32_t kFloorsFormat = 3;
 
 void put_floor(Buffer& out, std::size_t machine, Floor floor) {
   if (floor.era == 0 && floor.copy == 0) return;

@@ -5,6 +5,7 @@
 //
 // An era is at least the wall clock, in hundredths of a second since 2025. Disks and witnesses
 // remember eras. An agent's epoch is the first serial number that it reserved.
+// base/moves.hpp says how a worker moves more often than ten bits can count.
 #pragma once
 
 #include "ipc/incarnation.hpp"
@@ -12,8 +13,8 @@
 
 namespace hearsay {
 
-inline constexpr unsigned kEraShift = 16;
 inline constexpr std::uint64_t kEraLimit = kEpochLimit >> kEraShift;
+inline constexpr Time kEraLength = 10 * kMillisecond;
 
 constexpr std::uint64_t era_of(Incarnation incarnation) {
   return serial_of(incarnation) >> kEraShift;
@@ -22,7 +23,14 @@ constexpr std::uint64_t era_of(Incarnation incarnation) {
 // Eras count hundredths of a second from the start of 2025. No agent uses one before its wall clock
 // has reached this.
 constexpr Time start_of_era(std::uint64_t era) {
-  return Time{1'735'689'600} * kSecond + static_cast<Time>(era) * 10 * kMillisecond;
+  return Time{1'735'689'600} * kSecond + static_cast<Time>(era) * kEraLength;
+}
+
+// 0 for a clock that is plainly wrong: one near the last era would leave none for later boots.
+constexpr std::uint64_t era_at(Time wall_clock) {
+  if (wall_clock < start_of_era(0)) return 0;
+  const auto era = static_cast<std::uint64_t>((wall_clock - start_of_era(0)) / kEraLength);
+  return era < kEraLimit - kEraLimit / 64 ? era : 0;
 }
 
 // One of `shares` equal parts of an era, from a random point in its first half. Copies of a machine

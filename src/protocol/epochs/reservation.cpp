@@ -1,12 +1,11 @@
 #include "protocol/epochs/reservation.hpp"
 
+#include "base/assert.hpp"
 #include "protocol/epochs/witnesses.hpp"
 
 namespace hearsay {
 namespace {
 
-constexpr Time kEraZero = start_of_era(0);
-constexpr Time kEraLength = start_of_era(1) - kEraZero;
 // A clock that is further behind the floor than this is wrong, and is not waited for.
 constexpr std::uint64_t kMostErasToWait = 100;
 constexpr Time kRetryInterval = 200 * kMillisecond;
@@ -15,13 +14,6 @@ constexpr Time kRetryInterval = 200 * kMillisecond;
 constexpr Time kCloneProvenAfter = 3 * kSecond;
 constexpr Time kWarnAfter = 5 * kSecond;
 constexpr Time kBackgroundStoreInterval = 2 * kSecond;
-
-// 0 for a clock that is plainly wrong: one near the last era would leave none for later boots.
-std::uint64_t era_at(Time wall_clock) {
-  if (wall_clock < kEraZero) return 0;
-  const auto era = static_cast<std::uint64_t>((wall_clock - kEraZero) / kEraLength);
-  return era < kEraLimit - kEraLimit / 64 ? era : 0;
-}
 
 }  // namespace
 
@@ -37,7 +29,8 @@ bool Reservation::is_witness(MachineId machine) const {
   return entry != nullptr && entry->witness;
 }
 
-void Reservation::begin() {
+void Reservation::begin(std::uint64_t least_era) {
+  least_era_ = std::max(least_era_, least_era);
   if (std::exchange(wanted_, true)) return;
   warn_at_ = context_.now + kWarnAfter;
   clock_due_at_ = context_.now + kEraLength * static_cast<Time>(kMostErasToWait);
@@ -159,10 +152,10 @@ void Reservation::on_close(const Link& link) {
 }
 
 void Reservation::on_listed_moves(MachineId machine, Reader& in) {
-  ListedMoves::Moves beyond;
+  ListedMoves::List beyond;
   while (!in.empty()) {
     const WorkerId worker = take_worker(in);
-    const auto moves = in.below<std::uint16_t>(Stays::kMovesLimit);
+    const auto moves = in.below<Moves>(kMovesLimit);
     if (!in.ok() || (!beyond.empty() && worker <= beyond.back().worker)) return in.fail();
     const WorkerEntry* entry = context_.fleet.worker(worker);
     if (moves > (entry != nullptr ? entry->moves : 0)) beyond.push_back({worker, moves});
@@ -249,7 +242,7 @@ bool Reservation::awaits_clock() const {
 }
 
 void Reservation::propose() {
-  const std::uint64_t floor = floors_.of(context_.self).era;
+  const std::uint64_t floor = std::max(own_floor() + 1, least_era_) - 1;
   const std::uint64_t clock = era_at(context_.host.wall_clock());
   // The random step makes it unlikely that two copies of one disk propose the same era.
   const bool clock_is_behind = floor > clock + kMostErasToWait;
@@ -283,6 +276,7 @@ void Reservation::store() {
 }
 
 void Reservation::on_stored(const Result<>& result) {
+  HEARSAY_ASSERT(storing_version_ != 0);
   const std::uint64_t version = std::exchange(storing_version_, 0);
   context_.is_record_failing = !result;
   if (!result) {
@@ -333,6 +327,22 @@ SerialRange Reservation::won_range() const {
   return range;
 }
 
+// The last machine of two or three needs an era to write off the others. They count as empty disks
+// that would vote for anything, which only a file that rules out other machines can justify.
+bool Reservation::has_enough_votes() const {
+  std::size_t witnesses = 0;
+  std::size_t votes = is_witness(context_.self) ? 1 : 0;
+  for (const MachineEntry& machine : context_.fleet.machines) witnesses += is_witness(machine.id);
+  for (const Peer& peer : peers_) votes += peer.recorded && is_witness(peer.machine);
+  if (2 * votes > witnesses) return true;
+  return witnesses <= 3 && is_witness(context_.self) &&
+         context_.first_listed == std::vector{context_.self} &&
+         std::ranges::all_of(context_.fleet.machines, [&](const MachineEntry& machine) {
+           return machine.id == context_.self || (machine.retired && !machine.witness) ||
+                  std::ranges::count(context_.given_up, machine.id) != 0;
+         });
+}
+
 void Reservation::advance() {
   if (step_ == Step::gathering && std::ranges::all_of(peers_, &Peer::gathered)) {
     has_gathered_ = gathers_all_;
@@ -343,7 +353,9 @@ void Reservation::advance() {
     const auto peer = std::ranges::find(peers_, witness, &Peer::machine);
     return peer != peers_.end() && peer->has_answered;
   };
-  if (step_ == Step::gathering && is_newcomer && wanted_ && !awaits_clock() &&
+  // A worker that has moved here outranks all that it was, so it need not wait for a dead peer.
+  const bool is_for_arrival = is_newcomer || (context_.ready() && own_floor() < least_era_);
+  if (step_ == Step::gathering && is_for_arrival && wanted_ && !awaits_clock() &&
       Witnesses(context_.fleet).are_most(has_answered))
     propose();
   if (step_ == Step::storing && floors_.saved_version() >= proposal_version_) {
@@ -356,13 +368,9 @@ void Reservation::advance() {
       own.era > proposal_ || own.copy != context_.identity.copy)
     return propose();
 
-  std::size_t witnesses = 0;
-  std::size_t votes = is_witness(context_.self) ? 1 : 0;
-  for (const MachineEntry& machine : context_.fleet.machines) witnesses += is_witness(machine.id);
-  for (const Peer& peer : peers_) votes += peer.recorded && is_witness(peer.machine);
   const bool clone_gone =
       clone_last_heard_ == 0 || context_.now - clone_last_heard_ > 2 * kRetryInterval;
-  if (2 * votes > witnesses && context_.now >= usable_at_ && clone_gone && !awaits_record()) {
+  if (has_enough_votes() && context_.now >= usable_at_ && clone_gone && !awaits_record()) {
     range_ = won_range();
     wanted_ = false;
     end_errands();
@@ -376,9 +384,8 @@ void Reservation::tick() {
   if (wanted_ && context_.ready() && context_.now >= warn_at_) {
     warn_at_ = context_.now + 12 * kWarnAfter;
     context_.warn(
-        "a worker has used half of this machine's incarnation numbers, and too few witnesses "
-        "answer "
-        "to record more: once it has used the rest, it cannot start again until they do");
+        "a worker needs new incarnation numbers, or soon will, and too few witnesses answer to "
+        "record them: once it has none, it cannot start until they do");
   }
   context_.is_record_failing |=
       storing_version_ != 0 && context_.now - stored_at_ > context_.tuning.state.disk_timeout;

@@ -24,7 +24,7 @@ class Reservation {
   Reservation(MachineContext& context, Links& links, Floors floors, HearsClone hears_clone);
 
   // Starts to reserve a new era, unless that is under way.
-  void begin();
+  void begin(std::uint64_t least_era = 0);
   // The numbers that were reserved, once, when they may be used.
   std::optional<SerialRange> take_range();
   // Whatever changes in it is stored within seconds.
@@ -81,6 +81,7 @@ class Reservation {
   void put_floors(Link& link);
   void contact_peers();
   void advance();
+  [[nodiscard]] bool has_enough_votes() const;
   [[nodiscard]] SerialRange won_range() const;
   [[nodiscard]] bool awaits_clock() const;
   void propose();
@@ -101,6 +102,7 @@ class Reservation {
   bool has_gathered_ = false;  // Until it has, its own disk may be an old one, so it does not vote.
   bool gathers_all_ = false;   // Otherwise it is told only its own floor, and cannot vote.
   std::vector<Peer> peers_;
+  std::uint64_t least_era_ = 0;
   std::uint64_t proposal_ = 0;
   std::uint64_t proposal_version_ = 0;  // The first version of `floors_` that has the proposal.
   Time clock_due_at_ = 0;  // A clock that has not reached the floor by then is not running.
@@ -115,7 +117,7 @@ class Reservation {
   std::uint64_t tried_version_ = 0;
   Time stored_at_ = 0;
   std::uint64_t stays_version_ = 0;
-  ListedMoves::Moves told_listed_;
+  ListedMoves::List told_listed_;
   bool has_told_of_lead_ = false;
   bool floors_rose_ = false;
   Time floors_spread_at_ = 0;

@@ -7,6 +7,12 @@
 
 namespace hearsay {
 
+inline WorkerId take_public_id(Reader& in) {
+  const auto id = in.below<WorkerId>(std::uint64_t{1} << 32);
+  if (column_of(id) >= kMaxWorkers) in.fail();
+  return id;
+}
+
 // The numbers are on the wire. Only repairs use those of rows.
 enum class Topic : std::uint8_t { row = 1, keepers, health, life, row_list = 7 };
 inline constexpr std::size_t kTopics = 8;

@@ -8,6 +8,8 @@
 #include <map>
 #include <vector>
 
+#include "base/assert.hpp"
+
 namespace hearsay {
 
 struct FeedKey {
@@ -29,8 +31,9 @@ class ChangeLog {
     table[key.place] = ++version_;
     log_.push_back({version_, key});
     if (2 * superseded_ <= log_.size()) return;
-    std::erase_if(log_,
-                  [&](const Change& change) { return last_of(change.key) != change.version; });
+    const std::size_t erased = std::erase_if(
+        log_, [&](const Change& change) { return last_of(change.key) != change.version; });
+    HEARSAY_ASSERT(erased == superseded_);
     superseded_ = 0;
   }
 

@@ -124,7 +124,8 @@ void Feed::extend_tail(Origin& origin, const Source& source, const Piece& piece)
   if (piece.from > origin.head || origin.tail_pieces.size() > kMostTailBytes) {
     skip_to(origin, piece.from);
   }
-  if (piece.entries.empty()) return;
+  const bool is_repeat = piece.from >= origin.tail && piece.to == origin.head;
+  if (piece.entries.empty() || is_repeat) return;
   origin.tail_pieces.varint(piece.to);
   origin.tail_pieces.fixed(source.written_at);
   origin.tail_pieces.sized(piece.entries);
@@ -223,7 +224,12 @@ void Feed::take(const Source& source, Reader& in) {
   if (origin->head == 0 && is_shown_past(source))
     piece = {piece.to, piece.to, piece.told_until, {}};
   // What was missed comes first, or the feed would age until its whole log had been taken again.
-  if (origin->lacks_no_change && piece.from > origin->head) {
+  // So it would if the tail overflowed. A new tail does not reach back to a page that is on its
+  // way, so once it is asked for, one must come first.
+  const bool needs_new_tail =
+      origin->asked_at == 0 ||
+      (origin->paged_as_of != 0 && origin->tail_pieces.size() > kMostTailBytes);
+  if (origin->lacks_no_change && (piece.from > origin->head || needs_new_tail)) {
     origin->retaken_to = std::exchange(origin->whole, origin->head);
     origin->is_paging = false;
     skip_to(*origin, origin->head);
@@ -285,6 +291,7 @@ void Feed::retake_since(MachineId machine, std::uint64_t version) {
   origin.retaken_to.reset();
   origin.is_paging = true;
   origin.paged_as_of = 0;
+  origin.asked_at = 0;
   if (!origin.lacks_no_change) skip_to(origin, origin.head);
   origin.lacks_no_change = true;
   lacks_any_[machine] = true;

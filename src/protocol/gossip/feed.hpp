@@ -85,7 +85,7 @@ class Feed : public BulletinPart, Repairable {
     std::uint64_t tail = 0;
     std::uint64_t head = 0;
     Time told_until = kLongAgo;  // As of `head`.
-    Time asked_at = 0;
+    Time asked_at = 0;           // 0 while a retake waits for its turn.
     // A repair is under way. Its pages leave out the keys that later ones have, so only its last
     // page makes the feed whole, or else a tail that has all that the pages have left out.
     bool is_paging = false;

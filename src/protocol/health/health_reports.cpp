@@ -22,11 +22,12 @@ HealthRecord take_report(Reader& in, Time written_at) {
   if ((parts & kHasBacklog) != 0) {
     report.unread = in.below<std::uint32_t>(kCountEnd);
     BacklogRecord& backlog = report.backlog;
+    backlog.exists = true;
     backlog.oldest_at = written_at - take_age(in);
     backlog.growth = in.fixed<std::int32_t>();
     backlog.senders = in.below<std::uint16_t>(kMaxWorkers + 1);
     for (std::size_t rank = 0; rank < backlog.named(); ++rank) {
-      backlog.feeders[rank] = take_worker(in);
+      backlog.feeders[rank] = take_public_id(in);
       backlog.counts[rank] = in.below<std::uint32_t>(kCountEnd);
     }
   }
@@ -39,7 +40,7 @@ HealthRecord take_report(Reader& in, Time written_at) {
   }
   if ((parts & kIsSlow) != 0) {
     report.slowness = {.wait_ms = in.below<std::uint32_t>(kCountEnd),
-                       .sender = take_worker(in),
+                       .sender = take_public_id(in),
                        .machine = take_machine(in),
                        .holdup = static_cast<Holdup>(in.below(kHoldups)),
                        .percent = in.below<std::uint8_t>(101)};
@@ -63,11 +64,11 @@ void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord&
   out.varint(worker);
   out.fixed(incarnation);
   put_age(out, now - reported_at);
-  out.byte((busy_until != 0 ? kIsBusy : 0) | (backlog.senders != 0 ? kHasBacklog : 0) |
+  out.byte((busy_until != 0 ? kIsBusy : 0) | (backlog.exists ? kHasBacklog : 0) |
            (crashes.total != 0 ? kHasCrashes : 0) | (slowness.percent != 0 ? kIsSlow : 0) |
            (saving ? kSavesBadly : 0));
   if (busy_until != 0) put_age(out, busy_until - now);
-  if (backlog.senders != 0) {
+  if (backlog.exists) {
     out.varint(unread);
     put_age(out, now - backlog.oldest_at);
     out.fixed(backlog.growth);
@@ -114,22 +115,15 @@ std::int32_t HealthReports::growth_of(const Local& local) {
   return static_cast<std::int32_t>(std::lround(std::clamp(rate, -2e9, 2e9)));
 }
 
-BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) const {
-  if (resident.permit().phase != Phase::running) return {};
+BacklogRecord HealthReports::backlog_of(const Resident& resident, Local& local) const {
   const Time age = resident.oldest_age();
-  if (Duration(age) < Backlog::kLeastAge) return {};
-  BacklogRecord backlog{.oldest_at = context_.now - age, .growth = growth_of(local)};
-  for (std::size_t index = 0; index < context_.columns; ++index) {
-    auto sender = static_cast<StoredWorker>(index);
-    auto count = static_cast<std::uint32_t>(std::min(resident.unread_from(sender), kCountEnd - 1));
-    if (count == 0) continue;
-    ++backlog.senders;
-    for (std::size_t rank = 0; rank < Backlog::kMostFeeders; ++rank) {
-      if (count <= backlog.counts[rank]) continue;
-      std::swap(count, backlog.counts[rank]);
-      std::swap(sender, backlog.feeders[rank]);
-    }
+  if (Duration(age) < Backlog::kLeastAge || local.samples.back().unread == 0) {
+    local.feeders.note_no_backlog();
+    return {};
   }
+  BacklogRecord backlog{
+      .oldest_at = context_.now - age, .growth = growth_of(local), .exists = true};
+  local.feeders.count(context_, resident, backlog);
   return backlog;
 }
 
@@ -175,7 +169,7 @@ void HealthReports::put_news(bool is_roll, Buffer& out) {
                               .slowness = resident->slowness,
                               .unread = unread,
                               .saving = resident->seen.trouble};
-    const bool has_news = has_crashed || report.busy_until != 0 || report.backlog.senders != 0 ||
+    const bool has_news = has_crashed || report.busy_until != 0 || report.backlog.exists ||
                           report.slowness.percent != 0 || report.saving ||
                           permit.crashes.is_loop(now);
     // One more report after the last with news ends it at once.

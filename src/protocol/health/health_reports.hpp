@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/gossip/feed.hpp"
+#include "protocol/health/feeder_shares.hpp"
 #include "protocol/health/incident_log.hpp"
 #include "protocol/residents/residents.hpp"
 
@@ -30,12 +31,13 @@ class HealthReports final : public Feed {
   };
   struct Local {
     std::array<Sample, 61> samples{};  // The newest last.
+    FeederShares feeders;
     std::uint32_t crashes_told = 0;
     bool had_news = false;
   };
 
   [[nodiscard]] static std::int32_t growth_of(const Local& local);
-  [[nodiscard]] BacklogRecord backlog_of(Resident& resident, const Local& local) const;
+  [[nodiscard]] BacklogRecord backlog_of(const Resident& resident, Local& local) const;
   void withdraw(const Resident& resident, Buffer& out);
   // Writes the reports that are due, and takes them in as any other machine will.
   void put_news(bool is_roll, Buffer& out) override;

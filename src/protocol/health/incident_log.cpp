@@ -41,7 +41,8 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
                         .closed = life.phase == Phase::closed ? life.incarnation : 0,
                         .stalled_since = life.alive_at,
                         .crashes = record.peek().crashes.total,
-                        .restarts = life.restarts});
+                        .restarts = life.restarts,
+                        .id = context.view.id_at(worker, life.incarnation)});
   }
   const std::uint64_t end = ring_.written.load();
   std::vector<IncidentEntry> entries;
@@ -50,6 +51,7 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
   std::ranges::sort(entries, {}, &IncidentEntry::turn);
   for (const IncidentEntry& entry : entries) {
     turn_ = entry.turn;
+    if (entry.times == 0) continue;
     place_of(entry) = entry.index % ring_.entries.size();
     if (entry.kind >= Kind::machine_lost) {
       entry_for(machines_, entry.subject) =
@@ -61,7 +63,32 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
 }
 
 void IncidentLog::grow() {
-  if (workers_.size() < context_.columns) workers_.resize(context_.columns);
+  workers_.reserve(context_.columns);
+  while (workers_.size() < context_.columns)
+    workers_.push_back({.id = static_cast<WorkerId>(workers_.size())});
+}
+
+// Nothing that was told of a column's last owner holds for the next. Returns false for the last.
+bool IncidentLog::turn_to(WorkerId public_id) {
+  Told& told = workers_[column_of(public_id)];
+  if (public_id > told.id || reuses_of(told.id) == ColumnOwner::kForgotten)
+    told = {.id = public_id};
+  return public_id == told.id;
+}
+
+// A machine's id has no room for its reuses, so its incidents would pass for the next one's.
+void IncidentLog::forget_earlier_machines() {
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (ring_.last_heard[machine.id].reuses == machine.reuses) continue;
+    const std::size_t count = std::min(ring_.written.load(), ring_.entries.size());
+    for (Latch<IncidentEntry>& place : std::span(ring_.entries).first(count)) {
+      IncidentEntry entry = place.load();
+      entry.times = 0;
+      if (entry.kind >= Kind::machine_lost && entry.subject == machine.id) place.store(entry);
+    }
+    entry_for(machines_, machine.id) = Hearing::awaited;
+    ring_.last_heard[machine.id] = {0, machine.reuses};
+  }
 }
 
 std::uint16_t& IncidentLog::place_of(const IncidentEntry& entry) {
@@ -69,8 +96,7 @@ std::uint16_t& IncidentLog::place_of(const IncidentEntry& entry) {
 }
 
 void IncidentLog::add(IncidentEntry entry) {
-  if (entry.kind < Kind::machine_lost)
-    entry.subject = context_.view.id_at(entry.subject, roster_.life(entry.subject).incarnation);
+  if (entry.kind < Kind::machine_lost) entry.subject = workers_[entry.subject].id;
   entry.turn = ++turn_;
   std::uint16_t& place = place_of(entry);
   const IncidentEntry last = ring_.entries[place].load();
@@ -94,9 +120,9 @@ void IncidentLog::add(IncidentEntry entry) {
 // A worker's total starts again with each boot of its machine, and with each move.
 void IncidentLog::begin_count_for(WorkerId worker, Incarnation crashed) {
   Told& told = workers_[worker];
-  const std::uint64_t epoch = roster_.life(worker).machine_epoch;
-  if (told.crashed >> kMovesShift != crashed >> kMovesShift ||
-      (crashed != told.crashed && serial_of(told.crashed) < epoch)) {
+  const LifeRecord& life = roster_.life(worker);
+  if (!may_share_a_stay(told.crashed, crashed, context_.stays.moves_of(worker)) ||
+      (crashed != told.crashed && serial_of(told.crashed) < life.machine_epoch)) {
     told.crashes = 0;
   }
 }
@@ -104,7 +130,9 @@ void IncidentLog::begin_count_for(WorkerId worker, Incarnation crashed) {
 void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
   grow();
   Told& told = workers_[worker];
-  if (crashes.incarnation < told.crashed) return;
+  if (crashes.incarnation < told.crashed || context_.view.is_bygone(worker, crashes.incarnation) ||
+      !turn_to(context_.view.id_at(worker, crashes.incarnation)))
+    return;
   begin_count_for(worker, crashes.incarnation);
   // The roster may have told of the last one already.
   const std::uint32_t counted =
@@ -145,7 +173,7 @@ std::uint32_t IncidentLog::count_restarts(const ChangeEntry& change) {
     told.restarts = life.restarts;
     return 0;
   }
-  const bool is_same_count = last >> kMovesShift == change.incarnation >> kMovesShift &&
+  const bool is_same_count = may_share_a_stay(last, change.incarnation, life.stay) &&
                              serial_of(last) >= life.machine_epoch;
   const std::uint32_t next = is_same_count ? told.restarts + 1 : 0;
   told.restarts = life.incarnation == change.incarnation ? std::max(next, life.restarts) : next;
@@ -155,7 +183,7 @@ std::uint32_t IncidentLog::count_restarts(const ChangeEntry& change) {
 
 // No report has the time of a start. If its news is late, it lies between that and the news before.
 void IncidentLog::note_restarts(const ChangeEntry& change, std::uint32_t times) {
-  const Time heard_at = ring_.heard_at[roster_.machine_of(change.worker)];
+  const Time heard_at = ring_.last_heard[roster_.machine_of(change.worker)].at();
   const bool is_late = heard_at != 0 && change.at - heard_at >= kHeardWithin + kLookEvery;
   add({.times = times,
        .first_at = is_late ? heard_at : change.at,
@@ -227,6 +255,9 @@ void IncidentLog::follow_causes() {
     }
     if (entry.retired || roster_.shows_life(entry.id) || workers_[entry.id].excused) continue;
     const Life life = context_.view.life(entry.id);
+    if (context_.view.id_at(entry.id, life.incarnation) != entry.public_id() ||
+        !turn_to(entry.public_id()))
+      continue;
     const Cause cause = life.cause(roster_.as_of(), threshold);
     if (cause == Cause::stalled || (cause == Cause::closed && !entry.optional))
       note_cause({.incarnation = life.incarnation,
@@ -243,8 +274,9 @@ void IncidentLog::follow_machines() {
   NameList found;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (machine.retired) continue;
-    const Time heard_at = std::max(roster_.heard_at(machine.id), ring_.heard_at[machine.id]);
-    ring_.heard_at[machine.id] = heard_at;
+    LastHeard& last = ring_.last_heard[machine.id];
+    const Time heard_at = std::max(roster_.heard_at(machine.id), last.at());
+    last.at_ms = heard_at / kMillisecond;
     Hearing& hearing = entry_for(machines_, machine.id);
     if (hearing == Hearing::awaited && heard_at != 0) hearing = Hearing::heard;
     if (hearing <= Hearing::heard &&
@@ -265,7 +297,9 @@ void IncidentLog::follow_machines() {
 
 // What came and went while this agent was away is not on record, so its absence is.
 void IncidentLog::follow_self() {
-  const Time last_ran = std::exchange(ring_.heard_at[context_.self], context_.now);
+  LastHeard& last = ring_.last_heard[context_.self];
+  const Time last_ran = last.at();
+  last.at_ms = context_.now / kMillisecond;
   if (last_ran == 0 || context_.now - last_ran < kHeardWithin) return;
   add(Kind::machine_lost, context_.self, last_ran);
   add(Kind::machine_back, context_.self, context_.now);
@@ -273,12 +307,15 @@ void IncidentLog::follow_self() {
 
 void IncidentLog::tick() {
   grow();
+  if (std::exchange(roster_version_, roster_.version()) != roster_.version())
+    forget_earlier_machines();
   const ViewHeader& header = *context_.view.header;
   const std::uint64_t end = header.changes_written.load();
   for (next_change_ = std::max(next_change_, end - std::min(end, kChangeRing)); next_change_ < end;
        ++next_change_) {
-    const ChangeEntry change = header.changes[next_change_ % kChangeRing].load();
-    if (change.kind != Change::Kind::missed) follow(change);
+    ChangeEntry change = header.changes[next_change_ % kChangeRing].load();
+    const WorkerId id = std::exchange(change.worker, column_of(change.worker));
+    if (change.kind != Change::Kind::missed && turn_to(id)) follow(change);
   }
   follow_self();
   // The log gets a few lines a second at most, however many machines change.

@@ -25,6 +25,7 @@ class IncidentLog {
     Time stalled_since = kLongAgo;  // Its last sign of life before its latest stall.
     std::uint32_t crashes = 0;
     std::uint32_t restarts = 0;  // Up to `started`, as its own agent counts them.
+    WorkerId id = 0;             // The public one.
     bool stalled = false;
     bool excused = false;
   };
@@ -32,6 +33,7 @@ class IncidentLog {
   enum class Hearing : std::uint8_t { awaited, heard, never_heard, lost };
 
   void grow();
+  bool turn_to(WorkerId public_id);
   [[nodiscard]] bool has_resumed(WorkerId worker) const;
   void add(Incident::Kind kind, std::uint16_t subject, Time at) {
     add({.times = 1, .first_at = at, .at = at, .subject = subject, .kind = kind});
@@ -40,6 +42,7 @@ class IncidentLog {
   // ring.
   void add(IncidentEntry entry);
   std::uint16_t& place_of(const IncidentEntry& entry);
+  // From here on, a change names a column.
   [[nodiscard]] Time time_of(const ChangeEntry& change) const;
   std::uint32_t count_restarts(const ChangeEntry& change);
   void note_restarts(const ChangeEntry& change, std::uint32_t times);
@@ -48,6 +51,7 @@ class IncidentLog {
   void note_boot(const Life& taken);
   void note_cause(const ChangeEntry& change);
   void follow_causes();
+  void forget_earlier_machines();
   void follow_machines();
   void follow_self();
 
@@ -61,6 +65,7 @@ class IncidentLog {
   std::vector<std::array<std::uint16_t, static_cast<std::size_t>(Incident::Kind::machine_back) + 1>>
       places_;
   std::uint32_t turn_ = 0;
+  std::uint64_t roster_version_ = 0;
   Time next_look_ = 0;
 };
 

@@ -29,7 +29,7 @@ void SlowMessages::note(const WaitSample& sample, Time wait) {
   run->votes += machine == run->example.machine ? weight : -weight;
   if (run->samples++ == 0 || run->votes < 0) {
     run->votes = std::abs(run->votes);
-    run->example = {.sender = sample.name.sender, .machine = machine, .holdup = holdup};
+    run->example = {.sender = sample.sender, .machine = machine, .holdup = holdup};
     run->receiver = sample.name.receiver;
   }
   run->messages += weight;

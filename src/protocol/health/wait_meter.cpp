@@ -31,6 +31,8 @@ void WaitMeter::on_trace(MachineId machine, Reader& in) {
   if (!in.ok() || sample.weight == 0 || sample.name.sender >= context_.columns ||
       receiver == nullptr || is_unknown(left_at))
     return;
+  sample.sender = context_.view.id_at(sample.name.sender, sample.mark.incarnation);
+  if (reuses_of(sample.sender) == ColumnOwner::kForgotten) return;
   sample.reader = receiver->permit().incarnation;
   add_way(sample, left_at, is_sender_starved);
   unread_.add(sample);

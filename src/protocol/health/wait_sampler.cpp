@@ -41,9 +41,13 @@ bool WaitSampler::lacks_room(const Outbox& outbox, const Channel& channel) const
 }
 
 Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
-                              MachineId machine) const {
-  if (channel.stuck_since != 0 && channel.obstacle != Obstacle::receiver_full)
-    return channel.obstacle == Obstacle::receiver_unreachable ? Holdup::route : Holdup::reader;
+                              const LifeRecord& receiver) const {
+  if (channel.stuck_since != 0 && channel.obstacle != Obstacle::receiver_full) {
+    const bool has_ended = receiver.phase == Phase::closed || receiver.phase == Phase::crashed;
+    return channel.obstacle == Obstacle::receiver_unreachable && !has_ended ? Holdup::route
+                                                                            : Holdup::reader;
+  }
+  const MachineId machine = receiver.machine;
   const Time unanswered = sessions_.unanswered_since(machine);
   const bool is_mute =
       unanswered != 0 && Duration(context_.now - unanswered) > Slowness::kLeastWait;
@@ -56,7 +60,9 @@ Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
 
 void WaitSampler::trace(Session& session) {
   std::erase_if(held_.items, [&](WaitSample& sample) {
-    Port* sender = sample.peer == session.peer ? residents_.sender_of(sample.name) : nullptr;
+    // Its receiver may have moved since the last tick.
+    const bool is_due_here = roster_.machine_of(sample.name.receiver) == session.peer;
+    Port* sender = is_due_here ? residents_.sender_of(sample.name) : nullptr;
     if (sender == nullptr) return false;
     const Channel& channel = sender->outbox.channel(sample.name.receiver);
     if (channel.state.left < sample.mark) return false;
@@ -89,7 +95,7 @@ void WaitSampler::tick() {
     sample.peer = roster_.life(sample.name.receiver).machine;
     const Time stalled = stalls_.since(sample.looked_at);
     sample.add(Holdup::starved_machine, stalled);
-    sample.add(holdup_of(sender->outbox, channel, sample.peer),
+    sample.add(holdup_of(sender->outbox, channel, roster_.life(sample.name.receiver)),
                context_.now - sample.looked_at - stalled);
     sample.looked_at = context_.now;
     return false;

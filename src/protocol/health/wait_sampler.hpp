@@ -28,7 +28,7 @@ class WaitSampler {
   }
   // Call it after messages were written to the session.
   void fill(Session& session) {
-    if (std::ranges::count(held_.items, session.peer, &WaitSample::peer) != 0) trace(session);
+    if (!held_.items.empty()) trace(session);
   }
   void tick();
 
@@ -37,7 +37,7 @@ class WaitSampler {
   void set_stride(double stride);
   [[nodiscard]] bool lacks_room(const Outbox& outbox, const Channel& channel) const;
   [[nodiscard]] Holdup holdup_of(const Outbox& outbox, const Channel& channel,
-                                 MachineId machine) const;
+                                 const LifeRecord& receiver) const;
   void trace(Session& session);
 
   const Context& context_;

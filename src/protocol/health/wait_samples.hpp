@@ -4,6 +4,7 @@
 
 #include <hearsay/health.hpp>
 
+#include "base/assert.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/common/machine_context.hpp"
 
@@ -21,7 +22,8 @@ struct WaitSample {
   MachineId peer = 0;     // The machine at the other end.
   MachineId starved = 0;  // The one that has most of that part.
   Mark mark;
-  Incarnation reader = 0;    // Once it has arrived.
+  WorkerId sender = 0;  // Its public id. This and the next are set once it has arrived.
+  Incarnation reader = 0;
   std::uint64_t weight = 0;  // How many messages it stands for.
   Time looked_at = 0;        // `parts` add up to its wait until then.
   std::array<Time, kHoldups> parts{};
@@ -43,6 +45,7 @@ class WaitSamples {
         if (weight_from(other) < weight_from(first)) first = other;
       }
       const std::uint64_t both = weight_from(first);
+      HEARSAY_ASSERT(both != 0);
       const bool first_stays = random_() % both < first[0].weight;
       first[0].weight = first[1].weight = both;
       items.erase(first_stays ? first + 1 : first);

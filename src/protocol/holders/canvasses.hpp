@@ -36,9 +36,15 @@ class Canvasses {
   [[nodiscard]] bool has_room() const {
     return std::ranges::count(rounds_, nullptr, &Round::shown) < kMostRounds;
   }
+  // For an exact one: it would end no other that machines in reach may still answer.
+  [[nodiscard]] bool has_room_to_show() const;
   [[nodiscard]] bool is_idle() const { return rounds_.empty(); }
-  // Only one at a time can give a subject floors.
+  // Adds what this machine's workers hold to the standings, which proves nothing.
+  void take_own_claims(WorkerId subject);
+  // If so, a further canvass gives it floors only if it is exact.
   [[nodiscard]] bool is_asking_about(WorkerId subject) const;
+  // The same, with a first question.
+  [[nodiscard]] bool is_recalling(WorkerId subject) const;
   // Its result is good for `lasts`. Returns how many machines it asks.
   std::size_t begin(std::span<const Subject> subjects, Time lasts, bool is_exact);
   // Of those that this machine has completed. `version` rises with each change.
@@ -52,8 +58,12 @@ class Canvasses {
   void on_answer(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
 
+  // Before the answer is made, so that nothing falls between the two.
+  std::function<void(MachineId asker, const CanvassQuestion&)> on_asked;
   std::function<void(WorkerId subject)> on_canvassed;
   std::function<void(WorkerId subject, Time at)> on_heard;
+  // A first question is over, and most machines have said what their tables have.
+  std::function<void(WorkerId subject, Time asked_at)> on_recalled;
 
  private:
   static constexpr int kMostRounds = 6;
@@ -80,9 +90,9 @@ class Canvasses {
     std::vector<std::byte> questions;
   };
 
-  CanvassQuestion prepare(Subject subject, bool gives_floors);
+  CanvassQuestion prepare(Subject subject, bool is_exact, Findings* findings);
   Seqlock<ExactCanvass>& show(std::span<const Subject> subjects);
-  Round& open(std::span<const Subject> subjects, Time lasts);
+  Round& open(std::span<const Subject> subjects, Time lasts, Seqlock<ExactCanvass>* shown);
   void repeat(const Round& first, Seqlock<ExactCanvass>& shown);
   void ask(Round& round, MachineId machine);
   void take(const Round* round, const Extract& extract);

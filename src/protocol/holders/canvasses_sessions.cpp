@@ -17,8 +17,13 @@ void Canvasses::put_answer(const CanvassQuestion& question, Buffer& out) {
     extract_.put(context_.now, out);
   }
   own_.answer(question, extract_);
-  if (question.is_first) extract_.heard_at = context_.view.heard(question.subject).after.load();
-  if (!extract_.parts.empty() || !is_unknown(extract_.heard_at) ||
+  if (question.is_first) {
+    extract_.heard_at = context_.view.if_sure(context_.view.heard_after(question.subject));
+    extract_.heard_reuses = context_.view.heard_reuses(question.subject).load();
+    const Incarnation started = roster_.life(question.subject).incarnation;
+    if (question.bars.empty() || started > question.bars[0].incarnation) extract_.newest = started;
+  }
+  if (!extract_.parts.empty() || extract_.newest != 0 || !is_unknown(extract_.heard_at) ||
       extract_.canvass.omissions != Omissions{})
     extract_.put(context_.now, out);
 }
@@ -35,7 +40,9 @@ bool Canvasses::write_answers(Session& session, std::uint64_t number, Reader& in
       put_dateline(context_, out);
       do {
         const CanvassQuestion question = CanvassQuestion::take(in);
-        if (in.ok() && question.subject < context_.columns) put_answer(question, out);
+        if (!in.ok() || question.subject >= context_.columns) continue;
+        on_asked(session.peer, question);
+        put_answer(question, out);
       } while (!in.empty() && out.size() - flag < context_.tuning.answers.repair_page_bytes);
       out.patch(flag, static_cast<std::uint8_t>(in.empty() && in.ok()));
     });

@@ -30,6 +30,10 @@ Clerk::Clerk(Context& context, const Roster& roster, const Residents& residents,
   canvasses.on_heard = [this](WorkerId subject, Time at) {
     if (Resident* resident = residents_.find(subject)) resident->testimony.note_recalled(at);
   };
+  canvasses.on_recalled = [this](WorkerId subject, Time asked_at) {
+    if (Resident* resident = residents_.find(subject)) resident->testimony.end_recall(asked_at);
+  };
+  context.recall = [this](WorkerId subject) { to_recall_.insert(subject); };
 }
 
 void Clerk::take(MachineId machine, Wish wish) {
@@ -86,12 +90,16 @@ void Clerk::hurry(WorkerId subject) {
   const std::size_t crowd = std::max(context_.fleet.machines.size(), 10 * subscribers_.size());
   const Time due =
       context_.now + context_.policy.claims.period(static_cast<Time>(crowd) * kNewsWaitPerMachine);
+  // There is little more to tell of one that has stopped, and somebody is about to ask.
+  const bool runs_here = residents_.find(subject) != nullptr &&
+                         roster_.is_alive(subject, roster_.life(subject).incarnation);
   for (auto& [machine, subscriber] : subscribers_) {
     if (subscriber.due <= due) continue;
     const auto item = std::ranges::lower_bound(subscriber.items, subject, {},
                                                [](const Item& one) { return one.wish.subject; });
     if (item == subscriber.items.end() || item->wish.subject != subject) continue;
-    const Time gap = context_.policy.claims.period(item->wish.is_keen ? kTick / 2 : 4 * kTick);
+    const Time gap =
+        context_.policy.claims.period(item->wish.is_keen || !runs_here ? kTick / 2 : 4 * kTick);
     send_by(machine, subscriber, std::max(due, subscriber.sent_at + gap));
   }
 }
@@ -134,7 +142,7 @@ void Clerk::put(Item& item, Buffer& out) {
     extract_.lasting = {};
     extract_.parts.resize(std::min<std::size_t>(extract_.parts.size(), 1));
     for (Extract::Part& part : extract_.parts) {
-      part.events.floor = part.sends.floor = 0;
+      for (Proof* proof : {&part.events, &part.sends}) proof->floor = proof->away_floor = 0;
       const auto is_unchanged = [&](const Holding& one) {
         for (std::uint32_t version = item.version; version != watched.version; ++version) {
           if (watched.changed[version % Watched::kLogged] == one.worker) return false;

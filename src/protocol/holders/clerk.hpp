@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/holders/canvasses.hpp"
 
@@ -110,6 +111,7 @@ class Clerk {
   [[nodiscard]] Time cost_of(std::size_t machines, std::size_t subjects) const;
   void plan_canvasses();
   void plan_exact_canvass();
+  [[nodiscard]] bool begins_recall(WorkerId subject);
   void recall();
 
   Context& context_;
@@ -125,7 +127,8 @@ class Clerk {
   std::vector<WorkerId> exact_;
   Time paid_at_ = 0;  // When the budget will have paid for the canvasses so far.
   Time exact_paid_at_ = 0;
-  Time recalled_at_ = kEndOfTime;
+  std::set<WorkerId> to_recall_;
+  Time recall_at_ = 0;
   std::uint64_t ticks_ = 0;
   Extract extract_;
 };

@@ -40,8 +40,7 @@ void Clerk::vouch(Resident& resident) {
   Trail& trail = resident.trail;
   Standings& standings = tables_.load(resident.id);
   for (Generation& generation : standings.kept()) {
-    const auto cap = [&](Proof& proof, std::uint64_t Holding::*value,
-                         std::uint64_t Trail::Step::*part) {
+    const auto cap = [&](Proof& proof, Measure value, std::uint64_t Trail::Step::*part) {
       if (generation.incarnation == trail.ended) proof.ceilings[0] = {trail.end.*part, kEndOfTime};
       if (generation.incarnation != trail.incarnation) return;
       const Ladder ladder = tables_.ladder(generation, value);
@@ -52,14 +51,15 @@ void Clerk::vouch(Resident& resident) {
           proof.ceilings[index] = found;
       }
     };
-    cap(generation.events, &Holding::event, &Trail::Step::event);
-    cap(generation.sends, &Holding::send_count, &Trail::Step::sends);
+    cap(generation.events, &event_held, &Trail::Step::event);
+    cap(generation.sends, &send_read, &Trail::Step::sends);
     if (generation.incarnation != trail.ended) continue;
     generation.successor = trail.incarnation;
     trail.ended = 0;
     note_change(resident.id, Tables::kAnyChange, true);
   }
   if (resident.permit().hosted && trail.incarnation != 0 &&
+      !context_.stays.is_over(resident.id, trail.incarnation) &&
       standings.generations[0].incarnation == trail.incarnation) {
     standings.newest = trail.incarnation;
     standings.newest_at = context_.now;
@@ -102,12 +102,14 @@ Clerk::Need Clerk::need_of(WorkerId subject, const Watched& watched, Time cycle)
     const bool runs = roster_.is_alive(subject, generation.incarnation);
     const bool is_wide = tables_.is_wide(subject, generation);
     bool has_holder = false;
-    for (const auto& [proof, value] : {std::pair(&generation.events, &Holding::event),
-                                       {&generation.sends, &Holding::send_count}}) {
+    for (const auto& [proof, value] :
+         {std::pair(&generation.events, &event_held), {&generation.sends, &send_read}}) {
       const Ladder ladder = tables_.ladder(generation, value);
       has_holder |= !ladder.rungs.empty();
-      if (value == &Holding::event && ladder.at(0) < generation.holdings[0].event)
+      if (value == &event_held && ladder.at(0) < generation.holdings[0].event)
         weigh(false, false, false);
+      if (context_.view.floor_of(*proof, standings.canvass) > std::max(proof->floor, ladder.at(0)))
+        need = Need::urgent;
       weigh(
           proof->capped_at(ladder.at(0)) >
               now - (runs && residents_.find(subject) != nullptr ? kWinnerOverdue : kLastClaimDue),
@@ -153,7 +155,7 @@ void Clerk::plan_canvasses() {
   for (const auto& [can_wait, last_at, subject] :
        std::span(due).first(std::min(due.size(), kMostCanvassed))) {
     Standings& standings = tables_.load(subject);
-    subjects.push_back({subject, !has_own_canvass(standings)});
+    subjects.push_back({subject, begins_recall(subject) || !has_own_canvass(standings)});
     watched_[subject].canvassed_at = now;
     if (!canvasses_.is_asking_about(subject))
       watched_[subject].losses = digest_losses(subject, standings);
@@ -162,25 +164,31 @@ void Clerk::plan_canvasses() {
   paid_at_ = std::max(paid_at_, now) + cost_of(asked, subjects.size());
 }
 
-// Only other machines know what became of this one's workers before it booted.
+// Whether a canvass that begins now must ask what other machines' tables have of the subject.
+bool Clerk::begins_recall(WorkerId subject) {
+  return !canvasses_.is_asking_about(subject) && to_recall_.erase(subject) != 0;
+}
+
+// Only other machines know what became of a worker before this one booted, or before it came here.
 void Clerk::recall() {
   const Time now = context_.now;
-  if (recalled_at_ == kEndOfTime) {
-    if (context_.identity.run != 1 || !context_.ready() || roster_.as_of() != now) return;
-    recalled_at_ = now;
-    std::vector<Canvasses::Subject> subjects;
-    for (const auto& resident : residents_) subjects.push_back({resident->id, true});
-    for (std::span rest(subjects); !rest.empty();) {
-      const std::size_t count = std::min(rest.size(), kMostCanvassed);
-      canvasses_.begin(rest.first(count), canvass_lasts(0), false);
-      rest = rest.subspan(count);
-    }
-  }
+  if (!context_.ready() || !context_.view.header->pulse.live().is_reliable_in_view(now)) return;
   for (const auto& resident : residents_) {
-    bool& is_done = resident->testimony.has_recalled;
-    is_done = is_done || now - recalled_at_ >= kHeardWithin / 2 ||
-              !canvasses_.is_asking_about(resident->id);
+    if (resident->testimony.needs_recall() && !canvasses_.is_recalling(resident->id))
+      to_recall_.insert(resident->id);
   }
+  if (to_recall_.empty() || now < recall_at_) return;
+  std::vector<Canvasses::Subject> subjects;
+  for (const WorkerId subject : std::set(to_recall_)) {
+    if (begins_recall(subject)) subjects.push_back({subject, true});
+  }
+  std::size_t asked = 0;
+  for (std::span rest(subjects); !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), kMostCanvassed);
+    asked = canvasses_.begin(rest.first(count), canvass_lasts(0), false);
+    rest = rest.subspan(count);
+  }
+  recall_at_ = now + cost_of(asked, subjects.size());
 }
 
 void Clerk::canvass_soon(WorkerId subject) {
@@ -191,7 +199,9 @@ void Clerk::canvass_soon(WorkerId subject) {
 void Clerk::plan_exact_canvass() {
   const Time now = context_.now;
   const Time cycle = cost_of(context_.fleet.machines.size(), 1);
-  if (exact_.empty() || exact_paid_at_ - now > cycle / kExactAllowance) return;
+  if (exact_.empty() || exact_paid_at_ - now > cycle / kExactAllowance ||
+      !canvasses_.has_room_to_show())
+    return;
   std::vector<Canvasses::Subject> subjects;
   for (const WorkerId subject : std::exchange(exact_, {})) subjects.push_back({subject, true});
   const std::size_t asked = canvasses_.begin(subjects, canvass_lasts(cycle), true);

@@ -22,18 +22,13 @@ void Covers::review(bool is_needed) {
       context_.view.header->covers_from[clerks_.size() - 1].store(0);
     return;
   }
-  if (now - std::exchange(reviewed_at_, now) > kHeardWithin) reviewed_since_ = now;
-  const bool has_watched = now - reviewed_since_ > 2 * kHeardWithin;
   MachineMask counted;
   living_ = {};
   for (std::size_t index = 0; index < roster_.machine_limit(); ++index) {
     const auto machine = static_cast<MachineId>(index);
     if (!roster_.has_living(machine)) continue;
     living_.add(machine);
-    Boot& boot = entry_for(boots_, machine);
-    if (const std::uint64_t epoch = roster_.latest_epoch(machine); epoch != boot.epoch)
-      boot = {epoch, has_watched ? now + kNewBootGrace : now};
-    if (now >= boot.counts_from) counted.add(machine);
+    if (now >= roster_.new_boot_at(machine) + kNewBootGrace) counted.add(machine);
   }
   if (counted.includes(counted_) && counted_.includes(counted)) return;
   counted_ = std::move(counted);

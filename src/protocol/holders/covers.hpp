@@ -28,6 +28,11 @@ class MachineMask {
     }
     return true;
   }
+  [[nodiscard]] std::size_t size() const {
+    std::size_t count = 0;
+    for (const std::uint64_t bits : words_) count += std::popcount(bits);
+    return count;
+  }
   [[nodiscard]] std::uint64_t word(std::size_t index) const {
     return index < words_.size() ? words_[index] : 0;
   }
@@ -53,6 +58,8 @@ class MachineMask {
   std::vector<std::uint64_t> words_;
 };
 
+inline constexpr Time kLongestCanvass = 4 * kSecond;
+
 // Within an edition it only shrinks, so it holds for every canvass of that edition.
 struct Cover {
   std::uint64_t edition = 0;
@@ -71,6 +78,10 @@ class Covers {
   [[nodiscard]] Time name_of_latest(MachineId clerk) const {
     return clerk < clerks_.size() ? clerks_[clerk][0].name : 0;
   }
+  // If not, no canvass by that clerk stays trusted when a worker of the machine comes back.
+  [[nodiscard]] bool has(MachineId clerk, MachineId machine) const {
+    return clerk < clerks_.size() && clerks_[clerk][0].cover.machines.has(machine);
+  }
   // The machines with a worker that counts as alive.
   [[nodiscard]] const MachineMask& living() const { return living_; }
 
@@ -79,21 +90,14 @@ class Covers {
     Cover cover;
     Time name = 0;
   };
-  struct Boot {
-    std::uint64_t epoch = 0;
-    Time counts_from = 0;
-  };
 
   void publish(MachineId clerk) const;
 
   const Context& context_;
   const Roster& roster_;
   std::vector<std::array<Known, 2>> clerks_;  // The latest edition, and the one before.
-  std::vector<Boot> boots_;
   MachineMask living_;
   MachineMask counted_;
-  Time reviewed_at_ = kLongAgo;
-  Time reviewed_since_ = 0;
   Time needed_at_ = kLongAgo;
 };
 

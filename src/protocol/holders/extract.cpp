@@ -1,5 +1,7 @@
 #include "protocol/holders/extract.hpp"
 
+#include "protocol/gossip/bulletin_part.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -27,6 +29,7 @@ Time take_past(Time written_at, Reader& in) {
 
 void put_proof(const Proof& proof, Time now, Buffer& out) {
   out.varint(proof.floor + 1);
+  out.varint(proof.away_floor > proof.floor ? proof.away_floor : 0);
   for (const Ceiling& ceiling : proof.ceilings) {
     put_instant(ceiling.at, now, out);
     if (!is_unknown(ceiling.at)) out.varint(ceiling.value);
@@ -35,6 +38,7 @@ void put_proof(const Proof& proof, Time now, Buffer& out) {
 
 void take_proof(Time written_at, Reader& in, Proof& proof) {
   proof.floor = in.varint() - 1;
+  proof.away_floor = in.varint();
   for (Ceiling& ceiling : proof.ceilings) {
     const bool is_given = Reader(in.rest()).varint() != 0;
     ceiling.at = take_instant(written_at, in);
@@ -50,7 +54,7 @@ void put_part(const Extract::Part& part, Time now, Buffer& out) {
   put_proof(part.sends, now, out);
   out.varint(part.holdings.size());
   for (const Holding& holding : part.holdings) {
-    out.varint(holding.worker);
+    out.varint(holding.public_id());
     out.step(part.incarnation, holding.incarnation);
     out.varint(part.best_event - holding.event);
     out.varint(holding.send_count);
@@ -65,7 +69,9 @@ void take_part(Time written_at, Reader& in, Extract::Part& part) {
   take_proof(written_at, in, part.sends);
   part.holdings.resize(in.below(part.holdings.capacity() + 1));
   for (Holding& holding : part.holdings) {
-    holding.worker = take_worker(in);
+    const WorkerId holder = take_public_id(in);
+    holding.worker = column_of(holder);
+    holding.reuses = reuses_of(holder);
     holding.incarnation = in.step(part.incarnation);
     holding.event = part.best_event - in.below<std::uint64_t>(part.best_event);
     holding.send_count = in.varint();
@@ -82,7 +88,10 @@ void Extract::put(Time now, Buffer& out) const {
   out.varint(subject);
   out.byte(static_cast<unsigned>(kind) | (newest != 0 ? kHasNewest : 0) |
            (has_lasting ? kHasLasting : 0) | (is_unknown(heard_at) ? 0 : kWasHeard));
-  if (!is_unknown(heard_at)) put_instant(heard_at, now, out);
+  if (!is_unknown(heard_at)) {
+    put_instant(heard_at, now, out);
+    out.varint(heard_reuses);
+  }
   if (kind >= Kind::whole) {
     put_instant(canvass.at, now, out);
     put_age(out, canvass.good_until - canvass.at);
@@ -109,7 +118,10 @@ void Extract::take(Time written_at, Reader& in) {
   const unsigned flags = in.byte();
   if (flags % kHasNewest >= kExtractKinds) return in.fail();
   start(about, static_cast<Kind>(flags % kHasNewest));
-  if ((flags & kWasHeard) != 0) heard_at = take_past(written_at, in);
+  if ((flags & kWasHeard) != 0) {
+    heard_at = take_past(written_at, in);
+    heard_reuses = in.below<std::uint16_t>(1 << 16);
+  }
   if (kind >= Kind::whole) {
     canvass.at = take_past(written_at, in);
     canvass.good_until = canvass.at + take_age(in);
@@ -136,7 +148,7 @@ void CanvassQuestion::put(Buffer& out) const {
     out.varint(bar.event);
     out.varint(bar.send_count);
     out.varint(bar.lost_send_count);
-    out.byte(bar.is_narrow ? 1 : 0);
+    out.byte((bar.is_narrow ? 1 : 0) + (bar.awaits_reads ? 2 : 0));
   }
 }
 
@@ -147,7 +159,10 @@ CanvassQuestion CanvassQuestion::take(Reader& in) {
   question.is_first = both % 2 != 0;
   question.bars.resize(both / 2);
   for (Bar& bar : question.bars) {
-    bar = {in.fixed<Incarnation>(), in.varint(), in.varint(), in.varint(), in.byte() != 0};
+    bar = {in.fixed<Incarnation>(), in.varint(), in.varint(), in.varint()};
+    const unsigned flags = in.byte();
+    bar.is_narrow = (flags & 1) != 0;
+    bar.awaits_reads = (flags & 2) != 0;
     if (bar.incarnation == 0) in.fail();
   }
   return question;
@@ -159,7 +174,7 @@ void Nomination::put(Time now, Buffer& out) const {
   out.byte(is_urgent ? 1 : 0);
   out.fixed(stamp.incarnation);
   out.varint(stamp.event);
-  put_instant(stamp_left_at, now, out);
+  put_instant(made_after, now, out);
   out.varint(send_count);
 }
 

@@ -37,6 +37,7 @@ struct Extract {
     subject = about;
     kind = of_kind;
     newest = 0;
+    newest_at = kLongAgo;
     heard_at = kLongAgo;
     canvass = {};
     lasting = {};
@@ -55,8 +56,9 @@ struct Extract {
   Kind kind = Kind::facts;
   Incarnation newest = 0;  // As in `StandingsHead`.
   Time newest_at = 0;
-  Time heard_at = kLongAgo;  // The subject's state was heard then, or later.
-  Canvassed canvass;         // Without its cover and clerk, which are the sender's.
+  Time heard_at = kLongAgo;        // The subject's state was heard then, or later.
+  std::uint16_t heard_reuses = 0;  // Which of the column's owners that was.
+  Canvassed canvass;               // Without its cover and clerk, which are the sender's.
   LastingLives lasting;
   boost::container::static_vector<Part, kMostParts> parts;
 };
@@ -67,7 +69,8 @@ struct Bar {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint64_t lost_send_count = 0;
-  bool is_narrow = false;  // It also asks for each machine's best holder.
+  bool is_narrow = false;     // It also asks for each machine's best holder.
+  bool awaits_reads = false;  // And for a claim whenever more is read: see `LateReads`.
 };
 
 struct CanvassQuestion {
@@ -85,8 +88,8 @@ struct Nomination {
   WorkerId receiver = 0;
   bool is_urgent = false;
   Stamp stamp;
-  Time stamp_left_at = kLongAgo;  // When that first left for any receiver.
-  std::uint64_t send_count = 0;   // It claims again once this has been read.
+  Time made_after = kLongAgo;    // That event was.
+  std::uint64_t send_count = 0;  // It claims again once this has been read.
 
   void put(Time now, Buffer& out) const;
   static Nomination take(Time written_at, Reader& in);

@@ -6,13 +6,18 @@ Holders::Holders(Context& context, const Roster& roster, const Residents& reside
                  Sessions& sessions, const OriginClocks& clocks)
     : context_(context),
       roster_(roster),
-      tables_(context, roster, sessions),
-      own_(context, roster, residents),
       covers_(context, roster),
+      tables_(context, roster, sessions, covers_),
+      own_(context, roster, residents),
       nominations_(context, roster, residents, sessions, clocks, tables_, own_),
+      late_reads_(context, residents),
       canvasses_(context, roster, sessions, clocks, tables_, own_, covers_),
       clerk_(context, roster, residents, sessions, tables_, canvasses_, covers_),
-      interests_(context, roster, sessions, clocks, tables_, covers_, clerk_) {}
+      interests_(context, roster, sessions, clocks, tables_, covers_, clerk_) {
+  canvasses_.on_asked = std::bind_front(&LateReads::take, &late_reads_);
+  interests_.on_deputy = std::bind_front(&Canvasses::take_own_claims, &canvasses_);
+  late_reads_.on_read = std::bind_front(&Nominations::claim_soon, &nominations_);
+}
 
 void Holders::note_ask(AskId ask) {
   const std::size_t subject = ask % kAsksOfAKind;
@@ -25,6 +30,7 @@ void Holders::note_ask(AskId ask) {
 
 void Holders::tick() {
   nominations_.tick();
+  late_reads_.tick();
   interests_.tick();
   roster_version_ = ~roster_.version();
   update();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/holders/interests.hpp"
+#include "protocol/holders/late_reads.hpp"
 #include "protocol/holders/nominations.hpp"
 
 namespace hearsay {
@@ -47,10 +48,11 @@ class Holders {
  private:
   Context& context_;
   const Roster& roster_;
+  Covers covers_;
   Tables tables_;
   OwnClaims own_;
-  Covers covers_;
   Nominations nominations_;
+  LateReads late_reads_;
   Canvasses canvasses_;
   Clerk clerk_;
   Interests interests_;

@@ -39,7 +39,7 @@ void Interests::note(AskId ask) {
   }
   Subject& subject = subjects_[id];
   const StoredStandings& stored = context_.view.stored_standings(id).peek();
-  subject.wants_all |= is_about_earlier && stored.earlier != 0 && stored.earlier_place == 0;
+  subject.wants_all |= is_about_earlier && (stored.lacks(0) || stored.lacks(1));
   if (subject.clerk == kNoMachine) {
     review_at_ = 0;
   } else if (subject.wants_all || !was_asked) {
@@ -47,10 +47,29 @@ void Interests::note(AskId ask) {
   }
 }
 
-bool Interests::is_prompt(MachineId machine) const {
+bool Interests::beats_promptly(MachineId machine) const {
   return (machine != context_.self || context_.ready()) && sessions_.has_route(machine) &&
          roster_.is_in_answers(machine) &&
          roster_.heard_at(machine) + roster_.transit(machine) >= prompt_after_;
+}
+
+// One that is deaf still beats, but learns of no holder and answers no wish.
+bool Interests::is_prompt(MachineId machine) const {
+  const Time patience = context_.policy.life.period(kClerkOverdue) + 4 * roster_.transit(machine);
+  return beats_promptly(machine) && peers_[machine].awaited_since > context_.now - patience;
+}
+
+// A clerk that was given up need never speak again, so it gets another try now and then.
+void Interests::end_waits() {
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    Peer& peer = peers_[machine];
+    if (peer.awaited_since == kEndOfTime) continue;
+    if (std::max(peer.heard_at, sessions_.heard_at(machine)) >= peer.awaited_since ||
+        !roster_.is_heard(machine) || roster_.as_of() != context_.now ||
+        context_.now - peer.awaited_since > Wish::kLasts + 4 * roster_.transit(machine))
+      peer.awaited_since = kEndOfTime;
+  }
 }
 
 // Returns whether any has changed.
@@ -66,6 +85,7 @@ bool Interests::choose_deputies() {
   prompt_after_ = heard.empty() ? 0 : *quartile - context_.policy.life.period(kHomeOverdue);
   peers_.resize(
       std::max({peers_.size(), roster_.machine_limit(), machines.back().id + std::size_t{1}}));
+  end_waits();
   bool has_changed = false;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const auto home = static_cast<MachineId>(index);
@@ -138,7 +158,18 @@ void Interests::review() {
     const MachineId before = std::exchange(subject.clerk, clerk);
     subject.wants_all |= before != clerk;
     if (before != clerk && before != kNoMachine && sessions_.has_route(before)) tell(before, id);
-    if (is_wanted && (before != clerk || entry_for(peers_, clerk).told_at == now)) tell(clerk, id);
+    if (!is_wanted) continue;
+    if (before != clerk && before != kNoMachine && clerk != roster_.machine_of(id) &&
+        context_.ready())
+      on_deputy(id);
+    Peer& peer = entry_for(peers_, clerk);
+    if (clerk != context_.self && context_.ready())
+      peer.awaited_since = std::min(peer.awaited_since, now);
+    if (before == clerk && peer.told_at != now) continue;
+    // Where seats are too few for all, the subjects take turns.
+    subject.wants_all |=
+        now < all_.earlier_until && context_.view.stored_standings(id).peek().lacks(0);
+    tell(clerk, id);
   }
 }
 
@@ -179,6 +210,12 @@ bool Interests::put_question(MachineId machine, Buffer& out) {
   return true;
 }
 
+// The clerk may have listed it throughout, and would then not send it again.
+bool Interests::may_lack_a_returned_holder(const Canvassed& canvass) const {
+  return canvass.has_dropped_away && (context_.view.header->returned_at.load() >= canvass.at ||
+                                      canvass.cover != extract_.canvass.cover);
+}
+
 // The floors come before the holdings, since any of those that finds no place raises them.
 void Interests::take_extract(MachineId machine) {
   const WorkerId id = extract_.subject;
@@ -186,20 +223,29 @@ void Interests::take_extract(MachineId machine) {
   Canvassed& canvass = standings.canvass;
   extract_.canvass.cover = covers_.name_of_latest(machine);
   extract_.canvass.clerk = machine;
+  // The client of an exact canvass may have yet to read its proof.
+  if (canvass.clerk == context_.self && canvass.at > extract_.canvass.at &&
+      context_.view.trusts(canvass, context_.now))
+    extract_.kind = Extract::Kind::facts;
   if (extract_.kind == Extract::Kind::whole) {
     canvass = extract_.canvass;
-    for (Generation& generation : standings.kept())
+    for (Generation& generation : standings.kept()) {
       generation.events.floor = generation.sends.floor =
           generation.incarnation < canvass.omissions.unsure_below ? kNoFloor : 0;
+      generation.events.away_floor = generation.sends.away_floor = 0;
+    }
     for (const Extract::Part& part : extract_.parts) {
       if (Generation* generation = tables_.place(id, part.incarnation)) {
         generation->events.floor = part.events.floor;
         generation->sends.floor = part.sends.floor;
+        generation->events.away_floor = part.events.away_floor;
+        generation->sends.away_floor = part.sends.away_floor;
       }
     }
   } else if (extract_.kind == Extract::Kind::renewal && canvass.clerk == machine &&
-             canvass.cover != 0) {
+             canvass.cover != 0 && !may_lack_a_returned_holder(canvass)) {
     extract_.canvass.omissions = canvass.omissions;
+    extract_.canvass.has_dropped_away = canvass.has_dropped_away;
     canvass = extract_.canvass;
   } else if (extract_.kind == Extract::Kind::renewal && id < subjects_.size()) {
     subjects_[id].wants_all = true;

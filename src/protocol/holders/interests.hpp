@@ -32,6 +32,9 @@ class Interests {
   void on_standings(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
 
+  // The subject has gone to a deputy, which may be as deaf to this machine as its last clerk.
+  std::function<void(WorkerId subject)> on_deputy;
+
  private:
   struct Asked {
     Time until = 0;
@@ -43,19 +46,23 @@ class Interests {
     bool wants_all = false;
   };
   struct Peer {
-    MachineId deputy = kNoMachine;  // For its workers.
-    Time heard_at = 0;              // As a clerk.
-    Time told_at = kLongAgo;        // Of all its subjects.
+    MachineId deputy = kNoMachine;    // For its workers.
+    Time heard_at = 0;                // As a clerk.
+    Time told_at = kLongAgo;          // Of all its subjects.
+    Time awaited_since = kEndOfTime;  // As a clerk that has sent nothing at all since.
     std::vector<WorkerId> untold;
   };
 
   [[nodiscard]] bool follows_all() const;
+  [[nodiscard]] bool beats_promptly(MachineId machine) const;
   [[nodiscard]] bool is_prompt(MachineId machine) const;
+  void end_waits();
   bool choose_deputies();
   [[nodiscard]] MachineId clerk_for(WorkerId subject) const;
   void review();
   void tell(MachineId machine, WorkerId subject);
   Wish take_wish(MachineId machine, WorkerId subject);
+  [[nodiscard]] bool may_lack_a_returned_holder(const Canvassed& canvass) const;
   void take_extract(MachineId machine);
 
   Context& context_;

@@ -31,8 +31,12 @@ void Nominations::nominate(Resident& sender, Session& session, Lane& lane) {
   trail.nominate_news_at = trail.is_watched ? now + pace.period(patience) : trail.nominate_at;
   const std::size_t size = put_record(lane.out, Record::nomination, [&] {
     put_dateline(context_, lane.out);
-    Nomination{sender.id,   trail.receiver,      trail.is_keen,
-               trail.stamp, trail.stamp_left_at, trail.send_count}
+    Nomination{sender.id,
+               trail.receiver,
+               trail.is_keen,
+               trail.stamp,
+               sender.testimony.made_after(trail.stamp),
+               trail.send_count}
         .put(now, lane.out);
   });
   context_.count_knowledge(&Metrics::bulletin_bytes, size * session.hops);
@@ -59,8 +63,10 @@ void Nominations::note_sent(Port& sender, Session& session, Lane& lane, const En
   trail.stamp = stamp;
   trail.send_count = send_count;
   trail.left_at = now;
-  if (joins_retry ||
-      now >= (stamp != trail.nominated_stamp ? trail.nominate_news_at : trail.nominate_at))
+  // A retry does not wait for the next tick.
+  const bool is_news =
+      stamp != trail.nominated_stamp || (trail.is_keen && stamp > tables_.best(sender.id));
+  if (joins_retry || now >= (is_news ? trail.nominate_news_at : trail.nominate_at))
     nominate(sender.resident, session, lane);
 }
 
@@ -81,7 +87,7 @@ void Nominations::on_nomination(MachineId machine, Reader& in) {
   const Nomination nomination = Nomination::take(take_dateline(context_, clocks_, machine, in), in);
   const WorkerId subject = nomination.subject;
   if (!in.ok() || subject >= context_.columns) return;
-  own_.date(subject, nomination.stamp, nomination.stamp_left_at);
+  own_.date(subject, nomination.stamp, nomination.made_after);
   nominees_[subject] = {nomination.send_count, nomination.receiver, machine, nomination.is_urgent};
   awaits_reading_.add(subject);
   owe(machine, {Owed::What::claim, subject, nomination.receiver}, nomination.is_urgent);
@@ -145,6 +151,7 @@ bool Nominations::write(const Owed& owed, Session& session) {
   if (owed.what == Owed::What::learning) {
     const Learning& learning = learnings_[owed.subject];
     Holding holding{learning.incarnation, learning.stamp.event, 0, learning.worker};
+    holding.reuses = context_.view.owner(learning.worker).reuses_at(learning.incarnation);
     holding.set_since(learning.at);
     extract_.start(owed.subject, Extract::Kind::learnt);
     extract_.add_part(learning.stamp.incarnation).add(holding);
@@ -173,17 +180,19 @@ bool Nominations::fill(Session& session) {
 
 // `subject` is null if that worker is not on this machine.
 void Nominations::take_claim(Resident* subject) {
-  const Stamp left = subject != nullptr ? subject->trail.stamp : Stamp{};
   Lead learnt;
   for (Extract::Part& part : extract_.parts) {
     for (Holding& holding : part.holdings) {
       const Stamp stamp{part.incarnation, holding.event};
       if (extract_.kind == Extract::Kind::learnt) {
-        learnt = {stamp, holding.since()};
-        if (stamp <= std::max(left, tables_.best(extract_.subject))) holding.set_since(kLongAgo);
+        if (subject != nullptr && subject->testimony.may_be_news(stamp))
+          learnt = {stamp, holding.since()};
+        // Another worker may have learnt it long before.
+        holding.set_since(kLongAgo);
       }
       // On its way there and back, that time has been made earlier twice.
-      if (subject != nullptr && stamp == left) holding.set_since(subject->trail.stamp_left_at);
+      if (subject != nullptr)
+        holding.set_since(std::max(holding.since(), subject->testimony.made_after(stamp)));
     }
   }
   tables_.load(extract_.subject);

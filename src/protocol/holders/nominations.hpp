@@ -36,6 +36,9 @@ class Nominations {
   void note_reading(const Resident& reader, WorkerId subject) {
     if (awaits_reading_.has(subject)) follow_reading(reader, subject);
   }
+  void claim_soon(MachineId clerk, WorkerId subject, WorkerId holder) {
+    owe(clerk, {Owed::What::claim, subject, holder}, true);
+  }
   // The worker has learnt more of the subject, and no accepted message shows that.
   void note_learnt(const Resident& learner, WorkerId subject);
 

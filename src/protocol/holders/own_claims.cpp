@@ -1,17 +1,62 @@
 #include "protocol/holders/own_claims.hpp"
 
 namespace hearsay {
+namespace {
 
-void OwnClaims::date(WorkerId subject, Stamp stamp, Time left_at) {
-  if (Dating& dating = datings_[subject]; stamp > dating.stamp) dating = {stamp, left_at};
+// Returns whether the block is in use.
+bool allocate_superseded(const Context& context, std::size_t block) {
+  BlockUse& use = context.view.header->superseded_blocks[block];
+  if (use == BlockUse::unwritten &&
+      context.host.allocate(std::as_writable_bytes(std::span(context.view.superseded[block]))))
+    use = BlockUse::in_use;
+  return use == BlockUse::in_use;
+}
+
+}  // namespace
+
+OwnClaims::OwnClaims(Context& context, const Roster& roster, const Residents& residents)
+    : context_(context), roster_(roster), residents_(residents) {
+  context.on_superseded = std::bind_front(&OwnClaims::note_superseded, this);
+  // So that restarts take no more of a small fleet's run folder.
+  allocate_superseded(context, 0);
+}
+
+void OwnClaims::date(WorkerId subject, Stamp stamp, Time made_after) {
+  if (Dating& dating = datings_[subject]; stamp > dating.stamp) dating = {stamp, made_after};
+}
+
+// If they found no room, or an agent died while it changed them, all that is below the rows'
+// incarnations is forgotten.
+SupersededPlaces OwnClaims::superseded(WorkerId subject) const {
+  const BlockUse use = context_.view.header->superseded_blocks[subject / kBlockCells];
+  if (use == BlockUse::unwritten) return {};
+  const auto& stored = context_.view.superseded[subject / kBlockCells][subject % kBlockCells];
+  if (use == BlockUse::in_use && !stored.torn()) return stored.peek();
+  Superseded newest{};
+  for (const auto& resident : residents_) {
+    newest.of.incarnation =
+        std::max(newest.of.incarnation, resident->row.latest().get(subject).incarnation);
+  }
+  return {newest, newest};
 }
 
 void OwnClaims::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
   const auto owner =
       std::ranges::find_if(residents_, [&](const auto& one) { return &one->row.latest() == &row; });
-  // An agent that starts takes in its workers' queries before it has listed them.
-  if (owner == residents_.end() || (*owner)->id == subject) return;
-  std::array<Superseded, 2>& places = superseded_[subject];
+  const Resident* knower = owner != residents_.end() ? owner->get() : nullptr;
+  if (knower != nullptr && knower->id == subject) return;
+  SupersededPlaces places = superseded(subject);
+  remember(knower, subject, stamp, places);
+  SupersededBlock& block = context_.view.superseded[subject / kBlockCells];
+  BlockUse& use = context_.view.header->superseded_blocks[subject / kBlockCells];
+  if (!allocate_superseded(context_, subject / kBlockCells)) use = BlockUse::found_no_room;
+  if (use == BlockUse::in_use)
+    block[subject % kBlockCells].edit([&](SupersededPlaces& stored) { stored = places; });
+}
+
+// `knower` is null for the queries that an agent takes in as it starts, before it lists workers.
+void OwnClaims::remember(const Resident* knower, WorkerId subject, Stamp stamp,
+                         SupersededPlaces& places) const {
   if (stamp.incarnation > places[0].of.incarnation) {
     make_way(places, context_.view.column(subject).lasting.peek());
     places[0].of = {stamp.incarnation};
@@ -31,11 +76,16 @@ void OwnClaims::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
                       static_cast<std::uint32_t>(resident->permit().incarnation) == one.life;
     return runs ? one.event : 0;
   };
+  if (knower == nullptr) {
+    place.floor = std::max(place.floor, stamp.event);
+    return;
+  }
   Superseded::Knower& least = *std::ranges::min_element(place.best, {}, worth);
   place.floor = std::max(place.floor, std::min(worth(least), stamp.event));
   if (stamp.event > worth(least)) {
-    least = {stamp.event, static_cast<std::uint32_t>((*owner)->permit().incarnation),
-             static_cast<std::uint16_t>((*owner)->id)};
+    least = {.event = stamp.event,
+             .worker = knower->id,
+             .life = static_cast<std::uint32_t>(knower->permit().incarnation)};
   }
 }
 
@@ -45,30 +95,33 @@ void OwnClaims::gather(const Resident& resident, WorkerId subject) {
   if (!known.known() || resident.id == subject) return;
   const Incarnation life = resident.permit().incarnation;
   const bool is_alive = roster_.is_alive(resident.id, life);
+  const bool is_away = !is_alive && roster_.life(resident.id).phase == Phase::running &&
+                       !roster_.is_retired(resident.id);
   const Dating* dating = datings_.find(subject);
   const std::size_t first = claims_.size();
   const auto add = [&](Incarnation holder, Stamp stamp, std::uint64_t send_count) {
     const bool is_lost = !is_alive || holder != life;
+    const bool may_return = is_away && holder == life;
     if (holder == 0 || !stamp.known() || stamp.event == 0 || stamp > known ||
-        (is_lost && send_count == 0))
+        (is_lost && !may_return && send_count == 0))
       return;
     for (OwnClaim& claim : std::span(claims_).subspan(first)) {
       if (claim.about != stamp.incarnation || claim.holding.incarnation != holder) continue;
       claim.holding.send_count = std::max(claim.holding.send_count, send_count);
       return;
     }
-    claims_.push_back({stamp.incarnation, {holder, stamp.event, send_count, resident.id}, is_lost});
+    claims_.push_back(
+        {stamp.incarnation, {holder, stamp.event, send_count, resident.id}, is_lost, may_return});
+    claims_.back().holding.reuses = context_.view.owner(resident.id).reuses_at(holder);
     if (dating != nullptr && dating->stamp.incarnation == stamp.incarnation &&
         dating->stamp <= stamp)
-      claims_.back().holding.set_since(dating->left_at);
+      claims_.back().holding.set_since(dating->made_after);
   };
   add(life, known, 0);
-  if (const auto* places = superseded_.find(subject)) {
-    for (const Superseded& place : *places) {
-      for (const Superseded::Knower& knower : place.best) {
-        if (knower.worker == resident.id && knower.life == static_cast<std::uint32_t>(life))
-          add(life, {place.of.incarnation, knower.event}, 0);
-      }
+  for (const Superseded& place : superseded_) {
+    for (const Superseded::Knower& knower : place.best) {
+      if (knower.worker == resident.id && knower.life == static_cast<std::uint32_t>(life))
+        add(life, {place.of.incarnation, knower.event}, 0);
     }
   }
   const Contact contact = resident.mailbox.contact(subject);
@@ -94,18 +147,26 @@ void OwnClaims::gather(const Resident& resident, WorkerId subject) {
 void OwnClaims::claim(const Resident& resident, WorkerId subject, Extract& into) {
   claims_.clear();
   lapses_.clear();
+  superseded_ = superseded(subject);
   gather(resident, subject);
   into.start(subject);
-  for (const OwnClaim& claim : claims_) into.add_part(claim.about).add(claim.holding);
+  for (const OwnClaim& claim : claims_) {
+    if (!claim.is_lost || claim.holding.send_count != 0)
+      into.add_part(claim.about).add(claim.holding);
+  }
 }
 
-void OwnClaims::choose(WorkerId subject, const Bar& bar, Extract& into) {
+void OwnClaims::choose(const Bar& bar, Extract& into) {
   Extract::Part& part = into.add_part(bar.incarnation);
   Holding lost{.send_count = bar.lost_send_count};
   Holding best;
   chosen_.clear();
-  for (const auto& [about, holding, is_lost] : claims_) {
+  for (const auto& [about, holding, is_lost, may_return] : claims_) {
     if (about != bar.incarnation) continue;
+    if (may_return) {
+      part.events.away_floor = std::max(part.events.away_floor, holding.event);
+      part.sends.away_floor = std::max(part.sends.away_floor, holding.send_count);
+    }
     if (is_lost) {
       if (holding.send_count > lost.send_count) lost = holding;
     } else if (holding.event > bar.event || holding.send_count > bar.send_count) {
@@ -131,17 +192,18 @@ void OwnClaims::choose(WorkerId subject, const Bar& bar, Extract& into) {
     part.events.floor = std::max(part.events.floor, holding.event);
     part.sends.floor = std::max(part.sends.floor, holding.send_count);
   }
-  if (const auto* places = superseded_.find(subject)) {
-    for (const Superseded& place : *places) {
-      if (place.of.incarnation == bar.incarnation)
-        part.events.floor = std::max(part.events.floor, place.floor);
-    }
+  for (const Superseded& place : superseded_) {
+    if (place.of.incarnation == bar.incarnation)
+      part.events.floor = std::max(part.events.floor, place.floor);
   }
   for (const auto& [from, below, is_of_reading] : lapses_) {
     if (from <= bar.incarnation && bar.incarnation < below)
       (is_of_reading ? part.sends : part.events).floor = kNoFloor;
   }
-  if (part.holdings.empty() && part.events.floor <= bar.event && part.sends.floor <= bar.send_count)
+  // So that an incarnation of which only silent workers know gets a place for its floors.
+  if (bar.event == 0 && part.holdings.empty()) part.best_event = part.events.away_floor;
+  if (part.holdings.empty() && std::max(part.events.floor, part.events.away_floor) <= bar.event &&
+      std::max(part.sends.floor, part.sends.away_floor) <= bar.send_count)
     into.parts.pop_back();
 }
 
@@ -149,6 +211,7 @@ void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
   const WorkerId subject = question.subject;
   claims_.clear();
   lapses_.clear();
+  superseded_ = superseded(subject);
   for (const auto& resident : residents_) resident->mailbox.expect_readings(subject);
   for (const auto& resident : residents_) gather(*resident, subject);
   into.start(subject, Extract::Kind::answer);
@@ -156,17 +219,16 @@ void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
   const auto is_asked = [&](Incarnation one) {
     return std::ranges::count(question.bars, one, &Bar::incarnation) != 0;
   };
-  if (const auto* places = superseded_.find(subject)) {
-    for_each_dropped(0, (*places)[0].of, (*places)[1].of, [&](Incarnation from, Incarnation below) {
-      lapses_.push_back({from, below});
-    });
-    for (const Superseded& place : *places) {
-      if (place.floor != 0 && !is_asked(place.of.incarnation))
-        omissions.add({place.of.incarnation + 1});
-    }
+  const SupersededPlaces& places = superseded_;
+  for_each_dropped(0, places[0].of, places[1].of, [&](Incarnation from, Incarnation below) {
+    lapses_.push_back({from, below});
+  });
+  for (const Superseded& place : places) {
+    if (place.floor != 0 && !is_asked(place.of.incarnation))
+      omissions.add({place.of.incarnation + 1});
   }
   for (const Lapse& lapse : lapses_) omissions.add({lapse.below});
-  for (const Bar& bar : question.bars) choose(subject, bar, into);
+  for (const Bar& bar : question.bars) choose(bar, into);
   // Then those that the asker has not heard of, the newest first.
   for (Incarnation below = ~Incarnation{0};;) {
     Incarnation next = 0;
@@ -175,7 +237,7 @@ void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
     }
     if (next == 0) return;
     if (into.parts.size() == Extract::kMostParts) return omissions.add({next + 1, next});
-    choose(subject, {.incarnation = below = next}, into);
+    choose({.incarnation = below = next}, into);
   }
 }
 

@@ -1,7 +1,8 @@
 // What this machine's workers hold of a subject. Only their own agent vouches for them.
 //
 // All of it is read from their rows and contacts when somebody asks, so learning costs nothing. The
-// exception is what a row knew of an incarnation before it learnt of a later one.
+// exception is what a row knew of an incarnation before it learnt of a later one. That is kept in
+// the view, since the next agent could not find it again.
 #pragma once
 
 #include "protocol/holders/extract.hpp"
@@ -32,13 +33,9 @@ class SparseTable {
 
 class OwnClaims {
  public:
-  OwnClaims(Context& context, const Roster& roster, const Residents& residents)
-      : context_(context), roster_(roster), residents_(residents) {
-    context.on_superseded = std::bind_front(&OwnClaims::note_superseded, this);
-  }
+  OwnClaims(Context& context, const Roster& roster, const Residents& residents);
 
-  // No worker learnt that stamp, or a later one, before then.
-  void date(WorkerId subject, Stamp stamp, Time left_at);
+  void date(WorkerId subject, Stamp stamp, Time made_after);
   // All that one worker could claim.
   void claim(const Resident& resident, WorkerId subject, Extract& into);
   // The best few of all workers' claims that pass the bars, and how much the rest may have.
@@ -49,21 +46,11 @@ class OwnClaims {
     Incarnation about = 0;
     Holding holding;
     bool is_lost = false;
+    bool may_return = false;  // It is lost only by its silence.
   };
   struct Dating {
     Stamp stamp;
-    Time left_at = kLongAgo;
-  };
-  // The workers that knew most of an incarnation when they learnt of a later one.
-  struct Superseded {
-    struct Knower {
-      std::uint64_t event = 0;
-      std::uint32_t life = 0;  // The low half of its incarnation.
-      std::uint16_t worker = 0;
-    };
-    Remembered of;
-    std::uint64_t floor = 0;  // The others knew no more.
-    std::array<Knower, 3> best;
+    Time made_after = kLongAgo;
   };
   // Something of these incarnations may have been forgotten.
   struct Lapse {
@@ -73,14 +60,18 @@ class OwnClaims {
   };
 
   void note_superseded(const Row& row, WorkerId subject, Stamp stamp);
+  void remember(const Resident* knower, WorkerId subject, Stamp stamp,
+                SupersededPlaces& places) const;
+  [[nodiscard]] SupersededPlaces superseded(WorkerId subject) const;
   void gather(const Resident& resident, WorkerId subject);
-  void choose(WorkerId subject, const Bar& bar, Extract& into);
+  void choose(const Bar& bar, Extract& into);
 
   Context& context_;
   const Roster& roster_;
   const Residents& residents_;
   SparseTable<Dating> datings_;
-  SparseTable<std::array<Superseded, 2>> superseded_;
+  // The rest are of the subject in hand.
+  SupersededPlaces superseded_{};
   std::vector<OwnClaim> claims_;
   std::vector<Lapse> lapses_;
   std::vector<Holding> chosen_;

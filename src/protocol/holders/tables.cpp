@@ -7,9 +7,9 @@ void take_ceilings(const Proof& from, Proof& into) {
   if (from.capped_at(UINT64_MAX) >= into.capped_at(UINT64_MAX)) into.ceilings = from.ceilings;
 }
 
-void raise_floors(Proof& proof, std::uint64_t value) {
-  proof.floor = std::max(proof.floor, value);
-  proof.next_floor = std::max(proof.next_floor, value);
+void raise_to(const Holding& holding, std::uint64_t& events, std::uint64_t& sends) {
+  events = std::max(events, holding.event);
+  sends = std::max(sends, holding.send_count);
 }
 
 }  // namespace
@@ -21,42 +21,62 @@ Standings& Tables::load(WorkerId subject) {
   return copy_;
 }
 
-// Places are taken in turn. Those of this machine's workers have what no canvass could find again.
-std::uint32_t Tables::take_earlier_place(WorkerId subject) {
-  const std::size_t places = earlier_places(context_.view.column_count());
+// Takes the seat of that earlier generation away, and those of any before it.
+void Tables::unseat(WorkerId subject, std::size_t rank) {
+  Seqlock<StoredStandings>& loser = context_.view.stored_standings(subject);
+  loser.edit([&, was_torn = loser.torn()](StoredStandings& stored) {
+    if (was_torn) stored = {};
+    std::ranges::fill(std::span(stored.seats).subspan(rank), 0);
+    const Omissions omitted{stored.earlier[rank] + 1, stored.earlier[rank]};
+    stored.head.canvass.omissions.add(omitted);
+    for_each_findings(subject, [&](Findings& next) { next.omissions.add(omitted); });
+  });
+  on_change(subject, kAnyChange, false);
+}
+
+// Seats are taken in turn, and each round takes what the last one spared. The first spares all that
+// has a seat by right. This machine's workers go last: they have what no canvass could find again.
+std::uint32_t Tables::take_seat(WorkerId subject, std::uint32_t other) {
+  const std::size_t seats = earlier_seats(context_.view.column_count());
+  const std::size_t ranks_by_right = seats >= 2 * context_.columns ? 2
+                                     : seats > context_.columns    ? 1
+                                                                   : 0;
   for (std::size_t tries = 0;; ++tries) {
-    const auto index = static_cast<std::uint32_t>(next_place_++ % places);
-    EarlierPlace& place = context_.view.earlier[index];
-    const std::size_t owner = place.owner - std::size_t{1};
-    if (owner < context_.columns &&
-        context_.view.stored_standings(owner).peek().earlier_place == index + 1) {
-      const bool has_place_for_each = places == context_.columns;
-      if (tries < places && (has_place_for_each || roster_.machine_of(owner) == context_.self))
-        continue;
-      Seqlock<StoredStandings>& loser = context_.view.stored_standings(owner);
-      loser.edit([was_torn = loser.torn()](StoredStandings& stored) {
-        if (was_torn) stored = {};
-        stored.earlier_place = 0;
-        stored.head.canvass.omissions.add({stored.earlier + 1, stored.earlier});
-        stored.head.next_omissions.add({stored.earlier + 1, stored.earlier});
-      });
+    const auto index = static_cast<std::uint32_t>(next_seat_++ % seats);
+    if (index + 1 == other) continue;
+    std::uint32_t& tag =
+        context_.view.earlier[index / EarlierPlace::kSeats].owners[index % EarlierPlace::kSeats];
+    if (const WorkerId owner = tag - 1; owner < context_.columns) {
+      const auto& held = context_.view.stored_standings(owner).peek().seats;
+      const auto rank = static_cast<std::size_t>(std::ranges::find(held, index + 1) - held.begin());
+      if (rank != held.size()) {
+        const std::size_t rounds_spared =
+            (rank < ranks_by_right ? 1 : 0) + (roster_.machine_of(owner) == context_.self ? 2 : 0);
+        if (tries / seats < rounds_spared) continue;
+        unseat(owner, rank);
+      }
     }
-    place.owner = subject + 1U;
+    tag = subject + 1U;
     return index + 1;
   }
 }
 
 void Tables::store(WorkerId subject) {
-  const StandingsHead& head = copy_;
   const auto& newest = copy_.generations[0];
-  const auto& second = copy_.generations[1];
-  const auto& third = copy_.generations[2];
+  const auto earlier = std::span(copy_.generations).subspan(1);
   Seqlock<StoredStandings>& lock = context_.view.stored_standings(subject);
-  std::uint32_t place = lock.peek().earlier_place;
-  if (place == 0 && second.incarnation != 0) place = take_earlier_place(subject);
+  auto seats = lock.peek().seats;
+  for (std::size_t rank = 0; rank < seats.size() && earlier[rank].incarnation != 0; ++rank) {
+    if (seats[rank] == 0) seats[rank] = take_seat(subject, seats[0]);
+  }
   lock.edit([&](StoredStandings& stored) {
-    stored = {head, std::max(stored.earlier, second.incarnation), place, newest};
-    if (place != 0) context_.view.earlier[place - 1].generations = {second, third};
+    stored.head = static_cast<const StandingsHead&>(copy_);
+    stored.seats = seats;
+    stored.newest = newest;
+    stored.earlier[0] = std::max(stored.earlier[0], earlier[0].incarnation);
+    if (seats[1] != 0) stored.earlier[1] = earlier[1].incarnation;
+    for (std::size_t rank = 0; rank < seats.size() && seats[rank] != 0; ++rank)
+      context_.view.seat(seats[rank] - 1) = earlier[rank];
   });
   Seqlock<Lead>& lead = context_.view.lead(subject);
   if (const Stamp stamp{newest.incarnation, newest.best_event};
@@ -73,39 +93,69 @@ Tables::Seen Tables::seen(const Holding& holding) const {
   if (life.incarnation > holding.incarnation ||
       (is_reported && (life.phase != Phase::running || roster_.is_retired(worker))))
     return Seen::ended;
+  // An incarnation of a later stay may be on any machine.
+  const WorkerEntry* entry = context_.fleet.worker(holding.worker);
+  const bool is_there = entry != nullptr && entry->machine == life.machine &&
+                        !context_.stays.is_outdated(*entry) &&
+                        least_moves_of(holding.incarnation) <= entry->moves;
   // After a boot, nobody may be left to tell of its end.
   const std::uint64_t boot =
       life.machine == context_.self ? context_.identity.epoch : life.machine_epoch;
-  if (!is_reported &&
-      (context_.stays.is_over(holding.worker, holding.incarnation) ||
-       holding.incarnation <
-           (std::uint64_t{context_.stays.moves_of(holding.worker)} << kMovesShift | boot) ||
-       (life.phase == Phase::lost && holding.incarnation <= life.binding)))
+  if (!is_reported && (context_.stays.is_over(holding.worker, holding.incarnation) ||
+                       (is_there && holding.incarnation < incarnation_of(entry->moves, boot)) ||
+                       (life.phase == Phase::lost && holding.incarnation <= life.binding)))
     return Seen::ended;
-  if (!sessions_.has_route(life.machine) && is_reported) return Seen::away;
   // A claim can overtake the word of its holder's start.
-  if (!is_reported) return roster_.is_heard(life.machine) ? Seen::living : Seen::overdue;
+  if (!is_reported && roster_.is_heard(life.machine)) return Seen::living;
+  // That word never comes from a machine that is lost.
+  if (!sessions_.has_route(life.machine) && (is_reported || is_there)) return Seen::away;
+  if (!is_reported) return Seen::overdue;
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   return context_.view.life(worker).has_stalled(threshold) ? Seen::away : Seen::overdue;
 }
 
-Ladder Tables::ladder(const Generation& generation, std::uint64_t Holding::*value) const {
+void Tables::raise_floors(WorkerId subject, Generation& generation, const Holding& lost) {
+  raise_to(lost, generation.events.floor, generation.sends.floor);
+  for_each_findings(subject, [&](Findings& next) {
+    auto& [events, sends] = next.parts[copy_.index_of(generation)];
+    raise_to(lost, events.floor, sends.floor);
+  });
+}
+
+// The return of a machine that a canvass did not cover voids that canvass anyway.
+void Tables::raise_away_floors(WorkerId subject, Generation& generation, const Holding& away) {
+  const MachineId machine = roster_.machine_of(away.worker);
+  if (covers_.has(copy_.canvass.clerk, machine))
+    raise_to(away, generation.events.away_floor, generation.sends.away_floor);
+  for_each_findings(subject, [&](Findings& next) {
+    auto& [events, sends] = next.parts[copy_.index_of(generation)];
+    if (context_.now - roster_.heard_at(machine) < kLongestCanvass)
+      raise_to(away, events.away_floor, sends.away_floor);
+  });
+  copy_.canvass.has_dropped_away |=
+      away.event > generation.events.floor || away.send_count > generation.sends.floor;
+}
+
+Ladder Tables::ladder(const Generation& generation, Measure value) const {
   Ladder ladder;
   for (const Holding& holding : generation.listed()) {
-    if (holding.*value == 0 || seen(holding) != Seen::living) continue;
-    ladder.rungs.insert(std::ranges::upper_bound(ladder.rungs, holding.*value, std::greater{}),
-                        holding.*value);
+    if (value(holding) == 0 || seen(holding) != Seen::living) continue;
+    ladder.rungs.insert(std::ranges::upper_bound(ladder.rungs, value(holding), std::greater{}),
+                        value(holding));
   }
   return ladder;
 }
 
-unsigned Tables::outsiders(WorkerId subject, std::span<const Holding> holdings) const {
+unsigned Tables::outsiders(WorkerId subject, std::span<const Holding> holdings,
+                           unsigned left_out) const {
   const MachineId home = roster_.machine_of(subject);
   MachineId first = home;
   unsigned found = 0;
   for (std::size_t index = 0; index < holdings.size(); ++index) {
     const Holding& holding = holdings[index];
-    if (holding.worker >= context_.columns || seen(holding) != Seen::living) continue;
+    if ((left_out >> index & 1) != 0 || holding.worker >= context_.columns ||
+        seen(holding) != Seen::living)
+      continue;
     const MachineId machine = roster_.machine_of(holding.worker);
     if (machine == home || machine == first) continue;
     found |= 1U << index;
@@ -118,7 +168,12 @@ bool Tables::is_wide(WorkerId subject, const Generation& generation) const {
   return std::popcount(outsiders(subject, generation.listed())) == 2;
 }
 
-bool Tables::note_lost(Generation& generation, const Holding& lost) const {
+std::uint64_t Tables::lost_send_count(const Generation& generation) const {
+  const Holding& last = generation.lost_reader;
+  return last.incarnation != 0 && seen(last) != Seen::living ? send_read(last) : 0;
+}
+
+bool Tables::note_lost(WorkerId subject, Generation& generation, const Holding& lost) {
   const Holding& last = generation.lost_reader;
   const bool is_back = last.incarnation != 0 && seen(last) == Seen::living;
   if (lost.send_count <= (is_back ? 0 : last.send_count)) return false;
@@ -126,17 +181,19 @@ bool Tables::note_lost(Generation& generation, const Holding& lost) const {
   if (is_back && std::ranges::none_of(generation.listed(), [&](const Holding& one) {
         return one.worker == last.worker;
       })) {
-    raise_floors(generation.events, last.event);
-    raise_floors(generation.sends, last.send_count);
+    raise_floors(subject, generation, last);
   }
   generation.lost_reader = lost;
   return true;
 }
 
 // Returns the worker that has lost its place.
-WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup) const {
-  const unsigned needed =
-      outsiders(subject, {lineup.data(), lineup.size()}) | ((1U << Ranking::kCapacity) - 1);
+WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup) {
+  const std::span<const Holding> all(lineup.data(), lineup.size());
+  const unsigned outside = outsiders(subject, all);
+  const unsigned needed = outside | ((1U << Ranking::kCapacity) - 1);
+  // For an answer that leaves one of those out, as it does its asker.
+  const unsigned spare = outsiders(subject, all, outside);
   const auto worth = [&](std::size_t index) {
     const Holding& one = lineup[index];
     const auto reads_later = [&](const Holding& other) {
@@ -146,21 +203,19 @@ WorkerId Tables::evict(WorkerId subject, Generation& generation, Lineup& lineup)
         (needed >> index & 1) != 0 ||
         (one.send_count != 0 &&
          std::cmp_less(std::ranges::count_if(lineup, reads_later), Ranking::kCapacity));
-    return std::pair(seen(one), is_named);
+    return std::pair(seen(one), is_named ? 2U : spare >> index & 1);
   };
   std::size_t loser = lineup.size() - 1;
   auto least = worth(loser);
   for (std::size_t index = loser; index-- != 0;) {
-    if (least == std::pair(Seen::living, false) && seen(lineup[index]) == Seen::living) continue;
+    if (least == std::pair(Seen::living, 0U) && seen(lineup[index]) == Seen::living) continue;
     if (const auto its = worth(index); its < least) std::tie(loser, least) = std::pair(index, its);
   }
   const Holding lost = lineup[loser];
   lineup.erase(lineup.begin() + static_cast<std::ptrdiff_t>(loser));
-  if (least.first != Seen::living) note_lost(generation, lost);
-  if (least.first > Seen::away) {
-    raise_floors(generation.events, lost.event);
-    raise_floors(generation.sends, lost.send_count);
-  }
+  if (least.first != Seen::living) note_lost(subject, generation, lost);
+  if (least.first == Seen::away) raise_away_floors(subject, generation, lost);
+  if (least.first > Seen::away) raise_floors(subject, generation, lost);
   return lost.worker;
 }
 
@@ -182,20 +237,28 @@ bool Tables::enter(WorkerId subject, Generation& generation, Holding fresh) {
   }
   lineup.insert(std::ranges::find_if(lineup, [&](const Holding& one) { return fresh.beats(one); }),
                 fresh);
-  const std::uint64_t lost_before = generation.lost_reader.send_count;
+  // A holding that gets no place still changes these, and subscribers must be told.
+  const auto traces = [&] {
+    return std::array{generation.lost_reader.send_count, generation.events.floor,
+                      generation.sends.floor, generation.events.away_floor,
+                      generation.sends.away_floor};
+  };
+  const auto before = traces();
   const bool is_placed =
       lineup.size() <= Generation::kPlaces || evict(subject, generation, lineup) != fresh.worker ||
       std::ranges::any_of(lineup, [&](const Holding& one) {
         return one.worker == fresh.worker && one.incarnation == fresh.incarnation;
       });
   std::ranges::copy(lineup, generation.holdings.begin());
-  return is_placed || generation.lost_reader.send_count != lost_before;
+  return is_placed || traces() != before;
 }
 
-void Tables::omit(Incarnation incarnation, bool is_known) {
+void Tables::omit(WorkerId subject, Incarnation incarnation, bool is_known) {
   const Omissions omitted{incarnation + 1, is_known ? incarnation : 0};
+  const Omissions before = copy_.canvass.omissions;
   copy_.canvass.omissions.add(omitted);
-  copy_.next_omissions.add(omitted);
+  if (copy_.canvass.omissions != before) on_change(subject, kAnyChange, false);
+  for_each_findings(subject, [&](Findings& next) { next.omissions.add(omitted); });
 }
 
 Generation* Tables::place(WorkerId subject, Incarnation incarnation, bool is_known) {
@@ -206,18 +269,25 @@ Generation* Tables::place(WorkerId subject, Incarnation incarnation, bool is_kno
   const auto floor = [&](const Omissions& omissions) {
     return incarnation < omissions.unsure_below ? kNoFloor : 0;
   };
-  const Proof proof{{}, floor(copy_.canvass.omissions), floor(copy_.next_omissions)};
+  const Proof proof{{}, floor(copy_.canvass.omissions)};
+  const auto push_down = [&](std::size_t from) {
+    all[from + 1] = all[from];
+    for_each_findings(subject, [&](Findings& next) { next.parts[from + 1] = next.parts[from]; });
+  };
   // The last place goes to the new one, or to the one that it pushes down, only if that has lasted.
   const Incarnation rival = index == 2 ? incarnation : all[1].incarnation;
   if (all[2].incarnation == 0 ||
       context_.view.column(subject).lasting.peek().outlasts(rival, all[2].incarnation)) {
-    if (all[2].incarnation != 0) omit(all[2].incarnation, true);
-    all[2] = all[1];
+    if (all[2].incarnation != 0) omit(subject, all[2].incarnation, true);
+    push_down(1);
   } else {
-    omit(rival, is_known || index != 2);
+    omit(subject, rival, is_known || index != 2);
     if (index == 2) return nullptr;
   }
-  if (index == 0) all[1] = all[0];
+  if (index == 0) push_down(0);
+  for_each_findings(subject, [&](Findings& next) {
+    next.parts[index] = {{floor(next.omissions)}, {floor(next.omissions)}};
+  });
   all[index] = {.incarnation = incarnation,
                 .events = proof,
                 .sends = proof,
@@ -263,8 +333,8 @@ void Tables::merge(const Extract& extract) {
 
 void Tables::extract_all(WorkerId subject, Extract& into) {
   into.start(subject);
-  into.newest = copy_.newest;
-  into.newest_at = copy_.newest_at;
+  into.newest = std::max(copy_.newest, roster_.life(subject).incarnation);
+  if (into.newest == copy_.newest) into.newest_at = copy_.newest_at;
   // The subject's own machine forgets these when it boots.
   into.lasting = context_.view.column(subject).lasting.copy();
   for (const Generation& generation : copy_.kept()) {

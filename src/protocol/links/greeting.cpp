@@ -19,6 +19,30 @@ void put_name(Buffer& out, const auto& entry) {
   out.varint(entry.reuses);
 }
 
+Moves told_moves(const MachineEntry& /*machine*/, bool /*is_recorded*/) { return 0; }
+// A file's own count is no news, since the record may refuse it.
+Moves told_moves(const WorkerEntry& worker, bool is_recorded) {
+  return is_recorded ? worker.moves : 0;
+}
+
+std::vector<std::uint64_t> name_sums_of(const auto& entries, bool is_recorded) {
+  std::vector<std::uint64_t> sums(entries.empty() ? 0 : entries.back().id / kBlockCells + 1);
+  for (const auto& entry : entries) {
+    const std::array<std::uint64_t, 4> told{entry.id, hash_of(entry.name), entry.reuses,
+                                            told_moves(entry, is_recorded)};
+    sums[entry.id / kBlockCells] += XXH3_64bits(told.data(), sizeof told);
+  }
+  return sums;
+}
+
+// Returns a test of whether the peer must be told of an entry.
+auto differs_from(const std::vector<std::uint64_t>& peers, std::vector<std::uint64_t> own) {
+  return [&peers, own = std::move(own)](const auto& entry) {
+    const std::size_t block = entry.id / kBlockCells;
+    return block >= peers.size() || peers[block] != own[block];
+  };
+}
+
 // One end may only be ahead of the other, and have reused the id or the name.
 bool take_rival_name(Reader& in, const auto* mine) {
   const auto hash = in.fixed<std::uint32_t>();
@@ -104,18 +128,41 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   return Hello{digest, sent_at, hidden_time, running_for, wall_clock, entry, rested, acquaintance};
 }
 
-void put_names(Buffer& out, const Fleet& fleet, bool is_recorded) {
+void put_name_sums(Buffer& out, const Fleet& fleet, bool is_recorded) {
+  put_record(out, Record::name_sums, [&] {
+    for (const auto& sums :
+         {name_sums_of(fleet.machines, is_recorded), name_sums_of(fleet.workers, is_recorded)}) {
+      out.varint(sums.size());
+      for (const std::uint64_t sum : sums) out.fixed(sum);
+    }
+  });
+}
+
+NameSums take_name_sums(Reader& in) {
+  NameSums all;
+  for (std::vector<std::uint64_t>* sums : {&all.machines, &all.workers}) {
+    sums->resize(in.below(blocks_for(kMaxWorkers) + 1));
+    for (std::uint64_t& sum : *sums) sum = in.fixed<std::uint64_t>();
+  }
+  return all;
+}
+
+void put_names(Buffer& out, const Fleet& fleet, bool is_recorded, const NameSums& peers) {
+  const auto machine_differs =
+      differs_from(peers.machines, name_sums_of(fleet.machines, is_recorded));
+  const auto worker_differs = differs_from(peers.workers, name_sums_of(fleet.workers, is_recorded));
   put_record(out, Record::names, [&] {
-    out.varint(fleet.machines.size());
+    out.varint(static_cast<std::uint64_t>(std::ranges::count_if(fleet.machines, machine_differs)));
     for (const MachineEntry& machine : fleet.machines) {
+      if (!machine_differs(machine)) continue;
       out.varint(machine.id);
       put_name(out, machine);
     }
     for (const WorkerEntry& worker : fleet.workers) {
+      if (!worker_differs(worker)) continue;
       out.varint(worker.id);
       put_name(out, worker);
-      // A file's own count is no news, since the record may refuse it.
-      out.varint(is_recorded ? worker.moves : 0);
+      out.varint(told_moves(worker, is_recorded));
     }
   });
 }

@@ -24,8 +24,18 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
 // Fills in the link's peer, and returns the rest. An error's detail says why not to talk.
 Result<Hello> take_hello(Reader& in, const Context& context, Link& link);
 
-// Sent when the digests differ, or a fleet file changes: enough to find a contradiction.
-void put_names(Buffer& out, const Fleet& fleet, bool is_recorded = true);
+// A hash of all that `put_names` would say, for each block of ids.
+struct NameSums {
+  std::vector<std::uint64_t> machines;
+  std::vector<std::uint64_t> workers;
+};
+void put_name_sums(Buffer& out, const Fleet& fleet, bool is_recorded = true);
+NameSums take_name_sums(Reader& in);
+
+// Sent when the digests differ, or a fleet file changes: enough to find a contradiction. It leaves
+// out the blocks for which the peer has the same sum.
+void put_names(Buffer& out, const Fleet& fleet, bool is_recorded = true,
+               const NameSums& peers = {});
 // Takes the moves that a record has made, unless the names contradict this fleet.
 Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays);
 

@@ -79,7 +79,8 @@ struct Link {
     dialling,
     greeting,
     comparing_names,
-    estranged,  // The ends give an id to different names. Only the record crosses, to settle that.
+    estranged,  // The ends disagree on who is in the fleet. Only the record crosses, to settle
+                // that.
     enrolling,  // The peer is not yet a member.
     open,
     closed,
@@ -137,8 +138,9 @@ struct Link {
   // it.
   Time echo_shift = 0;
   bool peer_presses = false;  // Its window is filling, so it needs answers at once.
-  Time doubted_at = 0;        // When it was last down, or did badly soon after being down or new.
-  Time used_at = 0;           // When it last brought a segment, or was `direct`.
+  Time down_at = 0;
+  Time doubted_at = 0;      // When it last did badly soon after being down or new.
+  Time used_at = 0;         // When it last brought a segment, or was `direct`.
   Time told_wall_lead = 0;  // This machine's wall clock minus its system clock, as the peer has it.
   Time peer_clock_shift = 0;
   Time peer_cycle = 0;  // Of its slots, or 0 if it has CPU to spare.
@@ -163,6 +165,10 @@ struct Link {
   BaseRef base_sent;
   BaseRef base_read;
   bool is_owed_base = true;
+  // `health.sent()` has passed this once the last base is a small part of what the link carries.
+  std::uint64_t base_outweighed_at = 0;
+  Time base_sent_at = 0;
+  Time bases_rationed_until = 0;
 
   OfferBook rolls;
   BeatBook beats;
@@ -172,6 +178,7 @@ struct Link {
   std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
   std::uint64_t told_rested = 0;
+  bool owes_names = false;
   bool has_own_state = false;     // It has been given this machine's link state.
   std::uint64_t floors_sent = 0;  // Their version.
   bool floors_owed = false;

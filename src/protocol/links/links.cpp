@@ -1,5 +1,6 @@
 #include "protocol/links/links.hpp"
 
+#include "base/assert.hpp"
 #include "protocol/links/greeting.hpp"
 
 namespace hearsay {
@@ -13,6 +14,8 @@ constexpr Time kStageTimeout = 2500 * kMillisecond;
 constexpr Time kLongestDown = 2600 * kMillisecond;
 // An errand has no frames to show that its link is dead, so one that is not done dials again.
 constexpr Time kErrandLifetime = 3 * kSecond;
+// So many cost less than the wait for the peer's sums of them.
+constexpr std::size_t kFewNames = 256;
 constexpr Time kEnrolmentLifetime = 10 * kSecond;
 // What the system holds cannot be reordered, so little is given to it at a time.
 constexpr std::size_t kMaxUnsent = 64 << 10;
@@ -190,6 +193,8 @@ void Links::on_bytes(LinkId id, Bytes bytes) {
   if (link == nullptr) return;
   link->health.note_heard(context_.now);
   link->bytes_read += bytes.size();
+  // A large fleet's names may take any time over a narrow link.
+  if (link->stage == Link::Stage::comparing_names) link->since = context_.now;
   if (!feed(*link, link->in, bytes, [&](Record type, Reader& in) { handle(*link, type, in); })) {
     ++context_.metrics.malformed_input;
     context_.warn("closed the link to " + context_.machine_name(link->peer) +
@@ -233,9 +238,16 @@ void Links::handle_hello(Link& link, Reader& in) {
   }
   if (link.dialled) context_.host.confirm_dial(link.id);
   if (hello->acquaintance != link.peer || link.identity.epoch != 0) tip_ = hello->acquaintance;
+  if (link.identity.epoch != 0)
+    context_.vouched_entry = std::min(context_.vouched_entry, hello->entry);
   // Whoever is dialled must have an era. A dialler without one is a listener.
-  if (!link.errand && (link.dialled ? link.identity : context_.identity).epoch == 0)
-    return close(link);
+  if (!link.errand && (link.dialled ? link.identity : context_.identity).epoch == 0) {
+    // It may need the dialler's record to learn whom to ask for one.
+    const bool carries_record =
+        link.dialled ? hello->entry < context_.furthest_entry
+                     : hello->entry > context_.furthest_entry && context_.may_lack_members;
+    return carries_record ? estrange(link) : close(link);
+  }
   link.to_listener = !link.errand && link.identity.epoch == 0;
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
@@ -243,7 +255,16 @@ void Links::handle_hello(Link& link, Reader& in) {
     return estrange(link);
   if (hello->digest == link.told_digest) return open(link);
   link.stage = Link::Stage::comparing_names;
-  put_names(link.control, context_.fleet, context_.has_record);
+  link.owes_names = true;
+  if (context_.fleet.machines.size() + context_.fleet.workers.size() <= kFewNames)
+    return tell_names(link, {});
+  put_name_sums(link.control, context_.fleet, context_.has_record);
+  send_frame(link);
+}
+
+void Links::tell_names(Link& link, const NameSums& peers) {
+  if (!std::exchange(link.owes_names, false)) return;
+  put_names(link.control, context_.fleet, context_.has_record, peers);
   send_frame(link);
 }
 
@@ -299,6 +320,7 @@ void Links::handle_slice(Link& link, Reader& in) {
 }
 
 void Links::handle_names(Link& link, Reader& in) {
+  tell_names(link, {});
   const Result<> agreed = check_names(in, context_.fleet, context_.stays);
   if (!agreed) note_refusal(link, agreed.error());
   if (link.stage != Link::Stage::comparing_names) return agreed ? void() : close(link);
@@ -337,6 +359,7 @@ void Links::handle(Link& link, Record type, Reader& in) {
   if (type == Record::frame) return handle_frame(link, in);
   if (link.stage == Link::Stage::estranged)
     return type == Record::record_tidings ? listener_.on_record(link, type, in) : void();
+  if (type == Record::name_sums) return tell_names(link, take_name_sums(in));
   if (type == Record::names) return handle_names(link, in);
   if (type == Record::estranged)
     return link.stage == Link::Stage::open ? close(link) : estrange(link);
@@ -357,6 +380,7 @@ bool Links::displaces(const Link& fresh, const Link& old) const {
 // However many others dial this machine, its own neighbours find a place. A listener takes any that
 // is free, until a machine with an era needs it.
 bool Links::make_place_for(const Link& link) {
+  HEARSAY_ASSERT(neighbour_count_ + listeners_.size() <= kMaxNeighbours);
   const bool is_full = neighbour_count_ + listeners_.size() == kMaxNeighbours;
   if (link.to_listener) return !is_full;
   const Topology& topology = context_.topology;

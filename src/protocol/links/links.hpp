@@ -8,6 +8,8 @@
 
 namespace hearsay {
 
+struct NameSums;
+
 // Routes are sets of neighbours in one word.
 inline constexpr std::size_t kMaxNeighbours = 64;
 
@@ -86,6 +88,7 @@ class Links {
   void handle_frame(Link& link, Reader& in);
   void handle_slice(Link& link, Reader& in);
   void note_refusal(const Link& link, const Error& error);
+  void tell_names(Link& link, const NameSums& peers);
   void handle_names(Link& link, Reader& in);
   void open(Link& link);
   bool make_place_for(const Link& link);

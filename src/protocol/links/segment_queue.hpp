@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/assert.hpp"
 #include "base/bytes.hpp"
 
 namespace hearsay {
@@ -20,6 +21,7 @@ class SegmentQueue {
   // The next `count` bytes have gone, in a frame that ends at `end` of the link's stream.
   void note_sent(std::size_t count, std::uint64_t end, std::size_t most_kept) {
     if (count == 0) return;
+    HEARSAY_ASSERT(count <= size());
     if (frame_count_ < frames_.size()) frames_[frame_count_++] = {};
     frames_[frame_count_ - 1].end = end;
     frames_[frame_count_ - 1].bytes += count;

@@ -10,23 +10,26 @@ std::vector<WorkerId> Changes::resume() {
   const std::uint64_t end = header.changes_written.load();
   for (std::uint64_t index = end - std::min(end, kChangeRing); index < end; ++index) {
     const ChangeEntry change = header.changes[index % kChangeRing].load();
-    if (change.index != index || change.worker >= told_.size() || change.kind == Kind::missed)
-      continue;
-    assume(change.worker, change.incarnation,
+    const WorkerId worker = column_of(change.worker);
+    if (change.index != index || worker >= told_.size() || change.kind == Kind::missed) continue;
+    assume(worker, change.incarnation,
            change.kind == Kind::went_silent ? Standing::silent
            : change.kind == Kind::closed    ? Standing::excused
                                             : Standing::alive,
-           told_[change.worker].restarts);
-    named.push_back(change.worker);
+           told_[worker].restarts);
+    named.push_back(worker);
   }
   return named;
 }
 
 void Changes::tell(WorkerId worker, const Life& life, Standing standing, Cause cause) {
-  if (!context_.view.is_member(worker) || standing == Standing::pending) return;
+  const View& view = context_.view;
   Told& told = told_[worker];
+  // A retirement can overtake the word of a start, or of an end.
+  const bool is_owed = view.is_retired(worker) &&
+                       (life.incarnation != told.incarnation || told.standing == Standing::alive);
+  if (!(view.is_member(worker) || is_owed) || standing == Standing::pending) return;
   if (life.incarnation != told.incarnation) {
-    const View& view = context_.view;
     const bool is_first =
         life.restarts == 0 && (told.incarnation == 0 ||
                                !view.is_of(view.id_at(worker, told.incarnation), life.incarnation));
@@ -41,16 +44,26 @@ void Changes::tell(WorkerId worker, const Life& life, Standing standing, Cause c
     record(Kind::closed, worker, cause);
 }
 
-void Changes::miss(WorkerId worker) {
-  if (context_.view.is_member(worker)) record(Kind::missed, worker, Cause::none);
+void Changes::miss(WorkerId public_id) {
+  const WorkerId worker = column_of(public_id);
+  if (context_.view.is_member(worker) || context_.fleet.worker(worker) != nullptr)
+    append({.worker = public_id, .kind = Kind::missed});
 }
 
 void Changes::record(Kind kind, WorkerId worker, Cause cause) {
+  const Incarnation incarnation = told_[worker].incarnation;
+  const WorkerId id = context_.view.id_at(worker, incarnation);
+  // Two retirements have overtaken it, for which watches were told `missed`.
+  if (reuses_of(id) == ColumnOwner::kForgotten) return;
+  append({.incarnation = incarnation, .worker = id, .kind = kind, .cause = cause});
+}
+
+void Changes::append(ChangeEntry change) const {
   ViewHeader& header = *context_.view.header;
-  const std::uint64_t index = header.changes_written.load();
-  header.changes[index % kChangeRing].store(
-      {index, told_[worker].incarnation, context_.now, worker, kind, cause});
-  header.changes_written.store(index + 1);
+  change.index = header.changes_written.load();
+  change.at = context_.now;
+  header.changes[change.index % kChangeRing].store(change);
+  header.changes_written.store(change.index + 1);
 }
 
 }  // namespace hearsay

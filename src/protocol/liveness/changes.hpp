@@ -23,8 +23,8 @@ class Changes {
 
   // Records whatever takes a watch from what it was told to this.
   void tell(WorkerId worker, const Life& life, Standing standing, Cause cause);
-  // An incarnation of the worker has come and gone unseen.
-  void miss(WorkerId worker);
+  // An incarnation of the worker may have come or gone unseen.
+  void miss(WorkerId public_id);
   [[nodiscard]] Standing told(WorkerId worker) const { return told_[worker].standing; }
   // Of the last start that watches were told, or 0.
   [[nodiscard]] std::uint32_t told_restarts(WorkerId worker) const {
@@ -39,6 +39,7 @@ class Changes {
   };
 
   void record(Change::Kind kind, WorkerId worker, Cause cause);
+  void append(ChangeEntry change) const;
 
   const Context& context_;
   std::vector<Told> told_;

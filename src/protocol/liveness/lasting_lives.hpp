@@ -36,6 +36,7 @@ inline void put_roll_entry(Buffer& out, std::uint64_t epoch, WorkerId worker, co
   out.byte(static_cast<unsigned>(life.phase));
   if (life.phase == Phase::never_started) return;
   out.step(epoch, life.incarnation);
+  if (is_late(least_moves_of(life.incarnation))) out.varint(life.stay);
   out.varint((life.incarnation - life.binding) << 1 | (life.awaits_successor ? 1 : 0));
   out.varint(life.restarts);
   put_lasting(out, lives, life);

@@ -25,6 +25,29 @@ class OriginClocks {
     if (std::tie(epoch, there) >= std::tie(clock.epoch, clock.there))
       clock = {epoch, there, here - there - kMillisecond};
   }
+  // For a roll, whose `here` can be too early by up to `slack`. That may be seconds, after a pause
+  // or what looks like one on its way. An earlier dating then stands, unless this one refutes it.
+  void note_roll(MachineId machine, std::uint64_t epoch, Time there, Time here, Time slack,
+                 Time transit) {
+    Clock& clock = entry_for(clocks_, machine);
+    if (std::tie(epoch, there) < std::tie(clock.epoch, clock.there)) return;
+    const bool is_vague = slack > kMostSlack + 2 * transit;
+    const Time placed = this->here(machine, epoch, there);
+    if (!is_vague || placed <= here + kMostSlack || placed > here + slack) {
+      const bool was_known =
+          placed <= here + slack && !is_unknown(placed) && clock.grade != Grade::vague;
+      note(machine, epoch, there, here);
+      if (is_vague && !was_known) clock.grade = Grade::vague;
+    } else if (clock.grade == Grade::close) {
+      // The origin may have made up for a pause, which errs on the long side.
+      clock.offset -= std::min(transit + slack / 500 + 10 * kMillisecond, placed - here);
+      clock.grade = Grade::kept;
+    }
+  }
+  // Whether the machine's instants may be placed far too early.
+  [[nodiscard]] bool is_vague(MachineId machine) const {
+    return machine < clocks_.size() && clocks_[machine].grade == Grade::vague;
+  }
   // `kLongAgo` until either has come from that boot of the machine.
   [[nodiscard]] Time here(MachineId machine, std::uint64_t epoch, Time there) const {
     if (machine >= clocks_.size() || clocks_[machine].epoch != epoch) return kLongAgo;
@@ -34,10 +57,14 @@ class OriginClocks {
   }
 
  private:
+  static constexpr Time kMostSlack = 100 * kMillisecond;
+
+  enum class Grade : std::uint8_t { close, kept, vague };
   struct Clock {
     std::uint64_t epoch = 0;
     Time there = 0;
     Time offset = 0;
+    Grade grade = Grade::close;
   };
 
   std::vector<Clock> clocks_;

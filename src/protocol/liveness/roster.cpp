@@ -5,22 +5,24 @@
 namespace hearsay {
 namespace {
 
+// Restarts are counted afresh in each stay and boot.
+bool is_same_count(const Life& known, const Life& next) {
+  // A machine to which the worker is moving may have spoken for it since.
+  const bool is_same_boot = known.machine == next.machine
+                                ? known.machine_epoch == next.machine_epoch
+                                : serial_of(known.incarnation) >= next.machine_epoch;
+  return is_same_boot && (known.incarnation == 0 || known.stay == next.stay);
+}
+
 // `restarts` is the count that `known` had in its own machine's reports.
 bool has_skipped_a_start(const Life& known, std::uint32_t restarts, const Life& next) {
   // What happened before this machine first heard of the worker is no change.
   if (known.incarnation == 0 && known.machine_heard_at == 0) return false;
   // The count is lost if its new machine speaks for it, and this agent then restarts.
   if (next.incarnation == known.incarnation + 1) return false;
-  const std::uint64_t known_moves = known.incarnation >> kMovesShift;
-  const std::uint64_t moves = next.incarnation >> kMovesShift;
   // Nothing says whether it ran in a stay between the two.
-  if (known.incarnation != 0 && moves > known_moves + 1) return true;
-  // A machine to which the worker is moving may have spoken for it since.
-  const bool is_same_boot = known.machine == next.machine
-                                ? known.machine_epoch == next.machine_epoch
-                                : serial_of(known.incarnation) >= next.machine_epoch;
-  const bool is_same_count = known.incarnation != 0 && is_same_boot && known_moves == moves;
-  return next.restarts > (is_same_count ? restarts + 1 : 0);
+  if (known.incarnation != 0 && may_have_stays_between(known.stay, next.stay)) return true;
+  return next.restarts > (known.incarnation != 0 && is_same_count(known, next) ? restarts + 1 : 0);
 }
 
 }  // namespace
@@ -31,6 +33,7 @@ void Roster::grow() {
   lives_.reserve(context_.plan.max_columns);
   briefs_.reserve(context_.plan.max_columns);
   context_.grow_table(listed_at_, context_.now);
+  context_.grow_table(last_counted_);
   changes_.grow();
   while (lives_.size() < context_.columns) {
     const auto worker = static_cast<WorkerId>(lives_.size());
@@ -38,12 +41,15 @@ void Roster::grow() {
     briefs_.emplace_back();
     Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
     // This agent may be given an older roll than the last one had.
-    life.steady = 0;
+    life.steady &= Steady::kOfReport;
+    context_.view.column(worker).awaited_start.store(0);
     publish(worker, life);
     const bool alive =
         life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
-    if (context_.view.is_member(worker))
+    const bool is_retired = context_.view.is_retired(worker);
+    briefs_[worker].retirements = context_.view.owner(worker).reuses + (is_retired ? 1 : 0);
+    if (context_.view.is_member(worker) || is_retired)
       changes_.assume(worker, life.incarnation, standing(worker, life), life.restarts);
   }
   if (starting) resume_changes();
@@ -69,12 +75,47 @@ void Roster::review_epochs() {
   }
 }
 
+// Rolls soon leave a retired worker out. So unless its machine's word is current at the retirement,
+// a start or an end may never be told. One `missed` serves for all.
+void Roster::follow_retirements(const FleetNews& news) {
+  std::optional<WorkerId> missed;
+  for (const WorkerEntry& entry : news.workers) {
+    const int count = entry.reuses + (entry.retired ? 1 : 0);
+    const int added = count - std::exchange(briefs_[entry.id].retirements, count);
+    if (added <= 0) continue;
+    const Life life = context_.view.life(entry.id);
+    // A roll that lacks it says that it has not started, which is false if its entry came late.
+    const bool has_just_come =
+        !life.is_firsthand() &&
+        context_.now - context_.view.column(entry.id).homes[0].load().since() < kHeardWithin;
+    if (added > 1 || has_just_come || !life.is_machine_heard(context_.now - life.transit))
+      missed = public_id(entry.id, count - 1);
+  }
+  if (missed && context_.view.header->changes_written.load() != 0) changes_.miss(*missed);
+}
+
+// Call before `follow_retirements`.
+void Roster::note_home(const WorkerEntry& entry) const {
+  Column& column = context_.view.column(entry.id);
+  const bool is_new =
+      !context_.view.is_member(entry.id) || entry.reuses > briefs_[entry.id].retirements;
+  const Home last = is_new ? Home{} : column.homes[0].load();
+  if (entry.retired || (!is_new && last.machine == entry.machine)) return;
+  const Time since = context_.view.header->pulse.live().machines != 0 ? context_.now : kLongAgo;
+  column.awaited_start.store(0);
+  column.homes[2].store(is_new ? Home{} : column.homes[1].load());
+  column.homes[1].store(last);
+  column.homes[0].store({since / kMillisecond, entry.machine});
+}
+
 void Roster::follow_fleet(const FleetNews& news) {
   review_epochs_at_ = std::min(review_epochs_at_, context_.now + kSecond);
   if (news.is_all_new) review_epochs();
   // Clients go by the threshold alone, so a longer one brings silent workers back.
   const bool is_more_patient = context_.fleet.settings.silence_threshold.count() >
                                context_.view.header->silence_threshold.load();
+  for (const WorkerEntry& entry : news.workers) note_home(entry);
+  follow_retirements(news);
   for (const WorkerEntry& entry : news.workers) {
     if (!entry.retired && lives_[entry.id].machine == entry.machine) note_epoch(lives_[entry.id]);
     if (lives_[entry.id].incarnation == 0) {
@@ -84,7 +125,7 @@ void Roster::follow_fleet(const FleetNews& news) {
         set_flag(entry.id, Flag::never_seen);
       }
       if (std::exchange(life.machine, entry.machine) != entry.machine) {
-        life.steady = 0;
+        life.steady = Steady::kUndecided;
         needs_roll_[entry.machine] = true;
       }
       publish(entry.id, life);
@@ -105,6 +146,9 @@ void Roster::follow_fleet(const FleetNews& news) {
   machines_.clear();
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!machine.retired) machines_.push_back(machine.id);
+    if (std::exchange(entry_for(machine_reuses_, machine.id), machine.reuses) != machine.reuses &&
+        !is_heard(machine.id) && machine.id < heard_at_.size())
+      heard_at_[machine.id] = 0;
   }
 }
 
@@ -141,7 +185,7 @@ void Roster::publish_signs(WorkerId worker, const Life& life) const {
 void Roster::unvouch(WorkerId worker, MachineId machine) const {
   if (briefs_[worker].machine != machine) return;
   Life life = context_.view.life(worker);
-  life.steady = 0;
+  life.steady &= Steady::kOfReport;
   publish_signs(worker, life);
 }
 
@@ -156,14 +200,19 @@ void Roster::publish(WorkerId worker, const Life& life) {
   publish_signs(worker, life);
   vitals.running.store(life.phase == Phase::running ? life.incarnation : 0,
                        std::memory_order_release);
-  context_.stays.note(worker, life.incarnation >> kMovesShift);
+  context_.stays.note(worker, life.stay);
   LifeRecord& record = lives_[worker];
   const bool has_ended = record.phase == Phase::running &&
                          (life.incarnation != record.incarnation || life.phase != Phase::running);
-  record = {life.incarnation,      life.binding,
-            life.machine_epoch,    life.restarts,
-            life.machine,          life.phase,
-            life.awaits_successor, has_ended ? context_.now : record.last_end_at};
+  record = {life.incarnation,
+            life.binding,
+            life.machine_epoch,
+            life.restarts,
+            life.machine,
+            life.phase,
+            life.awaits_successor,
+            has_ended ? context_.now : record.last_end_at,
+            life.stay};
   context_.view.column(worker).life.store(lives_[worker]);
   briefs_[worker].machine = life.machine;
   note_epoch(record);
@@ -192,6 +241,7 @@ void Roster::judge(WorkerId worker, Time as_of) {
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   const Flag before = briefs_[worker].flag;
   if (life.may_show_life(as_of, threshold)) {
+    if (before == Flag::silent) context_.view.header->returned_at.store(context_.now);
     set_flag(worker, Flag::alive);
   } else if (before != Flag::never_seen || as_of - threshold >= quiet_since(worker)) {
     set_flag(worker, Flag::silent);
@@ -200,14 +250,85 @@ void Roster::judge(WorkerId worker, Time as_of) {
   tell(worker, life, as_of);
 }
 
+// The view has the hearing of the latest owner of the column that anything has told of. Returns
+// whether that is the one with this incarnation.
+bool Roster::takes_hearing_of(WorkerId worker, Incarnation incarnation) const {
+  const View& view = context_.view;
+  if (view.header->reuses_ids.load(std::memory_order_relaxed) == 0) return true;
+  if (view.is_bygone(worker, incarnation)) return false;
+  const std::uint16_t reuses = view.owner(worker).reuses_at(incarnation);
+  if (reuses > view.heard_reuses(worker).load()) {
+    view.vitals(worker).steady.fetch_and(static_cast<std::uint8_t>(~Steady::kOfHearing));
+    view.heard(worker).after.store(kLongAgo);
+    view.heard(worker).before.store(kLongAgo);
+    view.heard_reuses(worker).store(reuses);
+  }
+  return reuses == view.heard_reuses(worker).load();
+}
+
+void Roster::merge_hearing(WorkerId worker, Incarnation incarnation, Life& report) const {
+  if (!takes_hearing_of(worker, incarnation)) report.forget_hearing();
+  report.heard_after = std::max(report.heard_after, context_.view.heard_after(worker));
+  // The next agent of its own machine needs the true bound.
+  if (!report.is_undecided() || report.machine == context_.self) return;
+  const Life known = context_.view.life(worker);
+  report.heard_before = known.is_undecided()          ? known.heard_before
+                        : known.machine_heard_at != 0 ? known.machine_heard_at
+                                                      : kLongAgo;
+}
+
+// Whether this machine has been out of touch since it last knew what the worker was doing.
+bool Roster::may_have_started_unseen(const Life& known) const {
+  if (known.incarnation == 0)
+    return known.machine_heard_at != 0 && known.machine_heard_at < out_of_touch_at_;
+  return known.alive_at < out_of_touch_at_;
+}
+
+// The roll also lacks one that has come and gone, and only word of its start rules that out.
+bool Roster::await_start(const WorkerEntry& entry, std::uint64_t epoch) const {
+  const Life known = context_.view.life(entry.id);
+  const bool is_awaited = epoch != 0 && !entry.retired && known.incarnation != 0 &&
+                          known.incarnation < first_incarnation_of(entry.moves) &&
+                          !context_.view.is_bygone(entry.id, known.incarnation) &&
+                          !may_have_started_unseen(known);
+  context_.view.column(entry.id).awaited_start.store(is_awaited ? incarnation_of(entry.moves, epoch)
+                                                                : 0);
+  return is_awaited;
+}
+
+// Says `missed` unless the starts of a worker that watches are told of are all that it had. The end
+// of a count is never told, so this machine must have been listening then, and may still be proved
+// wrong by a late report.
+void Roster::follow_count(WorkerId worker, const Life& known, const Life& next) {
+  const WorkerId id = context_.view.id_at(worker, next.incarnation);
+  Incarnation& last_counted = last_counted_[worker];
+  bool is_missed = false;
+  if (next.incarnation < known.incarnation) {
+    is_missed = last_counted != 0 && next.incarnation > last_counted && next.stay != known.stay;
+  } else {
+    is_missed =
+        has_skipped_a_start(known, std::max(known.restarts, changes_.told_restarts(worker)), next);
+    if (!is_same_count(known, next) && context_.view.is_of(id, known.incarnation)) {
+      is_missed |= may_have_started_unseen(known);
+      last_counted = known.incarnation;
+    }
+  }
+  if (!is_missed) return;
+  last_counted = 0;
+  changes_.miss(id);
+}
+
 bool Roster::update(WorkerId worker, Life report) {
   const Life known = context_.view.life(worker);
+  if (report.incarnation != 0 && report.incarnation < known.incarnation)
+    follow_count(worker, known, report);
   const bool is_current = report.progress() >= known.progress();
   // Its last machine goes on telling of its end, after the next has begun to speak for it.
   if (report.incarnation != 0 && report.progress() == known.progress() &&
       report.machine != known.machine && report.machine_heard_at < known.machine_heard_at)
     return false;
-  report.heard_after = std::max(report.heard_after, known.heard_after);
+  merge_hearing(worker, report.incarnation, report);
+  if (report.incarnation != 0) report.steady |= Steady::kFirsthand;
   if (!is_current) {
     // What follows from such a report depends on the time, the fleet and the claims.
     if (report.incarnation == 0) needs_roll_[report.machine] = true;
@@ -215,7 +336,7 @@ bool Roster::update(WorkerId worker, Life report) {
     // no longer tells of it. Any other machine's word is out of date.
     const WorkerEntry* entry = context_.fleet.worker(worker);
     const bool has_moved_there = entry != nullptr && entry->machine == report.machine &&
-                                 known.incarnation >> kMovesShift < entry->moves &&
+                                 known.incarnation < first_incarnation_of(entry->moves) &&
                                  !known.is_machine_heard(report.machine_heard_at);
     if (report.incarnation != 0 || (report.machine != known.machine && !has_moved_there))
       return false;
@@ -240,7 +361,8 @@ bool Roster::update(WorkerId worker, Life report) {
     // Only a claim may have told of its last incarnation, for which no agent will ever speak.
     const Incarnation held = context_.view.lead(worker).peek().best.incarnation;
     if (entry != nullptr && entry->machine == latest.machine && held > known.progress().first &&
-        held < (std::uint64_t{entry->moves} << kMovesShift | latest.machine_epoch)) {
+        held < std::max(first_incarnation_of(entry->moves),
+                        incarnation_of(entry->moves, latest.machine_epoch))) {
       report.binding = held;
       report.phase = Phase::lost;
     }
@@ -252,8 +374,10 @@ bool Roster::update(WorkerId worker, Life report) {
         report.incarnation == 0 ? known.alive_at : std::max(report.alive_at, known.alive_at);
     publish(worker, report);
   } else {
-    const std::uint32_t restarts = std::max(known.restarts, changes_.told_restarts(worker));
-    if (has_skipped_a_start(known, restarts, report)) changes_.miss(worker);
+    follow_count(worker, known, report);
+    // It may have been running all along, and so brings back what it holds.
+    if (report.phase == Phase::running && !known.is_machine_heard(context_.now))
+      context_.view.header->returned_at.store(context_.now);
     publish(worker, report);
     set_flag(worker, Flag::alive);
     ++version_;
@@ -266,9 +390,10 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   const Brief& brief = briefs_[worker];
   if (brief.machine != report.machine) return false;
   Life signs = report;
+  signs.steady |= context_.view.vitals(worker).steady.load() & Steady::kFirsthand;
   const bool started = brief.flag == Flag::alive || lives_[worker].incarnation != 0;
   signs.alive_at = started ? std::max(report.alive_at, alive_at(worker)) : alive_at(worker);
-  signs.heard_after = std::max(report.heard_after, context_.view.heard_after(worker));
+  merge_hearing(worker, signs.is_firsthand() ? lives_[worker].incarnation : 0, signs);
   publish_signs(worker, signs);
   // In a starved fleet most signs are too old to matter by the time that they arrive.
   const bool is_recent = as_of() - transit(brief.machine) - signs.alive_at <
@@ -280,7 +405,8 @@ bool Roster::renew(WorkerId worker, const Life& report) {
 
 void Roster::note_message(WorkerId worker, Incarnation incarnation, Time alive_at) {
   std::atomic<Time>& heard_after = context_.view.heard(worker).after;
-  if (alive_at > heard_after.load()) heard_after.store(alive_at, std::memory_order_release);
+  if (takes_hearing_of(worker, incarnation) && alive_at > heard_after.load())
+    heard_after.store(alive_at, std::memory_order_release);
   const LifeRecord& life = lives_[worker];
   // A successor's signs must not keep its predecessor among the living.
   const bool is_its_sign = life.phase == Phase::running
@@ -319,7 +445,13 @@ void Roster::note_heard(MachineId machine, Time written_at, Time transit) {
 }
 
 void Roster::note_gap(Time from, Time catch_up) {
-  if (listened_until_ == 0) listened_until_ = from;
+  if (listened_until_ == 0) {
+    const Pulse last = context_.view.header->pulse.live();
+    knew_who_was_gone_ = last.hears_most && last.listened_until == 0;
+    if (last.machines != 0 && 2 * last.machines_heard <= last.machines) out_of_touch_at_ = from;
+    listened_until_ = from;
+  }
+  if (context_.now - listened_until_ >= kHeardWithin) out_of_touch_at_ = context_.now;
   gap_ended_at_ = context_.now;
   caught_up_at_ = std::max(caught_up_at_, context_.now + catch_up);
 }
@@ -349,6 +481,13 @@ void Roster::count_living() {
   }
 }
 
+// It was unheard just before this agent's gap. Any agent may lack word of so recent a return.
+bool Roster::was_just_gone(MachineId machine) const {
+  const Time last_beat = context_.view.header->beats[machine].load() + transit(machine);
+  return knew_who_was_gone_ && context_.now - listened_until_ < kHeardWithin &&
+         listened_until_ - last_beat >= kHeardWithin;
+}
+
 // Until then, a machine that is not heard may be missing only because this agent was not listening.
 // Link states soon say which machines are gone, and those need not be waited for.
 void Roster::review_gap(const Routes& routes) {
@@ -360,13 +499,14 @@ void Roster::review_gap(const Routes& routes) {
       std::max(gap_ended_at_, context_.now - tuning.prompt_news) - tuning.prompt_news;
   std::size_t back = 0;
   bool awaits_any = false;
+  const bool have_routes_settled = context_.now - gap_ended_at_ >= tuning.routes_settle;
   for (const MachineId machine : machines_) {
     const bool is_back = heard_at(machine) > back_after;
     back += is_back ? 1 : 0;
-    awaits_any |= !is_back && routes.hops(machine) != 0;
+    awaits_any |=
+        !is_back && (routes.hops(machine) != 0 || !(have_routes_settled || was_just_gone(machine)));
   }
-  const bool are_others_gone = !awaits_any && 2 * back > machines_.size() &&
-                               context_.now - gap_ended_at_ >= tuning.routes_settle;
+  const bool are_others_gone = !awaits_any && 2 * back > machines_.size();
   const bool has_heard_all = back == machines_.size() || are_others_gone;
   if (has_heard_all || context_.now >= caught_up_at_) listened_until_ = 0;
 }
@@ -382,8 +522,11 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   const auto heard = heard_within(kHeardWithin);
   // A machine that is cut off must find that out before it lists the others' workers.
   const auto heard_lately = heard_within(context_.tuning.answers.late_news);
-  const bool hears_most = 2 * heard_lately >= std::ssize(machines_);
+  const bool lacks_third = context_.needs_third_disk && heard_lately < 3 && machines_.size() >= 3;
+  const bool hears_most = 2 * heard_lately >= std::ssize(machines_) && !lacks_third;
   const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self);
+  if (2 * heard <= std::ssize(machines_) && context_.now - listened_until_ >= kHeardWithin)
+    out_of_touch_at_ = context_.now;
   context_.view.header->pulse.store({.beat = context_.now,
                                      .listened_until = listened_until_,
                                      .machines_heard = static_cast<std::uint32_t>(heard),
@@ -392,6 +535,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
                                      .state = state,
                                      .hears_most = hears_most,
                                      .hears_any = hears_any});
+  context_.view.header->beats[context_.self].store(context_.now, std::memory_order_release);
   judge_overdue();
   count_living();
 }

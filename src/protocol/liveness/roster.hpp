@@ -11,6 +11,9 @@ namespace hearsay {
 
 class Routes;
 
+// A boot is new until its first worker has run for this long.
+inline constexpr Time kNewBootFor = 500 * kMillisecond;
+
 class Roster {
  public:
   // Carries on from what the view holds.
@@ -37,6 +40,7 @@ class Roster {
   // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
   void note_heard(MachineId machine, Time written_at, Time transit);
+  void note_new_boot(MachineId machine, Time at) { entry_for(new_boot_at_, machine) = at; }
   // Call each tick. Ends the wait that `note_gap` began, once the others have been heard.
   void review_gap(const Routes& routes);
   // Publishes the pulse, and records who went silent or came back.
@@ -70,6 +74,11 @@ class Roster {
   [[nodiscard]] std::uint64_t latest_epoch(MachineId machine) const {
     return machine < epochs_.size() ? epochs_[machine] : 0;
   }
+  // When it last said that its boot was new, or `kLongAgo`.
+  [[nodiscard]] Time new_boot_at(MachineId machine) const {
+    return machine < new_boot_at_.size() && new_boot_at_[machine] != 0 ? new_boot_at_[machine]
+                                                                       : kLongAgo;
+  }
   [[nodiscard]] bool is_heard(MachineId machine) const {
     return is_heard_within(machine, kHeardWithin);
   }
@@ -98,6 +107,10 @@ class Roster {
   // Rises when a worker starts, ends, goes silent or comes back, or a machine is heard again.
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
+  // Sets `Column::awaited_start` by a whole roll of that boot of the worker's home, or clears it
+  // for an epoch of 0. Returns whether it is set.
+  [[nodiscard]] bool await_start(const WorkerEntry& entry, std::uint64_t epoch) const;
+
  private:
   using Standing = Changes::Standing;
   enum class Flag : std::uint8_t { never_seen, alive, silent };
@@ -107,13 +120,21 @@ class Roster {
     MachineId machine = 0;
     Flag flag = Flag::never_seen;
     bool retired = false;
+    std::uint16_t retirements = 0;  // Of the column's owners so far.
   };
 
   [[nodiscard]] bool is_heard_within(MachineId machine, Time span) const {
     const Time age = context_.now - heard_at(machine);
     return heard_at(machine) != 0 && (age < span || age - transit(machine) < span);
   }
+  [[nodiscard]] bool was_just_gone(MachineId machine) const;
+  [[nodiscard]] bool may_have_started_unseen(const Life& known) const;
+  void follow_count(WorkerId worker, const Life& known, const Life& next);
   void resume_changes();
+  void note_home(const WorkerEntry& entry) const;
+  void follow_retirements(const FleetNews& news);
+  [[nodiscard]] bool takes_hearing_of(WorkerId worker, Incarnation incarnation) const;
+  void merge_hearing(WorkerId worker, Incarnation incarnation, Life& report) const;
   void review_epochs();
   void note_epoch(const LifeRecord& life);
   void set_flag(WorkerId worker, Flag flag);
@@ -132,6 +153,8 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
+  std::vector<Time> new_boot_at_;
+  std::vector<std::uint16_t> machine_reuses_;
   std::bitset<kMaxMachines> has_living_;  // Cleared at the first tick after the last has gone.
   std::uint64_t living_version_ = 0;
   std::bitset<kMaxMachines> needs_roll_;
@@ -140,9 +163,13 @@ class Roster {
   // By machine: no worker is running by the word of an earlier boot. 0 if none is running at all.
   std::vector<std::uint64_t> first_epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
+  // By worker: the last start that was heard of before its count of restarts began again, or 0.
+  std::vector<Incarnation> last_counted_;
+  Time out_of_touch_at_ = kLongAgo;  // When the others may last have heard what this one did not.
   std::uint64_t version_ = 0;
   Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.
   Time listened_until_ = 0;
+  bool knew_who_was_gone_ = false;  // At that time.
   Time gap_ended_at_ = 0;
   Time caught_up_at_ = 0;
 };

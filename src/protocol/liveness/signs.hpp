@@ -45,8 +45,8 @@ inline void put_life_section(Buffer& out, Time now, Bytes roll, Bytes signs, uns
 inline WorkerId take_signs(Reader& in, const Source& roll, Life& life) {
   const Time written_at = roll.written_at;
   const WorkerId worker = take_worker(in);
-  life.steady = in.byte();
-  if ((life.steady & Steady::kVouched) == 0) life.steady = 0;
+  life.steady = in.byte() & ~Steady::kFirsthand;
+  if ((life.steady & Steady::kVouched) == 0) life.steady &= Steady::kOfReport;
   life.alive_at = written_at - take_age(in);
   const std::uint64_t head = in.below(std::uint64_t{1} << 36);
   life.unread = static_cast<std::uint32_t>(head >> 4);
@@ -56,7 +56,7 @@ inline WorkerId take_signs(Reader& in, const Source& roll, Life& life) {
   life.machine_heard_at = written_at - ((head & 8) != 0 ? take_age(in) : 0);
   // A beat may be dated more exactly than its roll, and the time between must not look too long.
   if (const Time latest = std::max(life.heard_after, life.heard_before);
-      life.steady != 0 && !is_unknown(latest)) {
+      (life.steady & Steady::kVouched) != 0 && !is_unknown(latest)) {
     life.heard_before = latest + roll.slack;
   }
   life.advance_to(roll.beat.at);

@@ -11,9 +11,10 @@ namespace {
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 constexpr Time kQueueSettles = 500 * kMillisecond;
 // Flags, which end the section if any is set.
-constexpr unsigned kUndecided = 1;  // The agent cannot yet say whose state is unheard.
+constexpr unsigned kIsNewBoot = 1;
 constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
+constexpr unsigned kIsVoteless = 8;
 
 }  // namespace
 
@@ -23,7 +24,7 @@ void SignsOfLife::add_to_gist(WorkerId worker, const Life& life, const Life& sig
   lasting.lived_ms = {};
   put_roll_entry(gist_, 0, worker, life, lasting);
   gist_.byte(signs.steady);
-  if (signs.steady == 0) return;
+  if ((signs.steady & Steady::kVouched) == 0) return;
   if ((signs.steady & Steady::kLively) == 0) gist_.fixed(signs.alive_at);
   if ((signs.steady & Steady::kHeard) == 0) gist_.fixed(signs.heard_after);
   if ((signs.steady & Steady::kMayBeHeard) == 0) gist_.fixed(signs.heard_before);
@@ -50,11 +51,6 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
   for (Buffer* part : {&roll_, &signs_, &gist_}) part->clear();
   std::size_t count = 0;
   bool has_new_count = false;
-  // Only other machines can tell a new boot when its workers were last heard.
-  has_caught_up_ |= context_.identity.run != 1 ||
-                    (context_.ready() && std::ranges::all_of(residents_, [](const auto& one) {
-                       return one->testimony.has_recalled;
-                     }));
   for (const auto& resident : residents_) {
     if (!resident->is_reported_here()) continue;
     const Life life = resident->life();
@@ -65,44 +61,116 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
     signs.phase = life.phase;
     signs.unread = life.unread;
     resident->testimony.note_saved(resident->mailbox.header->state.copied.live());
-    signs.heard_before = has_caught_up_ ? resident->testimony.heard_before() : context_.now;
+    signs.heard_before = resident->testimony.heard_before();
     signs.machine_heard_at = resident->testimony.vouched_until();
     // A worker that runs is about to show life again, and must not look silent until then.
     if (life.phase != Phase::running || signs.quiet_for >= kLeastStall)
       signs.alive_at = context_.view.sign_if_sure(resident->id, signs.alive_at);
     signs.heard_after = context_.view.if_sure(signs.heard_after);
     signs.steady = resident->testimony.has_left() ? 0 : steadiness_of(signs, context_.now);
+    if (resident->testimony.needs_recall()) signs.steady |= Steady::kUndecided;
     put_signs(signs_, resident->id, signs, context_.now);
-    if (life.phase != Phase::never_started) time_life(context_, resident->id, life);
+    if (life.phase != Phase::never_started) {
+      time_life(context_, resident->id, life);
+      first_start_at_ = std::min(first_start_at_, context_.now);
+    }
     put_roll_entry(roll_, context_.identity.epoch, resident->id, life,
                    context_.view.column(resident->id).lasting.peek());
     add_to_gist(resident->id, life, signs);
     if (count == queues_.size()) queues_.emplace_back();
     has_new_count |= has_settled_anew(queues_[count++], *resident, life.unread);
   }
-  const unsigned flags = (has_caught_up_ ? 0 : kUndecided) |
-                         (context_.failing_disks[context_.self] ? kDiskFails : 0) |
-                         (context_.lost_copies[context_.self] ? kHasLostCopies : 0);
-  put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(), flags);
+  const unsigned flags = (context_.failing_disks[context_.self] ? kDiskFails : 0) |
+                         (context_.lost_copies[context_.self] ? kHasLostCopies : 0) |
+                         (context_.voteless[context_.self] ? kIsVoteless : 0);
+  // It speaks of this moment, so its end needs no new roll.
+  const bool is_new_boot =
+      context_.identity.run == 1 && first_start_at_ > context_.now - kNewBootFor;
+  put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(),
+                   flags | (is_new_boot ? kIsNewBoot : 0));
   gist_.byte(flags);
   // Other machines place this one's instants by the roll's clock.
   gist_.fixed(context_.hidden_time());
   return has_new_count || !std::ranges::equal(gist_.bytes(), rolled_gist_.bytes());
 }
 
-void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
-  if (context_.view.is_undecided(machine) != is_undecided)
-    context_.view.header->undecided[machine / kBlockCells].fetch_xor(bit_of(machine));
+// One that has ever moved may be running on the machine that it came from.
+bool SignsOfLife::is_unreported(const WorkerEntry& entry) const {
+  const View& view = context_.view;
+  const Incarnation known = roster_.life(entry.id).incarnation;
+  if (entry.retired || first_incarnation_of(entry.moves) != view.owner(entry.id).first ||
+      (known != 0 && !view.is_bygone(entry.id, known))) {
+    return false;
+  }
+  if (entry.machine == context_.self) return context_.ready() && !view.is_member(entry.id);
+  // The roster refuses a report on a reused column that comes before its entry.
+  return entry.machine < origins_.size() && origins_[entry.machine].is_whole &&
+         (known != 0 || std::ranges::count(origins_[entry.machine].workers, entry.id) == 0);
+}
+
+void SignsOfLife::report_unstarted(const WorkerEntry& entry) {
+  const bool is_here = entry.machine == context_.self;
+  // An agent that is catching up may get an entry that was in force before it booted.
+  const bool may_have_run = is_here && roster_.as_of() != context_.now;
+  const std::uint8_t steady = Steady::kVouched | (may_have_run ? Steady::kUndecided : 0);
+  roster_.update(entry.id, {.machine_heard_at = roster_.heard_at(entry.machine),
+                            .machine_epoch = is_here ? context_.identity.epoch
+                                                     : origins_[entry.machine].roll_epoch,
+                            .machine = entry.machine,
+                            .steady = steady});
+  unreported_[entry.id] = entry.machine;
+}
+
+std::vector<WorkerId> SignsOfLife::unvouch_unreported(MachineId machine) {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, home] : unreported_) {
+    if (home == machine) workers.push_back(worker);
+  }
+  for (const WorkerId worker : workers) {
+    roster_.unvouch(worker, machine);
+    unreported_.erase(worker);
+  }
+  return workers;
+}
+
+void SignsOfLife::follow_fleet(const FleetNews& news) {
+  for (const WorkerEntry& entry : news.workers) {
+    if (const auto old = unreported_.extract(entry.id)) roster_.unvouch(entry.id, old.mapped());
+    if (is_unreported(entry)) report_unstarted(entry);
+    await_start(entry);
+  }
+}
+
+// Call when the entry is new, or its machine's roll.
+void SignsOfLife::await_start(const WorkerEntry& entry) {
+  const bool has_roll = entry.machine < origins_.size() && origins_[entry.machine].is_whole;
+  awaited_.erase(entry.id);
+  if (roster_.await_start(entry, has_roll ? origins_[entry.machine].roll_epoch : 0))
+    awaited_[entry.id] = entry.machine;
+}
+
+std::vector<WorkerId> SignsOfLife::stop_awaiting(MachineId machine) {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, home] : awaited_) {
+    if (home == machine) workers.push_back(worker);
+  }
+  for (const WorkerId worker : workers) {
+    context_.view.column(worker).awaited_start.store(0);
+    awaited_.erase(worker);
+  }
+  return workers;
 }
 
 // Returns whether the roster took all of it.
 bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader roll, Reader signs) {
   // Later beats must say nothing of a worker that this roll lacks, or of another agent's.
-  std::vector<WorkerId>& workers = origins_[source.machine].workers;
-  for (const WorkerId worker : workers) roster_.unvouch(worker, source.machine);
-  workers.clear();
+  Origin& origin = origins_[source.machine];
+  for (const WorkerId worker : origin.workers) roster_.unvouch(worker, source.machine);
+  origin.workers.clear();
+  origin.is_whole = false;
   context_.view.header->beats[source.machine].store(source.beat.at);
   bool taken = true;
+  bool has_room = true;
   while (!signs.empty()) {
     Life life = heading;
     const WorkerId worker = take_signs(signs, source, life);
@@ -112,6 +180,8 @@ bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader ro
     if (worker < context_.columns) lasting = context_.view.column(worker).lasting.peek();
     if (life.phase != Phase::never_started) {
       life.incarnation = roll.step(life.machine_epoch);
+      life.stay = least_moves_of(life.incarnation);
+      if (is_late(life.stay)) life.stay = roll.below<Moves>(kMovesLimit);
       const std::uint64_t queue = roll.varint();
       life.binding = life.incarnation - (queue >> 1);
       life.awaits_successor = (queue & 1) != 0;
@@ -121,10 +191,10 @@ bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader ro
     if (!roll.ok() || !signs.ok()) return false;
     if (!context_.grow_to_hold(worker)) {
       roster_.set_needs_roll(source.machine, true);
-      taken = false;
+      has_room = false;
       continue;
     }
-    workers.push_back(worker);
+    origin.workers.push_back(worker);
     context_.view.column(worker).lasting.edit([&](LastingLives& live) { live = lasting; });
     if (const LifeRecord& known = roster_.life(worker);
         known.incarnation != 0 && known.machine == life.machine) {
@@ -132,7 +202,8 @@ bool SignsOfLife::read_roll(const Source& source, const Life& heading, Reader ro
     }
     taken &= roster_.update(worker, life);
   }
-  return taken;
+  origin.is_whole = has_room;
+  return taken && has_room;
 }
 
 // Returns whether the roster took all of them.
@@ -172,25 +243,32 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Reader signs(in.sized());
   const unsigned flags = in.empty() ? 0 : in.byte();
   if (!in.ok()) return;
-  const bool is_undecided = (flags & kUndecided) != 0;
+  if ((flags & kIsNewBoot) != 0) roster_.note_new_boot(machine, source.written_at);
+  context_.voteless[machine] = (flags & kIsVoteless) != 0;
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
   context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
   const std::uint64_t epoch = source.edition.epoch;
-  clocks_.note(machine, epoch, clock, source.written_at);
+  clocks_.note_roll(machine, epoch, clock, source.written_at, source.slack, source.beat.transit);
   Origin& origin = entry_for(origins_, machine);
-  // To abstain is no better than to be unheard, and is borne for as long.
-  if (std::exchange(origin.is_decided, !is_undecided))
-    origin.decided_at = roster_.heard_at(machine);
-  if (is_undecided && as_of - origin.decided_at >= kHeardWithin) show_undecided(machine, true);
-  roster_.set_needs_roll(machine, is_undecided && !context_.view.is_undecided(machine));
+  roster_.set_needs_roll(machine, false);
   roster_.note_heard(machine, as_of, source.beat.transit);
   const Life heading{.machine_heard_at = as_of, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash != origin.roll || !read_signs(source, heading, signs)) {
+    const std::vector<WorkerId> unreported = unvouch_unreported(machine);
+    const std::vector<WorkerId> awaited = stop_awaiting(machine);
     origin.roll = read_roll(source, heading, Reader(roll), signs) ? hash : 0;
     if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
+    for (const WorkerId worker : unreported) {
+      const WorkerEntry* entry = context_.fleet.worker(worker);
+      if (entry != nullptr && is_unreported(*entry)) report_unstarted(*entry);
+    }
+    for (const WorkerId worker : awaited) {
+      if (const WorkerEntry* entry = context_.fleet.worker(worker)) await_start(*entry);
+    }
+  } else {
+    context_.view.header->beats[machine].store(source.beat.at, std::memory_order_release);
   }
-  if (!is_undecided) show_undecided(machine, false);
 }
 
 }  // namespace hearsay

@@ -1,6 +1,11 @@
 // The section of a roll that says who lives. Its list of workers and incarnations is read only when
 // that has changed, and its signs each time.
+//
+// A roll has all that have started on its machine. So it also speaks for a new worker that it
+// lacks, whose entry in the fleet has come first: that one has not started.
 #pragma once
+
+#include <map>
 
 #include "protocol/gossip/bulletin_part.hpp"
 #include "protocol/liveness/origin_clocks.hpp"
@@ -20,6 +25,8 @@ class SignsOfLife final : public BulletinPart {
         roster_(roster),
         clocks_(clocks) {}
 
+  void follow_fleet(const FleetNews& news);
+
   bool put(bool is_roll, Buffer& out) override;
   void note_roll_made() override;
   void expect(MachineId machine) const override;
@@ -30,8 +37,7 @@ class SignsOfLife final : public BulletinPart {
   struct Origin {
     std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
     std::uint64_t roll_epoch = 0;
-    Time decided_at = kLongAgo;  // When it last judged whether its workers' state is heard.
-    bool is_decided = false;
+    bool is_whole = false;  // `workers` has all that the roll does.
     std::vector<WorkerId> workers;
   };
   // That of one of this machine's workers.
@@ -44,7 +50,11 @@ class SignsOfLife final : public BulletinPart {
 
   void add_to_gist(WorkerId worker, const Life& life, const Life& signs);
   bool has_settled_anew(Queue& queue, const Resident& resident, std::uint32_t unread) const;
-  void show_undecided(MachineId machine, bool is_undecided) const;
+  [[nodiscard]] bool is_unreported(const WorkerEntry& entry) const;
+  void await_start(const WorkerEntry& entry);
+  std::vector<WorkerId> stop_awaiting(MachineId machine);
+  void report_unstarted(const WorkerEntry& entry);
+  std::vector<WorkerId> unvouch_unreported(MachineId machine);
   bool read_roll(const Source& source, const Life& heading, Reader roll, Reader signs);
   bool read_signs(const Source& source, const Life& heading, Reader signs);
 
@@ -54,13 +64,15 @@ class SignsOfLife final : public BulletinPart {
   Roster& roster_;
   OriginClocks& clocks_;
   std::vector<Origin> origins_;
+  std::map<WorkerId, MachineId> unreported_;
+  std::map<WorkerId, MachineId> awaited_;  // Those that have moved, and have yet to start there.
   Buffer roll_;
   Buffer signs_;
   // All that a beat vouches for, as last put and as in the roll.
   Buffer gist_;
   Buffer rolled_gist_;
   std::vector<Queue> queues_;
-  bool has_caught_up_ = false;
+  Time first_start_at_ = kEndOfTime;  // Of any worker here.
 };
 
 }  // namespace hearsay

@@ -19,19 +19,22 @@ void ColumnOwners::grow() {
 
 void ColumnOwners::publish(WorkerId column) {
   ColumnOwner owner;
-  if (const RecordedWorker* worker = record_.current().workers.find(column)) {
+  const RecordedWorker* worker = record_.current().workers.find(column);
+  if (worker != nullptr) {
     owner = {worker->reuses,
-             static_cast<std::uint16_t>(worker->has_spare_id() ? worker->moves + 1 : 0),
-             worker->first_moves, worker->predecessors_first_moves};
+             worker->has_spare_id() ? first_incarnation_of(worker->next_moves()) : 0,
+             first_incarnation_of(worker->first_moves),
+             first_incarnation_of(worker->predecessors_first_moves)};
   } else if (const WorkerEntry* listed = context_.fleet.worker(column)) {
     owner.reuses = listed->reuses;
   }
-  if (owner == ColumnOwner()) return;
-  std::atomic<ColumnOwner>& shown =
+  if (owner == ColumnOwner() && context_.view.header->reuses_ids.load() == 0) return;
+  SharedColumnOwner& shown =
       context_.view.groups[column / kBlockCells].owners[column % kBlockCells];
-  // The last agent may have had a later record.
   const ColumnOwner before = shown.load();
-  if (owner <= before) return;
+  // The last agent may have had a later record. Otherwise a recovery has undone what is shown.
+  const bool may_fall = worker != nullptr && !record_.has_regressed();
+  if (owner == before || (owner < before && !may_fall)) return;
   context_.view.header->reuses_ids.store(1);
   shown.store(owner);
   if (owner.reuses != before.reuses) on_new_owner_(column);

@@ -23,8 +23,11 @@ class Doorkeeper {
     std::string name;
   };
 
-  // Nothing if the record has the machine as it is.
-  [[nodiscard]] Result<std::optional<RecordChange>> step_for(const MachineEntry& machine) const;
+  // Whether a member may come back at another address.
+  [[nodiscard]] Result<> check_is_away(const MachineEntry& known) const;
+  // Nothing if the machine can start by the record as it is.
+  [[nodiscard]] Result<std::optional<RecordChange>> step_for(const Enrolment& enrolment) const;
+  [[nodiscard]] std::string file_for(MachineEntry machine) const;
   [[nodiscard]] Result<Welcome> welcome_for(const std::string& name) const;
   void answer(LinkId link, const Result<Welcome>& welcome);
 

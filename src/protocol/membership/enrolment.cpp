@@ -10,6 +10,10 @@ constexpr std::array kEnrolledTexts{&MachineEntry::name, &MachineEntry::address,
                                     &MachineEntry::listen, &MachineEntry::metrics,
                                     &MachineEntry::zone};
 
+constexpr std::uint64_t kIsShortLived = 1;
+constexpr std::uint64_t kHasFleetId = 2;
+constexpr std::uint64_t kIsTrial = 4;
+
 Result<> check_spelling(const std::string& address) {
   return parse_address(address).and_then([&](const Address& parsed) {
     return parsed.to_string() == address ? Result<>() : fail(Errc::bad_config, "a bad address");
@@ -18,30 +22,37 @@ Result<> check_spelling(const std::string& address) {
 
 }  // namespace
 
-void put_enrolment(Buffer& out, const MachineEntry& machine) {
+void put_enrolment(Buffer& out, const Enrolment& enrolment) {
+  const MachineEntry& machine = enrolment.machine;
   put_record(out, Record::enrolment, [&] {
     out.fixed(Levels().oldest);
     out.fixed(Levels().newest);
     for (const auto text : kEnrolledTexts) out.sized(as_bytes(machine.*text));
-    out.varint(machine.short_lived ? 1 : 0);
+    out.varint((machine.short_lived ? kIsShortLived : 0) | (enrolment.fleet_id ? kHasFleetId : 0) |
+               (enrolment.is_trial ? kIsTrial : 0));
+    if (enrolment.fleet_id) out.fixed(*enrolment.fleet_id);
   });
 }
 
-Result<MachineEntry> take_enrolment(Reader& in, Level level) {
+Result<Enrolment> take_enrolment(Reader& in, Level level) {
   if (const Result<> known =
           Levels{in.fixed<Level>(), in.fixed<Level>()}.check(level, "this agent");
       !known)
     return fail(known.error());
-  MachineEntry machine{.joined = true};
+  Enrolment enrolment{.machine = {.joined = true}};
+  MachineEntry& machine = enrolment.machine;
   for (const auto text : kEnrolledTexts) machine.*text = as_text(in.sized());
-  machine.short_lived = (in.varint() & 1) != 0;
+  const std::uint64_t flags = in.varint();
+  machine.short_lived = (flags & kIsShortLived) != 0;
+  enrolment.is_trial = (flags & kIsTrial) != 0;
+  if ((flags & kHasFleetId) != 0) enrolment.fleet_id = in.fixed<std::uint64_t>();
   for (const Result<>& valid :
        {check_name(machine.name), check_spelling(machine.address), check_spelling(machine.listen),
         machine.metrics.empty() ? Result<>() : check_spelling(machine.metrics),
         machine.zone.empty() ? Result<>() : check_name(machine.zone)}) {
     if (!valid) return fail(valid.error());
   }
-  return machine;
+  return enrolment;
 }
 
 void put_welcome(Buffer& out, const Result<Welcome>& welcome) {

@@ -6,10 +6,20 @@
 
 namespace hearsay {
 
-// Each is one whole record. Only the machine's name, addresses and zone count.
-void put_enrolment(Buffer& out, const MachineEntry& machine);
+struct Enrolment {
+  MachineEntry machine;  // Only its name, addresses, zone and `short_lived` count.
+  // Of the fleet whose record its disk has. Such a machine proposes its own changes, by its file.
+  std::optional<std::uint64_t> fleet_id = {};
+  // It wants only the settings, to try whether it could start with them.
+  bool is_trial = false;
+
+  friend bool operator==(const Enrolment&, const Enrolment&) = default;
+};
+
+// Each is one whole record.
+void put_enrolment(Buffer& out, const Enrolment& enrolment);
 // Fails with `incompatible` or `bad_config`.
-Result<MachineEntry> take_enrolment(Reader& in, Level level);
+Result<Enrolment> take_enrolment(Reader& in, Level level);
 
 // Until the fleet has a record, it is the member's whole file alone.
 struct Welcome {

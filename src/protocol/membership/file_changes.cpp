@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "fleet/namesakes.hpp"
+#include "fleet/ties.hpp"
 
 namespace hearsay {
 namespace {
@@ -15,6 +17,11 @@ tl::unexpected<Error> contradiction(std::string_view cause) {
 }
 
 Result<> check_same_id(std::string_view kind, const auto& listed, const auto& recorded) {
+  // What a file lists is never removed for its absence, but that one would be.
+  if (recorded.joined && !listed.joined && !listed.retired) {
+    return contradiction(
+        fmt::format("{} {} has joined by itself, so a file cannot add it", kind, listed.name));
+  }
   if (listed.id == recorded.id) return {};
   return contradiction(
       fmt::format("{} {} has id {}, not {}", kind, listed.name, recorded.id, listed.id));
@@ -22,19 +29,25 @@ Result<> check_same_id(std::string_view kind, const auto& listed, const auto& re
 
 // A file cannot add one that joined by itself, nor speak of it once another has its name or its id.
 bool is_bygone(const auto& listed, const auto* recorded) {
-  return listed.joined && (recorded == nullptr || !recorded->joined || recorded->id != listed.id ||
-                           recorded->reuses != listed.reuses);
+  return listed.joined &&
+         (recorded == nullptr || !recorded->joined || !is_same_joiner(listed, *recorded));
 }
 
-MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded, MachineId self) {
-  MachineEntry wanted = later_of(recorded, listed);
+// The file of a machine that has joined marks none, so that it founds no fleet.
+bool marks_witnesses(const Fleet& file) {
+  return std::ranges::any_of(file.machines, &MachineEntry::witness);
+}
+
+MachineEntry wanted_of(const MachineEntry& listed, const MachineEntry& recorded, MachineId self,
+                       const HandEdits& by_hand) {
+  MachineEntry wanted = later_of(recorded, listed, by_hand.has(listed));
   // Each machine's file may have its own way to another.
   if (listed.edits == recorded.edits && listed.id != self) wanted.take_addresses_of(recorded);
   return wanted;
 }
 
 Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const FleetRecord& record,
-                    Proposed& changes) {
+                    const HandEdits& by_hand, Proposed& changes) {
   const RecordedWorker* found = record.workers.find(listed.name);
   if (is_bygone(listed, found)) return {};
   if ((found == nullptr || listed.moves > found->moves) && !listed.retired &&
@@ -46,12 +59,17 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
   }
   if (Result<> same = check_same_id("worker", listed, *found); !same || found->retired) return same;
   const WorkerEntry& recorded = *found;
-  if (listed.moves == recorded.moves && listed.machine != recorded.machine && !listed.retired) {
+  if (retires_at_old_home(recorded, listed)) {
+    return contradiction(fmt::format("the file retires worker {} on {}, but it has moved to {}",
+                                     listed.name, home.name,
+                                     record.machines.find(recorded.machine)->name));
+  }
+  if (listed.moves == recorded.moves && listed.machine != recorded.machine) {
     return contradiction(fmt::format(
         "worker {} is on {} with moves = {}, so elsewhere it needs moves = {} or more", listed.name,
         record.machines.find(recorded.machine)->name, listed.moves, listed.moves + 1));
   }
-  WorkerEntry wanted = later_of(recorded, listed);
+  WorkerEntry wanted = later_of(recorded, listed, by_hand.has(listed));
   const bool takes_over = std::exchange(wanted.takes_over, false);
   if (wanted != recorded || (takes_over && record.is_held(*found)))
     changes.emplace_back(EditWorker{found->revision, wanted, takes_over});
@@ -80,27 +98,62 @@ Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
 
 }  // namespace
 
-Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self) {
+Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self,
+                                const HandEdits& by_hand) {
   Proposed changes;
   Proposed retirements;  // A machine's workers must leave it first.
+  const bool has_marks = marks_witnesses(file);
   for (const MachineEntry& listed : file.machines) {
     const RecordedMachine* found = record.machines.find(listed.name);
-    if (is_bygone(listed, found)) continue;
+    // One that has taken a listed machine's place has joined only by its own file.
+    const bool is_own = listed.id == self && found != nullptr && found->id == self &&
+                        found->reuses == listed.reuses;
+    if (!is_own && is_bygone(listed, found)) continue;
     if (found == nullptr) {
       changes.emplace_back(AddMachine{listed});
       continue;
     }
     if (Result<> same = check_same_id("machine", listed, *found); !same) return fail(same.error());
     const MachineEntry& recorded = *found;
-    if (const MachineEntry wanted = wanted_of(listed, recorded, self); wanted != recorded)
-      (wanted.retired ? retirements : changes).emplace_back(EditMachine{found->revision, wanted});
+    MachineEntry wanted = wanted_of(listed, recorded, self, by_hand);
+    if (!has_marks) wanted.witness = recorded.witness && !wanted.retired;
+    if (wanted != recorded)
+      (wanted.retired ? retirements : changes)
+          .emplace_back(EditMachine{found->revision, wanted, wanted.retired && !recorded.retired});
   }
   for (const WorkerEntry& listed : file.workers) {
-    if (Result<> added = add_change(listed, *file.machine(listed.machine), record, changes); !added)
+    if (Result<> added =
+            add_change(listed, *file.machine(listed.machine), record, by_hand, changes);
+        !added)
       return fail(added.error());
   }
   std::ranges::move(retirements, std::back_inserter(changes));
   return try_out(std::move(changes), record);
+}
+
+std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record) {
+  const auto is_tie = [](const auto& listed, const auto* recorded) {
+    return recorded != nullptr && !recorded->retired && !is_bygone(listed, recorded) &&
+           listed.edits == recorded->edits;
+  };
+  const bool has_marks = marks_witnesses(file);
+  for (const MachineEntry& listed : file.machines) {
+    const MachineEntry* recorded = record.machines.find(listed.name);
+    if (!is_tie(listed, recorded)) continue;
+    // `fleet show` marks those that have seats.
+    const bool has_other_mark = has_marks && listed.witness != recorded->witness &&
+                                listed.witness != record.witnesses.contains(listed.id);
+    if (has_other_mark || listed.zone != recorded->zone ||
+        listed.short_lived != recorded->short_lived)
+      return "machine " + listed.name;
+  }
+  for (const WorkerEntry& listed : file.workers) {
+    const WorkerEntry* recorded = record.workers.find(listed.name);
+    if (is_tie(listed, recorded) &&
+        (listed.optional != recorded->optional || listed.group != recorded->group))
+      return "worker " + listed.name;
+  }
+  return "";
 }
 
 }  // namespace hearsay

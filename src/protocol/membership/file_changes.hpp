@@ -1,11 +1,12 @@
 // What a fleet file asks of the record.
 //
 // Copies of the file may be of any age, so only what accumulates counts: new names, higher `moves`
-// and `edits`, retirements and write-offs. An old file therefore asks for nothing. Fields that were
-// changed by hand, under the same `edits`, go to whichever file is read last.
+// and `edits`, retirements and write-offs. An old file therefore asks for nothing. Under the same
+// `edits`, it asks only for its own machine's addresses, and once for what was just changed by
+// hand. So no two files undo each other.
 #pragma once
 
-#include "protocol/record/changes.hpp"
+#include "protocol/membership/hand_edits.hpp"
 
 namespace hearsay {
 
@@ -15,6 +16,10 @@ struct FileChanges {
 };
 
 // Fails with `bad_config` if the file contradicts the record, or any change would be refused.
-Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self);
+Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self,
+                                const HandEdits& by_hand);
+
+// An entry whose line differs from the record's under the same `edits`, for a person. Or "".
+std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record);
 
 }  // namespace hearsay

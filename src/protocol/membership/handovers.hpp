@@ -1,4 +1,4 @@
-// Keeps a moved worker from being open on two machines.
+// Keeps a moved worker from being open on two machines, and its stays from sharing numbers.
 //
 // The record has the machine that a worker left. That one releases it once it has evicted it, and
 // only then may the new one let it open. No clock can stand in for that, since a queue is read with
@@ -27,8 +27,11 @@ class Handovers {
 
  private:
   [[nodiscard]] std::optional<MachineId> holder_of(const RecordedWorker& worker) const;
+  void review_fresh();
   void follow(const RecordNews& news);
   [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
+  void propose(WorkerId worker, RecordChange change);
+  void extend_stays();
   void review_listed_moves();
 
   Context& context_;
@@ -37,6 +40,10 @@ class Handovers {
   bool awaits_entry_ = false;
   bool lacks_record_ = true;
   std::set<WorkerId> moving_;  // The held workers that leave this machine, or come to it.
+  // The entry that a start of each of this machine's workers needs, until there is a later one. A
+  // witness syncs each entry before it votes on the next, and a machine that boots asks most of
+  // them. So a power loss can take only the last entry out of force.
+  std::map<WorkerId, EntryNumber> fresh_;
   std::set<WorkerId> proposed_;
   RecordService::Question question_ = 0;
   Time review_at_ = 0;

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "protocol/record/fleet_record.hpp"
 
@@ -32,6 +33,19 @@ class Horizon {
   }
   [[nodiscard]] EntryNumber entry() const {
     return points_.size() > kSteps ? points_.front().entry : 0;
+  }
+
+  void put(Buffer& out) const {
+    out.fixed(span_);
+    out.fixed(counted_);
+    out.varint(points_.size());
+    for (const Point point : points_) out.fixed(point);
+  }
+  void take(Reader& in) {
+    span_ = in.fixed<Time>();
+    counted_ = in.fixed<Time>();
+    points_.resize(in.below(kSteps + 2));
+    for (Point& point : points_) point = {in.fixed<Time>(), in.fixed<EntryNumber>()};
   }
 
  private:

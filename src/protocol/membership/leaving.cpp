@@ -33,6 +33,11 @@ std::optional<RecordChange> Leaving::next_step() const {
                           [](const Latch<Permit>& permit) { return permit.load().hosted; }) ||
       refusal_of(record_.current(), removal))
     return std::nullopt;
+  // A worker's first version is in no set yet.
+  const auto is_handing_over = [&](const RecordedWorker& worker) {
+    return context_.stays.is_handing_over_state(worker.id);
+  };
+  if (std::ranges::any_of(record_.current().workers, is_handing_over)) return std::nullopt;
   return removal;
 }
 

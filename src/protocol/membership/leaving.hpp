@@ -15,7 +15,11 @@ class Leaving {
   Leaving(Context& context, RecordService& record, const MachineEntry& self);
 
   // Whether the operator wants it to leave.
-  void set_ordered(bool is_ordered) { is_ordered_ = is_ordered; }
+  void set_ordered(bool is_ordered) {
+    // The order was judged just now, and a message may come at any time.
+    if (is_ordered && !is_ordered_ && step_at_ != kEndOfTime) step_at_ = 0;
+    is_ordered_ = is_ordered;
+  }
   void tick();
 
  private:

@@ -22,10 +22,12 @@ void Leveller::tick() {
   const FleetRecord& record = record_.current();
   const RecordedMachine* self = record.machines.find(context_.self);
   const Level newest = context_.tuning.record.levels.newest;
-  if (self == nullptr || std::max(self->newest_level, record.level) == newest ||
+  if (self == nullptr ||
+      (std::max(self->newest_level, record.level) == newest && !self->owes_level) ||
       std::exchange(is_declaring_, true))
     return;
-  record_.propose(DeclareLevel{context_.self, newest}, context_.now + 2 * kSecond,
+  record_.propose(DeclareLevel{context_.self, newest, record.levels_asked},
+                  context_.now + 2 * kSecond,
                   [this](const ChangeOutcome&) { is_declaring_ = false; });
 }
 

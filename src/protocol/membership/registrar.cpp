@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "fleet/namesakes.hpp"
 #include "ipc/desks.hpp"
+#include "protocol/membership/boot_room.hpp"
+#include "protocol/membership/restoring.hpp"
 #include "protocol/membership/rulings.hpp"
 
 namespace hearsay {
@@ -15,6 +18,13 @@ void give_ruling(ApplicationPlace& place, std::uint64_t checksum, const Result<>
   place.answered.store(checksum);
 }
 
+Time posted_at(const ApplicationForm& form) { return form.until - ApplicationBoard::kLease; }
+
+bool is_meant(const RecordedWorker* worker, const ApplicationForm& form) {
+  return worker != nullptr && !worker->retired &&
+         (form.worker == ApplicationForm::kByName || form.worker == worker->public_id());
+}
+
 }  // namespace
 
 Result<> Registrar::open() {
@@ -25,8 +35,11 @@ Result<> Registrar::open() {
 }
 
 Result<> Registrar::check_room() const {
-  const std::size_t workers = record_.current().machines.find(context_.self)->workers;
-  return check_running(context_.census, workers + arrivals_ + 1, context_.plan.geometry);
+  const std::size_t workers =
+      record_.current().machines.find(context_.self)->workers + arrivals_ + 1;
+  return check_running(context_.census, workers, context_.plan.geometry).and_then([&] {
+    return check_boot_room(context_.fleet, context_.self, workers);
+  });
 }
 
 Registrar::Step Registrar::add(const ApplicationForm& form) const {
@@ -36,6 +49,7 @@ Registrar::Step Registrar::add(const ApplicationForm& form) const {
                       .machine = context_.self,
                       .group = GroupName(form.group.text())},
                      true};
+  addition.worker.edits = first_edits(record.entry / kLineageSpan, record.lineage);
   const ViewHeader& view = *context_.view.header;
   for (const Latch<Permit>& permit : std::span(view.permits).first(view.residents.load())) {
     const RecordedWorker* last = record.workers.find(WorkerId{permit.load().worker});
@@ -49,55 +63,66 @@ Registrar::Step Registrar::add(const ApplicationForm& form) const {
   return check_room().map([&] { return std::optional<RecordChange>(std::move(addition)); });
 }
 
-// Its incarnations can count no further move. It is removed, as after an absence, to be added anew.
-Registrar::Step Registrar::give_up_id(const RecordedWorker& worker) const {
-  if (worker.set.term != 0) {
-    return fail(Errc::bad_config,
-                fmt::format("its id has no moves left: fetch its state, run `hearsay fleet retire "
-                            "worker {}`, join, and publish that state",
-                            worker.name));
-  }
-  return add({.name = FixedText<64>(worker.name)}).map([&](const auto&) {
-    return std::optional<RecordChange>(RetireWorker{worker.id, worker.revision, 0});
-  });
+Result<> Registrar::check_warrant(const ApplicationForm& form, std::string_view deed) const {
+  if (context_.fleet.access.worker_group.empty() || context_.host.has_warrant(form.warrant()))
+    return {};
+  return fail(Errc::io, fmt::format("only the agent's user and root may {}", deed));
 }
 
-Registrar::Step Registrar::move(const RecordedWorker& worker, bool takes_over) const {
+Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationForm& form) const {
   const FleetRecord& record = record_.current();
   const RecordedMachine& home =
       *record.machines.find(record.is_held(worker) ? *worker.held_by : worker.machine);
+  const bool takes_over = form.wish == ApplicationForm::Wish::take_over;
   const bool is_heard = home.id == context_.self || roster_.is_reachable(home.id);
-  if (!takes_over && !home.written_off) {
-    if (!is_heard) {
-      return fail(Errc::no_agent,
-                  fmt::format("it may still be open on machine {}, which is unheard: reconnect "
-                              "that, or once it is off, open with take_over",
-                              home.name));
-    }
-    const Life life = worker.id < context_.columns ? context_.view.life(worker.id) : Life();
+  const Life life = worker.id < context_.columns ? context_.view.life(worker.id) : Life();
+  if (!home.written_off && !is_heard && !takes_over) {
+    return fail(Errc::no_agent,
+                fmt::format("it may still be open on machine {}, which is unheard: reconnect "
+                            "that, or once it is off, open with take_over",
+                            home.name));
+  }
+  if (!home.written_off && is_heard) {
     const bool has_started =
         life.incarnation != 0 && !context_.stays.is_over(worker.id, life.incarnation);
-    if (has_started ? life.phase == Phase::running : worker.revision > old_entry_)
+    const bool runs =
+        has_started ? life.phase == Phase::running : !takes_over && worker.revision > old_entry_;
+    // A worker or a machine that has just died, or been cut off, still counts as heard.
+    const Time heard_for = roster_.heard_at(home.id) + roster_.transit(home.id) - posted_at(form);
+    if (runs && (!takes_over || heard_for > ApplicationBoard::kRulingTime / 2))
       return fail(Errc::name_in_use, "it is already running on machine " + home.name);
+    if (runs || heard_for < 0)
+      return fail(Errc::timed_out, "it may still be open on machine " + home.name);
   }
-  if (worker.moves == kMaxMoves && worker.joined) return give_up_id(worker);
-  EditWorker edit{worker.revision, worker.as_listed(), takes_over};
+  if (!worker.joined && is_heard) {
+    const Result<> allowed =
+        check_warrant(form, "move a fleet file's worker from a machine that is heard");
+    if (!allowed) return fail(allowed.error());
+  }
+  EditWorker edit{worker.revision, worker.as_listed(), takes_over && !is_heard};
   edit.worker.machine = context_.self;
-  ++edit.worker.moves;
+  // A recovery may have lost an era that it has run in.
+  edit.worker.moves = moves_after(worker.moves, era_of(life.incarnation));
   return check_room().map([&] { return std::optional<RecordChange>(std::move(edit)); });
 }
 
-Result<> Registrar::check_is_current(const RecordedWorker* worker, Incarnation incarnation) const {
-  const bool is_here = worker != nullptr && !worker->retired && worker->machine == context_.self;
+Result<> Registrar::check_is_current(const RecordedWorker* worker,
+                                     const ApplicationForm& form) const {
+  const bool is_here = is_meant(worker, form) && worker->machine == context_.self;
   const Latch<Permit>* permit = is_here ? context_.view.permit(worker->id) : nullptr;
-  if (permit != nullptr && permit->load().incarnation == incarnation) return {};
+  if (permit != nullptr && permit->load().incarnation == form.incarnation) return {};
   return fail(Errc::evicted, "it has moved, retired or started again");
 }
 
-Registrar::Step Registrar::retire(const RecordedWorker* worker, Incarnation incarnation) const {
-  if (worker == nullptr || worker->retired) return std::nullopt;
-  if (const Result<> current = check_is_current(worker, incarnation); !current)
+Registrar::Step Registrar::retire(const RecordedWorker* worker, const ApplicationForm& form) const {
+  if (!is_meant(worker, form)) return std::nullopt;
+  if (const Result<> current = check_is_current(worker, form); !current)
     return fail(current.error());
+  // Otherwise a take-over during any outage of its machine would be a way to delete its state.
+  if (!worker->joined && worker->moves != 0) {
+    const Result<> allowed = check_warrant(form, "retire a fleet file's worker that has moved");
+    if (!allowed) return fail(allowed.error());
+  }
   return RetireWorker{worker->id, worker->revision, worker->set.term};
 }
 
@@ -117,14 +142,42 @@ Registrar::Step Registrar::enter_group(const RecordedWorker* worker,
 }
 
 Registrar::Step Registrar::leave_group(const RecordedWorker* worker,
-                                       Incarnation incarnation) const {
-  if (const Result<> current = check_is_current(worker, incarnation); !current)
+                                       const ApplicationForm& form) const {
+  if (const Result<> current = check_is_current(worker, form); !current)
     return fail(current.error());
   if (worker->group.empty()) return fail(Errc::invalid_argument, "it is in none");
-  if (worker->drainer == incarnation) return std::nullopt;
+  if (worker->drainer == form.incarnation) return std::nullopt;
   EditWorker edit{worker->revision, worker->as_listed()};
-  edit.worker.drainer = incarnation;
+  edit.worker.drainer = form.incarnation;
   return edit;
+}
+
+Registrar::Step Registrar::give_up_room(const RecordedWorker* worker,
+                                        const ApplicationForm& form) const {
+  if (!check_is_current(worker, form)) return std::nullopt;
+  return hand_back(record_.current(), *worker, form.group.text());
+}
+
+Registrar::Step Registrar::expect_absence() {
+  constexpr Time kLongestStop = 120 * kSecond;
+  if (!record_.is_named()) return fail(Errc::no_agent, "this machine has yet to be admitted");
+  const RecordedMachine& self = *record_.current().machines.find(context_.self);
+  stops_by_ = context_.now + kLongestStop;
+  if (self.may_stay_away) return std::nullopt;
+  return ExpectAbsence{{self.id, self.admitted}, true};
+}
+
+// The machine has come back, or was not stopped after all.
+void Registrar::end_absence() {
+  const RecordedMachine* self = record_.current().machines.find(context_.self);
+  if (context_.now < stops_by_ || !record_.is_named() || !self->may_stay_away) return;
+  stops_by_ = context_.now + ApplicationBoard::kRulingTime;
+  record_.propose(ExpectAbsence{{self->id, self->admitted}, false}, stops_by_, {});
+}
+
+bool Registrar::only_sends(WorkerId worker) const {
+  const Result<std::byte*> memory = context_.host.map_mailbox(worker, sizeof(MailboxHeader));
+  return memory && Mailbox(*memory, context_.plan.geometry).header->only_sends.load() != 0;
 }
 
 // A worker is back in its group once it has started again. Its `open` does not ask for that: a
@@ -136,7 +189,7 @@ void Registrar::end_drains() {
     const Permit permit = latch.load();
     const RecordedWorker* worker = record_.current().workers.find(WorkerId{permit.worker});
     if (permit.phase != Phase::running || worker == nullptr || worker->retired ||
-        worker->drainer == 0 || worker->drainer >= permit.incarnation)
+        worker->drainer == 0 || worker->drainer >= permit.incarnation || only_sends(worker->id))
       continue;
     EditWorker edit{worker->revision, worker->as_listed()};
     edit.worker.drainer = 0;
@@ -146,8 +199,17 @@ void Registrar::end_drains() {
   }
 }
 
-// One that is unheard may have gone back to its earlier release.
-Registrar::Step Registrar::finalize() const {
+void Registrar::ask_levels() {
+  if (std::exchange(is_asking_levels_, true)) return;
+  record_.propose(AskLevels(), context_.now + 5 * kSecond,
+                  [this, at = context_.now](const ChangeOutcome& outcome) {
+                    is_asking_levels_ = false;
+                    if (outcome.kind == ChangeOutcome::Kind::made) levels_asked_at_ = at;
+                  });
+}
+
+// What a machine said before the command began counts for nothing: it may have gone back since.
+Registrar::Step Registrar::finalize(Time began) {
   const FleetRecord& record = record_.current();
   const auto is_ahead = [&](const RecordedMachine& one) {
     return !one.retired && one.newest_level > record.level;
@@ -160,19 +222,44 @@ Registrar::Step Registrar::finalize() const {
       return fail(Errc::no_agent,
                   "machine " + machine.name + " is unheard: start it, or retire it");
   }
-  return RaiseLevel{static_cast<Level>(record.level + 1)};
+  if (levels_asked_at_ < began) {
+    ask_levels();
+    return fail(ruling_on({}).error());
+  }
+  const RaiseLevel raise{static_cast<Level>(record.level + 1)};
+  if (const std::optional<ChangeRefusal> refusal = refusal_of(record, raise))
+    return fail(ruling_on({.kind = ChangeOutcome::Kind::refused, .refusal = *refusal}).error());
+  return raise;
 }
 
-Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
+Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   using Wish = ApplicationForm::Wish;
   if (form.wish > ApplicationForm::kLastWish)
     return fail(Errc::incompatible, "the agent is older than this library: upgrade it");
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
-  if (form.wish == Wish::finalize) return finalize();
+  if (form.wish == Wish::finalize)
+    return check_warrant(form, "finalize").and_then([&] { return finalize(form.began); });
+  if (form.wish == Wish::discard) {
+    return check_warrant(form, "discard saved state")
+        .and_then([&] { return retirements_.discard_unclaimed(); })
+        .map([] { return std::optional<RecordChange>(); });
+  }
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
-  if (form.wish == Wish::retire) return retire(worker, form.incarnation);
-  if (form.wish == Wish::leave_group) return leave_group(worker, form.incarnation);
+  if (form.wish == Wish::expect_absence)
+    return check_warrant(form, "announce a stop").and_then([&] { return expect_absence(); });
+  if (form.wish == Wish::recognise) {
+    if (worker == nullptr) return fail(Errc::unknown_worker);
+    return check_was(record_.current(), *worker, form.worker, form.incarnation).map([] {
+      return std::optional<RecordChange>();
+    });
+  }
+  if (form.wish == Wish::hand_back)
+    return check_warrant(form, "hand a worker back").and_then([&] {
+      return give_up_room(worker, form);
+    });
+  if (form.wish == Wish::retire) return retire(worker, form);
+  if (form.wish == Wish::leave_group) return leave_group(worker, form);
   if (form.wish == Wish::enter_group) return enter_group(worker, form.group.text());
   const RecordedMachine* self = record_.current().machines.find(context_.self);
   if (self == nullptr) return fail(Errc::no_agent, "the fleet has not yet taken up this machine");
@@ -181,41 +268,50 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) const {
   if (worker->retired)
     return fail(Errc::unknown_worker, "it is retired, and a fleet file's names are not reused");
   if (worker->machine == context_.self) return std::nullopt;
-  return move(*worker, form.wish == Wish::take_over);
+  return move(*worker, form);
 }
 
-void Registrar::ask_again(const ApplicationPlace& place) {
-  taken_[static_cast<std::size_t>(&place - board_->places.data())] = 0;
-  --posted_;
+// Until the next is decided, an entry may be on the disks only as votes. After a power loss, those
+// come back into force only with every witness.
+void Registrar::grant_once_lasting(EntryNumber entry, Time deadline, const Rule& rule) {
+  if (entry <= 1 || record_.current().entry > entry) return rule({});
+  record_.propose(NoChange(), deadline,
+                  [rule](const ChangeOutcome& outcome) { rule(ruling_on(outcome)); });
 }
 
-void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form) {
-  const auto rule = [this, &place, checksum = form.checksum()](const Result<>& ruling) {
+// For a form that is fulfilled already, as by an earlier one whose ruling came too late.
+EntryNumber Registrar::entry_that_fulfils(const ApplicationForm& form) const {
+  if (form.wish == ApplicationForm::Wish::recognise) return 0;
+  if (form.wish == ApplicationForm::Wish::finalize)
+    return levels_asked_at_ >= form.began ? record_.current().entry : 0;
+  const RecordedWorker* worker = record_.current().workers.find(form.name.text());
+  return worker != nullptr ? worker->revision : 0;
+}
+
+void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, Step step) {
+  const Rule rule = [this, &place, checksum = form.checksum()](const Result<>& ruling) {
     give_ruling(place, checksum, ruling);
     context_.host.wake_desks();
   };
-  Step step = step_for(form);
-  if (!step || !*step) return rule(step.map([](const auto&) {}));
-  if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const Time deadline = context_.now + ApplicationBoard::kRulingTime;
-  if (form.wish == ApplicationForm::Wish::retire) {
-    if (!retirements_.begin(
-            *record_.current().workers.find(form.name.text()), deadline,
-            [this, form](const RecordedWorker& worker, Stamp) {
-              return retire(&worker, form.incarnation).has_value();
-            },
-            [rule](const ChangeOutcome& outcome) { rule(ruling_on(outcome)); }))
-      rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
-    return;
-  }
+  if (!step) return rule(fail(step.error()));
+  if (!*step) return grant_once_lasting(entry_that_fulfils(form), deadline, rule);
+  if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const std::size_t arrives = form.wish <= ApplicationForm::Wish::take_over ? 1 : 0;
   arrivals_ += arrives;
-  const bool has_next_step = std::holds_alternative<RetireWorker>(**step);
-  record_.propose(std::move(**step), deadline, [=, this, &place](const ChangeOutcome& outcome) {
+  const auto done = [=, this](const ChangeOutcome& outcome) {
     arrivals_ -= arrives;
-    if (has_next_step && ruling_on(outcome)) return ask_again(place);
-    rule(ruling_on(outcome));
-  });
+    if (outcome.kind != ChangeOutcome::Kind::made) return rule(ruling_on(outcome));
+    grant_once_lasting(record_.current().entry, deadline, rule);
+  };
+  if (form.wish != ApplicationForm::Wish::retire)
+    return record_.propose(std::move(**step), deadline, done);
+  const auto is_still_wished = [this, form](const RecordedWorker& worker, const auto&) {
+    return retire(&worker, form).has_value();
+  };
+  if (!retirements_.begin(*record_.current().workers.find(form.name.text()), deadline,
+                          is_still_wished, done))
+    rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
 }
 
 void Registrar::update() {
@@ -223,15 +319,27 @@ void Registrar::update() {
     sampled_at_ = context_.now;
     old_entry_ = std::exchange(sampled_entry_, record_.current().entry);
     end_drains();
+    end_absence();
   }
-  if (const std::uint64_t posted = board_->posted.load(); std::exchange(posted_, posted) == posted)
-    return;
+  const std::uint64_t posted = board_->posted.load();
+  if (!std::exchange(is_any_put_off_, false) && posted_ == posted) return;
+  posted_ = posted;
   for (std::size_t index = 0; index < taken_.size(); ++index) {
     ApplicationPlace& place = board_->places[index];
     const std::uint64_t asked = place.asked.load();
     if (std::exchange(taken_[index], asked) == asked || place.answered.load() == asked) continue;
     const ApplicationForm form = place.form;
-    if (form.checksum() == asked && context_.now < form.until) take_up(place, form);
+    if (form.checksum() != asked || context_.now >= form.until) continue;
+    Step step = step_for(form);
+    if (!step && step.error().code == Errc::timed_out) {
+      if (std::abs(context_.now - posted_at(form)) < ApplicationBoard::kRulingTime) {
+        taken_[index] = 0;
+        is_any_put_off_ = true;
+        continue;
+      }
+      step.error().code = Errc::no_agent;
+    }
+    take_up(place, form, std::move(step));
   }
 }
 

@@ -1,7 +1,7 @@
 // Rules on what this machine's processes apply for: that a worker join here, or retire.
 //
-// A join never evicts a worker that is heard to run elsewhere, and moves none that its machine
-// could not release, unless it takes over. So one that is refused has changed nothing.
+// No join evicts a worker that is heard to run elsewhere. Unless it takes over, it moves none that
+// its machine could not release. So one that is refused has changed nothing.
 #pragma once
 
 #include "ipc/applications.hpp"
@@ -21,21 +21,28 @@ class Registrar {
   void update();
 
  private:
-  // Nothing if the record is already as the form wishes.
+  // Nothing if the record is already as the form wishes. `timed_out` if it is too soon to say.
   using Step = Result<std::optional<RecordChange>>;
+  using Rule = std::function<void(const Result<>&)>;
 
-  void take_up(ApplicationPlace& place, const ApplicationForm& form);
-  void ask_again(const ApplicationPlace& place);
-  [[nodiscard]] Step step_for(const ApplicationForm& form) const;
+  void grant_once_lasting(EntryNumber entry, Time deadline, const Rule& rule);
+  [[nodiscard]] EntryNumber entry_that_fulfils(const ApplicationForm& form) const;
+  void take_up(ApplicationPlace& place, const ApplicationForm& form, Step step);
+  [[nodiscard]] Step step_for(const ApplicationForm& form);
   [[nodiscard]] Step add(const ApplicationForm& form) const;
-  [[nodiscard]] Step give_up_id(const RecordedWorker& worker) const;
-  [[nodiscard]] Step move(const RecordedWorker& worker, bool takes_over) const;
-  [[nodiscard]] Step retire(const RecordedWorker* worker, Incarnation incarnation) const;
+  [[nodiscard]] Step move(const RecordedWorker& worker, const ApplicationForm& form) const;
+  [[nodiscard]] Step retire(const RecordedWorker* worker, const ApplicationForm& form) const;
   [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
-  [[nodiscard]] Step leave_group(const RecordedWorker* worker, Incarnation incarnation) const;
-  [[nodiscard]] Step finalize() const;
+  [[nodiscard]] Step leave_group(const RecordedWorker* worker, const ApplicationForm& form) const;
+  [[nodiscard]] Step finalize(Time began);
+  void ask_levels();
   [[nodiscard]] Result<> check_is_current(const RecordedWorker* worker,
-                                          Incarnation incarnation) const;
+                                          const ApplicationForm& form) const;
+  [[nodiscard]] Result<> check_warrant(const ApplicationForm& form, std::string_view deed) const;
+  [[nodiscard]] bool only_sends(WorkerId worker) const;
+  [[nodiscard]] Step give_up_room(const RecordedWorker* worker, const ApplicationForm& form) const;
+  [[nodiscard]] Step expect_absence();
+  void end_absence();
   void end_drains();
   [[nodiscard]] Result<> check_room() const;
 
@@ -52,6 +59,10 @@ class Registrar {
   EntryNumber old_entry_ = 0;
   EntryNumber sampled_entry_ = 0;
   Time sampled_at_ = kLongAgo;
+  Time stops_by_ = kLongAgo;         // Until then, its word that it may stay away stands.
+  Time levels_asked_at_ = kLongAgo;  // When it proposed the last `AskLevels` that was made.
+  bool is_any_put_off_ = false;
+  bool is_asking_levels_ = false;
 };
 
 }  // namespace hearsay

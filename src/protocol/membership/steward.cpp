@@ -14,19 +14,45 @@ void insert_by_id(std::vector<Entry>& entries, const Entry& entry) {
   entries.insert(std::ranges::lower_bound(entries, entry.id, {}, &Entry::id), entry);
 }
 
-// Tells clients of the workers that the record has beyond the fleet in force, and of those that
-// neither has any more.
+bool lags_behind(const WorkerEntry* in_force, const WorkerEntry& recorded) {
+  if (in_force == nullptr || in_force->retired) return !recorded.retired;
+  return recorded.retired || in_force->reuses != recorded.reuses ||
+         in_force->moves < recorded.moves;
+}
+
+// Tells clients of the columns in which the fleet in force is behind the record, and of the workers
+// that neither has any more.
 void mark_differences(const View& view, const Fleet& in_force, const FleetRecord& record) {
-  std::array<std::uint64_t, blocks_for(kMaxWorkers)> recorded{};
+  std::array<std::uint64_t, blocks_for(kMaxWorkers)> behind{};
   std::array<std::uint64_t, blocks_for(kMaxWorkers)> listed{};
-  for (const WorkerEntry& worker : record.workers)
-    recorded[worker.id / kBlockCells] |= worker.retired ? 0 : bit_of(worker.id);
+  for (const WorkerEntry& worker : record.workers) {
+    if (lags_behind(in_force.worker(worker.id), worker))
+      behind[worker.id / kBlockCells] |= bit_of(worker.id);
+  }
   for (const WorkerEntry& worker : in_force.workers)
     listed[worker.id / kBlockCells] |= bit_of(worker.id);
   for (std::size_t block = 0; block < listed.size(); ++block) {
-    view.header->left_out[block].store(recorded[block] & ~listed[block]);
+    view.header->left_out[block].store(behind[block]);
     view.header->members[block].fetch_and(listed[block]);
   }
+}
+
+// Leaves out what takes most room: further blocks of columns, and newcomers to this machine.
+Fleet without_growth(Fleet wanted, const Fleet& in_force, MachineId self) {
+  const std::size_t blocks = std::max<std::size_t>(blocks_for(columns_of(in_force)), 1);
+  std::vector<WorkerEntry> workers;
+  for (WorkerEntry& worker : wanted.workers) {
+    if (worker.id >= blocks * kBlockCells) break;
+    const WorkerEntry* old = in_force.worker(worker.id);
+    const bool was_here = old != nullptr && !old->retired && old->machine == self;
+    if (worker.machine != self || worker.retired || was_here) {
+      workers.push_back(std::move(worker));
+    } else if (old != nullptr) {
+      workers.push_back(*old);
+    }
+  }
+  wanted.workers = std::move(workers);
+  return wanted;
 }
 
 // Whether the run folder may have anything under an id that `next` gives to another name.
@@ -48,13 +74,28 @@ void prefer_listed_addresses(MachineEntry& machine, const Fleet& file) {
     machine.take_addresses_of(*listed);
 }
 
+// Whether a machine that has lost its disk would take these one or two for the whole fleet.
+bool states_small_fleet(const Fleet& file) {
+  return !file.is_joinable() && file.machines_in_service() < kSetSize &&
+         std::ranges::any_of(file.machines, &MachineEntry::witness);
+}
+
+Result<> check_lists_all(const Fleet& file, const Fleet& in_force) {
+  for (const MachineEntry& machine : in_force.machines) {
+    if (machine.retired || file.machine(machine.id) != nullptr) continue;
+    return fail(Errc::bad_config, "a file of one or two machines that lacks " + machine.name +
+                                      " needs `joinable = true` under [settings]");
+  }
+  return {};
+}
+
 }  // namespace
 
 Fleet members_of(const FleetRecord& record) {
   Fleet fleet{.machines = {record.machines.begin(), record.machines.end()},
               .workers = {record.workers.begin(), record.workers.end()}};
   for (MachineEntry& machine : fleet.machines)
-    machine.witness = record.witnesses.contains(machine.id);
+    machine.marked = std::exchange(machine.witness, record.witnesses.contains(machine.id));
   return fleet;
 }
 
@@ -94,9 +135,10 @@ bool Steward::is_record_usable() const {
 }
 
 // Nothing is proposed that this machine, or one that gains workers, would have no room for.
-Result<std::vector<RecordChange>> Steward::check(const Fleet& file) const {
+Result<std::vector<RecordChange>> Steward::check(const Fleet& file,
+                                                 const HandEdits& by_hand) const {
   const FleetRecord& record = record_.current();
-  Result<FileChanges> asked = changes_for(file, record, context_.self);
+  Result<FileChanges> asked = changes_for(file, record, context_.self, by_hand);
   if (!asked) return fail(asked.error());
   if (asked->changes.empty()) return {};
   const Fleet next = with_members(file, members_of(asked->result), context_.self);
@@ -113,8 +155,12 @@ Result<std::vector<RecordChange>> Steward::check(const Fleet& file) const {
 }
 
 void Steward::note_first_listed() {
+  context_.is_joinable = file_.is_joinable();
   context_.first_listed.clear();
+  context_.given_up.clear();
+  const bool is_small = states_small_fleet(file_);
   for (const MachineEntry& machine : file_.machines) {
+    if (is_small && machine.written_off) context_.given_up.push_back(machine.id);
     if (!machine.retired && context_.first_listed.size() < kSetSize)
       context_.first_listed.push_back(machine.id);
   }
@@ -125,12 +171,17 @@ Result<> Steward::take_file(Fleet file) {
   Result<> taken =
       is_before_record() ? check_successor(in_force, file) : check_same_setup(in_force, file);
   if (taken) taken = check_same_names(in_force, file, Age::any);
-  if (taken && is_record_usable()) taken = check(file).map([](const auto&) {});
+  if (taken && states_small_fleet(file) && !states_small_fleet(file_))
+    taken = check_lists_all(file, in_force);
+  HandEdits by_hand = by_hand_;
+  by_hand.follow(file_, file, record_.current());
+  if (taken && is_record_usable()) taken = check(file, by_hand).map([](const auto&) {});
   if (taken)
     taken =
         in_force_.replace(is_before_record() ? file : with_members(file, in_force, context_.self));
   if (!taken) return taken;
   file_ = std::move(file);
+  by_hand_ = std::move(by_hand);
   note_first_listed();
   list_moves();
   is_pending_ = true;
@@ -143,11 +194,11 @@ Result<> Steward::take_file(Fleet file) {
 }
 
 void Steward::list_moves() {
-  ListedMoves::Moves moves;
+  ListedMoves::List moves;
   for (const WorkerEntry& worker : file_.workers) {
     const WorkerEntry* recorded = record_.current().workers.find(worker.id);
     if (worker.moves > (recorded != nullptr ? recorded->moves : 0))
-      moves.push_back({worker.id, static_cast<std::uint16_t>(worker.moves)});
+      moves.push_back({worker.id, worker.moves});
   }
   context_.stays.listed.set(context_.self, std::move(moves));
 }
@@ -165,8 +216,8 @@ Fleet Steward::wanted_fleet() const {
   const auto has_opened_here = [&](const WorkerEntry& worker) {
     if (worker.machine != context_.self) return false;
     const Latch<Permit>* permit = context_.view.permit(worker.id);
-    const Incarnation last = permit != nullptr ? permit->load().incarnation : 0;
-    return last != 0 && last >> kMovesShift == worker.moves;
+    const Permit last = permit != nullptr ? permit->load() : Permit();
+    return last.incarnation != 0 && last.stay == worker.moves;
   };
   for (const WorkerEntry& worker : file_.workers) {
     // Clients may have been told of it already.
@@ -205,7 +256,7 @@ bool Steward::follow_entry(const RecordNews& news) {
   };
   for (const MachineId id : machines) {
     MachineEntry machine = record.machines.find(id)->as_listed();
-    machine.witness = record.witnesses.contains(id);
+    machine.marked = std::exchange(machine.witness, record.witnesses.contains(id));
     prefer_listed_addresses(machine, file_);
     add(amendment.machines, machine, in_force.machine(id));
   }
@@ -242,6 +293,11 @@ void Steward::follow_record() {
   const Result<> done =
       is_first || fleet != context_.fleet ? in_force_.replace(std::move(fleet)) : Result<>();
   context_.has_record = done || !is_first;
+  // Otherwise one entry that does not fit would keep out all later ones.
+  if (!done && !is_first) {
+    Fleet part = without_growth(wanted_fleet(), context_.fleet, context_.self);
+    if (part != context_.fleet) std::ignore = in_force_.replace(std::move(part));
+  }
   mark_differences(context_.view, context_.fleet, record_.current());
   const Time retry_at = done ? kEndOfTime : context_.now + kRetryAfter;
   if (std::exchange(retry_at_, retry_at) != kEndOfTime || done) return;
@@ -252,28 +308,57 @@ void Steward::follow_record() {
           done.error().message());
 }
 
+// One or two witnesses that lose their disks have only their files to show that the fleet grew.
+bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) const {
+  const MachineList& witnesses = record_.current().witnesses;
+  return witnesses.size() < kSetSize && !witnesses.contains(context_.self) &&
+         std::ranges::any_of(changes, [](const RecordChange& change) {
+           return std::holds_alternative<AddMachine>(change);
+         });
+}
+
 void Steward::review_file() {
   review_at_ = kEndOfTime;
-  Result<std::vector<RecordChange>> changes = check(file_);
+  Result<std::vector<RecordChange>> changes = check(file_, by_hand_);
+  if (changes && must_leave_to_witnesses(*changes)) {
+    review_at_ = context_.now + kRetryAfter / 8;
+    if (context_.now < explain_at_) return;
+    explain_at_ = context_.now + 60 * kSecond;
+    return context_.host.log(LogLevel::info,
+                             "a fleet of one or two machines grows only by a file on one of those");
+  }
   if (changes && (!changes->empty() || proposals_ != 0)) {
     // Whatever comes of these, the next review finds it in the record.
     for (RecordChange& change : *changes) {
       ++proposals_;
-      record_.propose(std::move(change), context_.now + kProposeFor, [this](const auto& outcome) {
-        const bool is_made = outcome.kind == ChangeOutcome::Kind::made;
-        const bool is_stuck = outcome.kind == ChangeOutcome::Kind::refused &&
-                              outcome.refusal.cause != ChangeRefusal::Cause::outdated &&
-                              outcome.refusal.cause != ChangeRefusal::Cause::taken;
-        if (--proposals_ == 0)
-          review_at_ = context_.now + (is_made ? 0 : is_stuck ? kRetryAfter : kTick);
-        if (is_made || outcome.refusal.cause == ChangeRefusal::Cause::outdated) return;
-        explain_delay(outcome);
-      });
+      const HandEdits::Line line = HandEdits::line_of(change);
+      record_.propose(
+          std::move(change), context_.now + kProposeFor, [this, line](const auto& outcome) {
+            const bool is_made = outcome.kind == ChangeOutcome::Kind::made;
+            if (is_made) by_hand_.note_made(line);
+            const bool is_stuck = outcome.kind == ChangeOutcome::Kind::refused &&
+                                  outcome.refusal.cause != ChangeRefusal::Cause::outdated &&
+                                  outcome.refusal.cause != ChangeRefusal::Cause::taken;
+            if (--proposals_ == 0)
+              review_at_ = context_.now + (is_made ? 0 : is_stuck ? kRetryAfter : kTick);
+            if (is_made || outcome.refusal.cause == ChangeRefusal::Cause::outdated) return;
+            explain_delay(outcome);
+          });
     }
     return;
   }
   is_pending_ = false;
   has_refused_ = !changes;
+  if (changes) by_hand_.note_all_made();
+  if (const std::string entry = changes ? first_uncounted_edit(file_, record_.current()) : "";
+      !entry.empty())
+    context_.warn("the fleet record differs from this file about " + entry +
+                  ", and stays as it is: to change it, raise its `edits`");
+  // An agent that starts with such a file cannot refuse it.
+  if (const Result<> listed = check_lists_all(file_, context_.fleet);
+      !listed && states_small_fleet(file_))
+    context_.warn(listed.error().detail +
+                  ", or a backup of this machine can pass for the whole fleet");
   file_.workers = std::vector<WorkerEntry>();
   list_moves();
   if (changes) return is_reload_ ? note_taken_up() : void();

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "protocol/membership/fleet_in_force.hpp"
+#include "protocol/membership/hand_edits.hpp"
 #include "protocol/record/record_service.hpp"
 
 namespace hearsay {
@@ -31,11 +32,13 @@ class Steward {
  private:
   [[nodiscard]] bool is_before_record() const;
   [[nodiscard]] bool is_record_usable() const;
-  [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file) const;
+  [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file,
+                                                        const HandEdits& by_hand) const;
   [[nodiscard]] Fleet wanted_fleet() const;
   [[nodiscard]] bool follow_entry(const RecordNews& news);
   void note_first_listed();
   void follow_record();
+  [[nodiscard]] bool must_leave_to_witnesses(const std::vector<RecordChange>& changes) const;
   void review_file();
   void list_moves();
   void note_taken_up();
@@ -46,6 +49,7 @@ class Steward {
   FleetInForce in_force_;
   Fleet file_;              // Without workers once it is judged.
   bool is_pending_ = true;  // It is not yet judged.
+  HandEdits by_hand_{file_};
   bool is_reload_ = false;
   bool has_refused_ = false;
   std::size_t proposals_ = 0;  // Those under way.

@@ -24,8 +24,16 @@ std::vector<FateRun> fates_after(Port& receiver, WorkerId sender, Mark settled, 
       has_ended || !receiver.is_reading() ? reading.mark : receiver.inbox.handed_over(sender);
   std::vector<FateRange> gaps = receiver.gaps.after(sender, settled, kMostRuns / 2);
   const bool is_all = gaps.size() < kMostRuns / 2;
+  if (const Unlogged unlogged = contact.drops.unlogged.load();
+      unlogged.through > settled && (is_all || unlogged.after() <= gaps.back().after)) {
+    gaps.insert(std::ranges::lower_bound(gaps, unlogged.after(), {}, &FateRange::after),
+                {unlogged.after(), unlogged.through, sender, Fate::unknown});
+  }
   // What was left unsettled may span messages that were dropped, and those keep their fate.
-  Mark unknown_through = contact.drops.unlogged.load();
+  Mark unknown_through;
+  const bool is_final = has_ended || receiver.is_past(reading);
+  const ConfirmedRuns::List out_of_turn =
+      receiver.mailbox.confirmed_ahead(sender, settled, is_final ? reading.mark : Mark{});
   std::erase_if(gaps, [&](const FateRange& gap) { return gap.after >= read; });
   for (FateRange& gap : gaps) gap.through = std::min(gap.through, read);
   if (is_all && dropped > read) gaps.push_back({read, dropped, sender, Fate::not_delivered});
@@ -38,14 +46,19 @@ std::vector<FateRun> fates_after(Port& receiver, WorkerId sender, Mark settled, 
   const auto add_handed_over = [&](Mark last) {
     add(std::min(unknown_through, last), Fate::unknown);
     add(std::min(confirmed, last), Fate::delivered);
-    if (has_ended || receiver.is_past(reading)) add(std::min(reading.mark, last), Fate::unknown);
+    for (const ConfirmedRun& run : out_of_turn) {
+      add(std::min(run.after(), last), Fate::unknown);
+      add(std::min(run.through, last), Fate::delivered);
+    }
+    if (is_final) add(std::min(reading.mark, last), Fate::unknown);
     return settled >= last;
   };
   add(contact.drops.forgotten.live(), Fate::unknown);
   // Only a sender that has lost its records asks about what was read of an earlier queue.
   if (!has_ended && reading.reader < receiver.permit().binding) add(reading.mark, Fate::unknown);
   for (const FateRange& gap : gaps) {
-    if (runs.size() + 8 > kMostRuns || !add_handed_over(gap.after)) return runs;
+    if (runs.size() + 8 + 2 * out_of_turn.size() > kMostRuns || !add_handed_over(gap.after))
+      return runs;
     if (gap.fate == Fate::unknown) {
       unknown_through = std::max(unknown_through, gap.through);
     } else {
@@ -87,6 +100,8 @@ void Fates::on_asks(Session& session, Reader& in) {
       lane.out.fixed(binding);
       Mark before = accepted.mark;
       lane.out.fixed(before);
+      put_readers(lane.out, name.track,
+                  Readership::of(receiver->mailbox.contact(name.sender).read.load()), before);
       for (const FateRun& run : runs) {
         put_mark(lane.out, run.last, std::exchange(before, run.last));
         lane.out.byte(static_cast<unsigned>(run.fate));
@@ -127,6 +142,7 @@ Requester::Written Fates::write(const Request& request, Session& session) {
 void Fates::on_fates(MachineId machine, Reader& in) {
   Answer answer{.name = ChannelName::take(in), .binding = in.fixed<Binding>()};
   answer.accepted = in.fixed<Mark>();
+  answer.readers = take_readers(in, answer.name.track, answer.accepted);
   Mark highest = answer.accepted;
   for (Mark last = answer.accepted; !in.empty() && answer.runs.size() < kMostRuns;) {
     last = take_mark(in, last);
@@ -151,6 +167,7 @@ bool Fates::record(Port& sender, Answer& answer) {
   const SendState& state = channel.state;
   if (state.binding != answer.binding) return true;
   const SendState before = state;
+  sender.outbox.note_readers(receiver, answer.readers);
   // Its status may come later, and without it those that were queued would pass for unheard.
   if (answer.accepted <= state.left) channel.state.note_queued(answer.accepted);
   std::deque<FateRun>& runs = answer.runs;

@@ -76,6 +76,7 @@ class Fates final : Requester {
     ChannelName name;
     Binding binding = 0;
     Mark accepted = {};
+    Readership readers = {};
     std::deque<FateRun> runs = {};
   };
 

@@ -72,12 +72,16 @@ bool Gaps::keep(const FateRange& gap) {
 }
 
 // A sender hears of gaps by a status, asks for them, and shows by its next question that it has
-// them.
-bool Gaps::is_learning(WorkerId sender, const RoundTrip& round_trip) const {
-  const std::optional<Time> trip = round_trip(sender);
-  return trip && !have_bystanders_waited() && sender < progress_at_.size() &&
-         (wrapped_ms(context_.now) - progress_at_[sender]) * kMillisecond <
-             context_.tuning.residents.time_to_learn + 2 * *trip;
+// them. A cut or pause that ends within the timeout must cost it no outcome. But no wait helps one
+// whose earlier message the stopped reader has yet to settle.
+bool Gaps::is_learning(const FateRange& oldest, const Senders& senders) const {
+  const WorkerId sender = oldest.peer;
+  if (have_bystanders_waited() || sender >= progress_at_.size()) return false;
+  const bool can_learn = senders.is_worth_waiting_for(sender) &&
+                         mailbox_.contact(sender).confirmed.load() >= oldest.after;
+  return (wrapped_ms(context_.now) - progress_at_[sender]) * kMillisecond <
+         context_.tuning.residents.time_to_learn + 2 * senders.round_trip(sender) +
+             (can_learn ? context_.fleet.settings.delivery_timeout.count() : 0);
 }
 
 void Gaps::merge_oldest(WorkerId sender) {
@@ -88,18 +92,18 @@ void Gaps::merge_oldest(WorkerId sender) {
 
 // Frees up to `wanted` places, or gives up the gap that waits. Nobody loses a gap while it has less
 // than an equal share. Returns false if the reader must wait.
-bool Gaps::make_room(const FateRange& gap, std::size_t wanted, const RoundTrip& round_trip) {
-  const std::vector<WorkerId> senders = table_.peers();
-  if (senders.empty()) {
-    if (is_learning(gap.peer, round_trip)) return false;
+bool Gaps::make_room(const FateRange& gap, std::size_t wanted, const Senders& senders) {
+  const std::vector<WorkerId> peers = table_.peers();
+  if (peers.empty()) {
+    if (is_learning(gap, senders)) return false;
     ++context_.metrics.outcomes_merged;
     forget_through(gap.peer, gap.through);
     return true;
   }
   const std::size_t before = table_.size();
-  const std::size_t share = before / senders.size();
-  for (const WorkerId sender : senders) {
-    if (is_learning(sender, round_trip)) continue;
+  const std::size_t share = before / peers.size();
+  for (const WorkerId sender : peers) {
+    if (is_learning(table_.of(sender).front(), senders)) continue;
     while (before - table_.size() < wanted && table_.count(sender) >= share) merge_oldest(sender);
   }
   return table_.size() != before;
@@ -107,7 +111,7 @@ bool Gaps::make_room(const FateRange& gap, std::size_t wanted, const RoundTrip& 
 
 // Call while the reader is stopped. A bystander has few gaps or none, so it waits for others' sake.
 // The stops add up, since a sender that learns just often enough could otherwise cause any number.
-void Gaps::time_bystanders(WorkerId culprit, const HasUnread& has_unread) {
+void Gaps::time_bystanders(WorkerId culprit, const Senders& senders) {
   constexpr Time kLookGap = 4 * kTick;
   const Time elapsed = context_.now - looked_at_;
   if (elapsed < kLookGap) return;
@@ -117,13 +121,13 @@ void Gaps::time_bystanders(WorkerId culprit, const HasUnread& has_unread) {
       std::ranges::any_of(std::views::iota(std::size_t{0}, context_.columns), [&](std::size_t id) {
         const auto sender = static_cast<WorkerId>(id);
         return sender != culprit && mailbox_.slot(sender) != 0 && table_.count(sender) <= few &&
-               has_unread(sender);
+               senders.is_held_up(sender);
       });
   const bool goes_on = any_waits && elapsed < context_.tuning.residents.time_to_learn;
   bystanders_held_for_ = goes_on ? bystanders_held_for_ + std::min(elapsed, 2 * kLookGap) : 0;
 }
 
-bool Gaps::advance(const RoundTrip& round_trip, const HasUnread& has_unread) {
+bool Gaps::advance(const Senders& senders) {
   const Time now = context_.now;
   const Time time_to_learn = context_.tuning.residents.time_to_learn;
   const std::uint64_t end = look_at_ring();
@@ -137,10 +141,10 @@ bool Gaps::advance(const RoundTrip& round_trip, const HasUnread& has_unread) {
     }
     if (end - taken_ <= may_stay) break;
     if (merge_at_ == kEndOfTime) merge_at_ = now + time_to_learn;
-    time_bystanders(gap->peer, has_unread);
+    time_bystanders(gap->peer, senders);
     if (have_bystanders_waited()) merge_at_ = now;
     if (now < std::max(merge_at_, context_.awake_since + time_to_learn)) break;
-    if (!make_room(*gap, end - taken_ - may_stay, round_trip)) merge_at_ = now + kTick;
+    if (!make_room(*gap, end - taken_ - may_stay, senders)) merge_at_ = now + kTick;
   }
   if (taken_ == end) merge_at_ = kEndOfTime;
   return log_.taken.exchange(taken_, std::memory_order_release) != taken_;

@@ -2,8 +2,8 @@
 //
 // They come from the worker's ring, and the worker takes no letter while that is full. So a full
 // table slows the reader to the pace at which senders learn. One that has stopped learning must not
-// stop the reader, so its oldest gaps are merged into one `unknown`, which is always true. So are
-// those of one that learns, once others' messages have waited as long for it in all.
+// stop the reader for good, so its oldest gaps are merged into one `unknown`, which is always true.
+// So are those of any sender, once others' messages have waited `time_to_learn` for it in all.
 #pragma once
 
 #include "protocol/outcomes/outcome_table.hpp"
@@ -12,9 +12,11 @@ namespace hearsay {
 
 class Gaps {
  public:
-  // How long word takes to a sender's machine and back. Nothing if that is out of reach.
-  using RoundTrip = std::function<std::optional<Time>(WorkerId sender)>;
-  using HasUnread = std::function<bool(WorkerId sender)>;
+  struct Senders {
+    std::function<Time(WorkerId)> round_trip;  // Of word to its machine and back.
+    std::function<bool(WorkerId)> is_worth_waiting_for;
+    std::function<bool(WorkerId)> is_held_up;  // It has a message unread.
+  };
 
   Gaps(Context& context, const Mailbox& mailbox);
 
@@ -23,7 +25,7 @@ class Gaps {
   std::vector<FateRange> after(WorkerId sender, Mark settled, std::size_t most);
   [[nodiscard]] bool has_logged() const { return log_.written.load() != taken_; }
   // Call each turn in which it `has_logged`. Returns whether it made room in the worker's ring.
-  bool advance(const RoundTrip& round_trip, const HasUnread& has_unread);
+  bool advance(const Senders& senders);
   // The contact is about to be taken back.
   void forget(WorkerId sender) { table_.remove_through(sender, kLastMark); }
   [[nodiscard]] OutcomeTable& table() { return table_; }
@@ -38,10 +40,10 @@ class Gaps {
   bool keep(const FateRange& gap);
   void forget_through(WorkerId sender, Mark last);
   void note_progress(WorkerId sender);
-  [[nodiscard]] bool is_learning(WorkerId sender, const RoundTrip& round_trip) const;
-  bool make_room(const FateRange& gap, std::size_t wanted, const RoundTrip& round_trip);
+  [[nodiscard]] bool is_learning(const FateRange& oldest, const Senders& senders) const;
+  bool make_room(const FateRange& gap, std::size_t wanted, const Senders& senders);
   void merge_oldest(WorkerId sender);
-  void time_bystanders(WorkerId culprit, const HasUnread& has_unread);
+  void time_bystanders(WorkerId culprit, const Senders& senders);
   [[nodiscard]] bool have_bystanders_waited() const {
     return bystanders_held_for_ >= context_.tuning.residents.time_to_learn;
   }

@@ -44,6 +44,8 @@ bool Outbox::keep_fate(WorkerId receiver, Mark last, Fate fate) {
     // A new agent takes the ring to reach to where the channel's first range starts.
     publish(receiver, state);
   }
+  // A worker that looks only when something fails must empty the ring for this one.
+  if (fate != Fate::delivered) settled_some_ = failed_some_ = true;
   if (table_.add({state.settled, last, receiver, fate})) return true;
   if (!is_abandoned_ && !channel.gives_way) return false;
   // Waiting would hold the channel for ever, so the newest run takes these in.
@@ -54,6 +56,17 @@ bool Outbox::keep_fate(WorkerId receiver, Mark last, Fate fate) {
   }
   mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns] = Fate::unknown;
   return record(receiver, state, state.settled, Fate::unknown);
+}
+
+void Outbox::note_readers(WorkerId receiver, const Readership& readers) {
+  // Past `left`, they are those of a successor of this sender on another machine.
+  if (readers.last == 0 || readers.through > channel(receiver).state.left ||
+      contacts_.slot(receiver) == 0)
+    return;
+  const auto stored = mailbox_.contact(receiver).readers;
+  Readership all = stored.live();
+  all.merge(readers);
+  stored.store(all);
 }
 
 // The worker sees only as much settled as the ring has.

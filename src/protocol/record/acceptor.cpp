@@ -1,8 +1,13 @@
 #include "protocol/record/acceptor.hpp"
 
 #include "protocol/record/history.hpp"
+#include "protocol/record/quorum.hpp"
 
 namespace hearsay::consensus {
+
+Voice Acceptor::voice() const {
+  return {file_.life(), file_.disk(), is_file_ahead(record_, world_)};
+}
 
 void Acceptor::on_bid(MachineId leader, Bid bid) {
   if (bid.entry > record_.entry + 1) {
@@ -20,7 +25,7 @@ void Acceptor::on_bid(MachineId leader, Bid bid) {
     return world_.send(leader, Outbid{bid.ballot, pledge_.promised});
 
   const bool is_new = bid.ballot != (has_value ? pledge_.accepted : pledge_.promised);
-  Vote vote{bid.ballot, has_value, file_.has_strays(), {file_.life(), file_.disk()}};
+  Vote vote{bid.ballot, has_value, file_.has_strays(), voice()};
   pledge_.promised = bid.ballot;
   if (has_value) {
     pledge_.accepted = bid.ballot;
@@ -31,13 +36,14 @@ void Acceptor::on_bid(MachineId leader, Bid bid) {
   }
   if (is_new || pledge_write_ == 0) pledge_write_ = file_.note_pledge();
   voted_at_ = world_.now();
+  bidder_ = leader;
   owed_[leader] = {pledge_write_, std::move(vote)};
 }
 
 // What is not yet synced can only make the reply more cautious.
 void Acceptor::on_query(MachineId asker, const Query& query) {
   const EntryNumber highest = holds_value() ? pledge_.entry : record_.entry;
-  world_.send(asker, Reply{query.nonce, record_.mark, highest, {file_.life(), file_.disk()}});
+  world_.send(asker, Reply{query.nonce, record_.mark, highest, voice()});
 }
 
 void Acceptor::update() {
@@ -56,8 +62,12 @@ void Acceptor::update() {
   });
 }
 
-bool Acceptor::is_left_waiting() const {
-  return holds_value() && world_.now() - voted_at_ > 2 * kRetryGap;
+bool Acceptor::is_left_waiting(Time phase_time) const {
+  return holds_value() && world_.now() - voted_at_ > 2 * kRetryGap + 3 * phase_time;
+}
+
+Time Acceptor::rival_heard_at() const {
+  return pledge_.entry > record_.entry && bidder_ != world_.self() ? voted_at_ : kLongAgo;
 }
 
 }  // namespace hearsay::consensus

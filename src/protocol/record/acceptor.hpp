@@ -19,7 +19,9 @@ class Acceptor {
 
   // Whether it has long held a value that may be decided without anybody knowing. No record passes
   // for the latest with it until that entry is known.
-  [[nodiscard]] bool is_left_waiting() const;
+  [[nodiscard]] bool is_left_waiting(Time phase_time) const;
+  // When another machine, whose ballot stands here, last bid for the next entry.
+  [[nodiscard]] Time rival_heard_at() const;
 
  private:
   struct Owed {
@@ -27,6 +29,7 @@ class Acceptor {
     Vote vote;
   };
 
+  [[nodiscard]] Voice voice() const;
   [[nodiscard]] bool holds_value() const {
     return pledge_.entry > record_.entry && !pledge_.value.empty();
   }
@@ -37,6 +40,7 @@ class Acceptor {
   RecordFile& file_;
   std::uint64_t pledge_write_ = 0;  // The write that has the pledge as it is. 0 if none of ours.
   Time voted_at_;
+  MachineId bidder_ = world_.self();
   std::map<MachineId, Owed> owed_;
   // A leader may bid before the entry that it has just decided gets here.
   std::optional<std::pair<MachineId, Bid>> early_;

@@ -23,7 +23,8 @@ class Putter {
   explicit Putter(Buffer& out) : out_(out) {}
 
   void number(std::uint64_t value, std::uint64_t /*limit*/ = 0) { out_.varint(value); }
-  void constant(std::uint64_t value) { out_.varint(value); }
+  void format(std::uint32_t value) { out_.varint(format_ = value); }
+  [[nodiscard]] bool has_format(std::uint32_t least) const { return format_ >= least; }
   void random(std::uint64_t value) { out_.fixed(value); }
   void flags(std::same_as<bool> auto... values) {
     unsigned bits = 0;
@@ -51,6 +52,7 @@ class Putter {
 
  private:
   Buffer& out_;
+  std::uint32_t format_ = kRecordFormat;
 };
 
 // Fails the reader at the first value that is out of bounds.
@@ -64,9 +66,11 @@ class Taker {
   void number(T& value, std::uint64_t limit = kEntryLimit) {
     value = in_.below<T>(limit);
   }
-  void constant(std::uint64_t value) {
-    if (in_.varint() != value) in_.fail();
+  void format(std::uint32_t& value) {
+    format_ = value = in_.below<std::uint32_t>(kRecordFormat + 1);
+    if (value == 0) in_.fail();
   }
+  [[nodiscard]] bool has_format(std::uint32_t least) const { return format_ >= least; }
   void random(std::uint64_t& value) { value = in_.fixed<std::uint64_t>(); }
   void flags(std::same_as<bool> auto&... values) {
     std::size_t bits = in_.below(1U << sizeof...(values));
@@ -109,6 +113,7 @@ class Taker {
 
  private:
   Reader& in_;
+  std::uint32_t format_ = kRecordFormat;
 };
 
 template <class T>

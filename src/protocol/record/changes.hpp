@@ -3,6 +3,7 @@
 // result on every machine.
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "protocol/record/fleet_record.hpp"
@@ -30,18 +31,25 @@ struct FoundFleet {
 struct AddMachine {
   MachineEntry machine;
   bool takes_any_id = false;
+  bool is_lost = false;  // A recovery lacked it, and it may keep copies.
 };
 struct AddWorker {
   WorkerEntry worker;
   bool takes_any_id = false;
   std::vector<WorkerId> avoided = {};  // Its machine still has their last owners' mailboxes.
+  // These are only for one that a recovery lacked. It may be on a retired machine that it outlasts.
+  Owner owner = kAnyOwner;
+  EntryNumber born = 0;
+  bool has_had_set = false;
 };
 
 // These two expect that revision, and replace every field. A name never changes, a retirement or a
-// write-off is for good, and `moves` must rise if the worker's machine changes.
+// write-off is for good, and `moves` must rise if the worker's machine changes. If it rises, it
+// becomes at least `next_moves`.
 struct EditMachine {
   EntryNumber revision = 0;
   MachineEntry machine;
+  bool dismisses = false;  // If it is retired, that is an operator's wish.
 };
 struct EditWorker {
   EntryNumber revision = 0;
@@ -65,8 +73,15 @@ struct AdmittedMachine {
 // The machine that holds a moved worker no longer has it open, and will not open it again.
 struct ReleaseWorker {
   WorkerId worker = 0;
-  std::uint32_t moves = 0;
+  Moves moves = 0;
   AdmittedMachine holder;
+};
+
+// Lets a late stay draw from eras up to that one. Expects the worker to have those moves.
+struct ExtendStay {
+  WorkerId worker = 0;
+  Moves moves = 0;
+  std::uint64_t era = 0;
 };
 
 // Expects the recorded life to be an earlier one.
@@ -76,6 +91,26 @@ struct AdmitLife {
   std::uint64_t disk = 0;
 };
 
+// The machine's disk works, or if that is 0, has long failed or hung. Its life goes on, since it
+// has forgotten nothing.
+struct ReportDisk {
+  AdmittedMachine machine;
+  std::uint64_t disk = 0;
+};
+
+// All that an ancestor's record had at that entry has been restored.
+struct Absorb {
+  std::uint64_t lineage = 0;
+  EntryNumber through = 0;
+};
+
+// The record has all that it can take of the earlier records on the machine's disk.
+struct Settle {
+  AdmittedMachine machine;
+  std::vector<WorkerId> ownerless = {};  // The ids of copies that the record overlooks.
+  bool has_told_all = false;             // Of those.
+};
+
 // Expects the set to have that term, each machine to be in that life, and any writer to be the
 // worker's machine after that many moves.
 struct ReplaceSet {
@@ -83,7 +118,7 @@ struct ReplaceSet {
   EntryNumber term = 0;
   std::vector<AdmittedMachine> members;  // `kSetSize` in service, or all of a smaller fleet.
   std::optional<AdmittedMachine> writer = {};
-  std::uint32_t moves = 0;
+  Moves moves = 0;
 };
 
 // Seats one witness or unseats one, since the majorities that reserve eras must overlap. Expects
@@ -94,6 +129,16 @@ struct ChangeWitness {
   bool sits = false;
 };
 
+// The machine has synced the entry that set its `may_claim_seat`.
+struct YieldSeat {
+  AdmittedMachine machine;
+};
+
+// Sets `FleetRecord::sidelined`, until the witnesses change. Expects the machine to be one.
+struct Sideline {
+  MachineId machine = 0;
+};
+
 // Expects that revision, and that the set has that term, if one is given. Its state goes with it.
 struct RetireWorker {
   WorkerId worker = 0;
@@ -101,11 +146,33 @@ struct RetireWorker {
   std::optional<EntryNumber> term = 0;
 };
 
-// Expects that revision, and the machine to be retired, no witness, and in no set.
+// Expects that revision, and the machine to be retired, in no set, and without a seat or a claim to
+// one.
 struct RemoveMachine {
   MachineId machine = 0;
   EntryNumber revision = 0;
   bool is_own_word = false;  // It has evicted its workers, so it is written off too.
+};
+
+// Moves a worker to a machine that is written off, as if that had left with it, so that it takes no
+// machine's room. Expects that revision, and the worker to be one that outlasts the machine.
+struct HandBackWorker {
+  WorkerId worker = 0;
+  EntryNumber revision = 0;
+  MachineId machine = 0;
+};
+
+inline EditWorker move_of(const FleetRecord& record, const HandBackWorker& change) {
+  EditWorker move{change.revision, record.workers.find(change.worker)->as_listed()};
+  move.worker.machine = change.machine;
+  ++move.worker.moves;
+  return move;
+}
+
+// Sets `RecordedMachine::may_stay_away`.
+struct ExpectAbsence {
+  AdmittedMachine machine;
+  bool may_stay_away = false;
 };
 
 // Raises `FleetRecord::rested`.
@@ -113,13 +180,18 @@ struct RestIds {
   EntryNumber through = 0;
 };
 
-// An agent repeats it until the record is right about it.
+// Has every machine declare its level afresh, since its agent may have gone back a release.
+struct AskLevels {};
+
+// An agent repeats it until the record is right about it. Expects `FleetRecord::levels_asked`.
 struct DeclareLevel {
   MachineId machine = 0;
   Level newest = 0;
+  EntryNumber asked = 0;
 };
 
 // Expects the level before, and every machine that the fleet counts on to have declared this one.
+// None that is in service may owe its level.
 struct RaiseLevel {
   Level level = 0;
 };
@@ -128,9 +200,11 @@ struct RaiseLevel {
 struct NoChange {};
 
 // The order is part of the format. Add at the end.
-using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
-                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness,
-                                  RetireWorker, RemoveMachine, RestIds, DeclareLevel, RaiseLevel>;
+using RecordChange =
+    std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
+                 ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
+                 RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle,
+                 Sideline, Absorb, YieldSeat, HandBackWorker, ExpectAbsence>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {
@@ -156,6 +230,7 @@ struct RecordEntry {
   std::uint64_t follows = 0;  // The mark of the entry before.
   std::uint64_t mark = 0;     // Random, so that two histories cannot pass for one.
   std::vector<Proposal> proposals;
+  std::uint32_t format = kRecordFormat;  // Its changes keep the meaning that they had in that.
 };
 
 // What differs from the record before. An id may come twice.
@@ -164,7 +239,7 @@ struct RecordNews {
   bool has_new_witnesses = false;
   std::vector<MachineId> machines = {};  // Added or edited.
   std::vector<MachineId> lives = {};
-  std::vector<WorkerId> workers = {};  // Added, edited or released.
+  std::vector<WorkerId> workers = {};  // Added, edited, released or given an era.
   std::vector<WorkerId> sets = {};
 };
 
@@ -180,7 +255,10 @@ std::optional<ChangeRefusal> refusal_of(const FleetRecord& record, const RecordC
 AppliedEntry apply_entry(FleetRecord& record, const RecordEntry& entry);
 
 // Starts a new lineage, in which those machines are the witnesses, no life is admitted yet, and
-// every set is scattered. They must be in the record.
-void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList& witnesses);
+// every set is scattered. They must be in the record. It outranks the rivals, each of which is
+// given with its highest entry.
+using Rivals = std::map<Origin, EntryNumber>;
+void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList& witnesses,
+                   const Rivals& rivals = {});
 
 }  // namespace hearsay

@@ -41,7 +41,13 @@ MachineList Docket::written_off() const {
   return all;
 }
 
-void Docket::fill(std::vector<Proposal>& proposals) {
+bool Docket::has_any(const Test& test) const {
+  return std::ranges::any_of(petitions_, [&](const auto& one) {
+    return std::ranges::any_of(one.second.petition.proposals, test, &Proposal::change);
+  });
+}
+
+void Docket::fill(std::vector<Proposal>& proposals, const Test& is_ready) {
   std::size_t bytes = 0;
   std::size_t count = 0;
   for (std::size_t left = petitions_.size(); left != 0; --left) {
@@ -49,6 +55,7 @@ void Docket::fill(std::vector<Proposal>& proposals) {
     if (next == petitions_.end()) next = petitions_.begin();
     HEARSAY_ASSERT(next->second.petition.basis >= history_.record().entry);
     for (const Proposal& proposal : next->second.petition.proposals) {
+      if (is_ready && !is_ready(proposal.change)) continue;
       if (bytes >= world_.tuning().piece_bytes || count++ == kMostProposals) return;
       bytes += encode(proposal).size();
       proposals.push_back(proposal);

@@ -11,6 +11,8 @@ namespace hearsay::consensus {
 
 class Docket {
  public:
+  using Test = std::function<bool(const RecordChange&)>;
+
   Docket(const Surroundings& world, const History& history) : world_(world), history_(history) {}
 
   void on_petition(MachineId asker, Petition petition);
@@ -20,7 +22,8 @@ class Docket {
   [[nodiscard]] bool is_empty() const { return petitions_.empty(); }
   [[nodiscard]] MachineList written_off() const;
   // Appends an entry's worth. Machines take turns at being first.
-  void fill(std::vector<Proposal>& proposals);
+  void fill(std::vector<Proposal>& proposals, const Test& is_ready = {});
+  [[nodiscard]] bool has_any(const Test& test) const;
 
  private:
   struct Waiting {

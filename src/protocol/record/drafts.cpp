@@ -6,7 +6,7 @@ namespace hearsay::consensus {
 namespace {
 
 Drafted::Stay stay_of(const WorkerEntry& worker) {
-  const std::uint64_t numbers = std::uint64_t{worker.moves} << 32 | worker.id;
+  const std::uint64_t numbers = worker.moves << 32 | worker.id;
   return {XXH3_64bits_withSeed(worker.name.data(), worker.name.size(), numbers)};
 }
 

@@ -1,8 +1,16 @@
 #include "protocol/record/encoding.hpp"
 
 #include "ipc/view.hpp"
+#include "protocol/epochs/numbers.hpp"
+#include "protocol/record/first_format.hpp"
 
 namespace hearsay::consensus {
+
+// Of all but entries, only the newest is written.
+void any_format(auto& io) {
+  std::uint32_t format = kRecordFormat;
+  io.format(format);
+}
 
 // ---- The record.
 
@@ -23,7 +31,7 @@ void fields(auto& io, Is<WorkerEntry> auto& worker) {
   io.number(worker.id, kMaxWorkers);
   io.text(worker.name);
   io.number(worker.machine, kMaxMachines);
-  io.number(worker.moves, std::uint64_t{1} << 32);
+  io.number(worker.moves);
   io.number(worker.edits, std::uint64_t{1} << 32);
   io.flags(worker.retired, worker.optional, worker.joined);
   io.number(worker.reuses, 1 << 16);
@@ -44,6 +52,10 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   io.random(machine.disk);
   io.flags(machine.may_keep_strays);
   io.number(machine.newest_level, 1 << 16);
+  if (!io.has_format(2)) return;
+  io.flags(machine.owes_level, machine.is_dismissed, machine.is_disk_failing, machine.may_have_past,
+           machine.may_have_ownerless, machine.keeps_ownerless, machine.may_claim_seat,
+           machine.may_stay_away);
 }
 
 void fields(auto& io, Is<CopySet> auto& set) {
@@ -53,7 +65,7 @@ void fields(auto& io, Is<CopySet> auto& set) {
   for (auto& member : std::span(set.places).first(set.size)) io.number(member, kMaxMachines);
   io.flags(set.has_writer);
   io.number(set.writer, kMaxMachines);
-  io.number(set.moves, std::uint64_t{1} << 32);
+  io.number(set.moves);
 }
 
 void fields(auto& io, Is<RecordedWorker> auto& worker) {
@@ -61,13 +73,28 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
   io.number(worker.revision);
   fields(io, worker.set);
   io.maybe(worker.held_by, [&](auto& machine) { io.number(machine, kMaxMachines); });
+  if (io.has_format(2)) {
+    io.random(worker.owner);
+    io.number(worker.added);
+    io.number(worker.born);
+    io.flags(worker.has_had_set, worker.is_restored);
+    if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
+  }
   if (worker.reuses == 0) return;
-  io.number(worker.first_moves, kMaxMoves + 1);
-  io.number(worker.predecessors_first_moves, kMaxMoves + 1);
+  io.number(worker.first_moves, kMovesLimit);
+  io.number(worker.predecessors_first_moves, kMovesLimit);
+}
+
+void fields(auto& io, Is<Origin> auto& origin) { io.random(origin.lineage); }
+
+void fields(auto& io, Is<Ancestor> auto& ancestor) {
+  io.random(ancestor.lineage);
+  io.number(ancestor.last);
+  io.number(ancestor.absorbed);
 }
 
 void fields(auto& io, Is<FleetRecord> auto& record) {
-  io.constant(kRecordFormat);
+  any_format(io);
   io.number(record.entry);
   io.random(record.mark);
   io.random(record.lineage);
@@ -75,6 +102,15 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
   io.number(record.seated);
   io.number(record.rested);
   io.number(record.level, 1 << 16);
+  if (io.has_format(2)) {
+    io.number(record.levels_asked);
+    io.maybe(record.sidelined, [&](auto& machine) { io.number(machine, kMaxMachines); });
+    fields(io, record.origin);
+    io.list(record.overruled, kMostAncestors);
+    io.list(record.ancestors, kMostAncestors);
+    io.flags(record.is_upgraded);
+    io.list(record.ownerless_ids, kMaxWorkers);
+  }
   io.list(record.machines, kMaxMachines);
   io.list(record.workers, kMaxWorkers);
 }
@@ -100,17 +136,23 @@ void fields(auto& io, Is<FoundFleet> auto& change) {
 void fields(auto& io, Is<AddMachine> auto& change) {
   fields(io, change.machine);
   io.flags(change.takes_any_id);
+  if (io.has_format(2)) io.flags(change.is_lost);
 }
 
 void fields(auto& io, Is<AddWorker> auto& change) {
   fields(io, change.worker);
   io.flags(change.takes_any_id);
   io.list(change.avoided, kMaxWorkers);
+  if (!io.has_format(2)) return;
+  io.random(change.owner);
+  io.number(change.born);
+  io.flags(change.has_had_set);
 }
 
 void fields(auto& io, Is<EditMachine> auto& change) {
   io.number(change.revision);
   fields(io, change.machine);
+  if (io.has_format(2)) io.flags(change.dismisses);
 }
 
 void fields(auto& io, Is<EditWorker> auto& change) {
@@ -126,8 +168,14 @@ void fields(auto& io, Is<AdmittedMachine> auto& machine) {
 
 void fields(auto& io, Is<ReleaseWorker> auto& change) {
   io.number(change.worker, kMaxWorkers);
-  io.number(change.moves, std::uint64_t{1} << 32);
+  io.number(change.moves);
   fields(io, change.holder);
+}
+
+void fields(auto& io, Is<ExtendStay> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.moves);
+  io.number(change.era, kEraLimit);
 }
 
 void fields(auto& io, Is<AdmitLife> auto& change) {
@@ -136,12 +184,28 @@ void fields(auto& io, Is<AdmitLife> auto& change) {
   io.random(change.disk);
 }
 
+void fields(auto& io, Is<ReportDisk> auto& change) {
+  fields(io, change.machine);
+  io.random(change.disk);
+}
+
+void fields(auto& io, Is<Absorb> auto& change) {
+  io.random(change.lineage);
+  io.number(change.through);
+}
+
+void fields(auto& io, Is<Settle> auto& change) {
+  fields(io, change.machine);
+  io.flags(change.has_told_all);
+  io.list(change.ownerless, kMaxWorkers);
+}
+
 void fields(auto& io, Is<ReplaceSet> auto& change) {
   io.number(change.worker, kMaxWorkers);
   io.number(change.term);
   io.list(change.members, kSetSize);
   io.maybe(change.writer, [&](auto& writer) { fields(io, writer); });
-  io.number(change.moves, std::uint64_t{1} << 32);
+  io.number(change.moves);
 }
 
 void fields(auto& io, Is<ChangeWitness> auto& change) {
@@ -149,6 +213,10 @@ void fields(auto& io, Is<ChangeWitness> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.flags(change.sits);
 }
+
+void fields(auto& io, Is<YieldSeat> auto& change) { fields(io, change.machine); }
+
+void fields(auto& io, Is<Sideline> auto& change) { io.number(change.machine, kMaxMachines); }
 
 void fields(auto& io, Is<RetireWorker> auto& change) {
   io.number(change.worker, kMaxWorkers);
@@ -162,11 +230,25 @@ void fields(auto& io, Is<RemoveMachine> auto& change) {
   io.flags(change.is_own_word);
 }
 
+void fields(auto& io, Is<HandBackWorker> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.revision);
+  io.number(change.machine, kMaxMachines);
+}
+
+void fields(auto& io, Is<ExpectAbsence> auto& change) {
+  fields(io, change.machine);
+  io.flags(change.may_stay_away);
+}
+
 void fields(auto& io, Is<RestIds> auto& change) { io.number(change.through); }
+
+void fields(auto& /*io*/, Is<AskLevels> auto& /*change*/) {}
 
 void fields(auto& io, Is<DeclareLevel> auto& change) {
   io.number(change.machine, kMaxMachines);
   io.number(change.newest, 1 << 16);
+  if (io.has_format(2)) io.number(change.asked);
 }
 
 void fields(auto& io, Is<RaiseLevel> auto& change) { io.number(change.level, 1 << 16); }
@@ -177,7 +259,7 @@ void fields(auto& io, Is<Proposal> auto& proposal) {
 }
 
 void fields(auto& io, Is<RecordEntry> auto& entry) {
-  io.constant(kRecordFormat);
+  io.format(entry.format);
   io.number(entry.number);
   io.random(entry.follows);
   io.random(entry.mark);
@@ -195,10 +277,11 @@ void fields(auto& io, Is<Ballot> auto& ballot) {
 void fields(auto& io, Is<Voice> auto& voice) {
   io.life(voice.life);
   io.random(voice.disk);
+  io.flags(voice.is_file_ahead);
 }
 
 void fields(auto& io, Is<Petition> auto& petition) {
-  io.constant(kRecordFormat);
+  any_format(io);
   io.random(petition.lineage);
   io.number(petition.basis);
   io.machines(petition.written_off);
@@ -240,6 +323,9 @@ void fields(auto& io, Is<Position> auto& position) {
   io.number(position.entry);
   io.random(position.lineage);
   io.random(position.mark);
+  fields(io, position.origin);
+  io.list(position.overruled, kMostAncestors);
+  io.flags(position.vouches);
 }
 
 void fields(auto& io, Is<Pull> auto& pull) {
@@ -273,7 +359,7 @@ Blob encode(const Tidings& tidings) { return pack(tidings); }
 
 std::optional<FleetRecord> decode_record(Bytes bytes) {
   std::optional<FleetRecord> record = unpack<FleetRecord>(bytes);
-  if (!record) return std::nullopt;
+  if (!record || !std::ranges::is_sorted(record->ownerless_ids)) return std::nullopt;
   Roll<RecordedMachine>& machines = record->machines;
   const auto is_known = [&](MachineId id) { return machines.find(id) != nullptr; };
   if (!std::ranges::all_of(record->witnesses, is_known)) return std::nullopt;
@@ -287,6 +373,7 @@ std::optional<FleetRecord> decode_record(Bytes bytes) {
   }
   record->machines_in_service =
       static_cast<std::size_t>(std::ranges::count(machines, false, &MachineEntry::retired));
+  if (Reader(bytes).varint() == 1) first_format::complete(*record, {.is_all_new = true});
   return record;
 }
 

@@ -1,13 +1,11 @@
-// The bytes of the record, its entries and its words. docs/formats/record.md describes them.
+// The bytes of the record, its entries and its words. docs/internals/formats/record.md describes
+// them.
 #pragma once
 
 #include "protocol/record/words.hpp"
 
 namespace hearsay::consensus {
 
-// Every snapshot, entry and petition starts with it. A later format may add fields and changes, and
-// its readers then walk those only where the bytes have that format.
-inline constexpr std::uint32_t kRecordFormat = 1;
 // Above what the most machines and workers take with the longest texts.
 inline constexpr std::size_t kMostSnapshotBytes = 16 << 20;
 

@@ -36,11 +36,16 @@ bool FleetRecord::is_in_any_set(MachineId machine) const {
 
 std::size_t FleetRecord::next_worker_id(const WorkerEntry& worker,
                                         std::span<const WorkerId> avoided) const {
+  const bool awaits = awaits_lost_changes();
   for (const auto& [revision, id] : spare_ids) {
     if (revision > rested || !worker.joined) break;
+    // Only that line keeps another machine from restoring it again.
+    if (awaits && workers.find(id)->is_restored) continue;
     if (std::ranges::count(avoided, id) == 0) return id;
   }
-  return workers.lowest_free_id();
+  auto id = static_cast<WorkerId>(workers.lowest_free_id());
+  while (workers.find(id) != nullptr || std::ranges::binary_search(ownerless_ids, id)) ++id;
+  return id;
 }
 
 std::size_t FleetRecord::next_machine_id(std::string_view zone) const {
@@ -68,8 +73,23 @@ bool FleetRecord::is_held(const RecordedWorker& worker) const {
 
 bool FleetRecord::awaits_lost_changes() const {
   return entry > kLineageSpan && std::ranges::any_of(machines, [](const RecordedMachine& machine) {
-           return machine.may_keep_strays && machine.admitted == 0 && !machine.written_off;
+           return machine.may_have_past && !machine.written_off;
          });
+}
+
+bool FleetRecord::may_have_ownerless(WorkerId id) const {
+  return is_upgraded && (std::ranges::binary_search(ownerless_ids, id) ||
+                         std::ranges::any_of(machines, [](const RecordedMachine& machine) {
+                           return machine.may_have_ownerless && !machine.written_off;
+                         }));
+}
+
+bool FleetRecord::overlooks(const RecordedMachine& keeper, WorkerId id) const {
+  const RecordedWorker* worker = workers.find(id);
+  if (worker == nullptr)
+    return !keeper.keeps_ownerless || !std::ranges::binary_search(ownerless_ids, id);
+  return !worker->joined && !worker->retired &&
+         (worker->set.term == 0 || (worker->set.is_scattered() && !keeper.may_keep_strays));
 }
 
 void put_machine_life(Buffer& out, const MachineLife& life) {

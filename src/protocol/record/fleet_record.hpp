@@ -7,9 +7,14 @@
 
 #include "base/levels.hpp"
 #include "protocol/common/machine_list.hpp"
+#include "protocol/record/owner.hpp"
 #include "protocol/record/roll.hpp"
 
 namespace hearsay {
+
+// Every snapshot, entry and petition starts with it. A later format may add fields and changes, and
+// its readers then walk those only where the bytes have that format.
+inline constexpr std::uint32_t kRecordFormat = 2;
 
 // Entries count from 1. A recovery goes on from the next multiple of `kLineageSpan`, so its entries
 // and terms are above all of the lineage before, even those that nobody in reach had.
@@ -36,9 +41,20 @@ struct RecordedMachine : MachineEntry {
   bool may_keep_strays = false;  // It is a member of every scattered set.
   std::uint16_t workers = 0;     // How many it has that are not retired.
   Level newest_level = 0;        // That its agent has, if it has said so. Otherwise the fleet's.
+  bool owes_level = false;       // It has not said so since `FleetRecord::levels_asked`.
+  bool may_stay_away = false;    // Its agent said so as it stopped, having failed to leave.
+  bool is_dismissed = false;     // An operator retired it.
+  bool is_disk_failing = false;  // Or hung, and has long been.
+  // These two last until it says otherwise, by `Settle`. Its disk may have a record from before a
+  // recovery, or copies from before the first entry, with workers that this record lacks.
+  bool may_have_past = false;
+  bool may_have_ownerless = false;
+  bool keeps_ownerless = false;  // It has told of one of `FleetRecord::ownerless_ids`.
+  // It lost one of three seats, which two disks can decide, and may not have synced that. Its disk
+  // and two old ones would then pass for the whole fleet.
+  bool may_claim_seat = false;
 
-  // That life began because its disk had long failed or hung, and ends once it works.
-  [[nodiscard]] bool lacks_disk() const { return admitted != 0 && disk == 0; }
+  [[nodiscard]] bool lacks_disk() const { return admitted != 0 && (disk == 0 || is_disk_failing); }
   [[nodiscard]] const MachineEntry& as_listed() const { return *this; }
   friend bool operator==(const RecordedMachine&, const RecordedMachine&) = default;
 };
@@ -51,8 +67,8 @@ struct CopySet {
   std::array<MachineId, kSetSize> places = {};
   std::uint8_t size = 0;
   bool has_writer = false;
-  MachineId writer = 0;     // It was the worker's machine when the term began.
-  std::uint32_t moves = 0;  // The worker's, then.
+  MachineId writer = 0;  // It was the worker's machine when the term began.
+  Moves moves = 0;       // The worker's, then.
 
   [[nodiscard]] std::span<const MachineId> members() const { return {places.data(), size}; }
   // After an upgrade or a recovery, copies may be on any machine that `may_keep_strays`.
@@ -65,24 +81,61 @@ struct RecordedWorker : WorkerEntry {
   EntryNumber revision = 0;  // The entry that last changed the fields of `WorkerEntry`.
   CopySet set = {};
   std::optional<MachineId> held_by = {};  // It moved from there, and may still be open there.
+  bool has_had_set = false;  // With named members. Otherwise it has saved nothing in this history.
+  bool is_restored = false;  // A recovery had lost it.
+  Owner owner = kAnyOwner;   // That only if it lost its name in format 1.
+  EntryNumber added = 0;     // The entry that gave it its id, or 0 if that had format 1.
+  EntryNumber born = 0;      // The one that first did, in whatever lineage.
   // Its `moves` when it was given its id, and those of the worker before it. A reuse counts as a
   // move, so these tell whose an incarnation is.
-  std::uint16_t first_moves = 0;
-  std::uint16_t predecessors_first_moves = 0;
+  Moves first_moves = 0;
+  Moves predecessors_first_moves = 0;
+  std::uint64_t last_era = 0;  // The highest that a late stay of it may have drawn from.
 
-  // Whether its id can go to another, once it has rested. Each gets half of the moves at least.
-  [[nodiscard]] bool has_spare_id() const { return joined && retired && moves < kMaxMoves / 2; }
+  [[nodiscard]] Moves next_moves() const { return moves_after(moves, last_era); }
+  // Whether its id can go to another, once it has rested. The last count of reuses means none.
+  [[nodiscard]] bool has_spare_id() const {
+    return joined && retired && reuses + 1 < UINT16_MAX && next_moves() < kMovesLimit;
+  }
   [[nodiscard]] const WorkerEntry& as_listed() const { return *this; }
   friend bool operator==(const RecordedWorker&, const RecordedWorker&) = default;
 };
+
+// A lineage that a recovery ended, and the last of its entries that the next took over.
+struct Ancestor {
+  std::uint64_t lineage = 0;
+  EntryNumber last = 0;
+  EntryNumber absorbed = 0;  // A later one, all of whose record has been restored since.
+
+  friend bool operator==(const Ancestor&, const Ancestor&) = default;
+};
+
+// Which founding a record descends from. A fleet that lost its disks may have had several.
+struct Origin {
+  std::uint64_t lineage = 0;  // The first entry's, or 0 if that had format 1.
+
+  friend auto operator<=>(const Origin&, const Origin&) = default;
+};
+
+// Of ancestors and of overruled origins, a record has only so many of the latest.
+inline constexpr std::size_t kMostAncestors = 32;
 
 struct FleetRecord {
   EntryNumber entry = 0;      // The last that was applied. At 0 the record is empty.
   std::uint64_t mark = 0;     // That entry's.
   std::uint64_t lineage = 0;  // Random, from the first entry or the last recovery.
+  Origin origin;
+  std::vector<Origin> overruled;  // A recovery has put this record in the place of theirs.
+  std::vector<Ancestor> ancestors;
+  bool is_upgraded = false;  // The fleet ran under a release that had no record.
+  // No worker has these, but copies from then do, so they are kept for a file's workers. In order.
+  std::vector<WorkerId> ownerless_ids;
   Level level = kFirstLevel;
-  MachineList witnesses;   // They decide the next entry.
-  EntryNumber seated = 0;  // The entry that last changed them.
+  EntryNumber levels_asked = 0;  // The entry of the last `AskLevels`.
+  MachineList witnesses;         // They decide the next entry.
+  EntryNumber seated = 0;        // The entry that last changed them.
+  // Of an even number of them, one that was away. The others break a tie of named lives.
+  std::optional<MachineId> sidelined;
   Roll<RecordedMachine> machines;
   Roll<RecordedWorker> workers;
   // Ids that were given up by this entry may be reused. An agent that lacks it is talked to about
@@ -107,8 +160,12 @@ struct FleetRecord {
   [[nodiscard]] std::size_t next_machine_id(std::string_view zone) const;
   // Whether the worker must wait for `held_by` before it opens.
   [[nodiscard]] bool is_held(const RecordedWorker& worker) const;
-  // Whether it was recovered, and a machine that may have had a later one is yet to follow it.
+  // Whether it was recovered, and a machine may yet propose what it lacks.
   [[nodiscard]] bool awaits_lost_changes() const;
+  // Whether a file's worker that is given that id may have saved state before the first entry.
+  [[nodiscard]] bool may_have_ownerless(WorkerId id) const;
+  // Whether no reading would find that machine's ownerless copies for that id.
+  [[nodiscard]] bool overlooks(const RecordedMachine& keeper, WorkerId id) const;
 
   friend bool operator==(const FleetRecord&, const FleetRecord&) = default;
 };

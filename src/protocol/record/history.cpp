@@ -23,11 +23,11 @@ AppliedEntry History::advance(const RecordEntry& entry, Bytes bytes) {
   return apply_entry(record_, entry);
 }
 
-void History::replace(FleetRecord record) {
+FleetRecord History::replace(FleetRecord record) {
   HEARSAY_ASSERT(record.entry > record_.entry);
-  record_ = std::move(record);
   tail_.clear();
   bytes_ = 0;
+  return std::exchange(record_, std::move(record));
 }
 
 Entries History::entries_after(EntryNumber entry, std::size_t bytes) const {

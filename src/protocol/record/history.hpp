@@ -16,7 +16,8 @@ class History {
 
   // The entry must be the next, and `bytes` its encoding.
   AppliedEntry advance(const RecordEntry& entry, Bytes bytes);
-  void replace(FleetRecord record);
+  // Returns the one that it had.
+  FleetRecord replace(FleetRecord record);
 
   // Whether it has every entry after that one.
   [[nodiscard]] bool reaches_back_to(EntryNumber entry) const {

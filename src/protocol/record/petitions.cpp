@@ -57,13 +57,22 @@ MachineList Petitions::written_off() const {
 
 // An entry that two of three had accepted, and that needs the third, would hold up all others.
 void Petitions::refuse_what_would_stick() {
+  const auto refuse_growth = [&](std::string reason, bool spares_lost) {
+    finish_if(
+        {ChangeOutcome::Kind::refused, {ChangeRefusal::Cause::out_of_reach, std::move(reason)}},
+        [&](const Pending& one) {
+          const auto* added = std::get_if<AddMachine>(&one.change);
+          return !one.was_sent && added != nullptr && !(spares_lost && added->is_lost);
+        });
+  };
+  if (const RecordedMachine* claimant = seat_claimant(record_)) {
+    refuse_growth("a new machine needs the retired machine " + claimant->name +
+                      " to be started once more, or written off",
+                  true);
+  }
   const Voices voices = expected_voices(record_, world_);
-  if (!are_enough(record_, voices) || are_enough(record_, voices, written_off(), true)) return;
-  finish_if({ChangeOutcome::Kind::refused,
-             {ChangeRefusal::Cause::out_of_reach, "a new machine needs all three witnesses"}},
-            [](const Pending& one) {
-              return !one.was_sent && std::holds_alternative<AddMachine>(one.change);
-            });
+  if (are_enough(record_, voices) && !are_enough(record_, voices, written_off(), true))
+    refuse_growth("a new machine needs all three witnesses", false);
 }
 
 // A witness that is heard may still be slow, so each gets its turn, and twice as long as the last.

@@ -11,7 +11,9 @@ void Proposer::begin() {
   highest_ = {highest_.round + 1, world_.random()};
   round_ = std::make_unique<Round>(
       Round{.bid = {record_.entry + 1, record_.mark, highest_},
-            .witnesses = record_.entry == 0 ? founders_for(world_) : record_.witnesses});
+            .witnesses = record_.entry == 0 ? electors_for(world_) : record_.witnesses,
+            .founders = record_.entry == 0 ? founders_for(world_) : MachineList(),
+            .phase_began_at = world_.now()});
   begin_at_ = world_.now() + world_.tuning().entry_gap;
   send_bid();
 }
@@ -62,13 +64,30 @@ bool Proposer::has_quorum() const {
 
 FoundFleet Proposer::founding() {
   FoundFleet change{world_.random(), world_.file().machines, world_.file().workers};
-  change.witnesses = round_->witnesses;
+  change.witnesses = round_->founders;
   merge_drafts(change, std::exchange(round_->drafts, {}));
   for (const MachineEntry& machine : change.machines) {
     if (round_->has_strays && world_.may_keep_strays(machine))
       change.stray_keepers.insert(machine.id);
   }
   return change;
+}
+
+bool Proposer::is_backed(const RecordChange& change) const {
+  return consensus::is_backed(record_, round_->voices, docket_.written_off(), change);
+}
+
+// A change that needs more of them holds up the others only for a moment.
+bool Proposer::awaits_promises() const {
+  if (record_.entry == 0 || !round_->bid.value.empty() || !round_->value.empty()) return false;
+  const auto is_ready = std::bind_front(&Proposer::is_backed, this);
+  return docket_.has_any(std::not_fn(is_ready)) &&
+         (world_.now() - round_->phase_began_at < kRetryGap || !docket_.has_any(is_ready));
+}
+
+void Proposer::end_phase() {
+  const Time now = world_.now();
+  phase_times_ = {phase_times_[1], now - std::exchange(round_->phase_began_at, now)};
 }
 
 void Proposer::choose_value() {
@@ -81,7 +100,7 @@ void Proposer::choose_value() {
       if (!record_.is_named(witness, voice.life))
         entry->proposals.push_back({.change = AdmitLife{witness, voice.life, voice.disk}});
     }
-    docket_.fill(entry->proposals);
+    docket_.fill(entry->proposals, std::bind_front(&Proposer::is_backed, this));
   }
   round_->adds_machine = std::ranges::any_of(entry->proposals, [](const Proposal& proposal) {
     return std::holds_alternative<AddMachine>(proposal.change);
@@ -117,25 +136,29 @@ void Proposer::ask_again_if_stuck() {
       "bring their disks back, or run hearsay fleet recover");
 }
 
-std::optional<Blob> Proposer::update(bool leads) {
+std::optional<Blob> Proposer::update(bool leads, Time rival_due_at) {
   // Defeats from a spell that has ended say nothing of a live rival.
   if (!leads) defeats_ = 0;
   const bool is_founding = record_.entry == 0;
   if (round_ && (!leads || round_->bid.entry != record_.entry + 1 ||
-                 (is_founding && round_->founders != founders_for(world_))))
+                 (is_founding && (round_->founders != founders_for(world_) ||
+                                  round_->electors != electors_for(world_)))))
     round_.reset();
   if (!round_) {
-    const bool yields = highest_after_ == record_.entry && world_.now() < yield_until_;
+    const bool yields = (highest_after_ == record_.entry && world_.now() < yield_until_) ||
+                        world_.now() < rival_due_at;
     if (leads && !yields && (is_founding || !docket_.is_empty()) && world_.now() >= begin_at_)
       begin();
-  } else if (!has_quorum()) {
+  } else if (!has_quorum() || awaits_promises()) {
     if (world_.now() - round_->sent_at < kRetryGap) return std::nullopt;
-    ask_again_if_stuck();
+    if (!has_quorum()) ask_again_if_stuck();
     send_bid();
   } else if (round_->bid.value.empty()) {
+    end_phase();
     choose_value();
     send_bid();
   } else {
+    end_phase();
     return std::move(std::exchange(round_, nullptr)->bid.value);
   }
   return std::nullopt;

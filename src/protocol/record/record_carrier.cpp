@@ -1,14 +1,15 @@
 #include "protocol/record/record_carrier.hpp"
 
 #include "protocol/record/keeper.hpp"
+#include "protocol/record/link_tidings.hpp"
 
 namespace hearsay {
 namespace {
 
 // A word goes in pieces, since the small lane always has room for one of these in the end.
 constexpr std::size_t kWordPieceBytes = 4 << 10;
-// An honest neighbour pulls one piece at a time. One that asks and never reads gets no more.
-constexpr std::size_t kMostQueuedTidings = 1 << 20;
+constexpr Time kLongestUsualBoot = 3 * kSecond;
+constexpr Time kLongestHandOver = 200 * kMillisecond;
 
 }  // namespace
 
@@ -20,7 +21,7 @@ RecordCarrier::RecordCarrier(Context& context, Links& links, const Routes& route
       reservation_(reservation),
       keeper_(std::make_unique<consensus::Keeper>(static_cast<Surroundings&>(*this),
                                                   std::move(stored))) {
-  reservation_.awaits_record = [this] { return keeper_->is_catching_up(); };
+  reservation_.awaits_record = [this] { return keeper_->is_catching_up() || is_in_doubt(); };
   follow();
   keeper_->listen([this](const RecordNews&) { follow(); });
 }
@@ -29,10 +30,28 @@ RecordCarrier::~RecordCarrier() = default;
 
 RecordService& RecordCarrier::service() const { return *keeper_; }
 bool RecordCarrier::is_replaced() const { return keeper_->is_replaced(); }
-void RecordCarrier::update() { keeper_->update(); }
 bool RecordCarrier::is_due() const { return keeper_->is_due(); }
 void RecordCarrier::on_open(const Link& link) { keeper_->on_open(link.id, link.peer); }
 void RecordCarrier::on_close(const Link& link) { keeper_->on_close(link.id); }
+
+// A machine that has an era is past such doubt, so its record settles the matter.
+bool RecordCarrier::is_in_doubt() const {
+  return !context_.ready() && keeper_->current().entry < context_.vouched_entry &&
+         keeper_->doubts_fleets_size();
+}
+
+void RecordCarrier::update() {
+  keeper_->update();
+  context_.may_lack_members =
+      context_.furthest_entry == 0 || is_in_doubt() ||
+      (!context_.ready() && context_.now - context_.started_at > kLongestUsualBoot);
+  context_.needs_third_disk = keeper_->hears_only_doubtful_disks();
+}
+
+bool RecordCarrier::hand_over() {
+  hand_over_until_ = std::min(hand_over_until_, context_.now + kLongestHandOver);
+  return keeper_->flush() || context_.now >= hand_over_until_;
+}
 
 void RecordCarrier::follow() {
   const FleetRecord& record = keeper_->current();
@@ -52,6 +71,8 @@ void RecordCarrier::follow() {
 void RecordCarrier::tick() {
   std::erase_if(outboxes_,
                 [&](const auto& one) { return one.second.sent == 0 && !in_reach(one.first); });
+  if (context_.now - context_.tuning.state.disk_timeout > storing_since_)
+    context_.voteless[context_.self] = true;
   if (context_.now / kTick % 4 != 0) return;
   Metrics& metrics = context_.metrics;
   metrics.record_can_change = keeper_->hears_enough_witnesses() ? 1 : 0;
@@ -71,8 +92,17 @@ std::optional<Identity> RecordCarrier::in_reach(MachineId machine) const {
   return routes_.identity(machine);
 }
 
+// As at a boot. No set names the new life, and the marks' terms may be those of a lost history.
+void RecordCarrier::on_new_life() {
+  for (std::size_t subject = 0; subject < context_.view.column_count(); ++subject)
+    context_.view.set_mark(subject).store({});
+}
+
 void RecordCarrier::store(const StoreJob& job, Stores::Then then) {
+  storing_since_ = context_.now;
   context_.stores.store(job, [this, then = std::move(then)](const Result<>& result) {
+    storing_since_ = kEndOfTime;
+    context_.voteless[context_.self] = !result;
     then(result);
     keeper_->wake();
   });
@@ -80,14 +110,20 @@ void RecordCarrier::store(const StoreJob& job, Stores::Then then) {
 
 void RecordCarrier::tell(LinkId id, const consensus::Tidings& tidings) {
   Link* link = links_.find(id);
-  if (link == nullptr || link->control.size() > kMostQueuedTidings) return;
-  put_record(link->control, Record::record_tidings, [&] { link->control.append(encode(tidings)); });
-  link->send_by(context_.now);
-  if (link->errand || link->stage == Link::Stage::estranged) links_.send_frame(*link);
+  if (link == nullptr) return;
+  consensus::Tidings told = tidings;
+  if (auto* position = std::get_if<consensus::Position>(&told))
+    position->vouches = context_.ready() && keeper_->vouches_for_size();
+  put_tidings(links_, *link, told, context_.now);
 }
 
 void RecordCarrier::on_tidings(const Link& link, Reader& in) {
-  std::optional<consensus::Tidings> tidings = consensus::decode_tidings(in.rest());
+  std::optional<consensus::Tidings> tidings =
+      consensus::take_tidings(*links_.find(link.id), in.rest(), context_.now);
+  // Its greeting may have named an entry that no disk has any more.
+  if (const auto* position = tidings ? std::get_if<consensus::Position>(&*tidings) : nullptr;
+      position != nullptr && position->vouches)
+    context_.vouched_entry = std::min(context_.vouched_entry, position->entry);
   if (!tidings || !keeper_->on_tidings(link.id, std::move(*tidings))) in.fail();
 }
 

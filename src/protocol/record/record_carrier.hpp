@@ -27,6 +27,9 @@ class RecordCarrier final : consensus::Surroundings {
   void update();
   [[nodiscard]] bool is_due() const;
   void tick();
+  // Call before each turn of an agent that is to stop. True once the record is on the disk, or it
+  // has waited long enough.
+  bool hand_over();
 
   void on_open(const Link& link);
   void on_close(const Link& link);
@@ -45,6 +48,7 @@ class RecordCarrier final : consensus::Surroundings {
     std::size_t sent = 0;       // Of the first.
   };
 
+  [[nodiscard]] bool is_in_doubt() const;
   void follow();
 
   [[nodiscard]] MachineId self() const override { return context_.self; }
@@ -55,6 +59,7 @@ class RecordCarrier final : consensus::Surroundings {
   [[nodiscard]] std::span<const MachineId> first_listed() const override {
     return context_.first_listed;
   }
+  [[nodiscard]] bool is_joinable() const override { return context_.is_joinable; }
   [[nodiscard]] const Fleet& file() const override { return context_.fleet; }
   [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override;
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;
@@ -64,6 +69,7 @@ class RecordCarrier final : consensus::Surroundings {
   [[nodiscard]] Latch<RecordInventory>& inventory() const override {
     return context_.view.header->record;
   }
+  void on_new_life() override;
 
   Context& context_;
   Links& links_;
@@ -72,6 +78,8 @@ class RecordCarrier final : consensus::Surroundings {
   std::map<MachineId, Outbox> outboxes_;
   std::weak_ptr<const consensus::Blob> last_word_;  // The witnesses share one bid.
   std::map<MachineId, Buffer> partial_words_;
+  Time storing_since_ = kEndOfTime;
+  Time hand_over_until_ = kEndOfTime;
   std::unique_ptr<consensus::Keeper> keeper_;
 };
 

@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "protocol/record/history.hpp"
 
-//   file:   | magic: 8 | format: 4 | fleet id: 8 | frame ... |
+//   file:   | magic: 8 | format: 4 | fleet id: 8 | the format, inverted: 4 | frame ... |
 //   frame:  | checksum: 8 | length: 4 | disk: 8 | writer: 8 | writes | has strays: 1 | item ... |
 //   item:   | kind: 1 | length | bytes |
 //
@@ -18,7 +18,7 @@ namespace {
 constexpr std::uint64_t kRecordMagic = 0x4443'4552'5953'5248;  // "HRSYRECD"
 constexpr std::size_t kFrameHeadBytes = 12;
 
-enum class Item : std::uint8_t { snapshot, entry, pledge };
+enum class Item : std::uint8_t { snapshot, entry, pledge, superseded };
 
 void put_item(Buffer& out, Item kind, Bytes bytes) {
   out.fixed(kind);
@@ -48,6 +48,8 @@ bool take_item(Item kind, Bytes bytes, StoredRecord& stored) {
     return value.has_value();
   };
   if (kind == Item::snapshot) return assign(stored.record, decode_record(bytes));
+  if (kind == Item::superseded)
+    return assign(stored.superseded.emplace_back(), decode_record(bytes));
   if (kind == Item::pledge) return assign(stored.pledge, unpack<Pledge>(bytes));
   const std::optional<RecordEntry> entry = decode_entry(bytes);
   if (kind != Item::entry || !entry || !is_next(stored.record, entry->number, entry->follows))
@@ -70,18 +72,34 @@ bool take_frame(Reader in, StoredRecord& stored) {
 
 }  // namespace
 
+FleetRecord with_vote(FleetRecord record, const Pledge& pledge) {
+  std::optional<RecordEntry> entry = decode_entry(pledge.value);
+  if (!entry || !is_next(record, entry->number, entry->follows)) return record;
+  // It may just as well have lost to another value, so it is no evidence that a worker is gone.
+  std::erase_if(entry->proposals, [](const Proposal& proposal) {
+    const auto* edit = std::get_if<EditWorker>(&proposal.change);
+    return edit != nullptr ? edit->worker.retired
+                           : std::holds_alternative<RetireWorker>(proposal.change);
+  });
+  apply_entry(record, *entry);
+  return record;
+}
+
 Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
   const auto damaged = [] { return fail(Errc::io, "the file of the fleet record is damaged"); };
   StoredRecord stored;
   if (file.empty()) return stored;
   Reader in(file);
   if (in.fixed<std::uint64_t>() != kRecordMagic) return damaged();
-  if (const auto format = in.fixed<std::uint32_t>(); format > kRecordFormat) {
+  const auto format = in.fixed<std::uint32_t>();
+  const auto owning_fleet = in.fixed<std::uint64_t>();
+  if (format != 1 && in.fixed<std::uint32_t>() != ~format) return damaged();
+  if (format > kRecordFormat) {
     return fail(Errc::incompatible,
                 fmt::format("the fleet record has format {}, and this version reads up to {}",
                             format, kRecordFormat));
   }
-  if (in.fixed<std::uint64_t>() != fleet_id && in.ok())
+  if (owning_fleet != fleet_id && in.ok())
     return fail(Errc::io, "the stored fleet record belongs to another fleet");
   for (std::uint64_t before = fleet_id; !in.empty();) {
     const auto checksum = in.fixed<std::uint64_t>();
@@ -93,26 +111,35 @@ Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
   return stored;
 }
 
-RecordFile::RecordFile(Surroundings& world, const StoredRecord& stored, const FleetRecord& record,
+RecordFile::RecordFile(Surroundings& world, StoredRecord stored, const FleetRecord& record,
                        const Pledge& pledge)
     : world_(world),
       record_(record),
       pledge_(pledge),
       disk_(stored.disk != 0 ? stored.disk : world.random() | 1),
       has_strays_(stored.has_strays),
+      superseded_(std::move(stored.superseded)),
       // Without the file, the next agent would take this one's state folder for an old release's.
       is_urgent_(stored.disk == 0) {
   RecordInventory inventory = world_.inventory().live();
   const bool is_intact = inventory.writes == 0 ||
                          (stored.writer == inventory.writer && stored.writes >= inventory.writes);
   if (inventory.disk != disk_ || !is_intact) {
-    if (inventory.disk != 0) ++inventory.renewals;
+    if (inventory.disk != 0) begin_new_life();
+    inventory = world_.inventory().live();
     inventory.disk = disk_;
     inventory.writer = world_.random();
     inventory.writes = 0;
     world_.inventory().store(inventory);
   }
   if (stored.writer == inventory.writer) writes_ = stored.writes;
+}
+
+void RecordFile::begin_new_life() {
+  RecordInventory inventory = world_.inventory().live();
+  ++inventory.renewals;
+  world_.inventory().store(inventory);
+  world_.on_new_life();
 }
 
 std::uint64_t RecordFile::disk() const {
@@ -131,6 +158,11 @@ void RecordFile::note_entry(Bytes entry) {
   if (!needs_snapshot_) put_item(entries_, Item::entry, entry);
 }
 
+void RecordFile::forget_first_superseded() {
+  superseded_.erase(superseded_.begin());
+  note_new_record();
+}
+
 std::uint64_t RecordFile::note_pledge() {
   is_urgent_ = true;
   return writes_ + 1;
@@ -140,13 +172,39 @@ EntryNumber RecordFile::safe_entry() const {
   return is_third_disk() ? synced_entry_ : record_.entry;
 }
 
+Time RecordFile::sync_time() const {
+  const bool is_under_way = unsynced_since_ && !is_failing_;
+  return std::max(sync_time_, is_under_way ? world_.now() - written_at_ : 0);
+}
+
 void RecordFile::update() {
   is_urgent_ |= is_third_disk() && written_entry_ != record_.entry;
   // Until this is on disk, a blackout would bring back the need for a witness that has gone.
   is_urgent_ |= written_entry_ < record_.seated && record_.witnesses.contains(world_.self());
-  if (is_writing_ || !(is_behind_ || is_urgent_)) return;
+  if (is_writing_) return;
+  if (!is_behind_ && !is_urgent_) {
+    if (world_.now() - checked_at_ >= world_.tuning().check_gap) check();
+    return;
+  }
   if ((is_urgent_ && !is_failing_) || world_.now() - written_at_ >= world_.tuning().store_gap)
     write();
+}
+
+bool RecordFile::flush() {
+  if (!std::exchange(is_stopping_, true)) checked_at_ = kLongAgo;
+  is_urgent_ |= is_behind_;
+  update();
+  return !is_writing_;
+}
+
+// An append of nothing fails as any other would.
+void RecordFile::check() {
+  is_writing_ = true;
+  checked_at_ = world_.now();
+  world_.store({.file = StoredFile::fleet_record, .appends = true}, [this](const Result<>& result) {
+    is_writing_ = false;
+    if (!result) on_stored(result);
+  });
 }
 
 void RecordFile::write() {
@@ -156,6 +214,7 @@ void RecordFile::write() {
     out.fixed(kRecordMagic);
     out.fixed(kRecordFormat);
     out.fixed(checksum_ = world_.file().id);
+    out.fixed(~kRecordFormat);
   }
   const std::size_t frame = out.size();
   out.fixed(std::array<std::byte, kFrameHeadBytes>());
@@ -164,6 +223,9 @@ void RecordFile::write() {
   out.varint(++writes_);
   out.byte(has_strays_ ? 1 : 0);
   is_whole ? put_item(out, Item::snapshot, encode(record_)) : out.append(entries_.bytes());
+  for (const FleetRecord& old : superseded_) {
+    if (is_whole) put_item(out, Item::superseded, encode(old));
+  }
   if (pledge_.entry > record_.entry) put_item(out, Item::pledge, pack(pledge_));
 
   const Bytes body = out.bytes().subspan(frame + kFrameHeadBytes);
@@ -187,6 +249,7 @@ void RecordFile::on_stored(const Result<>& result) {
   if (result) {
     synced_ = world_.inventory().live().writes = writes_;
     synced_entry_ = written_entry_;
+    sync_time_ = world_.now() - written_at_;
     unsynced_since_.reset();
     return;
   }

@@ -14,6 +14,10 @@ struct Pledge {
   Blob value = {};
 };
 
+// With the next entry, if the pledge has accepted one. That may be decided, and be on every disk
+// only as a vote.
+FleetRecord with_vote(FleetRecord record, const Pledge& pledge);
+
 struct StoredRecord {
   FleetRecord record;
   Pledge pledge;
@@ -21,6 +25,8 @@ struct StoredRecord {
   std::uint64_t writer = 0;  // Stands for the life that wrote last,
   std::uint64_t writes = 0;  // which had then written so often.
   bool has_strays = false;   // The state folder was in use before it had this file.
+  // Those that it had before recoveries, and that `record` has yet to absorb.
+  std::vector<FleetRecord> superseded = {};
 };
 
 // Takes every frame before the first that is not whole. Fails with `io` if that leaves nothing or
@@ -30,7 +36,7 @@ Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id);
 class RecordFile {
  public:
   // It writes the record and the pledge as they are when a write begins.
-  RecordFile(Surroundings& world, const StoredRecord& stored, const FleetRecord& record,
+  RecordFile(Surroundings& world, StoredRecord stored, const FleetRecord& record,
              const Pledge& pledge);
 
   // 0 while no write has succeeded for long.
@@ -38,21 +44,32 @@ class RecordFile {
   [[nodiscard]] bool has_strays() const { return has_strays_; }
   // Its epoch is 0 until the agent is ready.
   [[nodiscard]] MachineLife life() const;
-  void begin_new_life() { ++world_.inventory().live().renewals; }
+  void begin_new_life();
 
   void note_entry(Bytes entry);
   void note_new_record() { needs_snapshot_ = is_behind_ = true; }
+  // Call as the record is replaced. The two are written together.
+  void keep_superseded(FleetRecord record) { superseded_.push_back(std::move(record)); }
+  [[nodiscard]] const FleetRecord* first_superseded() const {
+    return superseded_.empty() ? nullptr : &superseded_.front();
+  }
+  void forget_first_superseded();
   // Returns the number of a write that will have the pledge, and the record before it.
   std::uint64_t note_pledge();
   [[nodiscard]] bool has_synced(std::uint64_t write) const { return synced_ >= write; }
   // As in `RecordService`.
   [[nodiscard]] EntryNumber safe_entry() const;
+  // How long the last write took, or the present one has.
+  [[nodiscard]] Time sync_time() const;
 
   void update();
+  // For an agent that is to stop. Returns whether no more can be done to have all on the disk.
+  bool flush();
 
  private:
   // So small a fleet decides an entry on two disks, and this may not be one of them.
   [[nodiscard]] bool is_third_disk() const { return record_.machines_in_service <= kSetSize; }
+  void check();
   void write();
   void on_stored(const Result<>& result);
 
@@ -61,6 +78,7 @@ class RecordFile {
   const Pledge& pledge_;
   std::uint64_t disk_;
   bool has_strays_;
+  std::vector<FleetRecord> superseded_;
 
   Buffer entries_;  // As items of the next frame.
   // What a new agent reads may end in a torn frame, or not be synced. So may what a failure leaves.
@@ -69,7 +87,10 @@ class RecordFile {
   bool is_urgent_ = false;
   bool is_writing_ = false;
   bool is_failing_ = false;
+  bool is_stopping_ = false;
   Time written_at_ = kLongAgo;
+  Time checked_at_ = world_.now();
+  Time sync_time_ = 0;
   std::optional<Time> unsynced_since_;
   std::uint64_t writes_ = 0;
   std::uint64_t synced_ = 0;

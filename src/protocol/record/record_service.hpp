@@ -37,6 +37,11 @@ class RecordService {
   // Whether it lacks an entry that a neighbour had when they met. With no record, also for a while
   // after one had any. It ends however busy the record is.
   [[nodiscard]] virtual bool is_catching_up() const = 0;
+  // Whether this disk has a record from before a recovery that is not yet absorbed. Its copies may
+  // then be those of workers that `current` lacks, so it must not answer for a scattered set.
+  [[nodiscard]] virtual bool has_past() const = 0;
+  // Call once every copy on the disk is known, with the ids of those that have no owner.
+  virtual void note_ownerless(std::vector<WorkerId> ids) = 0;
   // Until there is a record: whether most witnesses began with that worker on this machine.
   [[nodiscard]] virtual bool is_drafted(const WorkerEntry& worker) const = 0;
   // Calls it after each change of `current`, and before the `Done` of any proposal in that. Also,
@@ -66,11 +71,16 @@ class RecordService {
   // Those that have no route, or are heard in a life that is not yet admitted. Also any
   // machine of the file that must be heard first.
   [[nodiscard]] virtual MachineList witnesses_in_doubt() const = 0;
+  // Of those, the ones to tell an operator of: if any is absent, none that runs.
+  [[nodiscard]] virtual MachineList witnesses_in_the_way() const = 0;
 
+  // This machine's folder is as `init` left it, so the fleet has never had a record.
+  virtual void note_novelty() = 0;
   // The operator's statement that the witnesses out of reach are off for good. Starts a new lineage
   // from this agent's record, at the next turn, with witnesses that are in reach. An agent that
-  // waits for witnesses has only itself. Fails with `no_agent` while it has no record or is
-  // catching up, and with `invalid_argument` on a machine that is not in service.
+  // waits for witnesses has only itself. With no record and fewer than three founders, it states
+  // that the fleet is new. Otherwise it fails with `no_agent` while it has no record or is catching
+  // up, and with `invalid_argument` on a machine that is not in service.
   virtual Result<> recover() = 0;
 };
 

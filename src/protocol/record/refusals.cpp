@@ -68,18 +68,23 @@ Verdict check_fields(const MachineEntry& machine) {
   return refuse(invalid, "machine {} must be retired to be written off", machine.name);
 }
 
-Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
+// Only a fleet file can bring them near their end.
+Verdict refuse_moves(const WorkerEntry& worker) {
+  return refuse(full, "the moves of worker {} must stay below {}", worker.name, kMovesLimit);
+}
+
+Verdict check_place(const FleetRecord& record, const WorkerEntry& worker, bool is_lost = false) {
   if (const Result<> named = worker.group.empty() ? Result<>() : check_name(worker.group.text());
       !named)
     return ChangeRefusal{invalid, named.error().detail};
-  if (worker.moves > kMaxMoves)
-    return refuse(full, "worker {} cannot move more than {} times", worker.name, kMaxMoves);
+  if (worker.moves >= kMovesLimit) return refuse_moves(worker);
   if (worker.retired) return check_known(record.machines, worker.machine);
   const RecordedWorker* old = record.workers.find(worker.name);
   if (old != nullptr && !old->retired && old->machine == worker.machine) return {};
   // The file that founds a fleet may be what an earlier one had come to.
   if (const MachineEntry* home = record.machines.find(worker.machine);
-      record.entry == 0 && home != nullptr && home->retired && may_outlast(worker, *home))
+      (record.entry == 0 || is_lost) && home != nullptr && home->retired &&
+      may_outlast(worker, *home))
     return {};
   if (Verdict refusal = check_in_service(record.machines, worker.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(worker.machine);
@@ -113,19 +118,19 @@ Verdict check(const FleetRecord& record, const AddMachine& change) {
 }
 
 Verdict check(const FleetRecord& record, const AddWorker& change) {
-  // After a recovery, a reuse that was lost is made again.
-  if (const RecordedWorker* last = record.workers.find(change.worker.id);
-      !change.takes_any_id && last != nullptr && last->has_spare_id() &&
-      last->reuses < change.worker.reuses && last->moves < change.worker.moves) {
-    const Verdict refusal = check_new(record.workers, change.worker, last->id, kMaxWorkers);
-    return refusal ? refusal : check_place(record, change.worker);
+  const bool is_lost = change.owner != kAnyOwner;
+  const RecordedWorker* last = record.workers.find(change.worker.id);
+  std::optional<std::size_t> any_id;
+  if (change.takes_any_id) {
+    any_id = record.next_worker_id(change.worker, change.avoided);
+  } else if (last == nullptr ? is_lost
+                             : last->has_spare_id() && last->reuses < change.worker.reuses &&
+                                   last->moves < change.worker.moves) {
+    // After a recovery, a lost reuse of a name or an id is made again.
+    any_id = change.worker.id;
   }
-  const Verdict refusal = check_new(
-      record.workers, change.worker,
-      change.takes_any_id ? std::optional(record.next_worker_id(change.worker, change.avoided))
-                          : std::nullopt,
-      kMaxWorkers);
-  return refusal ? refusal : check_place(record, change.worker);
+  const Verdict refusal = check_new(record.workers, change.worker, any_id, kMaxWorkers);
+  return refusal ? refusal : check_place(record, change.worker, is_lost);
 }
 
 Verdict check(const FleetRecord& record, const EditMachine& change) {
@@ -151,6 +156,7 @@ Verdict check(const FleetRecord& record, const EditWorker& change) {
   const RecordedWorker& old = *record.workers.find(worker.id);
   if (const auto least = old.moves + (worker.machine != old.machine ? 1 : 0); worker.moves < least)
     return refuse(invalid, "worker {} needs moves = {} or more", old.name, least);
+  if (worker.moves > old.moves && old.next_moves() >= kMovesLimit) return refuse_moves(worker);
   return check_place(record, worker);
 }
 
@@ -166,9 +172,26 @@ Verdict check(const FleetRecord& record, const RemoveMachine& change) {
   if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(change.machine);
   if (machine.removed) return refuse(retired, "machine {} has been removed", machine.name);
-  if (!machine.retired || record.witnesses.contains(machine.id) || record.is_in_any_set(machine.id))
+  if (!machine.retired || record.witnesses.contains(machine.id) || machine.may_claim_seat ||
+      record.is_in_any_set(machine.id))
     return refuse(outdated, "the fleet still counts on machine {}", machine.name);
   return check_edit(record, record.machines, machine, change.revision);
+}
+
+Verdict check(const FleetRecord& record, const HandBackWorker& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
+  const EditWorker move = move_of(record, change);
+  const RecordedMachine& home = *record.machines.find(change.machine);
+  if (!home.written_off || !may_outlast(move.worker, home))
+    return refuse(invalid, "worker {} cannot be left with machine {}", move.worker.name, home.name);
+  // It must be able to come back, and late moves leap.
+  if (is_late(move.worker.moves + 1)) return refuse_moves(move.worker);
+  return check_edit(record, record.workers, move.worker, change.revision);
+}
+
+Verdict check(const FleetRecord& record, const ExpectAbsence& change) {
+  return check_life(record, change.machine);
 }
 
 Verdict check(const FleetRecord& record, const RestIds& change) {
@@ -176,7 +199,11 @@ Verdict check(const FleetRecord& record, const RestIds& change) {
   return refuse(outdated, "those ids have rested already, or are not yet free");
 }
 
+Verdict check(const FleetRecord& /*record*/, const AskLevels& /*change*/) { return {}; }
+
 Verdict check(const FleetRecord& record, const DeclareLevel& change) {
+  if (change.asked != record.levels_asked)
+    return refuse(outdated, "the levels were asked for meanwhile");
   return check_known(record.machines, change.machine);
 }
 
@@ -185,6 +212,10 @@ Verdict check(const FleetRecord& record, const RaiseLevel& change) {
     return refuse(outdated, "the fleet is at level {}", record.level);
   std::vector<std::string_view> behind;
   for (const RecordedMachine& machine : record.machines) {
+    if (machine.owes_level && !machine.retired)
+      return refuse(outdated,
+                    "machine {} has not said which release it has: start it, or retire it",
+                    machine.name);
     if (machine.newest_level < change.level && !machine.written_off && !machine.removed &&
         (!machine.retired || record.witnesses.contains(machine.id) ||
          record.is_in_any_set(machine.id)))
@@ -204,6 +235,13 @@ Verdict check(const FleetRecord& record, const ReleaseWorker& change) {
   return check_life(record, change.holder);
 }
 
+Verdict check(const FleetRecord& record, const ExtendStay& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  const RecordedWorker& worker = *record.workers.find(change.worker);
+  if (worker.moves == change.moves && is_late(worker.moves)) return {};
+  return refuse(outdated, "worker {} has moved", worker.name);
+}
+
 Verdict check(const FleetRecord& record, const AdmitLife& change) {
   if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
   const RecordedMachine& machine = *record.machines.find(change.machine);
@@ -211,6 +249,23 @@ Verdict check(const FleetRecord& record, const AdmitLife& change) {
   if (change.life > machine.life || (change.life == machine.life && machine.admitted == 0))
     return {};
   return refuse(outdated, "machine {} has that life already, or a later one", machine.name);
+}
+
+Verdict check(const FleetRecord& record, const ReportDisk& change) {
+  return check_life(record, change.machine);
+}
+
+Verdict check(const FleetRecord& record, const Absorb& change) {
+  const auto found = std::ranges::find(record.ancestors, change.lineage, &Ancestor::lineage);
+  if (found != record.ancestors.end() && change.through > std::max(found->last, found->absorbed))
+    return {};
+  return refuse(outdated, "the record has that already, or is of another history");
+}
+
+Verdict check(const FleetRecord& record, const Settle& change) {
+  if (Verdict refusal = check_life(record, change.machine)) return refusal;
+  const RecordedMachine& machine = *record.machines.find(change.machine.id);
+  return machine.removed ? refuse(retired, "machine {} has been removed", machine.name) : Verdict();
 }
 
 Verdict check(const FleetRecord& record, const ReplaceSet& change) {
@@ -240,6 +295,15 @@ Verdict check(const FleetRecord& record, const ChangeWitness& change) {
     return refuse(outdated, "the witnesses were changed meanwhile");
   if (change.sits) return check_in_service(record.machines, change.machine);
   return record.witnesses.size() > 1 ? Verdict() : refuse(invalid, "a fleet needs a witness");
+}
+
+Verdict check(const FleetRecord& record, const YieldSeat& change) {
+  return check_life(record, change.machine);
+}
+
+Verdict check(const FleetRecord& record, const Sideline& change) {
+  if (record.witnesses.contains(change.machine)) return {};
+  return refuse(outdated, "the witnesses were changed meanwhile");
 }
 
 }  // namespace

@@ -46,13 +46,15 @@ const RecordedMachine* Seats::best_candidate() const {
   return best;
 }
 
-const RecordedMachine& Seats::worst_witness() const {
+std::vector<MachineId> Seats::worst_first() const {
   const auto rank = [&](MachineId id) {
     const RecordedMachine& witness = *record_.machines.find(id);
     return std::tuple(witness.retired, is_gone(witness), !witness.witness, witness.short_lived,
                       !is_heard_named(witness, world_), witnesses_in(witness.zone), id);
   };
-  return *record_.machines.find(std::ranges::max(record_.witnesses, {}, rank));
+  std::vector<MachineId> witnesses(record_.witnesses.begin(), record_.witnesses.end());
+  std::ranges::sort(witnesses, std::greater(), rank);
+  return witnesses;
 }
 
 // Whether the rest could decide the entry after.
@@ -65,6 +67,16 @@ bool Seats::can_spare(MachineId witness) const {
   return 2 * named > rest && named >= std::min(kSetSize, record_.machines_in_service);
 }
 
+std::optional<Sideline> Seats::absent_witness() const {
+  if (record_.witnesses.size() % 2 != 0 ||
+      (record_.sidelined && absent_for_.contains(*record_.sidelined)))
+    return std::nullopt;
+  for (const auto& [id, absence] : absent_for_) {
+    if (absence >= kSecond) return Sideline{id};
+  }
+  return std::nullopt;
+}
+
 std::optional<ChangeWitness> Seats::next_change() const {
   const auto marked = std::ranges::count_if(
       record_.machines, [](const MachineEntry& one) { return one.witness && !one.retired; });
@@ -74,18 +86,22 @@ std::optional<ChangeWitness> Seats::next_change() const {
     return ChangeWitness{record_.seated, candidate->id, true};
 
   // The old one goes first, so that no majority comes to depend on a machine more.
-  const RecordedMachine& worst = worst_witness();
-  const auto is_better = [&] {
+  const auto is_better = [&](const RecordedMachine& worst) {
     if (is_gone(worst)) return true;
     if (absent_for_.size() > absent_for_.count(worst.id)) return false;
     if (candidate->witness != worst.witness) return candidate->witness;
     if (candidate->short_lived != worst.short_lived) return worst.short_lived;
     return witnesses_in(candidate->zone) + 1 < witnesses_in(worst.zone);
   };
-  const bool should_go =
-      worst.retired || record_.witnesses.size() > wanted || (candidate != nullptr && is_better());
-  if (should_go && can_spare(worst.id) && world_.now() - seated_at_ >= kSettlingTime)
-    return ChangeWitness{record_.seated, worst.id, false};
+  if (world_.now() - seated_at_ < kSettlingTime) return std::nullopt;
+  for (const MachineId id : worst_first()) {
+    const RecordedMachine& worst = *record_.machines.find(id);
+    const bool should_go = worst.retired || record_.witnesses.size() > wanted ||
+                           (candidate != nullptr && is_better(worst));
+    if (should_go && can_spare(id)) return ChangeWitness{record_.seated, id, false};
+    // One that is leaving may be needed until the dead are replaced.
+    if (!worst.retired) break;
+  }
   return std::nullopt;
 }
 

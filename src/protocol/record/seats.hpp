@@ -15,12 +15,14 @@ class Seats {
   void watch();
   // It looks at every machine.
   [[nodiscard]] std::optional<ChangeWitness> next_change() const;
+  // So that one of the others can boot meanwhile.
+  [[nodiscard]] std::optional<Sideline> absent_witness() const;
 
  private:
   [[nodiscard]] bool is_gone(const RecordedMachine& witness) const;
   [[nodiscard]] std::ptrdiff_t witnesses_in(const std::string& zone) const;
   [[nodiscard]] const RecordedMachine* best_candidate() const;
-  [[nodiscard]] const RecordedMachine& worst_witness() const;
+  [[nodiscard]] std::vector<MachineId> worst_first() const;
   [[nodiscard]] bool can_spare(MachineId witness) const;
 
   const Surroundings& world_;

@@ -9,6 +9,11 @@
 
 namespace hearsay::consensus {
 
+// Whether a record at that position should replace this one.
+bool outranks(const Position& position, const FleetRecord& record);
+// Whether `later` is of a second history, though it has the same lineage.
+bool is_another_branch(const FleetRecord& record, const FleetRecord& later);
+
 class Spreading {
  public:
   // What a pull has brought. It may be out of date by the time it is taken.
@@ -37,8 +42,8 @@ class Spreading {
   [[nodiscard]] bool is_level_with(MachineId machine) const;
   // The neighbours whose records are of another history.
   [[nodiscard]] std::size_t rivals() const;
-  // Whether a record there should replace this agent's.
-  [[nodiscard]] bool is_ahead(const Position& position) const;
+  // Those that it has met in this lineage. Their links may have closed since.
+  [[nodiscard]] const Rivals& rivals_met() const { return rivals_met_; }
 
  private:
   struct Neighbour {
@@ -72,6 +77,7 @@ class Spreading {
   EntryNumber told_;
   std::map<MachineId, Time> heard_of_record_at_;
   std::map<MachineId, Position> last_told_;  // For `is_level_with`. It outlasts links.
+  Rivals rivals_met_;
 
   bool may_be_behind_ = false;
   LinkId source_ = 0;

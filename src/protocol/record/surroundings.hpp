@@ -21,8 +21,9 @@ class Surroundings {
   virtual std::uint64_t random() = 0;
   virtual void warn(std::string_view line) = 0;
 
-  // As in `MachineContext`.
+  // Both are as in `MachineContext`.
   [[nodiscard]] virtual std::span<const MachineId> first_listed() const { return {}; }
+  [[nodiscard]] virtual bool is_joinable() const { return false; }
   // The first entry is made from these two.
   [[nodiscard]] virtual const Fleet& file() const = 0;
   [[nodiscard]] virtual bool may_keep_strays(const MachineEntry& machine) const = 0;
@@ -36,6 +37,8 @@ class Surroundings {
   virtual void store(const StoreJob& job, Stores::Then then) = 0;
   // It lasts as long as the run folder.
   [[nodiscard]] virtual Latch<RecordInventory>& inventory() const = 0;
+  // A life has ended without a boot.
+  virtual void on_new_life() {}
 };
 
 }  // namespace hearsay::consensus

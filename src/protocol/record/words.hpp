@@ -21,6 +21,7 @@ struct Ballot {
 struct Voice {
   MachineLife life;
   std::uint64_t disk = 0;
+  bool is_file_ahead = false;
 };
 
 // ---- Between any two machines.
@@ -75,7 +76,14 @@ struct Position {
   EntryNumber entry = 0;
   std::uint64_t lineage = 0;
   std::uint64_t mark = 0;
+  Origin origin = {};
+  std::vector<Origin> overruled = {};
+  bool vouches = false;  // As `Keeper::vouches_for_size` says, and the sender has an era.
 };
+
+inline Position position_of(const FleetRecord& record) {
+  return {record.entry, record.lineage, record.mark, record.origin, record.overruled};
+}
 
 // Asks for one piece, which is `Entries` or a `Part`.
 struct Pull {

@@ -4,6 +4,8 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kStepBeyondPlan = 64;
+// A channel that has found no place tries again well within this time.
+constexpr Time kPlaceAwaitedFor = 5 * kSecond;
 
 }  // namespace
 
@@ -11,8 +13,7 @@ Contacts::Contacts(Context& context, const Mailbox& mailbox)
     : context_(context), mailbox_(mailbox), version_(mailbox.port->contacts_version.load() + 1) {
   mailbox_.own_slots = &slots_;
   grow();
-  const std::size_t used = std::min<std::size_t>(
-      {mailbox.port->contacts_used.load(), 2 * context.columns + 1, places()});
+  const std::size_t used = std::min<std::size_t>(mailbox.port->contacts_used.load(), most_needed());
   // All that was used is allocated already, unless the worker has changed the count.
   owners_.assign(used > 1 && allocate(used) ? used : 1, kNobody);
   if (owners_.size() == 1) return;
@@ -37,6 +38,16 @@ Result<> Contacts::reserve(std::size_t count, bool folds) {
   planned_ = std::min({count, context_.tuning.residents.most_contacts, places()});
   folds_ = folds || planned_ < count;
   return allocate(planned_);
+}
+
+std::size_t Contacts::most() const {
+  const MemoryPlan& plan = context_.plan;
+  if (!folds_) return std::clamp(plan.most_contacts, reserved_, places());
+  if (!can_grow()) return planned_;
+  const std::size_t for_both = 2 * plan.most_side_contacts;
+  const std::size_t own = for_both - std::min(for_both, sibling_->reserved_);
+  return std::max(planned_, std::min({reserved_ + plan.spare_side_contacts, own,
+                                      context_.tuning.residents.most_contacts, most_needed()}));
 }
 
 bool Contacts::allocate_marks() {
@@ -73,7 +84,11 @@ bool Contacts::add(WorkerId worker) {
   const bool is_used = !free_.empty() || marked_ != 0;
   if (free_.empty()) {
     const std::size_t slot = owners_.size();
-    if (slot >= most()) return false;
+    if (slot >= most()) {
+      awaited_until_ = context_.now + kPlaceAwaitedFor;
+      return false;
+    }
+    const std::size_t before = reserved_;
     if (const Result<> made =
             slot < reserved_ ? Result<>() : allocate(std::min(slot + kStepBeyondPlan, most()));
         !made) {
@@ -81,6 +96,8 @@ bool Contacts::add(WorkerId worker) {
                     " wait for room in the run folder: " + made.error().message());
       return false;
     }
+    if (std::size_t& spare = context_.plan.spare_side_contacts; can_grow())
+      spare -= std::min(spare, reserved_ - before);
     owners_.push_back(kNobody);
     free_.push_back(static_cast<ContactSlot>(slot));
     mailbox_.port->contacts_used.store(slot + 1);
@@ -91,8 +108,7 @@ bool Contacts::add(WorkerId worker) {
     std::ranges::fill(part, std::byte{});
   // A message was sent as its receiver retired. What that one had sent must still be refused.
   if (is_forgotten(worker)) {
-    const Incarnation successor = Incarnation{context_.view.owner(worker).successors_first_moves}
-                                  << kMovesShift;
+    const Incarnation successor = context_.view.owner(worker).successors_first;
     mailbox_.contact_at(slot).accepted.store(
         successor != 0 ? Accepted{.mark = {successor, 0}}
                        : Accepted{.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});
@@ -124,21 +140,35 @@ void Contacts::free_drained() {
   mailbox_.port->contacts_used.store(owners_.size());
   for (const std::span<std::byte> part : mailbox_.contact_memory(needed, reserved_))
     context_.host.release(part);
+  if (can_grow()) context_.plan.spare_side_contacts += reserved_ - needed;
   reserved_ = needed;
 }
 
-void Contacts::take_back(bool worker_runs, const std::function<bool(WorkerId, bool)>& release) {
+// Says whether no process has the mailbox. The next touches no contact before this agent starts it,
+// and must then not finish its predecessor's last write in a place that has gone to another.
+bool Contacts::take_over_from_worker(WorkerId worker) {
+  if (context_.host.is_open(worker)) return false;
+  Redo& redo = mailbox_.port->worker_redo;
+  for (const std::span<std::byte> part : mailbox_.contact_memory(0, owners_.size())) {
+    if (redo.finish(part)) redo.target.store(0);
+  }
+  return true;
+}
+
+void Contacts::take_back(const Permit& permit, const std::function<bool(WorkerId, bool)>& release) {
   PortHeader& header = *mailbox_.port;
+  const bool worker_runs = permit.phase == Phase::running;
+  const bool is_alone = !worker_runs && is_awaited() && take_over_from_worker(permit.worker);
   // Only a running worker can answer. It has then also finished its predecessor's last write.
   if (draining_.empty() ? folds_ && reserved_ > std::max(owners_.size(), planned_)
-                        : worker_runs && header.contacts_seen.load() == version_)
+                        : is_alone || (worker_runs && header.contacts_seen.load() == version_))
     free_drained();
   const ResidentTuning& tuning = context_.tuning.residents;
   const bool folds = tuning.always_fold_contacts ||
                      (folds_ && (2 * in_use() > planned_ || owners_.size() > planned_));
   const bool is_short =
       in_use() + tuning.spare_contacts > planned_ && context_.columns + 1 > planned_;
-  if (!worker_runs || !draining_.empty() || context_.now < look_at_ ||
+  if (!(worker_runs || is_alone) || !draining_.empty() || context_.now < look_at_ ||
       !(folds || is_short || tuning.always_take_back_contacts)) {
     return;
   }

@@ -3,7 +3,8 @@
 // When places run short, those of retired workers are taken back. If the plan has too few for all,
 // contacts at rest are folded too, and unfolded at their next message. The worker may be paused
 // just after looking a place up, so that is used again only once it has acknowledged a later
-// version.
+// version, or no process has the mailbox. A side track's few places grow while the bounds have
+// room.
 #pragma once
 
 #include "protocol/common/context.hpp"
@@ -23,6 +24,8 @@ class Contacts {
   // Allocates the memory for as many as the plan has. If they fold, any beyond those are given
   // back.
   Result<> reserve(std::size_t count, bool folds);
+  // Each side track may grow into what the other leaves of its share.
+  void share_with(const Contacts& other) { sibling_ = &other; }
 
   // 0 if there is none.
   [[nodiscard]] ContactSlot slot(std::size_t worker) const {
@@ -41,21 +44,29 @@ class Contacts {
   // bounds or the system have no memory for it.
   bool add(WorkerId worker);
 
-  // Whether so few places are left that even failures which are unread must make way.
-  [[nodiscard]] bool is_crowded() const { return 4 * in_use() > 3 * planned_ && folds_; }
+  // Whether so few places are left that a contact must make way even if it loses something by that.
+  [[nodiscard]] bool is_crowded() const { return folds_ && 4 * in_use() > 3 * most(); }
+  // Whether a channel has lately found no place.
+  [[nodiscard]] bool is_awaited() const { return context_.now < awaited_until_; }
   // The most channels that may be open: one for each contact, and those that have yet to need one.
-  [[nodiscard]] std::size_t most_channels() const { return folds_ ? 2 * planned_ : most(); }
+  [[nodiscard]] std::size_t most_channels() const {
+    return folds_ ? planned_ + (can_grow() ? reserved_ : planned_) : most();
+  }
 
   // Call each tick. If places are short, it calls `release(worker, is_retired)` for those that
   // could go, which must say whether nothing needs that place any more.
-  void take_back(bool worker_runs, const std::function<bool(WorkerId, bool)>& release);
+  void take_back(const Permit& permit, const std::function<bool(WorkerId, bool)>& release);
 
  private:
   Result<> allocate(std::size_t count);
   bool allocate_marks();
   void free_drained();
-  [[nodiscard]] std::size_t most() const {
-    return folds_ ? planned_ : std::clamp(context_.plan.most_contacts, reserved_, places());
+  bool take_over_from_worker(WorkerId worker);
+  [[nodiscard]] bool can_grow() const { return sibling_ != nullptr; }
+  [[nodiscard]] std::size_t most() const;
+  // A place for each id, and one that it has left and that still drains.
+  [[nodiscard]] std::size_t most_needed() const {
+    return std::min(2 * (context_.columns + 1), places());
   }
   [[nodiscard]] std::size_t places() const { return mailbox_.geometry.contact_slots; }
   [[nodiscard]] std::size_t in_use() const { return owners_.size() - free_.size(); }
@@ -69,12 +80,14 @@ class Contacts {
   std::vector<StoredWorker> owners_;
   std::vector<ContactSlot> free_;
   std::vector<ContactSlot> draining_;  // Until the worker has seen `version_`.
+  const Contacts* sibling_ = nullptr;
   std::size_t reserved_ = 0;
   std::size_t planned_ = 0;
   std::size_t marked_ = 0;  // The ids whose marks are allocated.
   bool folds_ = false;
   std::uint32_t version_;
   Time look_at_ = 0;
+  Time awaited_until_ = 0;
 };
 
 // Makes `table[slot]` exist, with no more memory than the contacts have reserved.

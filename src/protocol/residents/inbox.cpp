@@ -24,8 +24,9 @@ void put_letterhead(const Letterhead& letter, std::byte* place) {
     (copy_words<sizeof fields>(&fields, place + offset(&fields)), ...);
   };
   put(letter.length, letter.sender, letter.news_count, letter.way, letter.flags, letter.counted,
-      letter.mark, letter.event, letter.send_count, letter.arrived_at, letter.ordinal,
-      letter.lifetime);
+      letter.mark, letter.event, letter.arrived_at, letter.ordinal, letter.lifetime);
+  constexpr std::size_t kBitFields = offsetof(Letterhead, event) + sizeof letter.event;
+  copy_words<8>(reinterpret_cast<const std::byte*>(&letter) + kBitFields, place + kBitFields);
 }
 
 }  // namespace
@@ -201,8 +202,16 @@ void Inbox::stage(const Letterhead& letter, Bytes body) {
 
 void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
   const Accepted before = mailbox_.contact(sender).accepted.live();
+  const auto counted_on = [&](bool goes_on, std::uint32_t from) {
+    return static_cast<std::uint32_t>(
+        std::min<std::uint64_t>((goes_on ? from : 0) + count, UINT32_MAX));
+  };
+  const bool has_same_owner =
+      last.incarnation == before.mark.incarnation ||
+      context_.view.is_of(context_.view.id_at(sender, last.incarnation), before.mark.incarnation);
   state_.last = {state_.binding, last, before.letters + count,
-                 before.binding == state_.binding ? before.letters_before : before.letters};
+                 counted_on(before.binding == state_.binding, before.of_binding),
+                 counted_on(has_same_owner, before.of_owner)};
   state_.last_sender = sender;
   published_ += count;
   last_arrival_ = context_.now;

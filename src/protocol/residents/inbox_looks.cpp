@@ -14,7 +14,7 @@ std::uint64_t Inbox::unread_from(WorkerId sender) const {
       {Place{read.mark, read.ordinal}, contact.drops.skipped.load(), contact.drops.voided.load()},
       {}, &Place::mark);
   return std::min<std::uint64_t>(static_cast<std::uint32_t>(accepted.letters - passed.ordinal),
-                                 accepted.letters - accepted.letters_before);
+                                 accepted.of_binding);
 }
 
 std::uint64_t Inbox::taken() {

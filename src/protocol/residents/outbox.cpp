@@ -6,6 +6,7 @@ namespace hearsay {
 namespace {
 
 constexpr std::uint32_t kPlacesAhead = 48;
+constexpr Time kMostAheadOfTurn = 2 * kMillisecond;
 
 }  // namespace
 
@@ -32,6 +33,9 @@ Outbox::Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool 
     // The last agent may have died before it said so.
     if (state.settled != Mark{}) mailbox.port->settled.mark(receiver);
   }
+  for (WorkerId receiver = 0; contacts.has_marks() && receiver < context.columns; ++receiver) {
+    if (stored_state(receiver).owes_row != 0) list_debt(receiver);
+  }
   mailbox.port->failures_settled.fetch_add(1);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> submitted;
   for (std::uint32_t block = 0; usable_.has(block); ++block) {
@@ -42,6 +46,7 @@ Outbox::Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool 
   for (const auto& [ticket, block] : submitted) enqueue(block);
   // So that the first review takes them up.
   for (const WorkerId receiver : listed_) is_held_[receiver] = true;
+  resume_timeouts();
   mailbox_.port->releases.store(++releases_);
   wake_reasons_ = kWakeAll;
 }
@@ -100,6 +105,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   channel.record_full = channel.granted = channel.refused = channel.outgrown = false;
   channel.gives_way = channel.on_trial = false;
   channel.stuck_since = 0;
+  if (channel.is_noted_stuck) note_stuck(receiver);
   is_in_use_[receiver] = is_held_[receiver] = false;
   if (!spares_a_row && channel.scheduled_for == kNoMachine)
     free_places_.push_back(std::exchange(places_[receiver], 0));
@@ -108,7 +114,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
 bool Outbox::release_channel(WorkerId receiver, bool for_good) {
   const SendState state = state_of(receiver);
   if (is_listed_[receiver] || table_.count(receiver) != 0 ||
-      (for_good ? state.settled > mailbox_.reported(receiver).load() : state.owes_row != 0))
+      (for_good && state.settled > mailbox_.reported(receiver).load()))
     return false;
   if (places_[receiver] != 0) free_places_.push_back(std::exchange(places_[receiver], 0));
   return true;
@@ -126,6 +132,21 @@ bool Outbox::release_channel(WorkerId receiver, bool for_good) {
 std::uint64_t Outbox::untaken() const {
   const std::uint64_t count = mailbox_.port->submitted.load(std::memory_order_acquire) - taken_;
   return count <= ring_ ? count : 0;
+}
+
+std::uint64_t Outbox::due_in_turn() {
+  std::uint64_t count = untaken();
+  if (count == 0) return 0;
+  const std::uint64_t earlier = std::exchange(submitted_by_last_turn_, taken_ + count);
+  const Time latest = context_.now + kMostAheadOfTurn +
+                      std::clamp<Time>(mailbox_.header->send_lag.load(), 0, kSecond);
+  for (; count != 0 && taken_ + count > earlier; --count) {
+    Time sent_at = 0;
+    if (const std::uint32_t block = block_ahead(count - 1); usable_.has(block))
+      std::memcpy(&sent_at, mailbox_.block(block) + offsetof(Envelope, sent_at), sizeof sent_at);
+    if (sent_at <= latest) break;
+  }
+  return count;
 }
 
 [[gnu::flatten]] WorkerId Outbox::take() {
@@ -233,6 +254,27 @@ Mark Outbox::last_expired(const Channel& channel) const {
   return last;
 }
 
+Mark Outbox::last_for_retired(WorkerId receiver) const {
+  const Channel& channel = channels_[places_[receiver]];
+  const WorkerEntry* owner = channel.head != kNoMessage ? context_.fleet.worker(receiver) : nullptr;
+  Mark last;
+  if (owner == nullptr || (!owner->retired && owner->reuses == 0)) return last;
+  for (std::uint32_t index = channel.head; index != kNoMessage; index = messages_[index].next) {
+    const Envelope& envelope = messages_[index].envelope;
+    // It may be for the next owner, of which this machine has yet to hear.
+    const auto owners_since = static_cast<std::int8_t>(owner->reuses - envelope.reuses);
+    if (owners_since < (owner->retired ? 0 : 1)) break;
+    last = envelope.mark;
+  }
+  return last;
+}
+
+bool Outbox::has_turned_to_successor(WorkerId receiver) const {
+  const Channel& channel = channels_[places_[receiver]];
+  return channel.head != kNoMessage && context_.view.is_bygone(receiver, channel.state.binding) &&
+         messages_[channel.tail].envelope.reuses == context_.view.owner(receiver).reuses % 256U;
+}
+
 bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   Channel& channel = this->channel(receiver);
   SendState& state = channel.state;
@@ -249,8 +291,7 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   for (std::uint32_t index = channel.head;
        fate != Fate::delivered && index != kNoMessage && messages_[index].envelope.mark <= last;
        index = messages_[index].next) {
-    if (messages_[index].envelope.mark > state.accepted)
-      messages_[index].left_after_ms = Waiting::kNoNews;
+    if (messages_[index].envelope.mark > state.accepted) give_up_news(receiver, messages_[index]);
   }
   state.settled = last;
   state.accepted = std::max(state.accepted, last);

@@ -54,14 +54,15 @@ struct alignas(kCacheLine) Channel {
   Time quiet_since = 0;                                // Of the last question or answer.
   Obstacle obstacle = Obstacle::receiver_not_running;  // While it is stuck.
   std::uint8_t lane = 0;
-  bool granted : 1 = false;      // The receiver grants it room.
-  bool requested : 1 = false;    // It knows that the message at the cursor waits.
-  bool refused : 1 = false;      // `state.binding` has said that it takes nothing more.
-  bool record_full : 1 = false;  // An outcome waits until the worker has read the earlier ones.
-  bool gives_way : 1 = false;    // Outcomes that find no room become `unknown`.
-  bool outgrown : 1 = false;     // As the last status said of the receiver's machine.
-  bool on_trial : 1 = false;     // It was stuck, and a new binding has yet to answer.
-  std::uint16_t gather_ms = 0;   // As the last status asked, while anything is unsettled.
+  bool granted : 1 = false;         // The receiver grants it room.
+  bool requested : 1 = false;       // It knows that the message at the cursor waits.
+  bool refused : 1 = false;         // `state.binding` has said that it takes nothing more.
+  bool record_full : 1 = false;     // An outcome waits until the worker has read the earlier ones.
+  bool gives_way : 1 = false;       // Outcomes that find no room become `unknown`.
+  bool outgrown : 1 = false;        // As the last status said of the receiver's machine.
+  bool on_trial : 1 = false;        // It was stuck, and a new binding has yet to answer.
+  bool is_noted_stuck : 1 = false;  // In its contact.
+  std::uint16_t gather_ms = 0;      // As the last status asked, while anything is unsettled.
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }
   // Until what has left is settled, nothing may go to any other binding.
@@ -114,6 +115,9 @@ class Outbox {
 
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
+  // How many of them this turn may take. Call it once a turn. One that was sent well after the turn
+  // read its clock, as during a pause, waits for the next: this one would date it too early.
+  std::uint64_t due_in_turn();
   // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense or
   // must wait for room for its channel.
   WorkerId take();
@@ -252,6 +256,10 @@ class Outbox {
   [[nodiscard]] bool any_expire() const { return any_expire_; }
   // The last of the messages at the channel's front that have all expired, if any.
   [[nodiscard]] Mark last_expired(const Channel& channel) const;
+  // The same for those whose receiver has retired.
+  [[nodiscard]] Mark last_for_retired(WorkerId receiver) const;
+  // Whether its newest message is for a later owner of the column than that of its binding.
+  [[nodiscard]] bool has_turned_to_successor(WorkerId receiver) const;
   // Every open channel, and perhaps some that no longer are.
   [[nodiscard]] const std::vector<WorkerId>& listed() const { return listed_; }
   // Takes the channels that rest off that list.
@@ -277,6 +285,10 @@ class Outbox {
   void commit(WorkerId receiver);
   // The same if nothing more was accepted or settled. The channel must have a contact.
   void commit_departure(WorkerId receiver) { publish(receiver, channel(receiver).state); }
+  // Call before committing the outcomes that came with them.
+  void note_readers(WorkerId receiver, const Readership& readers);
+  // Leaves the next agent word of whether, and since when, the channel's messages are timing out.
+  void note_stuck(WorkerId receiver);
   // Moves fates from the table to the rings that the worker has read. Call each turn, and by the
   // time that it returns.
   Time record_waiting();
@@ -285,6 +297,8 @@ class Outbox {
   std::span<Debt> debts();
   // The receiver has taken one that left after all messages up to `through` were sent.
   void note_row_taken(WorkerId receiver, Mark through);
+  // By then it had accepted those up to this mark, which may include one that was given up.
+  void note_late_acceptance(WorkerId receiver, Mark accepted);
   // Whether the worker has left this machine, so that nobody may ever read its outcomes.
   void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
   // The reasons to wake the worker that have come up since the last call.
@@ -307,12 +321,15 @@ class Outbox {
   WorkerId enqueue(std::uint32_t block);
   [[nodiscard]] SendState stored_state(WorkerId receiver) const;
   void list(WorkerId receiver);
+  void resume_timeouts();
   [[nodiscard]] std::uint32_t block_of(const Waiting& message) const {
     return static_cast<std::uint32_t>(&message - messages_.data());
   }
   void cover_block(std::uint32_t block);
   bool open_channel(WorkerId receiver);
   void list_debt(WorkerId receiver);
+  bool clear_debt(WorkerId receiver);
+  void give_up_news(WorkerId receiver, Waiting& message);
   void owe_for_expired(WorkerId receiver, Mark last = kLastMark);
   bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);
   bool record_waiting(WorkerId receiver);
@@ -347,6 +364,7 @@ class Outbox {
   std::vector<Waiting> messages_;  // By first block, so they lie in the same order as those.
   std::uint32_t ring_;
   std::uint64_t taken_;
+  std::uint64_t submitted_by_last_turn_ = 0;
   std::uint32_t next_place_ = 0;  // `taken_`, as a place in the ring.
   std::uint64_t releases_;
   std::uint64_t blocks_held_ = 0;

@@ -35,15 +35,13 @@ void Port::grow() {
 Reception Port::reception(Binding binding) const {
   const Reception of_worker = resident.reception(binding);
   if (of_worker != Reception::stopping || track() == Track::ordinary) return of_worker;
-  const bool is_spared =
-      track() == Track::reply || mailbox.header->spares_urgent.load() == permit_.incarnation;
-  return is_spared ? Reception::open : of_worker;
+  return has_urgent_stop() ? of_worker : Reception::open;
 }
 
 bool Port::add_contact(WorkerId sender) {
   // The id's next owner may be ahead of this machine's record.
   const auto is_shut_out = [&] {
-    return contacts.is_forgotten(sender) && context_.view.owner(sender).successors_first_moves == 0;
+    return contacts.is_forgotten(sender) && context_.view.owner(sender).successors_first == 0;
   };
   if (contacts.slot(sender) == 0 && (is_shut_out() || !contacts.add(sender))) return false;
   mailbox.note_use();
@@ -58,12 +56,16 @@ bool Port::has_passed(const Contact& contact) const {
          inbox.letters_left() == 0 || contact.drops.skipped.load().mark >= accepted.mark;
 }
 
-// Whether the worker will write nothing more to the contact until another letter comes, and whoever
-// has failures to learn of from it has had the time.
+// Whether the last reader has yet to settle a message that only this contact tells a successor of.
+bool Port::has_in_hand(const Contact& contact) const {
+  const Reading read = contact.read.load();
+  return read.reader == permit_.incarnation && contact.confirmed.load() < read.mark;
+}
+
+// Whether whoever has failures to learn of from the contact has had the time.
 bool Port::is_at_rest(WorkerId worker) {
   const Contact contact = mailbox.contact(worker);
   const Reading read = contact.read.load();
-  if (read.reader == permit_.incarnation && contact.confirmed.load() < read.mark) return false;
   const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
   // Claims about the sender's earlier incarnations rest on those readings.
   if (track() == Track::ordinary && marks.lacks_earlier != 0 &&
@@ -79,14 +81,14 @@ bool Port::is_at_rest(WorkerId worker) {
   const auto ticks = static_cast<std::uint16_t>(context_.now / kTick);
   if (std::exchange(other.traffic, traffic) != traffic) other.quiet_since = ticks;
   return static_cast<std::uint16_t>(ticks - other.quiet_since) * kTick >= kFailuresKeptFor &&
-         contacts.is_crowded();
+         contacts.is_crowded() && (marks.is_blurred == 0 || contacts.is_awaited());
 }
 
-// Nobody reads the outcomes of a retired worker, so its messages need not have been settled.
+// The worker must have nothing more to write to the contact until another letter comes.
 bool Port::release_contact(WorkerId worker, bool is_retired) {
-  if (!has_passed(mailbox.contact(worker)) || correspondent(worker).owed ||
-      grants.room_of(worker) || (!is_retired && !is_at_rest(worker)) ||
-      !outbox.release_channel(worker, is_retired)) {
+  if (!has_passed(mailbox.contact(worker)) || has_in_hand(mailbox.contact(worker)) ||
+      correspondent(worker).owed || grants.room_of(worker) ||
+      (!is_retired && !is_at_rest(worker)) || !outbox.release_channel(worker, is_retired)) {
     return false;
   }
   correspondent(worker) = {};
@@ -95,9 +97,18 @@ bool Port::release_contact(WorkerId worker, bool is_retired) {
   return true;
 }
 
-void Port::take_back_contacts() {
-  contacts.take_back(permit_.phase == Phase::running,
-                     std::bind_front(&Port::release_contact, this));
+// So that the worker does not give up a request whose reply only lacks room.
+void Port::show_waiting_replies() {
+  if (contacts.is_awaited()) mailbox.port->contact_awaited_at.store(context_.now);
+  grants.for_each_held_back([&](WorkerId sender) {
+    if (contacts.slot(sender) != 0) mailbox.contact(sender).reply_waited_at.store(context_.now);
+  });
+}
+
+void Port::tick() {
+  gaps.trim();
+  if (track() == Track::reply) show_waiting_replies();
+  contacts.take_back(permit_, std::bind_front(&Port::release_contact, this));
 }
 
 }  // namespace hearsay

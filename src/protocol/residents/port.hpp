@@ -25,6 +25,12 @@ class Port {
   [[nodiscard]] Reception reception(Binding binding) const;
   [[nodiscard]] bool has_queue() const { return permit_.queue.phase != QueuePhase::ended; }
   [[nodiscard]] bool is_reading() const { return permit_.queue.phase == QueuePhase::read; }
+  // Senders take `stopping` as final. While the ordinary track is open the queue may still be kept,
+  // so until then this one only has no room.
+  [[nodiscard]] bool has_urgent_stop() const {
+    return track() == Track::urgent && is_reading() &&
+           mailbox.header->urgent_stopping.load() == permit_.incarnation;
+  }
   // Whether that reading's reader will settle nothing more.
   [[nodiscard]] bool is_past(const Reading& reading) const {
     return !is_reading() || reading.reader != permit_.incarnation;
@@ -41,11 +47,13 @@ class Port {
     return slot < correspondents_.size() ? correspondents_[slot] : correspondents_[0];
   }
   // Call each tick.
-  void take_back_contacts();
+  void tick();
 
  private:
   bool add_contact(WorkerId sender);
+  void show_waiting_replies();
   [[nodiscard]] bool has_passed(const Contact& contact) const;
+  [[nodiscard]] bool has_in_hand(const Contact& contact) const;
   bool is_at_rest(WorkerId worker);
   bool release_contact(WorkerId worker, bool is_retired);
 

@@ -15,6 +15,10 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch
     side_ports_.push_back(std::make_unique<Port>(context, *this, memory.on(track), fresh));
     ports_[index_of(track)] = side_ports_.back().get();
   }
+  if (!side_ports_.empty()) {
+    port(Track::urgent)->contacts.share_with(port(Track::reply)->contacts);
+    port(Track::reply)->contacts.share_with(port(Track::urgent)->contacts);
+  }
   grow();
   if (fresh) return;
   if (permit_.phase != Phase::running) row.stay_frozen(permit_.incarnation);
@@ -40,27 +44,29 @@ void Resident::save_permit() {
   wake_for(kWakeAll);
 }
 
-// A worker's moves rank above every serial number, so a worker that moves needs no word from its
-// old machine to start above all that it was there.
 std::optional<std::uint64_t> Resident::draw_number() const {
   const WorkerEntry* entry = context_.fleet.worker(id);
   const SerialRange range = context_.view.header->tenure.live().range;
-  if (entry == nullptr || permit_.is_disputed ||
-      !context_.stays.may_start(*entry, permit_.incarnation))
-    return std::nullopt;
+  if (entry == nullptr || permit_.is_disputed || !context_.stays.may_start(id)) return std::nullopt;
   const std::uint64_t number =
-      std::max(permit_.incarnation + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
+      std::max(permit_.incarnation + 1, incarnation_of(entry->moves, range.first));
+  const Moves stay = std::max(entry->moves, permit_.stay);
+  // An agent that has restarted may lack the entry by which the last one drew.
+  const bool has_era = permit_.incarnation != 0 && stay == permit_.stay &&
+                       era_of(number) == era_of(permit_.incarnation);
+  if (!has_era && !context_.stays.includes(id, stay, number)) return std::nullopt;
   return serial_of(number) < range.end ? std::optional(number) : std::nullopt;
 }
 
 bool Resident::wants_new_range() const {
   const SerialRange range = context_.view.header->tenure.live().range;
-  return std::max(range.first, serial_of(permit_.incarnation)) >= range.renew_at;
+  return std::max(range.first, serial_of(permit_.incarnation)) >= range.renew_at ||
+         least_era() > era_of(range.first);
 }
 
 bool Resident::knows_of_clone(std::uint64_t floor) const {
   const Incarnation heard = row.row().get(id).incarnation;
-  return permit_.incarnation != 0 && heard >> kMovesShift == permit_.incarnation >> kMovesShift &&
+  return permit_.incarnation != 0 && context_.stays.includes(id, permit_.stay, heard) &&
          serial_of(heard) >= context_.view.header->tenure.live().range.end &&
          era_of(heard) <= floor;
 }
@@ -85,17 +91,22 @@ void Resident::end(Phase phase) {
   save_queue();
 }
 
-bool Resident::start(std::uint64_t request) {
+bool Resident::start(std::uint64_t request, bool may_have_clone) {
+  // The successor reuses the buffers, so their last version must be in the store, if that works.
+  if (seen.changes != mailbox.header->state.changes.load() ||
+      (seen.untaken.known() && !context_.failing_disks[context_.self]))
+    return false;
   const std::optional<std::uint64_t> number = draw_number();
   if (!number || !context_.host.is_open(id)) return false;
+  const Moves stay = std::max(context_.fleet.worker(id)->moves, permit_.stay);
   // A worker that has been on another machine meanwhile has left records there.
-  const bool remembers =
-      permit_.first_binding != 0 && permit_.first_binding >> kMovesShift == *number >> kMovesShift;
+  const bool remembers = permit_.first_binding != 0 && stay == permit_.stay;
   if (has_queue() && (!remembers || mailbox.header->fresh_queue.load() != 0)) end_queue();
+  if (may_have_clone && unread() != 0 && mailbox.header->only_sends.load() == 0) return false;
   row.thaw();
   if (permit_.incarnation != 0) ++permit_.restarts;
   // Other machines may have seen it elsewhere meanwhile, and cannot tell what an old count had.
-  if (permit_.incarnation >> kMovesShift != *number >> kMovesShift) permit_.restarts = 0;
+  if (stay != permit_.stay) permit_.restarts = 0;
   if (!remembers) permit_.first_binding = *number;
   // One that was evicted may have had events since, which its unsent messages must carry.
   absorb([](WorkerId) {});
@@ -106,11 +117,17 @@ bool Resident::start(std::uint64_t request) {
   trail.ended = remembers && last.incarnation == permit_.incarnation ? last.incarnation : 0;
   trail.end = {last.event, mailbox.header->sends.load()};
   permit_.request = request;
+  permit_.stay = stay;
   take_number(*number);
   permit_.phase = Phase::running;
   take_queue(mailbox.header->only_sends.load() != 0 ? Role::only_sends : Role::receives_too);
   save_queue();
   return true;
+}
+
+bool Resident::has_new_urgent_stop() const {
+  return mailbox.header->urgent_stopping.load() == permit_.incarnation &&
+         mailbox.header->urgent_stop_seen.load() != permit_.incarnation;
 }
 
 bool Resident::life_changed() const {
@@ -119,10 +136,10 @@ bool Resident::life_changed() const {
   const Incarnation current = permit_.incarnation;
   return permit_.phase == Phase::running &&
          (header.closed.load() == current || (!stopping_ && header.stopping.load() == current) ||
-          (is_reading() && header.done_reading.load() == current));
+          has_new_urgent_stop() || (is_reading() && header.done_reading.load() == current));
 }
 
-bool Resident::follow_life(bool look_for_death) {
+bool Resident::follow_life(bool look_for_death, bool may_have_clone) {
   if (!look_for_death && !life_changed()) return false;
   MailboxHeader& header = *mailbox.header;
   const Time shown = std::clamp<Time>(header.life.load(), 0, context_.now);
@@ -152,11 +169,15 @@ bool Resident::follow_life(bool look_for_death) {
       header.stop_seen.store(permit_.incarnation);
       wake_for(kWakeAll);
     }
+    if (has_new_urgent_stop()) {
+      header.urgent_stop_seen.store(permit_.incarnation);
+      wake_for(kWakeAll);
+    }
     if (is_reading() && header.done_reading.load() == permit_.incarnation) {
       leave_queue();
       save_queue();
     }
-  } else if (requested && permit_.hosted && start(request_seen_)) {
+  } else if (requested && permit_.hosted && start(request_seen_, may_have_clone)) {
     alive_at_ = shown;
     // A request can outlast its process by any time, and that process has not stalled.
     if (context_.now - shown > kLeastStall && !context_.host.is_open(id)) end(Phase::crashed);
@@ -177,9 +198,9 @@ void Resident::evict() {
   end(has_crashed ? Phase::crashed : Phase::closed);
 }
 
-void Resident::host(std::uint16_t moves) {
+void Resident::host(Moves moves) {
   if (permit_.hosted && permit_.moves == moves) return;
-  if (permit_.incarnation >> kMovesShift != moves) permit_.crashes = {};
+  if (permit_.stay != moves) permit_.crashes = {};
   permit_.hosted = true;
   permit_.moves = moves;
   save_permit();
@@ -193,7 +214,7 @@ void Resident::dispute(std::optional<MachineId> lister) {
   save_permit();
 }
 
-void Resident::hold(std::uint16_t moves, MachineId holder) {
+void Resident::hold(Moves moves, MachineId holder) {
   if (permit_.is_held && permit_.moves == moves && permit_.held_by == holder) return;
   permit_.is_held = true;
   permit_.held_by = holder;
@@ -205,7 +226,7 @@ void Resident::end_hold() {
   if (std::exchange(permit_.is_held, false)) save_permit();
 }
 
-bool Resident::note_moves(std::uint16_t moves) {
+bool Resident::note_moves(Moves moves) {
   if (std::exchange(permit_.moves, moves) == moves) return false;
   save_permit();
   return true;
@@ -228,7 +249,8 @@ Life Resident::life() const {
           .restarts = permit_.restarts,
           .machine = context_.self,
           .phase = permit_.phase,
-          .awaits_successor = awaits_successor()};
+          .awaits_successor = awaits_successor(),
+          .stay = permit_.stay};
 }
 
 Time Resident::busy_until() const {

@@ -40,21 +40,26 @@ class Resident {
   }
 
   // Ends and starts incarnations and queues. `look_for_death` costs a system call if the worker is
-  // idle. Returns whether the permit or the reception changed.
-  bool follow_life(bool look_for_death);
+  // idle. While the machine `may_have_clone`, nobody takes over unread letters. Returns whether the
+  // permit or the reception changed.
+  bool follow_life(bool look_for_death, bool may_have_clone);
   // Whether `follow_life` has something new to see.
   [[nodiscard]] bool life_changed() const;
   // The fleet no longer puts the worker here. What it sent is still delivered.
   void evict();
-  void host(std::uint16_t moves);
+  void host(Moves moves);
   // It has moved here, but may still be open on `holder`.
-  void hold(std::uint16_t moves, MachineId holder);
+  void hold(Moves moves, MachineId holder);
   void end_hold();
   // It may not start while the file of `lister` has a later move.
   void dispute(std::optional<MachineId> lister);
   // Leaves the next agent word of a move that is not in the fleet file. Says whether that is new.
-  bool note_moves(std::uint16_t moves);
+  bool note_moves(Moves moves);
   [[nodiscard]] bool wants_new_range() const;
+  // The first that it can draw from, if it is to start here.
+  [[nodiscard]] std::uint64_t least_era() const {
+    return permit_.hosted || permit_.is_held ? first_era_of(permit_.moves) : 0;
+  }
   // Whether the worker has heard of a later incarnation of itself, from an era up to `floor`
   // that this copy of the machine never had.
   [[nodiscard]] bool knows_of_clone(std::uint64_t floor) const;
@@ -118,7 +123,8 @@ class Resident {
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
   void take_number(Incarnation number);
   void end(Phase phase);
-  bool start(std::uint64_t request);
+  bool start(std::uint64_t request, bool may_have_clone);
+  [[nodiscard]] bool has_new_urgent_stop() const;
   void save_permit();
   void leave_queue();
   void save_queue();

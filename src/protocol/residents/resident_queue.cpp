@@ -9,7 +9,7 @@ namespace hearsay {
 namespace {
 
 // A worker that fails as it starts must not keep its senders waiting for ever. So after this many
-// idle readers, the queue is not kept again once it has had its grace since the first.
+// idle readers, the queue gets no new grace once it has had one since the first.
 constexpr std::uint8_t kMostIdleReaders = 5;
 
 }  // namespace
@@ -39,9 +39,9 @@ void Resident::leave_queue() {
   if (!permit_.hosted) queue.phase = QueuePhase::ended;
   if (queue.phase != QueuePhase::read) return;
   const MailboxHeader& header = *mailbox.header;
-  const bool was_idle = queue.had_letters && std::ranges::all_of(queues(), [](Port* each) {
-                          return each->inbox.is_at_start();
-                        });
+  const bool took_none =
+      std::ranges::all_of(queues(), [](Port* each) { return each->inbox.is_at_start(); });
+  const bool was_idle = queue.had_letters && took_none;
   queue.idle_readers = was_idle ? std::min<int>(queue.idle_readers + 1, kMostIdleReaders) : 0;
   if (!was_idle) queue.idle_since = context_.now;
   const Settings& settings = context_.fleet.settings;
@@ -49,12 +49,12 @@ void Resident::leave_queue() {
   // One that ends before it has read or set anything must not shorten its predecessor's wait.
   const Time usual = settings.queue_grace.value_or(settings.delivery_timeout).count();
   queue.grace = own > 0 ? std::min(own - 1, Worker::kLongestQueueGrace.count())
-                        : std::max(usual, was_idle ? queue.grace : 0);
-  queue.left_at = context_.now;
+                        : std::max(usual, took_none ? queue.grace : 0);
   const bool is_hopeless =
       queue.idle_readers == kMostIdleReaders && queue.idle_since <= grace_over_for();
-  const bool is_kept = queue.grace > 0 && !is_hopeless && !stopping_ &&
-                       header.stopping.load() != permit_.incarnation;
+  queue.left_at = is_hopeless ? queue.idle_since : context_.now;
+  const bool is_kept =
+      queue.grace > 0 && !stopping_ && header.stopping.load() != permit_.incarnation;
   queue.phase = is_kept ? QueuePhase::kept : QueuePhase::ended;
 }
 
@@ -65,6 +65,8 @@ void Resident::save_queue() {
     if (!has_queue() || each->inbox.state().binding != permit_.binding)
       each->inbox.restart(permit_.binding);
   }
+  // The next reader may start before the next tick.
+  fail_overdue_letters();
 }
 
 void Resident::end_queue() {
@@ -75,8 +77,10 @@ void Resident::end_queue() {
 // For the incarnation that the permit now names. One that only sends leaves a kept queue as it is.
 void Resident::take_queue(Role role) {
   QueueRecord& queue = permit_.queue;
+  mailbox.header->admitted_at.store(context_.now);
   stopping_ = role == Role::only_sends && !has_queue();
   if (stopping_) {
+    mailbox.header->urgent_stopping.store(permit_.incarnation);
     mailbox.header->stopping.store(permit_.incarnation);
     mailbox.header->stop_seen.store(permit_.incarnation);
   }
@@ -93,7 +97,7 @@ void Resident::take_queue(Role role) {
 
 // No successor can start while the agent is away, so that time does not count.
 Time Resident::grace_over_for() const {
-  return context_.awake.ago(permit_.queue.grace, context_.now);
+  return context_.served().ago(permit_.queue.grace, context_.now);
 }
 
 void Resident::fail_overdue_letters() {

@@ -9,6 +9,10 @@ bool Residents::belongs(WorkerId worker) const {
   if (const Resident* resident = find(worker);
       resident != nullptr && context_.view.is_bygone(worker, resident->permit().incarnation))
     return false;
+  return is_placed_here(worker);
+}
+
+bool Residents::is_placed_here(WorkerId worker) const {
   const WorkerEntry* entry = context_.fleet.worker(worker);
   return entry != nullptr && entry->machine == context_.self && !entry->retired &&
          !context_.fleet.machine(context_.self)->retired;
@@ -83,7 +87,8 @@ Result<> Residents::admit(WorkerId worker) {
                   .binding = old.binding,
                   .restarts = old.restarts,
                   .worker = column_of(worker),
-                  .phase = old.phase == Phase::running ? Phase::crashed : old.phase});
+                  .phase = old.phase == Phase::running ? Phase::crashed : old.phase,
+                  .stay = old.stay});
     mailbox.header->state.has_buffers.store(geometry.state.has_buffers);
     if (!geometry.state.has_buffers)
       context_.host.release({mailbox.published(0), mailbox.published(2)});
@@ -98,8 +103,7 @@ Result<> Residents::admit(WorkerId worker) {
   // What the last agent had heard.
   if (const Permit& permit = resident.permit();
       permit.is_disputed && permit.disputed_by != context_.self)
-    context_.stays.listed.add(permit.disputed_by,
-                              {worker, static_cast<std::uint16_t>(permit.moves + 1)});
+    context_.stays.listed.add(permit.disputed_by, {worker, permit.moves + 1});
   return {};
 }
 
@@ -151,14 +155,13 @@ bool Residents::follow_stay(Resident& resident) {
   const bool is_home = belongs(resident.id) && !context_.stays.is_outdated(*entry);
   // A first entry or a recovery can lack a move that the worker runs by. The record then makes it
   // again, and that must not end the worker.
-  const bool has_arrived = is_home && permit.hosted && permit.phase == Phase::running &&
-                           permit.incarnation >> kMovesShift == entry->moves;
+  const bool has_arrived =
+      is_home && permit.hosted && permit.phase == Phase::running && permit.stay == entry->moves;
   const auto holder =
       is_home && !has_arrived ? context_.stays.holder_of(resident.id) : std::nullopt;
   const bool may_run = is_home && !holder;
   // One that went away and came back while this machine was not told must start afresh.
-  const bool is_over =
-      is_home && permit.phase == Phase::running && permit.incarnation >> kMovesShift < entry->moves;
+  const bool is_over = is_home && permit.phase == Phase::running && permit.stay < entry->moves;
   const bool is_evicted = permit.hosted && (is_over || !may_run);
   if (is_evicted) resident.evict();
   if (!holder) resident.end_hold();
@@ -185,6 +188,14 @@ std::size_t Residents::side_marks() const {
   return ports;
 }
 
+std::size_t Residents::side_growth(const Resident& resident) const {
+  std::size_t count = 0;
+  for (const Port* side : resident.ports().subspan(1))
+    count += std::max(side->contacts.reserved(), context_.plan.side_contacts) -
+             context_.plan.side_contacts;
+  return count;
+}
+
 Commitments Residents::commitments() const {
   Commitments now{.columns = context_.columns, .side_marks = side_marks()};
   const std::size_t in_plan =
@@ -195,6 +206,8 @@ Commitments Residents::commitments() const {
     now.departed += belongs(resident->id) ? 0 : 1;
     if (resident->ordinary.contacts.reserved() > in_plan)
       now.contacts = std::max(now.contacts, resident->ordinary.contacts.reserved());
+    now.side_growth += side_growth(*resident);
+    now.most_side_growth = std::max(now.most_side_growth, side_growth(*resident));
     now.send_extents.push_back(send_limits_.extent(*resident, context_.plan.send_blocks));
   }
   return now;
@@ -307,30 +320,58 @@ void Residents::forget(const Resident& resident) {
   tenure.range.first = std::max(tenure.range.first, serial_of(resident.permit().incarnation) + 1);
   context_.view.header->tenure.store(tenure);
   by_id_[resident.id] = nullptr;
+  owed_at_.erase(resident.id);
   send_limits_.forget(resident.id);
   context_.host.remove_mailbox(resident.id);
   context_.view.permit(resident.id)->store({.worker = kVacantPermit});
 }
 
-void Residents::sweep() {
+// No sender says that it has its outcomes. But one whose machine has been heard for seconds since
+// the last status has them, unless it must ask which were dropped.
+bool Residents::have_senders_heard(const Resident& departed, const IsHeard& is_heard) {
+  constexpr Time kHeardFor = 2 * kSecond;
+  const auto owes_any = [&](Port* port) {
+    return port->mailbox.port->drops.any.load() != 0 ||
+           std::ranges::any_of(port->contacts.owners(), [&](WorkerId sender) {
+             return sender != Contacts::kNobody &&
+                    (port->correspondent(sender).owed || !is_heard(sender));
+           });
+  };
+  Time& owed_at = owed_at_[departed.id];
+  if (std::ranges::any_of(departed.ports_in_use(), owes_any) || departed.seen.untaken.known() ||
+      context_.stays.is_handing_over_state(departed.id))
+    owed_at = context_.now;
+  return context_.now - std::max({owed_at, departed.evicted_at, context_.awake_since}) >= kHeardFor;
+}
+
+void Residents::sweep(const IsHeard& is_heard) {
   const auto is_busy = [](const Port* port) {
     return port->outbox.bytes() != 0 || port->outbox.untaken() != 0 || port->inbox.uses_disk();
   };
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
     // Nobody will read the outcomes, so messages that are in their queues need nothing more.
-    const bool needed =
-        resident->permit().hosted || belongs(resident->id) ||
-        std::ranges::any_of(resident->ports(), is_busy) ||
-        context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
-    if (needed || context_.host.is_open(resident->id)) return false;
+    if (resident->permit().hosted || belongs(resident->id)) return false;
+    // Its column's next owner has come here.
+    const bool is_in_the_way = is_placed_here(resident->id);
+    if (std::ranges::any_of(resident->ports(), is_busy)) {
+      if (is_in_the_way) {
+        context_.warn(
+            "worker " + context_.fleet.worker(resident->id)->name +
+            " waits until a retired worker's messages have left the mailbox that it needs");
+      }
+      return false;
+    }
+    const Time kept_for = 2 * context_.fleet.settings.delivery_timeout.count();
+    const bool makes_room = have_senders_heard(*resident, is_heard) && !waiting_.empty();
+    const bool is_due = makes_room || context_.now - resident->evicted_at >= kept_for;
+    if (!is_in_the_way && (!is_due || context_.host.is_open(resident->id))) return false;
     forget(*resident);
     if (belongs(resident->id)) waiting_.push_back(resident->id);
     return true;
   });
   tables_.clear();
   for_each_port([&](Port& port) {
-    port.gaps.trim();
-    port.take_back_contacts();
+    port.tick();
     tables_.insert(tables_.end(), {&port.gaps.table(), &port.outbox.table()});
   });
   OutcomeTable::share_out(tables_);
@@ -345,8 +386,11 @@ void Residents::sweep() {
     return resident->ordinary.contacts.reserved() >
            std::max(planned_for_.contacts, context_.plan.contacts);
   });
+  std::size_t growth = 0;
+  for (const auto& resident : all_) growth += side_growth(*resident);
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
                        planned_for_.side_marks == side_marks() &&
+                       planned_for_.side_growth == growth &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
   if (!settled && commitments() != planned_for_) {
     replan(commitments());

@@ -20,8 +20,10 @@ class Residents {
   // Grows every mailbox, then the view, so that a worker never reaches past the end of either. The
   // memory plan follows.
   Result<> grow(std::size_t columns);
+  // Whether a sender could be told outcomes now, or needs none.
+  using IsHeard = std::function<bool(WorkerId sender)>;
   // Removes the mailboxes that nothing needs any more, and shares out the memory that is free.
-  void sweep();
+  void sweep(const IsHeard& is_heard);
 
   [[nodiscard]] Resident* find(std::size_t worker) const {
     return worker < by_id_.size() ? by_id_[worker] : nullptr;
@@ -59,14 +61,17 @@ class Residents {
                                                                  std::size_t end) const;
   Result<> allocate_groups(std::size_t columns) const;
   [[nodiscard]] bool belongs(WorkerId worker) const;
+  [[nodiscard]] bool is_placed_here(WorkerId worker) const;
   [[nodiscard]] Latch<Permit>* permit_for(WorkerId worker) const;
   Result<> allocate(const Mailbox& mailbox, bool fresh) const;
   Result<> fit_to_plan(Resident& resident);
   Result<> admit(WorkerId worker);
+  bool have_senders_heard(const Resident& departed, const IsHeard& is_heard);
   void forget(const Resident& resident);
   [[nodiscard]] Commitments commitments() const;
   void replan(const Commitments& commitments);
   [[nodiscard]] std::size_t side_marks() const;
+  [[nodiscard]] std::size_t side_growth(const Resident& resident) const;
   Result<> share_memory();
   Result<> admit_waiting();
   void release_ahead();
@@ -77,6 +82,7 @@ class Residents {
   std::vector<OutcomeTable*> tables_;  // Only within `sweep`.
   SendLimits send_limits_{context_.host};
   std::vector<WorkerId> waiting_;  // The fleet file puts them here, but they have no mailbox yet.
+  std::map<WorkerId, Time> owed_at_;  // When one that has left last owed another machine anything.
   Commitments planned_for_;
   Time retry_at_ = 0;
   Time allocate_ahead_at_ = 0;

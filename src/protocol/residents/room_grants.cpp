@@ -23,6 +23,11 @@ std::uint64_t rest_of(std::uint64_t whole, std::uint64_t used) {
   return whole - std::min(whole, used);
 }
 
+// It visits every account, and a busy reader that has fallen behind has one for every sender.
+Time gap_to_end_leases(std::size_t accounts) {
+  return std::max(kLeaseCheckGap, static_cast<Time>(accounts) * 50 * kMicrosecond);
+}
+
 // Where the agent takes its time from the reader, a small ring is shared out in fewer parts.
 std::size_t least_share(const QueueLevel& level) {
   return std::min(level.ring / (level.is_cpu_short ? 8 : 32), kLeastShare);
@@ -160,8 +165,8 @@ void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>&
   follow_reader(level, now);
   is_short_ = level.queued < level.ring / 4;
   if (now - leases_checked_at_ >= kLeaseCheckGap) {
-    leases_checked_at_ = now;
-    end_leases(now);
+    const Time gap = gap_to_end_leases(accounts_.size());
+    if (std::exchange(leases_checked_at_, now) / gap != now / gap) end_leases(now);
     const std::size_t sharers = std::max<std::size_t>(accounts_.size(), 1);
     const std::size_t most =
         std::max<std::size_t>(ungranted_bytes(tuning_, level.ring), kMostAtRisk / sharers);

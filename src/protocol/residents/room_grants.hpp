@@ -50,6 +50,14 @@ class RoomGrants {
   [[nodiscard]] bool keeps_up(Time now) const { return now - kept_up_at_ <= tuning_.keep_up_time; }
   // What the sender may still send. Nothing if it has no account.
   [[nodiscard]] std::optional<std::uint32_t> room_of(WorkerId sender) const;
+  // Calls `visit(sender)` for each whose next letter waits for room.
+  template <class Visit>
+  void for_each_held_back(Visit visit) const {
+    for (const WorkerId sender : waiting_) {
+      const Account& account = accounts_.at(sender);
+      if (account.granted < account.request.next) visit(sender);
+    }
+  }
   // The room that this sender must leave to others.
   [[nodiscard]] std::size_t kept_from(WorkerId sender) const;
 

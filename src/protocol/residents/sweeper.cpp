@@ -110,8 +110,7 @@ bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
     return false;
   }
 
-  const auto purge = Purges::covering(
-      sweep.purges, context_.view.id_at(sender, letter.mark.incarnation), letter.arrived_at);
+  const auto purge = Purges::covering(sweep.purges, letter.public_sender(), letter.arrived_at);
   if (!purge && letter.expires_at() > context_.now) {
     const auto given_up = given_up_.find(sender);
     if (given_up != given_up_.end() && letter.mark <= given_up->second.through) {

@@ -87,12 +87,14 @@ void ExtraLinks::dial_wanted() {
   }
 }
 
-// A link is kept while either end uses it, or while it is the only way to its machine.
+// A link is kept while either end uses it, or while it is the only way to its machine. Its dialler
+// closes it, but cannot tell that the other end uses it only because it once had to offer it.
 void ExtraLinks::close_one_unused() {
   bool closed = false;
   for_each_bit(links_.along(kMaxDimensions), [&](std::size_t place) {
     Link& link = *links_.neighbours()[place];
-    if (closed || !link.dialled || link.stage != Link::Stage::open) return;
+    if (closed || link.stage != Link::Stage::open || !(link.dialled || routes_.is_one_sided(link)))
+      return;
     const Time used_at = std::max(link.since, link.offered ? 0 : link.used_at);
     closed = context_.now - used_at > kExtraLinkLife && routes_.is_redundant(link);
     if (closed) links_.close(link);

@@ -5,6 +5,8 @@ namespace {
 
 // A machine that returns has a backlog to work off, and relays badly until it has.
 constexpr Time kProbation = kSecond;
+// By then a link is poor for other reasons, and steps aside would only lengthen its ways.
+constexpr Time kLongestProbation = 4 * kSecond;
 constexpr std::size_t kLongQueue = 128 << 10;
 // The first round trips of a link also wait for handshakes.
 constexpr Time kTimedAfter = 500 * kMillisecond;
@@ -73,8 +75,11 @@ LinkGrades grade_links(MachineContext& context, const Links& links) {
     const bool slow = sluggishness(link) > 3 * usual / 2 + 3 * kMillisecond;
     const bool poor = link.verdict != LinkVerdict::clear || slow || link.kernel_full ||
                       link.small.size() > kLongQueue;
-    const bool unproven = context.now - std::max(link.since, link.doubted_at) < kProbation;
-    if (link.verdict == LinkVerdict::down || (unproven && poor)) link.doubted_at = context.now;
+    if (link.verdict == LinkVerdict::down) link.down_at = context.now;
+    const Time up_since = std::max(link.since, link.down_at);
+    const bool unproven = context.now - std::max(up_since, link.doubted_at) < kProbation &&
+                          context.now - up_since < kLongestProbation;
+    if (unproven && poor) link.doubted_at = context.now;
 
     const std::uint64_t bit = bit_of(place);
     if (link.verdict != LinkVerdict::down) grades.usable |= bit;

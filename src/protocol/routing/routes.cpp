@@ -2,6 +2,8 @@
 
 #include <queue>
 
+#include "base/assert.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -113,6 +115,7 @@ unsigned Routes::usual_handicap() const {
 // Dijkstra's algorithm, keeping the first hops of every path that ties. A link counts only if both
 // ends list it, or one machine that is slow to notice would lead ways through all that are dead.
 void Routes::search(std::uint64_t usable, std::vector<Path>& paths) const {
+  HEARSAY_ASSERT(std::cmp_less_equal(std::bit_width(usable), links_.neighbours().size()));
   paths.assign(states_.size(), {});
   const unsigned usual = usual_handicap();
   // Each entry is a cost above a machine's id.
@@ -167,6 +170,10 @@ std::optional<std::size_t> Routes::last_hop(MachineId machine) const {
   if (all == 0) return std::nullopt;
   // The lowest dimension, so that a bulletin enters a zone by few links and spreads inside it.
   return std::countr_zero(avoiding(all, grades_.poor));
+}
+
+bool Routes::is_one_sided(const Link& link) const {
+  return link.offered && !states_.lists(link.peer, context_.self);
 }
 
 bool Routes::is_redundant(const Link& link) const {

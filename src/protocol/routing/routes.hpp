@@ -44,6 +44,8 @@ class Routes {
   [[nodiscard]] const LinkGrades& grades() const { return grades_; }
   // Whether another link, of those that the fleet is told of, leads to this one's machine.
   [[nodiscard]] bool is_redundant(const Link& link) const;
+  // Whether only this end offers it. Then only this end's segments take it.
+  [[nodiscard]] bool is_one_sided(const Link& link) const;
   [[nodiscard]] Identity identity(MachineId machine) const { return states_.identity(machine); }
   // One more than the highest machine id that a link state names.
   [[nodiscard]] std::size_t machine_limit() const { return paths_.size(); }

@@ -16,6 +16,14 @@ bool has_row_here(const Resident* resident) {
 
 }  // namespace
 
+// The base goes too: without the sample, no later one could be shown to have all that it had.
+void RowAnswers::Progress::forget_samples() {
+  sample.resize(0);
+  passed_sample.resize(0);
+  sampled = passed = {};
+  base = 0;
+}
+
 RowOwner RowAnswers::dated(const Resident& resident, Moment moment) const {
   RowOwner owner = owner_of(resident);
   owner.version = row_version(context_.identity.run, moment.version);
@@ -69,6 +77,7 @@ void RowAnswers::tick() {
     const Resident* resident = residents_.find(entry.first);
     return !has_row_here(resident) || resident->permit().incarnation != entry.second.incarnation;
   });
+  const std::size_t base_bytes = context_.bases.bytes(blocks_for(context_.columns));
   std::size_t turn = ++ticks_;
   for (const auto& resident : residents_) {
     if (!has_row_here(&*resident)) continue;
@@ -77,13 +86,18 @@ void RowAnswers::tick() {
             .first->second;
     if (progress.changed.version != resident->row.version())
       progress.changed = {resident->row.version(), context_.now};
+    // While many workers start, samples keep highs that no row has any more.
+    if (context_.highs.bytes() + base_bytes > context_.plan.reference_bytes)
+      progress.forget_samples();
     if (++turn % kTicksPerPass == 0 && shares_rows(context_) &&
         context_.now - progress.listed_at < tuning_.interest_lasts)
       pass_base(*resident, progress);
   }
 }
 
-bool RowAnswers::put_whole(Resident& resident, const RowOwner& owner, bool is_asked, Lane& lane) {
+bool RowAnswers::put_whole(Resident& resident, const RowOwner& owner, std::uint64_t flags,
+                           Lane& lane) {
+  const bool is_asked = (flags & kUnasked) == 0;
   Budget& budget = is_asked ? asked_budget_ : unasked_budget_;
   // Otherwise chance would decide which rows a starved machine answers for.
   const auto found = is_asked ? progress_.find(resident.id) : progress_.end();
@@ -93,7 +107,7 @@ bool RowAnswers::put_whole(Resident& resident, const RowOwner& owner, bool is_as
   if (found != progress_.end()) found->second.given_at = context_.now;
   const std::size_t before = lane.out.size();
   put_group(context_, lane.out, RowForm::whole, {&owner, 1});
-  resident.row.write(lane.writer, true, lane.out);
+  resident.row.write(lane.writer, (flags & kWithoutBase) == 0, lane.out);
   // A row that someone is waiting for is shed less.
   const Time relief = is_asked ? context_.policy.claims.factor : 1;
   budget.spend_if_allowed(
@@ -106,9 +120,9 @@ void RowAnswers::put_one(const Ask& ask, Lane& lane) {
   Resident* resident = residents_.find(ask.key);
   if (!has_row_here(resident)) return put_group(context_, lane.out, RowForm::version, {});
   const RowOwner owner = dated(*resident, {resident->row.version()});
-  if (owner.version == ask.held / 2)
+  if (owner.version == ask.held >> kRowAskFlagBits)
     return put_group(context_, lane.out, RowForm::version, {&owner, 1});
-  put_whole(*resident, owner, (ask.held & kUnasked) == 0, lane);
+  put_whole(*resident, owner, ask.held, lane);
 }
 
 void RowAnswers::put_list(const Ask& ask, Lane& lane) {
@@ -130,7 +144,7 @@ void RowAnswers::put_list(const Ask& ask, Lane& lane) {
     const RowOwner owner = dated(*resident, {resident->row.version()});
     const bool is_news =
         is_of_all && std::cmp_less_equal((now - progress.changed.at) / kMillisecond, ask.held);
-    if (!is_news || lane.out.size() >= limit || !put_whole(*resident, owner, false, lane))
+    if (!is_news || lane.out.size() >= limit || !put_whole(*resident, owner, kUnasked, lane))
       others.push_back(owner);
   }
   if (!others.empty()) put_group(context_, lane.out, RowForm::version, others);

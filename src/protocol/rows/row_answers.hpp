@@ -32,6 +32,7 @@ class RowAnswers {
   struct Progress {
     Progress(HighsPool& pool, Incarnation of)
         : incarnation(of), sample(pool), passed_sample(pool) {}
+    void forget_samples();
 
     Incarnation incarnation;
     Moment changed;
@@ -49,7 +50,7 @@ class RowAnswers {
   [[nodiscard]] RowOwner dated(const Resident& resident, Moment moment) const;
   [[nodiscard]] const Base* newest_covered(TrackedRow& row) const;
   void pass_base(Resident& resident, Progress& progress);
-  bool put_whole(Resident& resident, const RowOwner& owner, bool is_asked, Lane& lane);
+  bool put_whole(Resident& resident, const RowOwner& owner, std::uint64_t flags, Lane& lane);
   void put_one(const Ask& ask, Lane& lane);
   void put_list(const Ask& ask, Lane& lane);
 

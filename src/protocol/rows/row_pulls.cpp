@@ -47,8 +47,11 @@ void RowPulls::take_versions() {
 void RowPulls::take_whole(const Ask& ask, Lane& lane, Reader& in) {
   const std::size_t before = in.rest().size();
   const Row* row = take_row(context_, lane.reader, in);
-  if (row == nullptr || owners_.empty()) return;
+  if (owners_.empty()) return;
   const RowOwner& owner = owners_.front();
+  was_unreadable_.resize(context_.columns);
+  was_unreadable_[owner.worker] = row == nullptr;
+  if (row == nullptr) return take_versions();
   const double cost = cost_of_row(context_, before - in.rest().size());
   if (is_asked(ask)) {
     budget_.spend_if_allowed(cost, context_.now);
@@ -114,7 +117,9 @@ void RowPulls::pull(WorkerId worker) {
   // A version says nothing about another incarnation's row.
   const bool is_current = held.incarnation == roster_.life(worker).incarnation;
   const std::uint64_t argument =
-      (is_current ? 2 * held.version : 0) + (interests_.contains(worker) ? 0 : kUnasked);
+      (is_current ? held.version << kRowAskFlagBits : 0) |
+      (interests_.contains(worker) ? 0 : kUnasked) |
+      (worker < was_unreadable_.size() && was_unreadable_[worker] ? kWithoutBase : 0);
   repairs_.ask(roster_.machine_of(worker), {Topic::row, worker, argument});
 }
 

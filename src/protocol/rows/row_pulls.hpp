@@ -66,6 +66,8 @@ class RowPulls final : Repairable {
   // The rows that were listed in a version that is not here. They are pulled in turn.
   std::set<WorkerId> missed_;
   WorkerId last_missed_ = 0;
+  // By worker. Bases overtake a slow session, and may be dropped before each of its rows arrives.
+  std::vector<bool> was_unreadable_;
   // The one that has the reserved place, and when its ask times out.
   std::optional<WorkerId> reserved_for_;
   Time reserved_until_ = 0;

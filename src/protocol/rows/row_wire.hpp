@@ -1,4 +1,4 @@
-// What is asked and said about other workers' rows. docs/formats/wire.md gives the bytes.
+// What is asked and said about other workers' rows. docs/internals/formats/wire.md gives the bytes.
 #pragma once
 
 #include "protocol/gossip/edition.hpp"
@@ -7,8 +7,11 @@
 
 namespace hearsay {
 
-// An ask for one row has twice the version that is held, plus this if nobody is asking about it.
-inline constexpr std::uint64_t kUnasked = 1;
+// An ask for one row has the version that is held, above these flags.
+inline constexpr std::uint64_t kUnasked = 1;  // Nobody is asking about it.
+inline constexpr std::uint64_t kWithoutBase =
+    2;  // The last answer named one that the asker lacked.
+inline constexpr unsigned kRowAskFlagBits = 2;
 
 // The keys of an ask for a list of a machine's rows. With the first, the ask has the `bit_in_list`
 // of each that is wanted. With the second, the milliseconds since the asker's last.

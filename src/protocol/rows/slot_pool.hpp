@@ -4,6 +4,8 @@
 #include <numeric>
 #include <vector>
 
+#include "base/assert.hpp"
+
 namespace hearsay {
 
 using Slot = std::uint32_t;
@@ -20,6 +22,7 @@ class SlotPool {
 
   // There must be a free one. It comes with no user, so `hold` it.
   Slot take() {
+    HEARSAY_ASSERT(!free_.empty() && users_[free_.back()] == 0);
     const Slot slot = free_.back();
     free_.pop_back();
     return slot;
@@ -27,6 +30,7 @@ class SlotPool {
   void hold(Slot slot) { ++users_[slot]; }
   // Returns whether that was its last user.
   bool drop(Slot slot) {
+    HEARSAY_ASSERT(users_[slot] != 0);
     if (--users_[slot] != 0) return false;
     free_.push_back(slot);
     return true;

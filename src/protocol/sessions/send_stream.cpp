@@ -168,6 +168,8 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
     mark(sent, Sent::State::lost);
   }
   round_trip_.note(sample);
+  // A lane that waits behind a loss gets few samples.
+  round_trip_.forget_far_above(sample);
   // Stalled hosts and dead relays also delay and lose segments, and sending less would not help.
   if (echo.met_queue) {
     window_.halve(sent_at, now, timing.tuning);

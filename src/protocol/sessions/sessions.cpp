@@ -75,6 +75,7 @@ void Sessions::reset(MachineId machine, std::uint64_t generation) {
 void Sessions::on_restart(MachineId machine) {
   reset(machine, 0);
   modes_.note_restart(machine);
+  peers_[machine].epoch = routes_.identity(machine).epoch;
   peers_[machine].send_tag = tag_of(context_.identity, routes_.identity(machine));
   peers_[machine].receive_tag = tag_of(routes_.identity(machine), context_.identity);
 }

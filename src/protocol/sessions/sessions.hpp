@@ -89,6 +89,10 @@ class Sessions {
                ? std::max(peers_[machine].unanswered_since, excused_at(machine))
                : 0;
   }
+  // Of the boot that the session is with. Routes may already know of a later one.
+  [[nodiscard]] std::uint64_t epoch(MachineId machine) const {
+    return machine < peers_.size() ? peers_[machine].epoch : 0;
+  }
   // When a segment last came from the machine, or 0.
   [[nodiscard]] Time heard_at(MachineId machine) const {
     return machine < peers_.size() ? peers_[machine].heard_at : 0;
@@ -100,6 +104,7 @@ class Sessions {
     std::uint64_t generation = 0;  // Counts restarts of the session between the same two agents.
     std::uint64_t send_tag = 0;    // Hashes of the two identities.
     std::uint64_t receive_tag = 0;
+    std::uint64_t epoch = 0;
     Time unanswered_since = 0;
     Time heard_at = 0;
     bool only_channels = false;  // Nothing else has asked for `fill` since the last.

@@ -53,12 +53,6 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
 
 }  // namespace
 
-// A name that has retired may join again, as another worker.
-Owner owner_of(const WorkerEntry& worker) {
-  const std::string serial = worker.joined ? "/" + std::to_string(worker.public_id()) : "";
-  return checksum_of(as_bytes(worker.name + serial)) | 1;
-}
-
 CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, bool is_event, Bytes state, Owner owner) {
   return {subject,  owner,
           stamp,    static_cast<std::uint32_t>(state.size()),

@@ -2,7 +2,7 @@
 //
 // The file is a row of equal blocks. Each says which part of which version it holds and has its own
 // checksum, so the file needs no index, a torn write harms no neighbour, and any block that is not
-// part of a wanted version is free. docs/formats/disk.md draws the layout.
+// part of a wanted version is free. docs/internals/formats/disk.md draws the layout.
 #pragma once
 
 #include <compare>
@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "fleet/fleet.hpp"
+#include "protocol/record/owner.hpp"
 
 namespace hearsay {
 
@@ -23,12 +23,6 @@ using BlockList = std::vector<std::uint32_t>;
 constexpr std::size_t copy_blocks_for(std::size_t state_bytes) {
   return std::max<std::size_t>(1, (state_bytes + kCopyPieceBytes - 1) / kCopyPieceBytes);
 }
-
-// Tells a worker from any other that has had its id.
-using Owner = std::uint64_t;
-inline constexpr Owner kAnyOwner = 0;  // Copies from before version 0.5 go by their ids.
-
-Owner owner_of(const WorkerEntry& worker);
 
 // What every block of one version has in common.
 struct CopyLabel {

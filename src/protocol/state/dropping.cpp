@@ -2,16 +2,21 @@
 
 namespace hearsay {
 
-// A worker's own machine answers for it, and may have versions that are yet to be saved.
 bool Dropping::is_needless(const RecordedWorker& worker) const {
-  return worker.retired ||
-         (!record_.current().includes(worker.set, context_.self) &&
-          !store_.marks().is_promised_beyond(worker.id, worker.set.term) &&
-          worker.machine != context_.self && placement_.home_of(worker.id) != context_.self);
+  if (worker.retired) return true;
+  const FleetRecord& record = record_.current();
+  // A worker's own machine answers for it, and may have versions that are yet to be saved.
+  if ((worker.machine == context_.self || placement_.home_of(worker.id) == context_.self) &&
+      (!record.machines.find(context_.self)->retired || saving_.has_unsaved(worker.id)))
+    return false;
+  return worker.set.size != 0 && !record.includes(worker.set, context_.self) &&
+         !store_.marks().is_promised_beyond(worker.id, worker.set.term) &&
+         !intake_.is_under_way(worker.id) && !saving_.is_left_behind(worker.id);
 }
 
 bool Dropping::may_unread_blocks_matter() const {
   const FleetRecord& record = record_.current();
+  if (record_.has_past()) return true;
   return std::ranges::any_of(record.workers, [&](const RecordedWorker& worker) {
     return !worker.retired && store_.marks().of(worker.id).is_whole == 0 &&
            (record.includes(worker.set, context_.self) ||
@@ -26,7 +31,6 @@ void Dropping::tick() {
   const std::map<WorkerId, Time> before = std::exchange(needless_since_, {});
   if (!record_.is_named() || record_.has_regressed()) return;
   if (store_.is_blind() && !may_unread_blocks_matter()) store_.give_up_unread();
-  if (!record_.current().awaits_lost_changes()) store_.drop_unclaimed();
   for (auto next = store_.versions().begin(); next != store_.versions().end();) {
     const Time stored_at = next->second.stored_at;
     const Store::Key key = (next++)->first;
@@ -38,8 +42,7 @@ void Dropping::tick() {
     // The hold-down spares what a rehearsal has just brought, or a fetch is about to ask for.
     if (!worker->retired && context_.now - std::max(since, stored_at) < tuning.drop_hold_down)
       continue;
-    store_.marks().doubt(key.first, worker->set.term);
-    store_.drop(key);
+    store_.drop(key, worker->retired ? Store::Grounds::retired : Store::Grounds::not_a_member);
   }
 }
 

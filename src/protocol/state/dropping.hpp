@@ -4,16 +4,21 @@
 // machine was promised in that life, and the marks show it.
 #pragma once
 
-#include "protocol/state/placement.hpp"
-#include "protocol/state/store.hpp"
+#include "protocol/state/intake.hpp"
+#include "protocol/state/saving.hpp"
 
 namespace hearsay {
 
 class Dropping {
  public:
   Dropping(const Context& context, const RecordService& record, const Placement& placement,
-           Store& store)
-      : context_(context), record_(record), placement_(placement), store_(store) {}
+           Store& store, const Saving& saving, const Intake& intake)
+      : context_(context),
+        record_(record),
+        placement_(placement),
+        store_(store),
+        saving_(saving),
+        intake_(intake) {}
 
   void tick();
 
@@ -25,6 +30,8 @@ class Dropping {
   const RecordService& record_;
   const Placement& placement_;
   Store& store_;
+  const Saving& saving_;
+  const Intake& intake_;
   std::map<WorkerId, Time> needless_since_;
   Time review_at_ = 0;
 };

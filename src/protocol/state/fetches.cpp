@@ -79,7 +79,9 @@ void Fetches::on_found(std::uint64_t number, const Found& found) {
   --under_way_;
   if (!stands(slot)) return;
 
-  if (found.stamp.known() && found.length <= room(slot).size()) ++context_.metrics.states_fetched;
+  if (taken.request.subject != kRecordSubject && found.stamp.known() &&
+      found.length <= room(slot).size())
+    ++context_.metrics.states_fetched;
   DeskPlace& posted = desks_.desk(slot / kDeskPlaces).places[slot % kDeskPlaces];
   posted.reply = {.asked_for = taken.incarnation,
                   .stamp = found.stamp,

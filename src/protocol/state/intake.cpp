@@ -41,7 +41,9 @@ std::optional<Compliance> Intake::pursue(WorkerId subject, const Sighting& goal,
     return Compliance::done;
   if (store_.has(subject, goal.stamp)) return std::nullopt;
   // It is missing, and only a rehearsal leaves it in the way.
-  if (version != nullptr && version->stamp > goal.stamp) return Compliance::done;
+  if (version != nullptr && version->stamp > goal.stamp &&
+      !(version->stand_in.known() && version->stand_in <= goal.stamp))
+    return Compliance::done;
   const auto failure = failed_at_.find({key, goal.machine});
   if ((failure != failed_at_.end() && failure->second >= came_at) ||
       !placement_.may_answer(goal.machine, context_.now)) {
@@ -59,14 +61,15 @@ std::optional<Compliance> Intake::pursue(WorkerId subject, const Sighting& goal,
   return std::nullopt;
 }
 
-// The goals cover all that was saved. A missing version beyond them would keep the store from
-// taking one, and could never be made good.
-void Intake::drop_unsaved_and_missing(const StateQuestion& question) {
-  for (const Store::Key& key : store_.keys_of(question.subject)) {
-    const Store::Version& version = store_.versions().at(key);
+// The goals cover all that was saved. A missing version beyond them could never be made good, but
+// until they are synced it is this disk's only copy.
+std::vector<Store::Key> Intake::unsaved_and_missing(const StateQuestion& question) const {
+  std::vector<Store::Key> keys;
+  for (const auto& [key, version] : store_.versions_of(question.subject)) {
     if (version.is_missing() && version.stamp > question.goals.of(key.second).stamp)
-      store_.drop(key);
+      keys.push_back(key);
   }
+  return keys;
 }
 
 std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time came_at,
@@ -75,10 +78,11 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   if (!store_.takes_copies() || subject >= context_.columns) return Compliance::unable;
   const EntryNumber term = placement_.set_of(subject).term;
   const EntryNumber marked_term = std::max(question.term, placement_.marked_term(subject));
+  store_.marks().forget_between(subject, marked_term, record_.current().entry);
   if (term > question.term || store_.marks().of(subject).term > marked_term)
     return Compliance::outdated;
   if (term < question.term || !record_.is_named() || !store_.is_open() ||
-      !store_.knows_owner(subject, term)) {
+      !store_.knows_owner(subject, term, question.owner)) {
     if (context_.now - came_at < context_.tuning.state.straggler_timeout) return std::nullopt;
     return Compliance::unable;
   }
@@ -92,23 +96,25 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
     if (!record_.is_confirmed(confirmation))
       return context_.now < deadline ? std::nullopt : std::optional(Compliance::outdated);
   }
-  if (is_binding) drop_unsaved_and_missing(question);
+  const auto unsaved = is_binding ? unsaved_and_missing(question) : std::vector<Store::Key>();
+  for (const Store::Key& key : unsaved) {
+    if (const Stamp saved = question.goals.of(key.second).stamp; saved.known())
+      store_.admit_stand_in(key, saved);
+  }
   bool has_all = true;
   for (const Sighting& goal : question.goals.span()) {
     const std::optional<Compliance> result = pursue(subject, goal, came_at);
     if (result && result != Compliance::done) return result;
     has_all = has_all && result;
   }
-  if (!has_all) return std::nullopt;
+  if (!has_all) {
+    pursued_at_[subject] = context_.now;
+    return std::nullopt;
+  }
+  for (const Store::Key& key : unsaved) store_.forget_missing(key);
   if (is_binding && has_surplus(subject)) late_pulls_.erase(subject);
   if (is_binding) store_.marks().promise(subject, marked_term);
   return Compliance::done;
-}
-
-void Intake::note_stray(WorkerId subject) {
-  const bool has_answered =
-      store_.marks().is_promised_beyond(subject, placement_.marked_term(subject));
-  late_pulls_[subject] = has_answered ? placement_.set_of(subject).term : 0;
 }
 
 bool Intake::has_surplus(WorkerId subject) const {
@@ -123,7 +129,9 @@ void Intake::tick() {
     return store_.find(one.first, 0) == nullptr ||
            (one.second != placement_.set_of(one.first).term && placement_.is_writer(one.first));
   });
-  std::erase_if(failed_at_, [&](const auto& one) { return context_.now - one.second > kSecond; });
+  const auto is_old = [&](const auto& one) { return context_.now - one.second > kSecond; };
+  std::erase_if(failed_at_, is_old);
+  std::erase_if(pursued_at_, is_old);
 }
 
 }  // namespace hearsay

@@ -23,10 +23,9 @@ class Intake {
   // until that is over. The caller keeps `confirmation` meanwhile, which starts as 0.
   std::optional<Compliance> pursue(const StateQuestion& question, Time came_at,
                                    RecordService::Question& confirmation);
-  // The store has taken a version that no writer will spread.
-  void note_stray(WorkerId subject);
-  // Whether that, or a change that lost its race, may have left a version here which the set's
-  // others lack.
+  // Whether versions of it are being got, so that those which have come must stay.
+  [[nodiscard]] bool is_under_way(WorkerId subject) const { return pursued_at_.contains(subject); }
+  // Whether a change that lost its race may have left a version here which the set's others lack.
   [[nodiscard]] bool has_surplus(WorkerId subject) const;
   void tick();
 
@@ -38,7 +37,7 @@ class Intake {
   void pull(WorkerId subject, const Sighting& goal);
   void on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
                  const StateAnswer* answer);
-  void drop_unsaved_and_missing(const StateQuestion& question);
+  [[nodiscard]] std::vector<Store::Key> unsaved_and_missing(const StateQuestion& question) const;
 
   using Source = std::pair<Store::Key, MachineId>;
   struct Pull {
@@ -57,6 +56,7 @@ class Intake {
   std::function<void()> on_progress_;
   std::map<Source, Pull> pulls_;
   std::map<Source, Time> failed_at_;
+  std::map<WorkerId, Time> pursued_at_;  // When some goal was last found to be lacking.
   // The term in which a pull began that ended after this machine had promised, or after that term.
   std::map<WorkerId, EntryNumber> late_pulls_;
 };

@@ -36,11 +36,14 @@ void Lookups::begin_round(Lookup& lookup) {
     on_answer(lookup, one, answer);
   });
   round.began_at = context_.now;
+  round.owner = placement_.owner_of(lookup.subject);
   round.home = placement_.home_of(lookup.subject);
   round.reading = SetReading(record_.current(), set);
-  round.giver = first_giver(round.home, set);
+  if (lookup.subject != kRecordSubject) round.giver = first_giver(round.home, set);
   if (round.giver) questions_.ask(round.question, *round.giver, lookup.most_bytes);
   questions_.ask_members(round.question, round.reading);
+  round.earlier_homes = placement_.earlier_homes(lookup.subject);
+  for (const MachineId one : round.earlier_homes.span()) questions_.ask(round.question, one);
   watched_.insert(lookup.number);
 }
 
@@ -93,6 +96,10 @@ std::optional<Impasse> Lookups::judge(Lookup& lookup) {
   Round& round = lookup.round;
   const SetReading& reading = round.reading;
   const Time waited = context_.now - round.began_at;
+  if (waited < tuning_.answer_timeout && questions_.awaits_any(round.question, [&](MachineId one) {
+        return std::ranges::count(round.earlier_homes.span(), one) != 0;
+      }))
+    return std::nullopt;
   if (reading.are_all_open()) return Impasse{};
   if (!reading.is_enough()) {
     if (waited < tuning_.answer_timeout &&
@@ -120,7 +127,7 @@ std::optional<Impasse> Lookups::judge(Lookup& lookup) {
     return std::nullopt;
   }
   return Impasse::of(has_record ? StateObstacle::too_few_witnesses : StateObstacle::no_record,
-                     record_.witnesses_in_doubt());
+                     record_.witnesses_in_the_way());
 }
 
 void Lookups::advance(Lookup& lookup) {
@@ -131,7 +138,9 @@ void Lookups::advance(Lookup& lookup) {
   }
   // Bytes that are on their way are waited for, or over a slow link none might ever arrive.
   const bool is_outdated = !round.reading.are_all_open() &&
-                           placement_.set_of(lookup.subject).term != round.reading.set().term;
+                           (placement_.set_of(lookup.subject).term != round.reading.set().term ||
+                            placement_.owner_of(lookup.subject) != round.owner ||
+                            placement_.home_of(lookup.subject) != round.home);
   const std::optional<Impasse> verdict = is_outdated ? std::nullopt : judge(lookup);
   if (round.giver) return;
   if (is_outdated) return start_again(lookup);
@@ -147,6 +156,10 @@ void Lookups::advance(Lookup& lookup) {
     return start_again(lookup);
   }
   if (!verdict) return;
+  if (lookup.subject == kRecordSubject) {
+    lookup.found.stamp = {record_.current().lineage, record_.current().entry};
+    return finish(lookup, *verdict);
+  }
   if (verdict->obstacle == StateObstacle::set_out_of_reach && round.reading.awaits_scan())
     return start_again(lookup, tuning_.set_review_gap);
   // A copy can reach the disk before the entry that names its set, so a new agent may have one that

@@ -62,7 +62,9 @@ class Lookups {
   struct Round {
     std::uint64_t question = 0;  // 0 until it has begun, which it may do from `began_at` on.
     Time began_at = 0;
+    Owner owner = kAnyOwner;
     MachineId home = 0;
+    Placement::Machines earlier_homes{};
     std::optional<MachineId> giver = {};  // It has been asked for the bytes,
     Stamp expected = {};                  // and had said that it has this.
     SetReading reading = {};

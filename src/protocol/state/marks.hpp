@@ -52,6 +52,11 @@ class Marks {
     mark.is_whole = 0;
     context_.view.set_mark(subject).store(mark);
   }
+  // A term that the record has passed without giving it is one of a lost history.
+  void forget_between(WorkerId subject, EntryNumber term, EntryNumber entry) {
+    if (of(subject).term > term && of(subject).term <= entry)
+      context_.view.set_mark(subject).store({});
+  }
   void doubt_all() {
     for (std::size_t subject = 0; subject < context_.view.column_count(); ++subject)
       doubt(static_cast<WorkerId>(subject));

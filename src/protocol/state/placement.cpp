@@ -27,6 +27,11 @@ void Placement::follow_machines() {
   review_anchors();
 }
 
+std::size_t Placement::place_of(MachineId home) const {
+  const auto next = std::ranges::lower_bound(ring_, ring_order(home), {}, &Place::order);
+  return next != ring_.end() ? static_cast<std::size_t>(next - ring_.begin()) : 0;
+}
+
 void Placement::review_anchors() {
   if (!has_short_lived_) return;
   bool has_changed = false;
@@ -97,27 +102,40 @@ MachineId Placement::home_of(WorkerId subject) const {
   const WorkerEntry* listed = context_.fleet.worker(subject);
   if (entry == nullptr || (listed != nullptr && listed->moves > entry->moves)) entry = listed;
   if (subject >= context_.columns) return entry != nullptr ? entry->machine : context_.self;
-  const bool is_current =
-      entry != nullptr && roster_.life(subject).incarnation >> kMovesShift <= entry->moves;
+  const bool is_current = entry != nullptr && roster_.life(subject).stay <= entry->moves;
   return is_current ? entry->machine : roster_.life(subject).machine;
 }
 
+Placement::Machines Placement::earlier_homes(WorkerId subject) const {
+  const RecordedWorker* worker = record().workers.find(subject);
+  if (worker == nullptr || worker->retired || worker->moves == worker->first_moves) return {};
+  Machines homes =
+      around(worker->machine, [&](MachineId one) { return can_keep(one) && has_route(one); });
+  if (homes.count == wanted()) homes = {};
+  if (record().is_held(*worker)) homes.push(*worker->held_by);
+  return homes;
+}
+
 Placement::Machines Placement::around(MachineId home, const Test& usable) const {
-  const auto start = static_cast<std::size_t>(
-      std::ranges::lower_bound(ring_, ring_order(home), {}, &Place::order) - ring_.begin());
+  if (ring_.empty()) return {};
+  const std::size_t start = place_of(home);
   Machines machines{};
   FixedList<std::size_t, kSetSize> zones{};
   const auto has = [](const auto& list, auto item) {
     return std::ranges::count(list.span(), item) != 0;
   };
   const auto take = [&](const Place& place) {
-    if (has(machines, place.machine) || !usable(place.machine)) return;
+    if (has(machines, place.machine) || !usable(place.machine)) return false;
     machines.push(place.machine);
     if (!has(zones, place.zone)) zones.push(place.zone);
+    return true;
   };
-  if (start < ring_.size() && ring_[start].anchor != nullptr) {
-    take(ring_[start]);
-    take(*ring_[start].anchor);
+  if (const Place& first = ring_[start]; first.anchor != nullptr) {
+    bool is_anchored = (take(first) && first.can_anchor) || take(*first.anchor);
+    for (std::size_t step = 1; step < ring_.size() && !is_anchored; ++step) {
+      const Place& place = ring_[(start + step) % ring_.size()];
+      is_anchored = place.can_anchor && take(place);
+    }
   }
   for (const bool new_zones_only : {true, false}) {
     for (std::size_t step = 0; step < ring_.size() && machines.count < wanted(); ++step) {
@@ -158,6 +176,13 @@ std::optional<Placement::Fault> Placement::fault_of(MachineId machine, WorkerId 
   if (std::ranges::count(set.members(), machine) != 0 && !found->second.subjects.contains(subject))
     return std::nullopt;
   return found->second.fault;
+}
+
+std::size_t Placement::count_lately_slow() const {
+  const Time lately = context_.now - 8 * context_.tuning.state.slow_rest.first;
+  return std::ranges::count_if(passed_over_, [&](const auto& one) {
+    return one.second.fault == Fault::is_slow && one.second.until > lately && is_present(one.first);
+  });
 }
 
 std::vector<MachineId> Placement::slow_machines() const {

@@ -15,6 +15,7 @@
 #include "protocol/liveness/roster.hpp"
 #include "protocol/record/record_service.hpp"
 #include "protocol/routing/routes.hpp"
+#include "protocol/state/owners.hpp"
 
 namespace hearsay {
 
@@ -36,6 +37,9 @@ class Placement {
 
   [[nodiscard]] const FleetRecord& record() const { return record_.current(); }
   [[nodiscard]] CopySet set_of(WorkerId subject) const;
+  [[nodiscard]] Owner owner_of(WorkerId subject) const {
+    return owner_of_column(record(), context_.fleet, subject);
+  }
   // What marks go by. Before a first set it is above the terms of whoever had the id earlier.
   [[nodiscard]] EntryNumber marked_term(WorkerId subject) const;
   // Whether the machine's recorded life is the one that the set counts on.
@@ -54,6 +58,10 @@ class Placement {
   // Unless the fleet file, or news of the worker, tells of a later move.
   [[nodiscard]] MachineId home_of(WorkerId subject) const;
 
+  // Those that it may have left a version on: one that has yet to release it, and while no set can
+  // be made, the few that run.
+  [[nodiscard]] Machines earlier_homes(WorkerId subject) const;
+
   // ---- Choosing.
 
   // Fewer than `wanted` if too few machines are `usable`.
@@ -65,6 +73,9 @@ class Placement {
   [[nodiscard]] std::optional<Fault> fault_of(MachineId machine, WorkerId subject) const;
   // Those that are heard, have been slow twice running, and have not yet had another try.
   [[nodiscard]] std::vector<MachineId> slow_machines() const;
+
+  // How many that are heard have been resting for their slowness in the last few seconds.
+  [[nodiscard]] std::size_t count_lately_slow() const;
 
   // ---- Reaching.
 
@@ -103,6 +114,8 @@ class Placement {
     std::set<WorkerId> subjects;
   };
 
+  // Its own place in the ring, or the next if it has left. The ring must not be empty.
+  [[nodiscard]] std::size_t place_of(MachineId home) const;
   void assign_anchors();
 
   const Context& context_;

@@ -22,6 +22,10 @@ std::array<Stamp, 2> whole_stamps(const StateHeader& header) {
   return stamps;
 }
 
+bool has_news(const Resident& resident) {
+  return resident.seen.changes != resident.mailbox.header->state.changes.load();
+}
+
 }  // namespace
 
 void Publications::take(Resident& resident, std::size_t index) {
@@ -73,6 +77,10 @@ void Publications::take_versions(Resident& resident) {
   if (!are_of_one || !is_taken()) take(resident, are_of_one ? 1 - newer : newer);
   const bool is_sound = stamps[newer].incarnation <= resident.permit().incarnation;
   seen.untaken = is_sound && !is_taken() ? stamps[newer] : Stamp{};
+  MailboxHeader& header = *resident.mailbox.header;
+  const bool holds_up = seen.untaken.known() && header.request.load() != resident.permit().request;
+  if (holds_up) store_.hurry({resident.id, seen.untaken.incarnation});
+  if (header.state.holds_up_start.load() != holds_up) header.state.holds_up_start.store(holds_up);
 }
 
 void Publications::poll() {
@@ -96,14 +104,18 @@ void Publications::poll() {
 }
 
 bool Publications::is_behind() const {
-  return std::ranges::any_of(residents_, [&](const auto& resident) {
-    return resident->seen.changes != resident->mailbox.header->state.changes.load();
-  });
+  return std::ranges::any_of(residents_, [](const auto& resident) { return has_news(*resident); });
 }
 
 bool Publications::is_any_untaken() const {
   return std::ranges::any_of(residents_,
                              [](const auto& resident) { return resident->seen.untaken.known(); });
+}
+
+bool Publications::is_taking(WorkerId subject) const {
+  const Resident* resident = residents_.find(subject);
+  return resident != nullptr &&
+         (has_news(*resident) || (resident->seen.untaken.known() && !store_.is_failing()));
 }
 
 void Publications::tick() {

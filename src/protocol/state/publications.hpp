@@ -28,6 +28,8 @@ class Publications {
     return resident != nullptr ? resident->seen.untaken : Stamp{};
   }
   [[nodiscard]] bool is_any_untaken() const;
+  // Whether its mailbox may have a version that the store is about to take.
+  [[nodiscard]] bool is_taking(WorkerId subject) const;
   // The last event or version of that incarnation, if the mailbox is still its own.
   [[nodiscard]] Stamp last_of(WorkerId subject, Incarnation incarnation) const;
 

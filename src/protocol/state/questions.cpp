@@ -3,7 +3,8 @@
 namespace hearsay {
 
 std::uint64_t StateQuestions::begin(const StateQuestion& question, Listener listener) {
-  open_.emplace(++numbers_, Open{question, std::move(listener)});
+  Open& open = open_[++numbers_] = {question, std::move(listener)};
+  open.question.owner = placement_.owner_of(question.subject);
   return numbers_;
 }
 
@@ -90,12 +91,15 @@ void StateQuestions::on_answer(MachineId machine, Reader& in) {
   const StateAnswer answer = StateAnswer::take(in, context_.plan.geometry.state);
   const Awaited* awaited = find(answer.number, machine);
   if (!in.ok() || awaited == nullptr) return;
-  const Incarnation wanted = open_.at(answer.number).question.incarnation;
+  const StateQuestion& question = open_.at(answer.number).question;
+  const Incarnation wanted = question.incarnation;
   if (answer.bytes.size() != (answer.length <= awaited->most_bytes ? answer.length : 0) ||
       (wanted != 0 && answer.stamp.known() && answer.stamp.incarnation != wanted)) {
     return in.fail();
   }
-  settle(answer.number, machine, &answer);
+  // It says nothing of whoever has got the column since.
+  const bool is_of_owner = question.owner == placement_.owner_of(question.subject);
+  settle(answer.number, machine, is_of_owner ? &answer : nullptr);
 }
 
 }  // namespace hearsay

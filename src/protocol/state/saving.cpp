@@ -59,7 +59,7 @@ void Saving::tell_publisher(WorkerId subject, const CopySet& set, Stamp saved) {
   if (publisher == nullptr || saved.incarnation != publisher->permit().incarnation) return;
   // The record may lack a move or a growth that the fleet file has.
   const std::size_t listed = std::min(kSetSize, context_.fleet.machines_in_service());
-  if (saved.incarnation >> kMovesShift != set.moves ||
+  if (publisher->permit().stay != set.moves ||
       (set.size < kSetSize && set.size < std::max(placement_.wanted(), listed))) {
     return;
   }
@@ -72,6 +72,11 @@ void Saving::tell_publisher(WorkerId subject, const CopySet& set, Stamp saved) {
 void Saving::review(WorkerId subject) {
   waiting_.erase(subject);
   Term* term = follow_term(subject);
+  if (term != nullptr || store_.find(subject, 0) == nullptr) {
+    unsaved_.erase(subject);
+  } else if (placement_.home_of(subject) == context_.self) {
+    unsaved_.insert(subject);
+  }
   if (term == nullptr) return;
   std::erase_if(term->transfers, [&](const auto& entry) {
     const Store::Version* version = store_.find(subject, entry.first);
@@ -85,6 +90,7 @@ void Saving::review(WorkerId subject) {
     tell_publisher(subject, term->set, saved);
     if (saved < version->stamp) {
       waiting_.insert(subject);
+      unsaved_.insert(subject);
     } else if (version->is_pending() && store_.is_failing() &&
                !placement_.record().includes(term->set, context_.self)) {
       // This disk will not take it soon, and later versions need its room. A member keeps it, since
@@ -97,14 +103,33 @@ void Saving::review(WorkerId subject) {
 void Saving::on_published(Store::Key key) {
   if (Term* term = follow_term(key.first)) {
     for (Transfer& transfer : term->transfers[key.second]) transfer.is_known = true;
-    // The next set has been filled without it, and may have another writer.
-    if (store_.marks().is_promised_beyond(key.first, placement_.marked_term(key.first)))
-      on_stray_(key.first);
   } else {
-    if (placement_.home_of(key.first) != context_.self) on_stray_(key.first);
+    unsaved_.insert(key.first);
     on_trouble_(key.first);
   }
   review(key.first);
+}
+
+Sightings Saving::available(WorkerId subject) const {
+  Sightings all;
+  for (const auto& [key, version] : store_.versions_of(subject)) {
+    if (store_.is_available(version)) all.add({version.stamp});
+  }
+  return all;
+}
+
+void Saving::on_handed_over(WorkerId subject, const Sightings& goals) {
+  if (goals.cover(available(subject))) unsaved_.erase(subject);
+}
+
+// The disk of a machine that is written off counts as empty.
+bool Saving::is_left_behind(WorkerId subject) const {
+  if (!unsaved_.contains(subject)) return false;
+  const RecordedWorker* worker = placement_.record().workers.find(subject);
+  const RecordedMachine* self = placement_.record().machines.find(context_.self);
+  return worker != nullptr && !worker->retired && self != nullptr &&
+         (worker->machine != context_.self || self->retired) && !self->written_off &&
+         available(subject).count != 0;
 }
 
 // Only a copy that has been confirmed shows that a machine is quick.
@@ -170,7 +195,11 @@ void Saving::tick() {
   for (const WorkerId subject : std::exchange(waiting_, {})) {
     review(subject);
     if (!is_waiting(subject)) continue;
-    pass_over_late_members(subject, patience(subject));
+    // If even the quickest was just late, this machine's link may be choked, and shares unevenly.
+    // If a slow machine's stand-in was slow too, the next will hardly be quicker.
+    if (are_all_late(subject)) choked_until_ = context_.now + kMuchSlower * patience(subject);
+    const bool is_futile = context_.now < choked_until_ || placement_.count_lately_slow() > 1;
+    pass_over_late_members(subject, (is_futile ? kMuchSlower : 1) * patience(subject));
     on_trouble_(subject);
   }
 }

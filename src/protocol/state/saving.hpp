@@ -16,27 +16,30 @@ namespace hearsay {
 
 class Saving {
  public:
-  // `on_trouble` is called when a worker's set may have to change, and `on_stray` when it has
-  // published on a machine that is no longer its own.
+  // `on_trouble` is called when a worker's set may have to change.
   Saving(Context& context, Residents& residents, Sessions& sessions, Store& store,
-         Placement& placement, std::function<void(WorkerId)> on_trouble,
-         std::function<void(WorkerId)> on_stray)
+         Placement& placement, std::function<void(WorkerId)> on_trouble)
       : context_(context),
         tuning_(context.tuning.state),
         residents_(residents),
         sessions_(sessions),
         store_(store),
         placement_(placement),
-        on_trouble_(std::move(on_trouble)),
-        on_stray_(std::move(on_stray)) {}
+        on_trouble_(std::move(on_trouble)) {}
 
   // A worker of this machine has published it.
   void on_published(Store::Key key);
   // Call when the worker's set has changed, or its versions in the store.
   void review(WorkerId subject);
+  // A new set has been made whose members all have those.
+  void on_handed_over(WorkerId subject, const Sightings& goals);
   void tick();
   void pass_over_late_members(WorkerId subject, Time patience);
 
+  [[nodiscard]] bool has_unsaved(WorkerId subject) const { return unsaved_.contains(subject); }
+  // Whether the worker has moved away or this machine is retired, and it may have left a version
+  // here that its set lacks.
+  [[nodiscard]] bool is_left_behind(WorkerId subject) const;
   // Whether some version lacks a receipt.
   [[nodiscard]] bool is_waiting(WorkerId subject) const { return waiting_.contains(subject); }
   [[nodiscard]] std::size_t count_waiting() const { return waiting_.size(); }
@@ -93,6 +96,7 @@ class Saving {
     Time stands_until = kLongAgo;  // Then a shorter one may replace it.
   };
 
+  [[nodiscard]] Sightings available(WorkerId subject) const;
   // Null unless this machine is the writer.
   Term* follow_term(WorkerId subject);
   Transfer* find(Store::Key key, MachineId machine);
@@ -111,10 +115,12 @@ class Saving {
   Store& store_;
   Placement& placement_;
   std::function<void(WorkerId)> on_trouble_;
-  std::function<void(WorkerId)> on_stray_;
   std::map<WorkerId, Term> terms_;
   std::set<WorkerId> waiting_;
+  // Those, and the workers that had versions here while this was their machine but not the writer.
+  std::set<WorkerId> unsaved_;
   std::map<MachineId, Pace> paces_;
+  Time choked_until_ = kLongAgo;
   std::map<MachineId, std::vector<Store::Key>> queues_;
 };
 

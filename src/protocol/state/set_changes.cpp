@@ -4,7 +4,8 @@ namespace hearsay {
 
 void SetChanges::begin(const Plan& plan) {
   HEARSAY_ASSERT(!is_changing(plan.subject));
-  Change& change = changes_[plan.subject] = {plan};
+  Change& change =
+      changes_[plan.subject] = {plan, record_.current().workers.find(plan.subject)->owner};
   change.reading = SetReading(record_.current(), placement_.set_of(plan.subject));
   read(change);
 }
@@ -18,6 +19,7 @@ void SetChanges::end(Change& change, End how) {
 void SetChanges::ask(Change& change, Step step, StateQuestion::Purpose purpose) {
   questions_.end(change.question);
   change.step = step;
+  change.give_up_at = kEndOfTime;
   change.step_began_at = context_.now;
   const StateQuestion question{.subject = change.plan.subject,
                                .term = change.reading.set().term,
@@ -32,6 +34,13 @@ void SetChanges::ask(Change& change, Step step, StateQuestion::Purpose purpose) 
 // This machine is asked too, since it may have versions that it has not yet been able to save.
 void SetChanges::read(Change& change) {
   using Purpose = StateQuestion::Purpose;
+  if (!change.plan.rehearses && std::exchange(change.plan.asks_witnesses, false)) {
+    questions_.end(std::exchange(change.question, 0));
+    change.step = Step::confirming;
+    change.give_up_at = context_.now + context_.tuning.state.answer_timeout;
+    change.confirmation = record_.ask_if_latest(change.give_up_at);
+    return;
+  }
   change.reading = SetReading(record_.current(), change.reading.set());
   change.goals = {};
   ask(change, Step::reading, change.plan.rehearses ? Purpose::read : Purpose::seal);
@@ -42,8 +51,25 @@ void SetChanges::read(Change& change) {
 void SetChanges::on_read(Change& change, MachineId machine, const StateAnswer* answer) {
   answer != nullptr ? change.reading.note(record_.current(), machine, answer->stock)
                     : change.reading.note_silence(record_.current(), machine);
+  if (answer != nullptr && machine != context_.self &&
+      answer->stock.standing >= Stock::Standing::sealed &&
+      record_.current().is_named(change.reading.set(), machine, answer->stock.life)) {
+    change.has_other_told = true;
+    for (const Stock::Version& one : answer->stock.versions.span())
+      change.of_others.add({one.stamp});
+  }
   if (questions_.awaits_any(change.question, [&](MachineId one) { return one == context_.self; }))
     return;
+  // The set may have those already, even by a change of this machine's whose outcome it missed.
+  const WorkerId subject = change.plan.subject;
+  if (saving_.is_left_behind(subject) &&
+      change.reading.set().moves == record_.current().workers.find(subject)->moves) {
+    saving_.on_handed_over(subject, change.of_others);
+    if (!saving_.is_left_behind(subject)) return end(change, End::superseded);
+    if (change.plan.rehearses && !change.has_other_told &&
+        questions_.awaits_any(change.question, [](MachineId) { return true; }))
+      return;
+  }
   if (change.reading.can_be_copied()) {
     change.goals = change.reading.available();
     copy(change);
@@ -62,6 +88,22 @@ void SetChanges::copy(Change& change) {
   }
 }
 
+// Saves wait for one of the old members, though a newcomer has quickly got everything. That is as
+// good as a trial. Only a first attempt goes by it, since there may be no other machine.
+bool SetChanges::has_outrun_a_member(const Change& change) const {
+  const Time slow_after = context_.tuning.state.slow_after;
+  if (change.plan.rehearses || change.plan.patience > slow_after ||
+      change.ready.size() + 1 != change.plan.members.count ||
+      context_.now - change.step_began_at > slow_after / 16)
+    return false;
+  const auto is_new = [&](MachineId one) {
+    return !record_.current().includes(change.reading.set(), one);
+  };
+  const auto newcomers = std::ranges::count_if(change.plan.members.span(), is_new);
+  return newcomers != 0 && saving_.is_waiting(change.plan.subject) &&
+         std::ranges::count_if(change.ready, is_new, &AdmittedMachine::id) == newcomers;
+}
+
 void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer* answer) {
   const WorkerId subject = change.plan.subject;
   const FleetRecord& record = record_.current();
@@ -78,6 +120,8 @@ void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer*
     if (one.is_available && machine != placement_.home_of(subject))
       change.have_goals_risen |= change.goals.add({one.stamp, one.length, machine});
   }
+  if (has_outrun_a_member(change))
+    change.give_up_at = change.step_began_at + context_.tuning.state.slow_after / 2;
   if (change.ready.size() < change.plan.members.count) return;
   if (change.plan.is_trial) return end_trial(change);
   if (std::exchange(change.plan.rehearses, false)) {
@@ -100,12 +144,20 @@ void SetChanges::propose(Change& change) {
     replacement.members.push_back(*std::ranges::find(change.ready, member, &AdmittedMachine::id));
   if (home.admitted != 0) replacement.writer = {home.id, home.admitted};
   change.step = Step::proposing;
-  record_.propose(std::move(replacement), context_.now + context_.tuning.state.answer_timeout,
-                  [this, subject, question = change.question](const ChangeOutcome& outcome) {
-                    context_.metrics.sets_changed += outcome.kind == ChangeOutcome::Kind::made;
+  const Time deadline = context_.now + context_.tuning.state.answer_timeout;
+  record_.propose(std::move(replacement), deadline,
+                  [this, subject, deadline, question = change.question,
+                   goals = change.goals](const ChangeOutcome& outcome) {
+                    if (outcome.kind == ChangeOutcome::Kind::made) {
+                      ++context_.metrics.sets_changed;
+                      saving_.on_handed_over(subject, goals);
+                    }
                     const auto found = changes_.find(subject);
                     if (found != changes_.end() && found->second.question == question)
-                      end(found->second, End::failed);
+                      end(found->second,
+                          outcome.kind == ChangeOutcome::Kind::unknown && context_.now >= deadline
+                              ? End::undecided
+                              : End::failed);
                   });
 }
 
@@ -116,23 +168,41 @@ void SetChanges::end_trial(Change& change) {
 
 void SetChanges::time_out(Change& change) {
   if (change.plan.is_trial) return end(change, End::no_quicker);
+  // If saves are slow too, and no other machine has finished, the slow link may be this one's.
+  const bool is_own_fault =
+      saving_.patience(change.plan.subject) > context_.tuning.state.slow_after &&
+      std::ranges::all_of(change.ready,
+                          [&](const AdmittedMachine& one) { return one.id == context_.self; });
   for (const MachineId member : change.plan.members.span()) {
-    if (change.step == Step::copying &&
+    if (change.step == Step::copying && !is_own_fault &&
         std::ranges::count(change.ready, member, &AdmittedMachine::id) == 0)
       placement_.pass_over(member, change.plan.subject, Placement::Fault::is_slow);
   }
   end(change, End::timed_out);
 }
 
+void SetChanges::serve() {
+  for (auto& [subject, change] : changes_) {
+    if (change.step == Step::confirming && record_.is_confirmed(change.confirmation)) read(change);
+  }
+}
+
 void SetChanges::review() {
   for (auto next = changes_.begin(); next != changes_.end();) {
     Change& change = (next++)->second;
-    if (placement_.set_of(change.plan.subject).term != change.reading.set().term) {
+    // A first term is 0 also for a worker that a recovery has lost, or that has taken its column.
+    const RecordedWorker* worker = record_.current().workers.find(change.plan.subject);
+    if (worker == nullptr || worker->owner != change.owner ||
+        worker->set.term != change.reading.set().term) {
       end(change, End::superseded);
-    } else if (const Time waited = context_.now - change.step_began_at;
-               change.step != Step::proposing && waited > change.plan.patience &&
-               (change.plan.is_trial || waited > saving_.patience(change.plan.subject))) {
-      time_out(change);
+    } else if (change.step == Step::confirming) {
+      if (context_.now > change.give_up_at) end(change, End::undecided);
+    } else if (change.step != Step::proposing) {
+      const Time waited = context_.now - change.step_began_at;
+      if (context_.now > change.give_up_at ||
+          (waited > change.plan.patience &&
+           (change.plan.is_trial || waited > saving_.patience(change.plan.subject))))
+        time_out(change);
     }
   }
 }

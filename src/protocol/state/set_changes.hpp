@@ -20,17 +20,20 @@ class SetChanges {
     Placement::Machines members{};
     // The set still saves, so the copying is first tried without a seal.
     bool rehearses = false;
+    // It may save again as it is, so the witnesses must answer first: only they can end a seal.
+    bool asks_witnesses = false;
     // Only the rehearsal is wanted, to learn whether these are quicker than the present members.
     bool is_trial = false;
     Time patience = 0;  // For each step, unless saves take as long.
   };
   enum class End : std::uint8_t {
-    superseded,   // The term is over, by this change or another.
+    superseded,   // The term is over, by this change or another, or needs none.
     passed_over,  // One of the new members would not do.
     timed_out,
     outrun,      // By a trial, so the late members are passed over.
     no_quicker,  // A trial timed out.
     unreadable,
+    undecided,  // The witnesses are heard, but have not answered or voted in time.
     failed,
   };
   using OnEnd = std::function<void(WorkerId, End, const SetReading&)>;
@@ -53,16 +56,23 @@ class SetChanges {
   void begin(const Plan& plan);
   // Call when the record has changed, and each tick.
   void review();
+  // Call each turn.
+  void serve();
 
  private:
-  enum class Step : std::uint8_t { reading, copying, proposing };
+  enum class Step : std::uint8_t { confirming, reading, copying, proposing };
   struct Change {
     Plan plan;
+    Owner owner = kAnyOwner;
     Step step = Step::reading;
     Time step_began_at = 0;
+    Time give_up_at = kEndOfTime;  // On this step, whatever the patience.
     std::uint64_t question = 0;
+    RecordService::Question confirmation = 0;
     SetReading reading = {};
     Sightings goals = {};
+    Sightings of_others = {};  // What named members other than this machine have.
+    bool has_other_told = false;
     bool have_goals_risen = false;
     bool has_copied_before = false;
     std::vector<AdmittedMachine> ready = {};
@@ -73,6 +83,7 @@ class SetChanges {
   void copy(Change& change);
   void propose(Change& change);
   void on_read(Change& change, MachineId machine, const StateAnswer* answer);
+  [[nodiscard]] bool has_outrun_a_member(const Change& change) const;
   void on_copied(Change& change, MachineId machine, const StateAnswer* answer);
   void end_trial(Change& change);
   void time_out(Change& change);

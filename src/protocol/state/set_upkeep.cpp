@@ -53,8 +53,8 @@ Placement::Machines SetUpkeep::guardians(const RecordedWorker& worker) const {
 }
 
 bool SetUpkeep::has_part_in(const RecordedWorker& worker) const {
-  return !worker.retired &&
-         (worker.machine == context_.self || is_among(guardians(worker).span(), context_.self));
+  return !worker.retired && (worker.machine == context_.self || saving_.is_left_behind(worker.id) ||
+                             is_among(guardians(worker).span(), context_.self));
 }
 
 bool SetUpkeep::leads(const RecordedWorker& worker) const {
@@ -95,7 +95,19 @@ bool SetUpkeep::has_lost_some(const RecordedWorker& worker) const {
 }
 
 bool SetUpkeep::has_surplus(const RecordedWorker& worker) const {
-  return intake_.has_surplus(worker.id) && is_among(worker.set.members(), context_.self);
+  return saving_.is_left_behind(worker.id) ||
+         (intake_.has_surplus(worker.id) && is_among(worker.set.members(), context_.self));
+}
+
+// Without the witnesses no worker is released either.
+bool SetUpkeep::is_handing_over(WorkerId subject) const {
+  if (!saving_.is_left_behind(subject)) return false;
+  const auto found = cares_.find(subject);
+  if (found == cares_.end()) return true;
+  const Care& care = found->second;
+  const Impasse impasse = care.impasse ? care.impasse : care.hindrance;
+  return !impasse || impasse.obstacle == StateObstacle::too_few_witnesses ||
+         context_.now - care.need_since < tuning_.slow_after;
 }
 
 // Whether it takes a new term to save again, even with the same members.
@@ -137,8 +149,7 @@ bool SetUpkeep::is_turn(const RecordedWorker& worker, const Care& care) const {
 // A change that cannot end is not begun, since its seal would stop saves that may yet go on.
 Impasse SetUpkeep::impasse_of(const RecordedWorker& worker, const Placement::Machines& best) const {
   const FleetRecord& record = record_.current();
-  if (!record_.hears_enough_witnesses() || !record_.is_named())
-    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+  if (!record_.hears_enough_witnesses() || !record_.is_named()) return lack_of_witnesses();
   std::vector<MachineId> awaited;
   if (best.count < placement_.wanted()) {
     for (const RecordedMachine& machine : record.machines) {
@@ -178,6 +189,7 @@ void SetUpkeep::review(WorkerId subject) {
   changes_.begin({.subject = subject,
                   .members = best,
                   .rehearses = care.need == Need::improvement,
+                  .asks_witnesses = !is_term_spent(*worker),
                   .patience = tuning_.slow_after << care.timeouts});
 }
 
@@ -214,9 +226,9 @@ void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& 
   if (found == cares_.end() || how == superseded) return;
   Care& care = found->second;
   if (care.need == Need::none) return;
-  care.unreadable = {};
+  care.hindrance = how == undecided ? lack_of_witnesses() : Impasse{};
   if (how == unreadable) {
-    care.unreadable = Impasse::of(
+    care.hindrance = Impasse::of(
         StateObstacle::set_out_of_reach,
         reading.unheard().empty() ? reading.set().members() : std::span(reading.unheard()));
   }
@@ -227,6 +239,7 @@ void SetUpkeep::on_end(WorkerId subject, SetChanges::End how, const SetReading& 
 }
 
 void SetUpkeep::serve() {
+  changes_.serve();
   if (due_.empty()) return;
   for (const WorkerId subject : std::exchange(due_, {})) review(subject);
 }

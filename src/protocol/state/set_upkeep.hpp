@@ -3,7 +3,8 @@
 //
 // A set's leader is its worker's machine, or else the first member that is heard. It mends a set at
 // once, and moves a sound one to better machines after a hold-down. Another member acts at once on
-// what only it can know, and on anything else once the leader has had its time.
+// what only it can know, and on anything else once the leader has had its time. The machine that a
+// worker has left makes one change of its own, if it may have a version that the set lacks.
 #pragma once
 
 #include "protocol/state/intake.hpp"
@@ -25,6 +26,8 @@ class SetUpkeep {
   void tick();
   // The agent is about to stop, so it leaves its sets. Says whether it has done what it can.
   bool leave();
+  // Whether a version that a moved worker has left here can be expected to reach its set soon.
+  [[nodiscard]] bool is_handing_over(WorkerId subject) const;
 
  private:
   enum class Need : std::uint8_t { none, improvement, repair };
@@ -37,12 +40,12 @@ class SetUpkeep {
     Time retry_at = 0;
     std::uint8_t failures = 0;
     std::uint8_t timeouts = 0;
-    Impasse unreadable = {};  // As the last change found it.
+    Impasse hindrance = {};  // What ended the last change.
     Impasse impasse = {};
 
     [[nodiscard]] Impasse in_the_way() const {
       if (need != Need::repair) return {};
-      return impasse ? impasse : unreadable;
+      return impasse ? impasse : hindrance;
     }
   };
 
@@ -63,6 +66,7 @@ class SetUpkeep {
   void review(WorkerId subject);
   void try_others(const RecordedWorker& worker);
   void on_end(WorkerId subject, SetChanges::End how, const SetReading& reading);
+  [[nodiscard]] Impasse lack_of_witnesses() const;
   [[nodiscard]] bool may_record_be_stuck() const;
   [[nodiscard]] Impasse why_unsaved(const Resident& resident) const;
   void tell_operator(Impasse impasse);
@@ -81,7 +85,6 @@ class SetUpkeep {
   std::set<WorkerId> scattered_;  // Those of the whole fleet, if this machine may keep strays.
   std::set<WorkerId> due_;
   Time review_at_ = 0;
-  Time seated_until_ = 0;
   Time count_at_ = 0;
   Time trial_at_ = 0;
   Time trial_rest_ = 0;  // It grows while trials show nothing.

@@ -7,11 +7,22 @@ namespace hearsay {
 bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
   const CopySet& set = worker.set;
   return !is_term_spent(worker) && !saving_.is_overdue(worker.id) &&
-         (set.term == 0 || set.size >= placement_.wanted()) &&
+         !saving_.is_left_behind(worker.id) && (set.term == 0 || set.size >= placement_.wanted()) &&
          std::ranges::all_of(set.members(), [&](MachineId one) {
            return placement_.can_keep(one) && placement_.has_route(one) &&
                   !context_.lost_copies[one];
          });
+}
+
+// One whose disk fails is heard in its named life, which only an entry could end, and cannot vote.
+Impasse SetUpkeep::lack_of_witnesses() const {
+  MachineList awaited = record_.witnesses_in_the_way();
+  for (const MachineId witness : record_.current().witnesses) {
+    if ((context_.failing_disks[witness] || context_.voteless[witness]) &&
+        placement_.is_present(witness))
+      awaited.insert(witness);
+  }
+  return Impasse::of(StateObstacle::too_few_witnesses, awaited);
 }
 
 // Witnesses that are heard can still be of no use, with empty disks or another history.
@@ -26,17 +37,17 @@ bool SetUpkeep::may_record_be_stuck() const {
 Impasse SetUpkeep::why_unsaved(const Resident& resident) const {
   const FleetRecord& record = record_.current();
   if (!resident.permit().hosted || store_.find(resident.id, 0) == nullptr) return {};
-  if (record.entry == 0) return Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
+  if (record.entry == 0)
+    return Impasse::of(StateObstacle::no_record, record_.witnesses_in_the_way());
   const RecordedWorker* worker = record.workers.find(resident.id);
   const auto care = cares_.find(resident.id);
   if (worker == nullptr || care == cares_.end() || worker->machine != context_.self ||
       worker->moves != resident.permit().moves) {
     return record_.hears_enough_witnesses()
                ? Impasse{.obstacle = StateObstacle::worker_not_recorded}
-               : Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+               : lack_of_witnesses();
   }
-  if (!is_sound(*worker) && may_record_be_stuck())
-    return Impasse::of(StateObstacle::too_few_witnesses, record_.witnesses_in_doubt());
+  if (!is_sound(*worker) && may_record_be_stuck()) return lack_of_witnesses();
   if (const Impasse impasse = care->second.in_the_way()) return impasse;
   if (saving_.are_all_late(resident.id)) {
     if (has_trial_failed_)
@@ -67,15 +78,19 @@ void SetUpkeep::tell_operator(Impasse impasse) {
 void SetUpkeep::report() {
   std::uint64_t lacking = 0;
   std::uint64_t awaited = scattered_.size() + (record_.is_named() && store_.is_open() ? 0 : 1);
-  // A retired witness is still waited for, until the others have stored that it is none.
-  if (record_.current().witnesses.contains(context_.self))
-    seated_until_ = context_.now + context_.tuning.record.store_gap;
-  if (const RecordedMachine* self = record_.current().machines.find(context_.self))
-    awaited += self->retired && context_.now <= seated_until_ ? 1 : 0;
+  // A retired witness is still waited for, until the others have stored that it is none. Only the
+  // next entry shows that.
+  const FleetRecord& record = record_.current();
+  if (const RecordedMachine* self = record.machines.find(context_.self);
+      self != nullptr && self->retired)
+    awaited +=
+        record.witnesses.contains(self->id) || (record.seated == record.entry && record.entry != 1)
+            ? 1
+            : 0;
   bool has_lost = false;
   Impasse impasse;
   if (record_.current().entry == 0)
-    impasse = Impasse::of(StateObstacle::no_record, record_.witnesses_in_doubt());
+    impasse = Impasse::of(StateObstacle::no_record, record_.witnesses_in_the_way());
   for (const auto& [subject, care] : cares_) {
     const RecordedWorker& worker = *record_.current().workers.find(subject);
     lacking += is_sound(worker) ? 0 : 1;
@@ -97,8 +112,8 @@ void SetUpkeep::report() {
   context_.metrics.copies_awaited = awaited;
   MachineList failing;
   for (const MachineEntry& one : context_.fleet.machines) {
-    if (context_.failing_disks[one.id] && !one.retired && one.id != context_.self &&
-        placement_.is_present(one.id))
+    if ((context_.failing_disks[one.id] || context_.voteless[one.id]) && !one.retired &&
+        one.id != context_.self && placement_.is_present(one.id))
       failing.insert(one.id);
   }
   context_.metrics.peer_disks_failing = failing.size();

@@ -20,6 +20,9 @@ void StateAnswers::on_question(MachineId machine, Reader& in) {
 Stock::Standing StateAnswers::standing(const StateQuestion& question) const {
   using enum Stock::Standing;
   if (!store_.is_open()) return store_.is_scanning() ? scanning : blind;
+  if (const RecordedWorker* worker = record_.current().workers.find(question.subject);
+      record_.has_past() && (worker == nullptr || worker->set.is_scattered()))
+    return scanning;
   if (store_.marks().of(question.subject).is_whole == 0)
     return store_.is_blind() ? blind : doubtful;
   return store_.marks().is_open(question.subject, question.term) ? open : sealed;
@@ -28,12 +31,11 @@ Stock::Standing StateAnswers::standing(const StateQuestion& question) const {
 Stock StateAnswers::stock(const StateQuestion& question) const {
   Stock all{record_.life(), standing(question)};
   for (const auto& [key, version] : store_.versions_of(question.subject) | std::views::reverse) {
-    all.versions.push(
-        {.stamp = version.stamp,
-         .synced_event = version.synced().event,
-         .length = version.length,
-         .has_synced = version.synced().known(),
-         .is_available = version.cached || (version.is_synced() && !store_.is_hung())});
+    all.versions.push({.stamp = version.stamp,
+                       .synced_event = version.synced().event,
+                       .length = version.length,
+                       .has_synced = version.synced().known(),
+                       .is_available = store_.is_available(version)});
   }
   return all;
 }
@@ -72,7 +74,8 @@ std::optional<StateAnswer> StateAnswers::read(Owed& owed) {
 
 std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   std::optional<StateAnswer> result;
-  const bool knows_owner = store_.knows_owner(owed.question.subject, owed.question.term);
+  const bool knows_owner =
+      store_.knows_owner(owed.question.subject, owed.question.term, owed.question.owner);
   if (!owed.question.hands_over()) {
     result = knows_owner ? read(owed) : StateAnswer();
   } else if (const auto compliance =

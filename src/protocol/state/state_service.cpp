@@ -6,6 +6,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
                            Residents& residents, const Roster& roster, Sessions& sessions,
                            Requests& requests, Repairs& repairs)
     : context_(context),
+      record_(record),
       store_(context, record),
       placement_(context, roster, routes, record),
       questions_(context, requests, placement_),
@@ -14,17 +15,18 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       tables_(context, roster, placement_),
       vetting_(context, store_, lookups_),
       claims_(context, residents, roster, repairs, tables_, vetting_),
-      saving_(
-          context, residents, sessions, store_, placement_,
-          [this](WorkerId subject) { upkeep_.look_at(subject); },
-          [this](WorkerId subject) { intake_.note_stray(subject); }),
+      saving_(context, residents, sessions, store_, placement_,
+              [this](WorkerId subject) { upkeep_.look_at(subject); }),
       receipts_(context, sessions, record, store_),
       publications_(context, residents, store_, saving_, claims_),
       intake_(context, record, placement_, store_, questions_, [this] { answers_.wake_askers(); }),
       answers_(context, sessions, record, store_, publications_, intake_),
       upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
-      dropping_(context, record, placement_, store_),
-      retirements_(context, record, questions_) {
+      dropping_(context, record, placement_, store_, saving_, intake_),
+      retirements_(context, record, placement_, questions_, store_) {
+  context.stays.is_handing_over_state = [this](WorkerId worker) {
+    return publications_.is_taking(worker) || upkeep_.is_handing_over(worker);
+  };
   record.listen([this](const RecordNews& news) { follow_record(news); });
 }
 
@@ -68,6 +70,8 @@ void StateService::follow_store() {
     const Store::Version* version = store_.find(key.first, key.second);
     context_.may_versions_lead |= version != nullptr && !version->is_event;
   }
+  if (!store_.is_blind() && !std::exchange(has_told_of_ownerless_, true))
+    record_.note_ownerless(store_.ownerless_columns());
   if (!has_worked && changed.empty()) return;
   publications_.retry();
   receipts_.wake_askers();
@@ -105,6 +109,7 @@ void StateService::tick() {
   fetches_.tick();
   lookups_.tick();
   context_.failing_disks[context_.self] = store_.is_failing() || context_.is_record_failing;
+  context_.metrics.copies_unclaimed = store_.count_unclaimed();
   context_.metrics.copy_file_bytes = store_.file_bytes();
 }
 

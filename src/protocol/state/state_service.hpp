@@ -47,7 +47,9 @@ class StateService {
   void follow_leads();
 
   Context& context_;
+  RecordService& record_;
   bool is_open_ = false;
+  bool has_told_of_ownerless_ = false;
   std::uint64_t jobs_done_ = 0;
   Time hand_over_until_ = kEndOfTime;
   Store store_;

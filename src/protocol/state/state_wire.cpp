@@ -102,6 +102,7 @@ void StateQuestion::put(Buffer& out) const {
     out.varint(goal.length);
     out.varint(goal.machine);
   }
+  out.fixed(owner);
 }
 
 StateQuestion StateQuestion::take(Reader& in, const StateGeometry& geometry) {
@@ -117,6 +118,7 @@ StateQuestion StateQuestion::take(Reader& in, const StateGeometry& geometry) {
     if (!goal.stamp.known()) in.fail();
     question.goals.add(goal);
   }
+  question.owner = in.fixed<Owner>();
   return question;
 }
 

@@ -1,4 +1,5 @@
-// What agents say to each other about published state. docs/formats/wire.md has the bytes.
+// What agents say to each other about published state. docs/internals/formats/wire.md has the
+// bytes.
 #pragma once
 
 #include "ipc/view.hpp"
@@ -79,6 +80,7 @@ struct StateQuestion {
   Incarnation incarnation = 0;  // Of the version to give; 0 for the newest.
   std::uint64_t most_bytes = 0;
   Sightings goals = {};
+  Owner owner = kAnyOwner;  // The worker that the asker has in that column.
 
   [[nodiscard]] bool hands_over() const { return purpose >= Purpose::rehearse; }
   void put(Buffer& out) const;

@@ -17,10 +17,11 @@ std::vector<Store::Key> Store::keys_of(WorkerId subject) const {
   return {keys.begin(), keys.end()};
 }
 
-bool Store::is_obsolete(Key key) const {
-  if (context_.view.is_bygone(key.first, key.second)) return true;
+// One that was let go is synced elsewhere. One that cannot be read may be nowhere.
+bool Store::is_outlived(Key key) const {
   const auto later = std::ranges::count_if(versions_of(key.first), [&](const auto& entry) {
-    return entry.first > key && (entry.second.written.stamp.known() || entry.second.is_missing());
+    const Version& one = entry.second;
+    return entry.first > key && !one.is_unreadable && (one.synced().known() || one.is_missing());
   });
   return std::cmp_greater_equal(later, kKeptIncarnations);
 }
@@ -31,14 +32,24 @@ bool Store::has(WorkerId subject, Stamp stamp) const {
   return (version->is_missing() ? version->synced() : version->stamp) >= stamp;
 }
 
-// An earlier version cannot take the place of a missing one, which would then be forgotten.
+// Only a stand-in takes the place of a later version that is missing, and so is forgotten.
 bool Store::wants(WorkerId subject, Stamp stamp) const {
   const Version* version = find(subject, stamp.incarnation);
-  return !has(subject, stamp) && (version == nullptr || version->stamp <= stamp);
+  if (has(subject, stamp)) return false;
+  return version == nullptr ||
+         stamp >= (version->stand_in.known() ? version->stand_in : version->stamp);
 }
 
 std::size_t Store::index_bytes() const {
-  return versions_.size() * version_index_bytes(context_.plan.geometry.state);
+  const StateGeometry& geometry = context_.plan.geometry.state;
+  const std::size_t unclaimed =
+      2 * sizeof(Copy) + copy_blocks_for(geometry.max_state_bytes) * sizeof(BlockList::value_type);
+  // Half is for the saving of a version, which only its worker's own machine does.
+  static_assert(sizeof(Version) <= version_index_bytes({}) / 4);
+  const std::size_t own = std::min<std::size_t>(
+      versions_.size(), kKeptIncarnations * context_.view.header->residents.load());
+  return (versions_.size() + own) * version_index_bytes(geometry) / 2 +
+         unclaimed_.size() * unclaimed;
 }
 
 void Store::change(Key key, const std::function<void(Version&)>& edit) {
@@ -48,6 +59,7 @@ void Store::change(Key key, const std::function<void(Version&)>& edit) {
   cached_bytes_ -= version.cached ? version.length : 0;
   pending_bytes_[static_cast<std::size_t>(version.source)] -= was_pending ? version.length : 0;
   edit(version);
+  if (!version.is_missing()) version.stand_in = {};
   const bool is_pending = version.is_pending();
   cached_bytes_ += version.cached ? version.length : 0;
   pending_bytes_[static_cast<std::size_t>(version.source)] += is_pending ? version.length : 0;
@@ -84,9 +96,21 @@ Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes,
   const Key key{subject, stamp.incarnation};
   if (!wants(subject, stamp)) return Verdict::kept;
   if (owner_of_id(subject) == kAnyOwner) return Verdict::full;
+  // After a restart, the record can lack the entry that gave a mailbox's column to its worker.
+  const WorkerEntry* listed = context_.fleet.worker(subject);
+  const WorkerEntry* recorded = record_.current().workers.find(subject);
+  if (source == Source::mailbox && record_.has_regressed() && listed != nullptr &&
+      recorded != nullptr && owner_of(*listed) != owner_of(*recorded))
+    return Verdict::busy;
   const Version* old = find(subject, stamp.incarnation);
   const std::size_t memory = context_.plan.store_bytes;
-  if (source == Source::peer && (is_full_for(key) || bytes > memory / 2)) return Verdict::full;
+  if (source == Source::peer && (is_full_for(key) || bytes > memory / 2)) {
+    if (!std::exchange(has_been_full_, true))
+      context_.warn(
+          std::string("there is no room for more of other machines' state: raise agent_memory") +
+          (unclaimed_.empty() ? "" : ", or see `hearsay discard-unclaimed`"));
+    return Verdict::full;
+  }
   const auto share = static_cast<std::size_t>(source);
   const bool replaces = old != nullptr && old->is_pending() && old->source == source;
   const std::size_t taken = pending_bytes_[share] - (replaces ? old->length : 0);
@@ -118,7 +142,7 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes by
   return Verdict::kept;
 }
 
-void Store::erase(Key key) {
+void Store::unlist(Key key) {
   if (!versions_.contains(key)) return;
   change(key, [&](Version& version) {
     release(version);
@@ -129,20 +153,39 @@ void Store::erase(Key key) {
   changed_.push_back(key);
 }
 
-void Store::drop(Key key) {
-  erase(key);
-  is_blanking_due_ = true;
+void Store::drop(Key key, Grounds grounds) {
+  const RecordedWorker* worker = record_.current().workers.find(key.first);
+  const CopySet set = worker != nullptr ? worker->set : CopySet();
+  HEARSAY_ASSERT(grounds != Grounds::not_a_member ||
+                 (set.size != 0 && !record_.current().includes(set, context_.self)));
+  // The rest leave no synced successor here.
+  if (grounds != Grounds::outlived && grounds != Grounds::unsaved)
+    marks_.doubt(key.first, grounds == Grounds::not_a_member ? set.term : 0);
+  // The next scan would find the others again.
+  is_blanking_due_ |= grounds != Grounds::outlived && grounds != Grounds::damaged;
+  unlist(key);
+}
+
+void Store::admit_stand_in(Key key, Stamp saved) {
+  Stamp& stand_in = versions_.at(key).stand_in;
+  stand_in = stand_in.known() ? std::min(stand_in, saved) : saved;
+}
+
+void Store::forget_missing(Key key) {
+  if (!versions_.at(key).synced().known()) return drop(key, Grounds::unsaved);
+  change(key, [](Version& version) { version.take_label(version.written); });
+  changed_.push_back(key);
 }
 
 void Store::let_go(Key key) {
   change(key, [](Version& version) { version.cached.reset(); });
   changed_.push_back(key);
-  drop_obsolete(key.first);
+  drop_outlived(key.first);
 }
 
-void Store::drop_obsolete(WorkerId subject) {
-  while (!versions_of(subject).empty() && is_obsolete(versions_of(subject).begin()->first))
-    erase(versions_of(subject).begin()->first);
+void Store::drop_outlived(WorkerId subject) {
+  while (!versions_of(subject).empty() && is_outlived(versions_of(subject).begin()->first))
+    drop(versions_of(subject).begin()->first, Grounds::outlived);
 }
 
 std::optional<Bytes> Store::read(Key key) {

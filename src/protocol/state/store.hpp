@@ -35,10 +35,17 @@ class Store {
     bool is_unreadable = false;  // The last read of `blocks` failed.
     Source source = Source::peer;
     Time stored_at = kLongAgo;
+    Stamp stand_in;     // While it is missing: the earliest that may take its place, if any may.
     CopyLabel written;  // It, or an earlier one, or none: what was synced to `blocks`.
     BlockList blocks;
     std::optional<std::vector<std::byte>> cached;
 
+    void take_label(const CopyLabel& label) {
+      owner = label.owner;
+      stamp = label.stamp;
+      length = label.length;
+      is_event = label.is_event;
+    }
     // Only this counts as a copy.
     [[nodiscard]] Stamp synced() const { return is_unreadable ? Stamp{} : written.stamp; }
     [[nodiscard]] bool is_synced() const { return synced() == stamp; }
@@ -53,6 +60,15 @@ class Store {
     full,
   };
 
+  // What shows that a copy may go. Knowing of no use for one is never among them.
+  enum class Grounds : std::uint8_t {
+    outlived,      // `kKeptIncarnations` later ones have been synced.
+    unsaved,       // It cannot be read, and all that its sealed set had saved is synced here.
+    damaged,       // Its checksum is wrong, or its file is gone.
+    not_a_member,  // The record names a set without this machine, which has promised no later one.
+    retired,       // Its very owner is.
+  };
+
   Store(Context& context, const RecordService& record)
       : context_(context),
         record_(record),
@@ -63,10 +79,18 @@ class Store {
   Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source);
   // What `put` would say of so many bytes. Unless that is `full`, it keeps a place in the line.
   Verdict ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source);
+  // A successor waits for that version to leave its mailbox.
+  void hurry(Key key) { rooms_[static_cast<std::size_t>(Source::mailbox)].hurry(key); }
   // Whether the index has no room for another machine's worker.
   [[nodiscard]] bool is_full_for(Key key) const;
-  // The version will not come back with the next scan.
-  void drop(Key key);
+  // Frees a listed copy that no later version of its incarnation replaces. Nothing else does.
+  void drop(Key key, Grounds grounds);
+  // Frees those that are set aside. That takes an operator's word.
+  void drop_unclaimed();
+  // These two are for a missing version that was never saved. The first lets that earlier one take
+  // its place, though its blocks stay until then. The second keeps only what can still be read.
+  void admit_stand_in(Key key, Stamp saved);
+  void forget_missing(Key key);
   // Frees the memory of a pending version that is saved elsewhere. It is then missing.
   void let_go(Key key);
   // The version's bytes, valid until the store is next changed. If they must come from the disk,
@@ -76,8 +100,6 @@ class Store {
   void give_up_unread();
   // Call after each change of the record.
   void follow_owners(const RecordNews& news);
-  // Drops the copies of workers that the record lacks. Call once none of those can come back.
-  void drop_unclaimed();
   // The agent is about to stop.
   void begin_closing() { is_closing_ = true; }
 
@@ -89,6 +111,10 @@ class Store {
 
   // Whether the id means the same worker here as to a machine whose set for it has that term.
   [[nodiscard]] bool knows_owner(WorkerId subject, EntryNumber term) const;
+  // The same, for one that has said which worker it means.
+  [[nodiscard]] bool knows_owner(WorkerId subject, EntryNumber term, Owner owner) const {
+    return owner == owner_of_id(subject) && knows_owner(subject, term);
+  }
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] const std::map<Key, Version>& versions() const { return versions_; }
@@ -101,8 +127,14 @@ class Store {
   // The store takes back `is_whole` wherever it loses a copy.
   [[nodiscard]] Marks& marks() { return marks_; }
   [[nodiscard]] const Marks& marks() const { return marks_; }
-  // Whether so many later incarnations have reached a disk that this one is no longer kept.
-  [[nodiscard]] bool is_obsolete(Key key) const;
+  // Whether that incarnation is an earlier owner's, or too old to be kept.
+  [[nodiscard]] bool is_obsolete(Key key) const {
+    return context_.view.is_bygone(key.first, key.second) || is_outlived(key);
+  }
+  // Whether another machine could get its bytes now.
+  [[nodiscard]] bool is_available(const Version& version) const {
+    return version.cached || (version.is_synced() && !is_hung());
+  }
   // Whether the bytes of that version are here, or are not needed.
   [[nodiscard]] bool has(WorkerId subject, Stamp stamp) const;
   // Whether some version of the subject is known to exist, and cannot be had here.
@@ -128,9 +160,14 @@ class Store {
   [[nodiscard]] bool is_all_synced() const {
     return unsynced_.empty() && job_ != Job::write && !is_blanking_due_;
   }
+  // Whether a scan could still find a copy that was freed.
+  [[nodiscard]] bool is_blanking() const { return is_blanking_due_ || !blanks_.empty(); }
   // Rises whenever a synced version turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
+  // The columns of the copies that name no owner, in order.
+  [[nodiscard]] std::vector<WorkerId> ownerless_columns() const;
+  [[nodiscard]] std::size_t count_unclaimed() const { return unclaimed_.size(); }
   [[nodiscard]] std::size_t file_bytes() const { return is_used_.size() * kCopyBlockBytes; }
 
  private:
@@ -145,11 +182,18 @@ class Store {
   // Every change to a version's stamp, cache or copy goes through this, which keeps the sums.
   void change(Key key, const std::function<void(Version&)>& edit);
   void trim_cache(std::size_t room);
-  void erase(Key key);
-  void drop_obsolete(WorkerId subject);
+  // Only for `drop`, and for a copy that is then set aside.
+  void unlist(Key key);
+  [[nodiscard]] bool is_outlived(Key key) const;
+  void drop_outlived(WorkerId subject);
   // `kAnyOwner` if no worker is known to have it.
   [[nodiscard]] Owner owner_of_id(WorkerId subject) const;
+  [[nodiscard]] bool belongs_to(Owner owner, WorkerId subject) const;
+  [[nodiscard]] bool has_column_outlived(const CopyLabel& label, bool was_claimed) const;
   void follow_owner(WorkerId subject);
+  // These two take a copy whose blocks are not marked as used. A worker's newest is claimed first.
+  void set_aside(Copy copy);
+  void claim(Copy copy);
 
   void resize(std::size_t blocks);
   BlockList allocate(std::size_t count);
@@ -186,11 +230,13 @@ class Store {
   std::size_t cached_bytes_ = 0;
   std::array<std::size_t, 2> pending_bytes_{};  // By source. Part of `cached_bytes_`.
   std::array<StoreRoom, 2> rooms_;              // By source.
+  std::uint64_t lineage_ = 0;  // Of the record by which the index was last sorted out.
   std::uint64_t losses_ = 0;
   std::uint64_t jobs_done_ = 0;
 
   bool is_open_ = false;
   bool is_closing_ = false;
+  bool has_been_full_ = false;
   Time closed_at_;
   bool has_failed_ = false;
   std::size_t failed_blocks_ = 0;  // Of the first version that the disk last refused.

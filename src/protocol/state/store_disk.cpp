@@ -55,26 +55,25 @@ void Store::adopt(Copy copy) {
   change(key, [&](Version& version) {
     if (version.stamp < copy.label.stamp) {
       version.cached.reset();
-      version.owner = copy.label.owner;
-      version.stamp = copy.label.stamp;
-      version.length = copy.label.length;
-      version.is_event = copy.label.is_event;
+      version.take_label(copy.label);
     }
+    // The next scan would prefer the version that a stand-in replaces.
+    is_blanking_due_ |= version.written.stamp > copy.label.stamp;
     release(version);
     version.blocks = std::move(copy.blocks);
     version.written = copy.label;
   });
   changed_.push_back(key);
-  drop_obsolete(key.first);
+  drop_outlived(key.first);
 }
 
 // What is still in memory is written again. The rest must come from other machines.
 void Store::lose(Key key) {
   if (versions_.at(key).blocks.empty()) return;
   ++losses_;
-  marks_.doubt(key.first);
   ++context_.metrics.copies_damaged;
-  if (!versions_.at(key).cached) return erase(key);
+  if (!versions_.at(key).cached) return drop(key, Grounds::damaged);
+  marks_.doubt(key.first);
   change(key, [&](Version& version) { release(version); });
   changed_.push_back(key);
 }
@@ -228,7 +227,7 @@ void Store::read_again_later() {
 void Store::end_read(bool has_failed) {
   const Key key = key_of(reading_);
   const Version* version = find(key.first, key.second);
-  if (version == nullptr || version->written != reading_) return;
+  if (version == nullptr || version->written != reading_ || version->stamp < reading_.stamp) return;
   if (has_failed) {
     if (reread_at_ == kEndOfTime) read_again_later();
     if (version->is_unreadable) return;

@@ -1,41 +1,112 @@
 // Which worker each copy belongs to. A recovery can give an id to another name, and a name another
 // id, while a disk that has its copies is away. So a copy goes by its owner, and is in the index
-// only under the id that this owner has now.
+// only under the id that this owner has now. One whose owner has no id is kept, unclaimed.
+#include "protocol/state/owners.hpp"
 #include "protocol/state/store.hpp"
 
 namespace hearsay {
 
 Owner Store::owner_of_id(WorkerId subject) const {
-  const WorkerEntry* entry = record_.current().workers.find(subject);
-  if (entry == nullptr) entry = context_.fleet.worker(subject);
-  return entry != nullptr ? owner_of(*entry) : kAnyOwner;
+  return owner_of_column(record_.current(), context_.fleet, subject);
 }
 
 bool Store::knows_owner(WorkerId subject, EntryNumber term) const {
-  return owner_of_id(subject) != kAnyOwner &&
-         (term == 0 || term / kLineageSpan == record_.current().entry / kLineageSpan);
+  const EntryNumber entry = record_.current().entry;
+  return owner_of_id(subject) != kAnyOwner && (term <= entry || !record_.has_regressed()) &&
+         (term == 0 || term / kLineageSpan == entry / kLineageSpan);
+}
+
+bool Store::belongs_to(Owner owner, WorkerId subject) const {
+  if (owner != kAnyOwner) return owner == owner_of_id(subject);
+  // Copies have had owners for as long as workers have been able to join.
+  const WorkerEntry* entry = record_.current().workers.find(subject);
+  if (entry == nullptr) entry = context_.fleet.worker(subject);
+  return entry == nullptr || !entry->joined;
+}
+
+// Within one history a column is reused only after its owner has retired. A recovery can give it to
+// another while the owner lives, so after one this takes a copy that was claimed in this lineage.
+bool Store::has_column_outlived(const CopyLabel& label, bool was_claimed) const {
+  const FleetRecord& record = record_.current();
+  const RecordedWorker* heir = record.workers.find(label.subject);
+  return (record.entry < kLineageSpan || (was_claimed && lineage_ == record.lineage)) &&
+         label.owner != kAnyOwner && heir != nullptr &&
+         label.stamp.incarnation < first_incarnation_of(heir->first_moves);
+}
+
+std::vector<WorkerId> Store::ownerless_columns() const {
+  std::set<WorkerId> columns;
+  for (const auto& [key, version] : versions_) {
+    if (!version.blocks.empty() && version.written.owner == kAnyOwner) columns.insert(key.first);
+  }
+  for (auto [one, end] = unclaimed_.equal_range(kAnyOwner); one != end; ++one)
+    columns.insert(one->second.label.subject);
+  return {columns.begin(), columns.end()};
+}
+
+void Store::set_aside(Copy copy) {
+  if (copy.blocks.empty()) return;
+  mark(copy.blocks, true);
+  unclaimed_.emplace(copy.label.owner, std::move(copy));
+}
+
+void Store::drop_unclaimed() {
+  is_blanking_due_ |= !unclaimed_.empty();
+  for (const auto& [owner, copy] : std::exchange(unclaimed_, {})) mark(copy.blocks, false);
+}
+
+void Store::claim(Copy copy) {
+  const CopyLabel& label = copy.label;
+  const Version* held = find(label.subject, label.stamp.incarnation);
+  if (held != nullptr && held->written.stamp >= label.stamp) return;
+  if (label.length <= context_.plan.geometry.state.max_state_bytes) {
+    mark(copy.blocks, true);
+    return adopt(std::move(copy));
+  }
+  const WorkerEntry* entry = record_.current().workers.find(label.subject);
+  const WorkerEntry* listed = context_.fleet.worker(label.subject);
+  if (entry == nullptr || (listed != nullptr && listed->name == entry->name)) entry = listed;
+  if (entry == nullptr) return set_aside(std::move(copy));
+  if (entry->retired) return;
+  if (const Version* newest = find(label.subject, 0);
+      newest == nullptr || newest->written.stamp < label.stamp) {
+    context_.failure = {Errc::bad_config, "this disk keeps a state of " + entry->name +
+                                              ", for which max_state_bytes must be at least " +
+                                              std::to_string(label.length)};
+  } else {
+    context_.warn("dropping the state of " + entry->name + "'s earlier incarnation " +
+                  std::to_string(label.stamp.incarnation) + ", which is over max_state_bytes");
+  }
 }
 
 void Store::follow_owner(WorkerId subject) {
-  const Owner owner = owner_of_id(subject);
   for (const Key& key : keys_of(subject)) {
     const Version& version = versions_.at(key);
-    if (version.owner == owner || version.owner == kAnyOwner) continue;
+    if (belongs_to(version.owner, subject)) continue;
     Copy copy{version.written, version.blocks};
-    marks_.doubt(subject);
-    erase(key);
-    mark(copy.blocks, true);
-    if (!copy.blocks.empty()) unclaimed_.emplace(copy.label.owner, std::move(copy));
-  }
-  while (auto claimed = unclaimed_.extract(owner)) {
-    Copy& copy = claimed.mapped();
-    copy.label.subject = subject;
-    const Version* held = find(subject, copy.label.stamp.incarnation);
-    if (held != nullptr && held->written.stamp >= copy.label.stamp) {
-      mark(copy.blocks, false);
+    if (has_column_outlived(copy.label, true)) {
+      drop(key, Grounds::retired);
     } else {
-      adopt(std::move(copy));
+      marks_.doubt(subject);
+      unlist(key);
+      set_aside(std::move(copy));
     }
+  }
+  if (unclaimed_.empty()) return;
+  std::vector<Copy> copies;
+  for (const Owner owner : {owner_of_id(subject), kAnyOwner}) {
+    if (!belongs_to(owner, subject)) continue;
+    for (auto [next, end] = unclaimed_.equal_range(owner); next != end;) {
+      const auto one = next++;
+      if (owner == kAnyOwner && one->second.label.subject != subject) continue;
+      copies.push_back(std::move(unclaimed_.extract(one).mapped()));
+    }
+  }
+  std::ranges::sort(copies, std::greater(), [](const Copy& one) { return one.label.stamp; });
+  for (Copy& copy : copies) {
+    copy.label.subject = subject;
+    mark(copy.blocks, false);
+    if (!context_.failure) claim(std::move(copy));
   }
 }
 
@@ -47,15 +118,9 @@ void Store::follow_owners(const RecordNews& news) {
     follow_owner(subject);
     next = versions_of(subject).end();
   }
+  lineage_ = record_.current().lineage;
   if (unclaimed_.empty()) return;
   for (const RecordedWorker& worker : record_.current().workers) follow_owner(worker.id);
-}
-
-void Store::drop_unclaimed() {
-  for (const auto& [owner, copy] : std::exchange(unclaimed_, {})) {
-    mark(copy.blocks, false);
-    is_blanking_due_ = true;
-  }
 }
 
 }  // namespace hearsay

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <hearsay/types.hpp>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -21,11 +22,20 @@ class StoreRoom {
     auto place = line_.begin();
     for (; place != line_.end() && place->key != key; ++place) taken += place->bytes;
     if (place != line_.end()) {
-      *place = {key, bytes, now};
+      *place = {key, bytes, now, place->is_hurried};
     } else if (line_.size() < kLongestLine) {
       line_.push_back({key, bytes, now});
     }
     return taken == 0 || taken + bytes <= limit;
+  }
+  // Moves an asker up, once. It stays behind one that is in no hurry, so those keep every other
+  // turn.
+  void hurry(Key key) {
+    const auto asker = std::ranges::find(line_, key, &Asker::key);
+    if (asker == line_.end() || std::exchange(asker->is_hurried, true)) return;
+    auto first = asker;
+    while (first != line_.begin() && !std::prev(first)->is_hurried) --first;
+    if (first != asker) std::rotate(first + 1, asker, asker + 1);
   }
   void leave(Key key) {
     std::erase_if(line_, [&](const Asker& one) { return one.key == key; });
@@ -40,6 +50,7 @@ class StoreRoom {
     Key key;
     std::size_t bytes = 0;
     Time asked_at = 0;
+    bool is_hurried = false;
   };
 
   std::vector<Asker> line_;

@@ -55,33 +55,15 @@ void Store::end_scan(const BlockList& unread) {
 }
 
 void Store::adopt_scanned(std::vector<Copy> copies) {
-  WorkerId later = kMaxWorkers;
   for (Copy& copy : copies | std::views::reverse) {
-    const CopyLabel label = copy.label;
-    if (label.owner != kAnyOwner && label.owner != owner_of_id(label.subject)) {
-      if (label.length > context_.plan.geometry.state.max_state_bytes) continue;
-      mark(copy.blocks, true);
-      unclaimed_.emplace(label.owner, std::move(copy));
-      continue;
+    if (belongs_to(copy.label.owner, copy.label.subject)) {
+      claim(std::move(copy));
+    } else if (has_column_outlived(copy.label, false)) {
+      is_blanking_due_ = true;
+    } else {
+      set_aside(std::move(copy));
     }
-    const Version* newest = find(label.subject, 0);
-    const bool is_newest = std::exchange(later, label.subject) != label.subject &&
-                           (newest == nullptr || newest->written.stamp < label.stamp);
-    const Version* held = find(label.subject, label.stamp.incarnation);
-    const WorkerEntry* entry = context_.fleet.worker(label.subject);
-    if (held != nullptr && held->written.stamp >= label.stamp) continue;
-    if (label.length <= context_.plan.geometry.state.max_state_bytes) {
-      mark(copy.blocks, true);
-      adopt(std::move(copy));
-    } else if (is_newest && entry != nullptr && !entry->retired) {
-      context_.failure = {Errc::bad_config, "this disk keeps a state of " + entry->name +
-                                                ", for which max_state_bytes must be at least " +
-                                                std::to_string(label.length)};
-      return;
-    } else if (entry != nullptr && !entry->retired) {
-      context_.warn("dropping the state of " + entry->name + "'s earlier incarnation " +
-                    std::to_string(label.stamp.incarnation) + ", which is over max_state_bytes");
-    }
+    if (context_.failure) return;
   }
   if (!unclaimed_.empty()) follow_owners({.is_all_new = true});
   if (unread_.empty()) return scan_.reset();

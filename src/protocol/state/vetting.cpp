@@ -44,6 +44,10 @@ void Vetting::on_found(std::uint64_t number, const Found& found) {
   Result& result = results_.emplace_back(asked_.extract(number).mapped());
   result.seen = std::max({found.stamp, found.newer, found.last});
   result.last = found.last;
+  // An event that no version covers is known only to its holders.
+  const Stamp kept = result.kept.stamp;
+  if (result.seen < kept && !found.last.known() && !is_reached(result.subject, kept))
+    context_.recall(result.subject);
 }
 
 }  // namespace hearsay

@@ -2,7 +2,8 @@
 //
 // That is a published version, or an event of an earlier incarnation, or else it is invented. Such
 // a claim is shown only once this agent has seen as much of that incarnation. If need be, a lookup
-// asks the subject's machine, or those that keep its copies. See journal/naming-versions.md.
+// asks the subject's machine, or those that keep its copies, and then a canvass asks all. See
+// journal/naming-versions.md.
 #pragma once
 
 #include "protocol/state/lookups.hpp"

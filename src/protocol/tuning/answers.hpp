@@ -58,8 +58,9 @@ struct AnswerTuning {
   Time row_list_gap = 500 * kMillisecond;
   // A base stands for a worker's row until it lacks what the worker knew this long ago.
   Time passed_base_lasts = 1500 * kMillisecond;
-  // A row, or `freshest`, counts as asked about for this long after the last question.
-  Time interest_lasts = 10 * kSecond;
+  // A row, or `freshest`, counts as asked about for this long after the last word of a question.
+  // That is the manual's 10 s, and the round in which a handle does not repeat itself.
+  Time interest_lasts = 13 * kSecond;
   // It is then pulled at an age between these two, which rises with the number of such rows.
   Time least_pull_age = 200 * kMillisecond;
   Time most_pull_age = 750 * kMillisecond;

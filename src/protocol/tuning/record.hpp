@@ -19,8 +19,10 @@ struct RecordTuning {
   std::size_t tail_bytes = 128 << 10;
   // Entries reach the disk in groups, unless a vote waits for them.
   Time store_gap = 200 * kMillisecond;
-  // Where fewer than three disks can found a fleet, they may have been lost from one that has grown
-  // since. Its machines get so long to dial. Set by the agent, unless the fleet is known to be new.
+  // An idle agent makes sure so often that the file is as it left it. Set by the agent.
+  Time check_gap = kEndOfTime;
+  // A file of fewer than three machines may be an old one, of a fleet that has grown since. Its
+  // machines get so long to dial. Set by the agent.
   Time founding_wait = 0;
   // A witness that has had no route, or no working disk, for so long is replaced.
   Time witness_absence = 60 * kSecond;

@@ -34,7 +34,8 @@ struct ResidentTuning {
   std::uint64_t sweep_step = 128 << 10;
   // Of a table of outcomes, if the memory plan allows so many.
   std::size_t most_ranges = 35'000;
-  // A reader whose table is full waits this long for a sender that learns of none of its gaps.
+  // A reader whose table is full waits this long for a sender that cannot learn of its gaps, or
+  // that holds up others. For any other it waits `delivery_timeout` more.
   Time time_to_learn = 2 * kSecond;
   // A disk that has not answered for this long is reported as hung.
   Time hung_disk_after = 2 * kSecond;

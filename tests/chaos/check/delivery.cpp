@@ -55,6 +55,7 @@ struct Channel {
   std::vector<std::pair<const Life*, ReadRun>> read;
   std::vector<std::pair<const Life*, InHand>> in_hand;
   std::set<Position> rejected;
+  std::vector<Range> confirmed_alone;
 };
 
 class ChannelCheck {
@@ -70,6 +71,7 @@ class ChannelCheck {
 
   void run() {
     check_reads();
+    for (const Range& message : channel_.confirmed_alone) confirmed_.add(message);
     for (const auto& [life, run] : channel_.told) {
       if (is_repeat(*life, run.told)) continue;
       for (const Range& range : sent_within(run.told)) check_outcome(*life, run, range);
@@ -201,6 +203,17 @@ class ChannelCheck {
     return read_.first_missing({range.incarnation, range.last - 1, range.last - 1});
   }
 
+  // Only of a run's first and last message is it known when they were sent.
+  void check_beside_rejections(const Life& life, const ToldRun& run) {
+    const Word other = first_unrejected(history_, sender_, run.told);
+    findings_.expect(other == 0 || !history_.calm(run.first_sent_at, sender_, receiver_),
+                     Rule::calm_means_delivered,
+                     "{}->{}: {}#{} is unknown, yet was not rejected, and nothing was wrong",
+                     sender_, receiver_, life.summary.incarnation, other);
+    if (other != run.told.first.number || may_be_from_close(life, run.told)) return;
+    check_patience(life, {run.told, run.first_sent_at, run.told_by});
+  }
+
   void check_outcome(const Life& life, const ToldRun& run, const Range& range) {
     const auto fate = static_cast<Fate>(run.told.fate);
     const auto expect_none = [&](Word number, Rule rule, std::string_view yet) {
@@ -219,6 +232,7 @@ class ChannelCheck {
     }
     if (range.incarnation != life.summary.incarnation) return;
     if (const Life* rejecter = rejecter_of_last(history_, sender_, run.told)) {
+      check_beside_rejections(life, run);
       if (!may_be_from_close(life, run.told) && run.told_by != 0 &&
           history_.sound(run.last_sent_at, sender_, receiver_) &&
           receiver_ran_throughout(life, run)) {
@@ -259,6 +273,7 @@ class ChannelCheck {
       return;  // No successor lived long enough to be told.
     }
     for (const auto& [life, run] : channel_.read) add_confirmed(settled_, run);
+    for (const Range& message : channel_.confirmed_alone) settled_.add(message);
     for (auto life = lives.rbegin(); life != lives.rend(); ++life) {
       const LifeSummary& summary = (*life)->summary;
       for (const auto& [holder, failure] : to_repeat_) {
@@ -306,6 +321,9 @@ void check_delivery(const History& history, Findings& findings) {
       for (const InHand& failure : life->in_hand) {
         channels[{worker, failure.told.peer}].in_hand.emplace_back(life, failure);
       }
+      for (const auto& [sender, at] : life->confirmed_alone)
+        channels[{sender, worker}].confirmed_alone.push_back(
+            {at.incarnation, at.number, at.number});
       for (const auto& [sender, position] : life->rejected) {
         channels[{sender, worker}].rejected.insert(position);
       }

@@ -38,6 +38,9 @@ class Digester {
   void on(const Received& entry);
   void on(const Carried& entry);
   void on(const Confirming& entry);
+  void on(const ConfirmingAlone& entry) {
+    if (summary_.sample.has(entry.sender, summary_.worker)) life_.confirmed_alone.push_back(entry);
+  }
   void on(const Rejecting& entry) { rejected_.insert(entry); }
   void on(const Told& entry);
   void on(const Dismissing& entry);

@@ -53,7 +53,8 @@ void Digester::on_own_outcome(const Told& entry) {
     const Sent& sent = channel.awaited[index - 1];
     if (fate != Fate::not_delivered || sent.expiring == 0) sent_at = sent.time;
   }
-  note_wait(channel, channel.awaited.front().time);
+  const Micros first_sent_at = channel.awaited.front().time;
+  note_wait(channel, first_sent_at);
   channel.awaited.erase(channel.awaited.begin(), channel.awaited.begin() + count);
   if (fate == Fate::delivered) {
     summary_.delivered += count;
@@ -65,7 +66,7 @@ void Digester::on_own_outcome(const Told& entry) {
   const Position before{next.incarnation, next.number - 1};
   if (channel.told.empty() || channel.told.back().told.last != before ||
       channel.told.back().told.fate != entry.fate) {
-    channel.told.push_back({entry});
+    channel.told.push_back({.told = entry, .first_sent_at = first_sent_at});
   }
   channel.told.back().told.last = entry.last;
   if (fate == Fate::delivered || sent_at == 0) return;

@@ -79,4 +79,12 @@ const Life* rejecter_of_last(const History& history, Word sender, const Told& to
   return nullptr;
 }
 
+Word first_unrejected(const History& history, Word sender, const Told& told) {
+  Told part = told;
+  for (part.last = told.first; part.last.number <= told.last.number; ++part.last.number) {
+    if (rejecter_of_last(history, sender, part) == nullptr) return part.last.number;
+  }
+  return 0;
+}
+
 }  // namespace hearsay::chaos

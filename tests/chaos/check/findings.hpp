@@ -15,6 +15,7 @@
   X(reader_read)                 \
   X(freshest_leaves_out)         \
   X(freshest_names_the_living)   \
+  X(freshest_lacks_nothing)      \
   X(answers_are_well_formed)     \
   X(presence_names_the_newest)   \
   X(row_has_its_age)             \

@@ -1,6 +1,8 @@
 // While only workers are being hurt, answers about others' knowledge must keep up with it: their
-// rows, and how long it is since any of them learnt a new event of a worker.
+// rows, the best of them, and how long it is since any of them learnt a new event of a worker.
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "check/history.hpp"
 
@@ -12,6 +14,9 @@ constexpr Micros kStalestRow = 5 * kSecond;
 constexpr Micros kStalestFollowedRow = kSecond;
 // After a longer gap, a question counts as a first one.
 constexpr Micros kLongestGapInAsking = 500 * kMillisecond;
+// With more worker ids, a machine keeps a row fresh only for so long after a question about it.
+constexpr Word kMostIdsKeptUnasked = 1024;
+constexpr Micros kAskingLasts = 10 * kSecond;
 // For the news that a worker has learnt something to reach every machine.
 constexpr Micros kSpreadTime = kSecond;
 // An age can be too long by its route's delay.
@@ -23,15 +28,23 @@ class FreshnessCheck {
       : history_(history), findings_(findings) {}
 
   void run() {
+    list_questions();
     for (const auto& [worker, lives] : history_.workers()) {
       for (const Life* life : lives) {
         for (const Claimed& claim : life->claimed) {
           check_age(*life, claim);
           check_row(*life, claim);
+          check_repeated(*life, claim);
+          check_best(*life, claim);
         }
         check_followed(*life);
         for (const Unheard& answer : life->unheard) check_state(*life, answer);
       }
+    }
+    // Or a recorder that never asked again would pass with any rows at all.
+    if (left_over_ != 0) {
+      findings_.expect(repeated_ != 0, Rule::rows_keep_up,
+                       "{} answers were left over, and no question was repeated", left_over_);
     }
   }
 
@@ -44,7 +57,9 @@ class FreshnessCheck {
   // Whatever is being hurt.
   void check_age(const Life& asker, const Claimed& claim) {
     const Life* holder = history_.find(claim.holder, claim.holder_incarnation);
-    if (claim.age == 0 || holder == nullptr || claim.age >= claim.asked) return;
+    if (claim.query == Query::best || claim.age == 0 || holder == nullptr ||
+        claim.age >= claim.asked)
+      return;
     const Micros then = convert(claim.asked - claim.age, asker, *holder).from;
     const Stamp knew = holder->reading_by(claim.subject, then);
     findings_.expect(claim.stamp >= knew, Rule::row_has_its_age,
@@ -53,30 +68,100 @@ class FreshnessCheck {
                      claim.age, knew);
   }
 
+  void list_questions() {
+    for (const auto& [worker, lives] : history_.workers()) {
+      keeps_unasked_rows_ =
+          keeps_unasked_rows_ && static_cast<std::uint16_t>(worker) < kMostIdsKeptUnasked;
+      for (const Life* life : lives) {
+        for (const Claimed& claim : life->claimed) {
+          if (claim.query == Query::knows || claim.query == Query::known_by ||
+              claim.query == Query::followed || claim.query == Query::repeated)
+            questions_[{life->summary.machine, claim.holder}].insert(claim.answered);
+        }
+      }
+    }
+  }
+
+  // Whether the answer is what earlier questions have left behind, and says how old that is.
+  [[nodiscard]] bool is_left_over(const Life& asker, const Claimed& claim) const {
+    if (keeps_unasked_rows_ || claim.query != Query::knows || claim.age <= kStalestFollowedRow)
+      return false;
+    const std::set<Micros>& times = questions_.at({asker.summary.machine, claim.holder});
+    const Micros first =
+        *times.lower_bound(claim.answered - std::min(claim.answered, kAskingLasts));
+    return claim.answered - first < kStalestFollowedRow;
+  }
+
   void check_row(const Life& asker, const Claimed& claim) {
     const Micros then = claim.answered - kStalestRow;
     const Life* holder = history_.find(claim.holder, claim.holder_incarnation);
-    if (claim.query != Query::knows || holder == nullptr ||
+    if ((claim.query != Query::knows && claim.query != Query::repeated) || holder == nullptr ||
         history_.circumstances().rows_overflow ||
         !history_.sound(then, asker.summary.worker, claim.holder) ||
         holder->active.back().to < convert(claim.answered, asker, *holder).to) {
       return;
     }
     const Stamp knew = holder->reading_by(claim.subject, convert(then, asker, *holder).from);
+    if (claim.stamp < knew && is_left_over(asker, claim)) {
+      ++left_over_;
+      return;
+    }
     findings_.expect(claim.stamp >= knew, Rule::rows_keep_up,
                      "worker {} was told at {} that {} knew {} of {}, who knew {} 5 s before",
                      asker.summary.worker, claim.answered, claim.holder, claim.stamp, claim.subject,
                      knew);
   }
 
-  // Whether one life of `worker` kept calling the library throughout that span of the asker's.
+  // Whether it kept calling the library throughout that span of the asker's.
+  [[nodiscard]] bool ran_throughout(const Life& life, const Life& asker, Span span) const {
+    return std::ranges::any_of(life.active, [&](const Span& active) {
+      return active.from <= convert(span.from, asker, life).from &&
+             active.to >= convert(span.to, asker, life).to;
+    });
+  }
+
   [[nodiscard]] bool ran_throughout(Word worker, const Life& asker, Span span) const {
     return std::ranges::any_of(history_.lives_of(worker), [&](const Life* life) {
-      return std::ranges::any_of(life->active, [&](const Span& active) {
-        return active.from <= convert(span.from, asker, *life).from &&
-               active.to >= convert(span.to, asker, *life).to;
-      });
+      return ran_throughout(*life, asker, span);
     });
+  }
+
+  // `check_row` passes an empty answer, and a row that has not changed.
+  void check_repeated(const Life& asker, const Claimed& claim) {
+    const Micros then = claim.answered - kStalestRow;
+    if (claim.query != Query::repeated || history_.circumstances().rows_overflow ||
+        !history_.sound(then, asker.summary.worker, claim.holder) ||
+        !ran_throughout(claim.holder, asker, {then, claim.answered})) {
+      return;
+    }
+    ++repeated_;
+    findings_.expect(claim.age != 0 && claim.age <= kStalestRow, Rule::rows_keep_up,
+                     "worker {} asked about {} again at {}, and its row had an age of {} us",
+                     asker.summary.worker, claim.holder, claim.asked, claim.age);
+  }
+
+  void check_best(const Life& asker, const Claimed& claim) {
+    if (claim.query != Query::best || claim.age >= claim.asked) return;
+    const Micros then = claim.asked - claim.age;
+    // One that has only just started or woken may still count as silent.
+    const Micros alive_from = std::min(then, claim.asked - kSpreadTime);
+    if (!history_.sound(alive_from, asker.summary.worker, claim.subject)) return;
+    std::pair<Stamp, Word> best;
+    for (const auto& [worker, lives] : history_.workers()) {
+      if (worker == claim.subject || worker == asker.summary.worker ||
+          !history_.sound(alive_from, worker, worker)) {
+        continue;
+      }
+      for (const Life* life : lives) {
+        const Stamp knew = life->reading_by(claim.subject, convert(then, asker, *life).from);
+        if (knew > best.first && ran_throughout(*life, asker, {alive_from, claim.answered}))
+          best = {knew, worker};
+      }
+    }
+    findings_.expect(claim.stamp >= best.first, Rule::freshest_lacks_nothing,
+                     "worker {} was offered {} of {} at {}, though {} knew {} {} us before",
+                     asker.summary.worker, claim.stamp, claim.subject, claim.asked, best.second,
+                     best.first, claim.age);
   }
 
   // This goes by the stated ages, which `check_age` holds to the truth.
@@ -200,6 +285,10 @@ class FreshnessCheck {
 
   const History& history_;
   Findings& findings_;
+  bool keeps_unasked_rows_ = true;
+  std::size_t left_over_ = 0;
+  std::size_t repeated_ = 0;
+  std::map<std::pair<Word, Word>, std::set<Micros>> questions_;  // By machine and row.
   std::map<const Life*, std::map<Stamp, Micros>> sightings_;
 };
 

@@ -98,5 +98,7 @@ bool may_have_lost_queue(const History& history, const Life& sender, Word receiv
                          const ToldRun& run);
 // The life that rejected the last message of a range that is `unknown`. Else null.
 const Life* rejecter_of_last(const History& history, Word sender, const Told& told);
+// Of a range within one incarnation. 0 if all were rejected.
+Word first_unrejected(const History& history, Word sender, const Told& told);
 
 }  // namespace hearsay::chaos

@@ -38,10 +38,13 @@ void check_sender(const History& history, const Life& life, Findings& findings) 
                     span.from, span.to);
   }
   for (const ToldRun& run : life.told) {
-    const auto& [told, sent_at, told_by] = run;
+    const Told& told = run.told;
+    Micros sent_at = run.last_sent_at;
+    if (sent_at != 0 && rejecter_of_last(history, sender, told) != nullptr)
+      sent_at =
+          first_unrejected(history, sender, told) == told.first.number ? run.first_sent_at : 0;
     if (sent_at == 0 || !history.sound(sent_at, sender, told.peer) ||
-        may_be_purged(history, life, told.peer, run) ||
-        rejecter_of_last(history, sender, told) != nullptr)
+        may_be_purged(history, life, told.peer, run))
       continue;
     findings.expect(!both_were_reading(history, life, told.peer, {sent_at, sent_at + kLongestHold}),
                     Rule::healthy_channels_move,

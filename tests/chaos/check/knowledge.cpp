@@ -128,7 +128,7 @@ class KnowledgeCheck {
   }
 
   void check_claim(const Life& life, const Claimed& claim) {
-    if (!claim.stamp.known()) return;
+    if (!claim.stamp.known() || claim.query == Query::best) return;
     const Word asker = life.summary.worker;
     check_reached(life, claim.subject, claim.stamp, claim.answered);
     if (claim.query == Query::unattributed) return;

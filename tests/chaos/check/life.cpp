@@ -42,8 +42,8 @@ void for_each_table(auto& life, auto action) {
                       life.named, life.unheard, life.active, life.lively, life.purges,
                       life.taken_in_time, life.reading, life.held, life.offsets, life.holds,
                       life.holds_made, life.keepers, life.best_kept, life.published, life.copied,
-                      life.fetched, life.in_hand, life.rejected, life.disks_lost, life.requested,
-                      life.requests_taken, life.reassigned));
+                      life.fetched, life.in_hand, life.rejected, life.confirmed_alone,
+                      life.disks_lost, life.requested, life.requests_taken, life.reassigned));
 }
 
 void write_life(Buffer& out, const Life& life) {

@@ -56,8 +56,9 @@ struct SentRun {
 
 struct ToldRun {
   Told told;
-  Micros last_sent_at;  // Of a failure of this incarnation that expiry does not explain, or 0.
-  Micros told_by;       // When the last had failed at the latest; 0 if the record does not say.
+  Micros last_sent_at;   // Of a failure of this incarnation that expiry does not explain, or 0.
+  Micros told_by;        // When the last had failed at the latest; 0 if the record does not say.
+  Micros first_sent_at;  // If it is of this incarnation.
 };
 
 // A failure that this life was told of, and is not known to have dismissed.
@@ -98,6 +99,7 @@ struct Life {
   std::vector<ToldRun> told;
   std::vector<ReadRun> read;
   std::vector<Rejecting> rejected;
+  std::vector<ConfirmingAlone> confirmed_alone;
   std::vector<Knows> knows;
   std::vector<Claimed> claimed;
   std::vector<Judged> judged;

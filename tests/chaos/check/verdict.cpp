@@ -88,7 +88,7 @@ std::string describe(std::span<const Life> lives, const std::set<Word>& workers)
       if (workers.contains(peer))
         text += fmt::format("  sent {} {} messages\n", peer, last - before);
     }
-    for (const auto& [told, last_sent_at, told_by] : life.told) {
+    for (const auto& [told, last_sent_at, told_by, first_sent_at] : life.told) {
       if (!workers.contains(told.peer)) continue;
       text += fmt::format("  told of {}: {} to {} {}\n", told.peer, told.first, told.last,
                           name(static_cast<Fate>(told.fate)));

@@ -137,6 +137,7 @@ class Load {
     }
     if (due(next_row_, options_.row_ms * 1ms, now)) worker_.read_row(watched_);
     if (options_.follow != 0) worker_.follow_next_row();
+    worker_.repeat_questions();
     if (due(next_silent_, options_.silent_ms * 1ms, now)) {
       worker_.ask_silent(worker_.worker(), watched_);
       worker_.ask_unheard(watched_);
@@ -234,7 +235,7 @@ class Load {
     }
     if (due(next_query_, options_.query_ms * 1ms, now) && !watched_.empty()) {
       const WorkerId subject = watched_[random_() % watched_.size()];
-      worker_.ask_about(subject);
+      one_in(options_.exact_one_in) ? worker_.ask_exactly(subject) : worker_.ask_about(subject);
       if (observer_ != nullptr) worker_.ask_observer(*observer_, subject);
       if (auto kept = keep_state(now, subject); !kept) return kept;
     }

@@ -29,6 +29,7 @@ namespace hearsay::chaos {
   X(unsigned, row_ms, 100, "--row-ms", "Time between readings of a worker's own row")              \
   X(unsigned, silent_ms, 300, "--silent-ms", "Time between calls of silent")                       \
   X(unsigned, query_ms, 20, "--query-ms", "Time between other queries")                            \
+  X(unsigned, exact_one_in, 0, "--exact-one-in", "One query in this many is `freshest_exact`")     \
   X(unsigned, follow, 0, "--follow", "With 1, each keeps asking about the next worker's row")      \
   X(unsigned, publish_ms, 200, "--publish-ms", "Time between versions of a watched worker")        \
   X(unsigned, resume, 0, "--resume", "With 1, all fetch their own state, and then publish")        \

@@ -16,6 +16,15 @@ Micros age_in_micros(const Claim& claim) {
 // `freshest_all` is asked once in this many times for every thousand workers.
 constexpr std::size_t kAskAllOneIn = 8;
 
+// After a question, its row must be fresh from the first of these until well after the second.
+constexpr Micros kEarliestRepeat = kSecond;
+constexpr Micros kLatestRepeat = 5 * kSecond;
+
+// What a reliable `freshest` may lack, beyond its `feed_age`.
+constexpr Micros kHoldersLag = 2 * kSecond;
+// Short enough for the record to show life throughout.
+constexpr Duration kExactPatience = std::chrono::milliseconds(100);
+
 Micros as_of(Micros asked, const Coverage& coverage) {
   return asked - coverage.agent_age / std::chrono::microseconds(1);
 }
@@ -67,24 +76,63 @@ void RecordedWorker::note_claim(const Claimed& claim) {
   }
 }
 
+Claimed RecordedWorker::ask_row(Queries& asker, WorkerId holder, WorkerId subject, Query kind) {
+  const Micros asked = wall_now();
+  const Claim claim = asker.knows(holder, subject);
+  const Micros answered = wall_now();
+  if (kind == Query::knows && claim.age > std::chrono::microseconds(kEarliestRepeat))
+    to_repeat_.push_back({&asker, holder, subject, answered});
+  return {answered, kind, subject, claim.stamp, holder, claim.incarnation, 0, age_in_micros(claim),
+          asked};
+}
+
+void RecordedWorker::repeat_questions() {
+  while (!to_repeat_.empty() && to_repeat_.front().answered + kEarliestRepeat <= wall_now()) {
+    const RowQuestion first = to_repeat_.front();
+    to_repeat_.pop_front();
+    Claimed claim = ask_row(*first.asker, first.holder, first.subject, Query::repeated);
+    if (claim.answered > first.answered + kLatestRepeat) claim.query = Query::knows;
+    first.asker == worker_.get() && claim.stamp.known() ? note_claim(claim) : note(claim);
+  }
+}
+
 void RecordedWorker::ask_about(WorkerId subject) {
   const std::uint64_t draw = random_() % 4;
   if (draw == 0) return ask_freshest(subject);
   if (draw == 1) return ask_known_by(subject);
-  const WorkerId holder = any_member();
-  const Micros asked = wall_now();
-  const Claim claim = worker_->knows(holder, subject);
-  note_claim({wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation, 0,
-              age_in_micros(claim), asked});
+  note_claim(ask_row(*worker_, any_member(), subject, Query::knows));
 }
 
 void RecordedWorker::follow_next_row() {
   const auto next = std::ranges::upper_bound(ids_, worker_->id());
   const WorkerId holder = next != ids_.end() ? *next : ids_.front();
+  note(ask_row(*worker_, holder, worker_->id(), Query::followed));
+}
+
+void RecordedWorker::note_rankings(const Freshest& answer, Micros time) {
+  for (const auto& [query, ranking] :
+       {std::pair(Query::reader, answer.readers), std::pair(Query::holder, answer.holders)}) {
+    for (const Holder& holder : ranking) {
+      note_claim({time, query, answer.subject, holder.stamp, holder.worker, holder.incarnation,
+                  holder.send_count});
+    }
+  }
+}
+
+void RecordedWorker::note_best(const Freshest& answer, Micros asked, Micros answered, Micros age) {
+  if (!answer.coverage.reliable_in_view) return;
+  const Holder best = answer.holders.empty() ? Holder() : answer.holders[0];
+  note(Claimed{answered, Query::best, answer.subject, best.stamp, best.worker, best.incarnation, 0,
+               age, asked});
+}
+
+void RecordedWorker::ask_exactly(WorkerId subject) {
   const Micros asked = wall_now();
-  const Claim claim = worker_->knows(holder, worker_->id());
-  note(Claimed{wall_now(), Query::followed, worker_->id(), claim.stamp, holder, claim.incarnation,
-               0, age_in_micros(claim), asked});
+  const auto exact = worker_->freshest_exact(subject, Clock::now() + kExactPatience);
+  const Micros answered = wall_now();
+  if (!exact) return;
+  note_rankings(exact->answer, answered);
+  if (exact->unanswered.empty()) note_best(exact->answer, asked, answered, 0);
 }
 
 void RecordedWorker::ask_freshest(WorkerId subject) {
@@ -114,14 +162,11 @@ void RecordedWorker::ask_freshest(WorkerId subject) {
     fmt::print(stderr, "{} freshest({}) without [{}]: holders{}; readers{}\n", time, subject,
                fmt::join(excluded, ","), spelt_out(answer.holders), spelt_out(answer.readers));
   }
-  for (const auto& [query, ranking] :
-       {std::pair(Query::reader, answer.readers), std::pair(Query::holder, answer.holders)}) {
-    for (const Holder& holder : ranking) {
-      note_claim({time, query, subject, holder.stamp, holder.worker, holder.incarnation,
-                  holder.send_count});
-    }
-  }
-  if (answer.coverage.reliable && !answer.holders.empty()) {
+  note_rankings(answer, time);
+  const Duration feed_age = answer.holders.empty() ? Duration() : answer.holders[0].feed_age;
+  if (excluded.empty() && !options.previous_incarnation && feed_age != kUnknownAge)
+    note_best(answer, asked, time, kHoldersLag + feed_age / std::chrono::microseconds(1));
+  if (answer.coverage.reliable_in_view && !answer.holders.empty()) {
     const Holder& holder = answer.holders[random_() % answer.holders.size()];
     note(Named{as_of(asked, answer.coverage), time, holder.worker, holder.incarnation});
   }
@@ -141,13 +186,9 @@ void RecordedWorker::ask_known_by(WorkerId subject) {
 }
 
 void RecordedWorker::ask_observer(Observer& observer, WorkerId subject) {
-  const WorkerId holder = any_member();
   const Stamp newest = observer.knows(subject);
-  const Micros asked = wall_now();
-  const Claim claim = observer.knows(holder, subject);
   note(Claimed{wall_now(), Query::unattributed, subject, newest});
-  note(Claimed{wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation, 0,
-               age_in_micros(claim), asked});
+  note(ask_row(observer, any_member(), subject, Query::knows));
 }
 
 // The agent may have stalled unseen between two polls that are far apart. Each new agent has its
@@ -175,7 +216,7 @@ void RecordedWorker::ask_silent(Queries& asker, std::span<const WorkerId> subjec
     // Blame rests on the subject's own agent, so it must be right even in an unreliable answer.
     const bool blames =
         said.cause == Cause::crashed || said.cause == Cause::closed || said.cause == Cause::stalled;
-    if (!answer.coverage.reliable && !blames) continue;
+    if (!answer.coverage.reliable_in_view && !blames) continue;
     note(Judged{as_of(asked, answer.coverage), answered, subject, static_cast<Word>(said.cause),
                 said.incarnation});
   }
@@ -185,7 +226,7 @@ void RecordedWorker::ask_unheard(std::span<const WorkerId> subjects) {
   const Micros asked = wall_now();
   const Silent answer = worker_->silent(std::chrono::microseconds(kSilence), Silence::state);
   const Micros answered = wall_now();
-  if (!answer.coverage.reliable) return;
+  if (!answer.coverage.reliable_in_view) return;
   for (const WorkerId subject : subjects) {
     const Duration listed_for = entry_for(subject, answer).unheard_for;
     note(Unheard{as_of(asked, answer.coverage), answered, subject,

@@ -33,8 +33,6 @@ Result<> RecordedWorker::confirm_all() {
   return {};
 }
 
-// The record has the held message's channel as confirmed only up to the one before it, which is
-// all that its sender may be told.
 Result<> RecordedWorker::confirm_all_but_one() {
   if (each_unconfirmed_.size() == held_back_) return confirm_all();
   const MessageId held =
@@ -49,6 +47,10 @@ Result<> RecordedWorker::confirm_all_but_one() {
   }
   std::erase_if(later, [&](const auto& entry) { return entry.first.first != held.sender; });
   note(Confirming{held.sender, {held.incarnation, held.number - 1}});
+  for (const MessageId& id : each_unconfirmed_) {
+    if (id.sender == held.sender && id > held && std::ranges::count(rejected_, id) == 0)
+      note(ConfirmingAlone{id.sender, position_of(id)});
+  }
   Result<> result = confirm_all();
   unconfirmed_ = std::move(later);
   each_unconfirmed_.push_back(held);

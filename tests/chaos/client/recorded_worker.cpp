@@ -210,9 +210,11 @@ std::vector<Outcome> RecordedWorker::outcomes() {
     has_loss_in_hand_ = worker_->earlier_outcomes_lost();
   note(Calling{Call::outcomes});
   std::vector<Outcome> outcomes = worker_->outcomes();
-  // Those of a predecessor's requests.
+  // The failures of a predecessor's requests. Any other of a side track is for the checker to find.
   std::erase_if(outcomes, [&](const Outcome& outcome) {
-    if (outcome.first.track == Track::ordinary) return false;
+    if (outcome.first.track != Track::urgent || outcome.fate == Fate::delivered ||
+        outcome.last.incarnation >= worker_->incarnation())
+      return false;
     std::ignore = worker_->dismiss(outcome);
     return true;
   });

@@ -1,6 +1,7 @@
 // A worker that writes down each call and its result. It uses the public API alone.
 #pragma once
 
+#include <deque>
 #include <hearsay/worker.hpp>
 #include <map>
 #include <unordered_map>
@@ -67,8 +68,11 @@ class RecordedWorker {
   void read_row(std::span<const WorkerId> subjects);
   // Asks `knows(p, q)`, `freshest`, `freshest_all` or `known_by` about `subject`.
   void ask_about(WorkerId subject);
+  void ask_exactly(WorkerId subject);
   // Asks what the next worker knows of this one, which teaches it nothing.
   void follow_next_row();
+  // Asks again about the rows that were old or missing a second ago, as the manual advises.
+  void repeat_questions();
   // Asks `silent`, and records what it says of each of `subjects`.
   void ask_silent(Queries& asker, std::span<const WorkerId> subjects);
   // The same for silence about state.
@@ -103,6 +107,12 @@ class RecordedWorker {
     std::uint64_t send_count = 0;
     Micros sent_by = 0;
   };
+  struct RowQuestion {
+    Queries* asker = nullptr;
+    WorkerId holder = 0;
+    WorkerId subject = 0;
+    Micros answered = 0;
+  };
 
   RecordedWorker(std::unique_ptr<Journal> journal, std::unique_ptr<Worker> worker,
                  const WorkerOptions& options);
@@ -113,7 +123,10 @@ class RecordedWorker {
   std::optional<Stamp> knows_of_member(WorkerId subject);
   void dismiss_what_was_told();
   void note_own_event(bool must_be_new);
+  Claimed ask_row(Queries& asker, WorkerId holder, WorkerId subject, Query kind);
   void ask_freshest(WorkerId subject);
+  void note_rankings(const Freshest& answer, Micros time);
+  void note_best(const Freshest& answer, Micros asked, Micros answered, Micros age);
   void ask_known_by(WorkerId subject);
   void note_claim(const Claimed& claim);
   template <class T>
@@ -126,6 +139,7 @@ class RecordedWorker {
   std::unique_ptr<Journal> journal_;
   std::unique_ptr<Worker> worker_;
   std::unique_ptr<Watch> watch_;
+  std::deque<RowQuestion> to_repeat_;
   Micros polled_at_ = 0;
   Micros doubted_since_ = 0;
   std::int32_t doubted_agent_ = 0;

@@ -46,6 +46,7 @@ void Faults::step() {
   }
   learn_ids();
   if (menu_.empty()) return;
+  bury_the_dead();
   if (Clock::now() >= grow_at_ && !rotating_) grow_fleet();
   if (Clock::now() < next_fault_) return;
   next_fault_ = Clock::now() + below(2 * mean_gap_.count()) * 1ns;
@@ -61,6 +62,7 @@ void Faults::finish() {
     return planned_.empty() &&
            std::ranges::all_of(lodgers_, [](const auto& one) { return one.second.id.has_value(); });
   });
+  if (in_upkeep_ && !joiners_.empty()) ++machines_stuck_;
   log("healed");
 }
 

@@ -88,6 +88,7 @@ class Faults {
 
   void learn_ids();
   void move_lodger(WorkerId key, bool takes_over);
+  void bury_the_dead();
   void await_leaving(MachineId machine, const std::shared_ptr<Process>& command);
   MachineId any_host();
   void run_clone(MachineId machine, Duration duration);
@@ -126,6 +127,9 @@ class Faults {
   Deadline restart_done_;
   std::optional<Process> clone_;
   MachineId next_reboot_ = 0;
+  // The commands that give up dead machines, by when each is due. The first may be running.
+  std::multimap<Deadline, std::vector<std::string>> burials_;
+  std::optional<Process> burying_;
   bool in_upkeep_ = false;  // The operator works on one machine at a time.
   bool replacement_is_due_ = false;
   std::optional<Process> asking_;

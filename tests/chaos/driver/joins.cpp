@@ -68,20 +68,31 @@ void Faults::await_leaving(MachineId machine, const std::shared_ptr<Process>& co
   const bool is_ordered = exists(os::RunFolder{host.run_folder()}.leave_order());
   if (is_ordered) host.retire();
   std::shared_ptr<Process> next = command;
-  if (command && command->poll() && (command->exit_code() == 0 || is_ordered)) {
+  const bool is_idle = !command || command->poll();
+  if (command && is_idle && (command->exit_code() == 0 || is_ordered)) {
     log(fmt::format("machine {} has {}left", machine, is_ordered ? "not " : ""));
     ++(is_ordered ? machines_stuck_ : machines_discarded_);
     in_upkeep_ = false;
     host.retire();
     return host.discard();
   }
-  if (!command || command->poll()) {
+  if (is_idle) {
     next = std::make_shared<Process>(
         std::vector<std::string>{sibling_program("hearsay"), "leave", "-f", host.run_folder(),
                                  "--timeout", "40s"},
         ProcessOptions{.log = fleet_.record() / "operator.log"});
   }
   planned_.emplace(Clock::now() + 20ms, [=, this] { await_leaving(machine, next); });
+}
+
+// A fleet removes no absent machine while a quarter are unheard, so a long run needs an operator.
+void Faults::bury_the_dead() {
+  if (burying_ && !burying_->poll()) return;
+  if (burying_) burials_.erase(burials_.begin());
+  burying_.reset();
+  if (!burials_.empty() && burials_.begin()->first <= Clock::now())
+    burying_.emplace(burials_.begin()->second,
+                     ProcessOptions{.log = fleet_.record() / "operator.log"});
 }
 
 void Faults::churn_machines() {
@@ -99,6 +110,12 @@ void Faults::churn_machines() {
     next_loss_ = Clock::now() + 3s;
     fleet_.host(machine).retire();
     fleet_.host(machine).reboot(Disk::wiped);
+    const std::string program = sibling_program("hearsay");
+    const std::string name = LocalFleet::joiner_name(machine);
+    const std::string file = fleet_.file_of(0);
+    burials_.insert(
+        {Clock::now() + 30s, {program, "fleet", "retire", "machine", name, "-f", file}});
+    burials_.insert({Clock::now() + 30s, {program, "fleet", "write-off", name, "-f", file}});
   }
   for (const auto& [key, lodger] : lodgers_) {
     if (lodger.host == machine) move_lodger(key, is_sudden);

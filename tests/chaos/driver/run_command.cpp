@@ -21,6 +21,7 @@ struct RunOptions {
   std::size_t machines = 5;
   std::size_t workers = 12;
   std::size_t every_nth_machine = 1;
+  WorkerId high_id = 0;
   std::vector<std::string> settings;
   std::vector<FaultKind> faults{kWorkerFaults, kAgentFaults, kMachineFaults, kLinkFaults};
   unsigned seconds = 20;
@@ -100,6 +101,12 @@ void hurt(LocalFleet& fleet, Faults& faults, const RunOptions& options) {
       options.seconds * 1s);
 }
 
+// Makes a few workers behave as a fleet of that many ids.
+void add_high_id(LocalFleet& fleet, WorkerId id) {
+  fleet.edit(
+      [&](Fleet& wider) { wider.workers.push_back({.id = id, .name = fmt::format("w{}", id)}); });
+}
+
 // Leaves the other machines with no workers, as mere relays.
 void crowd_workers(LocalFleet& fleet, std::size_t every_nth_machine) {
   fleet.edit([&](Fleet& crowded) {
@@ -160,6 +167,7 @@ bool run(const RunOptions& options) {
                     .load = options.load,
                     .record = record,
                     .disk_bytes = fills_disks ? kSmallDiskBytes : 0});
+  if (options.high_id != 0) add_high_id(fleet, options.high_id);
   crowd_workers(fleet, options.every_nth_machine);
   fleet.run_for(kWarmUp);
   for (auto& [machine, host] : fleet.hosts()) host.back_up();
@@ -218,6 +226,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
   command.add_option("--workers", options->workers)->check(CLI::PositiveNumber);
   command.add_option("--every-nth-machine", options->every_nth_machine, "Only these have workers")
       ->check(CLI::PositiveNumber);
+  command.add_option("--high-id", options->high_id, "Add one more worker, with this id");
   command.add_option("--set", options->settings, "SETTING=VALUE, as in the fleet file")->take_all();
   command.add_option("--faults", options->faults, "Kinds of fault, with commas between")
       ->delimiter(',')

@@ -37,8 +37,10 @@ struct Position {
 enum class Call : Word { none, open, send, receive, tick, outcomes, close };
 // An `unattributed` answer names no holder: a change from a `Watch`, or an observer's `knows(q)`.
 // A `followed` one is of `knows(p, q)` for a row that the worker keeps asking about, and may be
-// empty.
-enum class Query : Word { knows, holder, reader, known_by, unattributed, followed };
+// empty. So may a `repeated` one, which is asked 1 to 5 s after an answer that was old or empty.
+// A `best` one is the first stamp, if any, of a `freshest` that is reliable in view and excludes
+// nobody. It must lack nothing that was known as long ago as its age.
+enum class Query : Word { knows, holder, reader, known_by, unattributed, followed, repeated, best };
 enum class Role : Word { worker, agent };
 
 struct Opening {
@@ -83,6 +85,11 @@ struct Carried {
 };
 // It covers the channel's earlier messages too, but none that the worker has rejected.
 struct Confirming {
+  Word sender;
+  Position position;
+};
+// Of one message, behind another that is unsettled.
+struct ConfirmingAlone {
   Word sender;
   Position position;
 };
@@ -337,12 +344,12 @@ struct RequestTaken {
 };
 
 // New kinds go last, so that the journals of an earlier release can still be read.
-using Entry =
-    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
-                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
-                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
-                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
-                 BusyUntil, Purging, Purged, Resuming, DiskLost, Polled, Rejecting, Dismissing,
-                 DismissingLoss, GivingUpQueue, Requested, RequestTaken, Reassigned>;
+using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
+                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
+                           LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
+                           Refused, HoldCalled, HoldMade, KeeperNamed, BestKept, Publishing,
+                           Published, Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged,
+                           Resuming, DiskLost, Polled, Rejecting, Dismissing, DismissingLoss,
+                           GivingUpQueue, Requested, RequestTaken, Reassigned, ConfirmingAlone>;
 
 }  // namespace hearsay::chaos

@@ -20,6 +20,7 @@ class Chronicle {
   void write_off(MachineId machine) { written_off_.insert(machine); }
   // Every machine runs once, is named, and has synced the latest entry.
   void note_repaired();
+  [[nodiscard]] bool awaits_repair() { return binds() && lost() != written_off_; }
   [[nodiscard]] bool binds();
   [[nodiscard]] bool survives_loss_of(MachineId machine);
   [[nodiscard]] EntryNumber synced_on(const RecordFiles& disk) const;

@@ -93,8 +93,7 @@ bool Health::in_view(const Lifetime& life, const Computer& from, Time instant) {
 bool Health::has_left(const Lifetime& life) const {
   return life.is_forgotten || std::ranges::any_of(site_.computers, [&](const Computer& computer) {
            const WorkerEntry* entry = computer.fleet.worker(life.worker);
-           return entry != nullptr &&
-                  (entry->retired || entry->moves > life.incarnation >> kMovesShift);
+           return entry != nullptr && (entry->retired || entry->moves > life.stay);
          });
 }
 

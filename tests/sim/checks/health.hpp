@@ -37,6 +37,14 @@ class Health {
   // Treats all that is now well as if it had always been.
   void backdate();
 
+  // An agent that meets such a copy waits 400 ms for the original to show that it was not paused.
+  void note_lookalike(const Computer& computer) {
+    doubts_clock_until_[computer.index()] = site_.timeline.now() + 400 * kMillisecond;
+  }
+  [[nodiscard]] bool may_doubt_clock(const Computer& computer) {
+    return site_.timeline.now() < doubts_clock_until_[computer.index()];
+  }
+
   // Spoilt by a second copy of the machine, and by fleet files that disagree about it.
   Peace& standing(const Computer& computer) { return standings_[computer.index()]; }
   // Spoilt by fleet files that disagree about the worker.
@@ -60,15 +68,13 @@ class Health {
     return std::ranges::all_of(site_.computers,
                                [&](const Computer& b) { return joined(a, b, instant); });
   }
-  // To more than half of the machines in its fleet file, itself included.
+  // To more than half of the machines in its fleet in force, itself included.
   [[nodiscard]] bool joined_to_most(const Computer& a, Time instant) {
     const auto count = std::ranges::count_if(
         site_.computers, [&](const Computer& b) { return joined_to_member(a, b, instant); });
-    // The record may have machines that its file lacks.
-    return std::cmp_greater(
-        2 * count, std::max(a.fleet.machines_in_service(), a.in_force().machines_in_service()));
+    return std::cmp_greater(2 * count, a.in_force().machines_in_service());
   }
-  // To any other machine in its fleet file.
+  // To any other machine in that fleet.
   [[nodiscard]] bool joined_to_any(const Computer& a, Time instant) {
     return std::ranges::any_of(site_.computers, [&](const Computer& b) {
       return a.machine() != b.machine() && joined_to_member(a, b, instant);
@@ -92,7 +98,7 @@ class Health {
 
  private:
   [[nodiscard]] bool joined_to_member(const Computer& a, const Computer& b, Time instant) {
-    const MachineEntry* entry = a.fleet.machine(b.machine());
+    const MachineEntry* entry = a.in_force().machine(b.machine());
     return entry != nullptr && !entry->retired && joined(a, b, instant);
   }
   [[nodiscard]] bool is_usable(const Computer& computer);
@@ -104,6 +110,7 @@ class Health {
   std::vector<Time> deaf_since_;
   std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Time> stepped_at_;
+  std::map<std::size_t, Time> doubts_clock_until_;
   std::map<std::size_t, Peace> standings_;
   std::map<std::size_t, Peace> disks_;
   std::map<std::size_t, Peace> spills_;

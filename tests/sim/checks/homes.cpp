@@ -9,10 +9,8 @@ bool Homes::is_cloned(MachineId machine) const {
 }
 
 bool Homes::is_excused(const Lifetime& old, const Lifetime& moved) const {
-  for (auto moves = moved.incarnation >> kMovesShift; moves > old.incarnation >> kMovesShift;
-       --moves) {
-    if (forced_moves_.contains({old.worker, moves})) return true;
-  }
+  const auto forced = forced_moves_.upper_bound({old.worker, old.stay});
+  if (forced != forced_moves_.end() && *forced <= std::pair(old.worker, moved.stay)) return true;
   return written_off_.contains(old.computer->machine()) || is_cloned(old.computer->machine());
 }
 

@@ -18,7 +18,7 @@ void Judge::watch(Computer& computer) {
   records.watch(computer);
   computer.on_step = [this, &computer] { after_step(computer); };
   computer.on_heard = [this, &computer](const Voice& voice, std::size_t bytes) {
-    pauses_.note_heard(computer, voice, bytes);
+    if (pauses_.note_heard(computer, voice, bytes)) health.note_lookalike(computer);
   };
   computer.on_metrics = [this](const Metrics& metrics) { tally.add(metrics); };
   health.survey();
@@ -41,6 +41,7 @@ void Judge::after_step(Computer& computer) {
   lives.drop_ended_permits(computer);
   health.notice(computer);
   states.notice_damage(computer);
+  states.notice_drops(computer);
   states.notice_fleet(computer);
   records.after_step(computer);
   notice_clocks(computer);

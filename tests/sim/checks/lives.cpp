@@ -76,6 +76,7 @@ void Lives::begin(Computer& computer, const Permit& permit) {
   Lifetime& life = storage_.emplace_back(Lifetime{
       .worker = permit.worker,
       .incarnation = permit.incarnation,
+      .stay = permit.stay,
       .request = permit.request,
       .queue = permit.binding,
       .computer = &computer,

@@ -42,6 +42,7 @@ using MarkByTrack = std::array<Mark, kTracks.size()>;
 struct Lifetime {
   WorkerId worker = 0;
   Incarnation incarnation = 0;
+  Moves stay = 0;
   std::uint64_t request = 0;
   Binding queue = 0;
   Computer* computer = nullptr;

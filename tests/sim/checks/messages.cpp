@@ -215,7 +215,9 @@ void Messages::check_order(const Channel& way, const SentMessage& message) const
     // An original that does not know of its clone still has the queue that it kept.
     if (last->reader->computer != message.reader->computer &&
         last->reader->computer->machine() == message.reader->computer->machine() &&
-        last->reader->incarnation > message.reader->incarnation) {
+        last->reader->incarnation > message.reader->incarnation &&
+        message.reader->queue < message.reader->incarnation &&
+        message.reader->computer->view().value().header->superseded.load() == 0) {
       continue;
     }
     // A machine can keep a moved sender's order only once it knows of the move.
@@ -223,7 +225,7 @@ void Messages::check_order(const Channel& way, const SentMessage& message) const
     const WorkerEntry* entry = where.in_force().worker(message.id.sender);
     const bool knows_of_move = entry != nullptr && !where.has_unread_fleet &&
                                where.fleet_read_at < message.reader->permitted_at &&
-                               entry->moves > message.id.incarnation >> kMovesShift;
+                               first_incarnation_of(entry->moves) > message.id.incarnation;
     const bool comparable = last->reader == message.reader || knows_of_move ||
                             last->sender->mailbox_file == message.sender->mailbox_file;
     if (comparable && last->id > message.id) {

@@ -12,7 +12,7 @@ constexpr std::size_t kGreetingBytes = 256;
 
 }  // namespace
 
-void Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_t bytes) {
+bool Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_t bytes) {
   const Time now = timeline_.now();
   auto& [boots, lookalikes, made_up, gains] = listeners_[listener.view_file];
   const auto known = boots.find(voice.boot);
@@ -28,6 +28,7 @@ void Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_
   std::erase_if(gains, [&](const Gain& one) {
     return one.replaced == voice.boot && one.heard_since > (was_met_earlier ? 0 : kGreetingBytes);
   });
+  const std::size_t lookalikes_before = lookalikes.size();
   // A new agent remembers only one boot of each neighbour.
   for (const auto& [boot, other] : boots) {
     if (was_met_earlier || boot == voice.boot || other.voice.machine != voice.machine) continue;
@@ -38,6 +39,7 @@ void Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_
       lookalikes.push_back({boot, std::min(gain, overlap + kSecond)});
   }
   boots[voice.boot] = {voice, now, listener.agent_started_at};
+  return lookalikes.size() != lookalikes_before;
 }
 
 bool Pauses::check(const Computer& computer) {

@@ -12,7 +12,8 @@ class Pauses {
  public:
   explicit Pauses(const Timeline& timeline) : timeline_(timeline) {}
 
-  void note_heard(const Computer& listener, const Voice& voice, std::size_t bytes);
+  // Returns whether it has just met a copy that looks like a pause.
+  bool note_heard(const Computer& listener, const Voice& voice, std::size_t bytes);
   // After a step of its agent. Returns whether that has made up for a pause.
   bool check(const Computer& computer);
 

@@ -29,7 +29,30 @@ void Records::after_step(const Computer& computer) {
   if (watched.asked && chronicle_->notice_answer(service, *watched.asked)) watched.asked.reset();
 }
 
+void Records::note_if_repaired() {
+  if (!chronicle_->awaits_repair() || unsettled()) return;
+  const FleetRecord& record = *latest();
+  EntryNumber last_admission = 0;
+  for (const RecordedMachine& machine : record.machines)
+    last_admission = std::max(last_admission, machine.admitted);
+  MachineList seen;
+  for (const Computer& computer : site_.computers) {
+    if (!seen.insert(computer.machine()).second || computer.agent() == nullptr ||
+        chronicle_->synced_on(computer.disk) < last_admission)
+      return;
+  }
+  site_.timeline.trace("the fleet record's lost disks are repaired");
+  chronicle_->note_repaired();
+}
+
+bool Records::has_rivals() const {
+  return std::ranges::any_of(site_.computers, [](const Computer& one) {
+    return one.agent() != nullptr && one.agent()->metrics().record_rivals != 0;
+  });
+}
+
 void Records::keep_asking() {
+  note_if_repaired();
   Timeline& timeline = site_.timeline;
   timeline.after(timeline.random.between(0, 400 * kMillisecond), [this] { keep_asking(); });
   const Computer& computer = timeline.random.pick(site_.computers);

@@ -21,6 +21,8 @@ class Records {
   [[nodiscard]] Complaint unsettled() const;
   // Whether more disks were lost or written off than the record survives.
   [[nodiscard]] bool may_need_recovery();
+  // Whether an agent has a neighbour of another history.
+  [[nodiscard]] bool has_rivals() const;
   // As the operator would, on a machine with the latest record.
   void recover();
 
@@ -32,6 +34,7 @@ class Records {
   };
 
   void note_write_offs();
+  void note_if_repaired();
   [[nodiscard]] Computer* furthest() const;
 
   Site& site_;

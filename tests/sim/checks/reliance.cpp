@@ -73,8 +73,8 @@ std::vector<const Reliance::Note*> Reliance::nameable(const Questioner& asker,
   for (const Note& note : moment.notes) {
     const WorkerId p = note.life->worker;
     // Fleet files differ about one that is new only by lacking it, which excuses no answer.
-    const bool has_stayed = note.life->incarnation >> kMovesShift == 0 &&
-                            !health_.has_left(*note.life) && note.life->lively_since <= moment.at &&
+    const bool has_stayed = note.life->stay == 0 && !health_.has_left(*note.life) &&
+                            note.life->lively_since <= moment.at &&
                             health_.joined(*note.life->computer, asker.computer, moment.at);
     if (p != q && (asker.life == nullptr || p != asker.life->worker) &&
         std::ranges::count(options.exclude, p) == 0 &&
@@ -164,18 +164,17 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   }
   const Doubt doubt = answer.coverage.doubt;
   const std::size_t left_out = options.exclude.size() + (asker.life != nullptr ? 1 : 0);
-  if ((is_first_ && doubt == Doubt::awaited) || left_out > (lives_.of(q).size() == 1 ? 3U : 1U))
-    return;
+  if ((is_first_ && doubt == Doubt::awaited) || left_out > 3) return;
   // Tables have three incarnations, and who knew an earlier one is forgotten, once it is not among
-  // its machine's three best.
+  // its machine's four best.
   const bool is_of_newest =
       answer.holders[0].stamp.incarnation == view.lead(q).peek().best.incarnation;
   const auto is_lost = [&](WorkerId p) {
     return p != q && !lives_.of(p).empty() && lives_.of(p)[0]->ended_at != kEndOfTime;
   };
-  if (!is_of_newest &&
-      (lives_.of(q).size() > 2 ||
-       (doubt != Doubt::awaited && std::ranges::count_if(lives_.ids(), is_lost) >= 2)))
+  const bool may_lack_knowers = left_out + std::ranges::count_if(lives_.ids(), is_lost) >= 4;
+  if (!is_of_newest && (doubt == Doubt::forgotten ? may_lack_knowers || lives_.of(q).size() > 2
+                                                  : may_lack_knowers && doubt == Doubt::excluded))
     return;
   ++tally_.calm_answers;
   tally_.calm_answers_in_view += own.reliable ? 0 : 1;

@@ -8,23 +8,8 @@
 namespace hearsay::sim {
 namespace {
 
-WorkerId subject_of(const CopyFile::Block& block) {
-  constexpr std::size_t kSubjectAt = 20;
-  return Reader(Bytes(*block).subspan(kSubjectAt)).fixed<StoredWorker>();
-}
-
 bool serves_in(const Fleet& fleet, const Computer& computer) {
   return computer.serving() && !fleet.machine(computer.machine())->retired;
-}
-
-// Whether a power loss now would leave that version, or a later one, on the computer.
-bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
-  CopyScan scan(computer.fleet.id);
-  for (const CopyFile::Block& block : computer.disk.copies.synced()) {
-    if (block && subject_of(block) == subject) std::ignore = scan.feed(*block);
-  }
-  const std::vector<CopyScan::Copy> copies = scan.finish();
-  return !copies.empty() && copies.back().label.stamp >= stamp;
 }
 
 }  // namespace
@@ -93,9 +78,8 @@ void States::copied(const Lifetime& life, Stamp stamp) {
   version.saved_at = timeline_.now();
   // Reading the disks costs too much to do every time.
   if (health_.has_left(life) || !timeline_.random.one_in(4)) return;
-  const auto disks = std::ranges::count_if(
-      site_.computers, [&](const Computer& one) { return has_synced(one, life.worker, stamp); });
-  if (static_cast<std::size_t>(disks) + disks_lost_since(version.published_at) < version.copies) {
+  const std::size_t disks = count_synced(site_, life.worker, stamp);
+  if (disks + disks_lost_since(version.published_at) < version.copies) {
     violate("unsynced state", "{} is told that {} is saved, but {} disks have it", life.label(),
             stamp, disks);
   }
@@ -124,6 +108,26 @@ void States::blocks_harmed(const Computer& computer, const CopyFile::Image& bloc
   disk_lost(computer);
   for (const CopyFile::Block& block : blocks) {
     if (block) damage_[computer.index()].subjects.insert(subject_of(block));
+  }
+}
+
+void States::notice_drops(const Computer& computer) {
+  for (const WorkerId subject : drops_.after_step(computer)) {
+    std::size_t wanted = kSetSize;
+    for (const Computer& one : site_.computers) {
+      const WorkerEntry* entry = one.fleet.worker(subject);
+      wanted = entry != nullptr && entry->retired
+                   ? 0
+                   : std::min(wanted, one.fleet.machines_in_service());
+    }
+    const auto all = versions_[subject] | std::views::reverse;
+    const auto last =
+        std::ranges::find_if(all, [](const auto& one) { return one.second.copies != 0; });
+    if (last == all.end()) continue;
+    const std::size_t disks = count_synced(site_, subject, last->first);
+    if (disks + disks_lost_since(last->second.published_at) < std::min(wanted, last->second.copies))
+      violate("dropped state", "c{} leaves w{} at {} on {} disks", computer.index(), subject,
+              last->first, disks);
   }
 }
 

@@ -71,14 +71,13 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
 void Silences::check_skip(const Questioner& asker, const Change& before, const Change& change,
                           bool says_missed) const {
   const Lifetime* started = lives_.find(change.worker, change.incarnation);
+  const Lifetime* last = lives_.find(change.worker, before.incarnation);
   // It may have run in a stay of which nobody will ever tell.
   const bool has_skipped_stay =
-      before.incarnation != 0 &&
-      change.incarnation >> kMovesShift > (before.incarnation >> kMovesShift) + 1;
+      last != nullptr && started != nullptr && may_have_stays_between(last->stay, started->stay);
   bool has_skipped = has_skipped_stay;
   // Only a machine that has not rebooted meanwhile can have counted it.
   bool was_counted = has_skipped_stay;
-  const Lifetime* last = lives_.find(change.worker, before.incarnation);
   const std::set<const Lifetime*>& told = watchers_.at(asker.computer.view_file).told;
   for (const Lifetime* life : lives_.of(change.worker)) {
     // While one copy of a machine was heard, the other may have started it under lower numbers.
@@ -91,7 +90,25 @@ void Silences::check_skip(const Questioner& asker, const Change& before, const C
     has_skipped = true;
     was_counted |= before.incarnation != 0 && life->mailbox_file == started->mailbox_file;
   }
-  if (says_missed ? has_skipped : !was_counted) return;
+  // So does a retirement, if the worker's machine has lately been out of reach.
+  const Time told_at = timeline_.now() - change.age.count();
+  const bool may_be_of_retirement =
+      asker.computer.view()->is_retired(change.worker) &&
+      !(started != nullptr ? health_.joined(*started->computer, asker.computer, told_at)
+                           : health_.joined_to_all(asker.computer, told_at));
+  // And a start in a new stay or boot, if the asker has been out of touch since the last one lived.
+  const bool may_be_of_new_count =
+      started != nullptr &&
+      (last == nullptr || last->mailbox_file != started->mailbox_file ||
+       last->stay != started->stay) &&
+      !health_.joined_to_most(asker.computer, last != nullptr ? last->permitted_at : 0);
+  // Word of a start that was skipped can come after its successor's.
+  has_skipped |=
+      last != nullptr && std::ranges::any_of(lives_.of(change.worker), [&](const Lifetime* life) {
+        return life->stay < last->stay && !told.contains(life);
+      });
+  if (says_missed ? has_skipped || may_be_of_retirement || may_be_of_new_count : !was_counted)
+    return;
   violate("watch", "c{} goes from w{}/{:x} to {:x} {} `missed`", asker.computer.index(),
           change.worker, before.incarnation, change.incarnation, says_missed ? "with" : "without");
 }
@@ -104,7 +121,10 @@ void Silences::ask(const Questioner& asker) {
   check_modest(asker, life.coverage);
   tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;
   for (const WorkerEntry& worker : asker.computer.in_force().workers) {
-    if (worker.retired) continue;
+    if (worker.retired) {
+      check_end_is_told(asker, worker.id, life.coverage.reliable_in_view);
+      continue;
+    }
     const Presence* flag = find_flag(life, worker.id);
     check_flag(asker, worker.id, flag, life.coverage.reliable_in_view);
     if (flag != nullptr) check_cause(asker, *flag);
@@ -112,6 +132,18 @@ void Silences::ask(const Questioner& asker) {
                      state.coverage.reliable_in_view);
     check_ages(asker, worker.id);
   }
+}
+
+// A watch must not leave a retired worker running.
+void Silences::check_end_is_told(const Questioner& asker, WorkerId q, bool reliable) {
+  const Watcher& watcher = catch_up(asker);
+  const auto last = watcher.last.find(q);
+  if (!reliable || !asker.computer.serving() || last == watcher.last.end() ||
+      last->second.kind == Change::Kind::went_silent || last->second.kind == Change::Kind::closed ||
+      std::min(true_silence(q), timeline_.now() - watcher.seen_at.at(q)) < kSilence + kRecovery) {
+    return;
+  }
+  violate("watch", "c{} never saw the retired w{} end", asker.computer.index(), q);
 }
 
 // Whether the answer is reliable or not, and whether the agent runs or not.
@@ -133,6 +165,7 @@ void Silences::check_usable(const Questioner& asker, const Coverage& life, const
   const Time now = timeline_.now();
   const auto demand = [&](std::map<std::size_t, Time>& lacking, bool Coverage::*flag, bool is_bound,
                           std::string_view reach) {
+    is_bound &= !health_.may_doubt_clock(asker.computer);
     Time& since = lacking.try_emplace(asker.computer.index(), kEndOfTime).first->second;
     since = (life.*flag && state.*flag) || !is_bound ? kEndOfTime : std::min(since, now);
     if (since > now - kLongestUnusable) return;
@@ -279,7 +312,9 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
   // Until its new machine has word of its release, it may be running on the old one.
   if (const Latch<Permit>* permit = home != nullptr ? home->view()->permit(flag.worker) : nullptr;
       permit != nullptr && permit->load().is_held) {
-    home = find_heard(permit->load().held_by);
+    // A machine that lacks the record names itself, since the worker may be anywhere.
+    const MachineId holder = permit->load().held_by;
+    home = holder != home->machine() ? find_heard(holder) : nullptr;
     // After a boot, that one has nothing to report.
     if (home != nullptr && home->view()->permit(flag.worker) == nullptr) home = nullptr;
   }

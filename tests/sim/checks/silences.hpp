@@ -36,6 +36,7 @@ class Silences {
   const Watcher& catch_up(const Questioner& asker);
   void check_skip(const Questioner& asker, const Change& before, const Change& change,
                   bool says_missed) const;
+  void check_end_is_told(const Questioner& asker, WorkerId q, bool reliable);
   void check_ages(const Questioner& asker, WorkerId q);
   void check_usable(const Questioner& asker, const Coverage& life, const Coverage& state);
   void check_modest(const Questioner& asker, const Coverage& coverage);

@@ -53,7 +53,7 @@ void States::check_entries(const Lifetime& reader, const Message& message,
   if (news.entries_cut && news.entries.empty() && reader.queue != reader.incarnation &&
       message.waited >= Duration(reader.computer->now() - mailbox.header->subjects_changed_at))
     return;
-  if ((news.entries_cut && mailbox.port->drops.any.load() == 0 && mailbox.tracks_in_use() == 1) ||
+  if ((news.entries_cut && mailbox.port->drops.any.load() == 0) ||
       (news.verdict != News::Verdict::cannot_tell &&
        (wants_all ? news.entries.size() != news.count : news.entries.size() > news.count))) {
     violate("named news", "{} has {} entries for news of {}", reader.label(), news.entries.size(),

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sim/checks/answers.hpp"
+#include "sim/checks/drop_watch.hpp"
 #include "sim/world/fetch_process.hpp"
 
 namespace hearsay::sim {
@@ -46,6 +47,7 @@ class States {
   void stop_fetching() { stopped_ = true; }
   // After each step of its agent.
   void notice_damage(const Computer& computer);
+  void notice_drops(const Computer& computer);
   void notice_fleet(const Computer& computer);
   // Takes a snapshot, which must give each saved version or say that it may be out of reach.
   void require_none_denied(const Fleet& fleet);
@@ -104,6 +106,7 @@ class States {
       named_;  // The last rise that each was told of.
   std::set<const Lifetime*> told_of_cuts_;
   bool stopped_ = false;
+  DropWatch drops_;
   std::map<std::size_t, Damage> damage_;  // By computer.
 };
 

@@ -1,6 +1,8 @@
 // A run in which machines and workers come and go by themselves, amid faults.
 #include <list>
+#include <ranges>
 
+#include "sim/checks/drop_watch.hpp"
 #include "sim/churn/estate.hpp"
 #include "sim/churn/tenant.hpp"
 #include "sim/run/simulation.hpp"
@@ -10,7 +12,7 @@ namespace {
 
 class Churn {
  public:
-  explicit Churn(std::uint64_t seed) : estate_(seed, annals.tally) {}
+  Churn(std::uint64_t seed, bool late_stays) : estate_(seed, late_stays, annals.tally) {}
 
   void run();
 
@@ -23,15 +25,20 @@ class Churn {
   void step_tenants();
   void add_tenant(const std::string& name);
   void check_one_home(const Tenant& opened) const;
+  void retire(Tenant& tenant);
+  void run_short_jobs(Tenant& client, Time until, Tenant* job);
   void change_workers();
   void change_machines();
   void isolate(const Computer& computer);
   void strike();
   void strike_disk();
+  void note_who_is_heard();
   void check_removals();
+  void check_drops(const Computer& computer);
   Complaint unsettled();
   void require_delivery();
   void require_saves();
+  void require_answers();
 
   Estate estate_;
   Random& random_ = estate_.site.timeline.random;
@@ -39,6 +46,10 @@ class Churn {
   std::set<std::string> taken_over_;
   std::set<MachineId> cloned_;  // A copy can release a worker that the other still runs.
   std::set<WorkerId> retiring_;
+  std::set<WorkerId> removed_;               // For their absence.
+  std::map<std::size_t, Time> troubled_at_;  // By computer.
+  std::map<WorkerId, Time> heard_at_;        // When each was last open on one that had no trouble.
+  DropWatch drops_;
   std::size_t names_used_ = 0;
 
  public:
@@ -59,19 +70,17 @@ void Churn::step_tenants() {
   for (Tenant& tenant : tenants_) {
     // Its supervisor can tell when a machine is off for good.
     const RecordedWorker* worker = estate_.record().workers.find(tenant.name());
-    const auto runs = [&](MachineId machine) {
-      return std::ranges::any_of(estate_.site.computers, [&](const Computer& one) {
-        return one.machine() == machine && !estate_.is_scrapped(one);
-      });
-    };
     const bool is_stuck = worker != nullptr && !worker->retired && !tenant.is_open() &&
-                          !runs(worker->held_by.value_or(worker->machine)) && random_.one_in(50);
+                          !estate_.runs(worker->held_by.value_or(worker->machine)) &&
+                          random_.one_in(50);
     if (!tenant.is_over() && (is_stuck || estate_.is_scrapped(tenant.computer()))) {
       if (is_stuck) taken_over_.insert(tenant.name());
       tenant.move_to(any_computer(), is_stuck);
     }
     tenant.step();
   }
+  note_who_is_heard();
+  check_removals();
   timeline.after(random_.between(5, 30) * kMillisecond, [this] { step_tenants(); });
 }
 
@@ -88,6 +97,27 @@ void Churn::add_tenant(const std::string& name) {
   Tenant& tenant = tenants_.emplace_back(name, any_computer(), annals,
                                          [this](WorkerId id) { return is_listed(id); });
   tenant.on_open = [this](const Tenant& opened) { check_one_home(opened); };
+}
+
+void Churn::retire(Tenant& tenant) {
+  timeline.trace("{} retires", tenant.name());
+  retiring_.insert(tenant.id().value_or(0));
+  tenant.retire();
+}
+
+// One after another, so that columns are reused again and again while the client has their
+// messages.
+void Churn::run_short_jobs(Tenant& client, Time until, Tenant* job) {
+  if (timeline.now() >= until || !client.is_open()) return;
+  if (job == nullptr || job->is_over()) {
+    add_tenant(fmt::format("t{}", ++names_used_));
+    job = &tenants_.back();
+  } else if (job->is_open()) {
+    std::ignore = job->send(client.id().value_or(0));
+    std::ignore = client.send(job->id().value_or(0));
+    if (random_.one_in(2)) retire(*job);
+  }
+  timeline.after(100 * kMillisecond, [=, this, &client] { run_short_jobs(client, until, job); });
 }
 
 void Churn::change_workers() {
@@ -115,9 +145,9 @@ void Churn::change_workers() {
       return;
     default:
       if (!tenant.is_open()) return;
-      timeline.trace("{} retires", tenant.name());
-      retiring_.insert(tenant.id().value_or(0));
-      return tenant.retire();
+      if (!random_.one_in(20)) return retire(tenant);
+      tenant.pauses_with_next = tenant.reads_outcomes_from = timeline.now() + 6 * kSecond;
+      return run_short_jobs(tenant, tenant.pauses_with_next, nullptr);
   }
 }
 
@@ -146,6 +176,7 @@ void Churn::isolate(const Computer& computer) {
   others.reserve(estate_.site.computers.size());
   for (const Computer& other : estate_.site.computers) others.push_back(&other);
   const auto change = [this, &computer, others](int by) {
+    annals.cut(computer.index(), by);
     for (const Computer* other : others) {
       estate_.site.network.path(computer.station, other->station).cuts += by;
       estate_.site.network.path(other->station, computer.station).cuts += by;
@@ -185,11 +216,46 @@ void Churn::strike() {
   }
 }
 
+void Churn::note_who_is_heard() {
+  for (const Computer& computer : estate_.site.computers) {
+    if (!computer.serving() || annals.is_cut_off(computer.index()) ||
+        cloned_.contains(computer.machine()))
+      troubled_at_[computer.index()] = timeline.now();
+  }
+  for (const Tenant& tenant : tenants_) {
+    if (tenant.is_open() && timeline.now() - troubled_at_[tenant.computer().index()] > 2 * kSecond)
+      heard_at_[tenant.id().value_or(0)] = timeline.now();
+  }
+}
+
 void Churn::check_removals() {
+  const Settings& settings = estate_.settings;
   for (const auto& [id, name] : annals.names()) {
-    if (annals.saved_of(id).known() && !is_listed(id) && !retiring_.contains(id) &&
-        !estate_.settings.state_retention)
-      violate("lost state", "{} was removed with its saved state", name);
+    if (retiring_.contains(id) || is_listed(id) || !removed_.insert(id).second) continue;
+    ++annals.tally.removals;
+    const Time away = timeline.now() - heard_at_[id];
+    if (annals.saved_of(id).known()) {
+      const Time age = std::min(away, timeline.now() - annals.published_at(id));
+      if (age < settings.state_retention.value_or(Duration::max()).count())
+        violate("lost state", "{} was removed with its state after {:.3f} s", name, seconds(age));
+    }
+    if (away < settings.remove_after.count())
+      violate("removed", "{} was away for only {:.3f} s", name, seconds(away));
+  }
+}
+
+void Churn::check_drops(const Computer& computer) {
+  for (const WorkerId column : drops_.after_step(computer)) {
+    const RecordedWorker* worker = estate_.record().workers.find(column);
+    if (worker == nullptr || worker->retired) continue;
+    const Stamp saved = annals.saved_of(worker->public_id());
+    if (!saved.known()) continue;
+    const std::size_t lost = std::ranges::count_if(estate_.disks_lost_at, [&](Time at) {
+      return at >= annals.published_at(worker->public_id());
+    });
+    const std::size_t disks = count_synced(estate_.site, column, saved);
+    if (disks + lost < std::min(kSetSize, estate_.fewest_in_service))
+      violate("dropped state", "c{} leaves {} on {} disks", computer.index(), worker->name, disks);
   }
 }
 
@@ -237,12 +303,50 @@ void Churn::require_saves() {
   }
 }
 
+// The fleet is calm, so every answer must be reliable, and have what was known two seconds before.
+void Churn::require_answers() {
+  std::map<WorkerId, Tenant*> open;
+  for (Tenant& tenant : tenants_) {
+    if (tenant.is_open()) open[tenant.id().value_or(0)] = &tenant;
+  }
+  std::map<std::pair<WorkerId, WorkerId>, Stamp> best;  // By asker and subject.
+  for (const auto& [holder, tenant] : open) {
+    for (const WorkerId asker : std::views::keys(open)) {
+      for (const WorkerId subject : std::views::keys(open)) {
+        if (holder != asker && holder != subject)
+          best[{asker, subject}] = std::max(best[{asker, subject}], tenant->knows(subject));
+      }
+    }
+  }
+  timeline.run_for(2 * kSecond);
+  for (const auto& [question, stamp] : best) {
+    const auto [asker, subject] = question;
+    const Freshest answer = open[asker]->freshest(subject);
+    ++annals.tally.calm_answers;
+    if (!answer.coverage.reliable)
+      violate("unreliable", "{:#x} is in doubt about {:#x}: {}", asker, subject,
+              name(answer.coverage.doubt));
+    if ((answer.holders.count != 0 ? answer.holders.entries[0].stamp : Stamp{}) < stamp)
+      violate("stale freshest", "{:#x} is not told the best holder of {:#x}", asker, subject);
+  }
+  for (const auto& [asker, tenant] : open) {
+    tenant->require_outcomes();
+    const Silent answer = tenant->silent();
+    if (!answer.coverage.reliable) violate("unreliable", "{:#x} cannot tell who is silent", asker);
+    for (const Presence& one : answer.workers) {
+      if (open.contains(one.worker))
+        violate("false flag", "{:#x} is told that {:#x} is silent", asker, one.worker);
+    }
+  }
+}
+
 void Churn::run() {
   estate_.before_power_loss = [this](const Computer& computer) {
     for (Tenant& tenant : tenants_) {
       if (&tenant.computer() == &computer) tenant.end(false);
     }
   };
+  estate_.after_step = [this](const Computer& computer) { check_drops(computer); };
   step_tenants();
   const auto calm = random_.pick<std::uint64_t>({8, 25, estate_.loses_disks ? 15U : 1000U});
   while (timeline.now() < 25 * kSecond) {
@@ -254,6 +358,7 @@ void Churn::run() {
   for (Tenant& tenant : tenants_) tenant.is_quiet = true;
   const auto is_settled = [&] {
     estate_.write_off_the_dead();
+    estate_.vouch_for_small_fleet();
     return !unsettled();
   };
   if (!timeline.run_until(is_settled, 40 * kSecond, 100 * kMillisecond))
@@ -262,12 +367,13 @@ void Churn::run() {
   check_removals();
   require_delivery();
   require_saves();
+  require_answers();
 }
 
 }  // namespace
 
-Report simulate_churn(std::uint64_t seed, bool tracing) {
-  Churn churn(seed);
+Report simulate_churn(std::uint64_t seed, bool late_stays, bool tracing) {
+  Churn churn(seed, late_stays);
   churn.timeline.tracing = tracing;
   Report report;
   try {

@@ -12,7 +12,7 @@ const std::string& name_of(const Computer& computer) {
 
 }  // namespace
 
-Estate::Estate(std::uint64_t seed, Tally& tally) : site(seed, {}), tally_(tally) {
+Estate::Estate(std::uint64_t seed, bool late_stays, Tally& tally) : site(seed, {}), tally_(tally) {
   Random& random = site.timeline.random;
   tuning_.record.id_rest = random.spread(50, 2000) * kMillisecond;
   tuning_.record.witness_absence = 2 * kSecond;
@@ -20,8 +20,13 @@ Estate::Estate(std::uint64_t seed, Tally& tally) : site(seed, {}), tally_(tally)
   settings.remove_after = Duration(random.between(5, 7) * kSecond);
   settings.delivery_timeout = Duration(random.between(1, 4) * kSecond);
   if (random.one_in(4)) settings.state_retention = 2 * settings.remove_after;
-  Fleet file = make_fleet(random.between(static_cast<std::int64_t>(least_machines), 6), 0);
+  Fleet file =
+      make_fleet(random.between(static_cast<std::int64_t>(least_machines), 6), late_stays ? 12 : 0);
   file.settings = settings;
+  for (WorkerEntry& gone : file.workers) {
+    gone.joined = gone.retired = true;
+    gone.moves = kFirstLateMoves - 1;
+  }
   for (const MachineEntry& machine : file.machines) add_computer(machine.id, file);
   records_.keep_asking();
 }
@@ -36,6 +41,8 @@ Computer& Estate::add_computer(MachineId machine, const Fleet& file) {
     records_.after_step(computer);
     const FleetRecord& own = computer.agent()->record().current();
     if (own.entry > record_.entry && !computer.is_agent_dying) record_ = own;
+    if (own.entry != 0) fewest_in_service = std::min(fewest_in_service, own.machines_in_service);
+    after_step(computer);
   };
   start_agent(computer, kMillisecond);
   return computer;
@@ -149,6 +156,7 @@ void Estate::lose_disk(Computer& computer, Time downtime) {
       site.timeline.random.one_in(2) ? 0 : site.timeline.random.below(backups.size());
   site.timeline.trace("c{} gets backup {} of {}", computer.index(), age, backups.size());
   computer.disk.restore(backups[age]);
+  disks_lost_at.push_back(site.timeline.now());
   computer.disk.copies.replace(age == 0 ? CopyFile::Image() : computer.disk.copies.any_backup());
   tally_.witnesses_lost += record_.witnesses.count(computer.machine());
   site.timeline.after(downtime, [this, &computer] { restore_power(computer); });
@@ -167,19 +175,62 @@ void Estate::clone(Computer& original, Time duration) {
   });
 }
 
-// As an operator must, once most witnesses have booted while another is dead.
+bool Estate::runs(MachineId machine) const {
+  return std::ranges::any_of(site.computers, [&](const Computer& one) {
+    return one.machine() == machine && !is_scrapped(one);
+  });
+}
+
+// Whether it is in a set whose other members have all booted or died since they joined.
+bool Estate::is_needed_by_a_set(MachineId dead) const {
+  return std::ranges::any_of(record_.workers, [&](const RecordedWorker& worker) {
+    const auto vouches = [&](MachineId one) {
+      return runs(one) && record_.is_named(worker.set, one, record_.machines.find(one)->life);
+    };
+    return record_.includes(worker.set, dead) &&
+           std::ranges::none_of(record_.members_of(worker.set), vouches);
+  });
+}
+
+// As an operator must, once most witnesses, or the rest of a set, have booted while one is dead.
 void Estate::write_off_the_dead() {
-  for (const MachineId id : record_.witnesses) {
-    const auto runs = [&](const Computer& one) { return one.machine() == id && !is_scrapped(one); };
+  std::vector<MachineId> dead;
+  for (const RecordedMachine& machine : record_.machines) {
+    if (!runs(machine.id) && !machine.removed && !machine.written_off) dead.push_back(machine.id);
+  }
+  for (const MachineId id : dead) {
     const Computer& member = site.timeline.random.pick(site.computers);
-    if (std::ranges::any_of(site.computers, runs) || !member.serving() ||
-        member.agent()->record().hears_enough_witnesses())
-      continue;
+    if (!member.serving()) continue;
+    const bool stops_record =
+        record_.witnesses.contains(id) && !member.agent()->record().hears_enough_witnesses();
+    if (!stops_record && !is_needed_by_a_set(id)) continue;
     EditMachine edit = retirement_of(*record_.machines.find(id));
     edit.machine.written_off = true;
     member.agent()->use_record(
         [&](RecordService& record) { record.propose(edit, member.now() + kSecond, {}); });
   }
+}
+
+// As an operator must, once all of a fleet of one or two have booted.
+void Estate::vouch_for_small_fleet() {
+  if (record_.witnesses.size() >= kSetSize || site.timeline.now() < vouch_at_) return;
+  std::size_t booted = 0;
+  bool has_doubter = false;
+  Computer* chosen = nullptr;
+  for (Computer& computer : site.computers) {
+    if (!record_.witnesses.contains(computer.machine()) || computer.agent() == nullptr ||
+        computer.agent()->record().is_named())
+      continue;
+    ++booted;
+    has_doubter |=
+        computer.fleet.is_joinable() && !computer.agent()->record().hears_enough_witnesses();
+    // The command is refused on a machine that is leaving.
+    if (!record_.machines.find(computer.machine())->retired) chosen = &computer;
+  }
+  if (!has_doubter || chosen == nullptr || booted != record_.witnesses.size()) return;
+  site.timeline.trace("c{} is to recover the record", chosen->index());
+  chosen->agent()->use_record([](RecordService& record) { std::ignore = record.recover(); });
+  vouch_at_ = site.timeline.now() + 5 * kSecond;
 }
 
 std::vector<Computer*> Estate::staying() {

@@ -6,12 +6,27 @@ namespace hearsay::sim {
 
 using Wish = ApplicationForm::Wish;
 
-void Tenant::end(bool closes) {
-  if (closes && is_open()) {
-    endpoint().begin_close();
-    endpoint().finish_close();
-    for (const Outcome& outcome : endpoint().ledger().outcomes()) annals_.told(outcome);
+void Tenant::read_outcomes() {
+  for (const Outcome& outcome : endpoint().ledger().outcomes()) {
+    annals_.told(outcome);
+    annals_.careers.told(endpoint(), outcome);
+    if (outcome.fate != Fate::delivered && stage_ == Stage::open)
+      endpoint().ledger().failures().dismiss(outcome);
   }
+}
+
+void Tenant::leave(Stage next, bool closes) {
+  annals_.careers.ended(endpoint());
+  stage_ = next;
+  if (!closes) return;
+  endpoint().begin_close();
+  endpoint().finish_close();
+  read_outcomes();
+  require_outcomes();
+}
+
+void Tenant::end(bool closes) {
+  if (stage_ == Stage::open) leave(Stage::joining, closes && is_open());
   fetch_.reset();
   application_.reset();
   process_.reset();
@@ -25,11 +40,7 @@ void Tenant::move_to(Computer& computer, bool takes_over) {
   takes_over_ |= takes_over;
 }
 
-void Tenant::retire() {
-  endpoint().begin_close();
-  endpoint().finish_close();
-  stage_ = Stage::retiring;
-}
+void Tenant::retire() { leave(Stage::retiring, true); }
 
 void Tenant::abandon() {
   end(random_.one_in(2));
@@ -88,6 +99,7 @@ void Tenant::open() {
   if (const auto file = computer_->mailbox_files.find(entry->id);
       takes_over_ && file != computer_->mailbox_files.end() && file->second->size() != 0)
     reinterpret_cast<MailboxHeader*>(file->second->base())->takes_over.store(entry->moves);
+  annals_.careers.shows_life(opens_as_, computer_->timeline.now());
   if (!process_->try_open()) return;
   if (endpoint().public_id() != opens_as_) return end(false);
   stage_ = Stage::open;
@@ -96,37 +108,68 @@ void Tenant::open() {
   id_ = opens_as_;
   computer_->timeline.trace("{} opens on c{} as {:#x}, {:#x}", name_, computer_->index(), opens_as_,
                             endpoint().incarnation());
-  annals_.opened(name_, endpoint());
+  annals_.opened(name_, endpoint(), process_->view().permit(entry->id)->load().stay,
+                 computer_->index());
+  annals_.careers.opened(endpoint(), *computer_);
   on_open(*this);
 }
 
 Result<MessageId> Tenant::send(WorkerId receiver) {
+  annals_.careers.follow_row(endpoint(), process_->view().column_count());
   const MessageId payload{opens_as_, receiver, endpoint().incarnation()};
   Result<MessageId> sent =
       endpoint().try_send(receiver, std::as_bytes(std::span(&payload, 1)), computer_->now());
-  if (sent) annals_.sent(*sent);
+  if (sent) {
+    annals_.sent(*sent);
+    annals_.careers.sent(endpoint(), *sent);
+  }
   process_->ring_if_needed();
   return sent;
 }
 
 void Tenant::read() {
   while (const Result<Message> message = process_->receive()) {
-    annals_.received(*message, opens_as_);
+    annals_.received(*message, endpoint());
+    if (pauses_with_next != 0) {
+      reads_from = std::exchange(pauses_with_next, 0);
+      return;
+    }
     if (!is_quiet && random_.one_in(3)) std::ignore = send(message->sender);
   }
 }
 
-void Tenant::ask(WorkerId subject) {
-  const ViewReader reader(process_->view(), &endpoint());
-  const WorkerId other = random_.pick(annals_.names()).first;
-  annals_.known(subject, reader.knows_publicly(opens_as_, subject, computer_->now()).stamp);
-  annals_.known(subject, reader.knows_publicly(other, subject, computer_->now()).stamp);
-  Freshest freshest = reader.freshest(column_of(subject), {}, computer_->now());
-  make_public(reader.view(), freshest, subject);
-  for (const Holder& holder : freshest.holders) {
+Freshest Tenant::freshest(WorkerId subject) {
+  const ViewReader reader = process_->queries();
+  Freshest answer = reader.freshest(column_of(subject), {}, computer_->now());
+  make_public(reader.view(), answer, subject);
+  for (const Holder& holder : answer.holders) {
     annals_.known(subject, holder.stamp);
     annals_.known(holder.worker, {holder.incarnation, 1});
+    annals_.careers.check_claim(holder.worker, holder.incarnation, subject, holder.stamp);
   }
+  return answer;
+}
+
+Silent Tenant::silent() {
+  const ViewReader reader = process_->queries();
+  Silent answer = reader.silent(Duration(kSecond), Silence::life, computer_->now());
+  make_public(reader.view(), answer);
+  annals_.careers.check_silent(answer, reader.view(), kSecond, computer_->timeline.now());
+  return answer;
+}
+
+Stamp Tenant::knows(WorkerId subject) const {
+  return stamp_of(process_->view(), subject, endpoint().knows(column_of(subject)));
+}
+
+void Tenant::ask(WorkerId subject) {
+  for (const WorkerId knower : {opens_as_, random_.pick(annals_.names()).first}) {
+    const Claim claim = process_->queries().knows_publicly(knower, subject, computer_->now());
+    annals_.known(subject, claim.stamp);
+    annals_.careers.check_claim(knower, claim.incarnation, subject, claim.stamp);
+  }
+  freshest(subject);
+  silent();
 }
 
 void Tenant::fetch(WorkerId subject) {
@@ -150,13 +193,10 @@ void Tenant::fetch(WorkerId subject) {
 void Tenant::work() {
   const Time now = computer_->timeline.now();
   endpoint().show_life(computer_->now());
+  annals_.careers.shows_life(opens_as_, now);
+  annals_.careers.follow_row(endpoint(), process_->view().column_count());
   if (now >= reads_from) read();
-  if (now >= reads_outcomes_from) {
-    for (const Outcome& outcome : endpoint().ledger().outcomes()) {
-      annals_.told(outcome);
-      if (outcome.fate != Fate::delivered) endpoint().ledger().failures().dismiss(outcome);
-    }
-  }
+  if (now >= reads_outcomes_from) read_outcomes();
   // Some are long gone.
   const WorkerId other = random_.one_in(4)
                              ? random_.pick(annals_.names()).first
@@ -165,7 +205,7 @@ void Tenant::work() {
   ask(other);
   fetch(other);
   if (unsaved_.known() && endpoint().state().is_copied(unsaved_))
-    annals_.saved(opens_as_, std::exchange(unsaved_, {}));
+    annals_.saved(opens_as_, std::exchange(unsaved_, {}), published_at_);
   if (publishes_ && !unsaved_.known() && random_.one_in(30)) {
     unsaved_ =
         endpoint().publish(std::as_bytes(std::span(&opens_as_, 1)), computer_->now()).value();
@@ -180,7 +220,10 @@ void Tenant::step() {
   if (stage_ == Stage::gone) return;
   if (!computer_->view() || process_->view().header != computer_->view()->header) return end(false);
   if (stage_ == Stage::open) return endpoint().evicted() ? end(false) : work();
-  const auto ruling = apply({Wish::retire, FixedText<64>(name_), endpoint().incarnation()});
+  const auto ruling = apply({.wish = Wish::retire,
+                             .name = FixedText<64>(name_),
+                             .incarnation = endpoint().incarnation(),
+                             .worker = opens_as_});
   if (ruling && (*ruling || ruling->error().code != Errc::no_agent)) end(false);
 }
 

@@ -28,6 +28,11 @@ class Tenant {
   // For good, with no word to the fleet.
   void abandon();
   Result<MessageId> send(WorkerId receiver);
+  // These check the answer as far as it can be judged at any time.
+  Freshest freshest(WorkerId subject);
+  Silent silent();
+  void require_outcomes() { annals_.careers.require_outcomes(endpoint()); }
+  [[nodiscard]] Stamp knows(WorkerId subject) const;
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Computer& computer() const { return *computer_; }
@@ -41,6 +46,7 @@ class Tenant {
   std::function<void(Tenant&)> on_open;
   bool is_quiet = false;  // It sends nothing of its own accord.
   Time reads_from = 0;
+  Time pauses_with_next = 0;  // It keeps its next message in hand until then.
   Time reads_outcomes_from = 0;
 
  private:
@@ -51,7 +57,9 @@ class Tenant {
   std::optional<Result<>> apply(const ApplicationForm& form);
   void open();
   void work();
+  void leave(Stage next, bool closes);
   void read();
+  void read_outcomes();
   void ask(WorkerId subject);
   void fetch(WorkerId subject);
 

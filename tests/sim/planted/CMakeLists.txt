@@ -11,19 +11,33 @@ endforeach()
 list(TRANSFORM sources REPLACE "^# in " "")
 list(REMOVE_DUPLICATES sources)
 
-add_library(hearsay_planted OBJECT)
-foreach(source IN LISTS sources)
-  string(REPLACE / _ copy ${source})
-  add_custom_command(OUTPUT ${copy}
-    COMMAND sed -E ${script_options} ${PROJECT_SOURCE_DIR}/src/${source} > ${copy}
-    DEPENDS ${scripts} ${PROJECT_SOURCE_DIR}/src/${source})
-  target_sources(hearsay_planted PRIVATE ${copy})
+# The linker can replace only whole objects, and one may hold several files. So each layer is built
+# again whole.
+add_library(hearsay_planted INTERFACE)
+foreach(layer protocol knowledge client)
+  set(target hearsay_planted_${layer})
+  add_library(${target} OBJECT)
+  get_property(files TARGET hearsay_${layer} PROPERTY SOURCES)
+  foreach(file IN LISTS files)
+    file(RELATIVE_PATH source ${PROJECT_SOURCE_DIR}/src ${file})
+    if(source IN_LIST sources)
+      list(REMOVE_ITEM sources ${source})
+      string(REPLACE / _ copy ${source})
+      add_custom_command(OUTPUT ${copy}
+        COMMAND sed -E ${script_options} ${file} > ${copy} DEPENDS ${scripts} ${file})
+      set(file ${copy})
+    endif()
+    target_sources(${target} PRIVATE ${file})
+  endforeach()
+  target_compile_options(${target} PRIVATE -g0 -include sim/planted/planted.hpp)
+  target_link_libraries(${target} PRIVATE hearsay_protocol hearsay_client)
+  # The linter has the originals.
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON EXPORT_COMPILE_COMMANDS OFF)
+  target_sources(hearsay_planted INTERFACE $<TARGET_OBJECTS:${target}>)
 endforeach()
-target_compile_options(hearsay_planted PRIVATE -g0 -include sim/planted/planted.hpp)
-target_link_libraries(hearsay_planted PRIVATE hearsay_protocol hearsay_client)
-# The linker can replace only whole objects.
-set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge hearsay_client
-  PROPERTIES UNITY_BUILD OFF)
+if(sources)
+  message(FATAL_ERROR "These are in no layer that is planted: ${sources}")
+endif()
 
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
@@ -37,11 +51,16 @@ set_tests_properties(Planted.SubstitutionsMatch PROPERTIES FIXTURES_SETUP substi
 
 set(planted hearsay-sim-planted --jobs 1)
 set(scarce_seeds 150)
+set(in_a_test 25)
 if(HEARSAY_SANITIZE)
   set(scarce_seeds 10)
+  set(in_a_test 1)
 endif()
-add_test(NAME Simulator.Scarce COMMAND ${planted} --count ${scarce_seeds})
-set_tests_properties(Simulator.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarce)
+foreach(first RANGE 1 ${scarce_seeds} ${in_a_test})
+  add_test(NAME Simulator.ScarceFrom${first} COMMAND ${planted} --seed ${first} --count ${in_a_test})
+  set_tests_properties(Simulator.ScarceFrom${first} PROPERTIES
+    ENVIRONMENT HEARSAY_PLANT=scarce COST 100)
+endforeach()
 
 # The simulator must catch the bug by the check that is meant for it. It stops once it has,
 # which is sooner if it is given the faults that the bug needs.
@@ -141,6 +160,7 @@ hearsay_expect_caught(never_passed_over "unsaved state" --machines 5 --faults fu
 hearsay_expect_caught(files_hold_no_start reused --machines 4 --faults old_disk move_worker)
 hearsay_expect_caught(move_waits_for_nobody "two homes" --machines 5 --faults move_worker isolate)
 hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
+hearsay_expect_caught(members_drop "dropped state" --churn)
 hearsay_expect_caught(replies_overlap "garbled state")
 hearsay_expect_caught(repeat_teaches taught --machines 3 --faults kill_agent)
 hearsay_expect_caught(entries_of_sender "named news")
@@ -152,6 +172,12 @@ hearsay_expect_caught(every_stamp_counts overstated --churn)
 hearsay_expect_caught(rows_pass_entries overstated sender stranger --churn)
 hearsay_expect_caught(namesake_inherits stranger --churn)
 hearsay_expect_caught(state_is_no_reason "lost state" --churn)
+# Churn has rules of its own for these. `churn` plants nothing, and only keeps the names apart.
+hearsay_expect_caught(churn,no_merge knowledge --churn)
+hearsay_expect_caught(churn,drop_outcome "no outcome" --churn)
+hearsay_expect_caught(churn,stall_unwatched blamed --churn)
+hearsay_expect_caught(churn,news_revives "missed flag" --churn)
+hearsay_expect_caught(churn,changes_untold "stale freshest" --churn)
 hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
 # The textbook comparison and the fuzz targets must be able to fail too.

@@ -14,7 +14,7 @@ s/timestamp_ = piece\.timestamp;/if (PLANTED("no_offset_check") \&\& held_.empty
 
 # in protocol/epochs/reservation.cpp
 s/floors_\.saved_version\(\) >= proposal_version_/(& || PLANTED("number_before_sync"))/
-s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
+s/era_at\(context_\.host\.wall_clock\(\)\)/(PLANTED("no_clock_floor") ? 0 : &)/
 
 # in protocol/channels/inbound.cpp
 s/\+\+context_\.metrics\.messages_repeated;/& if (PLANTED("repeat_teaches")) merge(receiver, run, row);/
@@ -61,7 +61,7 @@ s/!purge && letter\.expires_at\(\) > context_\.now/& \&\& !PLANTED("void_everyth
 s/std::min\(header\.busy_until\.load\(\), context_\.now\)/(PLANTED("busy_ignored") ? 0 : &)/
 
 # in protocol/residents/resident_queue.cpp
-s/const bool is_kept = /&!PLANTED("queue_not_kept") \&\& /
+s/const bool is_kept =/& !PLANTED("queue_not_kept") \&\&/
 
 # in protocol/residents/worker_row.cpp
 s/if \(frozen_\) return;/if (frozen_ || PLANTED("ended_reader_learns")) return;/
@@ -177,6 +177,12 @@ s/if \(is_term_spent\(worker\)\) return/if (PLANTED("never_passed_over") \&\& !i
 # in protocol/state/intake.cpp
 s/if \(store_\.has\(subject, goal\.stamp\)\)/if (PLANTED("no_new_copies")) return Compliance::done;\n  &/
 
+# in protocol/state/store_owners.cpp
+s/heir != nullptr &&/& !PLANTED("namesake_inherits") \&\&/
+
+# in protocol/state/dropping.cpp
+s/if \(worker == nullptr \|\| !is_needless/if (PLANTED("members_drop") \&\& context_.now - stored_at > kSecond) { store_.drop(key, Store::Grounds::retired); continue; }\n  &/
+
 # in protocol/state/receipts.cpp
 s/version->synced\(\) : Stamp/(PLANTED("receipt_before_sync") ? version->stamp : version->synced()) : Stamp/
 
@@ -216,8 +222,8 @@ s/shown\.store\(owner\)/shown.store(PLANTED("every_stamp_counts") ? ColumnOwner{
 s/(if \(rested > context_\.furthest_entry\) return) false/\1 PLANTED("rows_pass_entries")/
 s/hello->entry < link\.told_rested/(& \&\& !PLANTED("rows_pass_entries"))/
 
-# in protocol/state/copy_blocks.cpp
+# in protocol/record/owner.cpp
 s/serial = worker\.joined/& \&\& !PLANTED("namesake_inherits")/
 
 # in protocol/membership/janitor.cpp
-s/\(worker\.set\.term == 0 \|\|/& PLANTED("state_is_no_reason") ||/
+s/\(!absentee\.newest\.known\(\) \|\|/& PLANTED("state_is_no_reason") ||/

@@ -15,7 +15,7 @@ s/return holds_value\(\)/& \&\& !PLANTED("value_left_waiting")/
 s/vote\.accepted > round_->accepted/& \&\& !PLANTED("earlier_value_ignored")/
 
 # in protocol/record/spreading.cpp
-s/if \(forgets_a_life\(record_, \*arrival_\.record\)/& \&\& !PLANTED("any_snapshot_will_do")/
+s/if \(is_another_branch\(record_, \*arrival_\.record\)/& \&\& !PLANTED("any_snapshot_will_do")/
 
 # in protocol/record/questions.cpp
 s/history_\.has_had\(reply\.mark\)/(& || PLANTED("any_history_confirms"))/

@@ -29,7 +29,7 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
 // Whether its own file has that incarnation's move, or it has been joined for a while to a machine
 // where that is in force, or every other witness had it in force or in its file when it booted.
 bool Cluster::must_know_of_move(const Computer& computer, const Lifetime& higher) {
-  const std::uint64_t moves = higher.incarnation >> kMovesShift;
+  const Moves moves = higher.stay;
   if (computer.in_force().worker(higher.worker)->moves >= moves) return false;
   const auto has_had_it_since = [&](const Computer& other, const Fleet& known, Time instant) {
     const WorkerEntry* entry = known.worker(higher.worker);
@@ -108,8 +108,9 @@ void Cluster::on_exit(Computer& computer, const std::optional<Error>& failure) {
   Time delay = site.timeline.random.spread(kMillisecond, 500 * kMillisecond);
   if (failure) {
     site.timeline.trace("c{} stops: {}", computer.index(), failure->message());
-    if (!excuses_.contains({computer.machine(), failure->code}) &&
-        !fleet.machine(computer.machine())->retired) {
+    const bool is_sent_away = fleet.machine(computer.machine())->retired &&
+                              (failure->code == Errc::evicted || failure->code == Errc::superseded);
+    if (!excuses_.contains({computer.machine(), failure->code}) && !is_sent_away) {
       violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
     }
     if (failure->code == Errc::superseded) {

@@ -78,7 +78,9 @@ class Faults {
   Time healed_at_ = 0;
   std::map<MachineId, Gone> gone_;
   Time written_off_at_ = kLongAgo;
-  bool is_recovery_advised_ = false;
+  // The latest entry when an agent said that too many disks are lost, or that a small fleet waits.
+  std::optional<EntryNumber> stuck_at_;
+  std::optional<EntryNumber> size_doubted_at_;
   bool has_recovered_ = false;
   std::map<std::uint64_t, std::function<void()>> undos_;
   std::uint64_t undo_count_ = 0;

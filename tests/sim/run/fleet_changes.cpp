@@ -9,6 +9,11 @@
 namespace hearsay::sim {
 namespace {
 
+// As `fleet move` counts.
+Moves next_moves(const WorkerEntry& worker, Time now) {
+  return moves_after(worker.moves, era_at(Clocks().wall(now)));
+}
+
 // An agent advises a write-off once it has listened for a second, and then waited for four.
 constexpr Time kAdviceDue = 8 * kSecond;
 constexpr Time kLookEvery = 20 * kMillisecond;
@@ -47,6 +52,9 @@ bool Faults::complete(const Fleet& file) {
       return computer.machine() == recorded->held_by && !is_gone(computer);
     };
     WorkerEntry& entry = *std::ranges::find(cluster_.fleet.workers, worker.id, &WorkerEntry::id);
+    // The record may have raised them, and `fleet move --force` starts from what is in force.
+    if (is_late(entry.moves) && entry.machine == recorded->machine)
+      entry.moves = std::max(entry.moves, recorded->moves);
     if (record->is_held(*recorded) && std::ranges::none_of(cluster_.site.computers, may_hold) &&
         entry.moves == recorded->moves && !std::exchange(entry.takes_over, true)) {
       timeline_.trace("w{} is taken over", worker.id);
@@ -182,7 +190,7 @@ void Faults::move_worker() {
   if (entry == nullptr || entry->machine == target) return;
   timeline_.trace("w{} moves from m{} to m{}", entry->id, entry->machine, target);
   entry->machine = target;
-  ++entry->moves;
+  entry->moves = next_moves(*entry, timeline_.now());
   publish_change_to(entry->id);
 }
 
@@ -270,7 +278,7 @@ void Faults::retire(const std::vector<Computer*>& leaving) {
   for (WorkerEntry& worker : cluster_.fleet.workers) {
     if (!cluster_.fleet.machine(worker.machine)->retired || worker.retired) continue;
     worker.machine = active_machines().front()->id;
-    ++worker.moves;
+    worker.moves = next_moves(worker, timeline_.now());
     health_.placement(worker.id).disturb();
     moved.push_back(worker.id);
   }
@@ -340,7 +348,9 @@ bool Faults::write_off(const std::function<bool(MachineId)>& is_meant) {
 // Agents advise starting the machines that they miss, or else writing them off.
 void Faults::read_log(std::string_view line) {
   const auto has = [&](std::string_view text) { return line.find(text) != std::string_view::npos; };
-  is_recovery_advised_ |= has("with another history") || has("the fleet record cannot change");
+  const EntryNumber latest = cluster_.judge.records.chronicle().latest();
+  if (has("the fleet record cannot change")) stuck_at_ = latest;
+  if (has("whether its fleet of one or two has grown")) size_doubted_at_ = latest;
   if (!has("hearsay fleet write-off")) return;
   write_off([&](MachineId machine) {
     const std::string& name = cluster_.fleet.machines[machine].name;
@@ -356,9 +366,13 @@ bool Faults::rescue_record() {
   if (timeline_.now() < written_off_at_ + kRecovery) return true;
   const auto gone = std::ranges::count_if(
       record->witnesses, [&](MachineId one) { return cluster_.fleet.machines[one].written_off; });
+  const EntryNumber latest = records.chronicle().latest();
   // Without a majority of them, no machine that boots gets an era.
-  const bool is_due = 2 * gone >= std::ssize(record->witnesses) ||
-                      (is_recovery_advised_ && records.may_need_recovery());
+  const bool is_due =
+      2 * gone >= std::ssize(record->witnesses) ||
+      ((stuck_at_ == latest || records.has_rivals()) && records.may_need_recovery()) ||
+      (size_doubted_at_ == latest && record->machines_in_service < kSetSize &&
+       std::ranges::any_of(cluster_.site.computers, &Fleet::is_joinable, &Computer::fleet));
   if (!is_due || std::exchange(has_recovered_, true)) return false;
   records.recover();
   // It may take moves back, and make them again.

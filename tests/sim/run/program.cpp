@@ -355,7 +355,7 @@ bool Program::send(WorkerId peer, std::size_t bytes) {
 }
 
 bool Program::post(WorkerId peer, std::size_t bytes, const Postage& postage) {
-  const auto& [expires_at, track, its_label] = postage;
+  const auto& [expires_at, track, its_label, due] = postage;
   bytes = std::min<std::size_t>(bytes, process_->mailbox().on(track).geometry.max_message_bytes);
   const Bytes payload = some_noise(random_, bytes);
   const Result<MessageId> id = endpoint().try_send(peer, payload, computer_.now(), postage);

@@ -137,10 +137,12 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen, bool may_be_li
   const std::size_t machines =
       seed % kLargeEvery == 0 ? draw_large_machine_count(random) : draw_machine_count(random);
   scenario.fleet = draw_fleet(random, chosen.machines.value_or(machines), scenario.spare_ids);
-  // A piece bounds an entry, so each machine gets no less of one than by default among 1,000.
+  for (WorkerEntry& worker : scenario.fleet.workers)
+    worker.moves = chosen.late_stays ? kFirstLateMoves - 1 : 0;
+  // A piece bounds an entry, so each machine gets no less of one than by default in any fleet.
   std::size_t& piece_bytes = scenario.tuning.record.piece_bytes;
-  piece_bytes =
-      std::max(piece_bytes, RecordTuning().piece_bytes * scenario.fleet.machines.size() / 1000);
+  piece_bytes = std::max(
+      piece_bytes, RecordTuning().piece_bytes * scenario.fleet.machines.size() / kMaxMachines);
   std::optional<Duration>& resolution = scenario.fleet.settings.event_resolution;
   if (resolution != 0ms && scenario.tuning.bases.most_workers_without_intervals == 0)
     resolution.reset();

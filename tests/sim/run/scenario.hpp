@@ -89,6 +89,7 @@ struct Scenario {
 struct Choices {
   std::vector<Fault> faults;
   std::optional<std::size_t> machines;
+  bool late_stays = false;  // Every column begins one move before those.
 };
 
 // Unless `may_be_light`, it neither takes turns nor has a long resolution.

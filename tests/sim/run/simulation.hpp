@@ -19,6 +19,6 @@ struct Report {
 Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing);
 
 // One in which machines and workers join and leave by themselves. It has checks of its own.
-Report simulate_churn(std::uint64_t seed, bool tracing);
+Report simulate_churn(std::uint64_t seed, bool late_stays, bool tracing);
 
 }  // namespace hearsay::sim

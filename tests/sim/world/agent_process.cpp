@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/links/greeting.hpp"
+#include "protocol/record/record_service.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -64,6 +65,8 @@ Result<> AgentProcess::start() {
   });
   if (!node) return fail(node.error());
   node_ = std::move(*node);
+  // The simulated operator never puts back a small file that the fleet has outgrown.
+  if (!computer_.fleet.is_joinable()) node_->record().note_novelty();
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "sim/world/computer.hpp"
 
 #include "protocol/common/memory_costs.hpp"
+#include "protocol/state/copy_blocks.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
@@ -10,8 +11,12 @@ namespace {
 constexpr std::size_t kUnsimulatedBytes = 20 << 20;
 
 // A real worker unmaps the rows and columns that are past `groups_limit`. The agent gets no credit
-// for a limit that no worker could keep, or for pages that it has not allocated.
+// for a limit that no worker could keep, or for pages that it has not allocated. No worker touches
+// what rows knew of superseded incarnations, or the counts of absence.
 std::size_t mapped_of_view(const View& view, std::size_t allocated) {
+  allocated -= sizeof(SupersededBlock) *
+               std::ranges::count(view.header->superseded_blocks, BlockUse::in_use);
+  allocated -= view.header->absence_room;
   const std::size_t limit = view.header->groups_limit.load();
   if (limit == 0) return allocated;
   const Geometry arena{.matrix_bytes = view.header->matrix_limit.load()};
@@ -198,6 +203,20 @@ void Computer::step() {
   const std::optional<Error> failure = agent_->failure();
   kill_agent();
   on_exit(failure);
+}
+
+WorkerId subject_of(const CopyFile::Block& block) {
+  constexpr std::size_t kSubjectAt = 20;
+  return Reader(Bytes(*block).subspan(kSubjectAt)).fixed<StoredWorker>();
+}
+
+bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
+  CopyScan scan(computer.fleet.id);
+  for (const CopyFile::Block& block : computer.disk.copies.synced()) {
+    if (block && subject_of(block) == subject) std::ignore = scan.feed(*block);
+  }
+  const std::vector<CopyScan::Copy> copies = scan.finish();
+  return !copies.empty() && copies.back().label.stamp >= stamp;
 }
 
 }  // namespace hearsay::sim

@@ -107,4 +107,8 @@ class Computer {
   Processor sampled_;
 };
 
+WorkerId subject_of(const CopyFile::Block& block);
+// Whether a power loss now would leave that version, or a later one, on the computer.
+bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp);
+
 }  // namespace hearsay::sim

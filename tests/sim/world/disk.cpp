@@ -3,7 +3,7 @@
 namespace hearsay::sim {
 
 bool Disk::store(const StoreJob& job) {
-  if (full != 0) return false;
+  if (full != 0 || (lacks_room_for_record && job.file == StoredFile::fleet_record)) return false;
   if (failing != 0) {
     if (random_.one_in(2)) store_without_sync(job);
     return false;

@@ -13,7 +13,9 @@ class Disk : public RecordFiles {
  public:
   explicit Disk(Random& random) : RecordFiles(random), copies(random), random_(random) {}
 
-  [[nodiscard]] Time next_latency() const { return random_.spread(latency / 8, latency); }
+  [[nodiscard]] Time next_latency() {
+    return random_.spread(latency / 8, latency) + std::exchange(next_hang, 0);
+  }
 
   bool store(const StoreJob& job);
   void lose_power();
@@ -36,9 +38,11 @@ class Disk : public RecordFiles {
 
   CopyFile copies;
   Time hung_until = 0;  // No job on the copies ends before this true time.
+  Time next_hang = 0;   // The next job takes so much longer, and holds up those behind it.
   Time latency = 2 * kMillisecond;
-  int full = 0;     // While not 0, every write fails.
-  int failing = 0;  // While not 0, syncs fail.
+  int full = 0;                        // While not 0, every write fails.
+  bool lacks_room_for_record = false;  // The other files need no new block.
+  int failing = 0;                     // While not 0, syncs fail.
 
  private:
   struct Spill {

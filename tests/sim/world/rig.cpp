@@ -34,7 +34,7 @@ bool Rig::run_until(const std::function<bool()>& done, Time limit, Time stride) 
   const auto show_life_and_look = [&] {
     for (std::size_t id = 0; id < workers.size(); ++id) {
       if (workers[id] && workers[id]->has_endpoint() && idle_worker != id)
-        endpoint(id).show_life(computer_of(id).now());
+        endpoint(id).show_life(workers[id]->computer().now());
     }
     return done();
   };
@@ -71,8 +71,9 @@ void Rig::lose_bulletins(const Computer& from, const Computer& to) {
 }
 
 // An agent skips a type that it does not know.
-void Rig::lose_records(Record type) {
-  network.tamper = [type](const Station&, std::vector<std::byte>& records) {
+void Rig::lose_records(Record type, const Computer* from) {
+  network.tamper = [type, from](const Station& writer, std::vector<std::byte>& records) {
+    if (from != nullptr && &writer != &from->station) return;
     for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
       if (static_cast<Record>(records[at]) == type) records[at] = std::byte{UINT8_MAX};
     }
@@ -80,7 +81,8 @@ void Rig::lose_records(Record type) {
 }
 
 Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload, const Postage& postage) {
-  Result<MessageId> id = endpoint(from).try_send(to, payload, computer_of(from).now(), postage);
+  Result<MessageId> id =
+      endpoint(from).try_send(to, payload, workers[from]->computer().now(), postage);
   workers[from]->ring_if_needed();
   return id;
 }

@@ -25,14 +25,15 @@ class Rig : public Site {
 
   // Until `network.tamper` is cleared. `to` must be the only neighbour that `from` reaches.
   void lose_bulletins(const Computer& from, const Computer& to);
-  // Likewise, on every link.
-  void lose_records(Record type);
+  // Likewise, on every link, or on those out of one computer.
+  void lose_records(Record type, const Computer* from = nullptr);
 
   // From now on its agent is stalled for this share of the time, up to 0.2 s at once.
   void starve(Computer& computer, Time percent);
 
   [[nodiscard]] Computer& computer_of(WorkerId worker) {
-    return computers[worker % computers.size()];
+    const auto home = homes.find(worker);
+    return computers[home != homes.end() ? home->second : worker % computers.size()];
   }
   [[nodiscard]] Endpoint& endpoint(WorkerId worker) { return workers[worker]->endpoint(); }
   Result<MessageId> send(WorkerId from, WorkerId to, Bytes payload, const Postage& postage = {});
@@ -42,6 +43,8 @@ class Rig : public Site {
 
   // Null once a worker has died.
   std::vector<std::unique_ptr<WorkerProcess>> workers;
+  // The computers of those that joined or moved.
+  std::map<WorkerId, std::size_t> homes;
   // It makes no call while time passes.
   std::optional<WorkerId> idle_worker;
 

@@ -17,6 +17,7 @@ class WorkerProcess {
 
   // Takes opening as far as it can go now, and says whether it is done.
   bool try_open();
+  [[nodiscard]] Computer& computer() const { return computer_; }
   [[nodiscard]] bool has_endpoint() const { return endpoint_.has_value(); }
   [[nodiscard]] Endpoint& endpoint() { return *endpoint_; }
   [[nodiscard]] ViewReader queries() { return {view(), &*endpoint_}; }

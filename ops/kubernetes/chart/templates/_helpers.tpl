@@ -24,6 +24,12 @@ securityContext:
   capabilities: {drop: [ALL], add: [SYS_NICE]}
 {{- end }}
 
+{{/* Shell that names the machine after its node, whose name may have 253 characters. */}}
+{{- define "hearsay.nameMachine" -}}
+export HEARSAY_MACHINE="$NODE"
+[ ${#NODE} -le 63 ] || HEARSAY_MACHINE=$(printf %.46s-%.16s "$NODE" "$(printf %s "$NODE" | sha256sum)")
+{{- end }}
+
 {{- define "hearsay.keyVolume" -}}
 - name: key
   secret: {secretName: {{ .Values.keySecret | quote }}, defaultMode: 256}

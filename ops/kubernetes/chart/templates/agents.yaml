@@ -30,9 +30,14 @@ spec:
       containers:
         - name: agent
           {{- include "hearsay.container" $ | nindent 10 }}
+          resources: {{ toJson $.Values.agents.resources }}
           command:
-            - hearsay
-            - agent
+            - sh
+            - -c
+            - |
+              {{- include "hearsay.nameMachine" $ | nindent 14 }}
+              exec hearsay agent "$@"
+            - sh
             - --join={{ include "hearsay.witnesses" $ }}
             - --key=/etc/hearsay-key/fleet.key
             - --state-dir=/var/lib/hearsay
@@ -44,13 +49,20 @@ spec:
             - --short-lived
             {{- end }}
           env:
-            - name: HEARSAY_MACHINE
+            - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
           lifecycle:
-            # A drained node leaves the fleet. One with workers or queues refuses, and so stays.
+            # A drained node leaves the fleet. One with workers or queues refuses, and so stays
+            # until it has been away for `remove_after`.
+            # Each refusal takes 2 s, so a worker has 10 s to begin its drain, and 45 s to end it.
             preStop:
               exec:
-                command: [sh, -c, "hearsay leave --timeout 45s || true"]
+                command:
+                  - sh
+                  - -c
+                  - |
+                    {{- include "hearsay.nameMachine" $ | nindent 20 }}
+                    for try in 1 2 3 4 5; do hearsay leave --stopping --timeout 9s && break; done; true
           volumeMounts:
             - {name: key, mountPath: /etc/hearsay-key, readOnly: true}
             - {name: run, mountPath: /run/hearsay}

@@ -58,6 +58,7 @@ spec:
       containers:
         - name: agent
           {{- include "hearsay.container" . | nindent 10 }}
+          resources: {{ toJson .Values.witnesses.resources }}
           command: [hearsay, agent]
           env:
             - name: HEARSAY_MACHINE

@@ -1,0 +1,32 @@
+# Checking the fixes after 0127566e
+
+## What they began from
+
+Some work on top of 0127566e had never passed CI. Its fixes, tests and manual were kept, as 124ef0a4. Python's `Agent.join` and [the earlier ration of wake-ups](rationing-sooner.md) were left out, as a feature and as speed work.
+[Late stays](late-stays.md), [catching up](falling-behind.md) and [the memory plan](fitting-forty-thousand.md) stayed, since each also fixes a bug.
+
+Keeping it had a price that we did not foresee. It had [changed the record without raising its format](bugs/upgrade-discards-record.md), and its fix for a lone founder makes [small fleets wait](bugs/shrunk-fleet-stays-down-after-power-loss.md).
+
+## What the testers ran
+
+Independent testers (models) tried first that commit, and then each part's fixes. Every tester of a part's first fixes found bugs that those had brought, which the project's own tests had missed. The kits' random faults found almost none of them.
+
+| Run | 0127566e | With the first fixes |
+|---|---|---|
+| Saved state under churn and bad disks, three seeds: saves; sure and unsure fetches | 104,466; 229,933 and 9,091 | 101,923; 236,557 and 1,201 |
+| The same under power losses | 88,623; 121,618 and 7,932 | 94,613; 139,975 and 103 |
+| Reliable `freshest` and `silent` among 300 ids under faults, one run | 90.8% and 90.0% | 90.4% and 89.5% |
+| The same under joins and swaps | 95.3% and 93.5% | 94.8% and 93.3% |
+
+On nearly the last code, a record of 771,514 messages and 28,539 requests under faults broke none of 127 rules, and 27,562 saves and 40,106 fetches showed no loss. The last fixes of answers, joins and quorums were tried mostly by such records, and not by reading.
+
+## What the fixes cost in speed
+
+`hearsay bench --workers 32 --machines 8 --whole-job --seconds 8 --brief` ran on 32 idle cores, in untrained builds, three times each in turn. Memory, requests and large fleets were not measured.
+
+| | 0127566e | 997101c2 |
+|---|---|---|
+| p99, ms | 0.667, 0.636, 0.691 | 0.656, 0.678, 0.688 |
+| Worst wait, ms | 4.33, 4.13, 4.59 | 3.93, 6.55, 5.90 |
+| CPU, µs a message | 112, 111, 113 | 112, 112, 112 |
+| p99 of a save, ms | 2.75, 2.56, 2.23 | 3.02, 2.56, 2.49 |

@@ -1,0 +1,31 @@
+// Divides a queue's unread messages among their senders.
+//
+// A mailbox counts them by column, and a retired worker's may still wait when the column's next
+// owner sends. Only the last sender's are counted apart, so this remembers where each earlier
+// owner's ended. A new agent cannot name those.
+#pragma once
+
+#include <map>
+
+#include "protocol/residents/resident.hpp"
+
+namespace hearsay {
+
+class FeederShares {
+ public:
+  // Call one of these every second or so. The first fills in `senders`, `feeders` and `counts`.
+  void count(const Context& context, const Resident& reader, BacklogRecord& backlog);
+  void note_no_backlog() { ends_.clear(); }
+
+ private:
+  // By track, column and its reuses: `Accepted::letters` after that sender's last message.
+  using Ends = std::map<std::tuple<Track, WorkerId, int>, std::uint64_t>;
+
+  void divide(const Context& context, const Port& queue, WorkerId column, Ends& next);
+  void credit(WorkerId sender, std::uint64_t unread);
+
+  Ends ends_;
+  std::vector<Feeder> shares_;  // Of one column.
+};
+
+}  // namespace hearsay

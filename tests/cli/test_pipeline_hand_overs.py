@@ -1,0 +1,253 @@
+"""The example pipeline's totals stay exact when a scale-in or a move meets other trouble."""
+
+import shutil
+import signal
+import socket
+import time
+
+import pytest
+from conftest import eventually
+from pipeline_rig import INGESTS
+
+LEAVER, OWNER = "aggregator-0", "aggregator-1"
+
+pytest_plugins = ["pipeline_rig"]
+
+
+def fill(rig, **options):
+    rig.start(**options)
+    rig.feed(10_000, series=10_000)
+    assert rig.tally() == {}
+    # A deploy waits until all that was read is confirmed, and only that must survive a crash.
+    for name in LEAVER, OWNER:
+        deploy(rig, name)
+
+
+def by_id(shell):
+    return [one["worker"] for one in shell.json("members aggregator -m m0")["members"]]
+
+
+def deploy(rig, name, how=signal.SIGTERM):
+    rig.stop(name, how)
+    rig.worker(name).wait_for("running")
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_scale_in_waits_for_an_owner_whose_machine_is_off(rig, shell, crashes):
+    fill(rig)
+    rig.destroy_machine_of(OWNER)
+    eventually(lambda: shell.cause(OWNER, rig.homes[LEAVER]) == "machine_unheard")
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    rig.workers[LEAVER].wait_for("handing over: ")
+    if crashes:
+        deploy(rig, LEAVER, signal.SIGKILL)
+    rig.machine("spare", 1)
+    rig.worker(OWNER, "spare", "-take-over").wait_for("running")
+    if not crashes:
+        assert rig.workers[LEAVER].finish() == 0
+    assert "lost" not in rig.tally()
+
+
+def test_a_hand_over_that_is_cut_short_counts_nothing_twice(rig):
+    fill(rig)
+    senders = rig.query("pipeline.batches")["Rows"]
+    rig.workers[OWNER].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    eventually(lambda: rig.query("pipeline.batches")["Rows"] == senders + 4)
+    assert rig.tally() == {}
+    rig.stop(LEAVER, signal.SIGKILL)
+    rig.workers[OWNER].send_signal(signal.SIGCONT)
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+    deploy(rig, LEAVER)
+    assert rig.tally() == {}
+    # The keys have other owners at its second try, and the third passes gifts on.
+    for name in OWNER, LEAVER, "aggregator-2":
+        rig.stop(name, signal.SIGUSR1)
+        assert rig.tally() == {}
+
+
+def test_a_scale_in_that_is_stopped_exits_with_1_and_loses_nothing(rig):
+    fill(rig)
+    senders = rig.query("pipeline.batches")["Rows"]
+    rig.workers[OWNER].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    eventually(lambda: rig.query("pipeline.batches")["Rows"] > senders)
+    rig.workers[LEAVER].terminate()
+    assert rig.workers[LEAVER].finish() == 1
+    rig.workers[OWNER].send_signal(signal.SIGCONT)
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_the_last_aggregator_stays_until_another_keeps_its_table(rig):
+    fill(rig)
+    for number in range(1, 6):
+        rig.stop(f"aggregator-{number}", signal.SIGUSR1)
+    rig.workers[LEAVER].terminate()
+    rig.workers[LEAVER].wait_for("it stays")
+    rig.worker(OWNER).wait_for("running")
+    assert rig.workers[LEAVER].finish() == 0
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_a_second_leaver_waits_for_a_hand_over_that_it_had_not_heard_of(rig, shell):
+    fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
+    second, *_, first = by_id(shell)
+    agent = shell.agents[rig.homes[second]]
+    agent.send_signal(signal.SIGSTOP)
+    for name in second, first:
+        rig.workers[name].send_signal(signal.SIGUSR1)
+    time.sleep(1)
+    agent.send_signal(signal.SIGCONT)
+    assert rig.workers[first].finish() == rig.workers[second].finish() == 0
+    assert rig.tally() == {}
+
+
+def test_a_leaver_that_waits_for_its_turn_drops_the_gifts_of_a_failed_try(rig, shell):
+    fill(rig, settings="--delivery-timeout 1min --silence-threshold 1min")
+    leaver, owner, other, *_ = by_id(shell)
+    senders = rig.query("pipeline.batches")["Rows"]
+    rig.workers[owner].send_signal(signal.SIGSTOP)
+    rig.workers[leaver].send_signal(signal.SIGUSR1)
+    eventually(lambda: rig.query("pipeline.batches")["Rows"] == senders + 4)
+    rig.stop(leaver, signal.SIGKILL)
+    rig.workers[owner].send_signal(signal.SIGCONT)
+    rig.worker(leaver).wait_for("running")
+
+    # Each asks to leave before it can hear of the other, and then waits for the ingest.
+    both = leaver, other
+    held = [*(shell.agents[rig.homes[name]] for name in both), rig.workers[INGESTS[0]]]
+    for process in held:
+        process.send_signal(signal.SIGSTOP)
+    for name in both:
+        rig.workers[name].send_signal(signal.SIGUSR1)
+    for process in held:
+        time.sleep(1)
+        process.send_signal(signal.SIGCONT)
+    assert [rig.workers[name].finish() for name in both] == [0, 0]
+    assert rig.tally() == {}
+
+
+def test_a_leaver_keeps_a_table_that_has_no_other_keeper(rig):
+    fill(rig, flags="-give-up 1m")
+    for number in range(2, 6):
+        rig.stop(f"aggregator-{number}", signal.SIGUSR1)
+    rig.workers[INGESTS[0]].send_signal(signal.SIGSTOP)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    time.sleep(3)  # A keeper that is not needed lets go after one.
+    deploy(rig, OWNER, signal.SIGKILL)
+    rig.workers[INGESTS[0]].send_signal(signal.SIGCONT)
+    assert rig.workers[LEAVER].finish() == 0
+    assert rig.tally() == {}
+
+
+def test_nothing_waits_at_an_ingest_for_an_aggregator_that_moves(rig):
+    rig.start()
+    rig.stop(LEAVER, signal.SIGUSR2)
+    rig.feed(10_000)
+    eventually(lambda: sum(one["accepted"] for one in rig.stats()) == rig.sent)
+    rig.stop(INGESTS[0])
+    rig.worker(INGESTS[0], "m4").wait_for("running")
+    rig.worker(LEAVER, "m4").wait_for("running")
+    assert "lost" not in rig.tally()
+
+
+def test_a_scale_in_waits_for_an_ingest_whose_agent_is_away(rig, shell):
+    fill(rig, flags="-give-up 1m", settings="--delivery-timeout 1min")
+    home = rig.homes[INGESTS[0]]
+    shell.agents[home].terminate()
+    shell.agents[home].finish()
+    rig.feed(2_000)
+    rig.workers[LEAVER].send_signal(signal.SIGUSR1)
+    time.sleep(4)
+    shell.start_agents(home)
+    assert rig.workers[LEAVER].finish() == 0
+    assert rig.tally() == {}
+
+
+def test_the_coordinator_orders_a_start_after_a_reboot(rig, shell):
+    rig.start()
+    home = rig.homes[OWNER]
+    shell.agents[home].kill()
+    shell.agents[home].finish()
+    rig.stop(OWNER, signal.SIGKILL)
+    shutil.rmtree(f"{rig.run_dir}/{home}")
+    rig.machine(home, 1)
+    rig.obey(f"start {OWNER}")
+
+
+def test_a_coordinator_that_never_heard_a_machine_orders_a_take_over(rig):
+    rig.start()
+    rig.stop("coordinator")
+    rig.destroy_machine_of(OWNER)
+    rig.machine("spare", 1)
+    rig.worker("coordinator", "spare", "-give-up 3s")
+    rig.obey(f"take-over {OWNER}")
+
+
+def test_counters_are_summed_by_their_values_and_rates(rig):
+    rig.start()
+    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
+        link.sendall(b"api.a:5|c\napi.a:7|c\napi.b:2|c|@0.25\napi.c:9|g\napi.d:1|c|@0\n")
+    rig.sent = 4
+    assert rig.tally() == {}
+    assert rig.query()["Sum"] == [20, 20]
+    rig.workers[INGESTS[0]].wait_for("api.d:1|c|@0")
+
+
+def test_the_last_aggregator_is_deployed_with_an_empty_table(rig):
+    rig.start(aggregators=2)
+    rig.stop(LEAVER, signal.SIGUSR1)
+    deploy(rig, OWNER)
+
+
+def test_a_successor_owns_its_keys_once_it_says_that_it_runs(rig, shell):
+    rig.start(aggregators=2)
+    for _ in range(3):
+        deploy(rig, LEAVER, signal.SIGUSR2)
+        members = shell.json(f"members aggregator -m {rig.homes[LEAVER]}")["members"]
+        assert not any(one["draining"] for one in members)
+
+
+def test_a_stopped_ingest_reads_for_as_long_as_lines_arrive(rig):
+    rig.start(aggregators=2, flags="-give-up 1m")
+    ingest = rig.workers[INGESTS[0]]
+    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
+        link.sendall(b"api.a:1|c\n")
+        eventually(lambda: rig.stats()[0]["accepted"])
+        ingest.terminate()
+        for _ in range(20):
+            link.sendall(b"api.a:1|c\n" * 100)
+            time.sleep(0.1)
+    assert ingest.finish() == 0
+    rig.sent = 2_001
+    rig.worker(INGESTS[0]).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_an_ingest_that_cuts_a_line_short_says_so(rig):
+    rig.start(aggregators=2)
+    ingest = rig.workers[INGESTS[0]]
+    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
+        link.sendall(b"api.a:1|c\napi.a:1|c")
+        eventually(lambda: rig.stats()[0]["accepted"])
+        ingest.terminate()
+        assert ingest.finish() == 1
+
+
+def test_a_stopped_ingest_reads_the_clients_that_it_had_not_accepted(rig):
+    rig.start(aggregators=2, flags="-give-up 1m")
+    for _ in range(5):
+        ingest, port = rig.workers[INGESTS[0]], rig.port(INGESTS[0], "statsd")
+        ingest.send_signal(signal.SIGSTOP)
+        for _ in range(120):
+            with socket.create_connection(("127.0.0.1", port)) as link:
+                link.sendall(b"api.a:1|c\n")
+            rig.sent += 1
+        ingest.terminate()
+        ingest.send_signal(signal.SIGCONT)
+        assert ingest.finish() == 0
+        rig.worker(INGESTS[0]).wait_for("running")
+    assert rig.tally() == {}

@@ -1,0 +1,269 @@
+"""Backups, fetches and edits that go by names which the fleet has since changed."""
+
+import fcntl
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from conftest import eventually
+from test_joining import found, kill, metric, power_off
+from test_restore import back_up, lose_every_disk, restore
+
+
+def work(shell, machine, names, steps="", code=0):
+    line = f"{shell.fleet()['run_dir']}/{machine}/ {names} {steps}"
+    return shell.run(line, code, program="joining_worker")
+
+
+def keep_open(shell, machine, names, steps=""):
+    line = f"{shell.fleet()['run_dir']}/{machine}/ {names} stay {steps}"
+    process = shell.start(line, program="joining_worker", stdin=subprocess.PIPE)
+    process.wait_for("all are open")
+    return process
+
+
+def signal_all(shell, number, *machines):
+    for machine in machines:
+        shell.agents[machine].send_signal(number)
+
+
+def shown(shell, machine="m0"):
+    shell.until(f"fleet show -m {machine}")
+    return shell.last.stdout.decode()
+
+
+def return_alone(shell, machine):
+    """Its agent starts again, and can hear nothing of what it has missed."""
+    others = list(shell.agents)
+    signal_all(shell, signal.SIGSTOP, *others)
+    shell.start_agents(machine)
+    shell.agents[machine].wait_for("listening on")
+    return others
+
+
+def found_five(shell, options):
+    found(shell, f"--machines 5 {options}")
+    for machine in shell.agents:
+        eventually(lambda: metric(shell, machine, "record_life_admitted"))
+
+
+def test_an_unconfirmed_list_of_workers_is_not_called_whole(shell):
+    found_five(shell, "--workers 0")
+    kill(shell, "m4")
+    work(shell, "m0", "a", "save=precious")
+    others = return_alone(shell, "m4")
+    assert "workers may be missing" in shell.run("snapshot -m m4 --out saved", 4)
+    assert "may have more" in shell.run("fleet show -m m4", 4)
+    shell.run("fetch a -m m4", 4)
+    signal_all(shell, signal.SIGCONT, *others)
+    assert json.loads(shell.until("snapshot -m m4 --json"))["worker"] == "a"
+    assert "could not make sure" in shell.run("restore saved", None)
+
+
+def test_a_fetch_goes_by_the_present_worker_of_a_name(shell):
+    found_five(shell, "--workers 0")
+    work(shell, "m0", "a", "save=old")
+    shell.until("fetch a -m m4")
+    kill(shell, "m4")
+    work(shell, "m0", "a", "retire")
+    work(shell, "m0", "a", "save=precious")
+    others = return_alone(shell, "m4")
+    fetch = shell.start("fetch a -m m4")
+    time.sleep(0.5)
+    signal_all(shell, signal.SIGCONT, *others)
+    assert fetch.finish() in (4, 5) or fetch.text() == "precious"
+    assert shell.until("fetch a -m m4") == "precious"
+
+
+def test_a_backup_replaces_nothing_of_a_later_worker_of_that_name(shell):
+    found(shell, "--machines 3 --workers 0")
+    work(shell, "m1", "a")
+    work(shell, "m2", "a", "take_over")
+    work(shell, "m0", "a", "take_over save=old")
+    shell.until("snapshot")
+    back_up(shell)
+    work(shell, "m0", "a", "retire")
+    work(shell, "m0", "a", "save=newer")
+    assert restore(shell, "saved.jsonl") == {"a": "kept"}
+    assert restore(shell, "saved.jsonl --unchecked") == {"a": "kept"}
+    assert shell.until("fetch a") == "newer"
+
+
+@pytest.mark.parametrize("saved", ["saved", "saved.jsonl"])
+def test_a_worker_that_a_new_fleet_has_removed_joins_again_to_be_restored(shell, saved):
+    found(shell, "--machines 3 --workers 1 --remove-after 5s")
+    keeper = keep_open(shell, "m0", "a", "save=precious")
+    shell.until("snapshot")
+    back_up(shell)
+    text = shown(shell)
+    keeper.kill()
+    for machine in ("m0", "m1", "m2"):
+        power_off(shell, machine, loses_disk=True)
+    (shell.folder / "fleet.toml").write_text(text)
+    shell.start_agents("m0", "m1", "m2")
+    eventually(lambda: "\na = " not in shown(shell))
+    assert restore(shell, saved) == {"a": "restored"}
+    assert shell.until("fetch a") == "precious"
+    assert restore(shell, saved) == {"a": "kept"}
+
+
+def test_a_worker_that_has_retired_since_is_named_and_the_rest_is_restored(shell):
+    found(shell, "--machines 3 --workers 1")
+    shell.run("publish --as w0 zero")
+    work(shell, "m0", "a", "save=precious")
+    shell.until("snapshot")
+    back_up(shell)
+    work(shell, "m0", "a", "retire")
+    assert restore(shell, "saved.jsonl", 4) == {"w0": "kept", "a": "failed"}
+    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "kept"}
+    work(shell, "m0", "a")
+    assert restore(shell, "saved.jsonl") == {"w0": "kept", "a": "restored"}
+    lines = (shell.folder / "saved.jsonl").read_text()
+    (shell.folder / "bad").write_text(lines.replace('"joined"', '"joiner"'))
+    assert "checksum" in shell.run("restore bad", 2)
+
+
+def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
+    found_five(shell, "--workers 1")
+    work(shell, "m4", "a", "save=old")
+    eventually(lambda: "\na = " in shown(shell))
+    draft = shell.folder / "draft.toml"
+    draft.write_text(shown(shell))
+    run_dir = shell.fleet()["run_dir"]
+    draft.write_text(draft.read_text().replace(run_dir, "/nowhere"))
+    shell.run("fleet retire machine m4 --with-workers -f draft.toml")
+    draft.write_text(draft.read_text().replace("/nowhere", run_dir))
+    work(shell, "m0", "a", "take_over save=precious")
+    draft.rename(shell.folder / "fleet.toml")
+    shell.agents["m0"].wait_for("retires worker a on m4, but it has moved to m0")
+    shell.run("fleet add worker b --on m0")
+    shell.until("publish --as b text")
+    assert shell.until("fetch a -m m0") == "precious"
+
+
+def test_a_machine_is_not_safe_to_stop_while_its_retirement_waits(shell):
+    found_five(shell, "--workers 1")
+    yes = shell.until("status -m m4 --safe-to-stop")
+    text = (shell.folder / "fleet.toml").read_text()
+    line = next(line for line in text.splitlines() if line.startswith("m4 = "))
+    retired = line.replace(", witness = true", "").replace(" }", ", retired = true }")
+    (shell.folder / "next.toml").write_text(text.replace(line, retired))
+    assert "not yet taken up" in shell.run("status -m m4 --safe-to-stop -f next.toml", 1)
+    assert "It is not retired" in yes
+
+
+def test_a_machine_with_no_room_for_one_worker_follows_the_others(shell):
+    shell.run("init --machines 3 --workers 1 --max-message-bytes 1KiB --agent-memory 1GiB")
+    file = shell.folder / "fleet.toml"
+    (shell.folder / "small.toml").write_text(file.read_text().replace('"1 GiB"', '"40 MiB"'))
+    shell.agents["m0"] = shell.start("agent -m m0 -f small.toml")
+    shell.start_agents("m1", "m2")
+    shell.wait_until_founded()
+    work(shell, "m1", "a", "save=old")
+    shell.until("fetch a -m m0")
+    shutil.copy(file, shell.folder / "draft.toml")
+    with (shell.folder / "draft.toml").open("a") as draft:
+        draft.write('late = { id = 30000, machine = "m1" }\n')
+    (shell.folder / "draft.toml").rename(file)
+    shell.agents["m0"].wait_for("until there is room")
+    work(shell, "m1", "a", "retire")
+    work(shell, "m1", "a", "save=precious")
+    assert shell.until("fetch a -m m0") == "precious"
+    assert "no room" in shell.run("fetch late -m m0", 4)
+    shell.until("status -m m0 --safe-to-stop")
+
+
+def test_a_file_does_not_pass_for_listing_a_worker_that_has_joined(shell):
+    found(shell, "--machines 3 --workers 1")
+    work(shell, "m0", "a", "save=precious")
+    file, draft = shell.folder / "fleet.toml", shell.folder / "draft.toml"
+    draft.write_text(file.read_text() + 'a = { id = 1, machine = "m0" }\n')
+    draft.rename(file)
+    shell.agents["m0"].wait_for("worker a has joined by itself")
+
+
+def test_a_restore_by_unconfirmed_names_does_not_succeed(shell):
+    found_five(shell, "--workers 1")
+    shell.run("publish --as w0 precious")
+    shell.until("snapshot")
+    back_up(shell)
+    kill(shell, "m4")
+    shell.run("fleet move worker w0 --to m4")
+    return_alone(shell, "m4")
+    assert "may have other workers" in shell.run("restore saved.jsonl -m m4 --timeout 8s", 4)
+
+
+def test_an_id_of_another_lineage_does_not_show_whose_a_backup_is(shell):
+    found(shell, "--machines 3 --workers 0")
+    work(shell, "m1", "a")
+    work(shell, "m0", "a", "take_over save=old")
+    shell.until("snapshot")
+    back_up(shell)
+    lose_every_disk(shell)
+    work(shell, "m0", "a")
+    assert restore(shell, "saved.jsonl") == {"a": "restored"}
+    work(shell, "m0", "a", "save=newer")
+    assert restore(shell, "saved.jsonl --unchecked") == {"a": "kept"}
+    assert shell.until("fetch a") == "newer"
+
+
+def test_a_backup_replaces_the_older_version_that_a_recovery_brings_back(shell):
+    found(shell, "--machines 4 --workers 0")
+    work(shell, "m0", "a", "save=monday")
+    keeper = eventually(lambda: [m for m in ("m1", "m2", "m3") if metric(shell, m, "copies_kept")])[
+        0
+    ]
+    shell.until(f"status -m {keeper} --safe-to-stop")
+    shell.agents[keeper].terminate()
+    shell.agents[keeper].finish()
+    power_off(shell, keeper)
+    work(shell, "m0", "a", "save=tuesday")
+    shell.until("snapshot")
+    back_up(shell)
+    rest = list(shell.agents)
+    for machine in rest:
+        power_off(shell, machine, loses_disk=True)
+    shell.start_agents(keeper)
+    shell.until(f"fleet recover -m {keeper}")
+    shell.start_agents(*rest)
+    assert shell.until("fetch a -m m0") == "monday"
+    assert restore(shell, "saved.jsonl --timeout 50s") == {"a": "restored"}
+    assert shell.until("fetch a") == "tuesday"
+
+
+def test_an_empty_disk_does_not_show_its_file_as_the_running_fleet(shell):
+    found_five(shell, "--workers 0")
+    power_off(shell, "m4", loses_disk=True)
+    return_alone(shell, "m4")
+    shell.run("fleet show -m m4", 4)
+
+
+def test_a_worker_that_retires_as_a_snapshot_begins_does_not_fail_it(shell):
+    shell.boot("--machines 1 --workers 1")
+    job, agent = keep_open(shell, "m0", "job", "retire"), shell.agents["m0"]
+    agent.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.pid, os.WUNTRACED)
+    snapshot = shell.start("snapshot --timeout 50s")
+    maps = Path(f"/proc/{snapshot.pid}/maps")
+    eventually(lambda: "/m0/state" in maps.read_text())
+    # Once its agent has answered, it opens the names again. A lease on a copy holds it up there.
+    names = Path(re.search(r"/\S+\.names", maps.read_text())[0])
+    original = names.rename(names.with_name("original"))
+    shutil.copy(original, names)
+    with names.open() as copy:
+        fcntl.fcntl(copy, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(copy, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        agent.send_signal(signal.SIGCONT)
+        eventually(lambda: fcntl.fcntl(copy, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        original.rename(names)
+        job.stdin.close()
+        assert job.finish() == 0
+        eventually(lambda: "job" not in shell.run("members"))
+    assert snapshot.finish() == 0
+    assert "w0" in snapshot.text() and "job" not in snapshot.text()

@@ -1,0 +1,153 @@
+"""Every call that waits, in every style, against each thing that can end or hold up a wait."""
+
+import asyncio
+import contextlib
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import pytest
+from conftest import PATIENCE, eventually, fates, in_event_loop
+
+import hearsay
+
+LARGE = bytes(50_000)
+DUE = (0, 1e-9, 1e-6, 1e-4, 0.003)
+
+
+async def first_of(states):
+    async for state in states:
+        return state
+
+
+def waits_of(worker):
+    """With its agent stopped, each lasts until its timeout, and then raises what is listed."""
+    version = worker.publish(b"unsaved")
+    with contextlib.suppress(hearsay.Error):
+        while worker.try_send(1, LARGE):
+            pass
+    first = first_of if isinstance(worker, hearsay.AsyncWorker) else list
+    timed = {
+        "send": lambda timeout: worker.send(1, LARGE, timeout),
+        "request": lambda timeout: worker.request(2, b"", timeout),
+        "receive": worker.receive,
+        "flush": worker.flush,
+        "wait_for_copies": lambda timeout: worker.wait_for_copies(version, timeout),
+        "fetch": lambda timeout: worker.fetch(1, timeout),
+        "snapshot": lambda timeout: first(worker.snapshot(timeout)),
+    }
+    waits = [(name, call, hearsay.TimedOut) for name, call in timed.items()]
+    return [*waits, ("leave_group", worker.leave_group, hearsay.NoAgent)]
+
+
+@contextlib.contextmanager
+def agents(file):
+    with hearsay.Agent(file, "m0"), hearsay.Agent(file, "m1"):
+        yield
+
+
+@contextlib.contextmanager
+def signalled(handler):
+    previous = signal.signal(signal.SIGALRM, handler)
+    signal.setitimer(signal.ITIMER_REAL, 0.05)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous)
+
+
+def pause(*_):
+    until = time.monotonic() + 0.1
+    while (left := until - time.monotonic()) > 0:
+        signal.sigtimedwait([], left)  # gevent leaves it as it is.
+
+
+def check_blocking_waits(file):
+    with agents(file):
+        worker = hearsay.Worker(file, "w0", group="g", timeout=PATIENCE)
+    waits = waits_of(worker)
+    for name, call, late in waits:
+        print(name)
+        for timeout in DUE[:1] if late is hearsay.NoAgent else DUE:
+            pytest.raises(late, call, timeout)
+        with pytest.raises(KeyboardInterrupt), signalled(signal.default_int_handler):
+            call(None)
+        for timeout in (0.1, 0.25):  # One ends during the pause, and one outlasts it.
+            began = time.monotonic()
+            with pytest.raises(late), signalled(pause):
+                call(timeout)
+            assert time.monotonic() - began >= timeout
+
+    def until_closed(name, call):
+        with contextlib.suppress(hearsay.Closed):
+            return call(None)
+        ended.add(name)
+
+    ended = set()
+    for name, call, _ in waits:
+        threading.Thread(target=until_closed, args=(name, call), daemon=True).start()
+    time.sleep(0.2)  # Only so that most are waiting by then.
+    assert not ended
+    pytest.raises(hearsay.TimedOut, worker.close, 0)
+    eventually(lambda: len(ended) == len(waits))
+
+
+def test_with_threads(fleet_file):
+    check_blocking_waits(fleet_file)
+
+
+def test_with_greenlets(fleet_file):
+    program = f"""
+from gevent import monkey
+monkey.patch_all()
+import sys
+sys.path += {sys.path!r}
+import test_every_wait
+test_every_wait.check_blocking_waits({str(fleet_file)!r})
+"""
+    command = [sys.executable, "-c", program]
+    subprocess.run(command, check=True, timeout=3 * PATIENCE)
+
+
+@in_event_loop
+async def test_with_tasks(fleet_file):
+    with agents(fleet_file):
+        worker = await hearsay.AsyncWorker(fleet_file, "w0", group="g", timeout=PATIENCE)
+    waits = waits_of(worker)
+    for name, call, late in waits:
+        print(name)
+        for timeout in DUE[:1] if late is hearsay.NoAgent else DUE:
+            with pytest.raises(late):
+                await call(timeout)
+        task = asyncio.ensure_future(call(None))
+        asyncio.get_running_loop().call_later(0.05, task.cancel)
+        with pytest.raises(asyncio.CancelledError):
+            await task
+        for timeout in (0.1, 0.25):
+            began = time.monotonic()
+            with pytest.raises(late), signalled(pause):
+                await call(timeout)
+            assert time.monotonic() - began >= timeout
+
+    tasks = [asyncio.ensure_future(call(None)) for _, call, _ in waits]
+    await asyncio.sleep(0.2)
+    with pytest.raises(hearsay.TimedOut):
+        await worker.close(0)
+    errors = await asyncio.gather(*tasks, return_exceptions=True)
+    assert list(map(type, errors)) == [hearsay.Closed] * len(waits)
+
+
+def test_ctrl_c_leaves_any_message_of_a_drain_unconfirmed_and_not_only_the_first(w0, w1):
+    for payload in (b"first", b"cut short", b"last"):
+        w0.send(1, payload)
+    eventually(lambda: w1.stats().unread == 3)
+    w1.stop_receiving()
+    for message in w1:
+        with contextlib.suppress(KeyboardInterrupt), message:
+            if message.payload == b"cut short":
+                with signalled(signal.default_int_handler):
+                    time.sleep(PATIENCE)
+    assert fates(w0) == [hearsay.Fate.DELIVERED, hearsay.Fate.UNKNOWN, hearsay.Fate.DELIVERED]

@@ -1,0 +1,317 @@
+// What a recovery lacked, and what comes of it when the machines that had it return.
+#include "record/settled.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+using enum ChangeOutcome::Kind;
+
+// Machines 0 and 1 miss what the other three decide, and are recovered while those are off.
+class StaleRecovery : public testing::Test {
+ protected:
+  void make(std::size_t by, const RecordChange& change) {
+    const ChangeOutcome outcome = fleet.propose(by, change);
+    EXPECT_EQ(outcome.kind, made) << outcome.refusal.reason;
+  }
+  RecordedWorker worker(const std::string& name, std::size_t at = 0) {
+    const RecordedWorker* found = fleet[at].record().workers.find(name);
+    EXPECT_NE(found, nullptr) << name;
+    return found != nullptr ? *found : RecordedWorker();
+  }
+  RecordedWorker join(const std::string& name, MachineId machine, std::size_t by) {
+    make(by, AddWorker{{.joined = true, .name = name, .machine = machine}, true});
+    return worker(name, by);
+  }
+  void move(const std::string& name, MachineId to) {
+    EditWorker edit{worker(name, to).revision, worker(name, to).as_listed(), true};
+    edit.worker.machine = to;
+    ++edit.worker.moves;
+    make(to, edit);
+  }
+  void retire(const std::string& name, std::size_t by) {
+    make(by, RetireWorker{worker(name, by).id, worker(name, by).revision, std::nullopt});
+    make(by, RestIds{fleet[by].record().entry});
+  }
+  void give_set(const std::string& name) {
+    ReplaceSet change{worker(name).id, worker(name).set.term};
+    for (const RecordedMachine& machine : fleet[0].record().machines) {
+      if (machine.admitted != 0) change.members.push_back({machine.id, machine.admitted});
+    }
+    make(0, change);
+  }
+  void fall_behind() {
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({0, 1});
+  }
+  void recover() {
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({2, 3, 4});
+    fleet.switch_on({0, 1});
+    fleet.timeline.run_for(kSecond);
+    EXPECT_TRUE(fleet[0].keeper->recover());
+    fleet.timeline.run_for(kSecond);
+  }
+  void bring_back(const Indices& machines = {2, 3, 4}) {
+    fleet.switch_on(machines);
+    fleet.timeline.run_for(10 * kSecond);
+    EXPECT_TRUE(fleet.is_settled());
+  }
+  void expect_back(const RecordedWorker& lost) {
+    const RecordedWorker back = worker(lost.name);
+    EXPECT_FALSE(back.retired);
+    EXPECT_EQ(back.owner, lost.owner);
+    EXPECT_TRUE(back.set.is_scattered());
+    EXPECT_LE(back.first_moves, lost.first_moves) << "or its versions would be bygone";
+  }
+
+  Settled fleet{make_fleet(5, 1)};
+};
+
+TEST_F(StaleRecovery, ALostWorkerWhoseIdHasJustBeenTakenGetsAnother) {
+  fall_behind();
+  const RecordedWorker lost = join("late", 2, 2);
+  recover();
+  ASSERT_EQ(join("other", 0, 0).id, lost.id);
+  bring_back();
+  expect_back(lost);
+  EXPECT_FALSE(fleet[0].record().awaits_lost_changes());
+}
+
+TEST_F(StaleRecovery, ALostWorkerIsNotTakenForAnEarlierOwnerOfItsId) {
+  fall_behind();
+  const RecordedWorker lost = join("late", 2, 2);
+  recover();
+  for (const char* name : {"first", "second"}) {
+    ASSERT_EQ(join(name, 0, 0).id, lost.id);
+    retire(name, 0);
+  }
+  fleet.timeline.run_for(5 * kSecond);
+  bring_back();
+  expect_back(lost);
+}
+
+TEST_F(StaleRecovery, AWorkerThatHasRetiredSinceStaysAway) {
+  const RecordedWorker gone = join("gone", 2, 2);
+  fall_behind();
+  recover();
+  retire("gone", 0);
+  ASSERT_EQ(join("heir", 0, 0).id, gone.id);
+  bring_back();
+  EXPECT_EQ(fleet[0].record().workers.find("gone"), nullptr);
+}
+
+TEST_F(StaleRecovery, ThePastOutlastsABootBeforeItIsAbsorbed) {
+  fall_behind();
+  const RecordedWorker lost = join("late", 2, 2);
+  recover();
+  fleet[1].kill();
+  fleet.switch_on({2, 3, 4});
+  fleet.timeline.run_for(kSecond);
+  ASSERT_GT(fleet[2].record().entry, kLineageSpan);
+  fleet.switch_off({2, 3, 4});
+  fleet.timeline.run_for(5 * kSecond);
+  bring_back({1, 2, 3, 4});
+  expect_back(lost);
+}
+
+TEST_F(StaleRecovery, ALostWorkerOutlastsItsWrittenOffMachine) {
+  fall_behind();
+  const RecordedWorker joined = join("late", 2, 2);
+  make(2, AddWorker{make_worker(7, 2)});
+  const RecordedWorker listed = worker("w7", 2);
+  recover();
+  make(0, fleet.write_off(2));
+  fleet.timeline.run_for(5 * kSecond);
+  bring_back({3, 4});
+  expect_back(joined);
+  expect_back(listed);
+  EXPECT_GT(worker("w7").moves, listed.moves);
+}
+
+TEST_F(StaleRecovery, ANamesakeThatHasSavedNothingGivesWay) {
+  fall_behind();
+  const RecordedWorker aux = join("aux", 2, 2);
+  const RecordedWorker lost = join("job", 2, 2);
+  recover();
+  join("job", 0, 0);
+  bring_back();
+  expect_back(aux);
+  expect_back(lost);
+}
+
+TEST_F(StaleRecovery, SoDoesOneThatHadRetired) {
+  join("job", 2, 2);
+  fall_behind();
+  retire("job", 2);
+  join("aux", 2, 2);
+  const RecordedWorker lost = join("job", 2, 2);
+  recover();
+  bring_back();
+  expect_back(lost);
+}
+
+TEST_F(StaleRecovery, ANamesakeThatMayHaveSavedStays) {
+  fall_behind();
+  join("aux", 2, 2);
+  join("job", 2, 2);
+  recover();
+  fleet.empty({2});
+  ASSERT_TRUE(fleet.settle());
+  const RecordedWorker later = join("job", 0, 0);
+  give_set("job");
+  ASSERT_TRUE(fleet[0].keeper->recover());
+  fleet.timeline.run_for(kSecond);
+  bring_back({3, 4});
+  expect_back(later);
+  EXPECT_TRUE(fleet.has_warned_of("worker job, which the recovery lacked, cannot come back"));
+}
+
+TEST_F(StaleRecovery, ALostMoveIsOutrankedThoughAnotherHasItsCount) {
+  join("job", 2, 2);
+  fall_behind();
+  move("job", 3);
+  recover();
+  move("job", 0);
+  bring_back();
+  EXPECT_EQ(worker("job").machine, 0);
+  EXPECT_EQ(worker("job").moves, 2U);
+}
+
+TEST_F(StaleRecovery, ALostWorkerFollowsItsMachineToANewId) {
+  fall_behind();
+  make(2, AddMachine{{.name = "j", .joined = true}, true});
+  const RecordedWorker lost = join("late", 5, 2);
+  recover();
+  make(0, AddMachine{{.name = "k", .joined = true}, true});
+  bring_back();
+  expect_back(lost);
+  const FleetRecord& record = fleet[0].record();
+  EXPECT_EQ(record.machines.find(worker("late").machine)->name, "j");
+  EXPECT_TRUE(record.includes(worker("late").set, worker("late").machine));
+}
+
+// Machine 0 recovers alone. Machine 1 knows of a `job` that the rest have since seen retire.
+class MiddlingRecord : public StaleRecovery {
+ protected:
+  RecordedWorker stage(const std::string& heir) {
+    fleet.switch_off({0});
+    join("job", 2, 2);
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({1});
+    retire("job", 2);
+    RecordedWorker lost = join(heir, 2, 2);
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({2, 3, 4});
+    fleet.switch_on({0});
+    EXPECT_TRUE(fleet[0].keeper->recover());
+    fleet.timeline.run_for(kSecond);
+    return lost;
+  }
+};
+
+TEST_F(MiddlingRecord, OustsNobodyIfItReturnsFirst) {
+  const RecordedWorker lost = stage("job");
+  bring_back({1});
+  bring_back();
+  expect_back(lost);
+}
+
+TEST_F(MiddlingRecord, RevivesNobodyIfItReturnsLast) {
+  stage("other");
+  bring_back();
+  bring_back({1});
+  EXPECT_EQ(fleet[0].record().workers.find("job"), nullptr);
+}
+
+TEST(Recoveries, OfAJoinerAloneGoOnAfterItsBootOnceTheOthersAreBack) {
+  Settled fleet(5);
+  fleet[4].listed = {4};
+  fleet[4].has_joinable_file = true;
+  fleet.switch_off({0, 1, 2, 3});
+  ASSERT_TRUE(fleet[4].keeper->recover());
+  fleet.timeline.run_for(kSecond);
+  fleet.switch_off({4});
+  fleet.switch_on({0, 1, 2, 3, 4});
+  EXPECT_TRUE(fleet.settle());
+}
+
+TEST(Recoveries, KeepAJoinThatEveryDiskHasOnlyAsAVote) {
+  Settled fleet(2);
+  for (Member& member : fleet.members) member.least_disk_latency = 50 * kMillisecond;
+  ASSERT_EQ(fleet.propose(0, AddWorker{{.joined = true, .name = "first"}, true}).kind, made);
+  fleet.switch_off({0, 1});
+  fleet.switch_on({0, 1});
+  ASSERT_EQ(fleet[0].record().workers.find("first"), nullptr);
+  ASSERT_EQ(fleet[1].record().workers.find("first"), nullptr);
+  ASSERT_TRUE(fleet[0].keeper->recover());
+  fleet.timeline.run_for(2 * kSecond);
+  EXPECT_NE(fleet[0].record().workers.find("first"), nullptr);
+}
+
+TEST(Foundings, AnOldOnesRecoveryDoesNotOutrankANewOne) {
+  Settled fleet(6);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(fleet[0].keeper->recover());
+    fleet.timeline.run_for(2 * kSecond);
+  }
+  fleet.switch_off({5});
+  fleet.empty({0, 1, 2, 3, 4});
+  ASSERT_TRUE(fleet.settle());
+  ASSERT_EQ(fleet.propose(0, AddWorker{make_worker(9, 0)}).kind, made);
+  fleet.switch_on({5});
+  EXPECT_FALSE(fleet.settle());
+  EXPECT_LT(fleet[0].record().entry, kLineageSpan);
+  ASSERT_TRUE(fleet[0].keeper->recover());
+  EXPECT_TRUE(fleet.settle());
+  EXPECT_NE(fleet[5].record().workers.find("w9"), nullptr);
+}
+
+TEST(Branches, OneThatOnlyChangedAWorkerDoesNotGiveWayInSilence) {
+  Settled fleet(6);
+  const Indices witnesses{0, 1, 2, 3, 4};
+  std::map<std::size_t, RecordFiles::Record> backups;
+  for (const std::size_t index : witnesses) backups.emplace(index, fleet[index].disk.record());
+  EditWorker edit{1, fleet.file.workers[0]};
+  edit.worker.optional = true;
+  ASSERT_EQ(fleet.propose(5, edit).kind, made);
+  fleet.isolate({5});
+  fleet.switch_off(witnesses);
+  for (const auto& [index, backup] : backups) fleet[index].disk.restore(backup);
+  // After the second boot, none has the entries that would show where the two parted.
+  for (int boots = 0; boots < 2; ++boots) {
+    fleet.switch_off(witnesses);
+    fleet.switch_on(witnesses);
+    for (int count = 0; count < 3; ++count) ASSERT_TRUE(fleet.decides(0));
+  }
+  fleet.heal();
+  EXPECT_FALSE(fleet.settle());
+  EXPECT_TRUE(fleet.has_warned_of("another history"));
+}
+
+TEST(Foundings, AnUpgradeIsKnownThoughEveryWitnessIsNew) {
+  Fleet file = make_fleet(5, 1);
+  file.machines[1].witness = file.machines[2].witness = false;
+  Chamber fleet(file);
+  for (const std::size_t old : {1, 2}) {
+    fleet[old].lose_power();
+    fleet[old].has_strays = true;
+    fleet[old].start();
+  }
+  ASSERT_TRUE(fleet.settle());
+  EXPECT_TRUE(fleet[0].record().workers.find("w0")->set.is_scattered());
+}
+
+TEST(Foundings, AReplacedMachineBeginsNoHistoryWithTwoEmptyDisks) {
+  Settled fleet(make_fleet(3, 1));
+  fleet.switch_off({2});
+  ASSERT_EQ(fleet.propose(0, retirement_of(*fleet[0].record().machines.find(2))).kind, made);
+  fleet[1].listed = {0, 1};
+  fleet.empty({0, 1});
+  fleet.switch_on({2});
+  fleet.timeline.run_for(kSecond);
+  EXPECT_FALSE(fleet.confirms_latest(0));
+  EXPECT_FALSE(fleet.decides(2));
+}
+
+}  // namespace
+}  // namespace hearsay::sim

@@ -1,0 +1,137 @@
+// Word of a worker can overtake its machine's roll. That machine is not unheard for it.
+#include <gtest/gtest.h>
+
+#include "client/view_reader.hpp"
+#include "ipc/desks.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim::early_word_test {
+namespace {
+
+class EarlyWord : public testing::Test {
+ protected:
+  using Wish = ApplicationForm::Wish;
+  static constexpr WorkerId kNew = 3;
+
+  void SetUp() override {
+    for (Computer& computer : rig.computers) computer.tuning.record.id_rest = kSecond;
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+  }
+
+  static Presence presence(const Computer& asker, WorkerId worker) {
+    return ViewReader(*asker.view(), nullptr).presence(worker, asker.now());
+  }
+  bool is_any_machine_unheard() {
+    return std::ranges::any_of(rig.computers, [](const Computer& asker) {
+      return std::ranges::any_of(std::array{Silence::life, Silence::state}, [&](Silence kind) {
+        const Silent answer =
+            ViewReader(*asker.view(), nullptr).silent(Duration(kSecond), kind, asker.now());
+        return std::ranges::count(answer.workers, Cause::machine_unheard, &Presence::cause) != 0;
+      });
+    });
+  }
+  // Every machine is asked meanwhile.
+  void apply(Computer& home, Wish wish, std::string_view name, Incarnation incarnation = 0) {
+    const Desks desks{home.state_file->base(), home.view()->header->geometry.state};
+    const auto application = Application::post(
+        desks.header().applications, {wish, FixedText<64>(name), incarnation}, home.now());
+    home.wake_agent();
+    std::optional<Result<>> ruling;
+    bool was_any_unheard = false;
+    rig.run_until(
+        [&] {
+          if (!ruling) ruling = application->take_ruling();
+          was_any_unheard |= is_any_machine_unheard();
+          return false;
+        },
+        300 * kMillisecond, 100 * kMicrosecond);
+    EXPECT_FALSE(was_any_unheard) << name;
+    EXPECT_TRUE(ruling.value());
+  }
+  std::unique_ptr<WorkerProcess> open(Computer& home, WorkerId worker) {
+    auto process = std::make_unique<WorkerProcess>(home, worker);
+    EXPECT_TRUE(rig.run_until([&] { return process->try_open(); }, kSecond));
+    return process;
+  }
+
+  Fleet fleet = make_fleet(3, 3);
+  Rig rig{fleet};
+};
+
+TEST_F(EarlyWord, ANewNameHasNotStarted) {
+  apply(rig.computers[1], Wish::join, "new");
+  for (const Computer& asker : rig.computers)
+    EXPECT_EQ(presence(asker, kNew).cause, Cause::never_started);
+}
+
+TEST_F(EarlyWord, NorHasOneInAReusedColumn) {
+  apply(rig.computers[1], Wish::join, "first");
+  const Incarnation first = open(rig.computers[1], kNew)->endpoint().incarnation();
+  apply(rig.computers[1], Wish::retire, "first", first);
+  rig.run_for(3 * kSecond);
+  // This one gets the roll before the entry.
+  rig.computers[0].lacks_room_for_names = true;
+  apply(rig.computers[2], Wish::join, "second");
+  rig.computers[0].lacks_room_for_names = false;
+  EXPECT_FALSE(rig.run_until([&] { return is_any_machine_unheard(); }, 6 * kSecond));
+  ASSERT_TRUE(rig.computers[0].view()->is_member(kNew));
+  for (const Computer& asker : rig.computers) {
+    ASSERT_TRUE(asker.view()->is_bygone(kNew, first));
+    EXPECT_EQ(presence(asker, kNew).cause, Cause::never_started);
+  }
+}
+
+TEST_F(EarlyWord, ARollThatLacksItSpeaksForAsLongAsItsMachineBeats) {
+  Computer& home = rig.computers[1];
+  home.lacks_room_for_names = true;
+  fleet.workers.push_back(make_worker(kNew, 1));
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  ASSERT_TRUE(rig.run_until([&] { return rig.computers[0].view()->is_member(kNew); }, 5 * kSecond));
+  // Its machine writes another roll.
+  rig.workers[1].reset();
+  rig.run_for(2 * kSecond);
+  ASSERT_EQ(home.view()->permit(kNew), nullptr);
+  EXPECT_EQ(presence(rig.computers[0], kNew).cause, Cause::never_started);
+  home.pause_agent(true);
+  rig.run_for(kSecond);
+  EXPECT_EQ(presence(rig.computers[0], kNew).cause, Cause::machine_unheard);
+}
+
+TEST_F(EarlyWord, ASuccessorBeganAfterTheLastReportOnItsPredecessor) {
+  rig.workers[1].reset();
+  rig.run_for(2 * kSecond);
+  rig.lose_records(Record::bulletin);
+  rig.workers[1] = open(rig.computers[1], 1);
+  rig.require_delivery(1, 2);
+  rig.require_delivery(2, 0);
+  const auto ask = [&] { return rig.workers[0]->queries().presence(1, rig.computers[0].now()); };
+  ASSERT_EQ(ask().incarnation, rig.endpoint(1).incarnation());
+  ASSERT_EQ(rig.computers[0].view()->life(1).phase, Phase::crashed);
+  EXPECT_EQ(ask().cause, Cause::none);
+  rig.run_for(kSecond);
+  EXPECT_EQ(ask().cause, Cause::machine_unheard);
+}
+
+TEST_F(EarlyWord, OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine) {
+  rig.workers[1].reset();
+  rig.run_for(2 * kSecond);
+  fleet.workers[1].machine = 2;
+  ++fleet.workers[1].moves;
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  rig.run_for(500 * kMillisecond);
+  rig.lose_records(Record::bulletin, &rig.computers[2]);
+  rig.homes[1] = 2;
+  rig.workers[1] = open(rig.computers[2], 1);
+  rig.require_delivery(1, 2);
+  rig.require_delivery(2, 0);
+  const auto ask = [&] { return rig.workers[0]->queries().presence(1, rig.computers[0].now()); };
+  ASSERT_EQ(ask().incarnation, rig.endpoint(1).incarnation());
+  ASSERT_EQ(rig.computers[0].view()->life(1).phase, Phase::crashed);
+  EXPECT_EQ(ask().cause, Cause::none);
+  rig.run_for(kSecond);
+  EXPECT_EQ(ask().cause, Cause::machine_unheard);
+}
+
+}  // namespace
+}  // namespace hearsay::sim::early_word_test

@@ -1,0 +1,112 @@
+// A version that nobody waited for is lost only with its machine, not by a move or a restart.
+#include "sim/joined_fixture.hpp"
+
+namespace hearsay::sim::last_versions_test {
+namespace {
+
+class LastVersions : public JoinedAmong<9> {
+ protected:
+  static constexpr std::size_t kOldHome = 8;
+  static constexpr std::size_t kNewHome = 2;
+
+  // Every machine is asked all the while.
+  void expect_to_move_along(Stamp last) {
+    close(kJoiner);
+    const ApplicationForm form{Wish::join, FixedText<64>("mover")};
+    while (!apply(kNewHome, form)) rig.run_for(kMillisecond);
+    for (const Computer& asker : rig.computers) expect_not_denied(asker.index(), kJoiner, last);
+    ASSERT_TRUE(opens_on(kJoiner, kNewHome));
+    expect_sure(kNewHome, kJoiner, last);
+    rig.run_for(8 * kSecond);
+    expect_sure(kNewHome, kJoiner, last);
+    EXPECT_EQ(keeping(), members_of(kJoiner));
+    EXPECT_FALSE(keeping().contains(kOldHome));
+  }
+};
+
+TEST_F(LastVersions, OneThatOnlyItsOldMachineHasMovesWithItsWorker) {
+  ASSERT_TRUE(joins(kOldHome, "mover"));
+  publish_and_wait(kJoiner, "first");
+  rig.run_for(kSecond);
+  for (const std::size_t member : members_of(kJoiner))
+    rig.computers[member].disk.hung_until = rig.timeline.now() + 600 * kMillisecond;
+  for (const Computer& other : rig.computers) {
+    if (other.index() != kOldHome)
+      rig.network.path(rig.computers[kOldHome].station, other.station).extra_delay = kMillisecond;
+  }
+  publish(kJoiner, "second");
+  rig.run_for(10 * kMillisecond);
+  expect_to_move_along(publish(kJoiner, "last"));
+}
+
+TEST_F(LastVersions, SoDoesOneOfAWorkerThatHasNoSetYet) {
+  ASSERT_TRUE(joins(kOldHome, "mover"));
+  rig.run_for(kSecond);
+  rig.computers[kOldHome].disk.hung_until = rig.timeline.now() + 600 * kMillisecond;
+  expect_to_move_along(publish(kJoiner, "only"));
+}
+
+TEST_F(LastVersions, AMachineDoesNotLeaveWithTheFirst) {
+  ASSERT_TRUE(joins(kOldHome, "job"));
+  rig.run_for(kSecond);
+  for (Computer& other : rig.computers) {
+    if (other.index() != kOldHome) other.disk.hung_until = rig.timeline.now() + 800 * kMillisecond;
+  }
+  const Stamp only = publish(kJoiner, "only");
+  close(kJoiner);
+  rig.computers[kOldHome].is_ordered_to_leave = true;
+  ASSERT_TRUE(
+      rig.run_until([&] { return record_of(0).machines.find(kOldHome)->removed; }, 10 * kSecond));
+  ASSERT_TRUE(joins(kNewHome, "job"));
+  expect_sure(kNewHome, kJoiner, only);
+}
+
+using LastVersionsOfMany = SavedAmong<3, 3, 120>;
+
+TEST_F(LastVersionsOfMany, ASuccessorDoesNotOverwriteOneThatWaitsForRoom) {
+  std::map<WorkerId, Stamp> last;
+  for (WorkerId q = 0; q < 120; q += 3) publish_and_wait(q, "first");
+  rig.computers[0].disk.hung_until = rig.timeline.now() + 600 * kMillisecond;
+  for (WorkerId q = 0; q < 120; q += 3) last[q] = publish(q, text_of(q, kLargest));
+  for (const auto& [q, stamp] : last) {
+    ASSERT_TRUE(opens_on(q, 0));
+    publish(q, "x");
+    publish(q, "y");
+  }
+  rig.run_for(3 * kSecond);
+  for (const auto& [q, stamp] : last) EXPECT_EQ(fetch(1, q, stamp.incarnation).stamp, stamp);
+}
+
+class LargeLastVersions : public Saved {
+ protected:
+  static constexpr WorkerId kWorkers = 20;
+  static constexpr std::size_t kBytes = 1 << 20;
+
+  LargeLastVersions() : Saved(file()) {}
+  static Fleet file() {
+    Fleet fleet = make_fleet(1, kWorkers);
+    fleet.settings.max_state_bytes = kBytes;
+    return fleet;
+  }
+};
+
+TEST_F(LargeLastVersions, ASuccessorDoesNotWaitForAllWhoAskedForRoomBefore) {
+  const std::string state = text_of(0, kBytes);
+  rig.computers[0].disk.latency = 800 * kMillisecond;
+  for (WorkerId q = 1; q < kWorkers; ++q) publish(q, state);
+  rig.run_for(10 * kMillisecond);
+  const Stamp last = publish(0, state);
+  const std::uint64_t taken = metrics(0).states_published;
+  rig.workers[0].reset();
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0);
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->try_open(); }, 60 * kSecond));
+  EXPECT_EQ(metrics(0).states_published - taken, 2U);
+  publish(0, "x");
+  publish(0, "y");
+  rig.computers[0].disk.latency = kMillisecond;
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(fetch(0, 0, last.incarnation).stamp, last);
+}
+
+}  // namespace
+}  // namespace hearsay::sim::last_versions_test

@@ -1,0 +1,212 @@
+// Nothing that a retired worker sent, was sent or was owed touches its column's next owner.
+#include "ipc/desks.hpp"
+#include "sim/channel_fixture.hpp"
+
+namespace hearsay::sim::reused_channels_test {
+namespace {
+
+// Worker 0 stays, on machine 0. The others join and retire one after another.
+class ReusedChannels : public Channels {
+ protected:
+  struct Guest {
+    std::string name;
+    std::size_t machine = 0;
+    WorkerId id = 0;
+    std::unique_ptr<WorkerProcess> process;
+  };
+
+  void SetUp() override {
+    Fleet file = make_fleet(3, 1);
+    file.settings.delivery_timeout = Duration(120 * kSecond);
+    start(file);
+    restart_reader();
+  }
+  Endpoint& stayer() { return rig->endpoint(0); }
+  void restart_reader(Confirm confirm = Confirm::individual) {
+    rig->workers[0].reset();
+    rig->workers[0] = open(0, 0, confirm);
+  }
+  void apply(std::size_t machine, const ApplicationForm& form) {
+    Computer& home = computer(machine);
+    const Desks desks{home.state_file->base(), home.view()->header->geometry.state};
+    const auto application = Application::post(desks.header().applications, form, home.now());
+    home.wake_agent();
+    std::optional<Result<>> ruling;
+    rig->run_until([&] { return ruling || (ruling = application->take_ruling()); }, 2 * kSecond);
+    EXPECT_TRUE(ruling.value()) << ruling->error().message();
+    rig->run_for(500 * kMillisecond);
+  }
+  Guest join(const std::string& name, std::size_t machine, WorkerId column = 1) {
+    apply(machine, {.wish = ApplicationForm::Wish::join, .name = FixedText<64>(name)});
+    const WorkerId id = computer(machine).in_force().worker(name)->public_id();
+    EXPECT_EQ(column_of(id), column);
+    Guest guest{name, machine, id, open(machine, column_of(id), Confirm::individual)};
+    rig->run_for(500 * kMillisecond);
+    return guest;
+  }
+  // Returns once its column is free.
+  void retire(Guest& guest) {
+    const Incarnation last = guest.process->endpoint().incarnation();
+    guest.process.reset();
+    apply(guest.machine, {.wish = ApplicationForm::Wish::retire,
+                          .name = FixedText<64>(guest.name),
+                          .incarnation = last});
+    rig->run_for(18 * kSecond);
+  }
+  MessageId submit(const Guest& guest) {
+    const MessageId id =
+        guest.process->endpoint().try_send(0, {}, computer(guest.machine).now()).value();
+    guest.process->ring_if_needed();
+    rig->run_for(500 * kMillisecond);
+    return id;
+  }
+  Result<Message> receive(const Guest& guest) {
+    return guest.process->endpoint().try_receive(computer(guest.machine).now());
+  }
+  void confirm(const MessageId& id) {
+    EXPECT_TRUE(stayer().confirm(id));
+    rig->workers[0]->ring_if_needed();
+  }
+  std::vector<Fate> told(const Guest& guest) {
+    rig->run_for(3 * kSecond);
+    std::vector<Fate> all;
+    for (const Outcome& one : guest.process->endpoint().ledger().outcomes())
+      all.push_back(one.fate);
+    return all;
+  }
+  // One for each of so many owners, of which only the last is left.
+  std::vector<MessageId> jobs_of_owners(std::size_t count) {
+    std::vector<MessageId> jobs;
+    while (jobs.size() < count) {
+      if (last.process) retire(last);
+      last = join("job-" + std::to_string(jobs.size()), (1 + jobs.size()) % 3);
+      jobs.push_back(submit(last));
+    }
+    for (const MessageId& job : jobs) EXPECT_EQ(rig->receive(0).value().id, job);
+    return jobs;
+  }
+  // Each range must have just one message.
+  std::set<MessageId> left_at_a_crash() {
+    restart_reader();
+    std::set<MessageId> left;
+    for (const Outcome& range : stayer().left_unsettled())
+      EXPECT_TRUE(range.first == range.last && left.insert(range.last).second);
+    return left;
+  }
+
+  Guest last;
+};
+
+TEST_F(ReusedChannels, AJobOfARetiredSenderHoldsBackNoOutcomeAndIsListedAsItsOwn) {
+  const std::vector<MessageId> jobs = jobs_of_owners(2);
+  confirm(jobs[1]);
+  EXPECT_EQ(told(last), std::vector{Fate::delivered});
+  EXPECT_EQ(left_at_a_crash(), std::set{jobs[0]});
+}
+
+TEST_F(ReusedChannels, ABacklogAcrossTwoReusesNamesEachSender) {
+  const std::vector<MessageId> jobs = jobs_of_owners(3);
+  confirm(jobs[1]);
+  EXPECT_TRUE(told(last).empty());
+  EXPECT_EQ(left_at_a_crash(), (std::set{jobs[0], jobs[2]}));
+}
+
+TEST_F(ReusedChannels, AManualConfirmCoversOnlyItsOwnSender) {
+  restart_reader(Confirm::manual);
+  const std::vector<MessageId> jobs = jobs_of_owners(2);
+  confirm(jobs[1]);
+  EXPECT_EQ(left_at_a_crash(), std::set{jobs[0]});
+}
+
+TEST_F(ReusedChannels, ASuccessorsConfirmOfAnOldIdDeliversNothing) {
+  const std::vector<MessageId> jobs = jobs_of_owners(2);
+  confirm(jobs[0]);
+  computer(last.machine).pause_agent(true);
+  restart_reader();
+  confirm(jobs[0]);
+  computer(last.machine).pause_agent(false);
+  EXPECT_EQ(told(last), std::vector{Fate::unknown});
+}
+
+TEST_F(ReusedChannels, ASendToTheNextOwnerChangesNoOutcomeOfTheLast) {
+  Guest old = join("old", 1);
+  std::vector<Fate> expected;
+  for (int number = 0; number < 100; ++number) send(0, old.id);
+  rig->run_for(kSecond);
+  while (const Result<Message> message = receive(old)) {
+    Endpoint& reader = old.process->endpoint();
+    const bool fails = message->id.number % 10 == 5;
+    ASSERT_TRUE(fails ? reader.reject(message->id) : reader.confirm(message->id));
+    expected.push_back(fails ? Fate::unknown : Fate::delivered);
+  }
+  old.process->ring_if_needed();
+  rig->run_for(kSecond);
+  retire(old);
+  send(0, join("new", 2).id);
+  EXPECT_EQ(fates(0), expected);
+}
+
+TEST_F(ReusedChannels, AMessageThatWaitsForARetiredWorkerFailsAndHoldsUpNoOther) {
+  Guest old = join("old", 1);
+  old.process->endpoint().stop_receiving();
+  old.process->ring_if_needed();
+  rig->run_for(kSecond);
+  send(0, old.id);
+  retire(old);
+  EXPECT_EQ(fates(0), std::vector{Fate::not_delivered});
+  const Guest next = join("new", 2);
+  send(0, next.id);
+  EXPECT_TRUE(rig->run_until([&] { return receive(next).has_value(); }, kSecond));
+}
+
+TEST_F(ReusedChannels, AnExpiredMessageTeachesTheNextOwnerThoughTheLastWasOwedARow) {
+  Guest old = join("old", 1);
+  old.process->endpoint().stop_receiving();
+  old.process->endpoint().begin_close();
+  old.process->endpoint().finish_close();
+  rig->run_for(kSecond);
+  send(0, old.id, 1, kMillisecond);
+  rig->run_for(kSecond);
+  retire(old);
+  Guest next = join("new", 2);
+  next.process->endpoint().stop_receiving();
+  next.process.reset();
+  rig->run_for(kSecond);
+  send(0, next.id, 1, kMillisecond);
+  rig->run_for(kSecond);
+  next.process = open(2, 1);
+  rig->run_for(3 * kSecond);
+  EXPECT_EQ(next.process->endpoint().knows(0), stayer().knows(0));
+}
+
+TEST_F(ReusedChannels, NewsAboutAWorkerDoesNotNameItsColumnsNextOwner) {
+  Guest subject = join("old", 1);
+  const Guest teller = join("teller", 2, 2);
+  rig->workers[0].reset();
+  rig->workers[0] = std::make_unique<WorkerProcess>(computer(0), 0);
+  rig->workers[0]->news_subjects[0] = bit_of(1);
+  ASSERT_TRUE(rig->run_until([&] { return rig->workers[0]->try_open(); }, kSecond));
+  const auto entries_by_hearsay = [&] {
+    EXPECT_TRUE(
+        subject.process->endpoint().try_send(teller.id, {}, computer(subject.machine).now()));
+    rig->run_for(kSecond);
+    submit(teller);
+    return rig->receive(0).value().news.entries.size();
+  };
+  EXPECT_EQ(entries_by_hearsay(), 1U);
+  retire(subject);
+  subject = join("new", 2);
+  EXPECT_EQ(entries_by_hearsay(), 0U);
+}
+
+TEST_F(ReusedChannels, TheNextOwnerMovesToTheLastOnesMachineAtOnce) {
+  Guest old = join("old", 1);
+  retire(old);
+  const WorkerProcess hanging_on(computer(1), 1);
+  join("new", 2);
+  rig->run_for(2 * kSecond);
+  EXPECT_TRUE(join("new", 1).process->has_endpoint());
+}
+
+}  // namespace
+}  // namespace hearsay::sim::reused_channels_test
