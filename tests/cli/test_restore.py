@@ -1,5 +1,6 @@
 """`restore`. The files in released/ were saved by 0.2.0 and 0.3.0, and must never change."""
 
+import contextlib
 import json
 import os
 import re
@@ -96,8 +97,13 @@ def start_last(shell, last, *first):
 
 
 def image_the_disks(shell):
+    def copy(source, target):
+        with contextlib.suppress(FileNotFoundError):  # A running agent renames its new files.
+            shutil.copy2(source, target)
+
     records = shutil.ignore_patterns("incarnations.*")
-    shutil.copytree(shell.folder / "fleet.state", shell.folder / "image", ignore=records)
+    disks, image = shell.folder / "fleet.state", shell.folder / "image"
+    shutil.copytree(disks, image, ignore=records, copy_function=copy)
 
 
 def go_back_to_the_image(shell):

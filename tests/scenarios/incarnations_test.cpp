@@ -211,6 +211,21 @@ TEST_F(Incarnations, AStateFolderCannotBeOpenedTwice) {
   exchange(open(0), open(1), 10);
 }
 
+// A running agent renames and removes files, so one that is listed may be gone when it is copied.
+void copy_live_folder(const fs::path& source, const fs::path& target) {
+  fs::create_directory(target, source);
+  for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
+    const fs::path copy = target / entry.path().filename();
+    std::error_code error;
+    if (entry.is_directory(error)) {
+      copy_live_folder(entry, copy);
+    } else {
+      fs::copy_file(entry, copy, error);
+    }
+    EXPECT_TRUE(!error || error == std::errc::no_such_file_or_directory) << entry << error;
+  }
+}
+
 // Consul 13037
 TEST_F(Incarnations, ACopyBesideTheOriginalIsRefused) {
   start({.plan = {.machines = 3, .workers = 2}});
@@ -219,7 +234,7 @@ TEST_F(Incarnations, ACopyBesideTheOriginalIsRefused) {
   exchange(original, peer, 10);
 
   const fs::path copied = fleet().folder() / "copied";
-  fs::copy(fleet().fleet().state_dir, copied, fs::copy_options::recursive);
+  copy_live_folder(fleet().fleet().state_dir, copied);
   const fs::path file = file_of_twin(copied);
   std::atomic<int> complaints = 0;
   const auto twin = must(Agent::start({file, "m0", [&](LogLevel level, std::string_view) {
