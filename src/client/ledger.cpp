@@ -347,13 +347,11 @@ std::uint64_t Ledger::next_number(Track track, WorkerId receiver) {
   if (peer >= book.channels.size()) book.channels.resize(peer + std::size_t{1});
   Channel& channel = book.channels[peer];
   if (channel.reuses != reuses_of(receiver)) turn_to(book, receiver);
-  if (channel.is_far_behind) {
-    if (track != Track::ordinary) report_unasked(book);
-    update(book, peer, false);
-  }
+  if (channel.is_far_behind) update(book, peer, false);
   make_room(book, peer);
-  const bool is_refused = channel.unread_failures >= kMaxUnreadFailures || channel.is_far_behind;
-  return is_refused ? 0 : channel.sent + 1;
+  // The agent runs meanwhile, so after taking all in, another look could find it far behind again.
+  if (channel.is_far_behind && (track == Track::ordinary || !report_unasked(book))) return 0;
+  return channel.unread_failures >= kMaxUnreadFailures ? 0 : channel.sent + 1;
 }
 
 void Ledger::note_sent(Track track, WorkerId peer) {
@@ -433,12 +431,14 @@ void Ledger::report_listed() {
 }
 
 // Requests and replies have no outcomes for the program, so it cannot be expected to read any.
-void Ledger::report_unasked(Book& book) {
+// Returns whether there was room for all.
+bool Ledger::report_unasked(Book& book) {
   try {
     if (untaken() < kMostUntaken) report_listed(book);
+    return untaken() < kMostUntaken;
   } catch (const std::bad_alloc&) {
     // The rest stays where it is, and the send is refused.
-    return;
+    return false;
   }
 }
 

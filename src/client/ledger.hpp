@@ -121,7 +121,7 @@ class Ledger {
   void end_growing_range(WorkerId receiver);
   void report(const Outcome& outcome);
   void report_listed(Book& book);
-  void report_unasked(Book& book);
+  bool report_unasked(Book& book);
   bool report_waiting(Book& book, std::optional<WorkerId> only = std::nullopt);
   void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;

@@ -95,6 +95,8 @@ bool Outbox::record_waiting(WorkerId receiver) {
   if (places_[receiver] != 0) channel(receiver).state.runs = state.runs;
   // The ring must show them before the table lets go of them.
   state.settled = *recorded;
+  // That counted these too, and would refuse a worker that has read them all.
+  state.is_far_behind = 0;
   mailbox_.contact(receiver).send.store(state);
   table_.remove_through(receiver, *recorded);
   publish(receiver, state);
