@@ -258,6 +258,8 @@ void SendBuffer::tend(Time now) {
       (!has_spare || bytes_in_use() > reserved() / 2 * kSendBlockBytes)) {
     sent_at_ = now;
   }
+  // Otherwise each try of a sender that is refused would give the spare back, and take it again.
+  if (std::exchange(has_lacked_room_, false)) sent_at_ = now;
   const bool is_idle = has_spare && now - sent_at_ >= kSecond;
   if (is_idle) with_spare_ = 0;
   if (is_idle || extent_ > agents_limit()) reclaim();
@@ -289,6 +291,7 @@ bool SendBuffer::take_spare() {
       if (blocks - shared <= free_.size() || extend(blocks - shared)) return true;
       if (target_ == target) return false;
     }
+    has_lacked_room_ |= spare == Spare::take;
   } while (spare == Spare::take && take_spare());
   return false;
 }

@@ -128,6 +128,7 @@ class SendBuffer {
   Held shared_;                    // The blocks that the next copy would share.
   std::uint64_t submitted_seen_ = 0;
   Time sent_at_ = 0;  // When that count was last seen to have risen, with the buffer in heavy use.
+  bool has_lacked_room_ = false;  // Since the last `tend`. That counts as heavy use too.
   RoomClaims claims_;
 };
 

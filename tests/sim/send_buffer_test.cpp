@@ -14,6 +14,8 @@ class StuckChannels : public testing::TestWithParam<std::uint64_t> {
     Fleet fleet = make_fleet(workers / 8, workers);
     for (MachineEntry& machine : fleet.machines) machine.witness = machine.id == 0;
     fleet.settings = {.max_message_bytes = GetParam()};
+    while (workers > 16'000 && !plan_memory(fleet, 0, nullptr))
+      fleet.settings.agent_memory += 1 << 20;
     if (in_least_memory) {
       fleet.settings.worker_memory = 8 << 20;
       while (!plan_memory(fleet, 0, nullptr)) fleet.settings.worker_memory += 4096;
@@ -66,6 +68,16 @@ TEST_P(StuckChannels, OneLeavesRoomForTheLargestMessageInTheLargestFleet) {
   while (send(1, 200)) ++held;
   EXPECT_GT(held, 40);
   EXPECT_TRUE(send(2, largest.size()));
+}
+
+TEST_P(StuckChannels, LeaveThatRoomForHundredsAtTheLeastBoundOfAHugeFleet) {
+  ASSERT_NO_FATAL_FAILURE(start(32'000));
+  const WorkerId stated = GetParam() == Settings().max_message_bytes ? 300 : 70;
+  for (WorkerId peer = 1; peer <= stated + 1; ++peer) {
+    ASSERT_TRUE(send(peer, 200)) << "with " << peer - 1 << " stuck";
+    while (send(peer, 200)) {
+    }
+  }
 }
 
 TEST_P(StuckChannels, LeaveThatRoomWhenTheFleetGrows) {
@@ -132,6 +144,25 @@ TEST_P(StuckChannels, TakeSpareMemoryInABurstAndGiveItBack) {
     return received >= kCount + later - 1 && file.allocated() == at_rest;
   };
   EXPECT_TRUE(rig.run_until(drained, 5 * kSecond));
+}
+
+TEST_P(StuckChannels, KeepSpareMemoryWhileTheirSenderKeepsTrying) {
+  ASSERT_NO_FATAL_FAILURE(start(16));
+  Computer& computer = site.computers[0];
+  const auto memory_after_a_call = [&] {
+    site.timeline.run_for(10 * kMillisecond);
+    sender->endpoint().show_life(computer.now());
+    return computer.mailbox_files[0]->allocated();
+  };
+  while (send(1, 200)) {
+  }
+  const std::size_t in_burst = memory_after_a_call();
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_FALSE(send(1, 200));
+    ASSERT_GE(memory_after_a_call(), in_burst) << round;
+  }
+  for (int round = 0; round < 110; ++round) memory_after_a_call();
+  EXPECT_LT(memory_after_a_call(), in_burst);
 }
 
 INSTANTIATE_TEST_SUITE_P(LargestMessages, StuckChannels,
