@@ -59,6 +59,11 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
                                {kSender, 9}, {kSender, 6}, {kSender, 7}};
     show(title, [&](Buffer& out) { status.put(out); });
   }
+  show("a status that withholds room", [&](Buffer& out) {
+    ChannelStatus status{kName, kBinding, Reception::retry, {kSender, 9}, {kSender, 9}, {}, 0};
+    status.is_withheld = true;
+    status.put(out);
+  });
   expect_golden("wire.txt", text);
 }
 

@@ -61,6 +61,19 @@ TEST_F(EndingWaits, RejectedRequestsFailBehindAnUnreadUrgentOutcome) {
   }
 }
 
+// A real agent runs beside the asker's call, and can say so just after that has taken them all in.
+TEST_F(EndingWaits, NoRequestIsRefusedOnWordThatFailedOnesArePilingUp) {
+  settled(ask(), false);
+  const Mailbox urgent = rig->workers[kAsker]->mailbox().on(Track::urgent);
+  rig->endpoint(kAsker).ledger().report_listed();
+  SendState state = urgent.contact(kServer).send.load();
+  state.is_far_behind = 1;
+  urgent.contact(kServer).send.store(state);
+  urgent.port->settled.mark(kServer);
+  urgent.port->failures_settled.fetch_add(1);
+  EXPECT_TRUE(rig->send(kAsker, kServer, {}, Endpoint::postage_of_request(kEndOfTime, 0)));
+}
+
 TEST_F(EndingWaits, AJobInHandAtOneServerStopsNoRequestToAnother) {
   const auto ask_worker = [&](WorkerId worker) {
     return rig->send(kAsker, worker, {}, Endpoint::postage_of_request(kEndOfTime, 0));
@@ -316,6 +329,45 @@ TEST_F(EndingWaits, AnUrgentMessageBetweenTwoStopsGoesToTheSuccessor) {
     restart_server();
     EXPECT_EQ(read(kServer, 1, 2 * kSecond), 1U);
   }
+}
+
+TEST_F(EndingWaits, AStopOfTheUrgentTrackAloneTimesLaterMessagesOut) {
+  const MessageId in_hand = ask();
+  server().stop_receiving(Drain::last_on_machine, From::urgent);
+  const MessageId request =
+      rig->send(kAsker, kServer, {}, Endpoint::postage_of_request(kEndOfTime, 0)).value();
+  rig->run_for(kSecond);
+  ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent}));
+  EXPECT_EQ(result_of(request, 10 * kSecond), "empty");
+  answer(settled(in_hand));
+  EXPECT_EQ(result_of(in_hand), "reply");
+  EXPECT_EQ(result_of(request), "unanswered");
+  EXPECT_EQ(fates(kAsker, 1, kSecond), std::vector{Fate::not_delivered});
+
+  // Each has its whole timeout, and a restart of the sender's agent does not put that off.
+  ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent}));
+  ASSERT_EQ(fates(kAsker, 2, 3 * kSecond).size(), 1U);
+  restart_agent(kAsker);
+  ASSERT_EQ(fates(kAsker, 2, 1800 * kMillisecond).size(), 1U);
+  ASSERT_EQ(fates(kAsker, 2, kSecond).size(), 2U);
+
+  ASSERT_TRUE(rig->send(kAsker, kServer, {}, {.track = Track::urgent}));
+  rig->run_for(4 * kSecond);
+  restart_server();
+  EXPECT_EQ(read(kServer, 2, 2 * kSecond), 1U);
+  rig->workers[kServer]->finish_work();
+  EXPECT_EQ(fates(kAsker, 3, kSecond).back(), Fate::delivered);
+}
+
+// A batch reader answers a request while its batch is uncommitted.
+TEST_F(EndingWaits, AManualConfirmOfARequestCoversNoOrdinaryMessage) {
+  rig->workers[kServer].reset();
+  rig->workers[kServer] = open(kServer, kServer, Confirm::manual);
+  send(kAsker, kServer);
+  ASSERT_EQ(read(kServer, 1, kSecond), 1U);
+  answer(settled(ask()));
+  rig->workers[kServer].reset();
+  EXPECT_EQ(fates(kAsker, 1, 2 * kSecond), std::vector{Fate::unknown});
 }
 
 TEST_F(EndingWaits, AFailedStartDoesNotShortenTheGraceOfAnEmptyQueue) {

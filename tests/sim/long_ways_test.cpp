@@ -72,6 +72,18 @@ TEST_P(LongWay, FailsNoMessageInAShortRestartOfAnAgent) {
   expect_delivery(1, 10 * round_trip());
 }
 
+TEST_P(LongWay, FailsNoMessageInAShortCutThatEndsWithARestartOfItsSendersAgent) {
+  between_pairs([&](Computer& near, Computer& far) { rig->cut(near, far); });
+  send(kNear, kFar);
+  rig->run_for(4500 * kMillisecond);
+  between_pairs([&](Computer& near, Computer& far) { rig->mend(near, far); });
+  computer(kNear).kill_agent();
+  ASSERT_TRUE(computer(kNear).start_agent());
+  EXPECT_EQ(read(kFar, 1, 10 * round_trip()), 1U);
+  read(kFar, 1, kMillisecond);
+  EXPECT_EQ(fates(kNear, 1, 2 * round_trip()), std::vector{Fate::delivered});
+}
+
 INSTANTIATE_TEST_SUITE_P(OfSeconds, LongWay, testing::Values(1100, 1400, 2000));
 
 }  // namespace

@@ -133,6 +133,7 @@ struct ChannelStatus {
   static constexpr unsigned kHasDropped = 16;
   static constexpr unsigned kGathers = 32;
   static constexpr unsigned kOutgrown = 64;
+  static constexpr unsigned kWithheld = 128;
 
   ChannelName name;
   Binding binding = 0;
@@ -148,13 +149,15 @@ struct ChannelStatus {
   // Its machine has no room for some of the fleet's worker ids, and drops runs that tell of those.
   bool is_outgrown = false;
   Readership readers = {};
+  // Its reader has stopped this track, so only a successor can have room.
+  bool is_withheld = false;
 
   void put(Buffer& out) const {
     name.put(out);
     out.fixed(binding);
-    out.byte(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U) |
-             (dropped != Mark{} ? kHasDropped : 0U) | (gather_ms != 0 ? kGathers : 0U) |
-             (is_outgrown ? kOutgrown : 0U));
+    out.varint(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U) |
+               (dropped != Mark{} ? kHasDropped : 0U) | (gather_ms != 0 ? kGathers : 0U) |
+               (is_outgrown ? kOutgrown : 0U) | (is_withheld ? kWithheld : 0U));
     if (room) out.varint(*room);
     if (gather_ms != 0) out.varint(gather_ms);
     put_mark(out, accepted, {binding, 0});
@@ -167,7 +170,8 @@ struct ChannelStatus {
     ChannelStatus status;
     status.name = ChannelName::take(in);
     status.binding = in.fixed<Binding>();
-    const auto bits = in.below<unsigned>(2 * kOutgrown);
+    const auto bits = in.below<unsigned>(2 * kWithheld);
+    status.is_withheld = (bits & kWithheld) != 0;
     status.is_outgrown = (bits & kOutgrown) != 0;
     status.reception = static_cast<Reception>(bits % kHasDropped >> 1);
     if (status.reception > Reception::forgotten) in.fail();

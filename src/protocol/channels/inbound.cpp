@@ -51,6 +51,7 @@ ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding bindi
   const Accepted accepted = contact.accepted.load();
   if (accepted.binding > binding) return status;
   status.reception = receiver->reception(binding);
+  status.is_withheld = status.reception == Reception::open && receiver->has_urgent_stop();
   // From an earlier binding, this tells a sender only whether a successor has overtaken it.
   status.accepted = accepted.mark;
   if (accepted.binding < binding) {

@@ -110,7 +110,7 @@ class Outbound final : Requester {
   [[nodiscard]] Time watched_since(const Channel& channel, MachineId machine) const;
   [[nodiscard]] bool is_stranded(const Channel& channel, WorkerId receiver) const;
   bool give_up_stranded(Port& sender, WorkerId receiver);
-  bool expire(Port& sender, WorkerId receiver, Time since, bool unreachable);
+  bool expire(Port& sender, WorkerId receiver, Time since, bool gives_up_bound);
 
   Context& context_;
   const Residents& residents_;

@@ -60,15 +60,16 @@ Time Outbound::waited_since(Time span) const {
 
 // A new agent has heard nobody, which counts only from where the last one had lost them too.
 Time Outbound::watched_since(const Channel& channel, MachineId machine) const {
-  if (channel.stuck_since == 0) return context_.started_at;
   const ViewHeader& view = *context_.view.header;
   const Time dial = time_to_dial(view.least_transits[machine].load() * kTransitUnit);
-  // It has had to dial afresh, however far the last one had got.
+  // It has had to dial afresh, however far the last one had got. That can outlast the timeout.
   const Time for_own_dial =
       context_.started_at + kCatchUp + dial - context_.fleet.settings.delivery_timeout.count();
-  return std::min(context_.started_at,
-                  std::max({channel.stuck_since, view.beats[machine].load() + kRanUnheard + dial,
-                            for_own_dial}));
+  const Time lost_at =
+      channel.stuck_since == 0
+          ? context_.started_at
+          : std::max(channel.stuck_since, view.beats[machine].load() + kRanUnheard + dial);
+  return std::max(std::min(context_.started_at, lost_at), for_own_dial);
 }
 
 // Whether its messages have left for a machine that has long been unheard, and the receiver now
@@ -104,11 +105,11 @@ bool Outbound::give_up_stranded(Port& sender, WorkerId receiver) {
 
 // Outcomes are given in order, so what waits behind accepted messages waits for theirs. Returns
 // false if the record of outcomes is full.
-bool Outbound::expire(Port& sender, WorkerId receiver, Time since, bool unreachable) {
+bool Outbound::expire(Port& sender, WorkerId receiver, Time since, bool gives_up_bound) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   const Time cutoff = timed_out_before();
-  if (since > cutoff || (channel.bound() && !unreachable)) return true;
+  if (since > cutoff || (channel.bound() && !gives_up_bound)) return true;
 
   const SendState before = channel.state;
   bool recorded = outbox.settle(receiver, before.accepted, Fate::unknown);
@@ -134,7 +135,8 @@ void Outbound::review(Port& sender, WorkerId receiver) {
   const MachineId machine = machine_of(channel, receiver);
   std::optional<Obstacle> found = obstacle(sender, channel, receiver);
   const bool full = awaits_room(sender, channel);
-  if (!found && full) found = Obstacle::receiver_full;
+  if (!found && full)
+    found = channel.withheld ? Obstacle::receiver_stopping : Obstacle::receiver_full;
   // A machine can be heard and still not answer, if the way there is broken.
   const Time unanswered = sessions_.unanswered_since(machine);
   const Time heard = roster_.is_reachable(machine) ? now : roster_.heard_at(machine);
@@ -158,10 +160,14 @@ void Outbound::review(Port& sender, WorkerId receiver) {
     // A message sent to a receiver that had long been gone waits its full time all the same.
     const Time since =
         !unreachable ? channel.stuck_since
-        : mute       ? unanswered + kLastDial
+        : mute       ? unanswered + last_dial
                      : std::max({roster_.heard_at(machine) + kRanUnheard + last_dial,
                                  watched_since(channel, machine), sessions_.excused_at(machine)});
-    if (!expire(sender, receiver, since, unreachable || shut_out)) channel.record_full = true;
+    // Such a stop is not final, so what it has refused may yet reach a successor, and is `unknown`.
+    const bool is_held_off = found == Obstacle::receiver_stopping && channel.withheld &&
+                             channel.state.settled == channel.state.accepted;
+    if (!expire(sender, receiver, since, unreachable || shut_out || is_held_off))
+      channel.record_full = true;
   }
   if (channel.record_full && !found) {
     channel.obstacle = Obstacle::outcomes_unread;

@@ -103,7 +103,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   Channel& channel = this->channel(receiver);
   HEARSAY_ASSERT(places_[receiver] != 0 && !channel.open());
   channel.record_full = channel.granted = channel.refused = channel.outgrown = false;
-  channel.gives_way = channel.on_trial = false;
+  channel.gives_way = channel.on_trial = channel.withheld = false;
   channel.stuck_since = 0;
   if (channel.is_noted_stuck) note_stuck(receiver);
   is_in_use_[receiver] = is_held_[receiver] = false;

@@ -62,6 +62,7 @@ struct alignas(kCacheLine) Channel {
   bool outgrown : 1 = false;        // As the last status said of the receiver's machine.
   bool on_trial : 1 = false;        // It was stuck, and a new binding has yet to answer.
   bool is_noted_stuck : 1 = false;  // In its contact.
+  bool withheld : 1 = false;        // As the last status said of its room.
   std::uint16_t gather_ms = 0;      // As the last status asked, while anything is unsettled.
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }
