@@ -1,10 +1,10 @@
 # On hundreds of real machines, overload and churn left receivers behind, failed messages and made rows old
 
 - Rank: 2
-- State: open
+- State: given up
 - Found by: the project's own runs on real machines
 - Promises: messages wait under overload and do not fail; the age of rows
-- Test: `Overload.OneAgentThatFallsEverFurtherBehindFailsNothing` in tests/sim/overload_test.cpp, expected to fail
+- Test: `Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing` in tests/sim/overload_test.cpp, expected to fail
 - Cost: none
 
 ## How it showed
@@ -28,16 +28,8 @@ These were seen on real machines with 0.3.0 or earlier, and have not been run th
 - On 500 machines, one healthy receiver fell 9 to 12 s behind with no fault, and a few fetches failed while a third of the machines had no power.
 - A scattered one-way cut slowed healthy pairs for over 9 s.
 
-## One cause, in the simulator
+## What was mended, and what was not
 
-A turn takes all the work that came during the last. So the turns of an agent that cannot keep up grow until buffers and windows are full, and it sends nothing during one. Once it has been silent for `delivery_timeout`, its peers fail their messages as for a paused machine. It is not shown that the real machines failed so.
+One cause that the simulator shows is [fixed](long-turns-fail-messages.md): turns that grew until an agent seemed paused. It is not shown that the real machines failed so, and none of those runs could be repeated.
 
-We tried limiting a turn's departures to what had fitted in half a second. These are single runs of 30 s on 26 machines, with 100 messages a second from each worker.
-
-| Slow agents | Failed | With the limit | Longest turn, s | With the limit |
-|---|---|---|---|---|
-| One, with a tenth of a core and messages 100 times as dear | 7,151 | 0 | 7.0 | 3.0 |
-| Three such, stalled half of the time, amid restarts | 23,663 | 5,181 | 13.0 | 15.0 |
-| One, with 0.2% of a core | 4,372 | 4,623 | 5.0 | 5.5 |
-
-It was not kept, since it mends one case of three. Arrivals need a limit for each turn too. With all 26 agents slow, or with turns of under 2 s, nothing failed.
+That limit begins only after a long turn. An agent that is at once given 18 times what it can do, or more, spends longer than `delivery_timeout` on its first, and messages still fail: 4,155 in 30 s. Starting the limit after 0.3 s and 8 messages changed nothing there. It would take a limit on every turn of every agent, or signs of life that are sent during one. Neither was built.

@@ -167,6 +167,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     prefetch_line(&resident->mailbox.port->drops.any);
     prefetch_to_write(&resident->mailbox.port->heard, 1);
   }
+  sessions.begin_turn();
   outbound.apply_statuses();
   outbound.begin_polls();
   state.poll();

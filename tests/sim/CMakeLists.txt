@@ -59,7 +59,7 @@ set(longest "SplitFleets.*:TroubledFleet.*:Incident.*:UnlearntGaps.*:MostLost.*"
 gtest_discover_tests(sim_test TEST_FILTER ${longest} PROPERTIES COST 100)
 # See journal/bugs/recovery-outlived-by-first-set.md and journal/bugs/overload-at-scale.md.
 set(open_bugs
-  LostJoin.EndsTheMakingOfItsFirstSet:Overload.OneAgentThatFallsEverFurtherBehindFailsNothing)
+  LostJoin.EndsTheMakingOfItsFirstSet:Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing)
 gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
 gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/residents/room_grants.hpp"
+#include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
 namespace hearsay::sim::overload_test {
@@ -96,6 +97,34 @@ TEST_F(Overload, OneAgentThatFallsEverFurtherBehindFailsNothing) {
   rig->computers[25].processor.message_weight = 300;
   const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
   EXPECT_EQ(load->run({flow}, 20 * kSecond, 10 * kMillisecond).failed, 0);
+}
+
+// No limit is in force before a turn has been long, and this one's first outlasts the timeout.
+TEST_F(Overload, AnAgentThatIsSwampedAllAtOnceFailsNothing) {
+  start(26, 104, small_settings());
+  rig->computers[25].processor.thousandths = 10;
+  rig->computers[25].processor.message_weight = 300;
+  const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
+  EXPECT_EQ(load->run({flow}, 8 * kSecond, 10 * kMillisecond).failed, 0);
+}
+
+TEST_F(Overload, APauseJustAfterABusyTurnLimitsNoTurnsForLong) {
+  constexpr std::int64_t kRate = 20'000;
+  start(4, 4, {});
+  const Load::Flow flow{{0, 4}, {0, 4}, 200, kRate};
+  load->run({flow}, kSecond / 2, 10 * kMillisecond);
+  Computer& busy = rig->computers[0];
+  std::uint64_t sent = busy.agent()->metrics().messages_sent;
+  busy.on_step = [&] {
+    const std::uint64_t before = std::exchange(sent, busy.agent()->metrics().messages_sent);
+    if (sent - before > 64) busy.pause_agent(true);
+  };
+  load->run({flow}, 2 * kSecond, 10 * kMillisecond);
+  ASSERT_TRUE(busy.station.paused);
+  busy.on_step = [] {};
+  busy.pause_agent(false);
+  EXPECT_EQ(load->run({flow}, 1500 * kMillisecond, 10 * kMillisecond).failed, 0);
+  EXPECT_LT(load->run({flow}, kSecond / 2, 10 * kMillisecond).wait_at(99), 50 * kMillisecond);
 }
 
 TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {

@@ -262,6 +262,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
     hold(*sender, name.receiver);
     return false;
   }
+  if (!sessions_.may_send()) return true;
   const LifeRecord& life = roster_.life(name.receiver);
   if (life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
@@ -394,7 +395,7 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
     channel.stuck_since = 0;
   }
   channel.outgrown = status.is_outgrown;
-  channel.note_answer(status.reception != Reception::stopping);
+  channel.note_answer(status.reception != Reception::stopping && !status.is_withheld);
   outbox.note_readers(receiver, status.readers);
 
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
@@ -431,7 +432,16 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
   outbox.commit(receiver);
 
   if (status.reception != Reception::open) channel.rewind();
-  if (!channel.refused && channel.obstacle == Obstacle::receiver_stopping) channel.stuck_since = 0;
+  const bool was_withheld = channel.withheld;
+  channel.withheld = status.is_withheld;
+  if (!channel.refused && !channel.withheld && channel.obstacle == Obstacle::receiver_stopping) {
+    // What was withheld has been refused since then, and now waits for room like any other.
+    if (was_withheld) {
+      channel.obstacle = Obstacle::receiver_full;
+    } else {
+      channel.stuck_since = 0;
+    }
+  }
   channel.granted = status.room.has_value();
   channel.room = status.room.value_or(0);
   channel.gather_ms = status.gather_ms;

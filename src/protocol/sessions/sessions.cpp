@@ -256,6 +256,13 @@ void Sessions::serve_peer(MachineId machine) {
   session.rest_bulk();
 }
 
+void Sessions::begin_turn() {
+  const Metrics& metrics = context_.metrics;
+  turn_limit_.begin_turn({departures(), metrics.messages_accepted + metrics.messages_repeated},
+                         most_received_, context_.now);
+  reassembly_.limit_lanes(turn_limit_.bytes_from_each());
+}
+
 void Sessions::serve() {
   if (context_.now < next_due_) return;
   next_due_ = kEndOfTime;
@@ -293,11 +300,17 @@ void Sessions::serve_grants() {
 }
 
 // Returns false if the session had to start again.
-bool Sessions::receive(Session& session, std::size_t lane_index, const Piece& piece) {
+bool Sessions::receive(Session& session, std::size_t lane_index, const Piece& whole) {
   Lane& lane = session.lane(lane_index);
-  lane.in.note_arrival(piece, context_.now, timing_);
+  lane.in.note_arrival(whole, context_.now, timing_);
   const auto turn = static_cast<std::uint32_t>(turns_);
   if (std::exchange(session.received_in, turn) != turn) session.received = 0;
+  // Its sender may have yet to hear of the limit, and sends the rest again.
+  const std::size_t limit = turn_limit_.bytes_from_each();
+  const std::size_t room =
+      std::max(limit - std::min<std::size_t>(limit, session.received), lane.in.granted());
+  Piece piece = whole;
+  piece.data = whole.data.first(std::min(whole.data.size(), room));
   session.received += static_cast<std::uint32_t>(piece.data.size());
   most_received_ = std::max<std::size_t>(most_received_, session.received);
   const std::size_t spare = reassembly_.spare(lane_index);

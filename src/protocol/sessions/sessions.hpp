@@ -9,6 +9,7 @@
 #include "protocol/sessions/reassembly.hpp"
 #include "protocol/sessions/resumption_pace.hpp"
 #include "protocol/sessions/stream_memory.hpp"
+#include "protocol/sessions/turn_limit.hpp"
 
 namespace hearsay {
 
@@ -53,6 +54,10 @@ class Sessions {
   void expect_early_fill(MachineId machine) const {
     if (Session* session = session_with(machine)) session->small().expect_sending();
   }
+  // Call once a turn, after its arrivals and before any message leaves.
+  void begin_turn();
+  // Whether this turn has time for more messages.
+  [[nodiscard]] bool may_send() const { return turn_limit_.may_send(departures()); }
   void serve();
   [[nodiscard]] Time next_due() const { return next_due_; }
 
@@ -117,6 +122,9 @@ class Sessions {
   [[nodiscard]] Session* session_with(MachineId machine) const {
     return machine < peers_.size() ? peers_[machine].session.get() : nullptr;
   }
+  [[nodiscard]] std::uint64_t departures() const {
+    return context_.metrics.messages_sent + context_.metrics.messages_resent;
+  }
   Session& open(MachineId machine);
   void reset(MachineId machine, std::uint64_t generation);
   void set_timer(Session& session, Time earliest = 0);
@@ -143,6 +151,7 @@ class Sessions {
   Reassembly reassembly_;
   PeerModes modes_{context_.tuning.transport};
   ResumptionPace pace_;
+  TurnLimit turn_limit_;
   Time last_agents_beat_ = context_.view.header->pulse.live().beat;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
