@@ -17,4 +17,4 @@ A drain with 50,000 rejections for a dead machine took 7.1 s, and ten messages t
 
 ## Fix
 
-A stopping queue waits only 2 s. So does any queue for a machine that has been unheard for longer than the timeout.
+A stopping queue waits only 2 s. So does any queue for a machine that has been unheard for longer than the timeout. Without either rule, the test fails.

@@ -1,7 +1,7 @@
 # A `manual` confirm leaves out the sender's earlier messages on the other track
 
 - Rank: 3
-- State: open
+- State: given up
 - Found by: an independent tester (a model), whose part was messages
 - Promises: M17
 - Test: tests/bugs/manual-confirm-skips-other-track.sh, expected to fail
@@ -21,7 +21,9 @@
 
 ## Fix
 
-None was built, since each that we see can give a false `delivered`. The documents now say what the code does, and the script stays.
+We built the plain one: a `manual` confirm also covers all that has been received from that sender on the other track. A batch reader that answered a request, confirmed it and crashed then had its uncommitted message reported as `delivered`. So it was undone, and `EndingWaits.AManualConfirmOfARequestCoversNoOrdinaryMessage` guards against it.
+
+The same calls come from a program that has finished with the other track's messages and from one that has not, so any rule that covers them can give a false `delivered`. The documents say what the code does, and the script stays.
 
 | Option | What goes wrong |
 |---|---|

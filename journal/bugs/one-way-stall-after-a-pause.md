@@ -1,10 +1,10 @@
 # One way between two machines stalls for 10 s after a paused agent goes on
 
 - Rank: 2
-- State: open
+- State: given up
 - Found by: an independent tester (a model), chaos
 - Promises: O1, O5
-- Test: none
+- Test: none, since it could not be staged
 - Cost: none
 
 ## How it showed
@@ -29,4 +29,8 @@ That guess is wrong as it stands: `Delay::note` limits a sample to twice the usu
 
 ## Attempts
 
-We staged those faults on 36 simulated machines, with random sides, and with all agents starved in about half of the runs. In 40 seeds, every message had its outcome within 1.5 s of the last fault or its send. So nothing was changed.
+We staged those faults on 36 simulated machines, with random sides, and with all agents starved in about half of the runs. In 40 seeds, every message had its outcome within 1.5 s of the last fault or its send.
+
+Forty more seeds added messages of up to 60 KB, links to machine 21 at 50 KB a second, and agents with 2 to 10% of a core. The latest message came 0.76 s after the heal. But lanes' timeouts did reach 4.6 s, so the shared delay can make long ones under these faults. A lane whose window is full sends nothing that would draw an acknowledgement sooner.
+
+So we built a fix for that guess: five times a second, a timeout is brought forward to what a fresh one would be, if that saves 0.5 s. To try it, we raised a machine's round trips to between 1 and 2.5 s, healed its links, and lost a message of 300 KB. Over 36 such runs the worst wait fell from 3.65 s to 2.58 s, and none came near 10 s without it. It was not kept: it does not explain this stall, and it adds probes where a fleet is short of CPU.

@@ -19,7 +19,7 @@ With a round trip of 1 s, a cut of 4.5 s and a restart at the heal, ten messages
 
 The view has each machine's transit from the last agent. Those trips now count, and a new agent always has time for a dial of its own.
 
-Writing the test showed two more holes. That time was capped at `delivery_timeout`, which four long round trips exceed. And a machine that is heard just before its route is known counted as one that does not answer, for which no round trips were allowed. Both now get the whole time to dial.
+Writing the test showed two more holes. That time was capped at `delivery_timeout`, which four long round trips exceed. And a machine that is heard just before its route is known counted as one that does not answer, for which no round trips were allowed. Both now get the whole time to dial. The test fails without the first. The second showed in one seed of 16 of a staging with three machines, and has no test.
 
 ## A staging that went wrong
 

@@ -17,4 +17,4 @@ A machine with two senders died. The reader rejected 50,000 messages of one, and
 
 ## Fix
 
-That condition is deleted. Queued messages can expire wherever their sender is.
+That condition is deleted. Queued messages can expire wherever their sender is. With it put back, the test fails.
