@@ -1,10 +1,10 @@
 # For up to 15 ms after an agent restarts, `owners` gives draining workers their keys back
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), of the clients
 - Promises: G5, O8
-- Test: tests/bugs/agent-restart-gives-leaver-its-keys.sh
+- Test: `Amendments.KeepADrainingWorkerFromOwningKeysAfterARestart`
 - Cost: none
 
 ## How it showed
@@ -13,8 +13,10 @@ It showed in 15 of 15 restarts. The example's ingest then sent to a stopped aggr
 
 ## Cause
 
-By reading: a restarted agent takes its first fleet from the published names, and `NameTable::fleet` has no drainers.
+A restarted agent takes its first fleet from the published names, and `NameTable::fleet` has no drainers.
 
 ## Fix
 
-None yet. Keep the flag in that copy, or leave the table alone until the record is taken up.
+The copy keeps the flag, so it gives the same table and digest again. The table does not say which incarnation left, and the fleet in force never needs that. The commands that compare it with a file clear it.
+
+The simulator missed this because its host keeps the whole fleet where the real one keeps a table.

@@ -48,6 +48,13 @@ void drop_removed_machines(Fleet& fleet, const std::function<bool(const MachineE
   });
 }
 
+// No file says who is draining.
+Fleet members_in_force(const LocalAgent& agent) {
+  Fleet fleet = agent.names->fleet();
+  for (WorkerEntry& worker : fleet.workers) worker.drainer = 0;
+  return fleet;
+}
+
 Fleet without_departed(Fleet fleet) {
   std::erase_if(fleet.workers, [](const WorkerEntry& one) { return one.joined && one.retired; });
   drop_removed_machines(fleet, &MachineEntry::removed);
@@ -94,7 +101,7 @@ Exit print_with_running_fleet(const std::string& text, const ViewOptions& option
   const Finder finder = Finder::by({file.id, file.run_dir, file.access}, options.fleet);
   Names names(finder, must(finder.agent(options.machine)));
   const std::string doubt = doubt_about(names);
-  const Fleet fleet = without_departed(file.with_entries_of(names.agent().names->fleet()));
+  const Fleet fleet = without_departed(file.with_entries_of(members_in_force(names.agent())));
   fmt::print("{}",
              patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet)));
   if (doubt.empty()) return Exit::ok;
@@ -225,7 +232,7 @@ std::optional<RunningFleet> running_fleet(const std::string& file) {
   auto agent = Finder::at(file).and_then([](const Finder& found) { return found.agent(""); });
   if (!agent) return std::nullopt;
   const ViewHeader& view = *agent->view.view().header;
-  RunningFleet running{agent->names->fleet(), view.record.load().entry != 0,
+  RunningFleet running{members_in_force(*agent), view.record.load().entry != 0,
                        view.file_judged_at.load() >= os::FileVersion::of(file).changed_at};
   for (MachineEntry& machine : running.fleet.machines) {
     const bool is_marked = std::exchange(machine.marked, false);

@@ -206,7 +206,8 @@ Fleet NameTable::fleet() const {
                              .retired = entry.retired(),
                              .optional = entry.has(Entry::kOptional),
                              .edits = entry.edits,
-                             .group = GroupName(group_of(entry))});
+                             .group = GroupName(group_of(entry)),
+                             .drainer = entry.has(Entry::kDraining) ? kSomeDrainer : 0});
   }
   return fleet;
 }

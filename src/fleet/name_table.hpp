@@ -56,6 +56,8 @@ class NameTable {
   };
   static_assert(sizeof(Header) == 32 && sizeof(Entry) == 32);
 
+  static constexpr Incarnation kSomeDrainer = UINT64_MAX;
+
   // The part that goes at that offset. At 0 it must have the whole fleet.
   static std::string format(std::uint64_t fleet_id, std::uint64_t digest, const FleetNews& fleet,
                             std::size_t offset = 0);
@@ -76,7 +78,8 @@ class NameTable {
   [[nodiscard]] const Entry* worker(WorkerId id) const;
   [[nodiscard]] const Entry* worker(std::string_view name) const;
 
-  // A copy of all of it. It has no paths, settings, `access` or drainers.
+  // A copy of all of it, which gives the same table and digest again. It has no paths, settings or
+  // `access`, and each drainer is `kSomeDrainer`.
   [[nodiscard]] Fleet fleet() const;
 
  private:

@@ -115,6 +115,20 @@ TEST_F(Amendments, CountOnlyOnceTheyAreWhole) {
   }
 }
 
+// A restarted agent publishes what it has read, before it follows the record again.
+TEST_F(Amendments, KeepADrainingWorkerFromOwningKeysAfterARestart) {
+  publish({.workers = {{.id = 700, .name = "leaver", .group = GroupName("g"), .drainer = 5}}});
+  agent::NameFiles next(folder);
+  const Fleet taken_over = next.read(digest_of(fleet)).value_or(Fleet());
+  ASSERT_EQ(digest_of(taken_over), digest_of(fleet));
+  test::must(next.publish(taken_over, digest_of(fleet), FleetNews(taken_over), digest_of(fleet)));
+  const std::string table_bytes = bytes();
+  const NameTable table =
+      NameTable::over(as_bytes(table_bytes), digest_of(fleet)).value_or(NameTable());
+  ASSERT_NE(table.worker("leaver"), nullptr);
+  EXPECT_TRUE(table.worker("leaver")->has(NameTable::Entry::kDraining));
+}
+
 // Its run folder may be full.
 TEST_F(Amendments, AreNotWrittenAgainByTheNextAgent) {
   publish(draw(2));
