@@ -1,11 +1,11 @@
 # `restore` hands other machines' workers to one that has left, which then cannot start again
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), of the fixes of the operator's tools
 - Promises: a machine that has left joins again
-- Test: tests/bugs/restore-piles-workers-on-leaver.sh
-- Cost: none
+- Test: `test_a_machine_that_joins_again_inherits_no_restored_worker_of_another`
+- Cost: `hearsay fleet show` may list a removed machine, `restored_workers`, until its workers have opened elsewhere
 
 ## How it showed
 
@@ -17,4 +17,10 @@ It came with [the fix for restoring orphans](restore-has-no-room-for-orphans.md)
 
 ## Fix
 
-None yet. A machine that joins again should not inherit workers that were only parked on it.
+A worker goes back only to its own machine, or where no machine will come again: to a fleet file's that is written off, or to `restored_workers`. That entry is added as removed, which is the state of any machine that joined and left, so no format changes and its id is reused once it is empty.
+It is made only in a fleet that some machine has joined. Elsewhere a file may want its id. It also ends a limit: such a fleet now restores any number of workers, even if no machine has left.
+
+| Option that lost | Why |
+|---|---|
+| Hand back only to the worker's own machine | The rest fill the first host, which was [the earlier bug](restore-has-no-room-for-orphans.md) |
+| Mark parked workers, and let no machine inherit those | A fleet file has no such mark, so the next founding would lose it |

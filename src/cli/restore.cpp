@@ -77,12 +77,38 @@ std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState&
       Exit::timed_out, true};
 }
 
-std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId> workers,
-                                     const Options& options) {
-  const auto stream = must(queries.snapshot(kNever, {.workers = workers, .with_bytes = false}));
+Result<std::vector<State>> describe_versions(Queries& queries, std::span<const WorkerId> workers,
+                                             const Options& options) {
+  const auto stream = queries.snapshot(kNever, {.workers = workers, .with_bytes = false});
+  if (!stream) return fail(stream.error());
   std::vector<State> versions;
-  while (std::optional<State> state = must(stream->next(deadline_after(options.timeout))))
-    versions.push_back(std::move(*state));
+  while (true) {
+    Result<std::optional<State>> state = (*stream)->next(deadline_after(options.timeout));
+    if (!state) return fail(state.error());
+    if (!*state) return versions;
+    versions.push_back(std::move(**state));
+  }
+}
+
+// One worker that has retired fails a whole snapshot, which does not say which. Each such gets its
+// result here.
+std::vector<State> describe_survivors(Queries& queries, std::span<const WorkerId> workers,
+                                      const Options& options,
+                                      std::map<WorkerId, Restoration>& results) {
+  std::vector<State> versions;
+  for (std::vector parts{workers}; !parts.empty();) {
+    const std::span<const WorkerId> part = parts.back();
+    parts.pop_back();
+    Result<std::vector<State>> found = describe_versions(queries, part, options);
+    if (found || found.error().code != Errc::unknown_worker) {
+      std::ranges::move(must(std::move(found)), std::back_inserter(versions));
+    } else if (part.size() > 1) {
+      parts.insert(parts.end(), {part.first(part.size() / 2), part.subspan(part.size() / 2)});
+    } else {
+      results[part.front()] = {
+          "failed", {}, "it has retired or was removed since this began", Exit::no_view};
+    }
+  }
   return versions;
 }
 
@@ -122,7 +148,8 @@ std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
   for (const auto& [id, state] : saved) unsettled.push_back(id);
   std::map<WorkerId, Restoration> results;
   while (!unsettled.empty()) {
-    for (const State& now : describe_versions(*observer, std::exchange(unsettled, {}), options)) {
+    for (const State& now :
+         describe_survivors(*observer, std::exchange(unsettled, {}), options, results)) {
       const auto left = reason_to_leave(names.fleet(), saved.at(now.worker), now, options);
       if (left && left->code != Exit::ok && !host.has(names.fleet().worker(now.worker)->machine))
         continue;
@@ -192,7 +219,8 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
     const auto worker = open_worker({.fleet = options.fleet, .name = name, .join = joins},
                                     Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
-      const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
+      const State current =
+          must(describe_versions(*worker, std::array{worker->id()}, options)).at(0);
       if (entry == nullptr || worker->id() != entry->id) saved.stamp = {};
       if (saved.stamp.incarnation >= worker->incarnation()) {
         if (saved.names_worker)

@@ -207,6 +207,19 @@ def power_off(shell, name, loses_disk=False):
         shutil.rmtree(shell.folder / "fleet.state" / name)
 
 
+def back_up_and_lose_every_disk(shell, file=None):
+    """Writes `saved`, and founds the fleet again from that file, or from what it shows now."""
+    shell.until("snapshot --json -m m0")
+    (shell.folder / "saved").write_bytes(shell.last.stdout)
+    file = file or shell.run("fleet show -m m0")
+    founders = list(shell.agents)
+    for name in founders:
+        power_off(shell, name, loses_disk=True)
+    (shell.folder / "fleet.toml").write_text(file)
+    shell.start_agents(*founders)
+    shell.wait_until_all_heard()
+
+
 def test_an_empty_disk_listens_to_machines_that_its_file_lacks(shell):
     found(shell, "--machines 5 --workers 1")
     join(shell, *"abc")
@@ -361,13 +374,7 @@ def test_the_state_of_a_worker_whose_machine_has_left_is_restored(shell):
     shell.run("fleet move worker w0 --to a")
     shell.until("publish --as w0 precious")
     leave(shell, "a")
-    (shell.folder / "saved").write_text(shell.run("snapshot --json -m m0"))
-    shown = shell.run("fleet show -m m0")
-    for name in ("m0", "m1", "m2"):
-        power_off(shell, name, loses_disk=True)
-    (shell.folder / "fleet.toml").write_text(shown)
-    shell.start_agents("m0", "m1", "m2")
-    shell.wait_until_all_heard()
+    back_up_and_lose_every_disk(shell)
     shell.run("restore saved")
     assert shell.run("fetch w0 -m m1") == "precious"
 

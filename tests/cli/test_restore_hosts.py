@@ -8,8 +8,9 @@ import shutil
 import time
 from pathlib import Path
 
+import tomllib
 from conftest import Background, Shell, eventually
-from test_joining import found, join, leave, power_off
+from test_joining import back_up_and_lose_every_disk, found, join, leave
 from test_stale_names import work
 
 BACKUP = Path(__file__).parent / "released/0.3.0/snapshot.jsonl"
@@ -145,16 +146,50 @@ def test_workers_whose_machines_have_left_take_no_room_where_they_are_restored(
         join(shell, machine)
         work(shell, machine, ",".join(workers), f"save=on-{machine}")
         leave(shell, machine)
-    (shell.folder / "saved").write_text(shell.until("snapshot --json -m m0"))
-    shown = shell.run("fleet show -m m0")
-    for machine in ("m0", "m1", "m2"):
-        power_off(shell, machine, loses_disk=True)
-    (shell.folder / "fleet.toml").write_text(shown)
-    shell.start_agents("m0", "m1", "m2")
-    shell.wait_until_all_heard()
+    back_up_and_lose_every_disk(shell)
     for result in ("restored", "kept"):
         assert shell.run("restore saved --timeout 50s").count(f" {result} ") == 12
     for machine, workers in names.items():
         assert {shell.run(f"fetch {worker} -m m1") for worker in workers} == {f"on-{machine}"}
     work(shell, "m0", "fresh,a0", "save=later")
     work(shell, "m1", "b0", "save=later")
+
+
+def test_a_machine_that_joins_again_inherits_no_restored_worker_of_another(shell: Shell) -> None:
+    found(shell, "--machines 3 --workers 0")
+    join(shell, "a")
+    work(shell, "a", "own", "save=own")
+    leave(shell, "a")
+    older_file = shell.run("fleet show -m m0")
+    work(shell, "m1", "later0,later1", "save=later")
+    back_up_and_lose_every_disk(shell, older_file)
+    assert shell.run("restore saved --timeout 50s").count(" restored ") == 3
+    assert not shell.last.stderr
+    shutil.rmtree(shell.folder / "fleet.state/a")
+    join(shell, "a")
+    shell.until("fleet show -m m0")
+    shown = tomllib.loads(shell.last.stdout.decode())
+    homes = {name: worker["machine"] for name, worker in shown["workers"].items()}
+    assert homes == {"own": "a", "later0": "restored_workers", "later1": "restored_workers"}
+
+    # That entry holds nothing up, and founds a fleet too.
+    leave(shell, "a")
+    back_up_and_lose_every_disk(shell)
+    assert shell.run("restore saved --timeout 50s").count(" restored ") == 3
+    work(shell, "m2", "later0")
+    assert shell.run("fetch later0 -m m2") == shell.run("fetch later1 -m m2") == "later"
+
+
+def test_a_worker_that_retires_while_the_backup_is_read_fails_alone(shell: Shell) -> None:
+    found(shell, "--machines 3 --workers 0")
+    work(shell, "m0", "first,job,third,fourth", "save=text")
+    back_up_and_lose_every_disk(shell)
+    os.mkfifo(shell.folder / "pipe")
+    restore = shell.start("restore pipe --timeout 50s --json")
+    with (shell.folder / "pipe").open("wb") as pipe:
+        work(shell, "m0", "job", "retire")
+        shell.until("fetch job -m m0", 2)
+        pipe.write((shell.folder / "saved").read_bytes())
+    assert restore.finish() == 4
+    rest = dict.fromkeys(("first", "third", "fourth"), "restored")
+    assert results_of(restore) == {"job": "failed", **rest}

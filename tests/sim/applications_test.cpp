@@ -39,6 +39,25 @@ TEST_F(Applications, ATakeOverIsRefusedWhileTheWorkerIsHeardRunning) {
   EXPECT_TRUE(opens_on(kJoiner, 5));
 }
 
+// An agent hears the witnesses before it has heard every machine.
+TEST_F(Applications, ATakeOverJustAfterItsAgentStartsSparesARunningWorker) {
+  ASSERT_TRUE(joins(6, "job"));
+  rig.run_for(kSecond);
+  rig.computers[5].kill_agent();
+  rig.run_for(2 * kSecond);
+  isolate(6);
+  ASSERT_TRUE(rig.computers[5].start_agent());
+  const ApplicationForm form{Wish::take_over, FixedText<64>("job")};
+  for (const Time end = rig.computers[5].now() + 700 * kMillisecond; rig.computers[5].now() < end;
+       rig.run_for(20 * kMillisecond))
+    ASSERT_FALSE(apply(5, form));
+  for (std::size_t other = 0; other < 6; ++other) rig.mend(rig.computers[6], rig.computers[other]);
+  rig.run_for(3 * kSecond);
+  const Result<> ruling = apply(5, form);
+  EXPECT_TRUE(!ruling && ruling.error().code == Errc::name_in_use);
+  EXPECT_FALSE(rig.endpoint(kJoiner).evicted());
+}
+
 TEST_F(Applications, WithoutAWarrantAGroupMovesOnlyWorkersThatJoined) {
   Fleet file = first_file();
   file.access = {.agent_user = "0", .worker_group = "4100"};

@@ -82,6 +82,12 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationF
                             "that, or once it is off, open with take_over",
                             home.name));
   }
+  // An agent hears the witnesses before it has heard every machine.
+  constexpr Time kLeastListening = 3 * kSecond;
+  if (!home.written_off && !is_heard && context_.now - context_.started_at < kLeastListening) {
+    return fail(Errc::no_agent,
+                fmt::format("the agent cannot tell yet whether machine {} runs", home.name));
+  }
   if (!home.written_off && is_heard) {
     const bool has_started =
         life.incarnation != 0 && !context_.stays.is_over(worker.id, life.incarnation);
@@ -299,9 +305,12 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, St
   if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const std::size_t arrives = form.wish <= ApplicationForm::Wish::take_over ? 1 : 0;
   arrivals_ += arrives;
+  const bool only_prepares = std::holds_alternative<AddMachine>(**step);
   const auto done = [=, this](const ChangeOutcome& outcome) {
     arrivals_ -= arrives;
     if (outcome.kind != ChangeOutcome::Kind::made) return rule(ruling_on(outcome));
+    // The applicant asks again.
+    if (only_prepares) return rule(fail(Errc::no_agent, "a place for it has only just been made"));
     grant_once_lasting(record_.current().entry, deadline, rule);
   };
   if (form.wish != ApplicationForm::Wish::retire)

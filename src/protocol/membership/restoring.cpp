@@ -3,6 +3,13 @@
 #include "base/error.hpp"
 
 namespace hearsay {
+namespace {
+
+// No host has such a name.
+constexpr std::string_view kShelfName = "restored_workers";
+constexpr const char* kShelfAddress = "nowhere.invalid:1";
+
+}  // namespace
 
 Result<> check_was(const FleetRecord& record, const RecordedWorker& worker, std::uint64_t id,
                    std::uint64_t lineage) {
@@ -18,15 +25,30 @@ Result<> check_was(const FleetRecord& record, const RecordedWorker& worker, std:
                                                           : Errc::unknown_worker);
 }
 
-std::optional<HandBackWorker> hand_back(const FleetRecord& record, const RecordedWorker& worker,
-                                        std::string_view old_home) {
-  std::optional<HandBackWorker> best;
+std::optional<RecordChange> hand_back(const FleetRecord& record, const RecordedWorker& worker,
+                                      std::string_view old_home) {
+  std::optional<RecordChange> best;
   for (const RecordedMachine& machine : record.machines) {
     const HandBackWorker change{worker.id, worker.revision, machine.id};
-    if (machine.written_off && (!best || machine.name == old_home) && !refusal_of(record, change))
+    const bool never_returns = !machine.joined || machine.name == kShelfName;
+    if ((machine.name == old_home || (!best && never_returns)) && !refusal_of(record, change))
       best = change;
   }
-  return best;
+  // Where no machine has joined, a file may yet want the id that the shelf would take.
+  if (best || record.machines.find(kShelfName) != nullptr ||
+      std::ranges::none_of(record.machines, &MachineEntry::joined))
+    return best;
+  const AddMachine shelf{{.name = std::string(kShelfName),
+                          .address = kShelfAddress,
+                          .listen = kShelfAddress,
+                          .zone = record.machines.find(worker.machine)->zone,
+                          .retired = true,
+                          .written_off = true,
+                          .joined = true,
+                          .removed = true},
+                         true};
+  if (refusal_of(record, shelf)) return std::nullopt;
+  return shelf;
 }
 
 }  // namespace hearsay

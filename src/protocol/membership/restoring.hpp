@@ -10,9 +10,11 @@ namespace hearsay {
 Result<> check_was(const FleetRecord& record, const RecordedWorker& worker, std::uint64_t id,
                    std::uint64_t lineage);
 
-// For a worker that is on this machine only to be restored. Another machine may have taken the id
-// or the name of its old one meanwhile, and then any that has gone will do.
-std::optional<HandBackWorker> hand_back(const FleetRecord& record, const RecordedWorker& worker,
-                                        std::string_view old_home);
+// The next change for a worker that is on its machine only to be restored, or nothing if it must
+// stay. It goes back to its old machine, if that is still written off. A machine that joins again
+// inherits its name's workers, so any other goes where no machine will: to a fleet file's that is
+// written off, or to the shelf, an entry that is added as removed and never runs.
+std::optional<RecordChange> hand_back(const FleetRecord& record, const RecordedWorker& worker,
+                                      std::string_view old_home);
 
 }  // namespace hearsay
