@@ -20,7 +20,9 @@ const (
 
 func (f Fate) String() string { return C.GoString(C.hearsay_fate_name(C.hearsay_fate(f))) }
 
-// An Outcome is the fate of one channel's messages from First to Last, both included.
+// An Outcome is the fate of one channel's messages from First to Last, both included. A failure
+// that is inherited may span incarnations, each of which numbers from 1, and its ends need not be
+// messages that were sent. So the two numbers give its size only if the incarnations are the same.
 type Outcome struct {
 	First, Last MessageID
 	Fate        Fate

@@ -135,6 +135,11 @@ func (a *aggregator) readAll() {
 
 func (a *aggregator) apply(m hearsay.Message) error {
 	if m.Tag == 0 { // A hand-over begins.
+		// Channels have no order between them, so the roll of a leaver that has crashed can come
+		// after the gifts of the next. Only a leaver that has its turn now may void any.
+		if isGiving, _ := call[bool](a.w, m.Sender, question{Kind: askIfGiving, Of: m.ID.Incarnation}); !isGiving {
+			return errors.New("that hand-over is not under way")
+		}
 		var members roll
 		err := json.Unmarshal(m.Payload, &members)
 		if err == nil {

@@ -19,14 +19,16 @@ type question struct {
 	Subject hearsay.WorkerID
 	At      cursor
 	Prefix  string
+	Of      hearsay.Incarnation
 	Members roll // As the asker sees them, so that all who answer count the same gifts.
 }
 
 const (
-	askToKeep  = "keep"
-	askToYield = "yield"
-	askPage    = "page"
-	askSummary = "summary"
+	askToKeep   = "keep"
+	askToYield  = "yield"
+	askIfGiving = "giving"
+	askPage     = "page"
+	askSummary  = "summary"
 )
 
 // keepersOf gives those who should keep the subject's table.
@@ -78,6 +80,9 @@ type keptTable struct {
 func (k *keeper) answer(asker hearsay.WorkerID, q question) (any, error) {
 	if q.Kind == askToYield {
 		return k.yieldsTo(asker), nil
+	}
+	if q.Kind == askIfGiving {
+		return q.Of == k.w.Incarnation() && k.giving.Load(), nil
 	}
 	if q.Kind == askToKeep {
 		k.refresh(q.Subject)

@@ -70,7 +70,13 @@ func (s *sharder) send(to hearsay.WorkerID) {
 
 func (s *sharder) countOutcomes() {
 	readOutcomes(s.w, func(outcome hearsay.Outcome) {
-		s.fates[outcome.Fate.String()] += outcome.Last.Number - outcome.First.Number + 1
+		first := outcome.First.Number
+		if outcome.First.Incarnation != outcome.Last.Incarnation {
+			// Each incarnation numbers from 1, and nothing says how far the earlier ones got.
+			first = 1
+			s.fates["uncounted_ranges"]++
+		}
+		s.fates[outcome.Fate.String()] += outcome.Last.Number + 1 - first
 		if s.open[outcome.Last.Receiver] == outcome.Last {
 			delete(s.open, outcome.Last.Receiver)
 		}
@@ -78,7 +84,8 @@ func (s *sharder) countOutcomes() {
 }
 
 func (s *sharder) failures() uint64 {
-	return s.fates["refused"] + s.fates[hearsay.NotDelivered.String()] + s.fates[hearsay.Unknown.String()]
+	return s.fates["refused"] + s.fates["uncounted_ranges"] +
+		s.fates[hearsay.NotDelivered.String()] + s.fates[hearsay.Unknown.String()]
 }
 
 // doneWith gives those of the members that own no key, and are owed nothing more.

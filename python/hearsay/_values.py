@@ -173,7 +173,11 @@ class News(NamedTuple):
 
 
 class Outcome(NamedTuple):
-    """The fate of one channel's messages from `first` to `last`, both included."""
+    """The fate of one channel's messages from `first` to `last`, both included.
+
+    A failure that is inherited may span incarnations, each of which numbers from 1, and its ends
+    need not be messages that were sent.
+    """
 
     first: MessageId
     last: MessageId

@@ -1,5 +1,6 @@
 """The example pipeline's totals stay exact when a scale-in or a move meets other trouble."""
 
+import json
 import shutil
 import signal
 import socket
@@ -30,6 +31,15 @@ def by_id(shell):
 def deploy(rig, name, how=signal.SIGTERM):
     rig.stop(name, how)
     rig.worker(name).wait_for("running")
+
+
+def reboot_machine_of_owner(rig):
+    home = rig.homes[OWNER]
+    for process in rig.shell.agents[home], rig.workers[OWNER]:
+        process.kill()
+        process.finish()
+    shutil.rmtree(f"{rig.run_dir}/{home}")
+    rig.machine(home, 1)
 
 
 @pytest.mark.parametrize("crashes", [False, True])
@@ -167,14 +177,9 @@ def test_a_scale_in_waits_for_an_ingest_whose_agent_is_away(rig, shell):
     assert rig.tally() == {}
 
 
-def test_the_coordinator_orders_a_start_after_a_reboot(rig, shell):
+def test_the_coordinator_orders_a_start_after_a_reboot(rig):
     rig.start()
-    home = rig.homes[OWNER]
-    shell.agents[home].kill()
-    shell.agents[home].finish()
-    rig.stop(OWNER, signal.SIGKILL)
-    shutil.rmtree(f"{rig.run_dir}/{home}")
-    rig.machine(home, 1)
+    reboot_machine_of_owner(rig)
     rig.obey(f"start {OWNER}")
 
 
@@ -251,3 +256,28 @@ def test_a_stopped_ingest_reads_the_clients_that_it_had_not_accepted(rig):
         assert ingest.finish() == 0
         rig.worker(INGESTS[0]).wait_for("running")
     assert rig.tally() == {}
+
+
+def test_the_late_roll_of_a_try_that_crashed_voids_no_later_gifts(rig, shell):
+    fill(rig, aggregators=3)
+    rig.stop("aggregator-2", signal.SIGUSR1)
+    rig.stop(LEAVER)
+    # As from a try before that scale-in, whose channel was slower.
+    roll = json.dumps(dict.fromkeys(range(64), True))
+    sent = f"send -f {rig.run_dir} --as {LEAVER} --to {OWNER} --timeout 50s '{roll}'"
+    shell.run(sent, None)
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+    rig.workers[OWNER].wait_for("that hand-over is not under way")
+
+
+def test_an_ingest_says_that_it_cannot_count_what_several_predecessors_lost(rig):
+    rig.start(aggregators=2, flags="-batch 1", settings="--delivery-timeout 1min")
+    rig.stop(OWNER)
+    for count in 3_000, 1_000:
+        rig.feed(count)
+        eventually(lambda: rig.unread(OWNER) >= rig.sent)
+        deploy(rig, INGESTS[0], signal.SIGKILL)
+    reboot_machine_of_owner(rig)
+    eventually(lambda: "uncounted_ranges" in rig.stats()[0]["fates"])
+    assert rig.stats()[0]["fates"]["unknown"] <= rig.sent
