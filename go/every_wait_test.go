@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,13 +15,20 @@ import (
 type wait func(context.Context) error
 
 // With the agents stopped, each lasts as long as its context.
-func everyWait(f *fleet) (*hearsay.Worker, map[string]wait) {
+func everyWait(f *fleet) (*hearsay.Worker, *hearsay.Watch, map[string]wait) {
 	w := f.openWith(hearsay.Options{Name: "w0", Group: "g"})
 	f.agents[0].Close()
 	version, large := must(w.Publish([]byte("unsaved"))), make([]byte, 50_000)
 	for errorOf(w.TrySend(1, large)) == nil {
 	}
-	return w, map[string]wait{
+	request := hearsay.MessageID{Sender: 2, Incarnation: 1, Number: 1, Track: hearsay.TrackUrgent}
+	for w.TryReply(request, large) == nil {
+	}
+	watch := must(w.Watch())
+	f.Cleanup(watch.Close)
+	return w, watch, map[string]wait{
+		"reply":      func(ctx context.Context) error { return w.Reply(ctx, request, large) },
+		"watch":      func(ctx context.Context) error { return errorOf(watch.Next(ctx)) },
 		"send":       func(ctx context.Context) error { return errorOf(w.Send(ctx, 1, large)) },
 		"sendToAll":  func(ctx context.Context) error { return w.SendToAll(ctx, []hearsay.WorkerID{1}, large)[0].Err },
 		"request":    func(ctx context.Context) error { return errorOf(w.Request(ctx, 2, nil)) },
@@ -51,7 +59,7 @@ func (f *fleet) endsAfter(span time.Duration, name string, call wait) error {
 
 func TestEveryWaitEndsWhenDueCancelledOrClosed(t *testing.T) {
 	f := newFleet(t, "--delivery-timeout=120s")
-	w, waits := everyWait(f)
+	w, watch, waits := everyWait(f)
 	results := map[string]<-chan error{}
 	for name, call := range waits {
 		f.Log(name)
@@ -63,6 +71,7 @@ func TestEveryWaitEndsWhenDueCancelledOrClosed(t *testing.T) {
 		results[name] = inBackground(func() error { return call(f.ctx) })
 	}
 	f.fails(w.Close(f.soon()), hearsay.ErrTimedOut)
+	watch.Close()
 	for name, result := range results {
 		f.Log(name)
 		f.fails(<-result, hearsay.ErrClosed)
@@ -81,7 +90,7 @@ func TestEveryWaitOutlastsAPause(t *testing.T) {
 		return
 	}
 	f := newFleet(t, "--delivery-timeout=120s")
-	_, waits := everyWait(f)
+	_, _, waits := everyWait(f)
 	var results []<-chan error
 	for name, call := range waits {
 		for _, span := range []time.Duration{200 * time.Millisecond, time.Second} {
@@ -95,9 +104,35 @@ func TestEveryWaitOutlastsAPause(t *testing.T) {
 	}
 }
 
+func TestFreshestExactEndsWhenDueOrCancelledAndLeavesNothingBehind(t *testing.T) {
+	// Without its other witness, the agent runs but asks nobody.
+	f := newFleetFile(t)
+	f.start("m0")
+	observer := must(hearsay.Observe(f.ctx, hearsay.ObserverOptions{Fleet: f.file}))
+	endsWith := func(want error, least time.Duration, makeContext func() context.Context) {
+		f.eventually(func() bool {
+			began := time.Now()
+			err := errorOf(observer.FreshestExact(makeContext(), 1, hearsay.FreshestOptions{}))
+			// A busy host may hold the agent up for a second, or the call past its deadline.
+			if strings.HasSuffix(err.Error(), "is not running") || err == context.DeadlineExceeded {
+				return false
+			}
+			f.fails(err, want)
+			f.equal(time.Since(began) >= least, true)
+			return true
+		})
+	}
+	endsWith(hearsay.ErrNoAgent, 30*time.Millisecond, f.soon)
+	endsWith(context.Canceled, 30*time.Millisecond, f.cancelledSoon)
+	// A call that went on by itself would hold this up for 10 s.
+	began := time.Now()
+	observer.Close()
+	f.equal(time.Since(began) < 9*time.Second, true)
+}
+
 func TestACancellationDoesNotWaitForTheAgentsAnswer(t *testing.T) {
 	f := newFleet(t)
-	w, _ := everyWait(f)
+	w, _, _ := everyWait(f)
 	// A busy host may hold up any one.
 	for try := 0; try < 10; try++ {
 		began := time.Now()

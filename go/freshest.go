@@ -84,28 +84,18 @@ func (q *Queries) FreshestExact(ctx context.Context, subject WorkerID, options F
 	if timeout <= 0 {
 		return ExactFreshest{}, context.DeadlineExceeded
 	}
-	// Asking in slices would start again with each, so a cancelled call is left to end by itself.
-	var exact ExactFreshest
-	done := make(chan error, 1)
 	asked, free := options.c()
-	go func() {
-		defer free()
-		var err error
-		exact, err = answerBy(q.handle.callWaiting, exactOf, func(out **C.hearsay_exact_freshest) C.hearsay_code {
+	defer free()
+	// Asking in slices would start again with each.
+	exact, err := answerBy(q.handle.callWaiting, exactOf, func(out **C.hearsay_exact_freshest) C.hearsay_code {
+		return unlessCancelled(ctx, func() C.hearsay_code {
 			return C.hearsay_query_freshest_exact(q.queries, subject.c(), asked, C.int64_t(timeout), out)
 		})
-		done <- err
-	}()
-	for ended := ctx.Done(); ; ended = nil {
-		select {
-		case err := <-done:
-			return exact, err
-		case <-ended:
-			if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				return ExactFreshest{}, ctx.Err()
-			}
-		}
+	})
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		return exact, ctx.Err()
 	}
+	return exact, err
 }
 
 func exactOf(e *C.hearsay_exact_freshest) ExactFreshest {

@@ -19,6 +19,9 @@ type Status struct {
 	Queues          []QueueStatus
 	Stuck           []StuckChannel
 	Metrics         []Metric
+	// What holds up the repair of a set that has this machine, or one of its workers' state.
+	StateObstacle StateObstacle
+	StateAwaited  []MachineID // Up to three of the machines that could end that.
 }
 
 // Status gives the state of this machine's agent.
@@ -37,6 +40,8 @@ func (q *Queries) Status() (Status, error) {
 			Queues:          list(s.queues, s.queue_count, queueStatusOf),
 			Stuck:           list(s.stuck, s.stuck_count, stuckChannelOf),
 			Metrics:         list(s.metrics, s.metric_count, metricOf),
+			StateObstacle:   StateObstacle(s.state_obstacle),
+			StateAwaited:    list(s.state_awaited, s.state_awaited_count, machineIDOf),
 		}
 	}, func(out **C.hearsay_status) C.hearsay_code { return C.hearsay_query_status(q.queries, out) })
 }

@@ -366,7 +366,8 @@ void hearsay_worker_begin_close(hearsay_worker* worker);
 hearsay_code hearsay_worker_try_retire(hearsay_worker* worker);
 /* However short its timeout, an open or a `leave_group` gives a running agent over a second to
  * answer. Meanwhile it asks the calling thread's interrupter every 10 ms, with no lock held, and
- * ends that attempt with HEARSAY_NO_AGENT if it says true. What was asked for may still be done. */
+ * ends that attempt with HEARSAY_NO_AGENT if it says true. What was asked for may still be done.
+ * `hearsay_query_freshest_exact` asks it too, and ends in the same way. */
 typedef struct hearsay_interrupter {
   bool (*has_given_up)(void* context); /* May be null. */
   void* context;

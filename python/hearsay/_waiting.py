@@ -109,7 +109,20 @@ def pause(seconds: float) -> None:
     (sys.modules["gevent"].sleep if shares_its_thread() else _blocking(time, "sleep"))(seconds)
 
 
+def _yield_until_readable(descriptor: int, timeout: float) -> None:
+    """gevent's own `poll` ends by throwing a timeout. If Ctrl-C comes just as that is due, it is
+    thrown later, into whatever the greenlet does next. A late switch to a waiter does nothing."""
+    hubs = sys.modules["gevent.hub"]
+    loop, waiter, read = hubs.get_hub().loop, hubs.Waiter(), 1
+    with loop.io(descriptor, read) as readable, loop.timer(timeout) as timer:
+        readable.start(waiter.switch, None)
+        timer.start(waiter.switch, None, update=True)
+        waiter.get()
+
+
 def wait_readable(descriptor: int, timeout: float) -> None:
+    if shares_its_thread():
+        return _yield_until_readable(descriptor, timeout)
     poll = _blocking(select, "poll")()
     poll.register(descriptor, select.POLLIN)
     poll.poll(timeout * 1000)

@@ -285,7 +285,8 @@ PyObject* freshest_exact(hearsay_queries* queries, hearsay_worker_id q, const Wo
   const auto ask = [&] {
     return hearsay_query_freshest_exact(queries, q, &options, timeout.ns, &answer);
   };
-  return result(without_gil(ask), answer);
+  const auto code = heeding_signals(ask);
+  return PyErr_Occurred() != nullptr ? nullptr : result(code, answer);
 }
 
 PyObject* silent(hearsay_queries* queries, Time threshold, bool about_state) {

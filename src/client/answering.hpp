@@ -5,6 +5,7 @@
 #include "client/directory.hpp"
 #include "client/exact_question.hpp"
 #include "client/fetcher.hpp"
+#include "client/interrupter.hpp"
 #include "client/public_ids.hpp"
 #include "client/row_interest.hpp"
 #include "client/snapshot.hpp"
@@ -69,12 +70,15 @@ class Answering : public Interface {
                                        const FreshestOptions& options) final {
     if (origin_.forked()) return fail(Errc::forked);
     ExactQuestion question(q);
-    for (;; os::sleep_until(os::now() + kMillisecond)) {
+    for (Time asked_at = os::now();; os::sleep_until(os::now() + kMillisecond)) {
       const bool is_due = Clock::now() >= deadline;
       auto result = handle().consult([&](const ViewReader& reader, Time now) {
         return question.poll(view_, reader, by_columns(reader, options), interest_, is_due, now);
       });
       if (result) return std::move(*result);
+      if (os::now() - asked_at < Interrupter::kAskedEvery) continue;
+      if (has_caller_given_up()) return fail(Errc::no_agent, "the agent had not answered yet");
+      asked_at = os::now();
     }
   }
   Silent silent(Duration threshold, Silence kind) final {

@@ -1,4 +1,4 @@
-// How a binding ends a wait for the agent's answer, in `open` or `leave_group`.
+// How a binding ends a wait for the agent's answer, in `open`, `leave_group` or `freshest_exact`.
 #pragma once
 
 #include <utility>

@@ -14,6 +14,7 @@ from conftest import PATIENCE, eventually, fates, in_event_loop
 import hearsay
 
 LARGE = bytes(50_000)
+REQUEST = hearsay.MessageId(2, 0, 1, 1, hearsay.Track.URGENT)
 DUE = (0, 1e-9, 1e-6, 1e-4, 0.003)
 
 
@@ -28,10 +29,14 @@ def waits_of(worker):
     with contextlib.suppress(hearsay.Error):
         while worker.try_send(1, LARGE):
             pass
+    with contextlib.suppress(hearsay.NoRoom):
+        while True:
+            worker.try_reply(REQUEST, LARGE)
     first = first_of if isinstance(worker, hearsay.AsyncWorker) else list
     timed = {
         "send": lambda timeout: worker.send(1, LARGE, timeout),
         "request": lambda timeout: worker.request(2, b"", timeout),
+        "reply": lambda timeout: worker.reply(REQUEST, LARGE, timeout),
         "receive": worker.receive,
         "flush": worker.flush,
         "wait_for_copies": lambda timeout: worker.wait_for_copies(version, timeout),
@@ -49,9 +54,9 @@ def agents(file):
 
 
 @contextlib.contextmanager
-def signalled(handler):
+def signalled(handler, after=0.05):
     previous = signal.signal(signal.SIGALRM, handler)
-    signal.setitimer(signal.ITIMER_REAL, 0.05)
+    signal.setitimer(signal.ITIMER_REAL, after)
     try:
         yield
     finally:
@@ -68,7 +73,8 @@ def pause(*_):
 def check_blocking_waits(file):
     with agents(file):
         worker = hearsay.Worker(file, "w0", group="g", timeout=PATIENCE)
-    waits = waits_of(worker)
+    watch = worker.watch()
+    waits = [*waits_of(worker), ("watch", watch.next, hearsay.TimedOut)]
     for name, call, late in waits:
         print(name)
         for timeout in DUE[:1] if late is hearsay.NoAgent else DUE:
@@ -92,6 +98,7 @@ def check_blocking_waits(file):
     time.sleep(0.2)  # Only so that most are waiting by then.
     assert not ended
     pytest.raises(hearsay.TimedOut, worker.close, 0)
+    watch.close()
     eventually(lambda: len(ended) == len(waits))
 
 
@@ -99,17 +106,36 @@ def test_with_threads(fleet_file):
     check_blocking_waits(fleet_file)
 
 
-def test_with_greenlets(fleet_file):
+def run_under_gevent(check, file):
     program = f"""
 from gevent import monkey
 monkey.patch_all()
 import sys
 sys.path += {sys.path!r}
 import test_every_wait
-test_every_wait.check_blocking_waits({str(fleet_file)!r})
+test_every_wait.{check.__name__}({str(file)!r})
 """
     command = [sys.executable, "-c", program]
     subprocess.run(command, check=True, timeout=3 * PATIENCE)
+
+
+def test_with_greenlets(fleet_file):
+    run_under_gevent(check_blocking_waits, fleet_file)
+
+
+def check_ctrl_c_as_a_slice_ends(file):
+    with agents(file):
+        worker = hearsay.Worker(file, "w0", timeout=PATIENCE)
+    send = waits_of(worker)[0][1]
+    for microseconds in range(10_000, 12_000, 20):
+        with pytest.raises(KeyboardInterrupt):
+            with signalled(signal.default_int_handler, microseconds / 1e6):
+                send(None)
+        pytest.raises(hearsay.TimedOut, send, 0.002)
+
+
+def test_ctrl_c_leaves_no_timeout_of_gevents_to_strike_the_next_wait(fleet_file):
+    run_under_gevent(check_ctrl_c_as_a_slice_ends, fleet_file)
 
 
 @in_event_loop
@@ -138,6 +164,41 @@ async def test_with_tasks(fleet_file):
         await worker.close(0)
     errors = await asyncio.gather(*tasks, return_exceptions=True)
     assert list(map(type, errors)) == [hearsay.Closed] * len(waits)
+
+
+@in_event_loop
+async def test_a_watch_in_a_task_outlasts_a_cancellation_and_ends_at_its_close(fleet_file):
+    with agents(fleet_file):
+        worker = await hearsay.AsyncWorker(fleet_file, "w0", timeout=PATIENCE)
+    watch = worker.watch()
+    with pytest.raises(TimeoutError), signalled(pause):
+        await asyncio.wait_for(first_of(watch), 0.25)
+    task = asyncio.ensure_future(first_of(watch))
+    await asyncio.sleep(0.1)
+    assert not task.done()
+    watch.close()
+    assert await asyncio.wait_for(task, PATIENCE) is None
+    worker.abandon()
+
+
+def test_freshest_exact_ends_at_its_deadline_or_at_ctrl_c(fleet_file):
+    def waited(timeout, handler, ending):
+        while True:
+            began = time.monotonic()
+            with pytest.raises((ending, hearsay.NoAgent)) as raised, signalled(handler):
+                observer.freshest_exact(1, timeout)
+            # So it says if a busy host holds the agent up for a second, which shows nothing.
+            if not str(raised.value).endswith("is not running"):
+                assert raised.type is ending
+                return time.monotonic() - began
+
+    # Without its other witness, the agent runs but asks nobody.
+    with hearsay.Agent(fleet_file, "m0"), hearsay.Observer(
+        fleet_file, timeout=PATIENCE
+    ) as observer:
+        for timeout in (*DUE, 0.1, 0.25):
+            assert waited(timeout, pause, hearsay.NoAgent) >= timeout
+        assert waited(PATIENCE, signal.default_int_handler, KeyboardInterrupt) < PATIENCE
 
 
 def test_ctrl_c_leaves_any_message_of_a_drain_unconfirmed_and_not_only_the_first(w0, w1):
