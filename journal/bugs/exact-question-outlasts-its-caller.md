@@ -17,4 +17,4 @@ It cannot be cut into slices, and [asked no interrupter](../rules/waits-take-not
 
 ## Fix
 
-It asks the interrupter. It still does not end at a `close`, since queries work after that, and under gevent it still blocks its thread.
+It asks the interrupter. Under gevent, where it stopped every greenlet, it runs on the hub's pool as `open` does. The manual's exception for it has gone. It does not end at a `close`, since queries work after that.

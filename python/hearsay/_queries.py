@@ -26,7 +26,7 @@ from ._values import (
     State,
     Status,
 )
-from ._waiting import Deadline, open_patiently, pause, slices, wait_readable
+from ._waiting import Deadline, open_patiently, pause, slices, wait_readable, yielding
 
 Path = str | os.PathLike[str]
 Self = TypeVar("Self")
@@ -145,8 +145,10 @@ class Queries(Handle):
     ) -> ExactFreshest:
         """`freshest` after asking every machine. It blocks, usually for one round trip, so call it
         through `asyncio.to_thread` in a coroutine."""
-        return _native.freshest_exact(
-            self._handle, q, exclude, previous_incarnation, incarnation, float(timeout)
+        return yielding(
+            lambda: _native.freshest_exact(
+                self._handle, q, exclude, previous_incarnation, incarnation, float(timeout)
+            )
         )
 
     def silent(self, threshold: float, kind: Silence = Silence.LIFE) -> Silent:

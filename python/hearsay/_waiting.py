@@ -149,7 +149,7 @@ class Interests:
             waiters.discard(waiter)
 
 
-def _yielding(call: Callable[[], T]) -> T:
+def yielding(call: Callable[[], T]) -> T:
     """Makes a native call that may wait, and lets other greenlets run meanwhile."""
     if not shares_its_thread() or not threading.main_thread().is_alive():
         return call()
@@ -173,7 +173,7 @@ def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
     while True:
         started = time.monotonic()
         try:
-            return _yielding(attempt)
+            return yielding(attempt)
         except (NoAgent, NameInUse) as error:
             if isinstance(error, NameInUse) and not has_collected:
                 # A worker that was dropped may be in a cycle of references, as with a traceback.

@@ -181,7 +181,7 @@ async def test_a_watch_in_a_task_outlasts_a_cancellation_and_ends_at_its_close(f
     worker.abandon()
 
 
-def test_freshest_exact_ends_at_its_deadline_or_at_ctrl_c(fleet_file):
+def check_freshest_exact(fleet_file):
     def waited(timeout, handler, ending):
         while True:
             began = time.monotonic()
@@ -193,12 +193,25 @@ def test_freshest_exact_ends_at_its_deadline_or_at_ctrl_c(fleet_file):
                 return time.monotonic() - began
 
     # Without its other witness, the agent runs but asks nobody.
-    with hearsay.Agent(fleet_file, "m0"), hearsay.Observer(
+    with hearsay.Agent(fleet_file, "m0") as agent, hearsay.Observer(
         fleet_file, timeout=PATIENCE
     ) as observer:
         for timeout in (*DUE, 0.1, 0.25):
             assert waited(timeout, pause, hearsay.NoAgent) >= timeout
         assert waited(PATIENCE, signal.default_int_handler, KeyboardInterrupt) < PATIENCE
+
+        # Only another thread, or greenlet, can end this one early.
+        threading.Timer(0.1, agent.stop).start()
+        with pytest.raises(hearsay.NoAgent, match="is not running"):
+            observer.freshest_exact(1, PATIENCE)
+
+
+def test_freshest_exact_ends_at_its_deadline_or_at_ctrl_c(fleet_file):
+    check_freshest_exact(fleet_file)
+
+
+def test_freshest_exact_lets_other_greenlets_run(fleet_file):
+    run_under_gevent(check_freshest_exact, fleet_file)
 
 
 def test_ctrl_c_leaves_any_message_of_a_drain_unconfirmed_and_not_only_the_first(w0, w1):
