@@ -21,4 +21,4 @@ Of 96 such states, 18 found no room on three machines, and no new worker could j
 
 Letting `EditWorker` name a retired machine would have needed no new change, but then a file's late move would evict a worker where today it is refused.
 
-Taking any machine [was a mistake](restore-piles-workers-on-leaver.md). In a fleet that no machine has joined or left, restored workers stay on their host, and `restore` fails for those that do not fit.
+Taking any machine [was a mistake](restore-piles-workers-on-leaver.md). In a fleet that is not joinable, restored workers stay on their host, and `restore` fails for those that do not fit.

@@ -18,7 +18,7 @@ It came with [the fix for restoring orphans](restore-has-no-room-for-orphans.md)
 ## Fix
 
 A worker goes back only to its own machine, or where no machine will come again: to a fleet file's that is written off, or to `restored_workers`. That entry is added as removed, which is the state of any machine that joined and left, so no format changes and its id is reused once it is empty.
-It is made only in a fleet that some machine has joined. Elsewhere a file may want its id. It also ends a limit: such a fleet now restores any number of workers, even if no machine has left.
+It is made only in a joinable fleet, and also ends [a limit](late-restore-fills-first-host.md).
 
 | Option that lost | Why |
 |---|---|

@@ -180,6 +180,24 @@ def test_a_machine_that_joins_again_inherits_no_restored_worker_of_another(shell
     assert shell.run("fetch later0 -m m2") == shell.run("fetch later1 -m m2") == "later"
 
 
+def test_workers_that_the_fleet_has_lost_take_no_room_though_no_machine_has_left(
+    shell: Shell,
+) -> None:
+    shell.boot("--machines 3 --workers 0 --agent-memory 96MiB")
+    first_file = (shell.folder / "fleet.toml").read_text()
+    names = {m: ",".join(f"{m}-{number}" for number in range(4)) for m in shell.agents}
+    for machine, workers in names.items():
+        work(shell, machine, workers, "save=text")
+    back_up_and_lose_every_disk(shell, first_file)
+    assert shell.run("restore saved --timeout 50s").count(" restored ") == 12
+    shell.run("fleet add machine m3 local")
+    shell.start_agents("m3")
+    shell.wait_until_all_heard()
+    for machine, workers in names.items():
+        work(shell, machine, workers)
+    assert shell.run("fetch m1-0 -m m2") == "text"
+
+
 def test_a_worker_that_retires_while_the_backup_is_read_fails_alone(shell: Shell) -> None:
     found(shell, "--machines 3 --workers 0")
     work(shell, "m0", "first,job,third,fourth", "save=text")

@@ -161,7 +161,7 @@ Registrar::Step Registrar::leave_group(const RecordedWorker* worker,
 Registrar::Step Registrar::give_up_room(const RecordedWorker* worker,
                                         const ApplicationForm& form) const {
   if (!check_is_current(worker, form)) return std::nullopt;
-  return hand_back(record_.current(), *worker, form.group.text());
+  return hand_back(record_.current(), *worker, form.group.text(), context_.is_joinable);
 }
 
 Registrar::Step Registrar::expect_absence() {

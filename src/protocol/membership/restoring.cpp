@@ -26,7 +26,7 @@ Result<> check_was(const FleetRecord& record, const RecordedWorker& worker, std:
 }
 
 std::optional<RecordChange> hand_back(const FleetRecord& record, const RecordedWorker& worker,
-                                      std::string_view old_home) {
+                                      std::string_view old_home, bool is_joinable) {
   std::optional<RecordChange> best;
   for (const RecordedMachine& machine : record.machines) {
     const HandBackWorker change{worker.id, worker.revision, machine.id};
@@ -34,10 +34,7 @@ std::optional<RecordChange> hand_back(const FleetRecord& record, const RecordedW
     if ((machine.name == old_home || (!best && never_returns)) && !refusal_of(record, change))
       best = change;
   }
-  // Where no machine has joined, a file may yet want the id that the shelf would take.
-  if (best || record.machines.find(kShelfName) != nullptr ||
-      std::ranges::none_of(record.machines, &MachineEntry::joined))
-    return best;
+  if (best || !is_joinable || record.machines.find(kShelfName) != nullptr) return best;
   const AddMachine shelf{{.name = std::string(kShelfName),
                           .address = kShelfAddress,
                           .listen = kShelfAddress,
