@@ -38,7 +38,9 @@ func Observe(ctx context.Context, options ObserverOptions) (*Observer, error) {
 	}
 	var observer *C.hearsay_observer
 	err := askPatiently(ctx, func() error {
-		return check(noCode, func() C.hearsay_code { return C.hearsay_observer_open(fleet, machine, 0, &observer) })
+		return check(noCode, func() C.hearsay_code {
+			return unlessCancelled(ctx, func() C.hearsay_code { return C.hearsay_observer_open(fleet, machine, 0, &observer) })
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -258,7 +258,11 @@ PyObject* watch_fd(hearsay_watch* watch, Descriptor* descriptor) {
 PyObject* open_observer(const char* fleet, const char* machine) {
   hearsay_observer* observer = nullptr;
   const auto code =
-      without_gil([&] { return hearsay_observer_open(fleet, machine, 0, &observer); });
+      heeding_signals([&] { return hearsay_observer_open(fleet, machine, 0, &observer); });
+  if (PyErr_Occurred() != nullptr) {
+    hearsay_observer_destroy(observer);
+    return nullptr;
+  }
   return capsule<hearsay_observer_destroy>(code, observer);
 }
 

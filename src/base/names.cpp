@@ -104,7 +104,8 @@ std::string_view explain(StateObstacle obstacle) {
       {"nothing is known to be in the way",
        // NOLINTNEXTLINE(bugprone-suspicious-missing-comma): one text on two lines.
        "a new fleet must start all of its witnesses once: start them, or retire those that "
-       "will not run, and give them up with `hearsay fleet write-off`; a fleet of one or two "
+       "will not run, give them up with `hearsay fleet write-off`, and copy that file to every "
+       "machine; a fleet of one or two "
        "needs `hearsay fleet recover` unless it starts where `init` ran",
        "too few witnesses are in reach: start them or mend their disks, give up those that are "
        "gone for good with `hearsay fleet write-off`, or if most have lost their disks, run "

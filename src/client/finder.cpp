@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include "client/interrupter.hpp"
 #include "fleet/signpost.hpp"
 #include "fleet/text.hpp"
 #include "os/cancellation.hpp"
@@ -118,6 +119,7 @@ Result<LocalAgent> Finder::open(std::string_view machine) const {
     // The names that were mapped may be from just before the judgement.
     if (agent->view.view().header->file_judged_at.load() >= edited_at_ && agent->follow_names())
       return agent;
+    if (has_caller_given_up()) return fail(Errc::no_agent, "the agent had not answered yet");
   }
 }
 

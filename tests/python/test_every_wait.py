@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import subprocess
 import sys
@@ -212,6 +213,29 @@ def test_freshest_exact_ends_at_its_deadline_or_at_ctrl_c(fleet_file):
 
 def test_freshest_exact_lets_other_greenlets_run(fleet_file):
     run_under_gevent(check_freshest_exact, fleet_file)
+
+
+@pytest.mark.parametrize("kind, name", [(hearsay.Worker, "w0"), (hearsay.Observer, "m0")])
+def test_ctrl_c_ends_an_open_that_waits_for_an_edit_to_be_judged(fleet_file, kind, name):
+    def is_prompt():  # A busy host may hold up any one try.
+        agent.send_signal(signal.SIGCONT)
+        hearsay.Observer(fleet_file, "m0", timeout=PATIENCE).close()
+        agent.send_signal(signal.SIGSTOP)
+        os.waitpid(agent.pid, os.WUNTRACED)
+        with fleet_file.open("a") as file:
+            file.write("# An edit.\n")
+        began = time.monotonic()
+        with pytest.raises(KeyboardInterrupt), signalled(signal.default_int_handler):
+            kind(fleet_file, name, timeout=PATIENCE)
+            time.sleep(PATIENCE)
+        return time.monotonic() - began < 1
+
+    command = [os.environ["HEARSAY_PROGRAM"], "agent", "-f", fleet_file, "-m", "m0"]
+    with subprocess.Popen(command) as agent:
+        try:
+            eventually(is_prompt)
+        finally:
+            agent.kill()
 
 
 def test_ctrl_c_leaves_any_message_of_a_drain_unconfirmed_and_not_only_the_first(w0, w1):
