@@ -3,7 +3,9 @@
 // little of each kind of stream. It keeps all its files in FOLDER, since a container's /dev/shm is
 // too small, and it judges no time, so a small or busy machine only makes a coarser profile.
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <hearsay/hearsay.hpp>
 #include <list>
@@ -34,14 +36,38 @@ Bytes payload(std::size_t size) {
   return Bytes(kBytes).first(size);
 }
 
-// Runs `work` on each machine's workers, beside their agent in a process of their own.
+// Holds forked processes until each has arrived or ended: only then is the pipe closed.
+class Meeting {
+ public:
+  Meeting() {
+    if (pipe(ends_.data()) != 0) throw std::runtime_error("cannot make a pipe");
+  }
+  Meeting(const Meeting&) = delete;
+  Meeting& operator=(const Meeting&) = delete;
+  ~Meeting() { close(ends_[0]); }
+
+  void arrive() const { close(ends_[1]); }
+  void arrive_and_wait() const {
+    arrive();
+    char nothing = 0;
+    while (read(ends_[0], &nothing, 1) < 0 && errno == EINTR) continue;
+  }
+
+ private:
+  std::array<int, 2> ends_{};
+};
+
+// Runs `work` on each machine's workers, beside their agent in a process of their own. No agent
+// stops before all are done, since a slow machine needs witnesses to start, and peers to finish.
 void run_fleet(const std::filesystem::path& folder, FleetPlan plan, void (*work)(Workers&)) {
   const std::filesystem::path file = folder / "fleet.toml";
   plan.run_dir = "run";
   const Fleet fleet = must(create_fleet(file, plan));
+  const Meeting opened;
+  const Meeting done;
   std::list<Process> machines;
   for (const MachineEntry& machine : fleet.machines) {
-    machines.emplace_back([&]() -> int {
+    const auto run = [&]() -> int {
       {
         const auto agent = must(Agent::start({file, machine.name, [](auto, auto) {}}));
         Workers workers;
@@ -50,11 +76,16 @@ void run_fleet(const std::filesystem::path& folder, FleetPlan plan, void (*work)
           workers.push_back(
               must(Worker::open({file, entry.name, Confirm::one_at_a_time, kTimeout})));
         }
+        opened.arrive_and_wait();
         work(workers);
+        done.arrive_and_wait();
       }
       std::exit(0);  // Unlike a return, this writes the counts.
-    });
+    };
+    machines.emplace_back(run, ProcessOptions{.keep_descriptors = true});
   }
+  opened.arrive();
+  done.arrive();
   for (Process& machine : machines) {
     if (machine.wait() != 0) throw std::runtime_error("a machine of the training failed");
   }
@@ -122,7 +153,7 @@ void streams(Workers& workers) {
   bursts(1000, 0, 0);
   bursts(2, 100'000, 128);
   bursts(1, 500, 200'000);
-  // The other's agent may be gone before the last outcome has come.
+  // On a busy machine the last outcome may take longer.
   std::ignore = worker.close(Clock::now() + 1s);
 }
 
