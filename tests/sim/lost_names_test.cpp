@@ -125,26 +125,49 @@ TEST_F(LostRetirement, InAFileSparesANamesakeThatItsOwnLineRetires) {
   EXPECT_TRUE(is_retired_by(record_of(3).workers.find(kJoiner)->as_listed()));
 }
 
-using LostJoin = JoinedAmong<5>;
+// A recovered record that lacks a worker arrives while its first version waits for the disks.
+class LostJoin : public JoinedAmong<5> {
+ protected:
+  void SetUp() override {
+    Saved::SetUp();
+    isolate(0);
+    rig.run_for(3 * kSecond);
+    recover_on(0);
+    ASSERT_TRUE(joins(1, "job"));
+    for (Computer& computer : rig.computers)
+      computer.disk.hung_until = rig.timeline.now() + 800 * kMillisecond;
+    // So that the worker is still lacking when its members have their copies.
+    rig.computers[0].disk.failing = 1;
+    version = rig.endpoint(kJoiner).publish(as_bytes("first"), rig.computers[1].now()).value();
+    for (std::size_t other = 1; other < 5; ++other)
+      rig.mend(rig.computers[0], rig.computers[other]);
+    ASSERT_TRUE(rig.run_until([&] { return record_of(1).workers.find(kJoiner) == nullptr; },
+                              700 * kMillisecond));
+  }
+  void expect_version_back() {
+    rig.computers[0].disk.failing = 0;
+    rig.run_for(10 * kSecond);
+    expect_sure(0, kJoiner, version);
+    EXPECT_EQ(fetch(0, kJoiner).copies, kSetSize);
+    EXPECT_EQ(metrics(1).copies_unclaimed, 0);
+  }
 
-TEST_F(LostJoin, EndsTheMakingOfItsFirstSet) {
-  isolate(0);
-  rig.run_for(3 * kSecond);
-  recover_on(0);
-  ASSERT_TRUE(joins(1, "job"));
-  for (Computer& computer : rig.computers)
-    computer.disk.hung_until = rig.timeline.now() + 800 * kMillisecond;
-  // So that the worker is still lacking when its members have their copies.
-  rig.computers[0].disk.failing = 1;
-  const Stamp version =
-      rig.endpoint(kJoiner).publish(as_bytes("first"), rig.computers[1].now()).value();
-  for (std::size_t other = 1; other < 5; ++other) rig.mend(rig.computers[0], rig.computers[other]);
-  ASSERT_TRUE(rig.run_until([&] { return record_of(1).workers.find(kJoiner) == nullptr; },
-                            700 * kMillisecond));
+  Stamp version;
+};
+
+TEST_F(LostJoin, LeavesItsVersionUnclaimedUntilItIsMadeAgain) {
   rig.run_for(2 * kSecond);
+  EXPECT_EQ(metrics(1).copies_unclaimed, 1);
+  EXPECT_EQ(metrics(1).copies_kept, 0);
+  expect_version_back();
+}
+
+TEST_F(LostJoin, LosesNoVersionIfItIsMadeAgainBeforeThatIsSynced) {
+  rig.computers[1].disk.hung_until = rig.timeline.now() + 4 * kSecond;
   rig.computers[0].disk.failing = 0;
-  rig.run_for(10 * kSecond);
-  expect_sure(0, kJoiner, version);
+  ASSERT_TRUE(
+      rig.run_until([&] { return record_of(1).workers.find(kJoiner) != nullptr; }, 3 * kSecond));
+  expect_version_back();
 }
 
 }  // namespace

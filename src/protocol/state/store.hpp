@@ -11,6 +11,7 @@
 #include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "protocol/common/context.hpp"
 #include "protocol/record/record_service.hpp"
@@ -98,7 +99,7 @@ class Store {
   std::optional<Bytes> read(Key key);
   // Frees the blocks that the scan could not read. Call once nothing in them can matter.
   void give_up_unread();
-  // Call after each change of the record.
+  // Call after each change of the record, or of the fleet in force.
   void follow_owners(const RecordNews& news);
   // The agent is about to stop.
   void begin_closing() { is_closing_ = true; }
@@ -191,6 +192,7 @@ class Store {
   [[nodiscard]] bool belongs_to(Owner owner, WorkerId subject) const;
   [[nodiscard]] bool has_column_outlived(const CopyLabel& label, bool was_claimed) const;
   void follow_owner(WorkerId subject);
+  void follow_lingering();
   // These two take a copy whose blocks are not marked as used. A worker's newest is claimed first.
   void set_aside(Copy copy);
   void claim(Copy copy);
@@ -222,6 +224,7 @@ class Store {
   Marks marks_{context_};
   std::map<Key, Version> versions_;
   std::multimap<Owner, Copy> unclaimed_;  // Their owners have no id.
+  std::set<WorkerId> lingering_;          // Ids without a worker, whose versions await the disk.
   std::deque<Key> unsynced_;              // In the order in which they are to be written.
   std::deque<Key> wanted_;                // To be read.
   std::deque<Key> evictable_;

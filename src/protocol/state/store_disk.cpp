@@ -207,6 +207,7 @@ void Store::end_write() {
     if (version->is_pending() && std::ranges::count(unsynced_, key) == 0) unsynced_.push_back(key);
     adopt(std::move(copy));
   }
+  follow_lingering();
 }
 
 void Store::begin_read() {

@@ -86,11 +86,18 @@ void Store::follow_owner(WorkerId subject) {
     Copy copy{version.written, version.blocks};
     if (has_column_outlived(copy.label, true)) {
       drop(key, Grounds::retired);
-    } else {
-      marks_.doubt(subject);
-      unlist(key);
-      set_aside(std::move(copy));
+      continue;
     }
+    marks_.doubt(subject);
+    // Only what is synced can be set aside, and this may be the only copy. Meanwhile nobody can
+    // take it for another's, since no question about an id without a worker is answered.
+    if (version.is_pending() && version.source == Source::mailbox &&
+        owner_of_id(subject) == kAnyOwner) {
+      lingering_.insert(subject);
+      continue;
+    }
+    unlist(key);
+    set_aside(std::move(copy));
   }
   if (unclaimed_.empty()) return;
   std::vector<Copy> copies;
@@ -110,7 +117,12 @@ void Store::follow_owner(WorkerId subject) {
   }
 }
 
+void Store::follow_lingering() {
+  for (const WorkerId subject : std::exchange(lingering_, {})) follow_owner(subject);
+}
+
 void Store::follow_owners(const RecordNews& news) {
+  follow_lingering();
   for (const WorkerId subject : news.workers) follow_owner(subject);
   if (!news.is_all_new) return;
   for (auto next = versions_.cbegin(); next != versions_.end();) {
