@@ -2,7 +2,7 @@
 #include "client/public_ids.hpp"
 #include "client/view_reader.hpp"
 #include "ipc/desks.hpp"
-#include "sim/saved_fixture.hpp"
+#include "sim/changing_fixture.hpp"
 
 namespace hearsay::sim::retirements_test {
 namespace {
@@ -101,6 +101,27 @@ TEST_F(Retiring, SparesAWorkerThatSavesThoughNobodyHearsOfItsLife) {
   rig.lose_bulletins(home, rig.computers[9]);
   save_for(12 * kSecond);
   EXPECT_FALSE(is_retired());
+}
+
+using MissedRetirement = SavedAmong<5>;
+
+// Until it hears otherwise, m0 must count on m3. Its advice to write that off need not be followed.
+TEST_F(MissedRetirement, HoldsUpNoSaveOnceAnyMachineIsHeardAgain) {
+  publish_and_wait(0, "first");
+  isolate(0);
+  install(with_retirements(first_file(), {3}, 0));
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(3); }, 20 * kSecond));
+  power_off({3});
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  const Stamp version = publish(0, "second");
+  expect_save_held_up(0, StateObstacle::too_few_witnesses);
+  const Impasse impasse = rig.endpoint(0).state().impasse();
+  EXPECT_EQ(std::ranges::count(impasse.machines(), 3), 1);
+
+  rig.mend(rig.computers[0], rig.computers[4]);
+  ASSERT_TRUE(is_copied_within(0, 10 * kSecond));
+  expect_sure(1, 0, version);
 }
 
 }  // namespace

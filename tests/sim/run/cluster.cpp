@@ -65,7 +65,7 @@ Computer& Cluster::add_computer(MachineId machine) {
   // The same for every copy of a machine, or a copy's clock would have been set back.
   computer.clocks.wall_origin += Random(machine).between(0, 50 * kMillisecond);
   computer.on_exit = [this, &computer](const auto& failure) { on_exit(computer, failure); };
-  computer.on_log = [this](std::string_view line) { on_log(line); };
+  computer.on_log = [this, &computer](std::string_view line) { on_log(computer, line); };
   judge.watch(computer);
   computer.on_step = [this, &computer, check = std::move(computer.on_step),
                       seen_at = Time{-1}]() mutable {

@@ -40,10 +40,10 @@ class Cluster {
   Judge judge;
   Orders orders;
   std::deque<Program> programs;
-  Fleet fleet;  // The newest file.
-  // Each line that any agent logs.
+  Fleet fleet;                        // The newest file.
   std::size_t changes_under_way = 0;  // Files that the record has yet to take in full.
-  std::function<void(std::string_view)> on_log = [](std::string_view) {};
+  // Each line that any agent logs.
+  std::function<void(const Computer&, std::string_view)> on_log = [](auto&&...) {};
   std::function<void(Program&)> on_program = [](Program&) {};  // For each new one.
 
  private:

@@ -9,7 +9,7 @@ Faults::Faults(Cluster& cluster)
       random_(timeline_.random),
       network_(cluster.site.network),
       health_(cluster.judge.health) {
-  cluster.on_log = [this](std::string_view line) { read_log(line); };
+  cluster.on_log = std::bind_front(&Faults::read_log, this);
 }
 
 void Faults::begin() {

@@ -57,7 +57,8 @@ class Faults {
   [[nodiscard]] bool may_be_missed(const Gone& gone) const;
   // Says whether it `is_meant` for any that is gone.
   bool write_off(const std::function<bool(MachineId)>& is_meant);
-  void read_log(std::string_view line);
+  [[nodiscard]] bool cannot_know_of_leaving(const Computer& adviser, MachineId gone);
+  void read_log(const Computer& adviser, std::string_view line);
   void freeze_agent(Computer& computer, Time duration);
   // Sends the changed fleet file to every computer, each at its own time. Calls `then` after the
   // last has it.

@@ -345,8 +345,30 @@ bool Faults::write_off(const std::function<bool(MachineId)>& is_meant) {
   return true;
 }
 
+// Most witnesses run and do without that machine, but nobody who knows that could tell this agent.
+// It sees the same as if they had all died before the retirement.
+bool Faults::cannot_know_of_leaving(const Computer& adviser, MachineId gone) {
+  MachineList informed;
+  for (const Computer& one : cluster_.site.computers) {
+    if (one.agent() == nullptr) continue;
+    const FleetRecord& record = one.agent()->record().current();
+    const RecordedMachine* machine = record.machines.find(gone);
+    if (machine == nullptr || !machine->retired || record.witnesses.contains(gone) ||
+        record.is_in_any_set(gone))
+      continue;
+    const bool has_had_a_second =
+        health_.joined(adviser, one, timeline_.now() + kRecovery - kSecond);
+    if (&one == &adviser || has_had_a_second) return false;
+    informed.insert(one.machine());
+  }
+  if (informed.empty()) return false;
+  const MachineList& witnesses = cluster_.judge.records.latest()->witnesses;
+  const auto is_informed = [&](MachineId one) { return informed.contains(one); };
+  return 2 * std::ranges::count_if(witnesses, is_informed) > std::ssize(witnesses);
+}
+
 // Agents advise starting the machines that they miss, or else writing them off.
-void Faults::read_log(std::string_view line) {
+void Faults::read_log(const Computer& adviser, std::string_view line) {
   const auto has = [&](std::string_view text) { return line.find(text) != std::string_view::npos; };
   const EntryNumber latest = cluster_.judge.records.chronicle().latest();
   if (has("the fleet record cannot change")) stuck_at_ = latest;
@@ -354,7 +376,9 @@ void Faults::read_log(std::string_view line) {
   if (!has("hearsay fleet write-off")) return;
   write_off([&](MachineId machine) {
     const std::string& name = cluster_.fleet.machines[machine].name;
-    return has(name + ",") || has(name + ")");
+    // Such advice is not followed, so the fleet must still settle without that write-off.
+    return (has(name + ",") || has(name + ")")) &&
+           (may_be_missed(gone_.at(machine)) || !cannot_know_of_leaving(adviser, machine));
   });
 }
 
