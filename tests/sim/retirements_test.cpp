@@ -103,6 +103,29 @@ TEST_F(Retiring, SparesAWorkerThatSavesThoughNobodyHearsOfItsLife) {
   EXPECT_FALSE(is_retired());
 }
 
+using DeadMember = SavedAmong<9>;
+
+// The two may have old disks, and the third may only be cut off. A retirement states neither.
+TEST_F(DeadMember, HoldsUpASetWhoseOthersHaveBootedUntilItIsWrittenOff) {
+  const std::vector<std::size_t> set = keepers_of(0);
+  const Stamp saved = fetch(0, 0).stamp;
+  power_off({set.begin(), set.end()});
+  for (const std::size_t machine : {set[0], set[1]}) boot(machine);
+  Fleet file = with_retirements(first_file(), {set[2]}, 0);
+  install(file);
+  ASSERT_TRUE(opens_on(0, 0, 10 * kSecond));
+  expect_not_denied(0, 0, saved);
+  const Stamp version = publish(0, "second");
+  expect_save_held_up(0, StateObstacle::set_out_of_reach);
+  const Impasse impasse = rig.endpoint(0).state().impasse();
+  EXPECT_TRUE(std::ranges::equal(impasse.machines(), std::array{set[2]}));
+
+  file.machines[set[2]].written_off = true;
+  install(file);
+  ASSERT_TRUE(is_copied_within(0, 10 * kSecond));
+  expect_sure(set[1], 0, version);
+}
+
 using MissedRetirement = SavedAmong<5>;
 
 // Until it hears otherwise, m0 must count on m3. Its advice to write that off need not be followed.
