@@ -16,8 +16,9 @@ Testers turned three of them into the loss of a saved version from every disk, t
 | `damaged` | Its checksum is wrong, or its file is gone |
 | `not_a_member` | The record names a set without this machine, no intake is under way, and no version waits to be handed on |
 | `retired` | Its very owner is |
+| `discarded` | It is from before the record, no worker has its id, and an operator ran `discard-unclaimed` |
 
-The last three leave no successor, so the machine first stops vouching. A copy whose owner the record lacks is set aside and counted. A reuse of its column counts as its owner's retirement only within one history. The scan applies that test, and `max_state_bytes`, before a copy enters the index.
+The last four leave no successor, so the machine first stops vouching. A copy whose owner the record lacks is set aside and counted. A reuse of its column counts as its owner's retirement only within one history. The scan applies that test, and `max_state_bytes`, before a copy enters the index.
 
 A question about state names the owner that it means. A machine whose record has another in that column answers that it cannot tell.
 

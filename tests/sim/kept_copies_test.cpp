@@ -106,6 +106,15 @@ TEST_F(KeptCopies, OneWithNoOwnerIsNotAJoinersAndOutlastsIt) {
   EXPECT_TRUE(has_synced(rig.computers[7], kJoiner, stamp));
 }
 
+TEST_F(KeptCopies, OneWithNoOwnerWhoseIdNobodyHasIsCountedAndCanBeDiscarded) {
+  const Stamp stamp = plant(7, kJoiner, kAnyOwner);
+  EXPECT_EQ(metrics(7).copies_unclaimed, 1U);
+  std::ignore = apply(7, {Wish::discard});
+  rig.run_for(kSecond);
+  EXPECT_FALSE(has_synced(rig.computers[7], kJoiner, stamp));
+  EXPECT_EQ(metrics(7).copies_unclaimed, 0U);
+}
+
 TEST_F(KeptCopies, OneWhoseColumnWasReusedWhileItsMachineWasOffGoes) {
   ASSERT_TRUE(joins(8, "old"));
   const Stamp saved = publish_and_wait(kJoiner, "void");

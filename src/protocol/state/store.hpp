@@ -68,6 +68,7 @@ class Store {
     damaged,       // Its checksum is wrong, or its file is gone.
     not_a_member,  // The record names a set without this machine, which has promised no later one.
     retired,       // Its very owner is.
+    discarded,     // No worker has its id, and an operator has said that none will.
   };
 
   Store(Context& context, const RecordService& record)
@@ -86,7 +87,7 @@ class Store {
   [[nodiscard]] bool is_full_for(Key key) const;
   // Frees a listed copy that no later version of its incarnation replaces. Nothing else does.
   void drop(Key key, Grounds grounds);
-  // Frees those that are set aside. That takes an operator's word.
+  // Frees those whose workers the fleet does not have. That takes an operator's word.
   void drop_unclaimed();
   // These two are for a missing version that was never saved. The first lets that earlier one take
   // its place, though its blocks stay until then. The second keeps only what can still be read.
@@ -168,7 +169,9 @@ class Store {
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
   // The columns of the copies that name no owner, in order.
   [[nodiscard]] std::vector<WorkerId> ownerless_columns() const;
-  [[nodiscard]] std::size_t count_unclaimed() const { return unclaimed_.size(); }
+  [[nodiscard]] std::size_t count_unclaimed() const {
+    return unclaimed_.size() + unclaimed_keys().size();
+  }
   [[nodiscard]] std::size_t file_bytes() const { return is_used_.size() * kCopyBlockBytes; }
 
  private:
@@ -193,6 +196,7 @@ class Store {
   [[nodiscard]] bool has_column_outlived(const CopyLabel& label, bool was_claimed) const;
   void follow_owner(WorkerId subject);
   void follow_lingering();
+  [[nodiscard]] std::vector<Key> unclaimed_keys() const;
   // These two take a copy whose blocks are not marked as used. A worker's newest is claimed first.
   void set_aside(Copy copy);
   void claim(Copy copy);

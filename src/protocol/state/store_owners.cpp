@@ -50,7 +50,17 @@ void Store::set_aside(Copy copy) {
   unclaimed_.emplace(copy.label.owner, std::move(copy));
 }
 
+// Those that name no owner wait in the index, where a file's worker finds them at any moment.
+std::vector<Store::Key> Store::unclaimed_keys() const {
+  std::vector<Key> keys;
+  for (const WorkerId id : record_.current().ownerless_ids) {
+    if (owner_of_id(id) == kAnyOwner) std::ranges::copy(keys_of(id), std::back_inserter(keys));
+  }
+  return keys;
+}
+
 void Store::drop_unclaimed() {
+  for (const Key& key : unclaimed_keys()) drop(key, Grounds::discarded);
   is_blanking_due_ |= !unclaimed_.empty();
   for (const auto& [owner, copy] : std::exchange(unclaimed_, {})) mark(copy.blocks, false);
 }
