@@ -8,6 +8,7 @@
 #include "cli/hosts.hpp"
 #include "cli/json.hpp"
 #include "cli/table.hpp"
+#include "cli/view.hpp"
 #include "fleet/address.hpp"
 #include "fleet/files.hpp"
 #include "fleet/ports.hpp"
@@ -119,6 +120,22 @@ void append(std::vector<Entry>& entries, Entry entry) {
   entries.push_back(std::move(entry));
 }
 
+// Copies from before version 0.5 go by id alone. Only the operator knows whether they are this
+// worker's, and either guess would give a wrong answer.
+void check_id_has_no_state(const WorkerEntry& worker, const Options& options) {
+  const auto agent =
+      Finder::at(options.fleet).and_then([](const Finder& found) { return found.agent(""); });
+  const std::uint32_t end = agent ? agent->view.view().header->dealings.ownerless_end.load() : 0;
+  if (worker.id >= end) return;
+  throw Failure(
+      Exit::usage,
+      fmt::format(
+          "the fleet saved state before its upgrade for a worker with id {0}, which this "
+          "file lacks. Install the file that lists it, or add {1} by hand: with the id that "
+          "it had then, or with id = {2} if it is new",
+          end - 1, worker.name, end));
+}
+
 std::string add_workers(Fleet& fleet, const Options& options) {
   const MachineId home = active_machine(fleet, options.machine).id;
   for (const std::string& name : options.names)
@@ -126,6 +143,7 @@ std::string add_workers(Fleet& fleet, const Options& options) {
                            .machine = home,
                            .optional = options.optional,
                            .group = GroupName(options.group)});
+  check_id_has_no_state(*(fleet.workers.end() - std::ssize(options.names)), options);
   return fmt::format("Added {} on {}.", fmt::join(options.names, ", "), options.machine);
 }
 

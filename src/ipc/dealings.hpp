@@ -46,6 +46,8 @@ struct Dealings {
   Inventory inventory;
   std::atomic<Impasse> impasse;         // Of some set that this machine has a part in.
   std::atomic<bool> may_versions_lead;  // As in `MachineContext`.
+  // One above the last of `FleetRecord::ownerless_ids`, or 0 if there are none.
+  std::atomic<std::uint32_t> ownerless_end;
 };
 
 }  // namespace hearsay

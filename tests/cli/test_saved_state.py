@@ -1,11 +1,13 @@
 """Saved state through power losses, new disks and retirements, with real agents and files."""
 
+import re
 import shutil
 import signal
 from pathlib import Path
 
 import pytest
 from conftest import eventually
+from test_released_state import init_as, unpack
 
 MACHINES = ["m0", "m1", "m2"]
 
@@ -52,6 +54,27 @@ def test_copies_of_a_worker_that_the_fleet_lacks_are_counted_until_they_are_disc
     eventually(lambda: shell.json("health -m m1", None)["unclaimed"] == 0)
     eventually(lambda: shell.json("health -m m2", None)["unclaimed"] == 1)
     assert shell.until("fetch w1 -m m1") == "precious"
+
+
+def test_an_added_worker_gets_no_state_of_one_that_the_upgrades_file_lacked(shell):
+    init_as(shell, "9c4e02a23a72efdb")
+    unpack(shell, "0.4.0")
+    file = shell.folder / "fleet.toml"
+    older = re.sub(r"(?m)^w[12] = .*$", "", file.read_text())
+    file.write_text(older)
+    shell.start_agents(*MACHINES)
+    for machine in MACHINES:
+        eventually(lambda: shell.json(f"health -m {machine}", None).get("unclaimed") == 1)
+    assert "id = 2 if it is new" in shell.run("fleet add worker mailer --on m2", 2)
+    assert file.read_text() == older
+
+    by_hand = file.with_suffix(".new")
+    by_hand.write_text(older.replace("\nw0 = ", '\nmailer = { id = 2, machine = "m2" }\nw0 = '))
+    by_hand.rename(file)
+    shell.run("fleet add worker next --on m2")
+    for name in ("mailer", "next"):
+        eventually(lambda: "no published state" in shell.run(f"fetch {name} -m m2", None))
+    assert "has discarded 1 version" in shell.run("discard-unclaimed -m m1")
 
 
 def test_health_counts_the_states_that_only_short_lived_machines_keep(shell):

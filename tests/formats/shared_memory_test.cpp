@@ -93,7 +93,7 @@ std::string describe_view() {
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested));
-  STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead));
+  STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead), AT(ownerless_end));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(is_complete));
   STRUCTURE(Impasse, AT(obstacle), AT(count), AT(awaited));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(wall_lead), AT(machine),
