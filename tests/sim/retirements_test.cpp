@@ -2,7 +2,7 @@
 #include "client/public_ids.hpp"
 #include "client/view_reader.hpp"
 #include "ipc/desks.hpp"
-#include "sim/saved_fixture.hpp"
+#include "sim/changing_fixture.hpp"
 
 namespace hearsay::sim::retirements_test {
 namespace {
@@ -101,6 +101,50 @@ TEST_F(Retiring, SparesAWorkerThatSavesThoughNobodyHearsOfItsLife) {
   rig.lose_bulletins(home, rig.computers[9]);
   save_for(12 * kSecond);
   EXPECT_FALSE(is_retired());
+}
+
+using DeadMember = SavedAmong<9>;
+
+// The two may have old disks, and the third may only be cut off. A retirement states neither.
+TEST_F(DeadMember, HoldsUpASetWhoseOthersHaveBootedUntilItIsWrittenOff) {
+  const std::vector<std::size_t> set = keepers_of(0);
+  const Stamp saved = fetch(0, 0).stamp;
+  power_off({set.begin(), set.end()});
+  for (const std::size_t machine : {set[0], set[1]}) boot(machine);
+  Fleet file = with_retirements(first_file(), {set[2]}, 0);
+  install(file);
+  ASSERT_TRUE(opens_on(0, 0, 10 * kSecond));
+  expect_not_denied(0, 0, saved);
+  const Stamp version = publish(0, "second");
+  expect_save_held_up(0, StateObstacle::set_out_of_reach);
+  const Impasse impasse = rig.endpoint(0).state().impasse();
+  EXPECT_TRUE(std::ranges::equal(impasse.machines(), std::array{set[2]}));
+
+  file.machines[set[2]].written_off = true;
+  install(file);
+  ASSERT_TRUE(is_copied_within(0, 10 * kSecond));
+  expect_sure(set[1], 0, version);
+}
+
+using MissedRetirement = SavedAmong<5>;
+
+// Until it hears otherwise, m0 must count on m3. Its advice to write that off need not be followed.
+TEST_F(MissedRetirement, HoldsUpNoSaveOnceAnyMachineIsHeardAgain) {
+  publish_and_wait(0, "first");
+  isolate(0);
+  install(with_retirements(first_file(), {3}, 0));
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(3); }, 20 * kSecond));
+  power_off({3});
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  const Stamp version = publish(0, "second");
+  expect_save_held_up(0, StateObstacle::too_few_witnesses);
+  const Impasse impasse = rig.endpoint(0).state().impasse();
+  EXPECT_EQ(std::ranges::count(impasse.machines(), 3), 1);
+
+  rig.mend(rig.computers[0], rig.computers[4]);
+  ASSERT_TRUE(is_copied_within(0, 10 * kSecond));
+  expect_sure(1, 0, version);
 }
 
 }  // namespace

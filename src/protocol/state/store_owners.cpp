@@ -50,7 +50,17 @@ void Store::set_aside(Copy copy) {
   unclaimed_.emplace(copy.label.owner, std::move(copy));
 }
 
+// Those that name no owner wait in the index, where a file's worker finds them at any moment.
+std::vector<Store::Key> Store::unclaimed_keys() const {
+  std::vector<Key> keys;
+  for (const WorkerId id : record_.current().ownerless_ids) {
+    if (owner_of_id(id) == kAnyOwner) std::ranges::copy(keys_of(id), std::back_inserter(keys));
+  }
+  return keys;
+}
+
 void Store::drop_unclaimed() {
+  for (const Key& key : unclaimed_keys()) drop(key, Grounds::discarded);
   is_blanking_due_ |= !unclaimed_.empty();
   for (const auto& [owner, copy] : std::exchange(unclaimed_, {})) mark(copy.blocks, false);
 }
@@ -86,11 +96,18 @@ void Store::follow_owner(WorkerId subject) {
     Copy copy{version.written, version.blocks};
     if (has_column_outlived(copy.label, true)) {
       drop(key, Grounds::retired);
-    } else {
-      marks_.doubt(subject);
-      unlist(key);
-      set_aside(std::move(copy));
+      continue;
     }
+    marks_.doubt(subject);
+    // Only what is synced can be set aside, and this may be the only copy. Meanwhile nobody can
+    // take it for another's, since no question about an id without a worker is answered.
+    if (version.is_pending() && version.source == Source::mailbox &&
+        owner_of_id(subject) == kAnyOwner) {
+      lingering_.insert(subject);
+      continue;
+    }
+    unlist(key);
+    set_aside(std::move(copy));
   }
   if (unclaimed_.empty()) return;
   std::vector<Copy> copies;
@@ -110,7 +127,12 @@ void Store::follow_owner(WorkerId subject) {
   }
 }
 
+void Store::follow_lingering() {
+  for (const WorkerId subject : std::exchange(lingering_, {})) follow_owner(subject);
+}
+
 void Store::follow_owners(const RecordNews& news) {
+  follow_lingering();
   for (const WorkerId subject : news.workers) follow_owner(subject);
   if (!news.is_all_new) return;
   for (auto next = versions_.cbegin(); next != versions_.end();) {
