@@ -258,7 +258,11 @@ PyObject* watch_fd(hearsay_watch* watch, Descriptor* descriptor) {
 PyObject* open_observer(const char* fleet, const char* machine) {
   hearsay_observer* observer = nullptr;
   const auto code =
-      without_gil([&] { return hearsay_observer_open(fleet, machine, 0, &observer); });
+      heeding_signals([&] { return hearsay_observer_open(fleet, machine, 0, &observer); });
+  if (PyErr_Occurred() != nullptr) {
+    hearsay_observer_destroy(observer);
+    return nullptr;
+  }
   return capsule<hearsay_observer_destroy>(code, observer);
 }
 
@@ -285,7 +289,8 @@ PyObject* freshest_exact(hearsay_queries* queries, hearsay_worker_id q, const Wo
   const auto ask = [&] {
     return hearsay_query_freshest_exact(queries, q, &options, timeout.ns, &answer);
   };
-  return result(without_gil(ask), answer);
+  const auto code = heeding_signals(ask);
+  return PyErr_Occurred() != nullptr ? nullptr : result(code, answer);
 }
 
 PyObject* silent(hearsay_queries* queries, Time threshold, bool about_state) {
