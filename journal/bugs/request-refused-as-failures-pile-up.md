@@ -13,12 +13,12 @@
 
 ## Cause
 
-A request that finds `is_far_behind` takes in all outcomes, and then looked at the flag again. The agent runs meanwhile. `Outbox::record_waiting` first stores how far the ring now reaches, then empties its table, and only then publishes the flag anew. For a channel at rest, that first store kept the old flag. So for as long as 4,000 ranges take to erase, the channel looked both read to its end and far behind.
+A request that finds `is_far_behind` takes in all outcomes, from the ring and then from the agent's table, and then looked at the flag again. The agent runs meanwhile. If it refills the ring between those two reads, the table no longer starts where the ring ended, and nothing more is taken. The flag is then still set, and the request was refused. With a sleep of 30 ms between the reads, the old code failed that test in 10 of 10 runs, and the new in none.
 
-A look by `make_room`, after the check, could refuse in the same way.
+Our first guess was another window: `Outbox::record_waiting` stores the ring's new end beside the old flag, before it empties its table. A sleep there failed nothing in this test, since only a channel whose record was given back carries that flag.
 
 ## Fix
 
-A request or an urgent message is refused only if the ledger has no room to take the outcomes in, and nothing is looked at afterwards. The agent's first store clears the flag, since an ordinary send could meet it too, just after a call of `outcomes`.
+A request or an urgent message is refused only if the ledger has no room to take the outcomes in, and nothing is looked at afterwards. The agent's first store also clears the flag.
 
-The simulator missed it because a worker's call is one step there. The test writes what the agent had stored at that moment.
+The simulator missed it because a worker's call is one step there. The test writes the flag as the last look would have found it.
