@@ -112,6 +112,5 @@ Nobody has followed these.
 | Messages | Past 64 gaps, `join_two_gaps` may shorten a timeout. With over 380 servers, dead requests may stay open. Among 36 machines under reboots, healthy channels took up to 2.9 s |
 | Answers | `ends_of` names a channel by its newest message, but counts all of it. Polling over 256 third incarnations may leave some `awaited`. `last_counted_` does not outlast a restart |
 | Run folders | A mailbox or `state` file that was cut short stayed so until its agent restarted, with no log line |
-| The simulator | In checks/silences.cpp, `has_skipped` lets one untold life excuse every later `missed` of that worker. Narrow it |
 | Saved state | Seed 8073 failed with `lost state`, near commit 734aee68. It is not traced |
 | Requests | `make_room` may set `is_far_behind` after `Ledger::next_number` has checked it. In one staging of a cut and a restart on a far link, a message had no outcome in 60 s |

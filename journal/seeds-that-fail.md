@@ -115,6 +115,7 @@ Seed 925 then failed as `cause`, and that check was wrong too. A machine that ha
 
 ## Two later replays
 
-Seed 880001524 still fails on `879dc418` as `reused`. Machine 0 started a worker that had moved, lost power, and came back with an old disk. It then started that worker under a number from before any move, while the fleet of two or three was changing its witnesses amid further old disks. That resembles [the exception for an old machine that lacks the move](../docs/reference/faults.md). We did not check whether every machine that it met lacked the move too, and did not stage it on the present code.
+Seed 880001524 fails on `879dc418` as `reused`, and is no case of the manual's exception, as we had guessed. Machine 0 came back with an old disk, whose record lacked two moves. A print in `check_names` shows that machine 1, which had no record, told it of both, as counts that were only in its file. Machine 0 dropped those because it had a record, and started both workers under their first numbers.
+That is [a bug](bugs/old-disks-undo-a-move.md) that `3db1f542` mended an hour later. `MovedAmongTwo.ItsOldHomeWithAnOldDiskGoesByTheFileOfAPeerThatHasNoRecord` now stages this form of it.
 
-Seed 53000004 failed as `stale freshest`: a machine that nobody heard tried one deputy after another, and for 3 s its unreliable answer lacked its own worker. It now takes its own workers' claims whenever a subject goes to a deputy. That reshuffled the seed, so `Recalling.AMachineThatNobodyHearsSoonNamesItsOwnHolder` stages it. While the subject's own machine is still heard, that worker can still be missing for over 2 s.
+Seed 53000004 failed as `stale freshest`. It is [fixed](bugs/mute-machine-lacks-its-own-holder.md).

@@ -18,7 +18,7 @@ At each beat a machine's roll is true, and it has all that have started there. S
 | The entry of a new worker, also in a reused column | It is `never_started`, for as long as that machine beats | It has never moved. Otherwise it may be running where it came from |
 | A stamp of a successor | It showed life after the last report on its predecessor | Its number is the very next, and that report is from the boot that ran the predecessor. Any other may be a clone's, or have died with a boot |
 
-A worker that starts in a new range of numbers can thus still be `machine_unheard` until its roll comes, for an asker that has its stamp sooner. One that moves [no longer is](bugs/moved-worker-unheard-for-a-moment.md).
+A worker that starts in a new range of numbers can thus still be `machine_unheard` until its roll comes, for an asker that has its stamp sooner. That is [still open](bugs/stamp-overtakes-move.md). One that moves, or starts after a reboot, [no longer is](bugs/moved-worker-unheard-for-a-moment.md).
 
 We did not build three other ways. A grace for new names would be a guess, and would leave out a worker whose machine is dead. Each worker's home in the view would change the layout, and raise the least memory. Clearing a reused column's life would lower an incarnation that channels go by.
 

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), whose part was the dashboard
 - Promises: H10
-- Test: `test_joins_moves_and_reuse_keep_names_and_raise_no_false_alarm` and the next two in tests/http/live_test.py
+- Test: `test_joins_moves_and_reuse_keep_names_and_raise_no_false_alarm` and the next two in tests/http/live_test.py, and `HealthOfAFleet.ACrashLoopIsFollowedFromMachineToMachine`
 - Cost: a machine that joins and is never heard is flagged up to 3 s later
 
 ## How it showed
@@ -25,8 +25,9 @@ These were seen in Chromium, on real agents.
 | Names | The dashboard follows the names even while no page is open, and keeps those of the last owners. Holders and senders come with theirs. One that was gone before it started is "retired worker #6" |
 | Alarms at a join | What the page has seen arrive gets time: a worker the 5 s by which state is judged, and a machine that was never heard 3 s. A move has [its own fix](moved-worker-unheard-for-a-moment.md). A worker that crashed or must run is rightly silent between its end and its next start |
 | A machine that has left | Its tile and its panel say so |
+| A crash loop that moves | Each machine keeps the last streak that it heard of. A worker's first crash on a new machine goes on with it. A move still ends the loop until then, and a crash that the new machine never heard of is not counted |
 | Fading | Only calm workers fade |
 | Two counts of unread | Every list takes the backlog's |
 | "4 min" | Ages still round up, but to a tenth of a minute under ten |
 
-Two are as promised, and stay. A crash loop is counted by one machine since its boot (H2), and the panel now says that of restarts too. An optional worker's close is no incident, so neither is its retirement.
+Two were no bugs. Restarts are counted since the last move or reboot, which the panel now says. And History has no kind of incident for a retirement: what looked like one was the close of a worker that must run, and an optional one's close is meant to be left out.

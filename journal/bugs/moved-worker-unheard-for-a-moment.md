@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the project's benchmark
 - Promises: the causes of silence
-- Test: `EarlyWord.OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine`
+- Test: `EarlyStamp.OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine` and `TheFirstOfABootBeganAfterTheLastBeatOfThatBoot`
 - Cost: 8 bytes an id in the view
 
 ## How it showed
@@ -19,4 +19,4 @@ Its stamp overtook its new machine's roll, and only a successor on the same mach
 
 The first number of a stay is fixed by the move and by its machine's boot. While that machine's roll lacks the start, the view has the number. An asker that has it knows that the worker began after that machine's last beat.
 
-Taking any number of the new stay would be unsafe: it may be a clone's, or have died with a boot. So the moment remains where the stamp also overtakes the move's entry, where the asker's machine has been out of touch, and for the first start after a reboot. The cause is then as the manual has it: no agent has vouched for the worker.
+The same goes for the first start after a reboot. Where the asker cannot know the number, [the moment remains](stamp-overtakes-move.md).

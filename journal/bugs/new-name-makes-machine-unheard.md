@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the benchmark, on 125 real machines
 - Promises: none
-- Test: `EarlyWord.*` in tests/sim/early_word_test.cpp
+- Test: `EarlyWord.*` and `EarlyStamp.ASuccessorBegan*` in tests/sim/early_word_test.cpp
 - Cost: none
 
 ## How it showed

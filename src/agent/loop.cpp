@@ -251,13 +251,12 @@ bool Loop::has_stopped(Time now) {
     metrics_port_->note_stopping();
     log_.info("stopping");
   }
-  has_withdrawn_ = has_withdrawn_ || host_.node().withdraw(now);
-  if (!has_withdrawn_) return false;
+  if (!withdrawn_at_ && host_.node().withdraw(now)) withdrawn_at_ = now;
+  if (!withdrawn_at_) return false;
   if (host_.wind_down()) return true;
-  const Time waited = now - *stopping_since_;
-  if (waited >= kQuietDiskWait && !std::exchange(has_blamed_disk_, true))
+  if (now - *withdrawn_at_ >= kQuietDiskWait && !std::exchange(has_blamed_disk_, true))
     log_.warn(fmt::format("the stop waits for the disk of {}", folders_.state.native()));
-  if (waited < kMostDiskWait) return false;
+  if (now - *stopping_since_ < kMostDiskWait) return false;
   failure_ = Error{Errc::io, fmt::format("the disk of {} has not answered for {} s: the agent has "
                                          "stopped, and no other can start until it does",
                                          folders_.state.native(), kMostDiskWait / kSecond)};

@@ -67,8 +67,8 @@ class Loop final : public FileEvents {
   Time move_listener_at_ = kEndOfTime;
   Time move_metrics_at_ = kEndOfTime;
   std::optional<Time> stopping_since_;
+  std::optional<Time> withdrawn_at_;
   bool is_leaving_ = false;
-  bool has_withdrawn_ = false;
   bool has_blamed_disk_ = false;
   std::set<std::string_view> refused_files_;  // By kind.
   Time reload_at_ = kEndOfTime;

@@ -48,10 +48,10 @@ bool may_have_news(const View& view, std::size_t q, Time now) {
   return is_loop || incarnation != 0;
 }
 
-// The count of a loop begins again with each move and boot, of which no report tells. So does that
-// of restarts, and any later start is of another stay or epoch.
+// A loop is over with each move and boot, of which no report tells, until the worker crashes again.
 bool are_still_counted(const CrashRecord& crashes, const Life& life) {
-  return life.restarts != 0 && crashes.incarnation >= first_incarnation_of(life.stay) &&
+  return crashes.total != 0 && life.is_firsthand() &&
+         crashes.incarnation >= first_incarnation_of(life.stay) &&
          serial_of(crashes.incarnation) >= life.machine_epoch;
 }
 

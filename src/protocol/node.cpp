@@ -100,9 +100,9 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     const bool is_handed_over = !context_.ready() || exchange_.state.hand_over();
     // Otherwise a worker that has just closed would count as lost with its machine.
-    const bool has_told_lives =
-        !context_.ready() || (!awaits_closes() && exchange_.has_told_lives());
-    const bool has_told_outcomes = !context_.ready() || exchange_.hand_over_outcomes();
+    const bool waits = context_.ready() && awaits_closes();
+    const bool has_told_lives = !context_.ready() || (!waits && exchange_.has_told_lives());
+    const bool has_told_outcomes = !context_.ready() || (!waits && exchange_.hand_over_outcomes());
     const bool is_recorded = network_.record_carrier.hand_over();
     return network_.withdraw() && is_recorded && is_handed_over && has_told_lives &&
            has_told_outcomes;
@@ -121,14 +121,15 @@ class RunningNode final : public Node, NetworkUser {
 
  private:
   // A host that shuts down signals its agent and its workers together. An optional one is excused
-  // only if its close is told.
+  // only if its close is told. But none closes for a restart of the agent, which must be brief.
   bool awaits_closes() {
-    constexpr Time kWaitForCloses = 500 * kMillisecond;
-    closes_due_at_ = std::min(closes_due_at_, context_.now + kWaitForCloses);
-    return context_.now < closes_due_at_ &&
-           std::ranges::any_of(exchange_.residents, [&](const auto& one) {
-             return one->permit().phase == Phase::running && context_.view.is_optional(one->id);
-           });
+    constexpr Time kTimeToBegin = 500 * kMillisecond;
+    constexpr Time kTimeToFinish = 5 * kSecond;
+    told_to_stop_at_ = std::min(told_to_stop_at_, context_.now);
+    return std::ranges::any_of(exchange_.residents, [&](const auto& one) {
+      return one->permit().phase == Phase::running && context_.view.is_optional(one->id) &&
+             context_.now - told_to_stop_at_ < (one->is_ending() ? kTimeToFinish : kTimeToBegin);
+    });
   }
   void expect_segment(Reader in) override { exchange_.sessions.expect_segment(in); }
   void on_segment(Reader in) override { exchange_.sessions.on_segment(in); }
@@ -181,7 +182,7 @@ class RunningNode final : public Node, NetworkUser {
   Doorkeeper doorkeeper_{context_, network_.record, network_.links, exchange_.roster};
   Janitor janitor_{context_, network_.record, exchange_.roster, exchange_.state.retirements()};
   std::int32_t pid_;
-  Time closes_due_at_ = kEndOfTime;
+  Time told_to_stop_at_ = kEndOfTime;
   Time expected_at_;  // When the last wait was to end.
   Time next_tick_ = 0;
   Time status_at_ = 0;

@@ -60,6 +60,9 @@ gtest_discover_tests(sim_test TEST_FILTER ${longest} PROPERTIES COST 100)
 # See journal/bugs/recovery-outlived-by-first-set.md and journal/bugs/overload-at-scale.md.
 set(open_bugs
   LostJoin.EndsTheMakingOfItsFirstSet:Overload.OneAgentThatFallsEverFurtherBehindFailsNothing)
+# And stamp-overtakes-move.md and close-after-agents-stop-is-untold.md.
+string(APPEND open_bugs :EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive
+  :OptionalWorkers.AreExcusedIfTheyCloseOnceTheirAgentHasStopped)
 gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
 gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 

@@ -98,39 +98,56 @@ TEST_F(EarlyWord, ARollThatLacksItSpeaksForAsLongAsItsMachineBeats) {
   EXPECT_EQ(presence(rig.computers[0], kNew).cause, Cause::machine_unheard);
 }
 
-TEST_F(EarlyWord, ASuccessorBeganAfterTheLastReportOnItsPredecessor) {
-  rig.workers[1].reset();
-  rig.run_for(2 * kSecond);
-  rig.lose_records(Record::bulletin);
-  rig.workers[1] = open(rig.computers[1], 1);
-  rig.require_delivery(1, 2);
-  rig.require_delivery(2, 0);
-  const auto ask = [&] { return rig.workers[0]->queries().presence(1, rig.computers[0].now()); };
-  ASSERT_EQ(ask().incarnation, rig.endpoint(1).incarnation());
-  ASSERT_EQ(rig.computers[0].view()->life(1).phase, Phase::crashed);
-  EXPECT_EQ(ask().cause, Cause::none);
-  rig.run_for(kSecond);
-  EXPECT_EQ(ask().cause, Cause::machine_unheard);
+class EarlyStamp : public EarlyWord {
+ protected:
+  void SetUp() override {
+    EarlyWord::SetUp();
+    rig.workers[1].reset();
+    rig.run_for(2 * kSecond);
+  }
+  void move_to_machine_2() {
+    fleet.workers[1].machine = 2;
+    ++fleet.workers[1].moves;
+    for (Computer& computer : rig.computers) computer.install(fleet);
+    rig.run_for(500 * kMillisecond);
+  }
+  // Worker 0 gets its stamp, and its machine no roll that names it.
+  void expect_alive_until_its_roll_is_overdue(std::size_t home) {
+    rig.lose_records(Record::bulletin, &rig.computers[home]);
+    rig.homes[1] = home;
+    rig.workers[1] = open(rig.computers[home], 1);
+    rig.require_delivery(1, 2);
+    rig.require_delivery(2, 0);
+    const auto ask = [&] { return rig.workers[0]->queries().presence(1, rig.computers[0].now()); };
+    ASSERT_EQ(ask().incarnation, rig.endpoint(1).incarnation());
+    ASSERT_EQ(rig.computers[0].view()->life(1).phase, Phase::crashed);
+    EXPECT_EQ(ask().cause, Cause::none);
+    rig.run_for(kSecond);
+    EXPECT_EQ(ask().cause, Cause::machine_unheard);
+  }
+};
+
+TEST_F(EarlyStamp, ASuccessorBeganAfterTheLastReportOnItsPredecessor) {
+  expect_alive_until_its_roll_is_overdue(1);
 }
 
-TEST_F(EarlyWord, OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine) {
-  rig.workers[1].reset();
-  rig.run_for(2 * kSecond);
-  fleet.workers[1].machine = 2;
-  ++fleet.workers[1].moves;
-  for (Computer& computer : rig.computers) computer.install(fleet);
-  rig.run_for(500 * kMillisecond);
-  rig.lose_records(Record::bulletin, &rig.computers[2]);
-  rig.homes[1] = 2;
-  rig.workers[1] = open(rig.computers[2], 1);
-  rig.require_delivery(1, 2);
-  rig.require_delivery(2, 0);
-  const auto ask = [&] { return rig.workers[0]->queries().presence(1, rig.computers[0].now()); };
-  ASSERT_EQ(ask().incarnation, rig.endpoint(1).incarnation());
-  ASSERT_EQ(rig.computers[0].view()->life(1).phase, Phase::crashed);
-  EXPECT_EQ(ask().cause, Cause::none);
-  rig.run_for(kSecond);
-  EXPECT_EQ(ask().cause, Cause::machine_unheard);
+TEST_F(EarlyStamp, OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine) {
+  move_to_machine_2();
+  expect_alive_until_its_roll_is_overdue(2);
+}
+
+TEST_F(EarlyStamp, TheFirstOfABootBeganAfterTheLastBeatOfThatBoot) {
+  rig.computers[1].power_off();
+  rig.computers[1].power_on();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.run_for(3 * kSecond);
+  expect_alive_until_its_roll_is_overdue(1);
+}
+
+TEST_F(EarlyStamp, OneWhoseMoveIsNotYetInForceForTheAskerIsAlive) {
+  rig.computers[0].lacks_room_for_names = true;
+  move_to_machine_2();
+  expect_alive_until_its_roll_is_overdue(2);
 }
 
 }  // namespace

@@ -176,6 +176,25 @@ TEST_F(HealthOfAFleet, AMoveAwayAndBackInventsNoCrashAndHidesNone) {
   EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 5);
 }
 
+TEST_F(HealthOfAFleet, ACrashLoopIsFollowedFromMachineToMachine) {
+  Fleet fleet = rig.computers[0].fleet;
+  for (std::uint32_t crashes = 1; crashes <= 5; ++crashes) {
+    rig.workers[0].reset();
+    rig.run_for(2 * kSecond);
+    EXPECT_EQ(incident(Kind::crashed, 0).times, crashes);
+    const std::vector<CrashLoop> loops = health().crash_loops;
+    ASSERT_EQ(loops.size(), crashes >= CrashLoop::kLeastCrashes ? 1U : 0U) << crashes;
+    EXPECT_TRUE(loops.empty() || loops[0].crashes == crashes);
+    fleet.workers[0].machine = crashes % 3;
+    ++fleet.workers[0].moves;
+    for (Computer& computer : rig.computers) computer.install(fleet);
+    rig.run_for(3 * kSecond);
+    crash_and_restart(0);
+    rig.run_for(kSecond);
+    EXPECT_TRUE(health().crash_loops.empty());
+  }
+}
+
 TEST_F(HealthOfAFleet, ACrashLoopEndsWithAMoveOrAReboot) {
   const auto loops = [&] {
     std::vector<std::size_t> counts;

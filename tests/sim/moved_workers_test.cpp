@@ -229,6 +229,19 @@ TEST_F(MovedAmongTwo, ItsOldHomeGoesByAPeersWordThoughTheirRecordsDiffer) {
   EXPECT_FALSE(opens_on(0, 0)) << "its number falls";
 }
 
+TEST_F(MovedAmongTwo, ItsOldHomeWithAnOldDiskGoesByTheFileOfAPeerThatHasNoRecord) {
+  rig.run_for(3 * kSecond);
+  const Disk::Record image = rig.computers[0].disk.backups().back();
+  give(with_move(first_file(), 0, 1), {1});
+  ASSERT_TRUE(opens_on(0, 1));
+  power_off({0, 1});
+  rig.computers[0].disk.restore(image);
+  rig.computers[1].disk.restore({});
+  for (const std::size_t machine : {1, 0}) boot(machine);
+  EXPECT_FALSE(opens_on(0, 0, 15 * kSecond)) << "its number falls";
+  EXPECT_TRUE(rig.computers[0].serving());
+}
+
 using MovedAfterGrowth = SavedAmong<1>;
 
 // That disk makes m0 the only witness again, and an empty clone of m1 knows no better. So it

@@ -33,6 +33,20 @@ class NextOwner : public AskingAboutJoiners {
     for (; count != 0; --count) ASSERT_TRUE(rig.send(from, 0, {}));
     rig.run_for(3 * kSecond);
   }
+  // It sends 51 messages, and restarts before the last.
+  WorkerId feed_as_next_owner() {
+    const WorkerId id = replace_by("new", 2);
+    send_many(column, 50);
+    crash(column);
+    open(column, 2);
+    send_many(column, 1);
+    return id;
+  }
+  void restart_readers_agent() {
+    rig.computers[0].kill_agent();
+    ASSERT_TRUE(rig.computers[0].start_agent());
+    rig.run_for(4 * kSecond);
+  }
   // So that some messages stay with their sender.
   void fill_queue() {
     const std::vector<std::byte> payload(rig.computers[0].fleet.settings.max_message_bytes);
@@ -103,44 +117,26 @@ TEST_F(NextOwner, HasOnlyItsOwnShareOfABacklog) {
   EXPECT_EQ(feeders(), (Shares{{column, 50}}));
   send_many(column, 7);
   EXPECT_EQ(feeders(), (Shares{{column, 50}, {id, 7}}));
-  rig.computers[0].kill_agent();
-  ASSERT_TRUE(rig.computers[0].start_agent());
-  rig.run_for(4 * kSecond);
+  restart_readers_agent();
   EXPECT_EQ(feeders().back(), std::pair(id, std::uint64_t{7}));
 }
 
 TEST_F(NextOwner, KeepsItsShareOfABacklogThroughARestart) {
   send_many(2, 3);
-  const WorkerId id = replace_by("new", 2);
-  send_many(column, 50);
-  crash(column);
-  open(column, 2);
-  send_many(column, 1);
+  const WorkerId id = feed_as_next_owner();
   EXPECT_EQ(feeders(), (Shares{{id, 51}, {2, 3}}));
 }
 
 TEST_F(NextOwner, HasAllOfABacklogThatBeganAfterItCameForANewAgentToo) {
-  const WorkerId id = replace_by("new", 2);
-  send_many(column, 50);
-  crash(column);
-  open(column, 2);
-  send_many(column, 1);
-  rig.computers[0].kill_agent();
-  ASSERT_TRUE(rig.computers[0].start_agent());
-  rig.run_for(4 * kSecond);
+  const WorkerId id = feed_as_next_owner();
+  restart_readers_agent();
   EXPECT_EQ(feeders(), (Shares{{id, 51}}));
 }
 
 TEST_F(NextOwner, KeepsAllOfItsShareOfAnOlderBacklogForANewAgent) {
   send_many(column, 20);
-  const WorkerId id = replace_by("new", 2);
-  send_many(column, 50);
-  crash(column);
-  open(column, 2);
-  send_many(column, 1);
-  rig.computers[0].kill_agent();
-  ASSERT_TRUE(rig.computers[0].start_agent());
-  rig.run_for(4 * kSecond);
+  const WorkerId id = feed_as_next_owner();
+  restart_readers_agent();
   EXPECT_EQ(feeders().front(), std::pair(id, std::uint64_t{51}));
 }
 

@@ -37,6 +37,20 @@ class OptionalWorkers : public testing::Test {
         rig.timeline.run_until([&] { return rig.workers[1]->try_open(); }, kSecond, kMillisecond));
     rig.run_for(kSecond);
   }
+  void start_and_stop_agent_for(Time span) {
+    start();
+    rig.computers[1].ask_agent_to_stop();
+    rig.run_for(span);
+  }
+  void close() {
+    rig.endpoint(1).begin_close();
+    rig.endpoint(1).finish_close();
+  }
+  void expect_excused_once_stopped() {
+    end();
+    EXPECT_EQ(rig.computers[1].agent(), nullptr);
+    EXPECT_TRUE(reader().presence(1, rig.computers[0].now()).is_excused());
+  }
   void end() {
     rig.workers[1].reset();
     rig.computers[1].locks.erase(1);
@@ -67,29 +81,42 @@ class OptionalWorkers : public testing::Test {
 
 TEST_F(OptionalWorkers, AreExcusedIfTheirAgentIsStoppedJustAfterTheyClose) {
   start();
-  rig.endpoint(1).begin_close();
-  rig.endpoint(1).finish_close();
+  close();
   rig.computers[1].ask_agent_to_stop();
-  end();
-  EXPECT_EQ(rig.computers[1].agent(), nullptr);
-  EXPECT_TRUE(reader().presence(1, rig.computers[0].now()).is_excused());
+  expect_excused_once_stopped();
 }
 
 TEST_F(OptionalWorkers, AreExcusedIfTheyCloseJustAfterTheirAgentIsToldToStop) {
-  start();
-  rig.computers[1].ask_agent_to_stop();
-  rig.run_for(400 * kMillisecond);
+  start_and_stop_agent_for(400 * kMillisecond);
+  close();
+  expect_excused_once_stopped();
+}
+
+TEST_F(OptionalWorkers, AreExcusedIfTheyTakeSecondsToDrainAndFlush) {
+  start_and_stop_agent_for(400 * kMillisecond);
+  rig.endpoint(1).stop_receiving(Drain::last_on_machine, From::any);
+  rig.run_for(2 * kSecond);
   rig.endpoint(1).begin_close();
+  rig.run_for(2 * kSecond);
   rig.endpoint(1).finish_close();
-  end();
-  EXPECT_EQ(rig.computers[1].agent(), nullptr);
-  EXPECT_TRUE(reader().presence(1, rig.computers[0].now()).is_excused());
+  expect_excused_once_stopped();
+}
+
+TEST_F(OptionalWorkers, AreExcusedIfTheyCloseOnceTheirAgentHasStopped) {
+  start_and_stop_agent_for(2 * kSecond);
+  close();
+  expect_excused_once_stopped();
 }
 
 TEST_F(OptionalWorkers, ThatStayOpenHoldUpAStopOnlyBriefly) {
-  start();
-  rig.computers[1].ask_agent_to_stop();
-  rig.run_for(700 * kMillisecond);
+  start_and_stop_agent_for(700 * kMillisecond);
+  EXPECT_EQ(rig.computers[1].agent(), nullptr);
+}
+
+TEST_F(OptionalWorkers, ThatNeverFinishClosingHoldUpAStopForFiveSeconds) {
+  start_and_stop_agent_for(0);
+  rig.endpoint(1).begin_close();
+  rig.run_for(5200 * kMillisecond);
   EXPECT_EQ(rig.computers[1].agent(), nullptr);
 }
 
@@ -98,8 +125,7 @@ TEST_F(OptionalWorkers, AreNotSilentBeforeTheyStartOrAfterTheyClose) {
   EXPECT_EQ(silent(Silence::state), Ids{});
   start();
   EXPECT_EQ(silent(Silence::state), Ids{1});
-  rig.endpoint(1).begin_close();
-  rig.endpoint(1).finish_close();
+  close();
   end();
   EXPECT_EQ(silent(), Ids{});
   EXPECT_EQ(silent(Silence::state), Ids{});
@@ -113,8 +139,7 @@ TEST_F(OptionalWorkers, AreNotSilentBeforeTheyStartOrAfterTheyClose) {
 TEST_F(OptionalWorkers, StayExcusedOnceTheirCloseIsForgotten) {
   start();
   rig.require_delivery(1, 2);
-  rig.endpoint(1).begin_close();
-  rig.endpoint(1).finish_close();
+  close();
   end();
   rig.computers[1].power_off();
   rig.workers[0].reset();

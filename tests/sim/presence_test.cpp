@@ -348,10 +348,35 @@ TEST_F(PresenceOfAWorker, AWatchSaysSoWhenAnOldHomeTellsLateOfAStartBehindItsCut
   fleet.workers[1].takes_over = true;
   install({0, 2});
   restart();
-  EXPECT_EQ(changes(), (Kinds{Kind::went_silent, Kind::restarted}));
+  EXPECT_EQ(changes(), (Kinds{Kind::went_silent, Kind::missed, Kind::restarted}));
   for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
   rig.run_for(5 * kSecond);
   EXPECT_EQ(changes(), Kinds{Kind::missed});
+}
+
+TEST_F(PresenceOfAWorker, AWatchSaysOnceThatABootMayHaveTakenAStartWithIt) {
+  const auto count_missed = [&] {
+    int count = 0;
+    while (const auto change = reader().next_change(cursor, rig.computers[0].now()))
+      count += change->kind == Kind::missed ? 1 : 0;
+    return count;
+  };
+  for (int boot = 0; boot < 2; ++boot) {
+    for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+    if (boot == 0) restart();
+    rig.workers[1].reset();
+    rig.computers[1].power_off();
+    for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
+    rig.computers[1].power_on();
+    start_agent(1);
+    EXPECT_EQ(count_missed(), 1) << boot;
+  }
+  start(1);
+  for (const std::size_t machine : {0, 1}) {
+    rig.computers[machine].kill_agent();
+    start_agent(machine);
+  }
+  EXPECT_EQ(count_missed(), 0);
 }
 
 // Link states tell of the boot before any bulletin has reached the new agent.

@@ -288,6 +288,18 @@ TEST_F(Recalling, AMachineThatNobodyHearsSoonNamesItsOwnHolder) {
   EXPECT_EQ(ids_of(answer.holders), Ids{4});
 }
 
+TEST_F(Recalling, SoItDoesWhileItStillHearsTheSubjectsMachine) {
+  rig.lose_records(Record::segment, &rig.computers[4]);
+  for (int round = 0; round < 8; ++round) {
+    rig.endpoint(kSubject).tick(now_on(0));
+    const Stamp stamp = rig.endpoint(kSubject).knows(kSubject);
+    rig.endpoint(4).learn(kSubject, stamp);
+    const Freshest answer = keep_asking(4, kSubject, 2 * kSecond);
+    ASSERT_EQ(ids_of(answer.holders), Ids{4}) << round;
+    EXPECT_EQ(answer.holders[0].stamp, stamp) << round;
+  }
+}
+
 class RecallingUnasked : public Recalling {
  protected:
   RecallingUnasked() : Recalling(false) {}

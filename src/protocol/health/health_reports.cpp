@@ -129,8 +129,9 @@ BacklogRecord HealthReports::backlog_of(const Resident& resident, Local& local) 
 
 // For a worker that has left, until its new machine speaks for it.
 void HealthReports::withdraw(const Resident& resident, Buffer& out) {
-  if (context_.view.vitals(resident.id).machine.load() != context_.self ||
-      !context_.view.health(resident.id).peek().crashes.is_loop(context_.now)) {
+  const CrashRecord crashes = context_.view.health(resident.id).peek().crashes;
+  if (context_.view.vitals(resident.id).machine.load() != context_.self || crashes.total == 0 ||
+      !crashes.is_loop(context_.now)) {
     return;
   }
   const HealthRecord report{.incarnation = resident.permit().incarnation,
@@ -199,6 +200,11 @@ void HealthReports::take_entries(const Source& source, Reader& in) {
 
 void HealthReports::take_in(WorkerId worker, HealthRecord report) {
   Seqlock<HealthRecord>& record = context_.view.health(worker);
+  // A streak that no machine counts now is kept for the worker's next, which may go on with it.
+  if (report.crashes.total == 0) {
+    report.crashes = record.peek().crashes;
+    report.crashes.total = 0;
+  }
   record.edit([&](HealthRecord& stored) { stored = report; });
   if (report.crashes.total != 0) incidents_.note_crashes(worker, report.crashes);
 }

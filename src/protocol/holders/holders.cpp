@@ -15,7 +15,7 @@ Holders::Holders(Context& context, const Roster& roster, const Residents& reside
       clerk_(context, roster, residents, sessions, tables_, canvasses_, covers_),
       interests_(context, roster, sessions, clocks, tables_, covers_, clerk_) {
   canvasses_.on_asked = std::bind_front(&LateReads::take, &late_reads_);
-  interests_.on_deputy = std::bind_front(&Canvasses::take_own_claims, &canvasses_);
+  interests_.on_deaf_clerk = std::bind_front(&Canvasses::take_own_claims, &canvasses_);
   late_reads_.on_read = std::bind_front(&Nominations::claim_soon, &nominations_);
 }
 

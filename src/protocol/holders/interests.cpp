@@ -8,6 +8,7 @@ constexpr Time kWishesEvery = 3 * kSecond;
 constexpr Time kClerkOverdue = 1200 * kMillisecond;
 // By so much less lately heard than the prompter machines. Then lateness here blames nobody.
 constexpr Time kHomeOverdue = 300 * kMillisecond;
+constexpr Time kAcknowledgementOverdue = kSecond;
 // With more, the standings that nobody asks about would outnumber the signs of life.
 constexpr std::size_t kMostMachinesInFull = 32;
 
@@ -134,10 +135,26 @@ void Interests::tell(MachineId machine, WorkerId subject) {
   sessions_.wake(machine, context_.now);
 }
 
+// True now and then, for as long as it acknowledges nothing.
+bool Interests::seems_deaf(MachineId machine) {
+  Peer& peer = peers_[machine];
+  const std::optional from = sessions_.unacknowledged_from(machine);
+  if (from != peer.unacknowledged_from) peer.stalled_since = kEndOfTime;
+  if (!from) return false;
+  peer.unacknowledged_from = *from;
+  const Time patience =
+      context_.policy.life.period(kAcknowledgementOverdue) + 4 * roster_.transit(machine);
+  const bool is_overdue = peer.stalled_since <= context_.now - patience;
+  if (is_overdue || peer.stalled_since == kEndOfTime) peer.stalled_since = context_.now;
+  return is_overdue;
+}
+
 void Interests::review() {
   const Time now = context_.now;
   review_at_ = now + 4 * kTick;
+  MachineMask deaf;
   for (std::size_t machine = 0; machine < peers_.size(); ++machine) {
+    if (seems_deaf(static_cast<MachineId>(machine))) deaf.add(machine);
     Peer& peer = peers_[machine];
     // A listener hears only when it asks.
     const Time gap = !context_.ready() ? 8 * kTick + std::ssize(subjects_) * 100 * kMicrosecond
@@ -159,9 +176,9 @@ void Interests::review() {
     subject.wants_all |= before != clerk;
     if (before != clerk && before != kNoMachine && sessions_.has_route(before)) tell(before, id);
     if (!is_wanted) continue;
-    if (before != clerk && before != kNoMachine && clerk != roster_.machine_of(id) &&
-        context_.ready())
-      on_deputy(id);
+    const bool has_new_deputy =
+        before != clerk && before != kNoMachine && clerk != roster_.machine_of(id);
+    if ((has_new_deputy || deaf.has(clerk)) && context_.ready()) on_deaf_clerk(id);
     Peer& peer = entry_for(peers_, clerk);
     if (clerk != context_.self && context_.ready())
       peer.awaited_since = std::min(peer.awaited_since, now);

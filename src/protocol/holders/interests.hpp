@@ -32,8 +32,8 @@ class Interests {
   void on_standings(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
 
-  // The subject has gone to a deputy, which may be as deaf to this machine as its last clerk.
-  std::function<void(WorkerId subject)> on_deputy;
+  // The subject's clerk may be deaf to this machine, and so lack what the workers here hold.
+  std::function<void(WorkerId subject)> on_deaf_clerk;
 
  private:
   struct Asked {
@@ -50,6 +50,8 @@ class Interests {
     Time heard_at = 0;                // As a clerk.
     Time told_at = kLongAgo;          // Of all its subjects.
     Time awaited_since = kEndOfTime;  // As a clerk that has sent nothing at all since.
+    std::uint64_t unacknowledged_from = 0;
+    Time stalled_since = kEndOfTime;  // At that offset, or since it last counted as deaf.
     std::vector<WorkerId> untold;
   };
 
@@ -59,6 +61,7 @@ class Interests {
   void end_waits();
   bool choose_deputies();
   [[nodiscard]] MachineId clerk_for(WorkerId subject) const;
+  bool seems_deaf(MachineId machine);
   void review();
   void tell(MachineId machine, WorkerId subject);
   Wish take_wish(MachineId machine, WorkerId subject);

@@ -25,6 +25,10 @@ class Changes {
   void tell(WorkerId worker, const Life& life, Standing standing, Cause cause);
   // An incarnation of the worker may have come or gone unseen.
   void miss(WorkerId public_id);
+  // The same for any worker of a machine that has booted again.
+  void miss_end_of_boot() const {
+    append({.kind = Change::Kind::missed, .cause = Cause::machine_unheard});
+  }
   [[nodiscard]] Standing told(WorkerId worker) const { return told_[worker].standing; }
   // Of the last start that watches were told, or 0.
   [[nodiscard]] std::uint32_t told_restarts(WorkerId worker) const {

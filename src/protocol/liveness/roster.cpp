@@ -44,6 +44,8 @@ void Roster::grow() {
     life.steady &= Steady::kOfReport;
     context_.view.column(worker).awaited_start.store(0);
     publish(worker, life);
+    std::uint64_t& last_boot = entry_for(last_boots_, life.machine);
+    last_boot = std::max(last_boot, life.machine_epoch);
     const bool alive =
         life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
@@ -126,6 +128,7 @@ void Roster::follow_fleet(const FleetNews& news) {
       }
       if (std::exchange(life.machine, entry.machine) != entry.machine) {
         life.steady = Steady::kUndecided;
+        life.machine_epoch = 0;
         needs_roll_[entry.machine] = true;
       }
       publish(entry.id, life);
@@ -146,6 +149,7 @@ void Roster::follow_fleet(const FleetNews& news) {
   machines_.clear();
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!machine.retired) machines_.push_back(machine.id);
+    if (machine.retired) entry_for(last_boots_, machine.id) = 0;
     if (std::exchange(entry_for(machine_reuses_, machine.id), machine.reuses) != machine.reuses &&
         !is_heard(machine.id) && machine.id < heard_at_.size())
       heard_at_[machine.id] = 0;
@@ -287,38 +291,57 @@ bool Roster::may_have_started_unseen(const Life& known) const {
 // The roll also lacks one that has come and gone, and only word of its start rules that out.
 bool Roster::await_start(const WorkerEntry& entry, std::uint64_t epoch) const {
   const Life known = context_.view.life(entry.id);
+  const Incarnation first = incarnation_of(entry.moves, epoch);
   const bool is_awaited = epoch != 0 && !entry.retired && known.incarnation != 0 &&
-                          known.incarnation < first_incarnation_of(entry.moves) &&
+                          known.incarnation < std::max(first, first_incarnation_of(entry.moves)) &&
                           !context_.view.is_bygone(entry.id, known.incarnation) &&
                           !may_have_started_unseen(known);
-  context_.view.column(entry.id).awaited_start.store(is_awaited ? incarnation_of(entry.moves, epoch)
-                                                                : 0);
+  context_.view.column(entry.id).awaited_start.store(is_awaited ? first : 0);
   return is_awaited;
 }
 
+bool Roster::has_left_unheard_home(WorkerId worker, const Life& known, const Life& next) const {
+  if (known.stay == next.stay) return false;
+  MachineId home = known.machine;
+  if (home == next.machine) {
+    const Home last = context_.view.column(worker).homes[1].load();
+    if (last.since_ms == 0) return false;
+    home = static_cast<MachineId>(last.machine % kMaxMachines);
+  }
+  return context_.view.header->beats[home].load() != 0 && !is_heard(home);
+}
+
+// A start is on no disk, so one that had not been told when a boot ended never will be.
+void Roster::follow_boot(const Life& report) {
+  std::uint64_t& last = entry_for(last_boots_, report.machine);
+  if (last != 0 && report.machine_epoch > last && report.machine != context_.self)
+    changes_.miss_end_of_boot();
+  last = std::max(last, report.machine_epoch);
+}
+
 // Says `missed` unless the starts of a worker that watches are told of are all that it had. The end
-// of a count is never told, so this machine must have been listening then, and may still be proved
-// wrong by a late report.
+// of a count is never told, so this machine must have been hearing the worker's then, and may still
+// be proved wrong by a late report.
 void Roster::follow_count(WorkerId worker, const Life& known, const Life& next) {
   const WorkerId id = context_.view.id_at(worker, next.incarnation);
   Incarnation& last_counted = last_counted_[worker];
   bool is_missed = false;
   if (next.incarnation < known.incarnation) {
     is_missed = last_counted != 0 && next.incarnation > last_counted && next.stay != known.stay;
+    if (is_missed) last_counted = next.incarnation;
   } else {
     is_missed =
         has_skipped_a_start(known, std::max(known.restarts, changes_.told_restarts(worker)), next);
     if (!is_same_count(known, next) && context_.view.is_of(id, known.incarnation)) {
-      is_missed |= may_have_started_unseen(known);
+      is_missed |= may_have_started_unseen(known) || has_left_unheard_home(worker, known, next);
       last_counted = known.incarnation;
     }
   }
-  if (!is_missed) return;
-  last_counted = 0;
-  changes_.miss(id);
+  if (is_missed) changes_.miss(id);
 }
 
 bool Roster::update(WorkerId worker, Life report) {
+  follow_boot(report);
   const Life known = context_.view.life(worker);
   if (report.incarnation != 0 && report.incarnation < known.incarnation)
     follow_count(worker, known, report);
@@ -423,6 +446,7 @@ void Roster::note_message(WorkerId worker, Incarnation incarnation, Time alive_a
 }
 
 void Roster::end_earlier_boots(const Life& heading) {
+  if (entry_for(last_boots_, heading.machine) != 0) follow_boot(heading);
   const std::uint64_t first = entry_for(first_epochs_, heading.machine);
   if (first == 0 || first >= heading.machine_epoch) return;
   first_epochs_[heading.machine] = heading.machine_epoch;

@@ -129,6 +129,9 @@ class Roster {
   }
   [[nodiscard]] bool was_just_gone(MachineId machine) const;
   [[nodiscard]] bool may_have_started_unseen(const Life& known) const;
+  [[nodiscard]] bool has_left_unheard_home(WorkerId worker, const Life& known,
+                                           const Life& next) const;
+  void follow_boot(const Life& report);
   void follow_count(WorkerId worker, const Life& known, const Life& next);
   void resume_changes();
   void note_home(const WorkerEntry& entry) const;
@@ -162,6 +165,8 @@ class Roster {
   Time review_epochs_at_ = kEndOfTime;
   // By machine: no worker is running by the word of an earlier boot. 0 if none is running at all.
   std::vector<std::uint64_t> first_epochs_;
+  // By machine: the latest boot that is known, once any has spoken for a worker.
+  std::vector<std::uint64_t> last_boots_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   // By worker: the last start that was heard of before its count of restarts began again, or 0.
   std::vector<Incarnation> last_counted_;

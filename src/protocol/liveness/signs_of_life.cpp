@@ -16,6 +16,15 @@ constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
 constexpr unsigned kIsVoteless = 8;
 
+std::vector<WorkerId> take_workers_of(std::map<WorkerId, MachineId>& homes, MachineId machine) {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, home] : homes) {
+    if (home == machine) workers.push_back(worker);
+  }
+  for (const WorkerId worker : workers) homes.erase(worker);
+  return workers;
+}
+
 }  // namespace
 
 void SignsOfLife::add_to_gist(WorkerId worker, const Life& life, const Life& signs) {
@@ -121,18 +130,6 @@ void SignsOfLife::report_unstarted(const WorkerEntry& entry) {
   unreported_[entry.id] = entry.machine;
 }
 
-std::vector<WorkerId> SignsOfLife::unvouch_unreported(MachineId machine) {
-  std::vector<WorkerId> workers;
-  for (const auto& [worker, home] : unreported_) {
-    if (home == machine) workers.push_back(worker);
-  }
-  for (const WorkerId worker : workers) {
-    roster_.unvouch(worker, machine);
-    unreported_.erase(worker);
-  }
-  return workers;
-}
-
 void SignsOfLife::follow_fleet(const FleetNews& news) {
   for (const WorkerEntry& entry : news.workers) {
     if (const auto old = unreported_.extract(entry.id)) roster_.unvouch(entry.id, old.mapped());
@@ -147,18 +144,6 @@ void SignsOfLife::await_start(const WorkerEntry& entry) {
   awaited_.erase(entry.id);
   if (roster_.await_start(entry, has_roll ? origins_[entry.machine].roll_epoch : 0))
     awaited_[entry.id] = entry.machine;
-}
-
-std::vector<WorkerId> SignsOfLife::stop_awaiting(MachineId machine) {
-  std::vector<WorkerId> workers;
-  for (const auto& [worker, home] : awaited_) {
-    if (home == machine) workers.push_back(worker);
-  }
-  for (const WorkerId worker : workers) {
-    context_.view.column(worker).awaited_start.store(0);
-    awaited_.erase(worker);
-  }
-  return workers;
 }
 
 // Returns whether the roster took all of it.
@@ -255,14 +240,20 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Life heading{.machine_heard_at = as_of, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash != origin.roll || !read_signs(source, heading, signs)) {
-    const std::vector<WorkerId> unreported = unvouch_unreported(machine);
-    const std::vector<WorkerId> awaited = stop_awaiting(machine);
+    const std::vector<WorkerId> unreported = take_workers_of(unreported_, machine);
+    for (const WorkerId worker : unreported) roster_.unvouch(worker, machine);
+    std::vector<WorkerId> awaited = take_workers_of(awaited_, machine);
+    for (const WorkerId worker : awaited) context_.view.column(worker).awaited_start.store(0);
     origin.roll = read_roll(source, heading, Reader(roll), signs) ? hash : 0;
     if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
     for (const WorkerId worker : unreported) {
       const WorkerEntry* entry = context_.fleet.worker(worker);
       if (entry != nullptr && is_unreported(*entry)) report_unstarted(*entry);
     }
+    // After a boot, the last start of each is an earlier boot's.
+    std::ranges::copy_if(origin.workers, std::back_inserter(awaited), [&](WorkerId worker) {
+      return serial_of(roster_.life(worker).incarnation) < epoch;
+    });
     for (const WorkerId worker : awaited) {
       if (const WorkerEntry* entry = context_.fleet.worker(worker)) await_start(*entry);
     }

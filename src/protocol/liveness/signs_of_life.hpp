@@ -52,9 +52,7 @@ class SignsOfLife final : public BulletinPart {
   bool has_settled_anew(Queue& queue, const Resident& resident, std::uint32_t unread) const;
   [[nodiscard]] bool is_unreported(const WorkerEntry& entry) const;
   void await_start(const WorkerEntry& entry);
-  std::vector<WorkerId> stop_awaiting(MachineId machine);
   void report_unstarted(const WorkerEntry& entry);
-  std::vector<WorkerId> unvouch_unreported(MachineId machine);
   bool read_roll(const Source& source, const Life& heading, Reader roll, Reader signs);
   bool read_signs(const Source& source, const Life& heading, Reader signs);
 
@@ -65,7 +63,7 @@ class SignsOfLife final : public BulletinPart {
   OriginClocks& clocks_;
   std::vector<Origin> origins_;
   std::map<WorkerId, MachineId> unreported_;
-  std::map<WorkerId, MachineId> awaited_;  // Those that have moved, and have yet to start there.
+  std::map<WorkerId, MachineId> awaited_;  // Those yet to start since a move or a boot.
   Buffer roll_;
   Buffer signs_;
   // All that a beat vouches for, as last put and as in the roll.

@@ -80,8 +80,20 @@ void Resident::take_number(Incarnation number) {
   permit_.incarnation = number;
 }
 
+// A supervisor may start a worker on another machine after each crash.
+void Resident::take_over_streak() {
+  const View& view = context_.view;
+  const CrashRecord heard = view.health(id).peek().crashes;
+  if (heard.streak == 0 || heard.incarnation >= first_incarnation_of(permit_.stay) ||
+      view.id_at(id, heard.incarnation) != view.id_at(id, permit_.incarnation))
+    return;
+  permit_.crashes = heard;
+  permit_.crashes.total = 0;
+}
+
 void Resident::end(Phase phase) {
   if (phase == Phase::crashed && permit_.phase == Phase::running) {
+    if (permit_.crashes.total == 0) take_over_streak();
     // This agent may have been away since.
     permit_.crashes.add(permit_.incarnation,
                         std::max({seen_at_, alive_at_, context_.view.vitals(id).alive_at.load()}));
@@ -238,6 +250,13 @@ Reception Resident::reception(Binding binding) const {
   }
   if (binding < permit_.binding || !has_queue()) return Reception::ended;
   return stopping_ ? Reception::stopping : Reception::open;
+}
+
+bool Resident::is_ending() const {
+  const MailboxHeader& header = *mailbox.header;
+  // One that only sends counts as stopping from its start.
+  return header.done_reading.load() == permit_.incarnation ||
+         (stopping_ && header.only_sends.load() == 0);
 }
 
 Life Resident::life() const {

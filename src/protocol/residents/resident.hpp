@@ -68,6 +68,8 @@ class Resident {
   [[nodiscard]] Reception reception(Binding binding) const;
   [[nodiscard]] bool has_queue() const { return permit_.queue.phase != QueuePhase::ended; }
   [[nodiscard]] bool is_reading() const { return permit_.queue.phase == QueuePhase::read; }
+  // The running incarnation has begun to close, or to drain as the last on this machine.
+  [[nodiscard]] bool is_ending() const;
   [[nodiscard]] Life life() const;
   // Until when the worker has said that it is busy, or 0 if it is not.
   [[nodiscard]] Time busy_until() const;
@@ -122,6 +124,7 @@ class Resident {
   bool absorb_learnt(std::size_t column);
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
   void take_number(Incarnation number);
+  void take_over_streak();
   void end(Phase phase);
   bool start(std::uint64_t request, bool may_have_clone);
   [[nodiscard]] bool has_new_urgent_stop() const;

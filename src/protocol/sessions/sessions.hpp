@@ -89,6 +89,12 @@ class Sessions {
                ? std::max(peers_[machine].unanswered_since, excused_at(machine))
                : 0;
   }
+  // The offset in its small lane from which the machine owes an acknowledgement, if it does.
+  [[nodiscard]] std::optional<std::uint64_t> unacknowledged_from(MachineId machine) const {
+    Session* session = session_with(machine);
+    if (session == nullptr || session->small().kept() == 0) return std::nullopt;
+    return session->small().acked();
+  }
   // Of the boot that the session is with. Routes may already know of a later one.
   [[nodiscard]] std::uint64_t epoch(MachineId machine) const {
     return machine < peers_.size() ? peers_[machine].epoch : 0;

@@ -69,6 +69,11 @@ void Health::survey() {
 }
 
 void Health::notice(const Computer& computer) {
+  if (computer.view_file && !views_.contains(computer.view_file)) {
+    views_.insert(computer.view_file);
+    booted_.insert(computer.machine());
+  }
+  agent_starts_[computer.index()].insert(computer.agent_started_at);
   if (computer.agent() != nullptr) stepped_at_[computer.index()] = site_.timeline.now();
   if (serving_[computer.index()] != computer.serving()) survey();
 }

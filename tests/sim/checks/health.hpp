@@ -34,6 +34,11 @@ class Health {
   void notice(const Computer& computer);
   [[nodiscard]] Time stepped_at(const Computer& computer) { return stepped_at_[computer.index()]; }
   [[nodiscard]] const auto& computers() const { return site_.computers; }
+  // In the whole fleet, of machines that had run before. A clone's counts too.
+  [[nodiscard]] std::size_t reboots() const { return views_.size() - booted_.size(); }
+  [[nodiscard]] std::size_t agents_run(const Computer& computer) {
+    return agent_starts_[computer.index()].size();
+  }
   // Treats all that is now well as if it had always been.
   void backdate();
 
@@ -110,6 +115,9 @@ class Health {
   std::vector<Time> deaf_since_;
   std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Time> stepped_at_;
+  std::set<std::weak_ptr<Mapping>, std::owner_less<>> views_;
+  std::set<MachineId> booted_;
+  std::map<std::size_t, std::set<Time>> agent_starts_;
   std::map<std::size_t, Time> doubts_clock_until_;
   std::map<std::size_t, Peace> standings_;
   std::map<std::size_t, Peace> disks_;

@@ -38,6 +38,11 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
     const auto change = asker.queries.next_change(watcher.cursor, asker.computer.now());
     if (!change) break;
     if (change->kind == Change::Kind::missed) {
+      watcher.missed_at = timeline_.now();
+      if (change->cause == Cause::machine_unheard) {
+        check_missed_boot(asker, watcher);
+        continue;
+      }
       // Unless the ring has been overrun, only an incarnation that came and went is missing.
       if (watcher.cursor == before_it + 1) {
         watcher.skipped.insert(change->worker);
@@ -59,7 +64,7 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
       violate("watch", "w{}/{:x} {} after {:x}", change->worker, change->incarnation,
               name(change->kind), before.incarnation);
     }
-    check_skip(asker, before, *change, watcher.skipped.erase(change->worker) != 0);
+    check_skip(asker, watcher, before, *change);
     watcher.told.insert(lives_.find(change->worker, change->incarnation));
     watcher.seen_at[change->worker] = timeline_.now();
     ++tally_.changes;
@@ -67,47 +72,73 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
   return watcher;
 }
 
+// Each agent may say so once for each boot.
+void Silences::check_missed_boot(const Questioner& asker, Watcher& watcher) {
+  if (++watcher.boots_missed > health_.reboots() * health_.agents_run(asker.computer))
+    violate("watch", "c{} says `missed` for a boot that there was not", asker.computer.index());
+}
+
+// Whether the asker cannot know that it has been told of every start.
+bool Silences::may_lack_word(const Questioner& asker, const Change& before,
+                             const Change& change) const {
+  const Computer& here = asker.computer;
+  const Lifetime* started = lives_.find(change.worker, change.incarnation);
+  const Lifetime* last = lives_.find(change.worker, before.incarnation);
+  const Time told_at = timeline_.now() - change.age.count();
+  const auto has_heard = [&](const Lifetime* life) {
+    return life != nullptr ? health_.joined(*life->computer, here, told_at)
+                           : health_.joined_to_all(here, told_at);
+  };
+  if (here.view()->is_retired(change.worker) && !has_heard(started)) return true;
+  if (started == nullptr) return false;
+  const bool has_moved = started->stay != (last != nullptr ? last->stay : 0);
+  if (has_moved && !has_heard(last)) return true;
+  return (has_moved || last == nullptr || last->mailbox_file != started->mailbox_file) &&
+         !health_.joined_to_most(here, last != nullptr ? last->permitted_at : 0);
+}
+
+// An old home can tell of a start after its successor's has been told. That excuses one `missed`.
+bool Silences::spend_late_start(Watcher& watcher, const Change& before) const {
+  const Lifetime* last = lives_.find(before.worker, before.incarnation);
+  if (last == nullptr) return false;
+  return std::ranges::any_of(lives_.of(before.worker), [&](const Lifetime* life) {
+    const bool is_overtaken = std::ranges::any_of(watcher.told, [&](const Lifetime* told) {
+      return told != nullptr && told->worker == life->worker && told->stay == life->stay &&
+             told->incarnation > life->incarnation;
+    });
+    return life->stay < last->stay && !is_overtaken && watcher.told.insert(life).second;
+  });
+}
+
 // `missed` comes just before a start, if the watch has been told nothing of an earlier one.
-void Silences::check_skip(const Questioner& asker, const Change& before, const Change& change,
-                          bool says_missed) const {
+void Silences::check_skip(const Questioner& asker, Watcher& watcher, const Change& before,
+                          const Change& change) const {
+  const bool says_missed = watcher.skipped.erase(change.worker) != 0;
   const Lifetime* started = lives_.find(change.worker, change.incarnation);
   const Lifetime* last = lives_.find(change.worker, before.incarnation);
   // It may have run in a stay of which nobody will ever tell.
   const bool has_skipped_stay =
       last != nullptr && started != nullptr && may_have_stays_between(last->stay, started->stay);
   bool has_skipped = has_skipped_stay;
-  // Only a machine that has not rebooted meanwhile can have counted it.
-  bool was_counted = has_skipped_stay;
-  const std::set<const Lifetime*>& told = watchers_.at(asker.computer.view_file).told;
+  bool owes_missed = has_skipped_stay;
   for (const Lifetime* life : lives_.of(change.worker)) {
+    const bool is_same_boot = started != nullptr && life->mailbox_file == started->mailbox_file;
     // While one copy of a machine was heard, the other may have started it under lower numbers.
-    has_skipped |= last != nullptr && life->incarnation < before.incarnation &&
-                   life->mailbox_file == started->mailbox_file &&
+    has_skipped |= last != nullptr && life->incarnation < before.incarnation && is_same_boot &&
                    (life->permitted_at > last->permitted_at ||
-                    (last->mailbox_file != started->mailbox_file && !told.contains(life)));
+                    (last->mailbox_file != started->mailbox_file && !watcher.told.contains(life)));
     if (life->incarnation <= before.incarnation || life->incarnation >= change.incarnation)
       continue;
     has_skipped = true;
-    was_counted |= before.incarnation != 0 && life->mailbox_file == started->mailbox_file;
+    // Its machine has counted it, or has booted since, of which the watch was told.
+    const bool was_lost_in_boot = life->stay == started->stay &&
+                                  life->computer == started->computer &&
+                                  watcher.missed_at < life->permitted_at;
+    owes_missed |= before.incarnation != 0 && (is_same_boot || was_lost_in_boot);
   }
-  // So does a retirement, if the worker's machine has lately been out of reach.
-  const Time told_at = timeline_.now() - change.age.count();
-  const bool may_be_of_retirement =
-      asker.computer.view()->is_retired(change.worker) &&
-      !(started != nullptr ? health_.joined(*started->computer, asker.computer, told_at)
-                           : health_.joined_to_all(asker.computer, told_at));
-  // And a start in a new stay or boot, if the asker has been out of touch since the last one lived.
-  const bool may_be_of_new_count =
-      started != nullptr &&
-      (last == nullptr || last->mailbox_file != started->mailbox_file ||
-       last->stay != started->stay) &&
-      !health_.joined_to_most(asker.computer, last != nullptr ? last->permitted_at : 0);
-  // Word of a start that was skipped can come after its successor's.
-  has_skipped |=
-      last != nullptr && std::ranges::any_of(lives_.of(change.worker), [&](const Lifetime* life) {
-        return life->stay < last->stay && !told.contains(life);
-      });
-  if (says_missed ? has_skipped || may_be_of_retirement || may_be_of_new_count : !was_counted)
+  if (!says_missed ? !owes_missed
+                   : has_skipped || may_lack_word(asker, before, change) ||
+                         spend_late_start(watcher, before))
     return;
   violate("watch", "c{} goes from w{}/{:x} to {:x} {} `missed`", asker.computer.index(),
           change.worker, before.incarnation, change.incarnation, says_missed ? "with" : "without");

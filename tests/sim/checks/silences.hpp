@@ -28,14 +28,20 @@ class Silences {
     std::uint64_t cursor = 0;
     std::map<WorkerId, Change> last;
     std::map<WorkerId, Time> seen_at;
-    std::set<WorkerId> skipped;  // Named by a `missed`, and by no change since.
-    std::set<const Lifetime*> told;
+    std::set<WorkerId> skipped;      // Named by a `missed`, and by no change since.
+    std::set<const Lifetime*> told;  // Or that a late `missed` has been put down to.
+    std::size_t boots_missed = 0;
+    Time missed_at = kLongAgo;  // When it last read any `missed`.
     bool has_missed = false;
   };
 
   const Watcher& catch_up(const Questioner& asker);
-  void check_skip(const Questioner& asker, const Change& before, const Change& change,
-                  bool says_missed) const;
+  void check_missed_boot(const Questioner& asker, Watcher& watcher);
+  [[nodiscard]] bool may_lack_word(const Questioner& asker, const Change& before,
+                                   const Change& change) const;
+  bool spend_late_start(Watcher& watcher, const Change& before) const;
+  void check_skip(const Questioner& asker, Watcher& watcher, const Change& before,
+                  const Change& change) const;
   void check_end_is_told(const Questioner& asker, WorkerId q, bool reliable);
   void check_ages(const Questioner& asker, WorkerId q);
   void check_usable(const Questioner& asker, const Coverage& life, const Coverage& state);
