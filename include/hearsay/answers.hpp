@@ -190,9 +190,9 @@ struct Change {
     came_back,    ///< The same incarnation shows life again.
     started,      ///< Its first incarnation that this machine has heard of.
     restarted,
-    /// Changes were lost, since the reader fell behind, a worker started or moved twice before
-    /// this machine heard of it, or one retired while its machine was unheard. Ask `silent` and
-    /// `presence` for the present state.
+    /// Changes may have been lost: the reader fell behind, a worker started or moved twice before
+    /// this machine heard of it, one moved or retired while its machine was unheard, or a machine
+    /// rebooted. Ask `silent` and `presence` for the present state.
     missed,
     closed,  ///< An optional worker has closed, or is excused now. Any other goes silent instead.
   };
