@@ -131,9 +131,9 @@ void Silences::check_skip(const Questioner& asker, Watcher& watcher, const Chang
       continue;
     has_skipped = true;
     // Its machine has counted it, or has booted since, of which the watch was told.
-    const bool was_lost_in_boot = life->stay == started->stay &&
-                                  life->computer == started->computer &&
-                                  watcher.missed_at < life->permitted_at;
+    const bool was_lost_in_boot =
+        life->stay == started->stay && life->computer == started->computer &&
+        std::max(watcher.missed_at, asker.computer.booted_at) < life->permitted_at;
     owes_missed |= before.incarnation != 0 && (is_same_boot || was_lost_in_boot);
   }
   if (!says_missed ? !owes_missed
