@@ -166,7 +166,7 @@ def yielding(call: Callable[[], T]) -> T:
     return result
 
 
-def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
+def open_patiently(attempt: Callable[[], T], timeout: float | None, longest_rest: float = 1) -> T:
     """Repeats an attempt that does not wait for the agent."""
     deadline, dying = Deadline(timeout), Deadline(None)
     has_collected = False
@@ -183,5 +183,5 @@ def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
             if deadline.left() <= 0 or (isinstance(error, NameInUse) and dying.left() <= 0):
                 raise
         # Each attempt reads the fleet file, which may be large.
-        rest = min(max(0.01, 4 * (time.monotonic() - started)), 1.0)
+        rest = min(max(0.01, 4 * (time.monotonic() - started)), longest_rest)
         pause(max(0.0, min(rest, deadline.left())))

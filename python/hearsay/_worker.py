@@ -214,7 +214,8 @@ class Worker(BaseWorker, BlockingQueries):
 
     def leave_group(self, timeout: float | None = 10) -> None:
         """Gives its keys to the rest of its group, until it starts again. Raises NoAgent."""
-        open_patiently(lambda: _native.leave_group(self._live), timeout)
+        # The worker shows life only during an attempt.
+        open_patiently(lambda: _native.leave_group(self._live), timeout, longest_rest=SLICE)
 
     def close(self, timeout: float | None = 10) -> None:
         """Flushes, and ends the incarnation even if that raises, or it raises Unsettled.
