@@ -119,3 +119,7 @@ Seed 880001524 fails on `879dc418` as `reused`, and is no case of the manual's e
 That is [a bug](bugs/old-disks-undo-a-move.md) that `3db1f542` mended an hour later. `MovedAmongTwo.ItsOldHomeWithAnOldDiskGoesByTheFileOfAPeerThatHasNoRecord` now stages this form of it.
 
 Seed 53000004 failed as `stale freshest`. It is [fixed](bugs/mute-machine-lacks-its-own-holder.md).
+
+## Two more
+
+Seed 54000030 fails on `7487c7ca` as `unreliable`. In a new fleet of three, one machine lost its power and disk 40 ms after its start, before the other two had a record with it. They then hear two of three, and are reliable only in view. By reading, that is the manual's `minority` for two booted machines of a joinable fleet. The check does not allow it, and we have not eased it.
