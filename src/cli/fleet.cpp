@@ -34,6 +34,7 @@ struct Options {
   std::string group;
   bool force = false;
   bool json = false;
+  std::size_t ids_to_skip = 0;  // Those that join by themselves take the lowest ids.
 };
 
 // Whether the agent has all that the file asks for.
@@ -50,9 +51,25 @@ bool has_taken_up(const std::vector<Entry>& in_force, const std::vector<Entry>& 
   return std::ranges::includes(in_force, listed, {}, progress, progress);
 }
 
-void say_what_follows(const Fleet& edited, const Options& options) {
+// Whether the running fleet has given the id of a worker that the edit added to another meanwhile.
+bool has_lost_an_id(const Fleet& edited, const Fleet& running, const Options& options) {
+  return std::ranges::any_of(options.names, [&](const std::string& name) {
+    const WorkerEntry* listed = edited.worker(name);
+    const WorkerEntry* other = listed != nullptr ? running.worker(listed->id) : nullptr;
+    return other != nullptr && !listed->joined && other->name != name;
+  });
+}
+
+void say_what_follows(const Fleet& edited, const std::optional<RunningFleet>& running,
+                      const Options& options) {
   const std::string& file = options.fleet;
-  const std::optional<RunningFleet> running = running_fleet(file);
+  if (running && !running->has_record) {
+    fmt::print(
+        "It is not yet in force, since the fleet has no record yet. Until it has, an edit does "
+        "not spread by itself: copy {} to every machine.\n",
+        file);
+    return;
+  }
   // No entry shows whether a move was forced.
   if (running && (running->has_judged_file || !options.force) &&
       has_taken_up(running->fleet.machines, edited.machines) &&
@@ -66,16 +83,17 @@ void say_what_follows(const Fleet& edited, const Options& options) {
   }
 }
 
-// `Change` edits the fleet and says what it did.
-template <std::string (*Change)(Fleet&, const Options&)>
-Exit edit(const Options& options) {
-  const EditLock lock(options.fleet);
-  const std::string text = must(read_config(options.fleet, Readers::anyone));
+// Edits the fleet, and says what it did.
+using Edit = std::string (*)(Fleet&, const Options&);
+
+// Replaces the file by that text with the edit made. Gives the new fleet, and what the edit said.
+std::pair<Fleet, std::string> write_edited(const std::string& text, Edit change,
+                                           const Options& options) {
   Fleet current = must(parse_fleet(text, options.fleet));
   const std::optional<RunningFleet> running = running_fleet(options.fleet);
   if (running) current = brought_up_to_date(std::move(current), *running);
   Fleet next = current;
-  const std::string report = Change(next, options);
+  const std::string report = change(next, options);
   if (running) next = without_joiners(std::move(next), *running);
   // The bounds are compared for the same workers.
   std::erase_if(current.workers, [&](const auto& one) { return next.worker(one.id) == nullptr; });
@@ -98,8 +116,34 @@ Exit edit(const Options& options) {
     fmt::print("The file is written afresh, one entry a line. Its comments are in {}.\n", backup);
   }
   must(write_config_like(options.fleet, options.fleet, patched.value_or(rewritten)));
+  return {*checked, report};
+}
+
+template <Edit Change>
+Exit edit(const Options& options) {
+  constexpr int kMostTries = 4;
+  const EditLock lock(options.fleet);
+  const std::string text = must(read_config(options.fleet, Readers::anyone));
+  auto [edited, report] = write_edited(text, Change, options);
+  std::optional<RunningFleet> running = running_fleet(options.fleet);
+  Options rest = options;
+  for (int tries = 1; running && has_lost_an_id(edited, running->fleet, rest); ++tries) {
+    // The agent refuses that file for good, though it may have added some of its workers.
+    must(write_config_like(options.fleet, options.fleet, text));
+    std::erase_if(rest.names, [&](const std::string& name) {
+      const WorkerEntry* added = running->fleet.worker(name);
+      return added != nullptr && !added->joined;
+    });
+    if (tries == kMostTries || rest.names.empty()) {
+      throw Failure(Exit::no,
+                    "workers that joined took the new ids, so the file is as it was: try again");
+    }
+    rest.ids_to_skip += 16;
+    edited = write_edited(text, Change, rest).first;
+    running = running_fleet(options.fleet);
+  }
   fmt::print("{}\n", report);
-  say_what_follows(*checked, options);
+  say_what_follows(edited, running, options);
   return Exit::ok;
 }
 
@@ -109,23 +153,25 @@ Entry& editable(std::vector<Entry>& entries, const Entry& entry) {
 }
 
 template <class Entry>
-void append(std::vector<Entry>& entries, Entry entry) {
+void append(std::vector<Entry>& entries, Entry entry, std::size_t ids_to_skip = 0) {
   must_as_usage(check_name(entry.name));
   if (const auto old = std::ranges::find(entries, entry.name, &Entry::name); old != entries.end()) {
     throw Failure(Exit::usage, entry.name + (old->retired ? " was retired, and names are not reused"
                                                           : " is already in the fleet"));
   }
-  entry.id = entries.empty() ? 0 : entries.back().id + 1;
+  entry.id = (entries.empty() ? 0 : entries.back().id + 1) + ids_to_skip;
   entries.push_back(std::move(entry));
 }
 
 std::string add_workers(Fleet& fleet, const Options& options) {
   const MachineId home = active_machine(fleet, options.machine).id;
   for (const std::string& name : options.names)
-    append(fleet.workers, {.name = name,
-                           .machine = home,
-                           .optional = options.optional,
-                           .group = GroupName(options.group)});
+    append(fleet.workers,
+           {.name = name,
+            .machine = home,
+            .optional = options.optional,
+            .group = GroupName(options.group)},
+           &name == options.names.data() ? options.ids_to_skip : 0);
   return fmt::format("Added {} on {}.", fmt::join(options.names, ", "), options.machine);
 }
 

@@ -83,7 +83,9 @@ MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) 
 }
 
 bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed) {
-  return listed.retired && listed.machine != in_force.machine && listed.moves <= in_force.moves;
+  // It may be back there, and the line is then still about its earlier stay.
+  return listed.retired && listed.moves <= in_force.moves &&
+         (listed.machine != in_force.machine || listed.moves != in_force.moves);
 }
 
 WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from conftest import eventually
-from test_joining import found, kill, metric, power_off
+from test_joining import back_up_and_lose_every_disk, found, kill, metric, power_off
 from test_restore import back_up, lose_every_disk, restore
 
 
@@ -145,6 +145,70 @@ def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
     shell.run("fleet add worker b --on m0")
     shell.until("publish --as b text")
     assert shell.until("fetch a -m m0") == "precious"
+
+
+def test_a_retirement_that_was_refused_is_not_made_once_the_worker_is_back(shell):
+    found(shell, "--machines 3 --workers 1")
+    work(shell, "m1", "a", "save=old")
+    eventually(lambda: "\na = " in shown(shell))
+    stale = shown(shell).replace("joined = true", "joined = true, retired = true")
+    for machine in "m2", "m1":
+        work(shell, machine, "a", "save=precious")
+    eventually(lambda: "moves = 2" in shown(shell))
+    (shell.folder / "draft.toml").write_text(stale)
+    (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
+    shell.agents["m0"].wait_for("retires worker a on m1, but it has moved away and back to m1")
+    shell.run("fleet add worker b --on m0")
+    shell.until("publish --as b text")
+    assert shell.until("fetch a -m m0") == "precious"
+
+
+def test_a_file_from_before_the_fleet_was_founded_again_retires_no_namesake(shell):
+    def join_and_show():
+        work(shell, "m1", "job", "save=precious")
+        return eventually(lambda: re.search(r"\njob = .*", shown(shell)))[0]
+
+    found(shell, "--machines 3 --workers 1")
+    first_file, first = shown(shell), join_and_show()
+    shell.run("fleet retire worker job")
+    old_file = (shell.folder / "fleet.toml").read_text()
+    back_up_and_lose_every_disk(shell, first_file)
+    if join_and_show() == first and "edits" in first:
+        pytest.skip("one founding in 1,024 draws the same number")
+    (shell.folder / "draft.toml").write_text(old_file + 'b = { id = 9, machine = "m0" }\n')
+    (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
+    shell.until("publish --as b text")
+    assert shell.until("fetch job -m m0") == "precious"
+
+
+def test_an_added_worker_gets_another_id_if_one_that_joins_takes_its_first(shell):
+    def is_added(name):
+        # So the command goes by a machine that has yet to hear of the one that joins.
+        shell.agents["m0"].send_signal(signal.SIGSTOP)
+        work(shell, "m1", f"before-{name}")
+        adding = shell.start(f"fleet add worker {name} --on m0")
+        eventually(lambda: name in shell.fleet()["workers"])
+        shell.agents["m0"].send_signal(signal.SIGCONT)
+        assert adding.finish() == 0
+        if "taken it up" in adding.text():
+            return True
+        # On a busy host the command may not wait for the agent's verdict.
+        (shell.folder / "draft.toml").write_text(shown(shell))
+        (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
+        return False
+
+    found_five(shell, "--workers 1")
+    name = next(filter(is_added, (f"listed{number}" for number in range(12))))
+    shell.until(f"publish --as {name} text")
+    shell.run("fleet mark optional w0")
+
+
+def test_an_edit_of_a_fleet_with_no_record_says_that_it_must_reach_every_machine(shell):
+    shell.run("init --machines 5")
+    shell.start_agents("m0")
+    shell.agents["m0"].wait_for("listening on")
+    eventually(lambda: metric(shell, "m0", "record_entry") == 0)
+    assert "to every machine" in shell.run("fleet retire machine m4 --with-workers")
 
 
 def test_a_machine_is_not_safe_to_stop_while_its_retirement_waits(shell):

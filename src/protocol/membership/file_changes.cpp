@@ -60,8 +60,9 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
   if (Result<> same = check_same_id("worker", listed, *found); !same || found->retired) return same;
   const WorkerEntry& recorded = *found;
   if (retires_at_old_home(recorded, listed)) {
-    return contradiction(fmt::format("the file retires worker {} on {}, but it has moved to {}",
+    return contradiction(fmt::format("the file retires worker {} on {}, but it has moved {}to {}",
                                      listed.name, home.name,
+                                     listed.machine == recorded.machine ? "away and back " : "",
                                      record.machines.find(recorded.machine)->name));
   }
   if (listed.moves == recorded.moves && listed.machine != recorded.machine) {
