@@ -108,5 +108,47 @@ TEST_F(LargeLastVersions, ASuccessorDoesNotWaitForAllWhoAskedForRoomBefore) {
   EXPECT_EQ(fetch(0, 0, last.incarnation).stamp, last);
 }
 
+class LargeMovers : public Saved {
+ protected:
+  static constexpr WorkerId kWorkers = 20;
+  static constexpr std::size_t kBytes = 1 << 20;
+
+  LargeMovers() : Saved(file()) {
+    rig.workers.clear();
+    for (WorkerId q = 0; q < kWorkers; ++q) {
+      rig.homes[q] = 0;
+      rig.workers.push_back(std::make_unique<WorkerProcess>(rig.computers[0], q));
+    }
+  }
+  static Fleet file() {
+    Fleet fleet = make_fleet(3, kWorkers);
+    for (WorkerEntry& worker : fleet.workers) worker.machine = 0;
+    fleet.settings.max_state_bytes = kBytes;
+    fleet.settings.delivery_timeout = Duration(500 * kMillisecond);
+    return fleet;
+  }
+};
+
+TEST_F(LargeMovers, AMailboxOutlastsItsMessagesWhileItsVersionWaitsForASlowDisk) {
+  rig.computers[0].disk.latency = 800 * kMillisecond;
+  const std::string state = text_of(0, kBytes);
+  std::vector<Stamp> last;
+  Fleet moved = file();
+  for (WorkerId q = 0; q < kWorkers; ++q) {
+    last.push_back(publish(q, state));
+    rig.workers[q].reset();
+    moved = with_move(moved, q, 1);
+  }
+  install(moved);
+  rig.run_for(3 * kSecond);
+  ASSERT_LT(metrics(0).states_published, kWorkers);
+  for (WorkerId q = 0; q < kWorkers; ++q) {
+    WorkerProcess successor(rig.computers[1], q);
+    ASSERT_TRUE(rig.run_until([&] { return successor.try_open(); }, 60 * kSecond));
+    EXPECT_EQ(fetch(1, q).stamp, last[q]) << "w" << q;
+  }
+  EXPECT_TRUE(rig.run_until([&] { return rig.computers[0].mailbox_files.empty(); }, 5 * kSecond));
+}
+
 }  // namespace
 }  // namespace hearsay::sim::last_versions_test

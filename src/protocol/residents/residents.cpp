@@ -364,7 +364,12 @@ void Residents::sweep(const IsHeard& is_heard) {
     const Time kept_for = 2 * context_.fleet.settings.delivery_timeout.count();
     const bool makes_room = have_senders_heard(*resident, is_heard) && !waiting_.empty();
     const bool is_due = makes_room || context_.now - resident->evicted_at >= kept_for;
-    if (!is_in_the_way && (!is_due || context_.host.is_open(resident->id))) return false;
+    // However long that takes, it may have the only copy of its last version.
+    const WorkerEntry* entry = context_.fleet.worker(resident->id);
+    const bool keeps_state =
+        entry != nullptr && !entry->retired && context_.stays.is_handing_over_state(resident->id);
+    if (!is_in_the_way && (!is_due || keeps_state || context_.host.is_open(resident->id)))
+      return false;
     forget(*resident);
     if (belongs(resident->id)) waiting_.push_back(resident->id);
     return true;
