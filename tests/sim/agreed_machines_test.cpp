@@ -240,7 +240,11 @@ TEST_F(LookalikesOfSeven, AfterAPowerLossAnyFiveDenyNothingAndSaveOnceTheRestAre
       if (other < 5) {
         expect_save_to_await({one, other});
       } else {
+        // Every witness is back, but the set has m6, and its other two members have booted.
         expect_no_save_denied(false, 0, 4);
+        const Impasse impasse = rig.endpoint(0).state().impasse();
+        EXPECT_EQ(name(impasse.obstacle), name(StateObstacle::set_out_of_reach));
+        EXPECT_TRUE(std::ranges::equal(impasse.machines(), std::array{one}));
         for (const std::size_t machine : {one, other}) boot(machine);
         expect_sure_of_a_save(0, 4);
       }
