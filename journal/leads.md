@@ -114,4 +114,3 @@ Nobody has followed these.
 | Run folders | A mailbox or `state` file that was cut short stayed so until its agent restarted, with no log line |
 | The simulator | In checks/silences.cpp, `has_skipped` lets one untold life excuse every later `missed` of that worker. Narrow it |
 | Long ways | In the simulator, at a round trip of 1.4 s or more, a cut of 4.8 s failed its message as `unknown` in 15 of 16 seeds. A dial that began during the cut is waited out. Four more one-way delays mostly mended a like staging, but pass the stated time by which a real cut fails messages. It was not tried on real processes |
-| Saved state | Seed 8073 failed with `lost state`, near commit 734aee68. It is not traced |

@@ -19,4 +19,6 @@ A message can overtake the record's entry for its sender, and the library took a
 
 [Names are confirmed](../rules/names-are-confirmed.md) in the library too. Unless the id is known to have retired, a fetch first asks the witnesses and looks again. If they do not answer, or the machine has no room for the worker, it is `out_of_reach`.
 
+The test fails with `unknown_worker` once `make_snapshot` again refuses every id that this machine lacks. The finder's script, which also covers the second look, denied 0 of 20 fetches on 6f025c17.
+
 `hold` now takes whoever [can be answered](reply-to-newcomer-refused.md). `freshest_exact` waits for the entry of a worker of which the asker has a stamp, which has no test.

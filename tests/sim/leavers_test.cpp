@@ -209,6 +209,20 @@ TEST_F(Leaving, TwoThatStopInTurnAfterThreeHaveGoneTogetherCatchUpInAnyOrder) {
   for (const std::size_t machine : {7, 8}) expect_caught_up(machine);
 }
 
+// A whole set saves with no witness in reach.
+TEST_F(Leaving, ASetThatGoesTogetherLeavesNoSaveDenied) {
+  const State state = fetch(9, 9);
+  const Machines set(state.kept_on.begin(), state.kept_on.begin() + state.copies);
+  set_links(set, all_but(set), false);
+  rig.run_for(3 * kSecond);
+  save_if(true, 9);
+  for (const std::size_t machine : set) replace_disk(machine);
+  set_links({9}, all_but({9}), true);
+  boot(9);
+  expect_nothing_missed(9, 9);
+}
+
+// The other members of w9's set stay with the witnesses, so it cannot save behind these two cuts.
 TEST_F(Leaving, ThreeThatGoTogetherLeaveNoSaveDenied) {
   set_links({9, 10, 11}, all_but({9, 10, 11}), false);
   rig.run_for(3 * kSecond);
