@@ -1,5 +1,6 @@
 """Agents start on the folders in released/, which those versions wrote."""
 
+import re
 import shutil
 import tarfile
 from pathlib import Path
@@ -81,6 +82,50 @@ def test_what_0_4_saved_is_fetched_whole_and_sure(shell):
     init_as(shell, "9c4e02a23a72efdb")
     unpack(shell, "0.4.0")
     check_all_is_fetched_whole_and_sure(shell, 417662024365304)
+
+
+SAVED = {"w0": b"latest", "w1": b"", "w2": bytes(range(256)) * 20}
+SAVED_BY = {"0.4.0": SAVED, "record-1": SAVED | {"job": b"of job"}}
+
+
+def unpack_fleet(shell, release, listed="fleet.toml"):
+    """Its fleet file, key, state folders and backups. Only the ports and the run folder are new."""
+    shell.run("init --machines 3")
+    fresh = shell.fleet()
+    shutil.rmtree(shell.folder / "fleet.state", ignore_errors=True)
+    shutil.unpack_archive(RELEASED / release / "fleet.tar.gz", shell.folder)
+    old, file = shell.fleet(), shell.folder / "fleet.toml"
+    new = {old["machines"][m]["address"]: fresh["machines"][m]["address"] for m in MACHINES}
+    new[old["run_dir"]] = fresh["run_dir"]
+    text = (shell.folder / listed).read_text()
+    file.write_text(re.sub("|".join(new), lambda found: new[found[0]], text))
+
+
+def check_all_is_saved(shell, release):
+    for worker, state in SAVED_BY[release].items():
+        shell.until(f"fetch {worker}")
+        assert shell.last.stdout == state
+    shell.until("fetch w3", 1)
+
+
+@pytest.mark.parametrize("release", SAVED_BY)
+def test_a_fleet_starts_by_the_file_key_and_folders_of_a_release(shell, release):
+    unpack_fleet(shell, release)
+    shell.start_agents(*MACHINES)
+    check_all_is_saved(shell, release)
+
+
+@pytest.mark.parametrize("backup", ["snapshot", "snapshot.jsonl"])
+@pytest.mark.parametrize("release", SAVED_BY)
+def test_the_backups_of_a_release_are_restored_whole(shell, release, backup):
+    # Only what `fleet show` printed has the worker that joined.
+    unpack_fleet(shell, release, "shown.toml" if "job" in SAVED_BY[release] else "fleet.toml")
+    shutil.rmtree(shell.folder / "fleet.state")
+    shell.start_agents(*MACHINES)
+    shell.wait_until_all_heard()
+    shell.wait_until_founded()
+    shell.run(f"restore {backup}")
+    check_all_is_saved(shell, release)
 
 
 @pytest.mark.parametrize("place", [".", "fleet-9c4e02a23a72efdb"])
