@@ -67,3 +67,14 @@ Each came once on `b280cae9`, and not in over 120 runs of that test alone.
 
 - `test_a_task_that_forgets_to_settle_is_told_too`: the receiver closed with the message unsettled, and its sender had no outcome in 60 s. That may be a bug of the product.
 - `Allocation.NoneWhileSendingReceivingRefusingOrAsking` counted one allocation. A guess is that the record's first entry renewed the names meanwhile.
+
+## `cli.test_record_is_truth`
+
+It failed once on CI's host, and the log was lost, so no cause is proven. It passed 12 runs with six to eight fleets on one core, slow syncs and late starts. It failed only once agents also stalled at random, for up to 1.2 s. These were found:
+
+| Race | Found by | Now |
+|---|---|---|
+| [A joiner took a new port at each try](bugs/joiner-changes-port-at-each-try.md) | Those runs | Fixed in the product |
+| A machine came back at another address just after it was killed. A member hears it for 1 s more, or up to 2.75 s when short of CPU, and a joiner gives up after 1.5 s | Reading | The test waits until it has been unheard for 3 s |
+| The status of an agent that was killed under a second ago passed for its successor's, which was then killed before it had moved the spill back | Reading | The test waits for the successor to listen |
+| A sleep of 1 s stood for an entry on every disk | Reading | The test waits for that |

@@ -128,6 +128,7 @@ class Joiner {
   [[nodiscard]] Result<> try_starting(const Welcome& trial) const;
   [[nodiscard]] Result<Papers> keep(Fleet fleet, std::string record) const;
   [[nodiscard]] Result<Papers> keep(Welcome welcome) const;
+  void ask_for_marks(MachineEntry& own) const;
   [[nodiscard]] Result<Papers> go_on(const FleetRecord& record, std::string encoded) const;
   Result<Papers> go_on_alone();
 
@@ -287,7 +288,18 @@ Result<Papers> Joiner::keep(Welcome welcome) const {
            "as a new machine, it takes the fleet's settings: its last are in " + old);
     }
   }
+  if (!welcome.record.empty())
+    ask_for_marks(*std::ranges::find(fleet->machines, machine_.name, &MachineEntry::name));
   return keep(std::move(*fleet), std::move(welcome.record));
+}
+
+// It may have lost its disk, and with it the note of its last start. So an option that is left out
+// asks for no change, and an operator's mark lasts.
+void Joiner::ask_for_marks(MachineEntry& own) const {
+  const MachineEntry recorded = own;
+  if (!machine_.zone.empty()) own.zone = machine_.zone;
+  own.short_lived |= machine_.short_lived;
+  if (own != recorded) ++own.edits;
 }
 
 // As the machine that it was. Its file proposes what has changed, whenever the record can follow.
@@ -347,6 +359,11 @@ Result<Papers> Joiner::join() {
     const bool is_as_before = with_changes(last, last, given_at(last.address)) == last;
     const std::filesystem::path view = os::RunFolder{earlier_->run_dir_of(own)}.view();
     if (access(view.c_str(), F_OK) == 0 && is_as_before && can_go_on_alone()) return go_on_alone();
+  } else if (const std::optional<MachineEntry> tried = load_given_entry(file_.parent_path())) {
+    // That try may be in the record, though its answer never came. From another port, this one
+    // would be a stranger that wants its place.
+    if (const Result<Address> last = parse_address(tried->address); last.and_then(try_listening))
+      spare_port_ = last->port;
   }
   for (const Time until = os::time_after(options_.timeout);;) {
     const Result<> tried =

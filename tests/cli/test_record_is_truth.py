@@ -30,12 +30,25 @@ def entry(shell, kind, name):
     return tomllib.loads(shown(shell)).get(kind, {}).get(name, {})
 
 
+def unheard_for_ms(shell, asked, name):
+    seen = shell.json(f"status -m {asked}", None).get("machines", [])
+    return next((one["unheard_for_ms"] or 0 for one in seen if one["machine"] == name), 0)
+
+
 def seated_joiner(shell, name="a", more=""):
     start_joiner(shell, name, more=more)
     eventually(lambda: metric(shell, name, "record_seated"))
     record = shell.folder / "fleet.state" / name / "record"
     own = address_of(shell, name).encode()
     eventually(lambda: record.exists() and own in record.read_bytes())
+
+
+def wait_until_on_every_disk(shell):
+    """What m0's record has. A disk that has even a vote for a later entry has all that."""
+    work(shell, "m0", "afterwards")
+    for machine in shell.agents:
+        record = shell.folder / "fleet.state" / machine / "record"
+        eventually(lambda: b"afterwards" in record.read_bytes())
 
 
 def test_an_old_file_takes_back_no_edit_by_hand(shell):
@@ -132,7 +145,7 @@ def test_an_edit_of_a_joined_witness_outlasts_a_power_loss(shell, edit):
     seated_joiner(shell)
     shell.run(f"fleet {edit} -f fleet.state/a/fleet.toml")
     before = eventually(lambda: (one := entry(shell, "machines", "a")).get("edits") and one)
-    time.sleep(1)  # The entry then is on every disk.
+    wait_until_on_every_disk(shell)
     for machine in list(shell.agents):
         power_off(shell, machine)
     shell.start_agents("m0", "m1", "m2")
@@ -142,6 +155,22 @@ def test_an_edit_of_a_joined_witness_outlasts_a_power_loss(shell, edit):
     assert entry(shell, "machines", "a") == before
     if "witness" in edit:
         assert "already" in shell.run("fleet add witness a -f fleet.state/a/fleet.toml", 2)
+
+
+def test_a_marked_witness_returns_from_a_power_loss_without_its_disk(shell):
+    found(shell, "--machines 3 --workers 1")
+    seated_joiner(shell)
+    address = address_of(shell, "a")
+    shell.run("fleet mark short-lived a")
+    eventually(lambda: entry(shell, "machines", "a").get("short_lived"))
+    wait_until_on_every_disk(shell)
+    for machine in list(shell.agents):
+        power_off(shell, machine, loses_disk=machine == "a")
+    shell.start_agents("m0", "m1", "m2")
+    start_joiner(shell, "a", more=f"--address {address} --zone b")
+    shell.until("publish --as w0 text")
+    eventually(lambda: entry(shell, "machines", "a").get("zone") == "b")
+    assert entry(shell, "machines", "a")["short_lived"]
 
 
 def test_a_joined_witness_returns_from_a_power_loss_at_a_new_address(shell):
@@ -202,6 +231,16 @@ def test_a_machine_that_cannot_start_does_not_join(shell):
     shell.run("publish --as w0 text")
 
 
+def test_a_joiner_tries_again_from_the_same_port(shell):
+    """A try that timed out may be in the record all the same."""
+    found(shell, "--machines 3")
+    taken = shell.fleet()["machines"]["m1"]["address"]
+    assert start_joiner(shell, "a", more=f"--metrics {taken}").finish() == 7
+    tried = (shell.folder / "fleet.state/a/joined-with").read_text().split()[0]
+    start_joiner(shell, "a").wait_for("listening on")
+    assert address_of(shell, "a") == tried
+
+
 def test_an_address_that_is_off_hides_no_refusal(shell):
     found(shell, "--machines 3")
     kill(shell, "m2")
@@ -260,6 +299,8 @@ def test_another_fleet_keeps_the_spilled_queues_aside(shell):
     (shell.folder / "other.toml").write_text(text.replace(run_dir, run_dir + "/other"))
     for file in ("other.toml", "fleet.toml"):
         shell.agents["m0"] = shell.start(f"agent -m m0 -f {file}")
+        # For a second, the status may still be that of the agent before.
+        shell.agents["m0"].wait_for("listening on")
         shell.until(f"status -f {file}")
         kill(shell, "m0")
     assert spilled.read_text() == "messages"
@@ -289,6 +330,8 @@ def test_a_joined_machine_takes_its_place_back_from_another_host(shell):
     shell.run("fleet add worker afterwards --on m0")
     eventually(lambda: b"afterwards" in (shell.folder / "fleet.state/a/record").read_bytes())
     power_off(shell, "a")
+    # A member gives no machine's place away while it hears it, and a busy one hears it for longer.
+    eventually(lambda: unheard_for_ms(shell, "m0", "a") > 3000)
     start_joiner(shell, "a").wait_for(f"listening on {own}")
     eventually(lambda: entry(shell, "machines", "a")["address"] == own)
 

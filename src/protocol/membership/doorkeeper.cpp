@@ -88,13 +88,14 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const Enrolment& enrolm
   }
   EditMachine edit{known->revision, known->as_listed()};
   edit.machine.take_addresses_of(machine);
+  // In its own place it asks for marks by its file, since an entry may need its vote.
+  if (edit.machine == known->as_listed()) return std::nullopt;
   edit.machine.zone = machine.zone;
   edit.machine.short_lived = machine.short_lived;
-  if (edit.machine == known->as_listed()) return std::nullopt;
   if (!able) {
     return fail(Errc::no_agent,
-                fmt::format("machine {} is known at {}, and {}: start it with the addresses and "
-                            "options that it had, or run `hearsay fleet recover` if most witnesses "
+                fmt::format("machine {} is known at {}, and {}: start it with the addresses "
+                            "that it had, or run `hearsay fleet recover` if most witnesses "
                             "are gone for good",
                             known->name, known->address, ruling_on({}).error().detail));
   }
