@@ -89,6 +89,18 @@ TEST(RecordStalls, TheSurvivorOfThreeCanWriteOffTheOthers) {
   EXPECT_EQ(fleet.propose(0, fleet.write_off(2)).kind, made);
 }
 
+// While those two have seats, no new machine has the majority that must record its start.
+TEST(RecordStalls, TheSurvivorOfThreeUnseatsTheOthersThoughNewcomersWait) {
+  Settled fleet(make_fleet(3, 1));
+  fleet.switch_off({1, 2});
+  fleet[0].keeper->propose(fleet.write_off(1), kEndOfTime, {});
+  ASSERT_EQ(fleet.propose(0, fleet.write_off(2)).kind, made);
+  for (const char* name : {"a", "b"})
+    ASSERT_EQ(fleet.propose(0, AddMachine{{.name = name, .joined = true}, true}).kind, made);
+  EXPECT_TRUE(fleet.seats({0}));
+  EXPECT_TRUE(fleet.decides(0));
+}
+
 TEST(RecordStalls, AFleetThatIsKnownToBeNewWaitsOnlyForItsWitnesses) {
   Fleet file = make_fleet(5, 1);
   file.may_be_upgraded = file.machines[2].witness = false;

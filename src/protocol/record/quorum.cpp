@@ -76,8 +76,16 @@ bool is_backed(const FleetRecord& record, const Voices& promises, const MachineL
   }
   const auto* seat = std::get_if<ChangeWitness>(&change);
   if (seat == nullptr || seat->sits || refusal_of(record, change)) return true;
+  const std::size_t stay = record.machines.find(seat->machine)->written_off
+                               ? witnesses_left(record)
+                               : record.witnesses.size() - 1;
   return promises.size() - promises.count(seat->machine) >=
-         std::min({kSetSize, record.machines_in_service, record.witnesses.size() - 1});
+         std::min({kSetSize, record.machines_in_service, stay});
+}
+
+std::size_t witnesses_left(const FleetRecord& record) {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      record.witnesses, [&](MachineId id) { return !record.machines.find(id)->written_off; }));
 }
 
 MachineList founders_for(const Surroundings& world) {

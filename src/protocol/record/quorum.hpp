@@ -23,6 +23,8 @@ bool are_enough(const FleetRecord& record, const Voices& voices,
 
 // A machine that `may_claim_seat`, if there is one. The fleet must not grow meanwhile.
 const RecordedMachine* seat_claimant(const FleetRecord& record);
+// How many are not written off.
+std::size_t witnesses_left(const FleetRecord& record);
 
 // Whether so many have promised that the change may go into an entry. A fleet must not grow by a
 // vote that cannot end, nor give up a seat until enough of those that stay have synced the record.

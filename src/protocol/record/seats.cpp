@@ -64,6 +64,10 @@ bool Seats::can_spare(MachineId witness) const {
       static_cast<std::size_t>(std::ranges::count_if(record_.witnesses, [&](MachineId id) {
         return id != witness && is_heard_named(*record_.machines.find(id), world_);
       }));
+  // Without a majority that can vote, no newcomer gets the era that it needs for a seat.
+  if (record_.machines.find(witness)->written_off && 2 * named <= record_.witnesses.size() &&
+      named == witnesses_left(record_))
+    return true;
   return 2 * named > rest && named >= std::min(kSetSize, record_.machines_in_service);
 }
 
