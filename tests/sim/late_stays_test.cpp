@@ -70,6 +70,33 @@ class LateStays : public testing::Test {
   Rig rig{worn_fleet()};
 };
 
+// The move is on machine 2 and on two disks that are then rolled back.
+TEST_F(LateStays, ADoubtfulRecordGivesNoEraThatTheNextStayMayHave) {
+  ASSERT_NE(move_to(1), 0U);
+  rig.workers[kRover].reset();
+  rig.workers[1].reset();
+  rig.run_for(3 * kSecond);
+  const RecordFiles::Record backups[] = {rig.computers[3].disk.record(),
+                                         rig.computers[4].disk.record()};
+  for (const std::size_t machine : {0, 1}) rig.computers[machine].power_off();
+  rig.run_for(2 * kSecond);
+  const Incarnation moved = move_to(2);
+  ASSERT_NE(moved, 0U);
+  cut_off(2);
+  for (const std::size_t machine : {3, 4}) {
+    rig.computers[machine].power_off();
+    rig.computers[machine].disk.restore(backups[machine - 3]);
+  }
+  for (const std::size_t machine : {0, 1, 3, 4}) {
+    rig.computers[machine].power_on();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  rig.run_for(5 * kSecond);
+  const Incarnation stale = start(1);
+  EXPECT_LT(stale, moved);
+  EXPECT_GT(start(2), std::max(moved, stale));
+}
+
 TEST_F(LateStays, AWorkerKeepsItsIdAndSavesUnderRisingNumbers) {
   Incarnation last = rig.endpoint(kRover).incarnation();
   for (std::size_t move = 1; move <= 8; ++move) {
