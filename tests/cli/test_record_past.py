@@ -3,10 +3,13 @@
 import re
 import shutil
 
+import pytest
 from conftest import eventually
 from test_joining import found, join, leave, metric
 from test_record import kill, record_of, settled_entry
+from test_record_is_truth import entry, wait_until_on_every_disk
 from test_released_state import MACHINES, init_as, rename_fleet, unpack
+from test_stale_names import found_five, work
 
 
 def switch_off(shell, *machines):
@@ -136,3 +139,37 @@ def test_machines_that_had_joined_bring_back_what_a_recovery_lacked(shell):
     settled_entry(shell)
     join(shell, "a", "b", "c")
     assert shell.until("fetch late -m m0") == "precious"
+
+
+@pytest.mark.parametrize("last", ["lost", "new"])
+def test_a_disk_with_a_lost_move_gives_its_version_unless_one_was_saved_since(shell, last):
+    found_five(shell, "--workers 0")
+    work(shell, "m2", "a", "save=first")
+    wait_until_on_every_disk(shell)
+    switch_off(shell, "m0", "m1")
+    work(shell, "m3", "a", "take_over save=lost")
+    work(shell, "m3", "after-the-move")
+    eventually(lambda: b"after-the-move" in record_of(shell, "m3").read_bytes())
+    switch_off(shell, "m2", "m3", "m4")
+    disks, away = shell.folder / "fleet.state", shell.folder / "away"
+    (disks / "m3").rename(away)
+    for machine in ("m2", "m4"):
+        shutil.rmtree(disks / machine)
+
+    shell.start_agents("m0", "m1")
+    shell.until("fleet recover -m m0")
+    shell.start_agents("m2", "m3", "m4")
+    settled_entry(shell)
+    if last == "new":
+        work(shell, "m2", "a", "save=new")
+    shell.until("status -m m3 --safe-to-stop")
+    switch_off(shell, "m3")
+    shutil.rmtree(disks / "m3")
+    away.rename(disks / "m3")
+    shell.start_agents("m3")
+    eventually(lambda: entry(shell, "workers", "a").get("moves"))
+    eventually(lambda: shell.until("fetch a -m m0") == last)
+    # Its own machine's copies count, whatever the set.
+    work(shell, "m3", "a", "take_over")
+    settled_entry(shell)
+    assert {shell.until(f"fetch a -m {machine}") for machine in shell.agents} == {last}

@@ -9,6 +9,8 @@ using enum ChangeOutcome::Kind;
 // Machines 0 and 1 miss what the other three decide, and are recovered while those are off.
 class StaleRecovery : public testing::Test {
  protected:
+  explicit StaleRecovery(std::size_t machines = 5) : fleet(make_fleet(machines, 1)) {}
+
   void make(std::size_t by, const RecordChange& change) {
     const ChangeOutcome outcome = fleet.propose(by, change);
     EXPECT_EQ(outcome.kind, made) << outcome.refusal.reason;
@@ -32,8 +34,10 @@ class StaleRecovery : public testing::Test {
     make(by, RetireWorker{worker(name, by).id, worker(name, by).revision, std::nullopt});
     make(by, RestIds{fleet[by].record().entry});
   }
-  void give_set(const std::string& name) {
-    ReplaceSet change{worker(name).id, worker(name).set.term};
+  void give_set(const std::string& name, bool has_writer = true) {
+    ReplaceSet change{worker(name).id, worker(name).set.term, {}, {}, worker(name).moves};
+    const RecordedMachine& home = *fleet[0].record().machines.find(worker(name).machine);
+    if (has_writer) change.writer = {home.id, home.admitted};
     for (const RecordedMachine& machine : fleet[0].record().machines) {
       if (machine.admitted != 0) change.members.push_back({machine.id, machine.admitted});
     }
@@ -64,7 +68,7 @@ class StaleRecovery : public testing::Test {
     EXPECT_LE(back.first_moves, lost.first_moves) << "or its versions would be bygone";
   }
 
-  Settled fleet{make_fleet(5, 1)};
+  Settled fleet;
 };
 
 TEST_F(StaleRecovery, ALostWorkerWhoseIdHasJustBeenTakenGetsAnother) {
@@ -139,6 +143,18 @@ TEST_F(StaleRecovery, ANamesakeThatHasSavedNothingGivesWay) {
   expect_back(lost);
 }
 
+TEST_F(StaleRecovery, SoDoesOneWhoseEmptySetHasBeenNamed) {
+  fall_behind();
+  const RecordedWorker lost = join("job", 2, 2);
+  recover();
+  fleet.empty({2});
+  ASSERT_TRUE(fleet.settle());
+  join("job", 0, 0);
+  give_set("job", false);
+  bring_back({3, 4});
+  expect_back(lost);
+}
+
 TEST_F(StaleRecovery, SoDoesOneThatHadRetired) {
   join("job", 2, 2);
   fall_behind();
@@ -173,6 +189,65 @@ TEST_F(StaleRecovery, ALostMoveIsOutrankedThoughAnotherHasItsCount) {
   recover();
   move("job", 0);
   bring_back();
+  EXPECT_EQ(worker("job").machine, 0);
+  EXPECT_EQ(worker("job").moves, 2U);
+}
+
+TEST_F(StaleRecovery, AKeeperThatWasNotAskedHasASetReadAgainUnlessItsWorkerHasSaved) {
+  for (const char* name : {"idle", "busy"}) join(name, 0, 2);
+  fall_behind();
+  for (const char* name : {"idle", "busy"}) {
+    ReplaceSet change{worker(name, 2).id, 0};
+    for (const MachineId id : {2, 3, 4})
+      change.members.push_back({id, fleet[2].record().machines.find(id)->admitted});
+    make(2, change);
+  }
+  recover();
+  fleet.empty({2});
+  ASSERT_TRUE(fleet.settle());
+  give_set("w0", false);
+  give_set("idle", false);
+  give_set("busy");
+  bring_back({3, 4});
+  EXPECT_TRUE(worker("idle").set.is_scattered());
+  EXPECT_FALSE(worker("busy").set.is_scattered());
+  EXPECT_FALSE(worker("w0").set.is_scattered());
+}
+
+class LostMove : public StaleRecovery {
+ protected:
+  void stage(bool has_saved_since) {
+    join("job", 0, 2);
+    fall_behind();
+    move("job", 3);
+    recover();
+    fleet.empty({2});
+    ASSERT_TRUE(fleet.settle());
+    give_set("job", has_saved_since);
+    fleet.switch_on({3});
+    fleet.timeline.run_for(3 * kSecond);
+  }
+};
+
+TEST_F(LostMove, IsMadeAgainIfNothingHasBeenSavedSince) {
+  stage(false);
+  EXPECT_EQ(worker("job").machine, 3);
+  EXPECT_FALSE(fleet[3].keeper->has_past());
+}
+
+TEST_F(LostMove, IsOtherwiseOnlyOutrankedOnceItsCopiesAreGone) {
+  stage(true);
+  fleet[3].kill();
+  fleet[3].start();
+  RecordService& record = *fleet[3].keeper;
+  ASSERT_EQ(record.overtaken_stays().size(), 1U);
+  EXPECT_EQ(record.overtaken_stays()[0].first, first_incarnation_of(1));
+  EXPECT_EQ(record.overtaken_stays()[0].end, first_incarnation_of(2));
+  const auto has_no_past = [&] {
+    record.note_overtaken_gone();
+    return !record.has_past();
+  };
+  ASSERT_TRUE(fleet.run_until(has_no_past));
   EXPECT_EQ(worker("job").machine, 0);
   EXPECT_EQ(worker("job").moves, 2U);
 }
@@ -265,6 +340,42 @@ TEST(Foundings, AnOldOnesRecoveryDoesNotOutrankANewOne) {
   EXPECT_TRUE(fleet.settle());
   EXPECT_NE(fleet[5].record().workers.find("w9"), nullptr);
 }
+
+// Machine 5 keeps its disk while the others found the fleet again, and then is overruled.
+class Refounding : public StaleRecovery {
+ protected:
+  void give_w0_a_set() {
+    ReplaceSet change{0, 0};
+    for (const MachineId id : {0, 1, 2})
+      change.members.push_back({id, fleet[0].record().machines.find(id)->admitted});
+    make(0, change);
+  }
+  bool is_followed(bool had_moved, bool has_saved_since) {
+    give_w0_a_set();
+    if (had_moved) move("w0", 5);
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_off({5});
+    fleet.empty({0, 1, 2, 3, 4});
+    EXPECT_TRUE(fleet.settle());
+    if (has_saved_since) give_w0_a_set();
+    fleet.switch_on({5});
+    fleet.timeline.run_for(kSecond);
+    EXPECT_TRUE(fleet[0].keeper->recover());
+    fleet.timeline.run_for(5 * kSecond);
+    return fleet[5].record().lineage == fleet[0].record().lineage;
+  }
+
+  Refounding() : StaleRecovery(6) {}
+};
+
+TEST_F(Refounding, ADiskThatCouldBuryALaterSaveStaysOut) {
+  EXPECT_FALSE(is_followed(true, true));
+  EXPECT_EQ(fleet[5].keeper->endangered_worker(), "w0");
+}
+
+TEST_F(Refounding, ADiskComesBackIfItsWorkerHadNotMoved) { EXPECT_TRUE(is_followed(false, true)); }
+
+TEST_F(Refounding, ADiskComesBackIfNothingIsSavedYet) { EXPECT_TRUE(is_followed(true, false)); }
 
 TEST(Branches, OneThatOnlyChangedAWorkerDoesNotGiveWayInSilence) {
   Settled fleet(6);

@@ -20,7 +20,7 @@ inline std::vector<RecordEntry> sample_entries() {
       {AddMachine{beta, true}, AddWorker{worker}, AdmitLife{1, {8, 9}, 0xd2},
        ChangeWitness{1, 1, true}},
       {EditWorker{2, moved}, ReplaceSet{300, 2, {{0, 1}, {1, 2}}, {{0, 1}}, 2}, NoChange(),
-       AddWorker{joiner}},
+       AddWorker{joiner}, ReplaceSet{0, 1, {{0, 1}, {1, 2}}}, RereadSet{0, 3, 0}},
       {ReleaseWorker{300, 2, {1, 2}}, EditMachine{2, gone}, DeclareLevel{0, 8}, DeclareLevel{1, 8},
        RaiseLevel{8}, AskLevels(), EditWorker{1, late}, ExtendStay{0, kFirstLateMoves, 9},
        Sideline{1}, ReportDisk{{0, 1}, 0}, Settle{{0, 1}, {5}, true}, YieldSeat{{0, 1}},

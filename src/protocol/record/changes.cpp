@@ -304,8 +304,16 @@ class Editor {
     for (const AdmittedMachine& member : change.members) set.places[set.size++] = member.id;
     RecordedWorker& worker = record_.workers.edit(change.worker);
     worker.set = set;
-    worker.has_had_set = true;
+    worker.has_had_set |= set.has_writer || entry_ < kLineageSpan;
+    if (set.has_writer) worker.written_after = short_count_of_recoveries(entry_);
     news_.sets.push_back(change.worker);
+  }
+
+  void make(const RereadSet& change) {
+    const CopySet set = record_.workers.find(change.worker)->set;
+    for (const MachineId member : set.members()) join_scattered_sets(member);
+    join_scattered_sets(change.keeper);
+    scatter(change.worker);
   }
 
   void make(const ChangeWitness& change) {

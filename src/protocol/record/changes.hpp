@@ -121,6 +121,14 @@ struct ReplaceSet {
   Moves moves = 0;
 };
 
+// Scatters a set that was named after a recovery without asking that machine, which has copies from
+// before. Expects the set to have that term, and no writer.
+struct RereadSet {
+  WorkerId worker = 0;
+  EntryNumber term = 0;
+  MachineId keeper = 0;
+};
+
 // Seats one witness or unseats one, since the majorities that reserve eras must overlap. Expects
 // `FleetRecord::seated`.
 struct ChangeWitness {
@@ -204,7 +212,7 @@ using RecordChange =
     std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
                  ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
                  RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle,
-                 Sideline, Absorb, YieldSeat, HandBackWorker, ExpectAbsence>;
+                 Sideline, Absorb, YieldSeat, HandBackWorker, ExpectAbsence, RereadSet>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

@@ -78,6 +78,7 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
     io.number(worker.added);
     io.number(worker.born);
     io.flags(worker.has_had_set, worker.is_restored);
+    io.number(worker.written_after, 1 << 16);
     if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
   }
   if (worker.reuses == 0) return;
@@ -206,6 +207,12 @@ void fields(auto& io, Is<ReplaceSet> auto& change) {
   io.list(change.members, kSetSize);
   io.maybe(change.writer, [&](auto& writer) { fields(io, writer); });
   io.number(change.moves);
+}
+
+void fields(auto& io, Is<RereadSet> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.term);
+  io.number(change.keeper, kMaxMachines);
 }
 
 void fields(auto& io, Is<ChangeWitness> auto& change) {

@@ -46,6 +46,7 @@ void complete(FleetRecord& record, const RecordNews& news) {
     worker.owner = worker.name.empty() ? kAnyOwner : owner_of(worker);
     worker.added = worker.born = 0;
     worker.has_had_set = worker.set.term != 0;
+    worker.written_after = worker.set.has_writer ? short_count_of_recoveries(worker.set.term) : 0;
   };
   std::ranges::for_each(news.workers, complete_worker);
   std::ranges::for_each(news.sets, complete_worker);

@@ -22,6 +22,11 @@ using EntryNumber = std::uint64_t;
 inline constexpr EntryNumber kLineageSpan = 1'000'000'000'000;
 inline constexpr EntryNumber kEntryLimit = EntryNumber{1} << 62;
 
+// As `RecordedWorker::written_after` counts the recoveries before that entry.
+constexpr std::uint16_t short_count_of_recoveries(EntryNumber entry) {
+  return static_cast<std::uint16_t>(std::min<EntryNumber>(entry / kLineageSpan, UINT16_MAX));
+}
+
 // A time in which a machine forgets nothing. It outlasts agents, and ends with the run folder, or
 // when the disk is found to lack something. A later life is greater. The default value is none.
 struct MachineLife {
@@ -81,11 +86,15 @@ struct RecordedWorker : WorkerEntry {
   EntryNumber revision = 0;  // The entry that last changed the fields of `WorkerEntry`.
   CopySet set = {};
   std::optional<MachineId> held_by = {};  // It moved from there, and may still be open there.
-  bool has_had_set = false;  // With named members. Otherwise it has saved nothing in this history.
+  // With named members and, after a recovery, a writer. Otherwise it has saved nothing in this
+  // history.
+  bool has_had_set = false;
   bool is_restored = false;  // A recovery had lost it.
-  Owner owner = kAnyOwner;   // That only if it lost its name in format 1.
-  EntryNumber added = 0;     // The entry that gave it its id, or 0 if that had format 1.
-  EntryNumber born = 0;      // The one that first did, in whatever lineage.
+  // The recoveries before its last set with a writer. After one, it gets none until it publishes.
+  std::uint16_t written_after = 0;
+  Owner owner = kAnyOwner;  // That only if it lost its name in format 1.
+  EntryNumber added = 0;    // The entry that gave it its id, or 0 if that had format 1.
+  EntryNumber born = 0;     // The one that first did, in whatever lineage.
   // Its `moves` when it was given its id, and those of the worker before it. A reuse counts as a
   // move, so these tell whose an incarnation is.
   Moves first_moves = 0;

@@ -23,6 +23,7 @@ Keeper::Keeper(Surroundings& world, StoredRecord stored)
       pledge_(std::exchange(stored.pledge, {})),
       file_(world, std::move(stored), history_.record(), pledge_) {
   if (const MachineEntry* self = world.file().machine(world.self())) reuses_ = self->reuses;
+  past_.follow_record();
 }
 
 bool Keeper::has_regressed() const { return current().entry < world_.inventory().live().entry; }
@@ -271,6 +272,7 @@ void Keeper::announce(const RecordNews& news) {
     inventory.renewals_then = inventory.renewals;
     world_.inventory().store(inventory);
   }
+  past_.follow_record();
   // By place, since a listener may add another.
   for (std::size_t place = 0, count = listeners_.size(); place < count; ++place)
     listeners_[place](news);
@@ -294,7 +296,13 @@ void Keeper::replace(FleetRecord record) {
 
 void Keeper::take_arrival() {
   auto [record, entries] = spreading_.take_arrival();
-  if (record && outranks(position_of(*record), current())) replace(std::move(*record));
+  if (record && outranks(position_of(*record), current())) {
+    if (const RecordedWorker* worker = find_outranked(current(), *record)) {
+      endangered_worker_ = worker->name;
+      return;
+    }
+    replace(std::move(*record));
+  }
   for (const auto& [entry, bytes] : entries) advance(entry, bytes);
 }
 

@@ -31,6 +31,9 @@ class Keeper final : public RecordService {
 
   // The record has admitted a later life of this machine, so this one must stop.
   [[nodiscard]] bool is_replaced() const;
+  // Unless it is empty, this disk's copies could bury what that worker has saved since the fleet
+  // was founded again. So this machine does not follow the record, and must stop.
+  [[nodiscard]] const std::string& endangered_worker() const { return endangered_worker_; }
   // Whether the fleet may have outgrown the one or two witnesses that this disk and file show.
   [[nodiscard]] bool doubts_fleets_size() const;
   // Whether those have all booted, and this machine's file shows that it has not.
@@ -45,6 +48,10 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool has_regressed() const override;
   [[nodiscard]] bool is_catching_up() const override;
   [[nodiscard]] bool has_past() const override { return file_.first_superseded() != nullptr; }
+  [[nodiscard]] std::span<const LostStays> overtaken_stays() const override {
+    return past_.overtaken_stays();
+  }
+  void note_overtaken_gone() override { past_.note_overtaken_gone(); }
   void note_ownerless(std::vector<WorkerId> ids) override { past_.note_ownerless(std::move(ids)); }
   [[nodiscard]] bool is_drafted(const WorkerEntry& worker) const override {
     return drafts_.is_agreed(worker);
@@ -110,6 +117,7 @@ class Keeper final : public RecordService {
   Seats seats_{world_, history_.record()};
   Past past_{world_, *this, file_};
   std::deque<Listener> listeners_;
+  std::string endangered_worker_;
   std::uint16_t reuses_ = 0;  // Of this machine's id, when the agent started.
   bool is_due_ = true;
   Time started_at_ = world_.now();

@@ -59,6 +59,21 @@ class Evidence {
   std::map<Owner, WorkerId> moved_ids_;  // Of those that the other lacks, or has elsewhere.
 };
 
+// Whether it may have moved in an entry that `recovered` lacks.
+bool has_lost_stay(const RecordedWorker& worker, const Evidence& recovered) {
+  return worker.moves > worker.first_moves && recovered.lacks(worker.revision);
+}
+
+// Since the recovery that superseded `old`.
+bool has_saved_since(const RecordedWorker& worker, const FleetRecord& old) {
+  return worker.written_after > short_count_of_recoveries(old.entry);
+}
+
+bool is_overtaken(const RecordedWorker& worker, const FleetRecord& old, const Evidence& recovered) {
+  const RecordedWorker* kept = recovered.find(worker);
+  return kept != nullptr && has_saved_since(*kept, old) && has_lost_stay(worker, recovered);
+}
+
 class Salvage {
  public:
   Salvage(const FleetRecord& old, const FleetRecord& recovered)
@@ -113,7 +128,8 @@ class Salvage {
         lost_.changes.emplace_back(ExtendStay{kept.id, kept.moves, worker.last_era});
       return;
     }
-    const bool moves_again = home != nullptr && !home->retired && worker.moves > kept.moves;
+    const bool moves_again = home != nullptr && !home->retired && worker.moves > kept.moves &&
+                             !is_overtaken(worker, old_, now_);
     EditWorker edit{kept.revision, kept.as_listed()};
     edit.worker.moves = moves_again ? worker.moves : worker.next_moves();
     if (moves_again) edit.worker.machine = home->id;
@@ -202,12 +218,60 @@ class Salvage {
 
 LostChanges lost_changes(const FleetRecord& old, const FleetRecord& recovered) {
   // Whatever a later record of its history lacked had retired by then.
-  const auto is_overtaken = [&](const Ancestor& one) {
+  const auto is_absorbed = [&](const Ancestor& one) {
     return one.lineage == old.lineage && one.last < old.entry && old.entry < one.absorbed;
   };
-  if (recovered.machines.size() == 0 || std::ranges::any_of(recovered.ancestors, is_overtaken))
+  if (recovered.machines.size() == 0 || std::ranges::any_of(recovered.ancestors, is_absorbed))
     return {};
   return Salvage(old, recovered).work_out();
+}
+
+std::vector<RecordChange> sets_to_reread(const FleetRecord& old, const FleetRecord& recovered,
+                                         MachineId self) {
+  std::vector<RecordChange> changes;
+  const RecordedMachine* now = recovered.machines.find(self);
+  const RecordedMachine* then = now != nullptr ? old.machines.find(now->name) : nullptr;
+  if (then == nullptr || old.origin != recovered.origin) return changes;
+  const Evidence evidence(recovered, old);
+  for (const RecordedWorker& worker : old.workers) {
+    const RecordedWorker* kept =
+        old.includes(worker.set, then->id) ? evidence.find(worker) : nullptr;
+    if (kept == nullptr || has_saved_since(*kept, old)) continue;
+    if (const RereadSet change{kept->id, kept->set.term, self}; !refusal_of(recovered, change))
+      changes.emplace_back(change);
+  }
+  return changes;
+}
+
+bool has_lost_stays(const FleetRecord& old, const FleetRecord& recovered) {
+  const Evidence evidence(recovered, old);
+  return std::ranges::any_of(
+      old.workers, [&](const RecordedWorker& worker) { return has_lost_stay(worker, evidence); });
+}
+
+std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord& recovered) {
+  std::vector<LostStays> all;
+  if (old.origin != recovered.origin) return all;
+  const Evidence evidence(recovered, old);
+  for (const RecordedWorker& worker : old.workers) {
+    if (!is_overtaken(worker, old, evidence)) continue;
+    all.push_back({evidence.find(worker)->id, first_incarnation_of(worker.first_moves + 1),
+                   first_incarnation_of(worker.next_moves())});
+  }
+  return all;
+}
+
+const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later) {
+  if (old.entry == 0 || old.origin == later.origin) return nullptr;
+  const Evidence evidence(later, old);
+  for (const RecordedWorker& worker : old.workers) {
+    const RecordedWorker* same = evidence.find(worker);
+    if (same == nullptr || same->retired || !same->has_had_set || worker.set.term == 0) continue;
+    // Once it has been edited, nothing shows in which stay it last saved.
+    if (worker.moves > (same->revision == same->added ? same->moves : same->first_moves))
+      return same;
+  }
+  return nullptr;
 }
 
 bool has_gone_back(const FleetRecord& old, const FleetRecord& later) {

@@ -1,7 +1,7 @@
 // A recovery starts from the latest record in reach, and other machines may have had a later one.
 #pragma once
 
-#include "protocol/record/changes.hpp"
+#include "protocol/record/record_service.hpp"
 
 namespace hearsay::consensus {
 
@@ -14,6 +14,20 @@ struct LostChanges {
 // them a worker would lose its saved state, and a moved one could open nowhere. Ask again once they
 // are made or refused, until there are none.
 LostChanges lost_changes(const FleetRecord& old, const FleetRecord& recovered);
+
+// Those that were named without this machine, whose copies from the time of `old` may be the
+// latest.
+std::vector<RecordChange> sets_to_reread(const FleetRecord& old, const FleetRecord& recovered,
+                                         MachineId self);
+
+// Whether a worker of `old` may have moved in an entry that `recovered` lacks.
+bool has_lost_stays(const FleetRecord& old, const FleetRecord& recovered);
+// As in `RecordService`, for a disk that had `old`.
+std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord& recovered);
+
+// Two foundings count moves apart, and stamps rank by those. Returns a worker that has saved under
+// `later`, and whose older copies from the time of `old` could pass for newer ones, or null.
+const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later);
 
 // Whether `later` cannot have followed from `old` by entries alone. No id leaves a record, and no
 // count falls.

@@ -11,6 +11,14 @@ void Past::note_ownerless(std::vector<WorkerId> ids) {
   settled_at_ = 0;
 }
 
+void Past::follow_record() {
+  overtaken_.clear();
+  for (const FleetRecord& old : file_.superseded())
+    std::ranges::copy(consensus::overtaken_stays(old, service_.current()),
+                      std::back_inserter(overtaken_));
+  are_overtaken_gone_ = overtaken_.empty();
+}
+
 // Whatever comes of it, the next review finds that in the record.
 void Past::propose(RecordChange change) {
   ++proposals_;
@@ -34,6 +42,10 @@ bool Past::absorb(const FleetRecord& old) {
           lost.changes.size()));
     }
     for (RecordChange& change : lost.changes) propose(std::move(change));
+    return false;
+  }
+  if (std::vector<RecordChange> sets = sets_to_reread(old, record, world_.self()); !sets.empty()) {
+    for (RecordChange& change : sets) propose(std::move(change));
     return false;
   }
   if (const Absorb all{old.lineage, old.entry}; lost.changes.empty() && !is_refused(all)) {
@@ -72,8 +84,11 @@ void Past::settle() {
 void Past::update() {
   if (proposals_ != 0 || world_.now() < review_at_ || service_.is_catching_up()) return;
   while (const FleetRecord* old = file_.first_superseded()) {
-    if (!absorb(*old)) return;
+    if (!are_overtaken_gone_ || !absorb(*old)) return;
+    // If it came back after a restart, copies that have been saved since could pass for its own.
+    if (has_lost_stays(*old, service_.current()) && !file_.erase_first_superseded()) return;
     file_.forget_first_superseded();
+    follow_record();
   }
   settle();
 }

@@ -15,6 +15,11 @@ class Past {
 
   // As in `RecordService`.
   void note_ownerless(std::vector<WorkerId> ids);
+  [[nodiscard]] std::span<const LostStays> overtaken_stays() const { return overtaken_; }
+  void note_overtaken_gone() { are_overtaken_gone_ = true; }
+
+  // Call whenever the record has changed, before anybody is told.
+  void follow_record();
   void update();
 
  private:
@@ -27,6 +32,8 @@ class Past {
   RecordService& service_;
   RecordFile& file_;
   std::optional<std::vector<WorkerId>> ownerless_;
+  std::vector<LostStays> overtaken_;
+  bool are_overtaken_gone_ = false;
   std::size_t proposals_ = 0;
   Time review_at_ = kLongAgo;
   EntryNumber settled_at_ = 0;  // It had nothing to say to the record at this entry.

@@ -42,6 +42,13 @@ bool RecordCarrier::is_in_doubt() const {
 
 void RecordCarrier::update() {
   keeper_->update();
+  if (const std::string& worker = keeper_->endangered_worker(); !worker.empty()) {
+    context_.failure =
+        Error{Errc::superseded,
+              "this disk is from before the fleet was founded again, and its state of " + worker +
+                  " could pass for newer than what has been saved since: move this machine's "
+                  "state folder aside, and start it with an empty one"};
+  }
   context_.may_lack_members =
       context_.furthest_entry == 0 || is_in_doubt() ||
       (!context_.ready() && context_.now - context_.started_at > kLongestUsualBoot);

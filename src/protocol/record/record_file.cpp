@@ -160,7 +160,15 @@ void RecordFile::note_entry(Bytes entry) {
 
 void RecordFile::forget_first_superseded() {
   superseded_.erase(superseded_.begin());
-  note_new_record();
+  if (std::exchange(erasing_write_, 0) == 0) note_new_record();
+}
+
+bool RecordFile::erase_first_superseded() {
+  if (erasing_write_ == 0) {
+    note_new_record();
+    erasing_write_ = note_pledge();
+  }
+  return has_synced(erasing_write_);
 }
 
 std::uint64_t RecordFile::note_pledge() {
@@ -223,7 +231,7 @@ void RecordFile::write() {
   out.varint(++writes_);
   out.byte(has_strays_ ? 1 : 0);
   is_whole ? put_item(out, Item::snapshot, encode(record_)) : out.append(entries_.bytes());
-  for (const FleetRecord& old : superseded_) {
+  for (const FleetRecord& old : superseded().subspan(erasing_write_ != 0 ? 1 : 0)) {
     if (is_whole) put_item(out, Item::superseded, encode(old));
   }
   if (pledge_.entry > record_.entry) put_item(out, Item::pledge, pack(pledge_));

@@ -53,7 +53,10 @@ class RecordFile {
   [[nodiscard]] const FleetRecord* first_superseded() const {
     return superseded_.empty() ? nullptr : &superseded_.front();
   }
+  [[nodiscard]] std::span<const FleetRecord> superseded() const { return superseded_; }
   void forget_first_superseded();
+  // Leaves it out of the file from now on. Ask again until that is synced, and then forget it.
+  bool erase_first_superseded();
   // Returns the number of a write that will have the pledge, and the record before it.
   std::uint64_t note_pledge();
   [[nodiscard]] bool has_synced(std::uint64_t write) const { return synced_ >= write; }
@@ -79,6 +82,7 @@ class RecordFile {
   std::uint64_t disk_;
   bool has_strays_;
   std::vector<FleetRecord> superseded_;
+  std::uint64_t erasing_write_ = 0;  // The first that lacks the first of those, or 0.
 
   Buffer entries_;  // As items of the next frame.
   // What a new agent reads may end in a torn frame, or not be synced. So may what a failure leaves.

@@ -18,6 +18,13 @@ struct ChangeOutcome {
   ChangeRefusal refusal = {};
 };
 
+// The incarnations that a worker may have had after moves that a recovery lacked.
+struct LostStays {
+  WorkerId worker = 0;
+  Incarnation first = 0;
+  Incarnation end = 0;
+};
+
 // Callbacks come only at the start of a turn, never from inside one of these calls, and may make
 // any of them. The record changes only then too, which ends every pointer into it.
 class RecordService {
@@ -40,6 +47,11 @@ class RecordService {
   // Whether this disk has a record from before a recovery that is not yet absorbed. Its copies may
   // then be those of workers that `current` lacks, so it must not answer for a scattered set.
   [[nodiscard]] virtual bool has_past() const = 0;
+  // Those of that past whose workers have saved since the recovery. Stamps rank by moves, so this
+  // disk's copies from them could pass for the later ones.
+  [[nodiscard]] virtual std::span<const LostStays> overtaken_stays() const = 0;
+  // Call while no such copy is on the disk. Until then it keeps its past.
+  virtual void note_overtaken_gone() = 0;
   // Call once every copy on the disk is known, with the ids of those that have no owner.
   virtual void note_ownerless(std::vector<WorkerId> ids) = 0;
   // Until there is a record: whether most witnesses began with that worker on this machine.

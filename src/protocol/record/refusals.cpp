@@ -289,6 +289,16 @@ Verdict check(const FleetRecord& record, const ReplaceSet& change) {
   return refuse(invalid, "a set needs {} different machines", size);
 }
 
+Verdict check(const FleetRecord& record, const RereadSet& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  const RecordedMachine* keeper = record.machines.find(change.keeper);
+  if (keeper == nullptr || keeper->removed || keeper->written_off)
+    return refuse(retired, "the fleet has given up that machine's disk");
+  const CopySet& set = record.workers.find(change.worker)->set;
+  if (set.term == change.term && set.size != 0 && !set.has_writer) return {};
+  return refuse(outdated, "the set was changed meanwhile");
+}
+
 Verdict check(const FleetRecord& record, const ChangeWitness& change) {
   if (record.seated != change.seated || change.seated > record.entry ||
       record.witnesses.contains(change.machine) == change.sits)

@@ -16,7 +16,6 @@ bool Dropping::is_needless(const RecordedWorker& worker) const {
 
 bool Dropping::may_unread_blocks_matter() const {
   const FleetRecord& record = record_.current();
-  if (record_.has_past()) return true;
   return std::ranges::any_of(record.workers, [&](const RecordedWorker& worker) {
     return !worker.retired && store_.marks().of(worker.id).is_whole == 0 &&
            (record.includes(worker.set, context_.self) ||
@@ -29,7 +28,7 @@ void Dropping::tick() {
   if (context_.now < review_at_ || !store_.is_open()) return;
   review_at_ = context_.now + tuning.set_review_gap;
   const std::map<WorkerId, Time> before = std::exchange(needless_since_, {});
-  if (!record_.is_named() || record_.has_regressed()) return;
+  if (!record_.is_named() || record_.has_regressed() || record_.has_past()) return;
   if (store_.is_blind() && !may_unread_blocks_matter()) store_.give_up_unread();
   for (auto next = store_.versions().begin(); next != store_.versions().end();) {
     const Time stored_at = next->second.stored_at;

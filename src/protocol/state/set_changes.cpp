@@ -142,7 +142,7 @@ void SetChanges::propose(Change& change) {
   ReplaceSet replacement{subject, change.reading.set().term, {}, {}, worker.moves};
   for (const MachineId member : change.plan.members.span())
     replacement.members.push_back(*std::ranges::find(change.ready, member, &AdmittedMachine::id));
-  if (home.admitted != 0) replacement.writer = {home.id, home.admitted};
+  if (change.plan.has_writer && home.admitted != 0) replacement.writer = {home.id, home.admitted};
   change.step = Step::proposing;
   const Time deadline = context_.now + context_.tuning.state.answer_timeout;
   record_.propose(std::move(replacement), deadline,

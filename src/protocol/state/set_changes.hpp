@@ -24,6 +24,7 @@ class SetChanges {
     bool asks_witnesses = false;
     // Only the rehearsal is wanted, to learn whether these are quicker than the present members.
     bool is_trial = false;
+    bool has_writer = false;
     Time patience = 0;  // For each step, unless saves take as long.
   };
   enum class End : std::uint8_t {

@@ -110,11 +110,23 @@ bool SetUpkeep::is_handing_over(WorkerId subject) const {
          context_.now - care.need_since < tuning_.slow_after;
 }
 
+// After a recovery, only once it has something new to save. A disk that returns can so tell whether
+// its own copies are still the latest.
+bool SetUpkeep::needs_writer(const RecordedWorker& worker) const {
+  if (worker.written_after == short_count_of_recoveries(record_.current().entry)) return true;
+  const Resident* resident = worker.machine == context_.self ? residents_.find(worker.id) : nullptr;
+  const Store::Version* newest = store_.find(worker.id, 0);
+  return resident != nullptr && newest != nullptr && resident->permit().first_binding != 0 &&
+         newest->stamp.incarnation >= resident->permit().first_binding &&
+         newest->stamp > resident->mailbox.header->state.copied.live();
+}
+
 // Whether it takes a new term to save again, even with the same members.
 bool SetUpkeep::is_term_spent(const RecordedWorker& worker) const {
   const CopySet& set = worker.set;
   if (set.term == 0) return store_.find(worker.id, 0) != nullptr;
-  const bool may_have_writer = record_.current().machines.find(worker.machine)->admitted != 0;
+  const bool may_have_writer =
+      record_.current().machines.find(worker.machine)->admitted != 0 && needs_writer(worker);
   return set.is_scattered() || saving_.is_term_over(worker.id) ||
          (may_have_writer && !placement_.has_rightful_writer(worker.id)) ||
          std::ranges::any_of(set.members(), [&](MachineId one) {
@@ -190,6 +202,7 @@ void SetUpkeep::review(WorkerId subject) {
                   .members = best,
                   .rehearses = care.need == Need::improvement,
                   .asks_witnesses = !is_term_spent(*worker),
+                  .has_writer = needs_writer(*worker),
                   .patience = tuning_.slow_after << care.timeouts});
 }
 

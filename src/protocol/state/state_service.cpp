@@ -34,6 +34,7 @@ void StateService::follow_record(const RecordNews& news) {
   if (!is_open_) return;
   if (news.is_all_new || !news.machines.empty()) placement_.follow_machines();
   store_.follow_owners(news);
+  drop_overtaken();
   upkeep_.follow_record(news);
   receipts_.wake_askers();
   answers_.wake_askers();
@@ -62,7 +63,19 @@ void StateService::poll() {
   publications_.poll();
 }
 
+void StateService::drop_overtaken() {
+  if (record_.overtaken_stays().empty() || !store_.is_open()) return;
+  for (const LostStays& stays : record_.overtaken_stays()) {
+    for (const Store::Key& key : store_.keys_of(stays.worker)) {
+      if (key.second >= stays.first && key.second < stays.end)
+        store_.drop(key, Store::Grounds::overtaken);
+    }
+  }
+  if (!store_.is_blanking()) record_.note_overtaken_gone();
+}
+
 void StateService::follow_store() {
+  drop_overtaken();
   const bool has_worked = std::exchange(jobs_done_, store_.jobs_done()) != store_.jobs_done();
   const std::vector<Store::Key> changed = store_.take_changed();
   for (const Store::Key& key : changed) {

@@ -44,6 +44,7 @@ class StateService {
  private:
   void follow_record(const RecordNews& news);
   void follow_store();
+  void drop_overtaken();
   void follow_leads();
 
   Context& context_;

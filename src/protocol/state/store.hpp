@@ -68,6 +68,7 @@ class Store {
     damaged,       // Its checksum is wrong, or its file is gone.
     not_a_member,  // The record names a set without this machine, which has promised no later one.
     retired,       // Its very owner is.
+    overtaken,     // It is from a stay that a recovery lost, and its worker has saved since.
     discarded,     // No worker has its id, and an operator has said that none will.
   };
 

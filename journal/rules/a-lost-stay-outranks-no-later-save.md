@@ -1,0 +1,25 @@
+# A lost stay outranks no later save
+
+## The problem
+
+Stamps rank by moves first. A recovery can lack a move, and a fleet that is founded again counts moves afresh. A disk that returned late then had copies that ranked above what had been saved since. Yet if nothing has been saved since, those copies are the latest, and may be the only ones. The record could not tell the two cases apart, since a set is named whether or not its worker saves.
+
+## The rule
+
+- After a recovery, a set has no writer until its worker publishes anew. The record notes after how many recoveries each worker last had one.
+- A returning disk frees its copies from a lost stay if that worker has had a writer since, and only raises its `moves`. Otherwise the move is made again, as before. The superseded record stays until the copies are off the disk, and the disk answers for no scattered set until the record is off it too: after a restart it would take new copies for lost ones.
+- If the worker has had no writer since, and its set was named without this disk, the set is scattered and read again.
+- A disk of another founding, whose copies could outrank a save in the present one, does not follow. Its agent stops, and asks for an empty state folder. It frees nothing, since the operator may have overruled the wrong founding.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| A recovery raises every worker's `moves` past any that it can have lost | It evicts every worker, and makes each stay [late](../late-stays.md) |
+| The record lists the lost stays, and stores set their copies aside | Both histories may have used one count. And with no save since, it hides the latest version |
+| Every disk with a lost move refuses to follow | It would keep back all the other state that the recovery lacked |
+| Give each founding's workers other owners | Backups and copies from before the first entry go by owner |
+
+## Why the simulator missed it
+
+Its operator recovers on the machine that is furthest ahead. A set is named without a disk only if the recovery lacked that machine, or it came back empty first, and no random test stages that.
