@@ -127,27 +127,64 @@ class LargeMovers : public Saved {
     fleet.settings.delivery_timeout = Duration(500 * kMillisecond);
     return fleet;
   }
+  // Most of the versions are still in their mailboxes afterwards.
+  void publish_on_a_slow_disk_and_end() {
+    rig.computers[0].disk.latency = 800 * kMillisecond;
+    const std::string state = text_of(0, kBytes);
+    for (WorkerId q = 0; q < kWorkers; ++q) {
+      last.push_back(publish(q, state));
+      rig.workers[q].reset();
+    }
+    rig.run_for(kSecond);
+    ASSERT_LT(metrics(0).states_published, kWorkers / 2);
+  }
+  void move_all() {
+    Fleet moved = file();
+    for (WorkerId q = 0; q < kWorkers; ++q) moved = with_move(moved, q, 1);
+    install(moved);
+  }
+  // Its scan takes seconds, though no one read takes long.
+  void restart_agent_for_a_slow_scan() {
+    rig.computers[0].kill_agent();
+    ASSERT_TRUE(rig.computers[0].start_agent());
+  }
+  void expect_all_to_resume_from_the_last() {
+    for (WorkerId q = kWorkers; q-- > 0;) {
+      WorkerProcess successor(rig.computers[1], q);
+      ASSERT_TRUE(rig.run_until([&] { return successor.try_open(); }, 60 * kSecond));
+      EXPECT_EQ(fetch(1, q).stamp, last[q]) << "w" << q;
+    }
+  }
+
+  std::vector<Stamp> last;
 };
 
 TEST_F(LargeMovers, AMailboxOutlastsItsMessagesWhileItsVersionWaitsForASlowDisk) {
-  rig.computers[0].disk.latency = 800 * kMillisecond;
-  const std::string state = text_of(0, kBytes);
-  std::vector<Stamp> last;
-  Fleet moved = file();
-  for (WorkerId q = 0; q < kWorkers; ++q) {
-    last.push_back(publish(q, state));
-    rig.workers[q].reset();
-    moved = with_move(moved, q, 1);
-  }
-  install(moved);
-  rig.run_for(3 * kSecond);
-  ASSERT_LT(metrics(0).states_published, kWorkers);
-  for (WorkerId q = 0; q < kWorkers; ++q) {
-    WorkerProcess successor(rig.computers[1], q);
-    ASSERT_TRUE(rig.run_until([&] { return successor.try_open(); }, 60 * kSecond));
-    EXPECT_EQ(fetch(1, q).stamp, last[q]) << "w" << q;
-  }
+  publish_on_a_slow_disk_and_end();
+  move_all();
+  expect_all_to_resume_from_the_last();
   EXPECT_TRUE(rig.run_until([&] { return rig.computers[0].mailbox_files.empty(); }, 5 * kSecond));
+}
+
+TEST_F(LargeMovers, ASlowScanReleasesNobodyEarly) {
+  publish_on_a_slow_disk_and_end();
+  move_all();
+  rig.run_for(200 * kMillisecond);
+  restart_agent_for_a_slow_scan();
+  expect_all_to_resume_from_the_last();
+}
+
+TEST_F(LargeMovers, NorDoesItLetASuccessorOverwriteAVersion) {
+  publish_on_a_slow_disk_and_end();
+  restart_agent_for_a_slow_scan();
+  const WorkerId q = kWorkers - 1;
+  rig.workers[q] = std::make_unique<WorkerProcess>(rig.computers[0], q);
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[q]->try_open(); }, 60 * kSecond));
+  publish(q, "x");
+  publish(q, "y");
+  rig.computers[0].disk.latency = kMillisecond;
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(fetch(1, q, last[q].incarnation).stamp, last[q]);
 }
 
 }  // namespace

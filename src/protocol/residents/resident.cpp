@@ -93,9 +93,7 @@ void Resident::end(Phase phase) {
 
 bool Resident::start(std::uint64_t request, bool may_have_clone) {
   // The successor reuses the buffers, so their last version must be in the store, if that works.
-  if (seen.changes != mailbox.header->state.changes.load() ||
-      (seen.untaken.known() && !context_.failing_disks[context_.self]))
-    return false;
+  if (seen.changes != mailbox.header->state.changes.load() || seen.awaits_store) return false;
   const std::optional<std::uint64_t> number = draw_number();
   if (!number || !context_.host.is_open(id)) return false;
   const Moves stay = std::max(context_.fleet.worker(id)->moves, permit_.stay);

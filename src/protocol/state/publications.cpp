@@ -77,6 +77,8 @@ void Publications::take_versions(Resident& resident) {
   if (!are_of_one || !is_taken()) take(resident, are_of_one ? 1 - newer : newer);
   const bool is_sound = stamps[newer].incarnation <= resident.permit().incarnation;
   seen.untaken = is_sound && !is_taken() ? stamps[newer] : Stamp{};
+  // Others pass over a machine whose scan is long, but that scan will end.
+  seen.awaits_store = seen.untaken.known() && (!store_.is_failing() || store_.is_scanning());
   MailboxHeader& header = *resident.mailbox.header;
   const bool holds_up = seen.untaken.known() && header.request.load() != resident.permit().request;
   if (holds_up) store_.hurry({resident.id, seen.untaken.incarnation});
@@ -114,8 +116,7 @@ bool Publications::is_any_untaken() const {
 
 bool Publications::is_taking(WorkerId subject) const {
   const Resident* resident = residents_.find(subject);
-  return resident != nullptr &&
-         (has_news(*resident) || (resident->seen.untaken.known() && !store_.is_failing()));
+  return resident != nullptr && (has_news(*resident) || resident->seen.awaits_store);
 }
 
 void Publications::tick() {
