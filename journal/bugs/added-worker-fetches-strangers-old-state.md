@@ -19,6 +19,8 @@ Copies of 0.4.0 name no owner, so a file's worker gets those of its id. [Joiners
 
 The agent shows the last of the record's `ownerless_ids`, and `fleet add worker` refuses any id up to that. Its error gives both ways on: the file that lists the old worker, or a line by hand. Copies under those ids count as unclaimed, and can be discarded.
 
+The finder's script needs the command to succeed, so it now ends at the refusal, with 99. The first test above goes on from there.
+
 | Option that lost | Why |
 |---|---|
 | Pass over those ids | An operator who mends the slip with `fleet add worker billing` would get a sure `empty`. No disk has the old name, so only the operator can tell the two apart |
