@@ -51,7 +51,10 @@ void Scenario::start(LocalFleetOptions options, WorkerId busy) {
       };
       WorkerId up = 0;
       while (up < busy && is_up(up)) ++up;
-      return status.state == AgentState::running && status.coverage.reliable &&
+      // Until then, two machines of three cannot do without the third.
+      const bool is_founded =
+          status.metric("record_entry") != 0 && status.metric("record_witnesses_in_doubt") == 0;
+      return status.state == AgentState::running && status.coverage.reliable && is_founded &&
              status.coverage.machines_heard == status.coverage.machines && up == busy;
     });
     if (!ready) throw std::runtime_error(fmt::format("machine {} never became ready", machine));
