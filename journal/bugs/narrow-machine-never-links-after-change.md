@@ -1,11 +1,11 @@
 # A machine on a narrow link never gets a link again once it has missed one change of a large fleet
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was links and large fleets
 - Promises: I4, I6, M10
-- Test: none in the project's suite
-- Cost: none
+- Test: `LinksAtOnceThoughItMissedOneChangeOfALargeFleet` in tests/sim/narrow_machine_test.cpp
+- Cost: one more round trip in a greeting, where the names of over 256 machines and workers differ
 
 ## How it showed, and its cause
 
@@ -19,8 +19,8 @@
 
 ## Fix
 
-Half of it. The stage in which names are compared is now timed from the last byte heard, so the machine does get its links: in the finder's script, 7.9 s after the restart, where it had none after 61 s. But one message still fails meanwhile, since all names still cross every link at once.
+The stage in which names are compared is timed from the last byte heard. That alone gave the machine its links after 7.9 s, but a message still failed, since all names crossed every link at once.
 
-Left to try: compare no names between agents whose records have one lineage. That needs the lineage in the greeting, and another way to pass on moves and the workers that only a file has.
+So greetings compare a large fleet's names by blocks, and send only those that differ. Comparing none between records of one lineage would have needed another way to pass on moves.
 
-Greetings now compare a large fleet's names by blocks, and tests/sim/narrow_machine_test.cpp passes. This stays open until that test has been seen to fail without the change.
+Without the blocks the test fails, and the finder's script has its first message delivered after 9.2 s, with one failed. With them that took 2.8 s, and none failed.
