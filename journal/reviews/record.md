@@ -7,7 +7,7 @@ By the fixer of the record (a model), who wrote none of the code under review, a
 | The manual on recovery, founding and the upgrade | No weaker than its recorded costs. "A power loss needs no operator" lacked its exception for a joinable fleet of one or two, and now has it |
 | tests/record, tests/model, checks of the record | Only additions, and the same seeds. The chamber gives every fleet that is not joinable the mark of `init`, so only the real programs test a founding without it |
 | The simulator's operator | It also recovers a joinable fleet of one or two whose agent asks for that, which is the manual's step. Its other grounds are narrower |
-| Tests of one or two machines that now run `fleet recover` | Right. Each has lost every disk first, so the command is the evidence that the fleet is new. None asserts less, and one test demands the wait without it |
+| Tests of one or two machines that now run `fleet recover` | Right. Each has lost the disks of all its founders first, so the command is the evidence that the fleet is new. None asserts less, and one test demands the wait without it |
 | tests/upgrade/run | Stricter by one sleep |
 
 ## Pages that say "impossible" or "given up"
