@@ -17,7 +17,7 @@ Copies of 0.4.0 name no owner, so a file's worker gets those of its id. [Joiners
 
 ## Fix
 
-The agent shows the last of the record's `ownerless_ids`, and `fleet add worker` refuses any id up to that. Its error gives both ways on: the file that lists the old worker, or a line by hand. Copies under those ids count as unclaimed, and can be discarded.
+The agent shows the last of the record's `ownerless_ids`, and `fleet add worker` refuses [until the file has a worker above that](booted-agent-adds-worker-over-old-state.md). Its error gives both ways on: the file that lists the old worker, or a line by hand. Copies under those ids count as unclaimed, and can be discarded.
 
 The finder's script needs the command to succeed, so it now ends at the refusal, with 99. The first test above goes on from there.
 
@@ -28,4 +28,4 @@ The finder's script needs the command to succeed, so it now ends at the refusal,
 
 ## What is left
 
-The command cannot know on a host where no agent runs, or before a machine with such copies has told the record. The line that it writes is then the same as one from the file of 0.4.0, and claims the copies.
+The command cannot know on a host where no agent runs or it has no record, or before a machine with such copies has told the record. The line that it writes is then the same as one from the file of 0.4.0, and claims the copies.

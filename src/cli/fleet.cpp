@@ -165,23 +165,27 @@ void append(std::vector<Entry>& entries, Entry entry, std::size_t ids_to_skip = 
 }
 
 // Copies from before version 0.5 go by id alone. Only the operator knows whether they are this
-// worker's, and either guess would give a wrong answer.
-void check_id_has_no_state(const WorkerEntry& worker, const Options& options) {
+// worker's, and either guess would give a wrong answer. A file's worker with a higher id shows
+// that the choice was made.
+void check_no_worker_is_lacking(const Fleet& fleet, const Options& options) {
   const auto agent =
       Finder::at(options.fleet).and_then([](const Finder& found) { return found.agent(""); });
   const std::uint32_t end = agent ? agent->view.view().header->dealings.ownerless_end.load() : 0;
-  if (worker.id >= end) return;
+  const auto is_beyond = [&](const WorkerEntry& one) { return !one.joined && one.id >= end; };
+  if (end == 0 || std::ranges::any_of(fleet.workers, is_beyond)) return;
+  const std::uint32_t next = fleet.workers.empty() ? 0 : fleet.workers.back().id + 1;
   throw Failure(
       Exit::usage,
       fmt::format(
           "the fleet saved state before its upgrade for a worker with id {0}, which this "
           "file lacks. Install the file that lists it, or add {1} by hand: with the id that "
           "it had then, or with id = {2} if it is new",
-          end - 1, worker.name, end));
+          end - 1, options.names.front(), std::max(end, next)));
 }
 
 std::string add_workers(Fleet& fleet, const Options& options) {
   const MachineId home = active_machine(fleet, options.machine).id;
+  check_no_worker_is_lacking(fleet, options);
   for (const std::string& name : options.names)
     append(fleet.workers,
            {.name = name,
@@ -189,7 +193,6 @@ std::string add_workers(Fleet& fleet, const Options& options) {
             .optional = options.optional,
             .group = GroupName(options.group)},
            &name == options.names.data() ? options.ids_to_skip : 0);
-  check_id_has_no_state(*(fleet.workers.end() - std::ssize(options.names)), options);
   return fmt::format("Added {} on {}.", fmt::join(options.names, ", "), options.machine);
 }
 

@@ -66,15 +66,26 @@ def test_an_added_worker_gets_no_state_of_one_that_the_upgrades_file_lacked(shel
     for machine in MACHINES:
         eventually(lambda: shell.json(f"health -m {machine}", None).get("unclaimed") == 1)
     assert "id = 2 if it is new" in shell.run("fleet add worker mailer --on m2", 2)
+    # Its save also shows that every disk has the record.
+    shell.run(f"{shell.fleet()['run_dir']}/m0/ joiner save=state", program="joining_worker")
+    assert "id = 3 if it is new" in shell.run("fleet add worker w1 --on m1", 2)
+    for machine in MACHINES:
+        cut_power(shell, machine)
+    shell.start_agents("m0")
+    eventually(lambda: shell.json("status -m m0", None).get("waiting_for"))
+    assert "id = 3 if it is new" in shell.run("fleet add worker mailer --on m2", 2)
     assert file.read_text() == older
 
+    shell.start_agents("m1", "m2")
     by_hand = file.with_suffix(".new")
-    by_hand.write_text(older.replace("\nw0 = ", '\nmailer = { id = 2, machine = "m2" }\nw0 = '))
+    by_hand.write_text(older.replace("\nw0 = ", '\nmailer = { id = 3, machine = "m2" }\nw0 = '))
     by_hand.rename(file)
+    eventually(lambda: "no published state" in shell.run("fetch mailer -m m2", None))
     shell.run("fleet add worker next --on m2")
-    for name in ("mailer", "next"):
-        eventually(lambda: "no published state" in shell.run(f"fetch {name} -m m2", None))
-    assert "has discarded 1 version" in shell.run("discard-unclaimed -m m1")
+    eventually(lambda: "no published state" in shell.run("fetch next -m m2", None))
+    eventually(lambda: shell.json("health -m m1", None).get("unclaimed") == 1)
+    shell.until("discard-unclaimed -m m1")
+    eventually(lambda: shell.json("health -m m1", None).get("unclaimed") == 0)
 
 
 def test_health_counts_the_states_that_only_short_lived_machines_keep(shell):

@@ -108,8 +108,6 @@ void SetUpkeep::report() {
       awaited += has_lost_some(worker) || !placement_.is_named(worker.set, context_.self) ? 1 : 0;
   }
   context_.lost_copies[context_.self] = has_lost;
-  context_.view.header->dealings.ownerless_end.store(
-      record.ownerless_ids.empty() ? 0 : record.ownerless_ids.back() + 1);
   context_.metrics.copies_lacking = lacking;
   context_.metrics.copies_awaited = awaited;
   MachineList failing;

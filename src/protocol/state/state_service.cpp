@@ -31,6 +31,9 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
 }
 
 void StateService::follow_record(const RecordNews& news) {
+  // Also while the agent waits for witnesses, since its file may be edited then.
+  const std::vector<WorkerId>& ownerless = record_.current().ownerless_ids;
+  context_.view.header->dealings.ownerless_end.store(ownerless.empty() ? 0 : ownerless.back() + 1);
   if (!is_open_) return;
   if (news.is_all_new || !news.machines.empty()) placement_.follow_machines();
   store_.follow_owners(news);
