@@ -120,6 +120,10 @@ That is [a bug](bugs/old-disks-undo-a-move.md) that `3db1f542` mended an hour la
 
 Seed 53000004 failed as `stale freshest`. It is [fixed](bugs/mute-machine-lacks-its-own-holder.md).
 
-## Two more
+## Three more
+
+Seed 53001040 was reported as failing, with no commit, check or options. It passes, also with `--churn`, on `0161bea6`, `e31393ad`, `dea67287` and `f6827c54`, the commits around that sweep, and on `e31393ad` with the check that it had replaced. So it probably failed on a tree that was never committed. It is not traced, and must not count as fixed.
+
+Seed 7129, with faults that retire and move, failed as `watch` with a needless `missed`. The check was wrong: the asker had heard two machines of four, and was judged by the three that were left. The worker's old home was unheard too, which the check now allows. It still goes by the present fleet.
 
 Seed 54000030 fails on `7487c7ca` as `unreliable`. In a new fleet of three, one machine lost its power and disk 40 ms after its start, before the other two had a record with it. They then hear two of three, and are reliable only in view. By reading, that is the manual's `minority` for two booted machines of a joinable fleet. The check does not allow it, and we have not eased it.

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 // Machine 0 asks about worker 1, which is on machine 1.
 class PresenceOfAWorker : public testing::Test {
  protected:
+  explicit PresenceOfAWorker(Fleet file = make_fleet(3, 3)) : fleet(std::move(file)) {}
+
   void SetUp() override {
     ASSERT_TRUE(rig.boot());
     rig.run_for(2 * kSecond);
@@ -35,6 +37,13 @@ class PresenceOfAWorker : public testing::Test {
       if (change->worker == worker) kinds.push_back(change->kind);
     }
     return kinds;
+  }
+  // About any worker, or none.
+  int count_missed() {
+    int count = 0;
+    while (const auto change = reader().next_change(cursor, rig.computers[0].now()))
+      count += change->kind == Kind::missed ? 1 : 0;
+    return count;
   }
 
   void start(WorkerId worker) {
@@ -109,7 +118,7 @@ class PresenceOfAWorker : public testing::Test {
     install({0, 1, 2});
   }
 
-  Fleet fleet = make_fleet(3, 3);
+  Fleet fleet;
   Rig rig{fleet};
   std::uint64_t cursor = 0;
 };
@@ -355,12 +364,6 @@ TEST_F(PresenceOfAWorker, AWatchSaysSoWhenAnOldHomeTellsLateOfAStartBehindItsCut
 }
 
 TEST_F(PresenceOfAWorker, AWatchSaysOnceThatABootMayHaveTakenAStartWithIt) {
-  const auto count_missed = [&] {
-    int count = 0;
-    while (const auto change = reader().next_change(cursor, rig.computers[0].now()))
-      count += change->kind == Kind::missed ? 1 : 0;
-    return count;
-  };
   for (int boot = 0; boot < 2; ++boot) {
     for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
     if (boot == 0) restart();
@@ -376,6 +379,48 @@ TEST_F(PresenceOfAWorker, AWatchSaysOnceThatABootMayHaveTakenAStartWithIt) {
     rig.computers[machine].kill_agent();
     start_agent(machine);
   }
+  EXPECT_EQ(count_missed(), 0);
+}
+
+class AMachineWithoutWorkers : public PresenceOfAWorker {
+ protected:
+  AMachineWithoutWorkers() : PresenceOfAWorker(make_fleet(5, 3)) {}
+
+  void run_its_first() {
+    fleet.workers.push_back(make_worker(3, 3));
+    install({0, 1, 2, 3, 4});
+    start(3);
+  }
+  void run_its_first_and_reboot() {
+    run_its_first();
+    rig.workers[3].reset();
+    rig.computers[3].power_off();
+    rig.computers[3].power_on();
+    start_agent(3);
+  }
+};
+
+TEST_F(AMachineWithoutWorkers, IsMissedIfItRanOneAndBootedWhileTheWatchersAgentWasAway) {
+  rig.computers[0].kill_agent();
+  run_its_first_and_reboot();
+  start_agent(0);
+  EXPECT_EQ(count_missed(), 1);
+}
+
+TEST_F(AMachineWithoutWorkers, IsMissedIfItDidSoWhileTheWatcherWasCutOff) {
+  for (const int other : {1, 2, 3, 4}) rig.cut(rig.computers[0], rig.computers[other]);
+  // So that it gets the roll before the entry.
+  rig.computers[0].lacks_room_for_names = true;
+  run_its_first_and_reboot();
+  for (const int other : {1, 2, 3, 4}) rig.mend(rig.computers[0], rig.computers[other]);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(count_missed(), 1);
+}
+
+TEST_F(AMachineWithoutWorkers, IsNotMissedAfterAQuickRestartOfTheWatchersAgent) {
+  rig.computers[0].kill_agent();
+  start_agent(0);
+  run_its_first();
   EXPECT_EQ(count_missed(), 0);
 }
 

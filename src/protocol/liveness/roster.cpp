@@ -314,7 +314,8 @@ bool Roster::has_left_unheard_home(WorkerId worker, const Life& known, const Lif
 // A start is on no disk, so one that had not been told when a boot ended never will be.
 void Roster::follow_boot(const Life& report) {
   std::uint64_t& last = entry_for(last_boots_, report.machine);
-  if (last != 0 && report.machine_epoch > last && report.machine != context_.self)
+  if (report.machine_epoch > last && report.machine != context_.self &&
+      (last != 0 || std::exchange(may_have_missed_boots_, false)))
     changes_.miss_end_of_boot();
   last = std::max(last, report.machine_epoch);
 }
@@ -469,6 +470,10 @@ void Roster::note_heard(MachineId machine, Time written_at, Time transit) {
 }
 
 void Roster::note_gap(Time from, Time catch_up) {
+  if (gap_ended_at_ == 0) {
+    may_have_missed_boots_ =
+        context_.now - from >= kHeardWithin && context_.view.header->changes_written.load() != 0;
+  }
   if (listened_until_ == 0) {
     const Pulse last = context_.view.header->pulse.live();
     knew_who_was_gone_ = last.hears_most && last.listened_until == 0;

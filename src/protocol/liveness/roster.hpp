@@ -39,6 +39,10 @@ class Roster {
   // Call on any news of a boot, with a report that names no incarnation. Its roll may come late,
   // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
+  // An earlier boot, or 0, that may have been heard while the machine had no workers.
+  void recall_boot(MachineId machine, std::uint64_t epoch) {
+    if (std::uint64_t& last = entry_for(last_boots_, machine); last == 0) last = epoch;
+  }
   void note_heard(MachineId machine, Time written_at, Time transit);
   void note_new_boot(MachineId machine, Time at) { entry_for(new_boot_at_, machine) = at; }
   // Call each tick. Ends the wait that `note_gap` began, once the others have been heard.
@@ -167,6 +171,8 @@ class Roster {
   std::vector<std::uint64_t> first_epochs_;
   // By machine: the latest boot that is known, once any has spoken for a worker.
   std::vector<std::uint64_t> last_boots_;
+  // While no agent ran here, a machine without workers may have had some, and booted. Told once.
+  bool may_have_missed_boots_ = false;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   // By worker: the last start that was heard of before its count of restarts began again, or 0.
   std::vector<Incarnation> last_counted_;

@@ -244,6 +244,9 @@ void SignsOfLife::take(const Source& source, Reader& in) {
     for (const WorkerId worker : unreported) roster_.unvouch(worker, machine);
     std::vector<WorkerId> awaited = take_workers_of(awaited_, machine);
     for (const WorkerId worker : awaited) context_.view.column(worker).awaited_start.store(0);
+    // Its first worker may have come before this boot.
+    if (!signs.empty() && origin.roll_epoch < epoch)
+      roster_.recall_boot(machine, origin.roll_epoch);
     origin.roll = read_roll(source, heading, Reader(roll), signs) ? hash : 0;
     if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
     for (const WorkerId worker : unreported) {

@@ -72,9 +72,9 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
   return watcher;
 }
 
-// Each agent may say so once for each boot.
+// Each agent may say so once for each boot, and each but the first once for the time before it.
 void Silences::check_missed_boot(const Questioner& asker, Watcher& watcher) {
-  if (++watcher.boots_missed > health_.reboots() * health_.agents_run(asker.computer))
+  if (++watcher.boots_missed >= (health_.reboots() + 1) * health_.agents_run(asker.computer))
     violate("watch", "c{} says `missed` for a boot that there was not", asker.computer.index());
 }
 
