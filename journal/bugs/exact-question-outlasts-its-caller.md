@@ -17,4 +17,4 @@ It cannot be cut into slices, and [asked no interrupter](../rules/waits-take-not
 
 ## Fix
 
-It asks the interrupter. Under gevent, where it stopped every greenlet, it runs on the hub's pool as `open` does. The manual's exception for it has gone. It does not end at a `close`, since queries work after that.
+It asks the interrupter. Under gevent, where it stopped every greenlet, it runs on another thread, as `open` does. The manual's exception for it has gone. It does not end at a `close`, since queries work after that.

@@ -19,4 +19,4 @@ A joined worker's `edits` told it from a namesake only after a recovery. In ever
 
 They now begin at a number drawn from the lineage in a founding too, out of 1,024 in place of 128.
 
-To keep retired lines in `fleet show` would not help a file that was shown before the worker joined. A machine that joins has no such number. By reading, an old line could retire its namesake in the same way, which was not tried.
+To keep retired lines in `fleet show` would not help a file that was shown before the worker joined. [Machines had the same bug](old-file-writes-off-namesake-machine.md).

@@ -154,13 +154,19 @@ def yielding(call: Callable[[], T]) -> T:
     if not shares_its_thread() or not threading.main_thread().is_alive():
         return call()
 
-    def outcome() -> T | Exception:  # The hub would print what the pool's thread raises.
-        try:
-            return call()
-        except Exception as error:
-            return error
+    results: list[T | Exception] = []
 
-    result: T | Exception = sys.modules["gevent"].get_hub().threadpool.apply(outcome)
+    def run() -> None:
+        try:
+            results.append(call())
+        except Exception as error:
+            results.append(error)
+
+    # A call goes on if its greenlet gives up, so it must not hold a thread of the hub's small pool.
+    sys.modules["gevent.monkey"].get_original("_thread", "start_new_thread")(run, ())
+    while not results:
+        pause(0.001)
+    result = results.pop()
     if isinstance(result, Exception):
         raise result
     return result

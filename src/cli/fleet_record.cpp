@@ -40,6 +40,30 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force, b
   }
 }
 
+// An edit brings stale lines up to date. That may remove all that the agent refused the file for,
+// and the rest of what it refused would then be made unasked.
+template <class Entry>
+void check_retires_nothing_refused(const std::vector<Entry>& listed, const RunningFleet& running) {
+  for (const Entry& line : listed) {
+    const Entry* in_force = nullptr;
+    bool is_refused = running.has_judged_file;
+    if constexpr (std::is_same_v<Entry, WorkerEntry>) {
+      in_force = running.fleet.worker(line.id);
+      is_refused |= in_force != nullptr && retires_at_old_home(*in_force, line);
+    } else {
+      in_force = running.fleet.machine(line.id);
+    }
+    if (!is_refused || !line.retired || in_force == nullptr || in_force->retired ||
+        (line.joined ? !is_same_joiner(line, *in_force) : line.name != in_force->name))
+      continue;
+    throw Failure(
+        Error{Errc::bad_config,
+              fmt::format("the file retires {}, which the running fleet refuses; `hearsay "
+                          "fleet show` prints a file to start again from",
+                          line.name)});
+  }
+}
+
 void drop_removed_machines(Fleet& fleet, const std::function<bool(const MachineEntry&)>& may_go) {
   std::set<MachineId> homes;
   for (const WorkerEntry& worker : fleet.workers) homes.insert(worker.machine);
@@ -229,10 +253,14 @@ Exit finalize(const ViewOptions& options) {
 }  // namespace
 
 std::optional<RunningFleet> running_fleet(const std::string& file) {
-  auto agent = Finder::at(file).and_then([](const Finder& found) { return found.agent(""); });
+  const Result<Finder> finder = Finder::at(file);
+  auto agent = finder.and_then([](const Finder& found) { return found.agent(""); });
   if (!agent) return std::nullopt;
   const ViewHeader& view = *agent->view.view().header;
-  RunningFleet running{members_in_force(*agent), view.record.load().entry != 0,
+  // After a boot, the record on the disk is in the view only once the agent serves.
+  const bool has_record = view.record.load().entry != 0 ||
+                          observe(Names(*finder, *agent))->status().metric("record_entry") != 0;
+  RunningFleet running{members_in_force(*agent), has_record,
                        view.file_judged_at.load() >= os::FileVersion::of(file).changed_at};
   for (MachineEntry& machine : running.fleet.machines) {
     const bool is_marked = std::exchange(machine.marked, false);
@@ -242,6 +270,8 @@ std::optional<RunningFleet> running_fleet(const std::string& file) {
 }
 
 Fleet brought_up_to_date(Fleet file, const RunningFleet& running) {
+  check_retires_nothing_refused(file.machines, running);
+  check_retires_nothing_refused(file.workers, running);
   take_news(file.machines, running.fleet.machines, running.has_judged_file);
   take_news(file.workers, running.fleet.workers, running.has_judged_file);
   return file;

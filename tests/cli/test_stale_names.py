@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from conftest import eventually
-from test_joining import back_up_and_lose_every_disk, found, kill, metric, power_off
+from test_joining import back_up_and_lose_every_disk, found, join, kill, metric, power_off
 from test_restore import back_up, lose_every_disk, restore
 
 
@@ -129,6 +129,20 @@ def test_a_worker_that_has_retired_since_is_named_and_the_rest_is_restored(shell
     assert "checksum" in shell.run("restore bad", 2)
 
 
+def install(shell, text):
+    (shell.folder / "draft.toml").write_text(text)
+    (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
+
+
+def check_no_edit_makes_what_was_refused(shell):
+    assert "which the running fleet refuses" in shell.run("fleet add worker b --on m0", 3)
+    assert "retired" not in shown(shell)
+    install(shell, shown(shell))
+    shell.run("fleet add worker b --on m0")
+    shell.until("publish --as b text")
+    assert shell.until("fetch a -m m0") == "precious"
+
+
 def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
     found_five(shell, "--workers 1")
     work(shell, "m4", "a", "save=old")
@@ -142,9 +156,7 @@ def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
     work(shell, "m0", "a", "take_over save=precious")
     draft.rename(shell.folder / "fleet.toml")
     shell.agents["m0"].wait_for("retires worker a on m4, but it has moved to m0")
-    shell.run("fleet add worker b --on m0")
-    shell.until("publish --as b text")
-    assert shell.until("fetch a -m m0") == "precious"
+    check_no_edit_makes_what_was_refused(shell)
 
 
 def test_a_retirement_that_was_refused_is_not_made_once_the_worker_is_back(shell):
@@ -155,12 +167,9 @@ def test_a_retirement_that_was_refused_is_not_made_once_the_worker_is_back(shell
     for machine in "m2", "m1":
         work(shell, machine, "a", "save=precious")
     eventually(lambda: "moves = 2" in shown(shell))
-    (shell.folder / "draft.toml").write_text(stale)
-    (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
+    install(shell, stale)
     shell.agents["m0"].wait_for("retires worker a on m1, but it has moved away and back to m1")
-    shell.run("fleet add worker b --on m0")
-    shell.until("publish --as b text")
-    assert shell.until("fetch a -m m0") == "precious"
+    check_no_edit_makes_what_was_refused(shell)
 
 
 def test_a_file_from_before_the_fleet_was_founded_again_retires_no_namesake(shell):
@@ -175,10 +184,38 @@ def test_a_file_from_before_the_fleet_was_founded_again_retires_no_namesake(shel
     back_up_and_lose_every_disk(shell, first_file)
     if join_and_show() == first and "edits" in first:
         pytest.skip("one founding in 1,024 draws the same number")
-    (shell.folder / "draft.toml").write_text(old_file + 'b = { id = 9, machine = "m0" }\n')
-    (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
+    install(shell, old_file + 'b = { id = 9, machine = "m0" }\n')
     shell.until("publish --as b text")
     assert shell.until("fetch job -m m0") == "precious"
+
+
+def test_a_file_from_before_the_fleet_was_founded_again_retires_no_machine_of_that_name(shell):
+    def join_and_show():
+        join(shell, "j")
+        return eventually(lambda: re.search(r"\nj = .*", shown(shell)))[0]
+
+    found(shell, "--machines 3 --workers 1")
+    first_file, first = (shell.folder / "fleet.toml").read_text(), join_and_show()
+    retired = first.replace(", witness = true", "").replace(" }", ", retired = true }")
+    power_off(shell, "j", loses_disk=True)
+    back_up_and_lose_every_disk(shell, first_file)
+    edits = re.findall(r"edits = (\d+)", first + join_and_show())
+    if len(edits) == 2 and edits[0] == edits[1]:
+        pytest.skip("one founding in 1,024 draws the same number")
+    old_file = first_file.replace("[machines]", "[machines]" + retired)
+    install(shell, old_file + 'b = { id = 9, machine = "m0" }\n')
+    shell.until("publish --as b text")
+    assert "retired" not in shown(shell)
+
+
+def test_an_edit_after_a_boot_knows_that_the_fleet_has_a_record(shell):
+    found(shell, "--machines 3 --workers 1")
+    work(shell, "m0", "job", "save=text")
+    for machine in list(shell.agents):
+        power_off(shell, machine)
+    shell.start_agents("m0")
+    eventually(lambda: metric(shell, "m0", "record_entry"))
+    assert "any one machine" in shell.run("fleet add worker b --on m1")
 
 
 def test_an_added_worker_gets_another_id_if_one_that_joins_takes_its_first(shell):
@@ -193,8 +230,7 @@ def test_an_added_worker_gets_another_id_if_one_that_joins_takes_its_first(shell
         if "taken it up" in adding.text():
             return True
         # On a busy host the command may not wait for the agent's verdict.
-        (shell.folder / "draft.toml").write_text(shown(shell))
-        (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
+        install(shell, shown(shell))
         return False
 
     found_five(shell, "--workers 1")

@@ -215,6 +215,21 @@ def test_freshest_exact_lets_other_greenlets_run(fleet_file):
     run_under_gevent(check_freshest_exact, fleet_file)
 
 
+def check_abandoned_questions(file):
+    gevent = sys.modules["gevent"]
+    with hearsay.Agent(file, "m0"), hearsay.Observer(file, timeout=PATIENCE) as observer:
+        began = time.monotonic()
+        for _ in range(gevent.get_hub().threadpool.maxsize):
+            with gevent.Timeout(0.02, False), contextlib.suppress(hearsay.NoAgent):
+                observer.freshest_exact(1, PATIENCE)
+        pytest.raises(hearsay.NoAgent, observer.freshest_exact, 1, 0.1)
+        assert time.monotonic() - began < PATIENCE
+
+
+def test_questions_that_greenlets_gave_up_hold_up_no_others(fleet_file):
+    run_under_gevent(check_abandoned_questions, fleet_file)
+
+
 @pytest.mark.parametrize("kind, name", [(hearsay.Worker, "w0"), (hearsay.Observer, "m0")])
 def test_ctrl_c_ends_an_open_that_waits_for_an_edit_to_be_judged(fleet_file, kind, name):
     def is_prompt():  # A busy host may hold up any one try.

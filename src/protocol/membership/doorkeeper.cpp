@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "fleet/namesakes.hpp"
 #include "fleet/save.hpp"
 #include "protocol/membership/rulings.hpp"
 #include "protocol/record/encoding.hpp"
@@ -60,7 +61,10 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const Enrolment& enrolm
       [&] { return record_.hears_enough_witnesses() ? Result<>() : ruling_on({}); });
   if (!is_member && !able) return fail(able.error());
   if (known == nullptr || (known->removed && known->joined)) {
-    if (context_.is_joinable) return AddMachine{machine, true};
+    AddMachine addition{machine, true};
+    addition.machine.edits =
+        first_edits(record_.current().entry / kLineageSpan, record_.current().lineage);
+    if (context_.is_joinable) return addition;
     return fail(Errc::bad_config,
                 fmt::format("machine {} lets no new machine join: put `joinable = true` under "
                             "[settings] in its fleet file",

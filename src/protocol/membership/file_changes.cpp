@@ -13,7 +13,9 @@ using Proposed = std::vector<RecordChange>;
 
 tl::unexpected<Error> contradiction(std::string_view cause) {
   return fail(Errc::bad_config,
-              fmt::format("{}; `hearsay fleet show` prints a file to start again from", cause));
+              fmt::format("{}; `hearsay fleet show` prints a file to start again from. Until this "
+                          "one is replaced, each start of the agent tries it again",
+                          cause));
 }
 
 Result<> check_same_id(std::string_view kind, const auto& listed, const auto& recorded) {
