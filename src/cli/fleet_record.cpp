@@ -46,7 +46,7 @@ template <class Entry>
 void check_retires_nothing_refused(const std::vector<Entry>& listed, const RunningFleet& running) {
   for (const Entry& line : listed) {
     const Entry* in_force = nullptr;
-    bool is_refused = running.has_judged_file;
+    bool is_refused = running.has_judged_file && running.refuses_file;
     if constexpr (std::is_same_v<Entry, WorkerEntry>) {
       in_force = running.fleet.worker(line.id);
       is_refused |= in_force != nullptr && retires_at_old_home(*in_force, line);
@@ -257,11 +257,12 @@ std::optional<RunningFleet> running_fleet(const std::string& file) {
   auto agent = finder.and_then([](const Finder& found) { return found.agent(""); });
   if (!agent) return std::nullopt;
   const ViewHeader& view = *agent->view.view().header;
+  const Status status = observe(Names(*finder, *agent))->status();
   // After a boot, the record on the disk is in the view only once the agent serves.
-  const bool has_record = view.record.load().entry != 0 ||
-                          observe(Names(*finder, *agent))->status().metric("record_entry") != 0;
+  const bool has_record = view.record.load().entry != 0 || status.metric("record_entry") != 0;
   RunningFleet running{members_in_force(*agent), has_record,
-                       view.file_judged_at.load() >= os::FileVersion::of(file).changed_at};
+                       view.file_judged_at.load() >= os::FileVersion::of(file).changed_at,
+                       status.metric("files_refused") != 0};
   for (MachineEntry& machine : running.fleet.machines) {
     const bool is_marked = std::exchange(machine.marked, false);
     if (running.has_record) machine.witness = is_marked;

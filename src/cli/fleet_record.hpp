@@ -13,6 +13,7 @@ struct RunningFleet {
   Fleet fleet;  // As in a file, its witnesses are those that are marked.
   bool has_record = false;
   bool has_judged_file = false;  // Nothing waits of what the agent's own file asks for.
+  bool refuses_file = false;
 };
 // What an agent of this host has in force. It is given a moment to judge the file's last edit.
 std::optional<RunningFleet> running_fleet(const std::string& file);
