@@ -20,8 +20,6 @@ std::string format_for_joiner(Fleet file) {
 }  // namespace
 
 Result<> Doorkeeper::check_is_away(const MachineEntry& known) const {
-  // An agent has routes to the witnesses before it has heard every machine.
-  constexpr Time kLeastListening = 3 * kSecond;
   if (known.id == context_.self || roster_.is_reachable(known.id)) {
     return fail(Errc::name_in_use,
                 fmt::format("machine {} is already running at {}", known.name, known.address));

@@ -82,8 +82,6 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationF
                             "that, or once it is off, open with take_over",
                             home.name));
   }
-  // An agent hears the witnesses before it has heard every machine.
-  constexpr Time kLeastListening = 3 * kSecond;
   if (!home.written_off && !is_heard && context_.now - context_.started_at < kLeastListening) {
     return fail(Errc::no_agent,
                 fmt::format("the agent cannot tell yet whether machine {} runs", home.name));

@@ -6,6 +6,10 @@
 
 namespace hearsay {
 
+// Before it takes a machine for away. An agent has routes to the witnesses before it has heard
+// every machine.
+inline constexpr Time kLeastListening = 3 * kSecond;
+
 // `no_agent` stands for all that may go better when asked again.
 inline Result<> ruling_on(const ChangeOutcome& outcome) {
   using enum ChangeRefusal::Cause;
