@@ -5,6 +5,8 @@ import math
 import os
 from pathlib import Path
 
+import pytest
+
 import hearsay
 
 EXPECTED = Path(__file__).parents[1] / "c/canned_answers.txt"
@@ -61,6 +63,10 @@ def answers_of(observer):
     }
 
 
+@pytest.mark.skipif(
+    "libasan" in os.environ.get("LD_PRELOAD", ""),
+    reason="UBSan takes a class of one module for another type than the same class of another",
+)
 def test_every_field_of_every_answer():
     answers = answers_of(canned_observer())
     lines = [line for name, answer in answers.items() for line in lines_of(name, answer)]
