@@ -505,7 +505,9 @@ def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(
 
 def test_lines_with_no_time_go_by_that_of_their_file(shell):
     shell.run("init --machines 2 --workers 1")
-    shell.start_agents("m0", "m1")
+    shell.start_agents("m0")
+    shell.agents["m0"].wait_for("listening")  # So the stamp below is not ahead of m1's era.
+    shell.start_agents("m1")
     shell.until("publish --as w0 old")
     line = shell.json("fetch w0")
     shell.run("fleet move worker w0 --to m1")

@@ -7,6 +7,7 @@ import sys
 import tempfile
 import textwrap
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from ports import ports_kept
@@ -115,6 +116,15 @@ def run(fleet, program):
     result = subprocess.run(command, timeout=PATIENCE, capture_output=True, text=True)
     assert result.returncode == 0 and "Error" not in result.stderr, result.stderr
     return result.stdout
+
+
+def run_and_send(fleet, program, sender, payload):
+    """Sends once the program has opened w1, which may take longer than a message waits."""
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run, fleet, program)
+        eventually(lambda: running.done() or sender.presence(1).incarnation != 0)
+        sender.send(1, payload)
+        return running.result()
 
 
 def in_event_loop(test):

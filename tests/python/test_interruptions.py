@@ -6,7 +6,7 @@ import os
 import signal
 
 import pytest
-from conftest import PATIENCE, eventually, fates, run
+from conftest import PATIENCE, eventually, fates, run_and_send
 
 import hearsay
 from hearsay import Confirm, Fate
@@ -129,6 +129,5 @@ def test_a_message_that_finds_no_memory_comes_with_the_next_receive(fleet, w0):
             with worker.receive(1) as message:
                 print(len(message.payload))
         worker.close()"""
-    w0.send(1, payload)
-    assert run(fleet, program) == f"{len(payload)}\n"
+    assert run_and_send(fleet, program, w0, payload) == f"{len(payload)}\n"
     assert fates(w0) == [Fate.DELIVERED]

@@ -1,7 +1,7 @@
 """What only a whole program shows: how it exits, and how it runs under gevent."""
 
 import pytest
-from conftest import eventually, fates, run
+from conftest import eventually, fates, run, run_and_send
 
 from hearsay import Cause, Fate
 
@@ -21,12 +21,11 @@ LAST_ACTS = {
 
 @pytest.mark.parametrize("last_act", LAST_ACTS)
 def test_closing_works_while_the_interpreter_exits(fleet, w0, last_act):
-    w0.send(1, b"x")
     start = """
         import atexit, threading, hearsay
         worker = hearsay.Worker(FLEET, "w1")
         worker.confirm(worker.receive())"""
-    run(fleet, start + LAST_ACTS[last_act])
+    run_and_send(fleet, start + LAST_ACTS[last_act], w0, b"x")
     assert fates(w0) == [Fate.DELIVERED]
     eventually(lambda: w0.presence(1).cause is Cause.CLOSED)
 
