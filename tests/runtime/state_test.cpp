@@ -6,6 +6,12 @@ namespace {
 
 class PublishedState : public testing::Test {
  protected:
+  // No fetch is sure, and no snapshot whole, before the record's first entry.
+  void SetUp() override {
+    for (MachineId machine = 0; machine < 3; ++machine)
+      ASSERT_TRUE(fleet.counts(machine, "record_entry", 1));
+  }
+
   std::string fetch(Queries& asker, WorkerId q) {
     return std::string(as_text(must(asker.fetch(q, patiently())).bytes));
   }
@@ -120,16 +126,12 @@ TEST_F(PublishedState, AFetchNeverMissesTheVersionPublishedJustBefore) {
 }
 
 TEST_F(PublishedState, OfAnIdThatMayHaveJoinedIsNotDeniedWithoutTheWitnesses) {
-  ASSERT_TRUE(fleet.counts(1, "record_entry", 1));
   fleet.stop(0);
   fleet.stop(2);
   EXPECT_EQ(code_of(asker->fetch(6, patiently())), Errc::out_of_reach);
 }
 
 TEST_F(PublishedState, BadCallsAreRefused) {
-  // No fetch is sure before the record's first entry.
-  for (MachineId machine = 0; machine < 3; ++machine)
-    ASSERT_TRUE(fleet.counts(machine, "record_entry", 1));
   EXPECT_EQ(code_of(asker->fetch(6, patiently())), Errc::unknown_worker);
   EXPECT_EQ(code_of(asker->fetch(2, patiently())), Errc::empty);
   EXPECT_EQ(code_of(publisher->wait_for_copies({}, patiently())), Errc::invalid_argument);
