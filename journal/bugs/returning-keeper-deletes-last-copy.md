@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), whose part was the operator's tools
 - Promises: only a worker's retirement deletes its saved state
 - Test: `AKeeperThatWasNotAskedHasASetReadAgainUnlessItsWorkerHasSaved` in tests/record/recoveries_test.cpp
-- Cost: such a worker's saves wait again for every machine that the recovery knew or has got back
+- Cost: such a worker's saves wait again for every machine that the recovery knew or has got back, but for [one that has retired since](reread-waits-for-machine-that-left.md)
 
 ## How it showed, and its cause
 

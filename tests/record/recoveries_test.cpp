@@ -214,6 +214,46 @@ TEST_F(StaleRecovery, AKeeperThatWasNotAskedHasASetReadAgainUnlessItsWorkerHasSa
   EXPECT_FALSE(worker("w0").set.is_scattered());
 }
 
+// Machine 2 comes back empty and retires. Then machines 3 and 4 return with copies.
+class RetiredSince : public StaleRecovery {
+ protected:
+  bool is_asked_again(bool is_still_needed) {
+    join("idle", 0, 2);
+    fall_behind();
+    ReplaceSet change{worker("idle", 2).id, 0};
+    for (const MachineId id : {2, 3, 4})
+      change.members.push_back({id, fleet[2].record().machines.find(id)->admitted});
+    make(2, change);
+    recover();
+    fleet.empty({2, 5});
+    EXPECT_TRUE(fleet.settle());
+    const RecordedMachine leaver = *fleet[0].record().machines.find(2);
+    EditMachine edit{leaver.revision, leaver.as_listed()};
+    edit.machine.retired = true;
+    edit.machine.witness = false;
+    make(0, edit);
+    for (const char* name : {"idle", "w0"}) {
+      if (name == std::string("w0") && is_still_needed) continue;
+      ReplaceSet named{worker(name).id, worker(name).set.term};
+      for (const MachineId id : {0, 1, 5})
+        named.members.push_back({id, fleet[0].record().machines.find(id)->admitted});
+      make(0, named);
+    }
+    bring_back({3, 4});
+    EXPECT_TRUE(worker("idle").set.is_scattered());
+    EXPECT_TRUE(fleet[0].record().includes(worker("idle").set, 3));
+    return fleet[0].record().is_in_any_set(2);
+  }
+
+  RetiredSince() : StaleRecovery(6) {}
+};
+
+TEST_F(RetiredSince, AMachineThatWasSafeToStopIsNotNeededAgain) {
+  EXPECT_FALSE(is_asked_again(false));
+}
+
+TEST_F(RetiredSince, OneThatAnotherSetStillNeedsIsKept) { EXPECT_TRUE(is_asked_again(true)); }
+
 class LostMove : public StaleRecovery {
  protected:
   void stage(bool has_saved_since) {

@@ -111,16 +111,40 @@ void Handovers::extend_stays() {
   }
 }
 
+// A machine of an overruled founding has told of its moves, and they fence workers here. If its
+// disk follows, it makes them again, so this waits until none is expected, and for one more review.
+// Otherwise nobody will, and the worker begins a stay above them.
+void Handovers::pass_overruled_moves() {
+  const FleetRecord& record = record_.current();
+  const std::set<WorkerId> were_fenced = std::exchange(fenced_, {});
+  if (record.overruled.empty() || lacks_record_ || record.awaits_lost_changes() ||
+      context_.metrics.record_rivals != 0)
+    return;
+  for (const RecordedWorker& worker : record.workers) {
+    if (worker.machine != context_.self || worker.retired || !context_.stays.is_outdated(worker))
+      continue;
+    fenced_.insert(worker.id);
+    EditWorker edit{worker.revision, worker.as_listed()};
+    edit.worker.moves =
+        moves_after(context_.stays.moves_of(worker.id), era_at(context_.host.wall_clock()));
+    if (were_fenced.contains(worker.id) && !proposed_.contains(worker.id) &&
+        edit.worker.moves < kMovesLimit)
+      propose(worker.id, std::move(edit));
+  }
+}
+
 void Handovers::review_listed_moves() {
   ListedMoves& listed = context_.stays.listed;
-  if (context_.now < review_at_) return;
-  review_at_ = context_.now + kSecond;
   listed.note_round(question_ != 0 && record_.is_confirmed(question_), context_.self);
   question_ = listed.has_others(context_.self) ? record_.ask_if_latest(review_at_) : 0;
 }
 
 void Handovers::update() {
-  review_listed_moves();
+  if (context_.now >= review_at_) {
+    review_at_ = context_.now + kSecond;
+    review_listed_moves();
+    pass_overruled_moves();
+  }
   context_.stays.awaits_record =
       !context_.has_record && (!lacks_record_ || record_.is_catching_up());
   review_fresh();

@@ -32,6 +32,7 @@ class Handovers {
   [[nodiscard]] std::optional<RecordChange> next_step(const RecordedWorker& worker) const;
   void propose(WorkerId worker, RecordChange change);
   void extend_stays();
+  void pass_overruled_moves();
   void review_listed_moves();
 
   Context& context_;
@@ -45,6 +46,7 @@ class Handovers {
   // them. So a power loss can take only the last entry out of force.
   std::map<WorkerId, EntryNumber> fresh_;
   std::set<WorkerId> proposed_;
+  std::set<WorkerId> fenced_;  // At the last review, by a move that the record lacks.
   RecordService::Question question_ = 0;
   Time review_at_ = 0;
 };

@@ -310,6 +310,12 @@ class Editor {
   }
 
   void make(const RereadSet& change) {
+    // One that has been read, and is in no set, may have been told that it is safe to stop.
+    for (const RecordedMachine& machine : record_.machines) {
+      if (machine.may_keep_strays && machine.retired && !machine.may_have_past &&
+          !record_.is_in_any_set(machine.id))
+        record_.machines.edit(machine.id).may_keep_strays = false;
+    }
     const CopySet set = record_.workers.find(change.worker)->set;
     for (const MachineId member : set.members()) join_scattered_sets(member);
     join_scattered_sets(change.keeper);
