@@ -36,6 +36,7 @@ struct MachineStatus {
   std::uint8_t hops = 0;   ///< 0 for this machine, and where there is no route.
   MachineId next_hop = 0;  ///< Where `hops` is not 0.
   bool serves_metrics = false;
+  bool stopping = false;  ///< It is still heard, but its agent has been told to stop.
 };
 
 /// The queues of one worker of this machine.

@@ -156,10 +156,16 @@ StopAdvice advise_on_stopping_now(Names names, Queries& agent) {
   // The agent writes its status, and reviews its copies, several times a second.
   constexpr Duration kStatusLag = 300ms;
   constexpr Duration kLongestWait = 1s + 3 * kStatusLag;
-  const Deadline began = Clock::now();
-  for (;; std::this_thread::sleep_for(20ms)) {
-    const Duration waited = Clock::now() - began;
+  // A stopping agent serves on for its closing workers and its disk, for up to ten seconds.
+  const Deadline stops_are_over = Clock::now() + 12s;
+  for (Deadline began = Clock::now();; std::this_thread::sleep_for(20ms)) {
+    const Deadline now = Clock::now();
     const Status status = agent.status();
+    const auto is_going = [&](const MachineStatus& machine) {
+      return machine.stopping && machine.machine != status.machine;
+    };
+    if (now < stops_are_over && std::ranges::any_of(status.machines, is_going)) began = now;
+    const Duration waited = now - began;
     const Duration covered = waited - std::min(waited, status.coverage.agent_age);
     const auto is_settled = [&](const MachineStatus& machine) {
       return machine.unheard_for < covered - kStatusLag || machine.unheard_for > kLongestWait;

@@ -11,13 +11,16 @@ void list_machines(StatusBoard& board, const Context& context, const Network& ne
     if (machine.retired) continue;
     const Link* next = network.routes.next_hop(machine.id);
     const Time heard_at = roster.heard_at(machine.id);
+    const bool is_heard = roster.is_heard(machine.id);
+    const bool is_withdrawn = network.link_states.handicap(machine.id) == LinkStates::kWithdrawn;
     board.machines.push({.machine = machine.id,
                          .witness = machine.witness,
-                         .heard = roster.is_heard(machine.id),
+                         .heard = is_heard,
                          .unheard_for = age_of(heard_at != 0 ? heard_at : kLongAgo, context.now),
                          .hops = static_cast<std::uint8_t>(network.routes.hops(machine.id)),
                          .next_hop = next != nullptr ? next->peer : MachineId{0},
-                         .serves_metrics = !machine.metrics.empty()});
+                         .serves_metrics = !machine.metrics.empty(),
+                         .stopping = is_heard && is_withdrawn});
     if (const Link* link = network.links.neighbour(machine.id)) {
       const Time round_trip = link->clock.is_known() ? link->clock.round_trip() : 0;
       board.links.push({machine.id, link->state(), Duration(round_trip), link->queued()});

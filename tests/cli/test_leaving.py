@@ -23,6 +23,17 @@ def test_it_waits_for_a_worker_that_drains(shell):
     assert (worker.finish(), leaving.finish()) == (0, 0)
 
 
+def test_no_second_of_three_may_stop_while_an_agent_waits_for_its_draining_worker(shell):
+    found(shell, "--machines 3 --workers 3")
+    shell.run("fleet mark optional w2")
+    eventually(lambda: shell.json("why w2 -m m2", None).get("optional"))
+    keep_open(shell, "m2", "w2", "drain")
+    shell.until("status -m m1 --safe-to-stop")
+    shell.agents["m2"].terminate()
+    shell.agents["m2"].wait_for("stopping")
+    shell.run("status -m m1 --safe-to-stop", 1)
+
+
 def test_it_refuses_while_a_message_is_unread(shell):
     found_with_joiner(shell)
     worker = keep_open(shell, "x", "a")

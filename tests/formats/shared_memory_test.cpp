@@ -181,7 +181,7 @@ std::string describe_status() {
   STRUCTURE(QueueStatus, AT(worker), AT(unread), AT(oldest_unread), AT(spilled_bytes),
             AT(send_buffer_bytes), AT(refusals));
   STRUCTURE(MachineStatus, AT(machine), AT(witness), AT(heard), AT(unheard_for), AT(hops),
-            AT(next_hop));
+            AT(next_hop), AT(serves_metrics), AT(stopping));
   return text;
 }
 
