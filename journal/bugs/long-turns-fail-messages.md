@@ -5,7 +5,7 @@
 - Found by: the simulator, in a search for the cause of [failures on real machines](overload-at-scale.md)
 - Promises: I4
 - Test: `Overload.OneAgentThatFallsEverFurtherBehindFailsNothing` in tests/sim/overload_test.cpp
-- Cost: an agent that is paused just after a busy turn took 0.7 s to catch up, where it took 0.2 s (one simulated run)
+- Cost: an agent that stalls and is then paused, on a machine with no CPU to spare, [catches up later](turn-limit-slows-far-machine-after-pause.md)
 
 ## Cause
 
@@ -13,7 +13,7 @@ A turn took all the work that came during the last, and an agent sends nothing d
 
 ## Fix
 
-After a turn of over 0.6 s with 32 messages or more, `TurnLimit` allows each turn what would have fitted in 0.2 s. It limits the messages that leave, and the bytes that each machine may bring. The second is told through allowances and grants. A sender may have yet to hear of it, so what exceeds it is also left unacknowledged. A limit that is in use is eased as turns get short, and one that is not is dropped after 3 s.
+After a turn of over 0.6 s with 32 messages or more, which followed one of over 50 ms, `TurnLimit` allows each turn what would have fitted in 0.2 s. It limits the messages that leave, and the bytes that each machine may bring. The second is told through allowances and grants. A sender may have yet to hear of it, so what exceeds it is also left unacknowledged. A limit that is in use is eased as turns get short, and one that is not is dropped after 3 s.
 
 These are the messages that failed in single simulated runs of 30 s, on 26 machines with 100 messages a second from each of 104 workers. The second column is from an earlier staging, which without it failed 7,151, 23,663 and 4,372.
 

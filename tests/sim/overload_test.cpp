@@ -127,6 +127,31 @@ TEST_F(Overload, APauseJustAfterABusyTurnLimitsNoTurnsForLong) {
   EXPECT_LT(load->run({flow}, kSecond / 2, 10 * kMillisecond).wait_at(99), 50 * kMillisecond);
 }
 
+// A stall before it makes the pause look like turns that grow, but for the CPU that is spare.
+TEST_F(Overload, APauseAloneOrBesideSpareCpuLimitsNoTurn) {
+  for (const bool stalls_first : {false, true}) {
+    Fleet fleet = make_fleet(2, 2);
+    fleet.settings = {};
+    rig = std::make_unique<Rig>(fleet);
+    load = std::make_unique<Load>(*rig);
+    Computer& busy = rig->computers[0];
+    busy.cores = stalls_first ? 4 : 1;
+    ASSERT_TRUE(rig->boot());
+    const Load::Flow flow{{0, 2}, {0, 2}, 100, 10'000};
+    load->run({flow}, 2 * kSecond, 10 * kMillisecond);
+    busy.pause_agent(true);
+    load->run({flow}, (stalls_first ? 100 : 20) * kMillisecond, 10 * kMillisecond);
+    busy.on_step = [&] { busy.pause_agent(true); };
+    busy.pause_agent(false);
+    load->run({flow}, 2 * kSecond, 10 * kMillisecond);
+    busy.on_step = [] {};
+    busy.pause_agent(false);
+    load->run({flow}, 300 * kMillisecond, 10 * kMillisecond);
+    EXPECT_LT(load->run({flow}, kSecond / 5, 10 * kMillisecond).wait_at(99), 50 * kMillisecond)
+        << stalls_first;
+  }
+}
+
 TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {
   constexpr WorkerId kMachines = 8;
   start(kMachines, 8 * kMachines, {});

@@ -259,7 +259,7 @@ void Sessions::serve_peer(MachineId machine) {
 void Sessions::begin_turn() {
   const Metrics& metrics = context_.metrics;
   turn_limit_.begin_turn({departures(), metrics.messages_accepted + metrics.messages_repeated},
-                         most_received_, context_.now);
+                         most_received_, context_.policy.has_spare_cpu, context_.now);
   reassembly_.limit_lanes(turn_limit_.bytes_from_each());
 }
 

@@ -9,8 +9,9 @@ namespace {
 // Links outlast a silence of the first length, but not one of the second.
 constexpr Time kAimedTurn = 200 * kMillisecond;
 constexpr Time kOverlongTurn = 600 * kMillisecond;
-// With fewer messages, a long turn was most likely a pause. If one with more was too, the turns
-// after it are short, and the limit is soon eased away.
+// Turns grow step by step. So a long one with fewer messages, or after a shorter one than this, was
+// most likely a pause.
+constexpr Time kGrowingTurn = 50 * kMillisecond;
 constexpr std::uint64_t kLeastOverlongWork = 32;
 constexpr Time kFastestEasing = 8;
 // Nothing comes after a long turn until routes are back, and then all comes at once.
@@ -34,13 +35,18 @@ void TurnLimit::Limit::ease(Time span) {
   *this = {std::min(scaled_to_aim(most, span), kNone)};
 }
 
-void TurnLimit::begin_turn(Work total, std::size_t most_received, Time now) {
+void TurnLimit::begin_turn(Work total, std::size_t most_received, bool has_spare_cpu, Time now) {
   const Time span = now - std::exchange(began_at_, now);
   const std::uint64_t departures = total.departures - total_.departures;
   departures_.is_pressed |= departures >= departures_.most;
   bytes_.is_pressed |= most_received_ >= bytes_.most / 2;
   longest_turn_ = std::max(longest_turn_, span);
-  const bool is_overlong = span > kOverlongTurn && departures + arrivals_ >= kLeastOverlongWork;
+  const bool has_grown = std::exchange(span_before_, span) > kGrowingTurn || bytes_.most != kNone;
+  const bool is_overlong =
+      has_grown && span > kOverlongTurn && departures + arrivals_ >= kLeastOverlongWork;
+  // Only now is it known how much CPU the long turn had. With some to spare, it was a pause too.
+  if (std::exchange(has_just_begun_, is_overlong && bytes_.most == kNone) && has_spare_cpu)
+    departures_ = bytes_ = {};
   if (is_overlong || now - changed_at_ >= kAimedTurn) {
     if (longest_turn_ > kAimedTurn || departures_.is_pressed || bytes_.is_pressed) needed_at_ = now;
     if (is_overlong) {

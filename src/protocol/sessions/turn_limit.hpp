@@ -10,7 +10,7 @@ namespace hearsay {
 
 // A turn takes all the work that came during the last, and nobody hears the agent meanwhile. So the
 // turns of one that cannot keep up would grow until its peers took it for paused, and failed their
-// messages. With a limit, the work waits at its senders. There is none until a busy turn is long.
+// messages. With a limit, the work waits at its senders. There is none until busy turns grow long.
 class TurnLimit {
  public:
   // Messages, since the agent started.
@@ -20,7 +20,7 @@ class TurnLimit {
   };
 
   // `most_received` is the bytes that the busiest machine has brought for this turn.
-  void begin_turn(Work total, std::size_t most_received, Time now);
+  void begin_turn(Work total, std::size_t most_received, bool has_spare_cpu, Time now);
 
   [[nodiscard]] bool may_send(std::uint64_t departures) const {
     return departures - total_.departures < departures_.most;
@@ -46,6 +46,8 @@ class TurnLimit {
   std::uint64_t arrivals_ = 0;
   std::size_t most_received_ = 0;
   Time began_at_ = 0;
+  Time span_before_ = 0;
+  bool has_just_begun_ = false;  // The limit.
 
   Time needed_at_ = 0;
   Time changed_at_ = 0;
