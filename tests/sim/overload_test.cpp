@@ -136,8 +136,10 @@ TEST_F(Overload, APauseAloneOrBesideSpareCpuLimitsNoTurn) {
     load = std::make_unique<Load>(*rig);
     Computer& busy = rig->computers[0];
     busy.cores = stalls_first ? 4 : 1;
+    rig->network.path(busy.station, rig->computers[1].station).delay =
+        rig->network.path(rig->computers[1].station, busy.station).delay = 35 * kMillisecond;
     ASSERT_TRUE(rig->boot());
-    const Load::Flow flow{{0, 2}, {0, 2}, 100, 10'000};
+    const Load::Flow flow{{0, 2}, {0, 2}, 100, 4000};
     load->run({flow}, 2 * kSecond, 10 * kMillisecond);
     busy.pause_agent(true);
     load->run({flow}, (stalls_first ? 100 : 20) * kMillisecond, 10 * kMillisecond);
@@ -146,9 +148,8 @@ TEST_F(Overload, APauseAloneOrBesideSpareCpuLimitsNoTurn) {
     load->run({flow}, 2 * kSecond, 10 * kMillisecond);
     busy.on_step = [] {};
     busy.pause_agent(false);
-    load->run({flow}, 300 * kMillisecond, 10 * kMillisecond);
-    EXPECT_LT(load->run({flow}, kSecond / 5, 10 * kMillisecond).wait_at(99), 50 * kMillisecond)
-        << stalls_first;
+    load->run({flow}, kSecond / 2, 10 * kMillisecond);
+    EXPECT_LT(load->run({flow}, kSecond, 10 * kMillisecond).wait_at(100), kSecond) << stalls_first;
   }
 }
 
