@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "fleet/namesakes.hpp"
 #include "fleet/save.hpp"
 #include "protocol/membership/rulings.hpp"
 #include "protocol/record/encoding.hpp"
@@ -19,8 +20,6 @@ std::string format_for_joiner(Fleet file) {
 }  // namespace
 
 Result<> Doorkeeper::check_is_away(const MachineEntry& known) const {
-  // An agent has routes to the witnesses before it has heard every machine.
-  constexpr Time kLeastListening = 3 * kSecond;
   if (known.id == context_.self || roster_.is_reachable(known.id)) {
     return fail(Errc::name_in_use,
                 fmt::format("machine {} is already running at {}", known.name, known.address));
@@ -60,7 +59,10 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const Enrolment& enrolm
       [&] { return record_.hears_enough_witnesses() ? Result<>() : ruling_on({}); });
   if (!is_member && !able) return fail(able.error());
   if (known == nullptr || (known->removed && known->joined)) {
-    if (context_.is_joinable) return AddMachine{machine, true};
+    AddMachine addition{machine, true};
+    addition.machine.edits =
+        first_edits(record_.current().entry / kLineageSpan, record_.current().lineage);
+    if (context_.is_joinable) return addition;
     return fail(Errc::bad_config,
                 fmt::format("machine {} lets no new machine join: put `joinable = true` under "
                             "[settings] in its fleet file",
