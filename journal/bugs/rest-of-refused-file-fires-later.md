@@ -1,11 +1,11 @@
 # A refused file that stays installed makes its other retirements at a later start of the agent
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), of the fixes of the clients and the operator's tools
 - Promises: R4
-- Test: tests/bugs/rest-of-refused-file-fires-later.sh
-- Cost: no command edits a file whose retirements were refused, until `hearsay fleet show` has replaced it
+- Test: `test_a_restart_does_not_make_what_was_refused`, `test_a_file_that_lacks_a_move_retires_nothing_once_that_worker_has_ended`
+- Cost: no command edits a file whose retirements were refused, until `hearsay fleet show` has replaced it. A restart does not try such a file again. A file that retires a joined worker whose id has since gone to another can retire nothing else
 
 ## How it showed
 
@@ -13,10 +13,16 @@ A stale file retired a machine with its two workers, and was refused since one h
 
 ## Cause
 
-An edit brought the stale line up to date, which was the only ground for the refusal. And a starting agent judges its file afresh, by a record that may no longer have that ground.
+An edit brought the stale line up to date, which was the only ground for the refusal. And a starting agent judged its file afresh, by a record that no longer had that ground.
 
 ## Fix
 
-The edit is fixed: it fails if the file has a retirement that the running fleet has refused (`test_a_file_retires_no_worker_on_a_machine_that_it_has_left`).
+- An edit fails if the file has a retirement that the running fleet has refused.
+- A line that lacks a move stays a ground after its worker has ended, and so does one about which the record can no longer tell. Such a file retires nothing. That needs no memory, so it also holds on a machine that was away, or has lost its disk.
+- Other grounds go without a trace, such as a machine's unlisted worker that later moves. So an agent keeps the digest of a file that the record has contradicted, and the next proposes nothing of it. A refusal for lack of room, or for a setting that does not reload, is not kept, since a restart is its cure.
 
-The restart is open, and no fix was built. The log now says that each start tries the file again. An agent could remember the digest of a file that contradicted the record. But a machine that was away meanwhile would still propose its own copy, so a whole fix needs the record to remember it.
+The first version had the second rule only in the agent. Its test showed that an edit just after the refusal got through, since the status did not yet have it. The command now applies the same rule itself.
+
+## What is left
+
+For those other grounds, the memory is each machine's own. One that never refused the file, since it was off, or that was killed before it had written the digest, judges it as a new one. So does a running agent whose file is written again. Each then finds a file that contradicts nothing.

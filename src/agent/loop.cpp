@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <xxhash.h>
 
 #include "agent/disposal.hpp"
 #include "agent/leave_order.hpp"
 #include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "fleet/create.hpp"
+#include "fleet/files.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
 #include "protocol/record/record_service.hpp"
@@ -50,6 +52,10 @@ Result<NodeOptions> describe_host(const MachineFolders& folders) {
                      .cores = os::core_count(),
                      .pid = getpid(),
                      .tuning = *tuning};
+}
+
+std::string digest_of_text(std::string_view text) {
+  return fmt::format("{:016x}\n", XXH3_64bits(text.data(), text.size()));
 }
 
 bool gives_to_another(const Fleet& fleet, const MachineEntry& old,
@@ -172,6 +178,9 @@ Result<> Loop::listen_and_start(Parts& parts) {
   options->tuning.record.founding_wait = 3 * kSecond;
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
+  file_digest_ = digest_of_text(parts.loaded.text);
+  refused_digest_ = read_config(folders_.refusal_file(), Readers::anyone).value_or("");
+  options->was_file_contradicted = refused_digest_ == file_digest_;
   options->stored_record = as_bytes(*record);
   options->given_record = as_bytes(parts.given_record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
@@ -225,6 +234,7 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
     host_.tend(now);
     const Wait wait = node.turn(now);
     if (node.failure()) break;
+    remember_refusal();
     if (!novelty_.empty() && node.record().current().entry != 0)
       unlink(std::exchange(novelty_, {}).c_str());
     if (file_read_at_ != 0 && node.has_judged_file())
@@ -328,9 +338,18 @@ void Loop::refuse_file(std::string_view kind, const Error& error) {
 
 void Loop::accept_file(std::string_view kind) { refused_files_.erase(kind); }
 
+void Loop::remember_refusal() {
+  const std::string_view digest =
+      host_.node().is_file_contradicted() ? std::string_view(file_digest_) : "";
+  if (digest == refused_digest_) return;
+  refused_digest_ = digest;
+  host_.keep_refusal(refused_digest_);
+}
+
 void Loop::on_fleet_file(Result<LoadedFleet> loaded) {
   reload_at_ = kEndOfTime;
   if (!loaded) return refuse_file("fleet file", loaded.error());
+  file_digest_ = digest_of_text(loaded->text);
   host_.keep_copy(loaded->file, std::move(loaded->text));
   const std::filesystem::path key_file = loaded->fleet.key_file;
   const auto reloaded = host_.node().reload(std::move(loaded->fleet), os::now());

@@ -10,6 +10,7 @@ namespace hearsay::agent {
 
 struct MachineFolders {
   static constexpr std::string_view kCopiesName = "copies";
+  static constexpr std::string_view kRefusalName = "refused";
 
   os::RunFolder run;
   std::filesystem::path state;
@@ -22,6 +23,8 @@ struct MachineFolders {
 
   [[nodiscard]] std::filesystem::path spill_folder() const { return state / "spill"; }
   [[nodiscard]] std::filesystem::path copy_file() const { return state / kCopiesName; }
+  // Has the digest of a fleet file that the record has contradicted.
+  [[nodiscard]] std::filesystem::path refusal_file() const { return state / kRefusalName; }
 
   // Moves another fleet's record and copies into a folder of their own, which it returns, and this
   // fleet's back from any such folder. Their blocks would count as free. Fails with `io`.

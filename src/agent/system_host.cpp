@@ -34,6 +34,18 @@ void SystemHost::keep_copy(const std::filesystem::path& file, std::string text) 
   });
 }
 
+void SystemHost::keep_refusal(std::string digest) {
+  spill_thread_.post([this, digest = std::move(digest)] {
+    const std::filesystem::path file = folders_.refusal_file();
+    if (digest.empty()) return void(unlink(file.c_str()));
+    if (const Result<> kept = write_config(file, digest, Readers::owner); !kept) {
+      loop_.post([this, cause = kept.error().message()] {
+        io_log_.warn("the next start will try the refused fleet file again: " + cause);
+      });
+    }
+  });
+}
+
 bool SystemHost::wind_down() {
   bool is_done = true;
   for (TaskThread* thread : {&record_thread_, &copies_thread_, &spill_thread_})

@@ -43,17 +43,15 @@ void take_news(std::vector<Entry>& listed, const std::vector<Entry>& in_force, b
 // An edit brings stale lines up to date. That may remove all that the agent refused the file for,
 // and the rest of what it refused would then be made unasked.
 template <class Entry>
-void check_retires_nothing_refused(const std::vector<Entry>& listed, const RunningFleet& running) {
+void check_retires_nothing(const std::vector<Entry>& listed, const RunningFleet& running) {
   for (const Entry& line : listed) {
     const Entry* in_force = nullptr;
-    bool is_refused = running.has_judged_file && running.refuses_file;
     if constexpr (std::is_same_v<Entry, WorkerEntry>) {
       in_force = running.fleet.worker(line.id);
-      is_refused |= in_force != nullptr && retires_at_old_home(*in_force, line);
     } else {
       in_force = running.fleet.machine(line.id);
     }
-    if (!is_refused || !line.retired || in_force == nullptr || in_force->retired ||
+    if (!line.retired || in_force == nullptr || in_force->retired ||
         (line.joined ? !is_same_joiner(line, *in_force) : line.name != in_force->name))
       continue;
     throw Failure(
@@ -271,8 +269,14 @@ std::optional<RunningFleet> running_fleet(const std::string& file) {
 }
 
 Fleet brought_up_to_date(Fleet file, const RunningFleet& running) {
-  check_retires_nothing_refused(file.machines, running);
-  check_retires_nothing_refused(file.workers, running);
+  const auto is_too_old = [&](const WorkerEntry& line) {
+    return may_lack_a_move(line, running.fleet.worker(line.id));
+  };
+  if ((running.has_judged_file && running.refuses_file) ||
+      std::ranges::any_of(file.workers, is_too_old)) {
+    check_retires_nothing(file.machines, running);
+    check_retires_nothing(file.workers, running);
+  }
   take_news(file.machines, running.fleet.machines, running.has_judged_file);
   take_news(file.workers, running.fleet.workers, running.has_judged_file);
   return file;

@@ -23,4 +23,13 @@ bool is_same_joiner(const Entry& listed, const std::type_identity_t<Entry>& know
          listed.edits / kEditsOfALineage == known.edits / kEditsOfALineage;
 }
 
+// Whether the line retires a worker that has, or may have, moved since. `last` has its id, if any
+// has. It stays true once that worker has ended, so such a file never gets to retire anything.
+inline bool may_lack_a_move(const WorkerEntry& listed, const WorkerEntry* last) {
+  if (!listed.retired || last == nullptr) return listed.retired && listed.joined;
+  WorkerEntry known = *last;
+  if (known.name.empty()) known.name = listed.name;  // Another has taken it.
+  return (listed.joined && !is_same_joiner(listed, known)) || retires_at_old_home(known, listed);
+}
+
 }  // namespace hearsay

@@ -34,7 +34,7 @@ class RunningNode final : public Node, NetworkUser {
         leaving_(context_, network_.record, *options.fleet.machine(options.machine)),
         handovers_(context_, network_.record,
                    [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
-        steward_(context_, network_.record, std::move(options.fleet),
+        steward_(context_, network_.record, std::move(options.fleet), options.was_file_contradicted,
                  [this](const FleetNews& news, bool has_new_plan) {
                    return follow_change(news, has_new_plan);
                  }),
@@ -55,6 +55,9 @@ class RunningNode final : public Node, NetworkUser {
   [[nodiscard]] const Fleet& fleet() const override { return context_.fleet; }
   [[nodiscard]] bool has_judged_file() const override { return steward_.has_judged_file(); }
   [[nodiscard]] bool is_refusing_fleet() const override { return steward_.is_refusing(); }
+  [[nodiscard]] bool is_file_contradicted() const override {
+    return steward_.is_file_contradicted();
+  }
 
   void on_connected(LinkId link, Time now) override {
     advance(now);

@@ -19,6 +19,7 @@ class RecordService;
 struct NodeOptions {
   Fleet fleet;
   MachineId machine = 0;
+  bool was_file_contradicted = false;  // As the last node said of this very file.
   // What `Host::store` last left in each file; empty if nothing.
   Bytes stored_record;
   Bytes stored_fleet_record;
@@ -69,9 +70,10 @@ class Node {
   virtual void order_to_leave(bool is_ordered) = 0;
   // The one in force.
   [[nodiscard]] virtual const Fleet& fleet() const = 0;
-  // These two are as in `Steward`.
+  // These three are as in `Steward`.
   [[nodiscard]] virtual bool has_judged_file() const = 0;
   [[nodiscard]] virtual bool is_refusing_fleet() const = 0;
+  [[nodiscard]] virtual bool is_file_contradicted() const = 0;
   // Prepares for `stop`, by handing this machine's copies on and asking the fleet to route round
   // it. Call it before each turn until it returns true, which takes at most a quarter of a second.
   virtual bool withdraw(Time now) = 0;

@@ -134,6 +134,15 @@ def install(shell, text):
     (shell.folder / "draft.toml").rename(shell.folder / "fleet.toml")
 
 
+def retiring(shell, machine):
+    """The running fleet's file, with that machine and its workers retired."""
+    draft = shell.folder / "draft.toml"
+    run_dir = shell.fleet()["run_dir"]
+    draft.write_text(shown(shell).replace(run_dir, "/nowhere"))
+    shell.run(f"fleet retire machine {machine} --with-workers -f draft.toml")
+    return draft.read_text().replace("/nowhere", run_dir)
+
+
 def check_no_edit_makes_what_was_refused(shell):
     assert "which the running fleet refuses" in shell.run("fleet add worker b --on m0", 3)
     assert "retired" not in shown(shell)
@@ -147,14 +156,9 @@ def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
     found_five(shell, "--workers 1")
     work(shell, "m4", "a", "save=old")
     eventually(lambda: "\na = " in shown(shell))
-    draft = shell.folder / "draft.toml"
-    draft.write_text(shown(shell))
-    run_dir = shell.fleet()["run_dir"]
-    draft.write_text(draft.read_text().replace(run_dir, "/nowhere"))
-    shell.run("fleet retire machine m4 --with-workers -f draft.toml")
-    draft.write_text(draft.read_text().replace("/nowhere", run_dir))
+    stale = retiring(shell, "m4")
     work(shell, "m0", "a", "take_over save=precious")
-    draft.rename(shell.folder / "fleet.toml")
+    install(shell, stale)
     shell.agents["m0"].wait_for("retires worker a on m4, but it has moved to m0")
     check_no_edit_makes_what_was_refused(shell)
 
@@ -170,6 +174,70 @@ def test_a_retirement_that_was_refused_is_not_made_once_the_worker_is_back(shell
     install(shell, stale)
     shell.agents["m0"].wait_for("retires worker a on m1, but it has moved away and back to m1")
     check_no_edit_makes_what_was_refused(shell)
+
+
+def test_a_restart_does_not_make_what_was_refused(shell):
+    found(shell, "--machines 4 --workers 1")
+    work(shell, "m3", "a", "save=precious")
+    eventually(lambda: "\na = " in shown(shell))
+    stale = retiring(shell, "m3")
+    shell.run("fleet add worker late --on m3")
+    current = eventually(lambda: "\nlate = " in (text := shown(shell)) and text)
+    (shell.folder / "own.toml").write_text(current)
+    kill(shell, "m1")
+    shell.agents["m1"] = shell.start("agent -m m1 -f own.toml")
+    install(shell, stale)
+    shell.agents["m0"].wait_for("m3 still has workers")
+    for machine in "m0", "m2", "m3":
+        eventually((shell.folder / f"fleet.state/{machine}/refused").exists)
+    shell.run("fleet move worker late --to m2 -f own.toml")
+    eventually(lambda: "moves = 1" in shown(shell))
+    for _ in range(2):
+        kill(shell, "m0")
+        shell.start_agents("m0")
+        shell.agents["m0"].wait_for("this file was refused before the agent started")
+    assert "retired" not in shown(shell)
+    assert shell.until("fetch a -m m0") == "precious"
+    # To install it again is to ask again.
+    install(shell, stale)
+    eventually(lambda: "retired" in shown(shell))
+    eventually(lambda: not (shell.folder / "fleet.state/m0/refused").exists())
+
+
+@pytest.mark.parametrize("heir", [None, "job"])
+def test_a_file_that_lacks_a_move_retires_nothing_once_that_worker_has_ended(shell, heir):
+    found(shell, "--machines 4 --workers 1")
+    work(shell, "m3", "job", "save=old")
+    work(shell, "m3", "a", "save=precious")
+    eventually(lambda: "\na = " in shown(shell))
+    stale = retiring(shell, "m3")
+    work(shell, "m0", "job", "retire")
+    eventually(lambda: "\njob = " not in shown(shell))
+    if heir:
+        work(shell, "m0", heir)
+    install(shell, stale)
+    shell.agents["m0"].wait_for("too old to retire anything: it retires worker job on m3")
+    check_no_edit_makes_what_was_refused(shell)
+
+
+def test_a_worker_that_has_ended_where_the_file_has_it_holds_up_no_retirement(shell):
+    found(shell, "--machines 4 --workers 1")
+    work(shell, "m3", "job", "save=old")
+    eventually(lambda: "\njob = " in shown(shell))
+    text = retiring(shell, "m3")
+    work(shell, "m3", "job", "retire")
+    install(shell, text)
+    eventually(lambda: re.search(r"\nm3 = .*retired", shown(shell)))
+
+
+def test_the_log_names_a_line_that_lacks_the_edits_of_a_joined_worker(shell):
+    found(shell, "--machines 3 --workers 1")
+    work(shell, "m1", "job", "save=precious")
+    line = 'job = { id = 1, machine = "m1", joined = true, retired = true }\n'
+    eventually(lambda: "\njob = " in shown(shell))
+    install(shell, (shell.folder / "fleet.toml").read_text() + line)
+    shell.agents["m0"].wait_for("line about worker job is ignored")
+    assert shell.until("fetch job -m m0") == "precious"
 
 
 def test_a_file_from_before_the_fleet_was_founded_again_retires_no_namesake(shell):

@@ -13,9 +13,7 @@ using Proposed = std::vector<RecordChange>;
 
 tl::unexpected<Error> contradiction(std::string_view cause) {
   return fail(Errc::bad_config,
-              fmt::format("{}; `hearsay fleet show` prints a file to start again from. Until this "
-                          "one is replaced, each start of the agent tries it again",
-                          cause));
+              fmt::format("{}; `hearsay fleet show` prints a file to start again from", cause));
 }
 
 Result<> check_same_id(std::string_view kind, const auto& listed, const auto& recorded) {
@@ -79,6 +77,29 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
   return {};
 }
 
+bool retires_any(const Proposed& changes) {
+  return std::ranges::any_of(changes, [](const RecordChange& change) {
+    const auto* worker = std::get_if<EditWorker>(&change);
+    const auto* machine = std::get_if<EditMachine>(&change);
+    return (worker != nullptr && worker->worker.retired) ||
+           (machine != nullptr && machine->machine.retired);
+  });
+}
+
+// The end of a worker that had moved must not let through what was refused for its sake, on a
+// machine that meets the file only afterwards.
+Result<> check_retirements(const Fleet& file, const FleetRecord& record, const Proposed& changes) {
+  if (!retires_any(changes)) return {};
+  for (const WorkerEntry& listed : file.workers) {
+    if (!may_lack_a_move(listed, record.workers.find(listed.id))) continue;
+    return contradiction(
+        fmt::format("the file is too old to retire anything: it retires worker {} on {}, which may "
+                    "not be where that ended",
+                    listed.name, file.machine(listed.machine)->name));
+  }
+  return {};
+}
+
 Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
   if (changes.empty()) return {};
   RecordEntry entry{.number = record.entry + 1, .follows = record.mark};
@@ -131,6 +152,7 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
       return fail(added.error());
   }
   std::ranges::move(retirements, std::back_inserter(changes));
+  if (Result<> sure = check_retirements(file, record, changes); !sure) return fail(sure.error());
   return try_out(std::move(changes), record);
 }
 
@@ -155,6 +177,22 @@ std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record) {
     if (is_tie(listed, recorded) &&
         (listed.optional != recorded->optional || listed.group != recorded->group))
       return "worker " + listed.name;
+  }
+  return "";
+}
+
+std::string first_line_of_namesake(const Fleet& file, const FleetRecord& record, MachineId self) {
+  const auto passes_for = [](const auto& listed, const auto* recorded) {
+    return recorded != nullptr && !recorded->retired && recorded->joined &&
+           listed.id == recorded->id && listed.reuses == recorded->reuses &&
+           is_bygone(listed, recorded);
+  };
+  for (const MachineEntry& listed : file.machines) {
+    if (listed.id != self && passes_for(listed, record.machines.find(listed.name)))
+      return "machine " + listed.name;
+  }
+  for (const WorkerEntry& listed : file.workers) {
+    if (passes_for(listed, record.workers.find(listed.name))) return "worker " + listed.name;
   }
   return "";
 }

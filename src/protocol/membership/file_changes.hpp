@@ -21,5 +21,7 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
 
 // An entry whose line differs from the record's under the same `edits`, for a person. Or "".
 std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record);
+// Likewise one that is ignored only since its `edits` are those of another lineage.
+std::string first_line_of_namesake(const Fleet& file, const FleetRecord& record, MachineId self);
 
 }  // namespace hearsay

@@ -110,11 +110,13 @@ Fleet with_members(const Fleet& file, Fleet members, MachineId self) {
   return fleet;
 }
 
-Steward::Steward(Context& context, RecordService& record, Fleet file, FleetInForce::Follow follow)
+Steward::Steward(Context& context, RecordService& record, Fleet file, bool was_contradicted,
+                 FleetInForce::Follow follow)
     : context_(context),
       record_(record),
       in_force_(context, std::move(follow)),
-      file_(std::move(file)) {
+      file_(std::move(file)),
+      was_contradicted_(was_contradicted) {
   note_first_listed();
   context.has_record = !is_before_record();
   list_moves();
@@ -154,6 +156,12 @@ Result<std::vector<RecordChange>> Steward::check(const Fleet& file,
   return std::move(asked->changes);
 }
 
+// A restart is the cure for some other refusals, as for lack of room.
+bool Steward::contradicts_record(const Fleet& file, const HandEdits& by_hand) const {
+  return is_record_usable() && file.id == context_.fleet.id &&
+         !changes_for(file, record_.current(), context_.self, by_hand);
+}
+
 void Steward::note_first_listed() {
   context_.is_joinable = file_.is_joinable();
   context_.first_listed.clear();
@@ -179,7 +187,10 @@ Result<> Steward::take_file(Fleet file) {
   if (taken)
     taken =
         in_force_.replace(is_before_record() ? file : with_members(file, in_force, context_.self));
+  is_last_given_ = taken.has_value();
+  is_contradicted_ = !taken && contradicts_record(file, by_hand);
   if (!taken) return taken;
+  was_contradicted_ = false;
   file_ = std::move(file);
   by_hand_ = std::move(by_hand);
   note_first_listed();
@@ -320,6 +331,11 @@ bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) 
 void Steward::review_file() {
   review_at_ = kEndOfTime;
   Result<std::vector<RecordChange>> changes = check(file_, by_hand_);
+  if (changes && !changes->empty() && was_contradicted_) {
+    changes = fail(Errc::bad_config,
+                   "this file was refused before the agent started; `hearsay fleet show` prints a "
+                   "file to start again from");
+  }
   if (changes && must_leave_to_witnesses(*changes)) {
     review_at_ = context_.now + kRetryAfter / 8;
     if (context_.now < explain_at_) return;
@@ -349,6 +365,7 @@ void Steward::review_file() {
   }
   is_pending_ = false;
   has_refused_ = !changes;
+  if (!changes && is_last_given_) is_contradicted_ |= contradicts_record(file_, by_hand_);
   if (changes) by_hand_.note_all_made();
   if (const std::string entry = changes ? first_uncounted_edit(file_, record_.current()) : "";
       !entry.empty())
@@ -359,9 +376,15 @@ void Steward::review_file() {
       !listed && states_small_fleet(file_))
     context_.warn(listed.error().detail +
                   ", or a backup of this machine can pass for the whole fleet");
+  if (changes && is_reload_) note_taken_up();
+  if (const std::string entry = first_line_of_namesake(file_, record_.current(), context_.self);
+      !entry.empty())
+    context_.warn("this file's line about " + entry +
+                  " is ignored, since its `edits` are not those of the one that has joined: "
+                  "`hearsay fleet show` prints that one's line");
   file_.workers = std::vector<WorkerEntry>();
   list_moves();
-  if (changes) return is_reload_ ? note_taken_up() : void();
+  if (changes) return;
   is_behind_ = true;
   ++context_.metrics.fleet_reloads_refused;
   context_.host.log(LogLevel::error,

@@ -17,7 +17,8 @@ Fleet members_of(const FleetRecord& record);
 
 class Steward {
  public:
-  Steward(Context& context, RecordService& record, Fleet file, FleetInForce::Follow follow);
+  Steward(Context& context, RecordService& record, Fleet file, bool was_contradicted,
+          FleetInForce::Follow follow);
 
   // Takes a changed file, or fails and changes nothing.
   Result<> take_file(Fleet file);
@@ -28,8 +29,12 @@ class Steward {
   [[nodiscard]] bool has_judged_file() const { return !is_pending_ || is_before_record(); }
   // Whether the file was refused after it had been taken, or the record's fleet does not fit here.
   [[nodiscard]] bool is_refusing() const { return has_refused_ || retry_at_ != kEndOfTime; }
+  // Whether the record has contradicted the last file that was given, taken or not. The next agent
+  // must be told, since its record may have lost the ground, and nobody has asked again.
+  [[nodiscard]] bool is_file_contradicted() const { return is_contradicted_; }
 
  private:
+  [[nodiscard]] bool contradicts_record(const Fleet& file, const HandEdits& by_hand) const;
   [[nodiscard]] bool is_before_record() const;
   [[nodiscard]] bool is_record_usable() const;
   [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file,
@@ -52,6 +57,9 @@ class Steward {
   HandEdits by_hand_{file_};
   bool is_reload_ = false;
   bool has_refused_ = false;
+  bool was_contradicted_;  // `file_`, under an earlier agent.
+  bool is_contradicted_ = was_contradicted_;
+  bool is_last_given_ = true;  // Whether `file_` is.
   std::size_t proposals_ = 0;  // Those under way.
   Time review_at_ = 0;
   Time explain_at_ = 0;
