@@ -182,8 +182,9 @@ def test_a_restart_does_not_make_what_was_refused(shell):
     eventually(lambda: "\na = " in shown(shell))
     stale = retiring(shell, "m3")
     shell.run("fleet add worker late --on m3")
-    current = eventually(lambda: "\nlate = " in (text := shown(shell)) and text)
-    (shell.folder / "own.toml").write_text(current)
+    for machine in shell.agents:
+        eventually(lambda: "\nlate = " in shown(shell, machine))
+    (shell.folder / "own.toml").write_text(shown(shell))
     kill(shell, "m1")
     shell.agents["m1"] = shell.start("agent -m m1 -f own.toml")
     install(shell, stale)
@@ -212,7 +213,8 @@ def test_a_file_that_lacks_a_move_retires_nothing_once_that_worker_has_ended(she
     eventually(lambda: "\na = " in shown(shell))
     stale = retiring(shell, "m3")
     work(shell, "m0", "job", "retire")
-    eventually(lambda: "\njob = " not in shown(shell))
+    for machine in shell.agents:
+        eventually(lambda: "\njob = " not in shown(shell, machine))
     if heir:
         work(shell, "m0", heir)
     install(shell, stale)
