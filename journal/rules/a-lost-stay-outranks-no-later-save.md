@@ -6,7 +6,7 @@ Stamps rank by moves first. A recovery can lack a move, and a fleet that is foun
 
 ## The rule
 
-- After a recovery, a set has no writer until its worker publishes anew. The record notes after how many recoveries each worker last had one.
+- After a recovery, a set has no writer until its worker publishes anew, or [still runs](../bugs/unsaved-version-deletes-later-saves.md) with a version that is not saved. The record notes after how many recoveries each worker last had one.
 - A returning disk frees its copies from a lost stay if that worker has had a writer since, and only raises its `moves`. Otherwise the move is made again, as before. The superseded record stays until the copies are off the disk, and the disk answers for no scattered set until the record is off it too: after a restart it would take new copies for lost ones.
 - If the worker has had no writer since, and its set was named without this disk, the set is scattered and read again.
 - A disk of another founding, whose copies could outrank a save in the present one, does not follow. Its agent stops, and asks for an empty state folder. It frees nothing, since the operator may have overruled the wrong founding.

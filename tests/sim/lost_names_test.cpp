@@ -170,5 +170,103 @@ TEST_F(LostJoin, LosesNoVersionIfItIsMadeAgainBeforeThatIsSynced) {
   expect_version_back();
 }
 
+// While the agents of m0, m1 and m5 are stopped, m6 is added, and takes the worker over. The fleet
+// is then recovered from those three.
+class LostStay : public JoinedAmong<6> {
+ protected:
+  static constexpr std::size_t kLate = 6;
+
+  Stamp save_on(std::size_t machine, std::string_view state) {
+    const auto is_here = [&] { return apply(machine, {Wish::take_over, FixedText<64>("job")}); };
+    for (int tries = 0; tries < 50 && !is_here(); ++tries) rig.run_for(100 * kMillisecond);
+    EXPECT_TRUE(joins(machine, "job"));
+    rig.homes[kJoiner] = machine;
+    return publish_and_wait(kJoiner, state);
+  }
+  void stop_the_survivors() {
+    rig.run_for(kSecond);
+    for (const std::size_t machine : survivors) rig.computers[machine].kill_agent();
+  }
+  Stamp save_in_the_lost_stay() {
+    close(kJoiner);
+    rig.run_for(4 * kSecond);
+    const Fleet grown = with_machines(first_file(), kLate + 1);
+    give(grown, {2});
+    start_added(grown);
+    rig.run_for(5 * kSecond);
+    return save_on(kLate, "before the loss");
+  }
+  void recover_without_it() {
+    rig.run_for(kSecond);
+    isolate(kLate);
+    power_off(lost);
+    give(first_file(), lost);
+    for (const std::size_t machine : survivors) ASSERT_TRUE(rig.computers[machine].start_agent());
+    rig.run_for(3 * kSecond);
+    recover_on(0);
+    for (const std::size_t machine : lost) {
+      Disk& disk = rig.computers[machine].disk;
+      disk.restore(disk.backups()[0]);
+      disk.copies.replace({});
+      boot(machine);
+    }
+    rig.run_for(8 * kSecond);
+  }
+  void let_it_return() {
+    for (std::size_t other = 0; other < kLate; ++other)
+      rig.mend(rig.computers[kLate], rig.computers[other]);
+    rig.run_for(10 * kSecond);
+  }
+
+  const Machines survivors{0, 1, 5};
+  const Machines lost{2, 3, 4};
+};
+
+TEST_F(LostStay, IsNotOvertakenByAVersionThatWasLeftUnsavedBeforeIt) {
+  save_on(0, "first");
+  stop_the_survivors();
+  publish(kJoiner, "never saved");
+  const Stamp saved = save_in_the_lost_stay();
+  recover_without_it();
+  let_it_return();
+  expect_sure(0, kJoiner, saved);
+}
+
+TEST_F(LostStay, OnceOvertakenDoesNotComeBackFromItsMailbox) {
+  save_on(2, "first");
+  stop_the_survivors();
+  save_in_the_lost_stay();
+  // Its handle keeps the mailbox.
+  const std::unique_ptr<WorkerProcess> evicted = std::move(rig.workers[kJoiner]);
+  recover_without_it();
+  const Stamp saved = save_on(2, "since");
+  let_it_return();
+  expect_sure(0, kJoiner, saved);
+  restart_agent(kLate);
+  rig.run_for(5 * kSecond);
+  expect_sure(0, kJoiner, saved);
+}
+
+using RecoveredFleet = JoinedAmong<5>;
+
+TEST_F(RecoveredFleet, SavesWhatARunningWorkerPublishedBefore) {
+  publish_and_wait(0, "first");
+  for (Computer& computer : rig.computers) computer.disk.hung_until = rig.timeline.now() + kSecond;
+  publish(0, "second");
+  recover_on(0);
+  EXPECT_TRUE(is_copied_within(0, 10 * kSecond));
+}
+
+TEST_F(RecoveredFleet, SavesWhatAWorkerPublishesJustBeforeItEnds) {
+  publish_and_wait(0, "first");
+  recover_on(0);
+  rig.run_for(5 * kSecond);
+  const Stamp last = publish(0, "last");
+  close(0);
+  rig.run_for(3 * kSecond);
+  power_off({0});
+  expect_sure(1, 0, last);
+}
+
 }  // namespace
 }  // namespace hearsay::sim::lost_names_test

@@ -28,6 +28,21 @@ bool has_news(const Resident& resident) {
 
 }  // namespace
 
+void Publications::follow_lineage() {
+  if (std::exchange(lineage_, record_.current().lineage) == record_.current().lineage) return;
+  for (const auto& resident : residents_)
+    resident->seen.before_lineage = std::ranges::max(whole_stamps(resident->mailbox.header->state));
+}
+
+// A mailbox outlasts the superseded record that showed its stay to be overtaken. The last version
+// of any other stay is taken while this machine still holds the worker.
+bool Publications::may_be_of_lost_stay(WorkerId subject, Stamp stamp) const {
+  const FleetRecord& record = record_.current();
+  const RecordedWorker* worker = record.workers.find(subject);
+  return record.entry > kLineageSpan && worker != nullptr && worker->held_by != context_.self &&
+         stamp.incarnation < first_incarnation_of(worker->moves);
+}
+
 void Publications::take(Resident& resident, std::size_t index) {
   const Publication& publication = resident.mailbox.header->state.publications[index];
   const std::uint64_t sequence = publication.sequence.load(std::memory_order_acquire);
@@ -45,7 +60,8 @@ void Publications::take(Resident& resident, std::size_t index) {
       stamp.incarnation > resident.permit().incarnation) {
     return;
   }
-  if (length > context_.plan.geometry.state.max_state_bytes) {
+  if (length > context_.plan.geometry.state.max_state_bytes ||
+      may_be_of_lost_stay(resident.id, stamp)) {
     taken = stamp;
     return;
   }

@@ -8,9 +8,14 @@ namespace hearsay {
 
 class Publications {
  public:
-  Publications(Context& context, const Residents& residents, Store& store, Saving& saving,
-               KeeperFeed& claims)
-      : context_(context), residents_(residents), store_(store), saving_(saving), claims_(claims) {}
+  Publications(Context& context, const RecordService& record, const Residents& residents,
+               Store& store, Saving& saving, KeeperFeed& claims)
+      : context_(context),
+        record_(record),
+        residents_(residents),
+        store_(store),
+        saving_(saving),
+        claims_(claims) {}
 
   // Call each turn, before a worker's successor can be granted: it reuses the buffers.
   void poll();
@@ -20,6 +25,8 @@ class Publications {
   void tick();
   // Call when the store may have room again.
   void retry();
+  // Call after each change of the record.
+  void follow_lineage();
 
   // The subject's newest version that the store lacks, if any: it waits for room, or was
   // overwritten while it was being read.
@@ -34,14 +41,17 @@ class Publications {
   [[nodiscard]] Stamp last_of(WorkerId subject, Incarnation incarnation) const;
 
  private:
+  [[nodiscard]] bool may_be_of_lost_stay(WorkerId subject, Stamp stamp) const;
   void take(Resident& resident, std::size_t index);
   void take_versions(Resident& resident);
 
   Context& context_;
+  const RecordService& record_;
   const Residents& residents_;
   Store& store_;
   Saving& saving_;
   KeeperFeed& claims_;
+  std::uint64_t lineage_ = 0;
   std::uint64_t losses_ = 0;
   std::vector<std::byte> scratch_;
 };

@@ -116,9 +116,16 @@ bool SetUpkeep::needs_writer(const RecordedWorker& worker) const {
   if (worker.written_after == short_count_of_recoveries(record_.current().entry)) return true;
   const Resident* resident = worker.machine == context_.self ? residents_.find(worker.id) : nullptr;
   const Store::Version* newest = store_.find(worker.id, 0);
-  return resident != nullptr && newest != nullptr && resident->permit().first_binding != 0 &&
-         newest->stamp.incarnation >= resident->permit().first_binding &&
-         newest->stamp > resident->mailbox.header->state.copied.live();
+  if (resident == nullptr || newest == nullptr) return false;
+  const Permit& permit = resident->permit();
+  if (permit.first_binding == 0 || newest->stamp.incarnation < permit.first_binding ||
+      newest->stamp <= resident->mailbox.header->state.copied.live())
+    return false;
+  // One from before the recovery may be older than a lost stay, and counts only while its publisher
+  // can wait for it.
+  return newest->stamp > resident->seen.before_lineage ||
+         (newest->stamp.incarnation == permit.incarnation && permit.phase == Phase::running &&
+          context_.host.is_open(worker.id));
 }
 
 // Whether it takes a new term to save again, even with the same members.

@@ -18,7 +18,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       saving_(context, residents, sessions, store_, placement_,
               [this](WorkerId subject) { upkeep_.look_at(subject); }),
       receipts_(context, sessions, record, store_),
-      publications_(context, residents, store_, saving_, claims_),
+      publications_(context, record, residents, store_, saving_, claims_),
       intake_(context, record, placement_, store_, questions_, [this] { answers_.wake_askers(); }),
       answers_(context, sessions, record, store_, publications_, intake_),
       upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
@@ -38,6 +38,7 @@ void StateService::follow_record(const RecordNews& news) {
   if (news.is_all_new || !news.machines.empty()) placement_.follow_machines();
   store_.follow_owners(news);
   drop_overtaken();
+  publications_.follow_lineage();
   upkeep_.follow_record(news);
   receipts_.wake_askers();
   answers_.wake_askers();
