@@ -127,3 +127,5 @@ Seed 53001040 was reported as failing, with no commit, check or options. It pass
 Seed 7129, with faults that retire and move, failed as `watch` with a needless `missed`. The check was wrong: the asker had heard two machines of four, and was judged by the three that were left. The worker's old home was unheard too, which the check now allows. It still goes by the present fleet.
 
 Seed 54000030 fails on `7487c7ca` as `unreliable`. In a new fleet of three, one machine lost its power and disk 40 ms after its start, before the other two had a record with it. They then hear two of three, and are reliable only in view. By reading, that is the manual's `minority` for two booted machines of a joinable fleet. The check does not allow it, and we have not eased it.
+
+Of the 600 fresh seeds from 770001, 770110 and 770474 fail with `no progress`: a change of the fleet is not complete. They ran on the product of `c483e142`, and are not traced.

@@ -131,6 +131,22 @@ TEST_F(EarlyStamp, ASuccessorBeganAfterTheLastReportOnItsPredecessor) {
   expect_alive_until_its_roll_is_overdue(1);
 }
 
+TEST_F(EarlyWord, OfAStartInATableNeverMakesTheIncarnationOfPresenceThePreviousOne) {
+  rig.require_delivery(1, 2);
+  rig.run_for(kSecond);
+  const Computer& asker = rig.computers[0];
+  const auto previous = [&] {
+    return rig.workers[0]->queries().freshest(1, {.previous_incarnation = true}, asker.now());
+  };
+  const Incarnation first = rig.endpoint(1).incarnation();
+  // As a clerk's answer does that overtakes the roll.
+  asker.view()->stored_standings(1).edit(
+      [&](StoredStandings& stored) { stored.head.newest = first + 1; });
+  ASSERT_EQ(presence(asker, 1).incarnation, first);
+  EXPECT_TRUE(previous().holders.empty());
+  EXPECT_FALSE(previous().coverage.reliable);
+}
+
 TEST_F(EarlyStamp, OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine) {
   move_to_machine_2();
   expect_alive_until_its_roll_is_overdue(2);
