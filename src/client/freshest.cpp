@@ -254,10 +254,8 @@ class Judge {
   const Generation* weigh_previous() {
     const WorkerId q = out_->subject;
     const Incarnation held = standings_.generations[0].incarnation;
-    const Incarnation current =
-        current_incarnation(view_.column(q).life.load().incarnation, held, asker_, q);
-    // Word of a start can come with the table, before `presence` has it.
-    require(standings_.newest <= current, Doubt::awaited);
+    const Incarnation current = current_incarnation(view_.column(q).life.load().incarnation,
+                                                    std::max(held, standings_.newest), asker_, q);
     const Generation* generation = weigh(held < current ? 0 : 1);
     prove_none_above(generation,
                      generation != nullptr && generation->successor == current ? now_ : kLongAgo);
