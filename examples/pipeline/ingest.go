@@ -6,6 +6,7 @@ import (
 	"flag"
 	"log"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -15,10 +16,12 @@ import (
 var (
 	statsd    = flag.String("statsd", "127.0.0.1:8125", "ingest: where to take statsd lines over TCP")
 	batchRows = flag.Int("batch", 200, "ingest: the most samples in a message")
+	sentDir   = flag.String("sent-dir", ".", "ingest: the folder for NAME.sent, the same at each start on a machine")
 )
 
 // An ingest keeps nothing that it has sent. It counts what becomes of it, at /stats.
 func ingest(running context.Context, w *hearsay.Worker) {
+	sent := openSentLog(w, filepath.Join(*sentDir, flag.Arg(1)+".sent"))
 	var stats, doneWith atomic.Value
 	doneWith.Store(roll{})
 	go serve(w, func(leaver hearsay.WorkerID, _ any) (any, error) { return doneWith.Load().(roll)[leaver], nil })
@@ -28,7 +31,7 @@ func ingest(running context.Context, w *hearsay.Worker) {
 	samples := serveStatsd(running, *statsd, &cutOff)
 	log.Print("running")
 
-	out, accepted := newSharder(w, *batchRows), 0
+	out, accepted := newSharder(w, *batchRows, sent), 0
 	sending, counting := time.NewTicker(2*time.Millisecond), time.NewTicker(50*time.Millisecond)
 	for {
 		select {

@@ -95,7 +95,7 @@ func (a *aggregator) tryToHandOver(ctx context.Context) error {
 		}
 	}
 
-	out := newSharder(a.w, fullBytes)
+	out := newSharder(a.w, fullBytes, newSentLog(a.w))
 	for _, r := range a.table.rows {
 		out.add(row{key: r.key, gift: r.among(present), giver: a.w.ID()})
 	}

@@ -11,6 +11,7 @@ import (
 type sharder struct {
 	w       *hearsay.Worker
 	most    int // Rows in a batch.
+	sent    *sentLog
 	filling map[hearsay.WorkerID]batch
 	open    map[hearsay.WorkerID]hearsay.MessageID // The last to each, until it has an outcome.
 	fates   map[string]uint64                      // Batches, by what became of them.
@@ -21,8 +22,8 @@ type batch struct {
 	rows  int
 }
 
-func newSharder(w *hearsay.Worker, most int) *sharder {
-	return &sharder{w, most, map[hearsay.WorkerID]batch{}, map[hearsay.WorkerID]hearsay.MessageID{}, map[string]uint64{}}
+func newSharder(w *hearsay.Worker, most int, sent *sentLog) *sharder {
+	return &sharder{w, most, sent, map[hearsay.WorkerID]batch{}, map[hearsay.WorkerID]hearsay.MessageID{}, map[string]uint64{}}
 }
 
 func (s *sharder) add(r row) {
@@ -50,17 +51,10 @@ func (s *sharder) sendAll() {
 	}
 }
 
-// send waits for room, but lets no dead machine hold up the samples of the others.
 func (s *sharder) send(to hearsay.WorkerID) {
-	payload, options := s.filling[to].bytes, hearsay.SendOptions{Tag: uint64(time.Now().UnixNano())}
+	payload := s.filling[to].bytes
 	delete(s.filling, to)
-	id, err := s.w.TrySend(to, payload, options)
-	for (errors.Is(err, hearsay.ErrNoRoom) || errors.Is(err, hearsay.ErrTimedOut)) &&
-		must(s.w.Presence(to)).Cause != hearsay.CauseMachineUnheard {
-		ctx, cancel := patiently()
-		id, err = s.w.Send(ctx, to, payload, options)
-		cancel()
-	}
+	id, err := s.sent.around(to, func() (hearsay.MessageID, error) { return s.sendPatiently(to, payload) })
 	if err != nil {
 		s.fates["refused"]++
 		return
@@ -68,15 +62,26 @@ func (s *sharder) send(to hearsay.WorkerID) {
 	s.open[to] = id
 }
 
+// sendPatiently waits for room, but lets no dead machine hold up the samples of the others.
+func (s *sharder) sendPatiently(to hearsay.WorkerID, payload []byte) (hearsay.MessageID, error) {
+	options := hearsay.SendOptions{Tag: uint64(time.Now().UnixNano())}
+	id, err := s.w.TrySend(to, payload, options)
+	for (errors.Is(err, hearsay.ErrNoRoom) || errors.Is(err, hearsay.ErrTimedOut)) &&
+		must(s.w.Presence(to)).Cause != hearsay.CauseMachineUnheard {
+		ctx, cancel := patiently()
+		id, err = s.w.Send(ctx, to, payload, options)
+		cancel()
+	}
+	return id, err
+}
+
 func (s *sharder) countOutcomes() {
 	readOutcomes(s.w, func(outcome hearsay.Outcome) {
-		first := outcome.First.Number
-		if outcome.First.Incarnation != outcome.Last.Incarnation {
-			// Each incarnation numbers from 1, and nothing says how far the earlier ones got.
-			first = 1
+		batches, isExact := s.sent.size(outcome)
+		s.fates[outcome.Fate.String()] += batches
+		if !isExact {
 			s.fates["uncounted_ranges"]++
 		}
-		s.fates[outcome.Fate.String()] += outcome.Last.Number + 1 - first
 		if s.open[outcome.Last.Receiver] == outcome.Last {
 			delete(s.open, outcome.Last.Receiver)
 		}

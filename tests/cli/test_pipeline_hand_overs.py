@@ -271,13 +271,23 @@ def test_the_late_roll_of_a_try_that_crashed_voids_no_later_gifts(rig, shell):
     rig.workers[OWNER].wait_for("that hand-over is not under way")
 
 
-def test_an_ingest_says_that_it_cannot_count_what_several_predecessors_lost(rig):
+@pytest.mark.parametrize("loses_log", [False, True])
+def test_an_ingest_counts_what_several_predecessors_lost(rig, shell, loses_log):
     rig.start(aggregators=2, flags="-batch 1", settings="--delivery-timeout 1min")
+    rig.feed(1_000)
+    eventually(lambda: rig.stats()[0]["fates"] == {"delivered": 2_000})
     rig.stop(OWNER)
-    for count in 3_000, 1_000:
-        rig.feed(count)
-        eventually(lambda: rig.unread(OWNER) >= rig.sent)
+    accepted = 1_000
+    for count in 2_000, 0, 1_000, 1_000:
+        for _ in range(count // 1_000):
+            rig.feed(1_000)  # All of it goes to the first ingest.
+        accepted += count
+        eventually(lambda all_read=accepted: rig.stats()[0]["accepted"] == all_read)
+        eventually(lambda: rig.unread(OWNER) >= rig.sent - 1_000)
+        if loses_log and count == 0:
+            (shell.folder / f"{INGESTS[0]}.sent").unlink()
         deploy(rig, INGESTS[0], signal.SIGKILL)
+        accepted = 0
     reboot_machine_of_owner(rig)
-    eventually(lambda: "uncounted_ranges" in rig.stats()[0]["fates"])
-    assert rig.stats()[0]["fates"]["unknown"] <= rig.sent
+    fates = {"unknown": 2_000, "uncounted_ranges": 1} if loses_log else {"unknown": 4_000}
+    assert eventually(lambda: rig.stats()[0]["fates"]) == fates
