@@ -34,6 +34,7 @@ class WatchedAbsenceAmong : public JoinedAmong<MachineCount> {
 };
 using WatchedAbsence = WatchedAbsenceAmong<9>;
 using WatchedAbsenceOfThree = WatchedAbsenceAmong<3>;
+using WatchedAbsenceOfTwo = WatchedAbsenceAmong<2>;
 
 TEST_F(WatchedAbsence, OfAnIdleWorkerBeginsWithItsDeath) {
   publish_and_wait(kJoiner, "precious");
@@ -66,6 +67,32 @@ TEST_F(WatchedAbsence, BeginsAgainAtASaveThatTheWitnessMissed) {
     rig.mend(rig.computers[0], rig.computers[other]);
   EXPECT_FALSE(is_removed_within(kRetention - 2 * kSecond));
   EXPECT_TRUE(is_removed_within(2 * kRetention));
+}
+
+TEST_F(WatchedAbsenceOfTwo, DoesNotCountWhileNeitherHearsTheOther) {
+  isolate(0);
+  rig.run_for(3 * kRemoveAfter);
+  rig.mend(rig.computers[0], rig.computers[kHome]);
+  EXPECT_FALSE(is_removed_within(2 * kRemoveAfter));
+  close(kJoiner);
+  expect_removal_after(kRemoveAfter);
+}
+
+TEST_F(WatchedAbsenceOfThree, EndsOnceItsMachineHasTheRestOfIdsThatItMissed) {
+  isolate(kHome);
+  rig.run_for(3 * kRemoveAfter);  // Its links are closed by then.
+  const EntryNumber missed = record_of(0).entry + 1;
+  ASSERT_TRUE(joins(0, "brief"));
+  retire(0, record_of(0).workers.find("brief")->id);
+  make(0, RestIds{record_of(0).entry}, 100 * kMillisecond);
+  ASSERT_GT(record_of(0).rested, missed);
+  // Both ends dial before either has heard the other.
+  Computer& home = rig.computers[kHome];
+  rig.network.path(rig.computers[0].station, home.station).delay = 100 * kMillisecond;
+  rig.mend(home, rig.computers[0]);
+  ASSERT_TRUE(rig.run_until([&] { return record_of(kHome).entry > missed; }, 3 * kSecond));
+  const Pulse& pulse = rig.computers[0].view()->header->pulse.live();
+  EXPECT_TRUE(rig.run_until([&] { return pulse.machines_heard == 3; }, 3 * kSecond / 2));
 }
 
 TEST_F(WatchedAbsence, IsJudgedByTheLowestWitnessEvenWhileThatRestarts) {
@@ -199,8 +226,6 @@ TEST_F(WatchedAbsenceOfThree, SparesOneWhoseFirstVersionCannotBeSavedYet) {
   rig.run_for(3 * kSecond);
   expect_sure(1, kJoiner, version);
 }
-
-using WatchedAbsenceOfTwo = WatchedAbsenceAmong<2>;
 
 TEST_F(WatchedAbsenceOfTwo, RetiresAJoinerThatNeverStartedThoughItIsTheThird) {
   const std::string address = "ghost.invalid:7000";

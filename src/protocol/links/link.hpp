@@ -178,6 +178,7 @@ struct Link {
   std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
   std::uint64_t told_rested = 0;
+  std::uint64_t lacked_entry = 0;  // The peer's rest of ids, if this end had not come so far.
   bool owes_names = false;
   bool has_own_state = false;     // It has been given this machine's link state.
   std::uint64_t floors_sent = 0;  // Their version.

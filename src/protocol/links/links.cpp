@@ -251,6 +251,7 @@ void Links::handle_hello(Link& link, Reader& in) {
   link.to_listener = !link.errand && link.identity.epoch == 0;
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
+  if (hello->rested > context_.furthest_entry) link.lacked_entry = hello->rested;
   if (is_removed(link.peer) || hello->entry < link.told_rested || !take_rested(hello->rested))
     return estrange(link);
   if (hello->digest == link.told_digest) return open(link);
@@ -446,7 +447,10 @@ void Links::tick() {
       // A dial takes two round trips, and each may have the whole time.
       const bool is_dialling = link->stage == Link::Stage::dialling;
       const Time first_trip = is_dialling ? context_.host.dial_answered_in(id) : 0;
-      if (age > kStageTimeout + first_trip) close(*link);
+      // With what it lacked, the next greeting opens a link.
+      const bool has_caught_up =
+          link->lacked_entry != 0 && context_.furthest_entry >= link->lacked_entry;
+      if (has_caught_up || age > kStageTimeout + first_trip) close(*link);
     } else if (link->errand) {
       if (age > kErrandLifetime) close(*link);
     } else if (link->health.down_for(now) > kLongestDown) {

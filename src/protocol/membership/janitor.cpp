@@ -128,6 +128,8 @@ bool Janitor::is_outage_wide() const {
         excused != 0 && 2 * pulse.machines_heard > pulse.machines && !context_.needs_third_disk;
   }
   const std::uint32_t unheard = pulse.machines - pulse.machines_heard;
+  // One that hears nobody may itself be what is cut off.
+  if (unheard != 0 && pulse.machines_heard <= 1) return true;
   return !pulse.is_reliable(context_.now) || (unheard > 1 && 4 * unheard >= pulse.machines);
 }
 
