@@ -30,3 +30,12 @@ On nearly the last code, a record of 771,514 messages and 28,539 requests under 
 | Worst wait, ms | 4.33, 4.13, 4.59 | 3.93, 6.55, 5.90 |
 | CPU, µs a message | 112, 111, 113 | 112, 112, 112 |
 | p99 of a save, ms | 2.75, 2.56, 2.23 | 3.02, 2.56, 2.49 |
+
+The same comparison with a later commit gave these ranges of three runs. No message failed or was lost.
+
+| | 0127566e | b3224c55 |
+|---|---|---|
+| p50, ms | 0.268 to 0.275 | 0.276 to 0.323 |
+| p99, ms | 0.64 to 0.69 | 0.67 to 0.84 |
+| The agents' CPU, µs a message | 68.6 to 69.5 | 70.7 to 72.1 |
+| Longest snapshot, ms | 1.35 to 1.72 | 2.41 to 2.80 |
