@@ -6,6 +6,7 @@
 #include "knowledge/machine_row.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/common/memory_plan.hpp"
+#include "protocol/common/read_windows.hpp"
 
 namespace hearsay {
 
@@ -22,6 +23,7 @@ struct Context : MachineContext {
   std::uint64_t fleet_digest = digest_of(fleet);
   MemoryPlan plan;
   std::size_t outcome_pages = 0;  // How many of the plan's are in use.
+  ReadWindows read_windows;
   View view;
   Wakefulness awake{now};   // Of this process.
   bool has_record = false;  // The machines and workers of `fleet` come from the fleet record.

@@ -200,6 +200,7 @@ class Costs {
   void commit_side_marks(std::size_t ports) { side_marks_ = ports; }
   void add_side_tracks() { has_side_tracks_ = true; }
   [[nodiscard]] bool has_side_tracks() const { return has_side_tracks_; }
+  void share_read_window() { shares_read_window_ = true; }
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
   // Each mailbox has a pool of this many contacts, where that takes less than one for every worker.
   void pool_contacts(std::size_t count) { pool_ = std::min(count, kContactSlots); }
@@ -232,13 +233,14 @@ class Costs {
     const std::size_t shared =
         mailbox(geometry, columns) + (geometry.is_compact() ? 0 : kContactEdgeBytes) + side_ports;
     const std::size_t heap =
-        geometry.read_window_bytes() + columns * kResidentColumnBytes +
+        columns * kResidentColumnBytes +
         contacts(columns) * kResidentContactBytes +
         (folds_contacts(columns) ? pool_ * kWaitingChannelBytes : 0) +
         geometry.send_blocks * kResidentBlockBytes +
         side_tracks(columns, kResidentSideColumnBytes, kResidentContactBytes + kWaitingChannelBytes,
                     kResidentBlockBytes) -
         side_ports;
+    const std::size_t windows = shares_read_window_ ? 1 : residents_;
     std::size_t blocks_owed = 0;
     for (const std::uint32_t extent : extents_) {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
@@ -249,7 +251,7 @@ class Costs {
             .process = kAgentProcessBytes,
             .links = links_ * kBytesPerLink,
             .fleet = name_bytes_ + columns * kAgentColumnBytes + further_tables(columns),
-            .residents = residents_ * heap + blocks_owed * kResidentBlockBytes +
+            .residents = residents_ * heap + windows * geometry.read_window_bytes() + blocks_owed * kResidentBlockBytes +
                          side_growth_ * kResidentContactBytes,
             .state = state_.agent_bytes(columns),
             .references = least_references(columns),
@@ -404,6 +406,7 @@ class Costs {
   std::size_t machines_;
   std::size_t links_;
   bool has_side_tracks_;
+  bool shares_read_window_ = false;
   std::size_t side_marks_ = 0;
   std::size_t side_growth_ = 0;
   std::size_t most_side_growth_ = 0;

@@ -215,6 +215,7 @@ Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mail
   const Settings& settings = census.settings;
   Costs costs(census, workers, kind, fixed);
   if (with_side_tracks) costs.add_side_tracks();
+  if (costs.has_side_tracks()) costs.share_read_window();
   // They may come from any earlier file, so a running machine closes those that it must.
   while (fixed != nullptr && costs.drop_desk()) {
   }
@@ -292,7 +293,10 @@ Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId mach
   if (blocks <= std::max<std::size_t>(blocks_for(columns_of(before)), 1)) return {};
   const std::size_t workers = workers_of(before, machine);
   Costs costs({before, machine}, workers, mailboxes_for(before, machine, workers));
-  if (check_side_tracks(before, machine, workers)) costs.add_side_tracks();
+  if (check_side_tracks(before, machine, workers)) {
+    costs.add_side_tracks();
+    costs.share_read_window();
+  }
   if (fits_block_at(costs, (blocks - 1) * kBlockCells)) return {};
   return fail(Errc::bad_config,
               "the old file's memory bounds have no room for the new worker ids: first give every "
@@ -316,6 +320,9 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
     costs.add_side_tracks();
   costs.commit_side_marks(commitments.side_marks);
   MemoryPlan plan;
+  plan.shares_read_window =
+      costs.has_side_tracks() && !costs.fits(least_geometry(costs.sizing(), columns), columns);
+  if (plan.shares_read_window) costs.share_read_window();
   // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
   do {
     costs.allow_rows_of(0);

@@ -68,6 +68,7 @@ struct MemoryPlan {
   std::size_t allocated_columns = 0;
   // The agent's heap.
   bool has_subject_notes = true;    // Only a machine with bare mailboxes can lack room for them.
+  bool shares_read_window = false;  // Only where side tracks would not fit otherwise.
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
   std::size_t stream_bytes = 0;     // Sessions' unacknowledged bytes.
   std::size_t reassembly_bytes = 0;

@@ -231,10 +231,10 @@ void Inbox::follow_reader() {
 bool Inbox::copy_out(std::uint64_t position, std::span<std::byte> into) const {
   if (position < state_.written) {
     const std::size_t count = std::min<std::uint64_t>(into.size(), state_.written - position);
-    if (reading_ || position < window_start_ || position + count > window_start_ + window_.size()) {
+    if (reading_ || position < window_start_ || position + count > window_start_ + window_.bytes.size()) {
       return false;
     }
-    std::memcpy(into.data(), window_.data() + (position - window_start_), count);
+    std::memcpy(into.data(), window_.bytes.data() + (position - window_start_), count);
     into = into.subspan(count);
     position += count;
   }
@@ -259,6 +259,10 @@ void Inbox::note_damage() {
 }
 
 bool Inbox::refill_one() {
+  // Otherwise two stalled queues would read their first letters for ever, in turn.
+  if (next_size_ != 0 && context_.plan.shares_read_window && !ring_has_room(next_size_))
+    return false;
+  next_size_ = 0;
   Letterhead letter;
   if (!copy_out(state_.refilled, std::as_writable_bytes(std::span(&letter, 1)))) {
     start_read(state_.refilled, User::refill);
@@ -270,7 +274,10 @@ bool Inbox::refill_one() {
     return false;
   }
   mailbox_.port->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
-  if (!ring_has_room(size)) return false;
+  if (!ring_has_room(size)) {
+    next_size_ = size;
+    return false;
+  }
   const std::uint64_t tail = state_.tail;
   std::byte* place = ring_place(size);
   const std::span payload(place + sizeof letter, letter.length);
@@ -294,10 +301,7 @@ void Inbox::start_read(std::uint64_t position, User user) {
   read_at_ = context_.now;
   window_user_ = user;
   window_start_ = position;
-  window_.reserve(mailbox_.geometry.read_window_bytes());
-  window_.resize(std::min<std::uint64_t>(mailbox_.geometry.read_window_bytes(),
-                                         state_.written - window_start_));
-  context_.host.spill_read(worker_, window_start_, window_);
+  read_when_due();
 }
 
 // A queue that nobody reads would otherwise not miss its files until somebody did.
@@ -306,7 +310,7 @@ void Inbox::start_check() {
   check_at_ = context_.now + tuning_.spill_check_gap;
   const std::uint64_t from = window_start_ > state_.refilled
                                  ? state_.refilled
-                                 : std::max(state_.refilled, window_start_ + window_.size());
+                                 : std::max(state_.refilled, window_start_ + window_.bytes.size());
   if (from >= state_.written) return;
   checking_to_ = state_.written;
   read_at_ = context_.now;
@@ -321,15 +325,23 @@ void Inbox::on_read(SpillEnd end) {
   reading_ = end == SpillEnd::put_off;
   if (reading_) read_again_at_ = context_.now + kReadAgainAfter;
   if (end != SpillEnd::failed) return;
-  window_.clear();
+  window_.give_up();
   if (window_start_ >= state_.refilled && !damaged()) note_damage();
 }
 
 // It keeps the time of its first try, so one that is refused for long shows as a hung disk.
-void Inbox::read_again() {
+void Inbox::read_when_due() {
   read_again_at_ = kEndOfTime;
   reading_ = window_start_ >= state_.refilled;
-  reading_ ? context_.host.spill_read(worker_, window_start_, window_) : window_.clear();
+  if (!reading_) return window_.give_up();
+  if (!window_.take(context_.plan.shares_read_window)) {
+    read_again_at_ = context_.now;
+    return;
+  }
+  const std::size_t most = mailbox_.geometry.read_window_bytes();
+  window_.bytes.reserve(most);
+  window_.bytes.resize(std::min<std::uint64_t>(most, state_.written - window_start_));
+  context_.host.spill_read(worker_, window_start_, window_.bytes);
 }
 
 void Inbox::discard_read() {
@@ -382,11 +394,14 @@ void Inbox::watch_disk() {
 
 bool Inbox::advance(bool keeps_up) {
   if (has_files_) watch_disk();
-  if (context_.now >= read_again_at_) read_again();
+  if (context_.now >= read_again_at_) read_when_due();
   const bool has_discarded = std::exchange(has_discarded_, false);
   if (has_discarded) mailbox_.port->inbox.store(state_);
   const bool has_refilled = refill(keeps_up);
   if (window_user_ == User::refill && !is_reading() && !can_advance_) window_user_ = User::none;
+  if (context_.plan.shares_read_window && window_user_ == User::none && !reading_ &&
+      window_.is_wanted())
+    window_.give_up();
   // A worker that has stopped receiving waits to hear that nothing is left.
   return has_refilled || has_discarded;
 }
@@ -398,7 +413,7 @@ bool Inbox::refill(bool keeps_up) {
     if (has_files_ && !uses_disk()) {
       context_.host.spill_discard(worker_, state_.refilled, true);
       has_files_ = false;
-      window_ = std::vector<std::byte>();
+      window_.give_up();
     }
     return false;
   }

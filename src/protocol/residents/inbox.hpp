@@ -116,7 +116,7 @@ class Inbox {
   void start_read(std::uint64_t position, User user);
   [[nodiscard]] std::optional<std::uint64_t> hash_spilled(std::uint64_t position,
                                                           std::size_t count) const;
-  void read_again();
+  void read_when_due();
   void start_check();
   void watch_disk();
   void note_damage();
@@ -151,7 +151,8 @@ class Inbox {
   // A window of the files, which starts at a letter.
   bool reading_ = false;
   Time read_again_at_ = kEndOfTime;  // A read that was put off counts as under way until then.
-  std::vector<std::byte> window_;
+  ReadWindows::Claim window_{context_.read_windows};
+  std::size_t next_size_ = 0;  // Of the first spilled letter, if the ring had no room for that.
   std::uint64_t window_start_ = 0;
   // Refilling and sweeping take turns at the window, each until it has used up what it read.
   User window_user_ = User::none;
