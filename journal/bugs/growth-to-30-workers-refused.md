@@ -1,11 +1,11 @@
 # A running fleet cannot grow to 27 workers a machine
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), whose part was earlier bugs
 - Promises: Y4
-- Test: tests/bugs/growth-to-30-workers-refused.sh, expected to fail
-- Cost: none
+- Test: `SharedReadWindow.LetsFiveMachinesGrowTo30WorkersEachAndBootWithSideTracks`, `Growth.SpilledQueuesTakeTurnsAtOneReadWindowAndStalledOnesHoldUpNone`
+- Cost: a machine with 27 to 30 workers at the default bounds now has side tracks in place of larger send buffers, drains its spilled queues in turn, and cannot grow to 32 while it runs. That was not timed
 
 ## How it showed
 
@@ -17,7 +17,9 @@ A running machine that has urgent tracks needs them for every mailbox.
 
 ## Fix
 
-None has been built. The memory plan's own sums, for five machines, give an agent's least need in MiB against its 256:
+Where side tracks would not fit otherwise, all spilled queues take turns at one read window, in the order in which they asked. A stalled reader gives it up, and reads nothing again until its ring has room. A boot goes by the same sums, or a machine that had grown would lose its side tracks then.
+
+Before that, the memory plan's own sums, for five machines, gave an agent's least need in MiB against its 256:
 
 | Workers on each | 26 | 27 | 30 | 33 |
 |---|---|---|---|---|
@@ -28,6 +30,3 @@ None has been built. The memory plan's own sums, for five machines, give an agen
 |---|---|
 | Added workers do without side tracks | The script's machine has its 27 before the other machines' new ids make them too many. To reach 30, workers would lose requests and urgent messages long before the machine is full |
 | A smaller pool of contacts for each side track | It saves at most 0.5 MiB a worker, which gives 28 |
-| One read window of 1 MiB for all spilled queues, in place of one each | It just reaches 30, and is the one to try. A stalled reader must then give the window up |
-
-Until then, a higher `agent_memory` lets the machine grow.

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/error.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
@@ -150,6 +151,55 @@ TEST_F(Growth, AMoveThatWasNotCountedIsRefusedAfterARestartToo) {
   ++fleet.workers[1].moves;
   host.install(fleet);
   EXPECT_TRUE(rig.run_until(has_moved, kSecond));
+}
+
+TEST(SharedReadWindow, LetsFiveMachinesGrowTo30WorkersEachAndBootWithSideTracks) {
+  Fleet fleet = make_fleet(5, 40);
+  fleet.settings = {};
+  const Geometry first = plan_memory(fleet, 0, nullptr)->geometry;
+  while (fleet.workers.size() < 150) {
+    Fleet next = fleet;
+    next.workers.push_back(make_worker(fleet.workers.size(), fleet.workers.size() % 5));
+    ASSERT_TRUE(check_memory_after(fleet, next, 0)) << next.workers.size();
+    fleet = next;
+  }
+  EXPECT_TRUE(plan_memory(fleet, 0, &first));
+  EXPECT_TRUE(plan_memory(fleet, 0, nullptr)->geometry.has_side_tracks);
+}
+
+TEST_F(Growth, SpilledQueuesTakeTurnsAtOneReadWindowAndStalledOnesHoldUpNone) {
+  fleet.settings.delivery_timeout = std::chrono::minutes(5);
+  fill(0);
+  install();
+  ASSERT_TRUE(plan_memory(fleet, 0, &host.view()->header->geometry)->shares_read_window);
+  constexpr int kCount = 40;
+  const auto payload = [](int number) { return std::string(200'000 + number, 'x'); };
+  for (const WorkerId reader : {0, 2, 4, 6}) {
+    for (int number = 0; number < kCount; ++number) {
+      const auto is_sent = [&] {
+        return rig.send(1, reader, as_bytes(payload(number))).has_value();
+      };
+      bool sent = false;
+      ASSERT_TRUE(rig.run_until([&] { return sent || (sent = is_sent()); }, 5 * kSecond));
+    }
+  }
+  rig.run_for(kSecond);
+  // Each pair reads in turn. The second has stalled halfway, with letters read back from the disk.
+  std::map<WorkerId, int> taken;
+  const auto read = [&](std::initializer_list<WorkerId> readers, int count) {
+    for (int turn = 0; turn < count; ++turn) {
+      for (const WorkerId reader : readers) {
+        Result<Message> message = fail(Errc::empty);
+        const auto has_one = [&] { return message || (message = rig.receive(reader)); };
+        ASSERT_TRUE(rig.run_until(has_one, kSecond)) << reader << " after " << taken[reader];
+        ASSERT_EQ(message->payload.size(), payload(taken[reader]++).size());
+        expect_within_bound();
+      }
+    }
+  };
+  read({4, 6}, kCount / 2);
+  read({0, 2}, kCount);
+  read({4, 6}, kCount / 2);
 }
 
 TEST(CompactMailboxes, CarryTheLargestMessageWithinTheBoundAndLetTheMachineGrow) {

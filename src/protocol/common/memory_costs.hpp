@@ -233,8 +233,7 @@ class Costs {
     const std::size_t shared =
         mailbox(geometry, columns) + (geometry.is_compact() ? 0 : kContactEdgeBytes) + side_ports;
     const std::size_t heap =
-        columns * kResidentColumnBytes +
-        contacts(columns) * kResidentContactBytes +
+        columns * kResidentColumnBytes + contacts(columns) * kResidentContactBytes +
         (folds_contacts(columns) ? pool_ * kWaitingChannelBytes : 0) +
         geometry.send_blocks * kResidentBlockBytes +
         side_tracks(columns, kResidentSideColumnBytes, kResidentContactBytes + kWaitingChannelBytes,
@@ -251,8 +250,8 @@ class Costs {
             .process = kAgentProcessBytes,
             .links = links_ * kBytesPerLink,
             .fleet = name_bytes_ + columns * kAgentColumnBytes + further_tables(columns),
-            .residents = residents_ * heap + windows * geometry.read_window_bytes() + blocks_owed * kResidentBlockBytes +
-                         side_growth_ * kResidentContactBytes,
+            .residents = residents_ * heap + windows * geometry.read_window_bytes() +
+                         blocks_owed * kResidentBlockBytes + side_growth_ * kResidentContactBytes,
             .state = state_.agent_bytes(columns),
             .references = least_references(columns),
             .buffers = 6 * least_buffer(columns)};

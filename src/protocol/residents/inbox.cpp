@@ -231,7 +231,8 @@ void Inbox::follow_reader() {
 bool Inbox::copy_out(std::uint64_t position, std::span<std::byte> into) const {
   if (position < state_.written) {
     const std::size_t count = std::min<std::uint64_t>(into.size(), state_.written - position);
-    if (reading_ || position < window_start_ || position + count > window_start_ + window_.bytes.size()) {
+    if (reading_ || position < window_start_ ||
+        position + count > window_start_ + window_.bytes.size()) {
       return false;
     }
     std::memcpy(into.data(), window_.bytes.data() + (position - window_start_), count);
@@ -329,7 +330,8 @@ void Inbox::on_read(SpillEnd end) {
   if (window_start_ >= state_.refilled && !damaged()) note_damage();
 }
 
-// It keeps the time of its first try, so one that is refused for long shows as a hung disk.
+// It keeps the time of its first try, so one that is refused or kept waiting for long shows as a
+// hung disk.
 void Inbox::read_when_due() {
   read_again_at_ = kEndOfTime;
   reading_ = window_start_ >= state_.refilled;
