@@ -21,4 +21,4 @@
 
 A disk that has lost `record` but kept `copies` shows no founding, and still follows. That was read, not seen.
 
-The fix [left the worker unable to open](old-disk-leaves-worker-unable-to-open.md), and misses [a machine that has not booted](unbooted-old-machine-buries-refounded-saves.md).
+The fix [left the worker unable to open](old-disk-leaves-worker-unable-to-open.md), and missed [a machine that has not booted](unbooted-old-machine-buries-refounded-saves.md).

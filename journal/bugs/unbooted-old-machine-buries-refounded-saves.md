@@ -1,11 +1,11 @@
 # An old machine that has not booted buries the saves of a fleet that was founded again
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), of the fixes of the record and of saved state
 - Promises: S1, S2
-- Test: tests/bugs/unbooted-old-machine-buries-refounded-saves.sh
-- Cost: such a machine must boot before it reaches the new fleet
+- Test: `AMachineThatHasNotBootedBuriesNoSave` in tests/sim/refounding_test.cpp
+- Cost: see the rule
 
 ## How it showed
 
@@ -13,8 +13,8 @@ As [old-disk-buries-refounded-fleets-saves](old-disk-buries-refounded-fleets-sav
 
 ## Cause
 
-Read, not traced. `find_outranked` guards only the taking of a record. Machines of two foundings link and serve meanwhile. The old machine's roll has the worker in a later stay, so `Placement::home_of` asks it first, and its stamp is the higher. A restarted agent also takes the version from the mailbox as unsaved.
+`find_outranked` guards only the taking of a record. Machines of two foundings link and serve meanwhile. The old machine's roll has the worker in a later stay, so `Placement::home_of` asks it first, and its stamp is the higher. A restarted agent also takes the version from the mailbox as unsaved.
 
-## What a fix needs
+## Fix
 
-None has been tried. Rolls and state from another founding must not count until one follows the other. Neither says which founding it is of, and both are relayed, so that is a change to the wire. Its `moves` must [still fence](old-disk-leaves-worker-unable-to-open.md).
+[Two foundings share only the record](../rules/foundings-share-only-the-record.md). The test failed without the fix, and the finder's script holds with it.

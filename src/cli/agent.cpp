@@ -23,6 +23,7 @@ namespace hearsay::cli {
 namespace {
 
 constexpr int kMostHeaps = 3;
+constexpr std::chrono::milliseconds kPauseBetweenJoins{200};
 
 struct Options {
   std::string fleet;
@@ -130,6 +131,8 @@ Result<> keep_serving(const AgentOptions& options) {
     if (stop_requested()) return {};
     if (std::exchange(said, ended.error().message()) != ended.error().message())
       options.log(LogLevel::warning, said + (options.join ? "; trying to join again" : ""));
+    else if (!has_run)
+      std::this_thread::sleep_for(kPauseBetweenJoins);
   }
 }
 

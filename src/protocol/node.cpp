@@ -11,8 +11,7 @@
 #include "protocol/membership/leveller.hpp"
 #include "protocol/membership/registrar.hpp"
 #include "protocol/membership/steward.hpp"
-#include "protocol/record/lost_changes.hpp"
-#include "protocol/record/spreading.hpp"
+#include "protocol/record/given_record.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
 
@@ -389,21 +388,6 @@ Wait RunningNode::turn(Time now) {
   return wait;
 }
 
-// As if a neighbour had brought it. But of two rivals, the agent needs one in which it has its id.
-void take_given_record(consensus::StoredRecord& stored, FleetRecord given,
-                       const MachineEntry& self) {
-  FleetRecord& own = stored.record;
-  const RecordedMachine* listed = own.machines.find(self.id);
-  if (consensus::outranks(consensus::position_of(given), own) &&
-      !consensus::is_another_branch(own, given)) {
-    if (consensus::has_gone_back(own, given))
-      stored.superseded.push_back(consensus::with_vote(std::move(own), stored.pledge));
-    own = std::move(given);
-  } else if (given.entry > own.entry && listed != nullptr && listed->name != self.name) {
-    own = std::move(given);
-  }
-}
-
 Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions& options) {
   auto stored = consensus::load_record_file(options.stored_fleet_record, options.fleet.id);
   if (!stored) {
@@ -414,7 +398,10 @@ Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions&
   if (!options.given_record.empty()) {
     std::optional<FleetRecord> given = consensus::decode_record(options.given_record);
     if (!given) return fail(Errc::incompatible, "the fleet's record has a later format");
-    take_given_record(*stored, std::move(*given), *options.fleet.machine(options.machine));
+    const MachineEntry& self = *options.fleet.machine(options.machine);
+    if (const Result<> taken = consensus::take_given_record(*stored, std::move(*given), self);
+        !taken)
+      return fail(taken.error());
   }
   if (stored->disk == 0) stored->has_strays = !options.stored_record.empty();
   return stored;

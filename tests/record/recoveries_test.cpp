@@ -1,4 +1,5 @@
 // What a recovery lacked, and what comes of it when the machines that had it return.
+#include "protocol/record/given_record.hpp"
 #include "record/settled.hpp"
 
 namespace hearsay::sim {
@@ -405,6 +406,15 @@ class Refounding : public StaleRecovery {
     return fleet[5].record().lineage == fleet[0].record().lineage;
   }
 
+  // As when machine 5 joins through machine 0, and is given this id.
+  Result<> welcome(MachineId id) {
+    consensus::StoredRecord stored;
+    stored.record = fleet[5].record();
+    MachineEntry self = *fleet.file.machine(5);
+    self.id = id;
+    return consensus::take_given_record(stored, fleet[0].record(), self);
+  }
+
   Refounding() : StaleRecovery(6) {}
 };
 
@@ -415,7 +425,41 @@ TEST_F(Refounding, ADiskThatCouldBuryALaterSaveStaysOut) {
 
 TEST_F(Refounding, ADiskComesBackIfItsWorkerHadNotMoved) { EXPECT_TRUE(is_followed(false, true)); }
 
-TEST_F(Refounding, ADiskComesBackIfNothingIsSavedYet) { EXPECT_TRUE(is_followed(true, false)); }
+// The recovery may lack the set, as after a power loss.
+TEST_F(Refounding, ADiskStaysOutThoughTheRecordShowsNoSave) {
+  EXPECT_FALSE(is_followed(true, false));
+}
+
+TEST_F(Refounding, SuchADiskStaysOutIfItsMachineJoins) {
+  ASSERT_FALSE(is_followed(true, true));
+  const Result<> taken = welcome(5);
+  ASSERT_FALSE(taken);
+  EXPECT_EQ(taken.error().code, Errc::superseded);
+}
+
+TEST_F(Refounding, ADiskThatIsNotOverruledJoinsOnlyUnderItsOwnId) {
+  fleet.switch_off({5});
+  fleet.empty({0, 1, 2, 3, 4});
+  ASSERT_TRUE(fleet.settle());
+  fleet.switch_on({5});
+  EXPECT_TRUE(welcome(5));
+  EXPECT_FALSE(welcome(4));
+  EXPECT_FALSE(welcome(6));
+}
+
+TEST_F(Refounding, ARivalOutlastsThePauseBetweenItsLinks) {
+  fleet.switch_off({5});
+  fleet.empty({0, 1, 2, 3, 4});
+  ASSERT_TRUE(fleet.settle());
+  fleet.switch_on({5});
+  fleet.timeline.run_for(kSecond);
+  ASSERT_EQ(fleet[0].keeper->rivals(), 1U);
+  fleet.switch_off({5});
+  fleet.timeline.run_for(kSecond);
+  EXPECT_EQ(fleet[0].keeper->rivals(), 1U);
+  fleet.timeline.run_for(2 * kSecond);
+  EXPECT_EQ(fleet[0].keeper->rivals(), 0U);
+}
 
 TEST(Branches, OneThatOnlyChangedAWorkerDoesNotGiveWayInSilence) {
   Settled fleet(6);

@@ -242,39 +242,6 @@ TEST_F(MovedAmongTwo, ItsOldHomeWithAnOldDiskGoesByTheFileOfAPeerThatHasNoRecord
   EXPECT_TRUE(rig.computers[0].serving());
 }
 
-using MovedBeforeRefounding = SavedAmong<6>;
-
-// The disk of m5 has told the new fleet of a move that no record will make again.
-TEST_F(MovedBeforeRefounding, OpensOnceTheOldDiskIsOverruledAndEmptied) {
-  const Machines rest{0, 1, 2, 3, 4};
-  const auto start_empty = [&](std::size_t machine) {
-    rig.computers[machine].disk.restore({});
-    rig.computers[machine].disk.copies.replace({});
-    give(first_file(), {machine});
-    boot(machine);
-  };
-  install(with_move(first_file(), 0, 5));
-  ASSERT_TRUE(opens_on(0, 5));
-  rig.run_for(2 * kSecond);
-  power_off({0, 1, 2, 3, 4, 5});
-  for (const std::size_t machine : rest) start_empty(machine);
-  ASSERT_TRUE(opens_on(0, 0, 30 * kSecond));
-  const Stamp saved = publish_and_wait(0, "new");
-  boot(5);
-  rig.run_for(5 * kSecond);
-  ASSERT_NE(metrics(5).record_rivals, 0U);
-  EXPECT_FALSE(opens_on(0, 0)) << "nobody has said which founding is right";
-  const auto rival =
-      std::ranges::find_if(rest, [&](std::size_t one) { return metrics(one).record_rivals != 0; });
-  ASSERT_NE(rival, rest.end());
-  power_off({5});
-  recover_on(*rival);
-  start_empty(5);
-  ASSERT_TRUE(opens_on(0, 0, 15 * kSecond));
-  expect_sure(1, 0, saved);
-  expect_sure(1, 0, publish_and_wait(0, "newer"));
-}
-
 using MovedAfterGrowth = SavedAmong<1>;
 
 // That disk makes m0 the only witness again, and an empty clone of m1 knows no better. So it

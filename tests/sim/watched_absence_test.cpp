@@ -69,6 +69,32 @@ TEST_F(WatchedAbsence, BeginsAgainAtASaveThatTheWitnessMissed) {
   EXPECT_TRUE(is_removed_within(2 * kRetention));
 }
 
+TEST_F(WatchedAbsence, BeginsAgainAtABootThatMayHaveHiddenAStart) {
+  close(kJoiner);
+  rig.run_for(kRemoveAfter - kSecond);
+  isolate(kHome);
+  ASSERT_TRUE(opens_on(kJoiner, kHome));
+  power_off({kHome});
+  for (std::size_t other = 0; other < kHome; ++other)
+    rig.mend(rig.computers[kHome], rig.computers[other]);
+  boot(kHome);
+  expect_removal_after(kRemoveAfter);
+}
+
+using WatchedAbsenceOfSixteen = WatchedAbsenceAmong<16>;
+
+// A proposal would wait for the witnesses, and be made whatever had happened meanwhile.
+TEST_F(WatchedAbsenceOfSixteen, IsNotActedOnWhileTheRecordCannotChange) {
+  rig.run_for(2 * kSecond);
+  for (const std::size_t witness : {2, 3, 4}) rig.computers[witness].kill_agent();
+  close(kJoiner);
+  rig.run_for(3 * kRemoveAfter);
+  ASSERT_TRUE(opens_on(kJoiner, kHome));
+  rig.run_for(100 * kMillisecond);
+  for (const std::size_t witness : {2, 3, 4}) ASSERT_TRUE(rig.computers[witness].start_agent());
+  EXPECT_FALSE(is_removed_within(2 * kRemoveAfter));
+}
+
 TEST_F(WatchedAbsenceOfTwo, DoesNotCountWhileNeitherHearsTheOther) {
   isolate(0);
   rig.run_for(3 * kRemoveAfter);

@@ -78,6 +78,8 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(context.furthest_entry);
     out.varint(link.told_rested);
     out.varint(acquaintance);
+    out.byte(context.founding ? 1 : 0);
+    if (context.founding) out.fixed(*context.founding);
   });
 }
 
@@ -103,6 +105,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const std::uint64_t entry = in.varint();
   const std::uint64_t rested = in.varint();
   const MachineId acquaintance = take_machine(in);
+  if (in.below(2) != 0) link.founding = in.fixed<std::uint64_t>();
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
 

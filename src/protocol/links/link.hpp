@@ -177,6 +177,7 @@ struct Link {
   std::vector<std::uint64_t> peer_wants;
   std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
+  std::optional<std::uint64_t> founding;  // The peer's, by its last word.
   std::uint64_t told_rested = 0;
   std::uint64_t lacked_entry = 0;  // The peer's rest of ids, if this end had not come so far.
   bool owes_names = false;

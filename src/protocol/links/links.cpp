@@ -333,6 +333,12 @@ bool Links::is_removed(MachineId machine) const {
   return entry != nullptr && entry->removed;
 }
 
+// Each founding counts moves afresh, so the stamps, rolls and copies of one mean nothing in
+// another.
+bool Links::is_foreign(const Link& link) const {
+  return link.founding && context_.founding && link.founding != context_.founding;
+}
+
 bool Links::take_rested(std::uint64_t rested) {
   RecordInventory& own = context_.view.header->record.live();
   if (rested > context_.furthest_entry) return false;
@@ -365,6 +371,7 @@ void Links::handle(Link& link, Record type, Reader& in) {
   if (type == Record::estranged)
     return link.stage == Link::Stage::open ? close(link) : estrange(link);
   if (link.stage != Link::Stage::open) return in.fail();
+  if (is_foreign(link)) return close(link);
   if (type == Record::rested) return take_rested(in.varint()) ? void() : close(link);
   if (type == Record::wall_clock) return handle_wall_clock(link, in);
   if (type == Record::slice && !link.errand) return handle_slice(link, in);
@@ -394,6 +401,7 @@ bool Links::make_place_for(const Link& link) {
 }
 
 void Links::open(Link& link) {
+  if (is_foreign(link)) return estrange(link);
   link.stage = Link::Stage::open;
   link.verdict = LinkVerdict::clear;
   link.since = context_.now;

@@ -92,6 +92,7 @@ class Links {
   void handle_names(Link& link, Reader& in);
   void open(Link& link);
   bool make_place_for(const Link& link);
+  [[nodiscard]] bool is_foreign(const Link& link) const;
   void estrange(Link& link);
   [[nodiscard]] bool is_removed(MachineId machine) const;
   // False if this agent lacks that entry.

@@ -182,10 +182,11 @@ bool Janitor::is_gone(const RecordedWorker& worker) const {
   if (life.phase == Phase::running || life.awaits_successor)
     since = std::max(since, heard_at(life.machine));
   // Only its machine knows of a restart in place, or of a version that no set has.
-  const bool is_home_unheard = !roster_.is_reachable(worker.machine) &&
-                               !record_.current().machines.find(worker.machine)->written_off;
+  const RecordedMachine& home = *record_.current().machines.find(worker.machine);
+  const bool is_home_unheard = !roster_.is_reachable(home.id) && !home.written_off;
   if (!absentee.has_home_told || is_home_unheard) since = std::max(since, heard_at(worker.machine));
-  return absence_.is_past(worker.revision, since) &&
+  // A boot forgets a start that had not been told.
+  return absence_.is_past(std::max(worker.revision, home.admitted), since) &&
          (!absentee.newest.known() ||
           retention_.is_past(worker.revision, std::max(since, lowest_since_)));
 }
@@ -287,7 +288,8 @@ void Janitor::tick() {
   review_resumed();
   if (!is_lowest && !record_.is_leader()) return absentees_.clear();
   watch_workers();
-  if (!record_.is_leader()) return;
+  // A proposal that has to wait would be made whatever had come back meanwhile.
+  if (!record_.is_leader() || !record_.hears_enough_witnesses()) return;
   retire_machines();
   retire_workers();
 }

@@ -25,8 +25,8 @@ bool has_lost_stays(const FleetRecord& old, const FleetRecord& recovered);
 // As in `RecordService`, for a disk that had `old`.
 std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord& recovered);
 
-// Two foundings count moves apart, and stamps rank by those. Returns a worker that has saved under
-// `later`, and whose older copies from the time of `old` could pass for newer ones, or null.
+// Two foundings count moves apart, and stamps rank by those. Returns a worker that may have saved
+// under `later`, and whose older copies from the time of `old` could pass for newer ones, or null.
 const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later);
 
 // Whether `later` cannot have followed from `old` by entries alone. No id leaves a record, and no

@@ -1,5 +1,6 @@
 #include "protocol/record/record_carrier.hpp"
 
+#include "protocol/record/given_record.hpp"
 #include "protocol/record/keeper.hpp"
 #include "protocol/record/link_tidings.hpp"
 
@@ -42,13 +43,8 @@ bool RecordCarrier::is_in_doubt() const {
 
 void RecordCarrier::update() {
   keeper_->update();
-  if (const std::string& worker = keeper_->endangered_worker(); !worker.empty()) {
-    context_.failure =
-        Error{Errc::superseded,
-              "this disk is from before the fleet was founded again, and its state of " + worker +
-                  " could pass for newer than what has been saved since: move this machine's "
-                  "state folder aside, and start it with an empty one"};
-  }
+  if (const std::string& worker = keeper_->endangered_worker(); !worker.empty())
+    context_.failure = consensus::disk_that_outranks(worker);
   context_.may_lack_members =
       context_.furthest_entry == 0 || is_in_doubt() ||
       (!context_.ready() && context_.now - context_.started_at > kLongestUsualBoot);
@@ -65,6 +61,7 @@ void RecordCarrier::follow() {
   context_.furthest_entry = std::max(record.entry, inventory().live().entry);
   inventory().live().rested =
       std::min(std::max(inventory().live().rested, record.rested), context_.furthest_entry);
+  if (record.entry != 0) context_.founding = record.origin.lineage;
   context_.metrics.record_entry = record.entry;
   context_.metrics.record_seated = record.witnesses.count(context_.self);
   // So that a boot reserves an era which the record can admit.
@@ -125,12 +122,15 @@ void RecordCarrier::tell(LinkId id, const consensus::Tidings& tidings) {
 }
 
 void RecordCarrier::on_tidings(const Link& link, Reader& in) {
+  Link& source = *links_.find(link.id);
   std::optional<consensus::Tidings> tidings =
-      consensus::take_tidings(*links_.find(link.id), in.rest(), context_.now);
-  // Its greeting may have named an entry that no disk has any more.
-  if (const auto* position = tidings ? std::get_if<consensus::Position>(&*tidings) : nullptr;
-      position != nullptr && position->vouches)
-    context_.vouched_entry = std::min(context_.vouched_entry, position->entry);
+      consensus::take_tidings(source, in.rest(), context_.now);
+  if (const auto* position = tidings ? std::get_if<consensus::Position>(&*tidings) : nullptr) {
+    source.founding = position->origin.lineage;
+    // Its greeting may have named an entry that no disk has any more.
+    if (position->vouches)
+      context_.vouched_entry = std::min(context_.vouched_entry, position->entry);
+  }
   if (!tidings || !keeper_->on_tidings(link.id, std::move(*tidings))) in.fail();
 }
 

@@ -8,6 +8,8 @@ namespace {
 constexpr Time kSnapshotKeptFor = 3 * kSecond;
 // A booting machine's first links are short-lived, and may close before they have brought a record.
 constexpr Time kRecordAwaitedFor = 10 * kSecond;
+// So are those to a rival, which is dialled again within this time.
+constexpr Time kRivalKeptFor = 2 * kSecond;
 
 constexpr std::uint64_t recoveries_before(EntryNumber entry) { return entry / kLineageSpan; }
 
@@ -81,8 +83,15 @@ bool Spreading::is_level_with(MachineId machine) const {
 }
 
 std::size_t Spreading::rivals() const {
-  return static_cast<std::size_t>(
-      std::ranges::count_if(neighbours_, [&](const auto& one) { return is_rival(one.second); }));
+  MachineList machines;
+  for (const auto& [link, neighbour] : neighbours_) {
+    if (is_rival(neighbour)) machines.insert(neighbour.machine);
+  }
+  for (const auto& [machine, parted] : parted_rivals_) {
+    if (world_.now() - parted.at < kRivalKeptFor && is_rival(parted.neighbour))
+      machines.insert(machine);
+  }
+  return machines.size();
 }
 
 void Spreading::note_rival(Neighbour& neighbour) {
@@ -107,7 +116,8 @@ void Spreading::on_open(LinkId link, MachineId machine) {
 }
 
 void Spreading::on_close(LinkId link) {
-  neighbours_.erase(link);
+  if (const auto closed = neighbours_.extract(link); closed && is_rival(closed.mapped()))
+    parted_rivals_[closed.mapped().machine] = {closed.mapped(), world_.now()};
   is_pulling_ &= link != source_;
 }
 

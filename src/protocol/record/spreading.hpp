@@ -40,7 +40,7 @@ class Spreading {
   [[nodiscard]] bool has_heard_of_record() const;
   // With fewer than three witnesses: whether that machine has told of this very record.
   [[nodiscard]] bool is_level_with(MachineId machine) const;
-  // The neighbours whose records are of another history.
+  // The machines whose records are of another history, and that have a link or just had one.
   [[nodiscard]] std::size_t rivals() const;
   // Those that it has met in this lineage. Their links may have closed since.
   [[nodiscard]] const Rivals& rivals_met() const { return rivals_met_; }
@@ -52,6 +52,10 @@ class Spreading {
     EntryNumber first_told = 0;
     // The lineage that this agent had when the two were found to differ, or 0.
     std::uint64_t rival_of = 0;
+  };
+  struct Parted {
+    Neighbour neighbour;
+    Time at = 0;
   };
   struct Snapshot {
     EntryNumber entry = 0;
@@ -78,6 +82,7 @@ class Spreading {
   std::map<MachineId, Time> heard_of_record_at_;
   std::map<MachineId, Position> last_told_;  // For `is_level_with`. It outlasts links.
   Rivals rivals_met_;
+  std::map<MachineId, Parted> parted_rivals_;
 
   bool may_be_behind_ = false;
   LinkId source_ = 0;

@@ -1,0 +1,86 @@
+// A machine of an earlier founding, in which w0 had moved to it, meets the present one.
+#include "sim/changing_fixture.hpp"
+
+namespace hearsay::sim::refounding_test {
+namespace {
+
+template <std::size_t MachineCount>
+class RefoundedAmong : public SavedAmong<MachineCount> {
+ protected:
+  using SavedAmong<MachineCount>::rig;
+  static constexpr std::size_t kLast = MachineCount - 1;
+
+  void SetUp() override {
+    SavedAmong<MachineCount>::SetUp();
+    this->install(with_move(this->first_file(), 0, kLast));
+    ASSERT_TRUE(this->opens_on(0, kLast));
+    rig.run_for(2 * kSecond);
+  }
+  void start_empty(std::size_t machine) {
+    rig.computers[machine].disk.restore({});
+    rig.computers[machine].disk.copies.replace({});
+    this->give(this->first_file(), {machine});
+    this->boot(machine);
+  }
+  // Returns the version that w0 then saves.
+  Stamp found_again(const Machines& machines) {
+    this->power_off(machines);
+    for (const std::size_t machine : machines) start_empty(machine);
+    EXPECT_TRUE(this->opens_on(0, 0, 30 * kSecond));
+    return this->publish_and_wait(0, "new");
+  }
+};
+
+class MovedBeforeRefounding : public RefoundedAmong<6> {
+ protected:
+  const Machines rest{0, 1, 2, 3, 4};
+};
+using MovedBeforeRefoundingOfThree = RefoundedAmong<3>;
+
+// The disk of m5 has told the new fleet of a move that no record will make again.
+TEST_F(MovedBeforeRefounding, OpensOnceTheOldDiskIsOverruledAndEmptied) {
+  power_off({5});
+  const Stamp saved = found_again(rest);
+  boot(5);
+  rig.run_for(5 * kSecond);
+  ASSERT_NE(metrics(5).record_rivals, 0U);
+  EXPECT_FALSE(opens_on(0, 0)) << "nobody has said which founding is right";
+  const auto rival =
+      std::ranges::find_if(rest, [&](std::size_t one) { return metrics(one).record_rivals != 0; });
+  ASSERT_NE(rival, rest.end());
+  power_off({5});
+  recover_on(*rival);
+  start_empty(5);
+  ASSERT_TRUE(opens_on(0, 0, 15 * kSecond));
+  expect_sure(1, 0, saved);
+  expect_sure(1, 0, publish_and_wait(0, "newer"));
+}
+
+TEST_F(MovedBeforeRefounding, AMachineThatHasNotBootedBuriesNoSave) {
+  publish_and_wait(0, "old");
+  rig.workers[0].reset();
+  rig.computers[5].kill_agent();
+  const Stamp saved = found_again(rest);
+  ASSERT_TRUE(rig.computers[5].start_agent());
+  rig.run_for(5 * kSecond);
+  for (const std::size_t asker : rest) expect_sure(asker, 0, saved);
+}
+
+TEST_F(MovedBeforeRefoundingOfThree, AMemberThatBootsWithItsOldDiskBuriesNoSave) {
+  publish_and_wait(0, "old");
+  rig.run_for(kSecond);
+  power_off({kLast});
+  Disk& disk = rig.computers[kLast].disk;
+  const Disk::Record record = disk.record();
+  const CopyFile::Image copies = disk.copies.synced();
+  const Stamp saved = found_again({0, 1, kLast});
+  power_off({kLast});
+  disk.restore(record);
+  disk.copies.replace(copies);
+  boot(kLast);
+  rig.run_for(5 * kSecond);
+  for (const std::size_t asker : {0, 1}) expect_sure(asker, 0, saved);
+}
+
+}  // namespace
+}  // namespace hearsay::sim::refounding_test
