@@ -26,6 +26,4 @@ The finder's script needs the command to succeed, so it now ends at the refusal,
 | Pass over those ids | An operator who mends the slip with `fleet add worker billing` would get a sure `empty`. No disk has the old name, so only the operator can tell the two apart |
 | Set the copies aside | The fleet in force can gain the worker with no entry of the record, and the machine would then answer that it has nothing |
 
-## What is left
-
-The command cannot know on a host where no agent runs or it has no record, or before a machine with such copies has told the record. The line that it writes is then the same as one from the file of 0.4.0, and claims the copies.
+The command cannot know on a host where no agent runs or it has no record, or before a machine with such copies has told the record. That was [a bug of its own](offline-add-fetches-strangers-state.md).

@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: an independent tester (a model), of the fixes of the clients and the operator's tools
 - Promises: R4
-- Test: `test_a_restart_does_not_make_what_was_refused`, `test_a_file_that_lacks_a_move_retires_nothing_once_that_worker_has_ended`
-- Cost: no command edits a file whose retirements were refused, until `hearsay fleet show` has replaced it. A restart does not try such a file again. A file that retires a joined worker whose id has since gone to another can retire nothing else
+- Test: `test_no_restart_or_touch_makes_what_was_refused`, `test_a_file_that_lacks_a_move_retires_nothing_once_that_worker_has_ended`
+- Cost: no command edits a file whose retirements were refused, until `hearsay fleet show` has replaced it. A restart does not try such a file again. A file that retires a joined worker whose id has since gone to another can retire nothing else, [unless this machine has taken that line up](old-retirement-line-blocks-write-off.md)
 
 ## How it showed
 
@@ -25,4 +25,4 @@ The first version had the second rule only in the agent. Its test showed that an
 
 ## What is left
 
-For those other grounds, the memory is each machine's own. One that never refused the file, since it was off, or that was killed before it had written the digest, judges it as a new one. So does a running agent whose file is written again. Each then finds a file that contradicts nothing.
+For those other grounds, the memory is each machine's own. One that never refused the file, since it was off, or that was killed before it had written the digest, judges it as a new one. It then finds a file that contradicts nothing. A file that was touched or edited was [a further bug](edit-beside-stopped-agent-fires-refused-file.md).

@@ -54,8 +54,8 @@ Result<NodeOptions> describe_host(const MachineFolders& folders) {
                      .tuning = *tuning};
 }
 
-std::string digest_of_text(std::string_view text) {
-  return fmt::format("{:016x}\n", XXH3_64bits(text.data(), text.size()));
+std::uint64_t digest_of_text(std::string_view text) {
+  return XXH3_64bits(text.data(), text.size());
 }
 
 bool gives_to_another(const Fleet& fleet, const MachineEntry& old,
@@ -178,14 +178,15 @@ Result<> Loop::listen_and_start(Parts& parts) {
   options->tuning.record.founding_wait = 3 * kSecond;
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
-  file_digest_ = digest_of_text(parts.loaded.text);
-  refused_digest_ = read_config(folders_.refusal_file(), Readers::anyone).value_or("");
-  options->was_file_contradicted = refused_digest_ == file_digest_;
+  options->file_digest = digest_of_text(parts.loaded.text);
+  const std::string verdicts = read_config(folders_.verdicts_file(), Readers::anyone).value_or("");
+  options->verdicts = verdicts;
   options->stored_record = as_bytes(*record);
   options->given_record = as_bytes(parts.given_record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
   if (is_new) host_.node().record().note_novelty();
   file_read_at_ = parts.loaded.version.current_at;
+  count_refused_files();
   host_.keep_copy(parts.loaded.file, std::move(parts.loaded.text));
 
   on_leave_order(access(folders_.run.leave_order().c_str(), F_OK) == 0);
@@ -234,7 +235,7 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
     host_.tend(now);
     const Wait wait = node.turn(now);
     if (node.failure()) break;
-    remember_refusal();
+    if (auto verdicts = node.take_verdicts()) host_.keep_verdicts(std::move(*verdicts));
     if (!novelty_.empty() && node.record().current().entry != 0)
       unlink(std::exchange(novelty_, {}).c_str());
     if (file_read_at_ != 0 && node.has_judged_file())
@@ -338,21 +339,13 @@ void Loop::refuse_file(std::string_view kind, const Error& error) {
 
 void Loop::accept_file(std::string_view kind) { refused_files_.erase(kind); }
 
-void Loop::remember_refusal() {
-  const std::string_view digest =
-      host_.node().is_file_contradicted() ? std::string_view(file_digest_) : "";
-  if (digest == refused_digest_) return;
-  refused_digest_ = digest;
-  host_.keep_refusal(refused_digest_);
-}
-
 void Loop::on_fleet_file(Result<LoadedFleet> loaded) {
   reload_at_ = kEndOfTime;
   if (!loaded) return refuse_file("fleet file", loaded.error());
-  file_digest_ = digest_of_text(loaded->text);
+  const std::uint64_t digest = digest_of_text(loaded->text);
   host_.keep_copy(loaded->file, std::move(loaded->text));
   const std::filesystem::path key_file = loaded->fleet.key_file;
-  const auto reloaded = host_.node().reload(std::move(loaded->fleet), os::now());
+  const auto reloaded = host_.node().reload(std::move(loaded->fleet), digest, os::now());
   if (!reloaded) {
     // The file is good, but the run folder may be full for now.
     if (reloaded.error().code == Errc::io) reload_at_ = os::now() + kReloadRetry;
@@ -366,6 +359,10 @@ void Loop::on_fleet_file(Result<LoadedFleet> loaded) {
 void Loop::on_fleet_file_read(Time wall_time) {
   file_read_at_ = wall_time;
   follow_own_entry();
+  count_refused_files();
+}
+
+void Loop::count_refused_files() {
   Node& node = host_.node();
   const bool is_refused_later = node.is_refusing_fleet() && !refused_files_.contains("fleet file");
   node.metrics().files_refused = refused_files_.size() + (is_refused_later ? 1 : 0);

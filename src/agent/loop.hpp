@@ -34,7 +34,7 @@ class Loop final : public FileEvents {
   Result<std::span<epoll_event>> await_events(const Wait& wait);
   Result<> take_input(const Wait& wait);
   bool has_stopped(Time now);
-  void remember_refusal();
+  void count_refused_files();
   void follow_own_entry();
   void move_listener();
   void move_metrics(bool must_leave);
@@ -72,8 +72,6 @@ class Loop final : public FileEvents {
   bool is_leaving_ = false;
   bool has_blamed_disk_ = false;
   std::set<std::string_view> refused_files_;  // By kind.
-  std::string file_digest_;                   // Of the last fleet file that the node was given.
-  std::string refused_digest_;                // As in `MachineFolders::refusal_file`.
   Time reload_at_ = kEndOfTime;
   Time file_read_at_ = 0;  // By the wall clock, until clients have been told that it is judged.
   bool spins_;

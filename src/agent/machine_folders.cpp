@@ -91,7 +91,7 @@ Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEnt
   // The temporary files of stores that were cut short.
   os::remove_entries(state, [](const std::filesystem::path& file) {
     return (file.stem() == kRecordName || file.stem() == RecordDisk::kName ||
-            file.stem() == kRefusalName || file.stem() == kept_copy_name(file.stem().stem())) &&
+            file.stem() == kVerdictsName || file.stem() == kept_copy_name(file.stem().stem())) &&
            file.extension().native().size() == sizeof "XXXXXX";
   });
   return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};

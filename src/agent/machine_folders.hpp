@@ -10,7 +10,7 @@ namespace hearsay::agent {
 
 struct MachineFolders {
   static constexpr std::string_view kCopiesName = "copies";
-  static constexpr std::string_view kRefusalName = "refused";
+  static constexpr std::string_view kVerdictsName = "verdicts";
 
   os::RunFolder run;
   std::filesystem::path state;
@@ -23,8 +23,8 @@ struct MachineFolders {
 
   [[nodiscard]] std::filesystem::path spill_folder() const { return state / "spill"; }
   [[nodiscard]] std::filesystem::path copy_file() const { return state / kCopiesName; }
-  // Has the digest of a fleet file that the record has contradicted.
-  [[nodiscard]] std::filesystem::path refusal_file() const { return state / kRefusalName; }
+  // Has what agents have made of earlier fleet files.
+  [[nodiscard]] std::filesystem::path verdicts_file() const { return state / kVerdictsName; }
 
   // Moves another fleet's record and copies into a folder of their own, which it returns, and this
   // fleet's back from any such folder. Their blocks would count as free. Fails with `io`.

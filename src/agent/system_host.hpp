@@ -24,8 +24,7 @@ class SystemHost final : public Host, public LinkEvents {
   [[nodiscard]] const SharedFiles& files() const { return files_; }
   // Of the fleet file, in case that is emptied, as a shell does before `fleet show > fleet.toml`.
   void keep_copy(const std::filesystem::path& file, std::string text);
-  // Empty if the fleet file is not refused.
-  void keep_refusal(std::string digest);
+  void keep_verdicts(std::string text);
   // Begins no more work on the disk. Returns whether none is under way.
   [[nodiscard]] bool wind_down();
 

@@ -110,6 +110,9 @@ std::pair<Fleet, std::string> write_edited(const std::string& text, Edit change,
     must(check_capacity_after(current, *checked));
   }
 
+  if (current.is_joinable() && !checked->is_joinable())
+    warn("under three machines stay, so no more can join unless the file says `joinable = true`");
+
   const auto patched = patch_fleet(text, *checked, options.fleet);
   if (!patched) {
     const std::string backup = options.fleet + ".old";
@@ -191,6 +194,7 @@ std::string add_workers(Fleet& fleet, const Options& options) {
            {.name = name,
             .machine = home,
             .optional = options.optional,
+            .is_new = fleet.may_be_upgraded,
             .group = GroupName(options.group)},
            &name == options.names.data() ? options.ids_to_skip : 0);
   return fmt::format("Added {} on {}.", fmt::join(options.names, ", "), options.machine);

@@ -6,6 +6,7 @@
 
 #include "cli/confirmation.hpp"
 #include "client/applying.hpp"
+#include "fleet/lag.hpp"
 #include "fleet/namesakes.hpp"
 #include "fleet/save.hpp"
 #include "fleet/ties.hpp"
@@ -46,12 +47,14 @@ template <class Entry>
 void check_retires_nothing(const std::vector<Entry>& listed, const RunningFleet& running) {
   for (const Entry& line : listed) {
     const Entry* in_force = nullptr;
+    bool writes_off = false;
     if constexpr (std::is_same_v<Entry, WorkerEntry>) {
       in_force = running.fleet.worker(line.id);
     } else {
       in_force = running.fleet.machine(line.id);
+      writes_off = line.written_off && in_force != nullptr && !in_force->written_off;
     }
-    if (!line.retired || in_force == nullptr || in_force->retired ||
+    if (!line.retired || in_force == nullptr || (in_force->retired && !writes_off) ||
         (line.joined ? !is_same_joiner(line, *in_force) : line.name != in_force->name))
       continue;
     throw Failure(
@@ -85,6 +88,16 @@ Fleet without_departed(Fleet fleet) {
     machine.marked = false;
   }
   return fleet;
+}
+
+// The default of `joinable` goes by the machines that are listed, and must not change merely
+// because a file learns that some have left.
+void keep_joinable(bool was_joinable, Fleet& file) {
+  if (!was_joinable || file.is_joinable()) return;
+  file.settings.joinable = true;
+  warn(
+      "under three machines are left, so the file now says `joinable = true`: make that false if "
+      "none is to join, or after a power loss they wait for `hearsay fleet recover`");
 }
 
 // The newest copy that an agent of this host keeps of the file, if its state folder is in a usual
@@ -123,7 +136,8 @@ Exit print_with_running_fleet(const std::string& text, const ViewOptions& option
   const Finder finder = Finder::by({file.id, file.run_dir, file.access}, options.fleet);
   Names names(finder, must(finder.agent(options.machine)));
   const std::string doubt = doubt_about(names);
-  const Fleet fleet = without_departed(file.with_entries_of(members_in_force(names.agent())));
+  Fleet fleet = without_departed(file.with_entries_of(members_in_force(names.agent())));
+  keep_joinable(file.is_joinable(), fleet);
   fmt::print("{}",
              patch_fleet(text, fleet, options.fleet).value_or(format_fleet(fleet, options.fleet)));
   if (doubt.empty()) return Exit::ok;
@@ -272,13 +286,18 @@ Fleet brought_up_to_date(Fleet file, const RunningFleet& running) {
   const auto is_too_old = [&](const WorkerEntry& line) {
     return may_lack_a_move(line, running.fleet.worker(line.id));
   };
-  if ((running.has_judged_file && running.refuses_file) ||
-      std::ranges::any_of(file.workers, is_too_old)) {
+  // An agent that has yet to judge the file, as after a boot, still has its last verdict.
+  const bool is_refused =
+      running.refuses_file && (running.has_judged_file ||
+                               is_out_of_date(file, running.fleet.machines, running.fleet.workers));
+  if (is_refused || std::ranges::any_of(file.workers, is_too_old)) {
     check_retires_nothing(file.machines, running);
     check_retires_nothing(file.workers, running);
   }
+  const bool was_joinable = file.is_joinable();
   take_news(file.machines, running.fleet.machines, running.has_judged_file);
   take_news(file.workers, running.fleet.workers, running.has_judged_file);
+  keep_joinable(was_joinable, file);
   return file;
 }
 

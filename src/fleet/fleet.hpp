@@ -85,11 +85,14 @@ struct WorkerEntry {
   bool retired = false;
   bool optional = false;    // It is not silent before it starts, or after it closes.
   bool takes_over = false;  // Only in a file: its last move need not wait for its old machine.
+  bool is_new = false;      // It was added after version 0.4, whatever its id. This never changes.
   std::uint32_t edits = 0;  // Of `optional` and `group`, as for a machine.
   GroupName group = {};
   Incarnation drainer = 0;  // Never in a file: the incarnation that has left the group, or 0.
 
   [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(id, reuses); }
+  // Whether the copies that version 0.4 kept under its id are its own.
+  [[nodiscard]] bool may_be_upgraded() const { return !joined && !is_new; }
 
   friend bool operator==(const WorkerEntry&, const WorkerEntry&) = default;
 };
@@ -158,6 +161,9 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed);
 // Whether the line retires the worker on a machine that it has left. That may be meant only for the
 // workers of that machine, and a retirement deletes saved state.
 bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed);
+
+// For a person, of a new worker that may be the one which saved state under that id in version 0.4.
+std::string why_new_worker_is_unsure(const WorkerEntry& added, WorkerId old_id);
 
 // Whether a running agent can take the id, paths and settings of `next`. Fails with `bad_config`.
 Result<> check_same_setup(const Fleet& current, const Fleet& next);

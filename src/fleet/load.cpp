@@ -273,7 +273,7 @@ using MachinesByName = std::unordered_map<std::string_view, const MachineEntry*>
 WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
   static constexpr auto kKeys =
       std::to_array<std::string_view>({"id", "machine", "moves", "take_over", "optional", "group",
-                                       "edits", "retired", "joined", "reuses"});
+                                       "edits", "retired", "joined", "reuses", "upgraded"});
   entry.allow_only(kKeys);
   const std::string_view home_name = entry.text("machine");
   const auto home = machines.find(home_name);
@@ -288,6 +288,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
       .moves = entry.has("moves") ? entry.number<Moves>("moves", kMovesLimit - 1) : 0,
       .retired = entry.flag("retired"),
       .optional = entry.flag("optional"),
+      .is_new = entry.has("upgraded") && !entry.flag("upgraded"),
       .edits = entry.count("edits", INT32_MAX),
   };
   if (entry.has("group")) {

@@ -58,6 +58,7 @@ std::string NameTable::format(std::uint64_t fleet_id, std::uint64_t digest, cons
          column_of(one.id), one.machine, one.reuses, 0, one.edits,
          flags_of({{one.retired, Entry::kRetired},
                    {one.optional, Entry::kOptional},
+                   {one.is_new, Entry::kNew},
                    {one.drainer != 0, Entry::kDraining},
                    {one.joined, Entry::kJoined}}),
          one.moves});
@@ -205,6 +206,7 @@ Fleet NameTable::fleet() const {
                              .moves = entry.moves,
                              .retired = entry.retired(),
                              .optional = entry.has(Entry::kOptional),
+                             .is_new = entry.has(Entry::kNew),
                              .edits = entry.edits,
                              .group = GroupName(group_of(entry)),
                              .drainer = entry.has(Entry::kDraining) ? kSomeDrainer : 0});

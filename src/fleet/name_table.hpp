@@ -37,6 +37,7 @@ class NameTable {
       kRemoved = 64,
       kDraining = 128,
       kMarked = 256,
+      kNew = 512,
     };
 
     // Its name, and further lines: a machine's address, listen, metrics and zone, or a worker's

@@ -58,6 +58,7 @@ std::string format_entry(const Fleet& fleet, const WorkerEntry& worker) {
   if (worker.optional) line += ", optional = true";
   if (!worker.group.empty()) line += ", group = " + toml_string(std::string(worker.group.text()));
   if (worker.edits != 0) line += ", edits = " + std::to_string(worker.edits);
+  if (worker.is_new) line += ", upgraded = false";
   if (worker.retired) line += ", retired = true";
   return line + format_origin(worker) + " }";
 }
@@ -169,6 +170,13 @@ std::optional<std::string> patch_fleet(std::string_view text, const Fleet& next,
   } else if (!next.workers.empty()) {
     lines.emplace_back("\n[workers]");
     for (const WorkerEntry& worker : next.workers) lines.push_back(format_entry(next, worker));
+  }
+
+  if (!current->settings.joinable && next.settings.joinable == true) {
+    const toml::table* settings = document["settings"].as_table();
+    std::string& header = settings != nullptr ? lines.at(settings->source().begin.line - 1)
+                                              : lines.emplace_back("\n[settings]");
+    header += header.ends_with('\r') ? "\njoinable = true\r" : "\njoinable = true";
   }
 
   std::string patched;

@@ -88,6 +88,15 @@ bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed)
          (listed.machine != in_force.machine || listed.moves != in_force.moves);
 }
 
+std::string why_new_worker_is_unsure(const WorkerEntry& added, WorkerId old_id) {
+  return fmt::format(
+      "the fleet saved state before its upgrade for a worker with id {0}, which may or may not be "
+      "{1}. "
+      "Install the file that lists that worker, or take `upgraded = false` off the line of {1} and "
+      "give it the id that it had then, or an unused one above {0} if it is new",
+      old_id, added.name);
+}
+
 WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed) {
   WorkerEntry later = in_force;
   if (in_force.retired) return later;

@@ -34,7 +34,8 @@ class RunningNode final : public Node, NetworkUser {
         leaving_(context_, network_.record, *options.fleet.machine(options.machine)),
         handovers_(context_, network_.record,
                    [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
-        steward_(context_, network_.record, std::move(options.fleet), options.was_file_contradicted,
+        steward_(context_, network_.record, std::move(options.fleet), options.file_digest,
+                 Verdicts(options.verdicts),
                  [this](const FleetNews& news, bool has_new_plan) {
                    return follow_change(news, has_new_plan);
                  }),
@@ -47,17 +48,15 @@ class RunningNode final : public Node, NetworkUser {
 
   Result<> start();
   Wait turn(Time now) override;
-  Result<> reload(Fleet file, Time now) override {
+  Result<> reload(Fleet file, std::uint64_t digest, Time now) override {
     advance(now);
-    return steward_.take_file(std::move(file));
+    return steward_.take_file(std::move(file), digest);
   }
   void order_to_leave(bool is_ordered) override { leaving_.set_ordered(is_ordered); }
   [[nodiscard]] const Fleet& fleet() const override { return context_.fleet; }
   [[nodiscard]] bool has_judged_file() const override { return steward_.has_judged_file(); }
   [[nodiscard]] bool is_refusing_fleet() const override { return steward_.is_refusing(); }
-  [[nodiscard]] bool is_file_contradicted() const override {
-    return steward_.is_file_contradicted();
-  }
+  std::optional<std::string> take_verdicts() override { return steward_.take_verdicts(); }
 
   void on_connected(LinkId link, Time now) override {
     advance(now);

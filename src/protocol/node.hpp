@@ -19,7 +19,8 @@ class RecordService;
 struct NodeOptions {
   Fleet fleet;
   MachineId machine = 0;
-  bool was_file_contradicted = false;  // As the last node said of this very file.
+  std::uint64_t file_digest = 0;  // Of its text.
+  std::string_view verdicts;      // What `Node::take_verdicts` last gave.
   // What `Host::store` last left in each file; empty if nothing.
   Bytes stored_record;
   Bytes stored_fleet_record;
@@ -65,7 +66,7 @@ class Node {
 
   // Puts a changed file's settings in force and proposes its other changes to the fleet record, or
   // fails and changes nothing.
-  virtual Result<> reload(Fleet file, Time now) = 0;
+  virtual Result<> reload(Fleet file, std::uint64_t digest, Time now) = 0;
   // Whether the machine is to leave the fleet. Once it has, the node fails with `evicted`.
   virtual void order_to_leave(bool is_ordered) = 0;
   // The one in force.
@@ -73,7 +74,7 @@ class Node {
   // These three are as in `Steward`.
   [[nodiscard]] virtual bool has_judged_file() const = 0;
   [[nodiscard]] virtual bool is_refusing_fleet() const = 0;
-  [[nodiscard]] virtual bool is_file_contradicted() const = 0;
+  virtual std::optional<std::string> take_verdicts() = 0;
   // Prepares for `stop`, by handing this machine's copies on and asking the fleet to route round
   // it. Call it before each turn until it returns true, which takes at most a quarter of a second.
   virtual bool withdraw(Time now) = 0;

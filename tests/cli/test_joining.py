@@ -200,6 +200,18 @@ def test_a_removed_machine_joins_again_though_the_member_that_it_was_given_has_l
     shell.wait_until_all_heard()
 
 
+def test_a_fleet_that_has_shrunk_to_two_takes_joiners_after_an_edit(shell):
+    shell.boot("--machines 3 --workers 1")
+    file = shell.folder / "fleet.toml"
+    file.write_text("# Ours.\n" + file.read_text())
+    leave(shell, "m2")
+    eventually(lambda: "retired" in shell.until("fleet show -m m0"))
+    assert "\njoinable = true\n" in shell.last.stdout.decode()
+    shell.run("fleet mark optional w0")
+    assert file.read_text().startswith("# Ours.")
+    join(shell, "newcomer")
+
+
 def power_off(shell, name, loses_disk=False):
     kill(shell, name)
     shutil.rmtree(Path(shell.fleet()["run_dir"]) / name)

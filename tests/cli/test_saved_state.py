@@ -56,15 +56,64 @@ def test_copies_of_a_worker_that_the_fleet_lacks_are_counted_until_they_are_disc
     assert shell.until("fetch w1 -m m1") == "precious"
 
 
-def test_an_added_worker_gets_no_state_of_one_that_the_upgrades_file_lacked(shell):
+def lack_a_worker_of_0_4(shell):
+    """Gives the file and its text, which lacks w1 and w2. Only w1 has saved state."""
     init_as(shell, "9c4e02a23a72efdb")
     unpack(shell, "0.4.0")
     file = shell.folder / "fleet.toml"
     older = re.sub(r"(?m)^w[12] = .*$", "", file.read_text())
     file.write_text(older)
+    return file, older
+
+
+def start_with_an_unclaimed_copy(shell):
     shell.start_agents(*MACHINES)
     for machine in MACHINES:
         eventually(lambda: shell.json(f"health -m {machine}", None).get("unclaimed") == 1)
+
+
+def test_a_worker_that_is_added_with_no_agent_is_refused_the_id_of_a_lacking_one(shell):
+    file, _ = lack_a_worker_of_0_4(shell)
+    start_with_an_unclaimed_copy(shell)
+    # Its save shows that every disk has the record.
+    shell.run(f"{shell.fleet()['run_dir']}/m0/ joiner save=state", program="joining_worker")
+    for machine in MACHINES:
+        cut_power(shell, machine)
+    shell.run("fleet add worker w1 --on m1")
+    shell.start_agents(*MACHINES)
+    shell.agents["m0"].wait_for("a worker with id 1, which may or may not be w1")
+    assert "\nw1 = " not in shell.until("fleet show -m m0")
+    by_hand = file.with_suffix(".new")
+    by_hand.write_text(file.read_text().replace(", upgraded = false", ""))
+    by_hand.rename(file)
+    assert shell.until("fetch w1 -m m2")
+
+
+def test_no_upgrade_begins_with_a_new_worker_under_the_id_of_a_lacking_one(shell):
+    lack_a_worker_of_0_4(shell)
+    shell.run("fleet add worker mailer --on m2")
+    assert "id 1, which may or may not be mailer" in shell.run("agent -m m0", 3)
+
+
+def test_a_new_worker_gets_no_state_from_a_disk_of_0_4_that_returns_later(shell):
+    file, _ = lack_a_worker_of_0_4(shell)
+    shell.run("fleet add machine late local")
+    (shell.folder / "old.toml").write_text(file.read_text())
+    (shell.folder / "disk/m0").rename(shell.folder / "disk/late")
+    for machine in "m1", "m2":
+        copies_of(shell, machine).unlink()
+    shell.start_agents(*MACHINES)
+    eventually(lambda: shell.json("status -m m0", None).get("metrics", {}).get("record_entry"))
+    shell.run("fleet add worker mailer --on m2")
+    eventually(lambda: "\nmailer = { id = 1," in shell.until("fleet show -m m0"))
+    shell.agents["late"] = shell.start("agent -m late -f old.toml")
+    eventually(lambda: shell.json("health -m late", None).get("unclaimed") == 1)
+    eventually(lambda: "no published state" in shell.run("fetch mailer -m late", None))
+
+
+def test_an_added_worker_gets_no_state_of_one_that_the_upgrades_file_lacked(shell):
+    file, older = lack_a_worker_of_0_4(shell)
+    start_with_an_unclaimed_copy(shell)
     assert "id = 2 if it is new" in shell.run("fleet add worker mailer --on m2", 2)
     # Its save also shows that every disk has the record.
     shell.run(f"{shell.fleet()['run_dir']}/m0/ joiner save=state", program="joining_worker")

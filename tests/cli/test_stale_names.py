@@ -1,5 +1,6 @@
 """Backups, fetches and edits that go by names which the fleet has since changed."""
 
+import contextlib
 import fcntl
 import json
 import os
@@ -176,7 +177,15 @@ def test_a_retirement_that_was_refused_is_not_made_once_the_worker_is_back(shell
     check_no_edit_makes_what_was_refused(shell)
 
 
-def test_a_restart_does_not_make_what_was_refused(shell):
+def verdicts(shell, machine):
+    file = shell.folder / f"fleet.state/{machine}/verdicts"
+    with contextlib.suppress(FileNotFoundError):
+        return file.read_text()
+    return ""
+
+
+def refuse_for_a_ground_that_goes(shell):
+    """Leaves a file installed that retires m3 and its worker `a`, and contradicts nothing now."""
     found(shell, "--machines 4 --workers 1")
     work(shell, "m3", "a", "save=precious")
     eventually(lambda: "\na = " in shown(shell))
@@ -190,19 +199,65 @@ def test_a_restart_does_not_make_what_was_refused(shell):
     install(shell, stale)
     shell.agents["m0"].wait_for("m3 still has workers")
     for machine in "m0", "m2", "m3":
-        eventually((shell.folder / f"fleet.state/{machine}/refused").exists)
+        eventually(lambda: "refused" in verdicts(shell, machine))
     shell.run("fleet move worker late --to m2 -f own.toml")
     eventually(lambda: "moves = 1" in shown(shell))
+    return stale
+
+
+def test_no_restart_or_touch_makes_what_was_refused(shell):
+    stale = refuse_for_a_ground_that_goes(shell)
     for _ in range(2):
         kill(shell, "m0")
         shell.start_agents("m0")
-        shell.agents["m0"].wait_for("this file was refused before the agent started")
+        shell.agents["m0"].wait_for("this file has been refused before")
+    install(shell, stale)
+    shell.agents["m2"].wait_for("this file has been refused before")
     assert "retired" not in shown(shell)
     assert shell.until("fetch a -m m0") == "precious"
-    # To install it again is to ask again.
-    install(shell, stale)
+    # A file that is up to date asks again.
+    install(shell, retiring(shell, "m3"))
     eventually(lambda: "retired" in shown(shell))
-    eventually(lambda: not (shell.folder / "fleet.state/m0/refused").exists())
+    eventually(lambda: "refused" not in verdicts(shell, "m0"))
+
+
+def test_no_edit_beside_stopped_agents_makes_what_was_refused(shell):
+    refuse_for_a_ground_that_goes(shell)
+    for machine in list(shell.agents):
+        power_off(shell, machine)
+    shell.run("fleet mark optional w0")
+    shell.start_agents("m0")
+    eventually(lambda: shell.json("status -m m0", None).get("waiting_for"))
+    assert "which the running fleet refuses" in shell.run("fleet mark required w0", 3)
+    shell.start_agents("m1", "m2", "m3")
+    shell.agents["m0"].wait_for("only a file that is up to date can retire anything")
+    check_no_edit_makes_what_was_refused(shell)
+
+
+def test_a_retirement_that_was_made_holds_up_no_other_once_its_id_is_reused(shell):
+    found(shell, "--machines 4 --workers 1")
+    work(shell, "m1", "job", "save=old")
+    eventually(lambda: "\njob = " in shown(shell))
+    shell.run("fleet retire worker job")
+
+    def has_heir():
+        time.sleep(2)  # An id rests before it is reused, and each try takes another meanwhile.
+        work(shell, "m1", "heir")
+        eventually(lambda: "\nheir = " in shown(shell))
+        if "\nheir = { id = 1," in shown(shell):
+            return True
+        work(shell, "m1", "heir", "retire")
+        eventually(lambda: "\nheir = " not in shown(shell))
+        return False
+
+    eventually(has_heir)
+    for machine in list(shell.agents):
+        kill(shell, machine)
+    shell.run("fleet retire machine m3")
+    shell.run("fleet write-off m3")
+    assert "\njob = " in (shell.folder / "fleet.toml").read_text()
+    shell.start_agents("m0", "m1", "m2")
+    eventually(lambda: "written_off" in shown(shell))
 
 
 @pytest.mark.parametrize("heir", [None, "job"])

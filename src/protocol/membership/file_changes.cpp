@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "fleet/lag.hpp"
 #include "fleet/namesakes.hpp"
 #include "fleet/ties.hpp"
 
@@ -88,14 +89,51 @@ bool retires_any(const Proposed& changes) {
 
 // The end of a worker that had moved must not let through what was refused for its sake, on a
 // machine that meets the file only afterwards.
-Result<> check_retirements(const Fleet& file, const FleetRecord& record, const Proposed& changes) {
+Result<> check_retirements(const Fleet& file, const FleetRecord& record, const Proposed& changes,
+                           const Verdicts& verdicts) {
   if (!retires_any(changes)) return {};
   for (const WorkerEntry& listed : file.workers) {
-    if (!may_lack_a_move(listed, record.workers.find(listed.id))) continue;
+    if (!may_lack_a_move(listed, record.workers.find(listed.id)) || verdicts.is_settled(listed))
+      continue;
     return contradiction(
         fmt::format("the file is too old to retire anything: it retires worker {} on {}, which may "
                     "not be where that ended",
                     listed.name, file.machine(listed.machine)->name));
+  }
+  return {};
+}
+
+// The ground for a refusal may go, and what was refused must not then be made unasked. Any edit of
+// a file keeps its retirements, so only one that is up to date shows that they are still meant.
+Result<> check_is_new_wish(const Fleet& file, std::uint64_t digest, const FleetRecord& record,
+                           const Proposed& changes, const Verdicts& verdicts) {
+  if (changes.empty() || !verdicts.refused()) return {};
+  if (verdicts.refused() == digest) return contradiction("this file has been refused before");
+  if (!retires_any(changes) || !is_out_of_date(file, record.machines, record.workers)) return {};
+  return contradiction("after a refusal, only a file that is up to date can retire anything");
+}
+
+// A command that had no agent to ask may have added the very worker that the upgrade's file lacked,
+// or another. Only the operator knows, and a line of theirs at that id or above shows the choice.
+Result<> check_none_is_lacking(const Fleet& file, const FleetRecord& record,
+                               const Proposed& changes) {
+  const std::vector<WorkerId>& ownerless = record.ownerless_ids;
+  if (ownerless.empty()) return {};
+  const auto is_beyond = [&](const WorkerEntry& one) {
+    return !one.joined && one.id >= ownerless.back();
+  };
+  const bool is_chosen = std::ranges::any_of(record.workers, is_beyond) ||
+                         std::ranges::any_of(file.workers, [&](const auto& one) {
+                           return !one.is_new && is_beyond(one);
+                         });
+  for (const RecordChange& change : changes) {
+    const auto* added = std::get_if<AddWorker>(&change);
+    if (added == nullptr || !added->worker.is_new || added->worker.retired) continue;
+    const bool has_such_id = std::ranges::binary_search(ownerless, added->worker.id);
+    if (has_such_id || !is_chosen)
+      return fail(Errc::bad_config,
+                  why_new_worker_is_unsure(added->worker,
+                                           has_such_id ? added->worker.id : ownerless.back()));
   }
   return {};
 }
@@ -122,8 +160,9 @@ Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
 
 }  // namespace
 
-Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self,
-                                const HandEdits& by_hand) {
+Result<FileChanges> changes_for(const Fleet& file, std::uint64_t digest, const FleetRecord& record,
+                                MachineId self, const HandEdits& by_hand,
+                                const Verdicts& verdicts) {
   Proposed changes;
   Proposed retirements;  // A machine's workers must leave it first.
   const bool has_marks = marks_witnesses(file);
@@ -152,8 +191,15 @@ Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, Ma
       return fail(added.error());
   }
   std::ranges::move(retirements, std::back_inserter(changes));
-  if (Result<> sure = check_retirements(file, record, changes); !sure) return fail(sure.error());
-  return try_out(std::move(changes), record);
+  if (Result<> sure = check_retirements(file, record, changes, verdicts); !sure)
+    return fail(sure.error());
+  if (Result<> sure = check_none_is_lacking(file, record, changes); !sure)
+    return fail(sure.error());
+  // Last, so that a ground which is still there is named.
+  const Result<> wished = check_is_new_wish(file, digest, record, changes, verdicts);
+  Result<FileChanges> tried = try_out(std::move(changes), record);
+  if (tried && !wished) return fail(wished.error());
+  return tried;
 }
 
 std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record) {

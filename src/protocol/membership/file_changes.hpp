@@ -7,6 +7,7 @@
 #pragma once
 
 #include "protocol/membership/hand_edits.hpp"
+#include "protocol/membership/verdicts.hpp"
 
 namespace hearsay {
 
@@ -15,9 +16,10 @@ struct FileChanges {
   FleetRecord result;                 // Empty if there are none.
 };
 
-// Fails with `bad_config` if the file contradicts the record, or any change would be refused.
-Result<FileChanges> changes_for(const Fleet& file, const FleetRecord& record, MachineId self,
-                                const HandEdits& by_hand);
+// Fails with `bad_config` if the file contradicts the record, or any change would be refused. The
+// digest is that of its text.
+Result<FileChanges> changes_for(const Fleet& file, std::uint64_t digest, const FleetRecord& record,
+                                MachineId self, const HandEdits& by_hand, const Verdicts& verdicts);
 
 // An entry whose line differs from the record's under the same `edits`, for a person. Or "".
 std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record);

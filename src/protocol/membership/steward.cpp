@@ -110,13 +110,14 @@ Fleet with_members(const Fleet& file, Fleet members, MachineId self) {
   return fleet;
 }
 
-Steward::Steward(Context& context, RecordService& record, Fleet file, bool was_contradicted,
-                 FleetInForce::Follow follow)
+Steward::Steward(Context& context, RecordService& record, Fleet file, std::uint64_t digest,
+                 Verdicts verdicts, FleetInForce::Follow follow)
     : context_(context),
       record_(record),
       in_force_(context, std::move(follow)),
       file_(std::move(file)),
-      was_contradicted_(was_contradicted) {
+      digest_(digest),
+      verdicts_(std::move(verdicts)) {
   note_first_listed();
   context.has_record = !is_before_record();
   list_moves();
@@ -128,6 +129,10 @@ Steward::Steward(Context& context, RecordService& record, Fleet file, bool was_c
   });
 }
 
+bool Steward::is_refusing() const {
+  return has_refused_ || retry_at_ != kEndOfTime || (verdicts_.refused() && !is_before_record());
+}
+
 bool Steward::is_before_record() const {
   return record_.current().entry == 0 && !record_.has_regressed();
 }
@@ -137,10 +142,10 @@ bool Steward::is_record_usable() const {
 }
 
 // Nothing is proposed that this machine, or one that gains workers, would have no room for.
-Result<std::vector<RecordChange>> Steward::check(const Fleet& file,
+Result<std::vector<RecordChange>> Steward::check(const Fleet& file, std::uint64_t digest,
                                                  const HandEdits& by_hand) const {
   const FleetRecord& record = record_.current();
-  Result<FileChanges> asked = changes_for(file, record, context_.self, by_hand);
+  Result<FileChanges> asked = changes_for(file, digest, record, context_.self, by_hand, verdicts_);
   if (!asked) return fail(asked.error());
   if (asked->changes.empty()) return {};
   const Fleet next = with_members(file, members_of(asked->result), context_.self);
@@ -157,9 +162,11 @@ Result<std::vector<RecordChange>> Steward::check(const Fleet& file,
 }
 
 // A restart is the cure for some other refusals, as for lack of room.
-bool Steward::contradicts_record(const Fleet& file, const HandEdits& by_hand) const {
-  return is_record_usable() && file.id == context_.fleet.id &&
-         !changes_for(file, record_.current(), context_.self, by_hand);
+void Steward::note_if_contradicted(const Fleet& file, std::uint64_t digest,
+                                   const HandEdits& by_hand) {
+  if (is_record_usable() && file.id == context_.fleet.id &&
+      !changes_for(file, digest, record_.current(), context_.self, by_hand, verdicts_))
+    verdicts_.note_refused(digest);
 }
 
 void Steward::note_first_listed() {
@@ -174,7 +181,7 @@ void Steward::note_first_listed() {
   }
 }
 
-Result<> Steward::take_file(Fleet file) {
+Result<> Steward::take_file(Fleet file, std::uint64_t digest) {
   const Fleet& in_force = context_.fleet;
   Result<> taken =
       is_before_record() ? check_successor(in_force, file) : check_same_setup(in_force, file);
@@ -183,15 +190,18 @@ Result<> Steward::take_file(Fleet file) {
     taken = check_lists_all(file, in_force);
   HandEdits by_hand = by_hand_;
   by_hand.follow(file_, file, record_.current());
-  if (taken && is_record_usable()) taken = check(file, by_hand).map([](const auto&) {});
+  if (taken && is_record_usable()) taken = check(file, digest, by_hand).map([](const auto&) {});
   if (taken)
     taken =
         in_force_.replace(is_before_record() ? file : with_members(file, in_force, context_.self));
   is_last_given_ = taken.has_value();
-  is_contradicted_ = !taken && contradicts_record(file, by_hand);
-  if (!taken) return taken;
-  was_contradicted_ = false;
+  if (!taken) {
+    note_if_contradicted(file, digest, by_hand);
+    return taken;
+  }
+  if (is_record_usable()) verdicts_.note_passed();
   file_ = std::move(file);
+  digest_ = digest;
   by_hand_ = std::move(by_hand);
   note_first_listed();
   list_moves();
@@ -330,12 +340,8 @@ bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) 
 
 void Steward::review_file() {
   review_at_ = kEndOfTime;
-  Result<std::vector<RecordChange>> changes = check(file_, by_hand_);
-  if (changes && !changes->empty() && was_contradicted_) {
-    changes = fail(Errc::bad_config,
-                   "this file was refused before the agent started; `hearsay fleet show` prints a "
-                   "file to start again from");
-  }
+  Result<std::vector<RecordChange>> changes = check(file_, digest_, by_hand_);
+  if (changes && is_last_given_) verdicts_.note_passed();
   if (changes && must_leave_to_witnesses(*changes)) {
     review_at_ = context_.now + kRetryAfter / 8;
     if (context_.now < explain_at_) return;
@@ -365,7 +371,8 @@ void Steward::review_file() {
   }
   is_pending_ = false;
   has_refused_ = !changes;
-  if (!changes && is_last_given_) is_contradicted_ |= contradicts_record(file_, by_hand_);
+  if (!changes && is_last_given_) note_if_contradicted(file_, digest_, by_hand_);
+  if (changes) verdicts_.note_settled(file_);
   if (changes) by_hand_.note_all_made();
   if (const std::string entry = changes ? first_uncounted_edit(file_, record_.current()) : "";
       !entry.empty())

@@ -6,6 +6,7 @@
 
 #include "protocol/membership/fleet_in_force.hpp"
 #include "protocol/membership/hand_edits.hpp"
+#include "protocol/membership/verdicts.hpp"
 #include "protocol/record/record_service.hpp"
 
 namespace hearsay {
@@ -17,27 +18,27 @@ Fleet members_of(const FleetRecord& record);
 
 class Steward {
  public:
-  Steward(Context& context, RecordService& record, Fleet file, bool was_contradicted,
-          FleetInForce::Follow follow);
+  Steward(Context& context, RecordService& record, Fleet file, std::uint64_t digest,
+          Verdicts verdicts, FleetInForce::Follow follow);
 
-  // Takes a changed file, or fails and changes nothing.
-  Result<> take_file(Fleet file);
+  // Takes a changed file, or fails and changes nothing. The digest is that of its text.
+  Result<> take_file(Fleet file, std::uint64_t digest);
   // Call in each turn, after the record's own work.
   void update();
 
   // Whether all that the file asks for is in force, or is refused.
   [[nodiscard]] bool has_judged_file() const { return !is_pending_ || is_before_record(); }
-  // Whether the file was refused after it had been taken, or the record's fleet does not fit here.
-  [[nodiscard]] bool is_refusing() const { return has_refused_ || retry_at_ != kEndOfTime; }
-  // Whether the record has contradicted the last file that was given, taken or not. The next agent
-  // must be told, since its record may have lost the ground, and nobody has asked again.
-  [[nodiscard]] bool is_file_contradicted() const { return is_contradicted_; }
+  // Whether a file was refused after it had been taken, or was contradicted and none has passed
+  // since, or the record's fleet does not fit here.
+  [[nodiscard]] bool is_refusing() const;
+  // What the next agent must be given, if that has changed.
+  std::optional<std::string> take_verdicts() { return verdicts_.take_news(); }
 
  private:
-  [[nodiscard]] bool contradicts_record(const Fleet& file, const HandEdits& by_hand) const;
+  void note_if_contradicted(const Fleet& file, std::uint64_t digest, const HandEdits& by_hand);
   [[nodiscard]] bool is_before_record() const;
   [[nodiscard]] bool is_record_usable() const;
-  [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file,
+  [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file, std::uint64_t digest,
                                                         const HandEdits& by_hand) const;
   [[nodiscard]] Fleet wanted_fleet() const;
   [[nodiscard]] bool follow_entry(const RecordNews& news);
@@ -53,12 +54,12 @@ class Steward {
   RecordService& record_;
   FleetInForce in_force_;
   Fleet file_;              // Without workers once it is judged.
+  std::uint64_t digest_;    // Of its text.
   bool is_pending_ = true;  // It is not yet judged.
   HandEdits by_hand_{file_};
   bool is_reload_ = false;
   bool has_refused_ = false;
-  bool was_contradicted_;  // `file_`, under an earlier agent.
-  bool is_contradicted_ = was_contradicted_;
+  Verdicts verdicts_;
   bool is_last_given_ = true;  // Whether `file_` is.
   std::size_t proposals_ = 0;  // Those under way.
   Time review_at_ = 0;

@@ -33,7 +33,7 @@ void fields(auto& io, Is<WorkerEntry> auto& worker) {
   io.number(worker.machine, kMaxMachines);
   io.number(worker.moves);
   io.number(worker.edits, std::uint64_t{1} << 32);
-  io.flags(worker.retired, worker.optional, worker.joined);
+  io.flags(worker.retired, worker.optional, worker.joined, worker.is_new);
   io.number(worker.reuses, 1 << 16);
   io.text(worker.group);
   io.number(worker.drainer, UINT64_MAX);

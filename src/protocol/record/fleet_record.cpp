@@ -88,7 +88,7 @@ bool FleetRecord::overlooks(const RecordedMachine& keeper, WorkerId id) const {
   const RecordedWorker* worker = workers.find(id);
   if (worker == nullptr)
     return !keeper.keeps_ownerless || !std::ranges::binary_search(ownerless_ids, id);
-  return !worker->joined && !worker->retired &&
+  return worker->may_be_upgraded() && !worker->retired &&
          (worker->set.term == 0 || (worker->set.is_scattered() && !keeper.may_keep_strays));
 }
 

@@ -78,6 +78,17 @@ void StateService::drop_overtaken() {
   if (!store_.is_blanking()) record_.note_overtaken_gone();
 }
 
+void StateService::tell_of_ownerless() {
+  std::vector<WorkerId> ids = store_.ownerless_columns();
+  for (const WorkerId id : ids) {
+    // Until the fleet is founded, the operator can still give such a worker its copies back.
+    const WorkerEntry* listed = record_.current().entry == 0 ? context_.fleet.worker(id) : nullptr;
+    if (listed != nullptr && listed->is_new && !listed->retired)
+      context_.failure = {Errc::bad_config, why_new_worker_is_unsure(*listed, id)};
+  }
+  record_.note_ownerless(std::move(ids));
+}
+
 void StateService::follow_store() {
   drop_overtaken();
   const bool has_worked = std::exchange(jobs_done_, store_.jobs_done()) != store_.jobs_done();
@@ -87,8 +98,7 @@ void StateService::follow_store() {
     const Store::Version* version = store_.find(key.first, key.second);
     context_.may_versions_lead |= version != nullptr && !version->is_event;
   }
-  if (!store_.is_blind() && !std::exchange(has_told_of_ownerless_, true))
-    record_.note_ownerless(store_.ownerless_columns());
+  if (!store_.is_blind() && !std::exchange(has_told_of_ownerless_, true)) tell_of_ownerless();
   if (!has_worked && changed.empty()) return;
   publications_.retry();
   receipts_.wake_askers();

@@ -43,6 +43,7 @@ class StateService {
 
  private:
   void follow_record(const RecordNews& news);
+  void tell_of_ownerless();
   void follow_store();
   void drop_overtaken();
   void follow_leads();

@@ -21,7 +21,7 @@ bool Store::belongs_to(Owner owner, WorkerId subject) const {
   // Copies have had owners for as long as workers have been able to join.
   const WorkerEntry* entry = record_.current().workers.find(subject);
   if (entry == nullptr) entry = context_.fleet.worker(subject);
-  return entry == nullptr || !entry->joined;
+  return entry == nullptr || entry->may_be_upgraded();
 }
 
 // Within one history a column is reused only after its owner has retired. A recovery can give it to

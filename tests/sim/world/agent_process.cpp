@@ -119,7 +119,8 @@ Result<> AgentProcess::publish_names(const Fleet& fleet, std::uint64_t digest,
 }
 
 Result<> AgentProcess::offer(const Fleet& fleet) {
-  return in_node([&] { return node_->reload(fleet, computer_.system_time()); });
+  const auto text = static_cast<std::uint64_t>(computer_.system_time());  // Each is written afresh.
+  return in_node([&] { return node_->reload(fleet, text, computer_.system_time()); });
 }
 
 void AgentProcess::use_record(const std::function<void(RecordService&)>& call) {

@@ -1,0 +1,41 @@
+// What a machine has made of its earlier fleet files. The record loses the grounds for that as
+// workers move and ids are reused, so each agent hands it on to the next.
+#pragma once
+
+#include <set>
+
+#include "fleet/fleet.hpp"
+
+namespace hearsay {
+
+class Verdicts {
+ public:
+  // From what `take_news` last gave.
+  explicit Verdicts(std::string_view text);
+  // The text to keep, if it has changed.
+  std::optional<std::string> take_news();
+
+  // The record has contradicted the file whose text has that digest, or has let one pass.
+  void note_refused(std::uint64_t digest) { set(refused_, std::optional(digest)); }
+  void note_passed() { set(refused_, {}); }
+  // The record has all that this file asks for.
+  void note_settled(const Fleet& file);
+
+  // The last file that was contradicted, unless one has passed since.
+  [[nodiscard]] std::optional<std::uint64_t> refused() const { return refused_; }
+  // Whether the last settled file had this very retirement of a worker that had joined.
+  [[nodiscard]] bool is_settled(const WorkerEntry& line) const;
+
+ private:
+  template <class T>
+  void set(T& field, T value) {
+    has_news_ |= field != value;
+    field = std::move(value);
+  }
+
+  std::optional<std::uint64_t> refused_;
+  std::set<std::uint64_t> settled_;
+  bool has_news_ = false;
+};
+
+}  // namespace hearsay
