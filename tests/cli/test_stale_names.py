@@ -201,7 +201,8 @@ def refuse_for_a_ground_that_goes(shell):
     for machine in "m0", "m2", "m3":
         eventually(lambda: "refused" in verdicts(shell, machine))
     shell.run("fleet move worker late --to m2 -f own.toml")
-    eventually(lambda: "moves = 1" in shown(shell))
+    for machine in shell.agents:
+        eventually(lambda: "moves = 1" in shown(shell, machine))
     return stale
 
 
@@ -223,13 +224,15 @@ def test_no_restart_or_touch_makes_what_was_refused(shell):
 
 def test_no_edit_beside_stopped_agents_makes_what_was_refused(shell):
     refuse_for_a_ground_that_goes(shell)
+    work(shell, "m0", "c", "save=x")  # That shows that the disks have the record.
     for machine in list(shell.agents):
         power_off(shell, machine)
     shell.run("fleet mark optional w0")
     shell.start_agents("m0")
     eventually(lambda: shell.json("status -m m0", None).get("waiting_for"))
     assert "which the running fleet refuses" in shell.run("fleet mark required w0", 3)
-    shell.start_agents("m1", "m2", "m3")
+    shell.agents["m1"] = shell.start("agent -m m1 -f own.toml")
+    shell.start_agents("m2", "m3")
     shell.agents["m0"].wait_for("only a file that is up to date can retire anything")
     check_no_edit_makes_what_was_refused(shell)
 

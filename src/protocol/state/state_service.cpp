@@ -78,15 +78,19 @@ void StateService::drop_overtaken() {
   if (!store_.is_blanking()) record_.note_overtaken_gone();
 }
 
-void StateService::tell_of_ownerless() {
-  std::vector<WorkerId> ids = store_.ownerless_columns();
-  for (const WorkerId id : ids) {
-    // Until the fleet is founded, the operator can still give such a worker its copies back.
-    const WorkerEntry* listed = record_.current().entry == 0 ? context_.fleet.worker(id) : nullptr;
+void StateService::on_copies_done(const CopyJobEnd& end) {
+  const bool was_open = store_.is_open();
+  store_.on_job_done(end);
+  // Until the fleet is founded, the operator can still give a new worker's line its copies back.
+  if (was_open || record_.current().entry != 0 ||
+      std::ranges::none_of(context_.fleet.workers, &WorkerEntry::is_new))
+    return;
+  if (!store_.is_open()) return store_.serve();
+  for (const WorkerId id : store_.ownerless_columns()) {
+    const WorkerEntry* listed = context_.fleet.worker(id);
     if (listed != nullptr && listed->is_new && !listed->retired)
       context_.failure = {Errc::bad_config, why_new_worker_is_unsure(*listed, id)};
   }
-  record_.note_ownerless(std::move(ids));
 }
 
 void StateService::follow_store() {
@@ -98,7 +102,8 @@ void StateService::follow_store() {
     const Store::Version* version = store_.find(key.first, key.second);
     context_.may_versions_lead |= version != nullptr && !version->is_event;
   }
-  if (!store_.is_blind() && !std::exchange(has_told_of_ownerless_, true)) tell_of_ownerless();
+  if (!store_.is_blind() && !std::exchange(has_told_of_ownerless_, true))
+    record_.note_ownerless(store_.ownerless_columns());
   if (!has_worked && changed.empty()) return;
   publications_.retry();
   receipts_.wake_askers();

@@ -30,7 +30,7 @@ class StateService {
   [[nodiscard]] bool is_behind() const { return publications_.is_behind(); }
   BulletinPart& bulletin_part() { return claims_; }
   Retirements& retirements() { return retirements_; }
-  void on_copies_done(const CopyJobEnd& end) { store_.on_job_done(end); }
+  void on_copies_done(const CopyJobEnd& end);
   // Call before each turn of an agent that is to stop. True once its copies are synced and handed
   // on, or it has waited long enough.
   bool hand_over();
@@ -43,7 +43,6 @@ class StateService {
 
  private:
   void follow_record(const RecordNews& news);
-  void tell_of_ownerless();
   void follow_store();
   void drop_overtaken();
   void follow_leads();
