@@ -17,6 +17,6 @@ An edit, like `fleet show`, copies the fleet's retirements into the file, and `j
 
 ## Fix
 
-If that news would change the default, both write `joinable = true`, and say so.
+If that news would change the default, both write `joinable = true`, with a comment on its price.
 
 An edit that itself retires the third machine still ends joins, and now warns of that. It is how 0.4.0 shrank a fleet, and that fleet must go on booting unattended.

@@ -93,11 +93,7 @@ Fleet without_departed(Fleet fleet) {
 // The default of `joinable` goes by the machines that are listed, and must not change merely
 // because a file learns that some have left.
 void keep_joinable(bool was_joinable, Fleet& file) {
-  if (!was_joinable || file.is_joinable()) return;
-  file.settings.joinable = true;
-  warn(
-      "under three machines are left, so the file now says `joinable = true`: make that false if "
-      "none is to join, or after a power loss they wait for `hearsay fleet recover`");
+  if (was_joinable && !file.is_joinable()) file.settings.joinable = true;
 }
 
 // The newest copy that an agent of this host keeps of the file, if its state folder is in a usual

@@ -176,7 +176,11 @@ std::optional<std::string> patch_fleet(std::string_view text, const Fleet& next,
     const toml::table* settings = document["settings"].as_table();
     std::string& header = settings != nullptr ? lines.at(settings->source().begin.line - 1)
                                               : lines.emplace_back("\n[settings]");
-    header += header.ends_with('\r') ? "\njoinable = true\r" : "\njoinable = true";
+    const std::string_view carriage_return = header.ends_with('\r') ? "\r" : "";
+    header
+        .append(
+            "\njoinable = true  # With false, one or two machines boot without `fleet recover`.")
+        .append(carriage_return);
   }
 
   std::string patched;

@@ -206,7 +206,7 @@ def test_a_fleet_that_has_shrunk_to_two_takes_joiners_after_an_edit(shell):
     file.write_text("# Ours.\n" + file.read_text())
     leave(shell, "m2")
     eventually(lambda: "retired" in shell.until("fleet show -m m0"))
-    assert "\njoinable = true\n" in shell.last.stdout.decode()
+    assert "\njoinable = true" in shell.last.stdout.decode()
     shell.run("fleet mark optional w0")
     assert file.read_text().startswith("# Ours.")
     join(shell, "newcomer")
