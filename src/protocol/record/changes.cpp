@@ -68,7 +68,7 @@ class Editor {
         machine.may_keep_strays = machine.may_have_ownerless = true;
     }
     for (const RecordedWorker& worker : record_.workers) {
-      if (worker.may_be_upgraded() && !worker.retired && worker.set.size == 0) scatter(worker.id);
+      if (!worker.joined && !worker.retired && worker.set.size == 0) scatter(worker.id);
     }
   }
 
@@ -163,7 +163,7 @@ class Editor {
     if (worker.has_spare_id()) record_.spare_ids.emplace(entry_, worker.id);
     if (!worker.retired) ++record_.machines.edit(worker.machine).workers;
     const bool may_be_older =
-        worker.may_be_upgraded() && !worker.retired && record_.may_have_ownerless(worker.id);
+        !worker.joined && !worker.retired && record_.may_have_ownerless(worker.id);
     if (may_be_older) call_ownerless_keepers();
     const bool may_have_state =
         may_be_older || (!worker.retired && (worker.is_restored || record_.awaits_lost_changes()));
