@@ -170,7 +170,7 @@ Result<Stamp> Endpoint::publish(Bytes state, Time now) {
   show_life(now);
   const Stamp version{incarnation(), next_free_number()};
   if (event_behind(version, most_version_lead(view_)) > stamp_) begin_event(version.event, now);
-  state_.publish(version, version == stamp_, state);
+  state_.publish(version, version == stamp_, view_.header->dealings.recoveries.load(), state);
   tenancy_.ring_reasons |= kRingForSends;
   return version;
 }

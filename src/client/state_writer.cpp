@@ -24,7 +24,7 @@ void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
   header.changes.fetch_add(1);
 }
 
-void StateWriter::publish(Stamp stamp, bool is_event, Bytes state) {
+void StateWriter::publish(Stamp stamp, bool is_event, std::uint16_t recoveries, Bytes state) {
   StateHeader& header = mailbox_.header->state;
   const auto whole_stamp = [&](std::size_t index) {
     const Publication& one = header.publications[index];
@@ -39,6 +39,7 @@ void StateWriter::publish(Stamp stamp, bool is_event, Bytes state) {
   publication.stamp = stamp;
   publication.length = static_cast<std::uint32_t>(state.size());
   publication.is_event = is_event ? 1 : 0;
+  publication.recoveries = recoveries;
   publication.checksum = publication_checksum(state);
   copy_bytes(state, mailbox_.published(index));
   publication.sequence.store(odd + 1, std::memory_order_release);

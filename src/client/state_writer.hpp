@@ -14,7 +14,7 @@ class StateWriter {
   void hold(WorkerId q, Stamp stamp, Time now);
   [[nodiscard]] bool can_publish() const { return mailbox_.header->state.has_buffers.load(); }
   // The state must fit.
-  void publish(Stamp stamp, bool is_event, Bytes state);
+  void publish(Stamp stamp, bool is_event, std::uint16_t recoveries, Bytes state);
   // This incarnation's last version.
   [[nodiscard]] Stamp published() const { return published_; }
   [[nodiscard]] Impasse impasse() const { return mailbox_.header->state.impasse.load(); }

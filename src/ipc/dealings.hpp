@@ -44,8 +44,9 @@ struct Inventory {
 
 struct Dealings {
   Inventory inventory;
-  std::atomic<Impasse> impasse;         // Of some set that this machine has a part in.
-  std::atomic<bool> may_versions_lead;  // As in `MachineContext`.
+  std::atomic<Impasse> impasse;           // Of some set that this machine has a part in.
+  std::atomic<bool> may_versions_lead;    // As in `MachineContext`.
+  std::atomic<std::uint16_t> recoveries;  // Of the fleet record, as `written_after` counts them.
   // One above the last of `FleetRecord::ownerless_ids`, or 0 if there are none.
   std::atomic<std::uint32_t> ownerless_end;
 };

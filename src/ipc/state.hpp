@@ -28,8 +28,9 @@ struct Publication {
   std::atomic<std::uint64_t> sequence;  // A seqlock: odd while the buffer is being written.
   Stamp stamp;
   std::uint32_t length;
-  std::uint32_t is_event;  // Otherwise the stamp is ahead of the worker's events.
-  std::uint64_t checksum;  // Of the bytes.
+  std::uint16_t is_event;    // Otherwise the stamp is ahead of the worker's events.
+  std::uint16_t recoveries;  // `Dealings::recoveries`, as it then was.
+  std::uint64_t checksum;    // Of the bytes.
 };
 
 // FNV-1a a word at a time, with the high half folded back. Clients link no hashing library.
@@ -59,6 +60,8 @@ struct StateHeader {
   std::atomic<bool> has_buffers;     // Agent. False where the memory bounds have no room for them.
   std::atomic<bool> holds_up_start;  // Agent: a successor waits for room for the last version.
   std::atomic<Impasse> impasse;      // Agent.
+  // Agent: versions of earlier incarnations have been overtaken, and must not be taken again.
+  std::atomic<Incarnation> overtaken_end;
 };
 
 // That a worker or an agent keeps a subject's state as of a stamp.

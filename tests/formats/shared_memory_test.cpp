@@ -93,7 +93,8 @@ std::string describe_view() {
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested));
-  STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead), AT(ownerless_end));
+  STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead), AT(recoveries),
+            AT(ownerless_end));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(is_complete));
   STRUCTURE(Impasse, AT(obstacle), AT(count), AT(awaited));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(wall_lead), AT(machine),
@@ -138,8 +139,9 @@ std::string describe_state() {
   std::string text;
   STRUCTURE(StateGeometry, AT(max_state_bytes), AT(desks), AT(snapshot_desks), AT(has_buffers));
   STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied), AT(has_buffers),
-            AT(impasse));
-  STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(is_event), AT(checksum));
+            AT(impasse), AT(overtaken_end));
+  STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(is_event), AT(recoveries),
+            AT(checksum));
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
   STRUCTURE(KeeperTable, AT(left_out), AT(left_out_earlier), AT(left_out_before), AT(ranked));

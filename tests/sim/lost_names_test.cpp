@@ -188,7 +188,7 @@ class LostStay : public JoinedAmong<6> {
     for (const std::size_t machine : survivors) rig.computers[machine].kill_agent();
   }
   Stamp save_in_the_lost_stay() {
-    close(kJoiner);
+    if (rig.workers[kJoiner]) close(kJoiner);
     rig.run_for(4 * kSecond);
     const Fleet grown = with_machines(first_file(), kLate + 1);
     give(grown, {2});
@@ -217,6 +217,27 @@ class LostStay : public JoinedAmong<6> {
       rig.mend(rig.computers[kLate], rig.computers[other]);
     rig.run_for(10 * kSecond);
   }
+  void move_to(std::size_t machine) {
+    const RecordedWorker& job = *record_of(0).workers.find(kJoiner);
+    EditWorker edit{job.revision, job.as_listed()};
+    edit.worker.machine = static_cast<MachineId>(machine);
+    edit.worker.takes_over = false;
+    ++edit.worker.moves;
+    make(0, edit, 0);
+  }
+  // The worker stays open on m0, and is told after the recovery that its version is saved.
+  void expect_to_outlast_a_running_workers_version() {
+    stop_the_survivors();
+    const Stamp earlier = publish(kJoiner, "earlier");
+    const StateWriter& state = rig.endpoint(kJoiner).state();
+    const std::unique_ptr<WorkerProcess> running = std::move(rig.workers[kJoiner]);
+    const Stamp saved = save_in_the_lost_stay();
+    recover_without_it();
+    EXPECT_TRUE(state.is_copied(earlier));
+    EXPECT_EQ(fetch(1, kJoiner).copies, kSetSize);
+    let_it_return();
+    expect_sure(0, kJoiner, saved);
+  }
 
   const Machines survivors{0, 1, 5};
   const Machines lost{2, 3, 4};
@@ -232,6 +253,26 @@ TEST_F(LostStay, IsNotOvertakenByAVersionThatWasLeftUnsavedBeforeIt) {
   expect_sure(0, kJoiner, saved);
 }
 
+TEST_F(LostStay, IsNotOvertakenByWhatARunningWorkerPublishedBeforeIt) {
+  save_on(0, "first");
+  expect_to_outlast_a_running_workers_version();
+}
+
+TEST_F(LostStay, IsOvertakenByWhatIsPublishedSinceWhileTheAgentIsDown) {
+  save_on(0, "first");
+  stop_the_survivors();
+  save_in_the_lost_stay();
+  recover_without_it();
+  ASSERT_TRUE(joins(0, "job"));
+  rig.homes[kJoiner] = 0;
+  rig.computers[0].kill_agent();
+  const Stamp since = publish(kJoiner, "since");
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  ASSERT_TRUE(is_copied_within(kJoiner, 5 * kSecond));
+  let_it_return();
+  expect_sure(0, kJoiner, since);
+}
+
 TEST_F(LostStay, OnceOvertakenDoesNotComeBackFromItsMailbox) {
   save_on(2, "first");
   stop_the_survivors();
@@ -244,6 +285,27 @@ TEST_F(LostStay, OnceOvertakenDoesNotComeBackFromItsMailbox) {
   expect_sure(0, kJoiner, saved);
   restart_agent(kLate);
   rig.run_for(5 * kSecond);
+  expect_sure(0, kJoiner, saved);
+}
+
+TEST_F(LostStay, OnceOvertakenIsNotHandedOverWithALaterStayOnItsMachine) {
+  save_on(2, "first");
+  stop_the_survivors();
+  save_in_the_lost_stay();
+  const std::unique_ptr<WorkerProcess> evicted = std::move(rig.workers[kJoiner]);
+  recover_without_it();
+  const Stamp saved = save_on(2, "since");
+  close(kJoiner);
+  let_it_return();
+  move_to(kLate);
+  rig.run_for(3 * kSecond);
+  move_to(2);
+  const auto holds_it = [&] { return record_of(kLate).workers.find(kJoiner)->held_by == kLate; };
+  ASSERT_TRUE(rig.run_until(holds_it, kSecond, 10 * kMicrosecond));
+  isolate(kLate);
+  rig.run_for(kSecond);
+  restart_agent(kLate);
+  let_it_return();
   expect_sure(0, kJoiner, saved);
 }
 
@@ -264,6 +326,37 @@ TEST_F(RecoveredFleet, SavesWhatAWorkerPublishesJustBeforeItEnds) {
   const Stamp last = publish(0, "last");
   close(0);
   rig.run_for(3 * kSecond);
+  power_off({0});
+  expect_sure(1, 0, last);
+}
+
+TEST_F(RecoveredFleet, SavesWhatAWorkerPublishesAsItEndsWhileItsAgentIsDown) {
+  publish_and_wait(0, "first");
+  recover_on(0);
+  rig.run_for(5 * kSecond);
+  rig.computers[0].kill_agent();
+  const Stamp last = publish(0, "last");
+  close(0);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(3 * kSecond);
+  power_off({0});
+  expect_sure(1, 0, last);
+}
+
+TEST_F(RecoveredFleet, SavesAVersionFromBeforeThatTheStoreTakesLateAndThenRests) {
+  publish_and_wait(0, "first");
+  rig.computers[0].kill_agent();
+  const Stamp last = publish(0, "last");
+  close(0);
+  recover_on(1);
+  rig.run_for(5 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(8 * kSecond);
+  const EntryNumber entry = record_of(1).entry;
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(record_of(1).entry, entry);
+  EXPECT_TRUE(is_safe_to_stop(0));
+  EXPECT_EQ(record_of(1).workers.find(0)->written_after, 0);
   power_off({0});
   expect_sure(1, 0, last);
 }

@@ -11,9 +11,9 @@ struct SeenState {
   std::optional<std::uint64_t> changes;  // Empty until this agent has looked at every hold.
   std::array<Stamp, 2> taken;            // From each buffer.
   Stamp untaken;                         // The newest version that found no room in the store.
-  Stamp before_lineage;       // Its newest version when this agent first had the record's lineage.
-  bool awaits_store = false;  // It is known, and the disk neither fails nor hangs.
-  Impasse trouble;            // For health reports: what has held up its saves for seconds.
+  std::uint16_t published_after = 0;     // So many recoveries of the record, at the latest.
+  bool awaits_store = false;             // It is known, and the disk neither fails nor hangs.
+  Impasse trouble;  // For health reports: what has held up its saves for seconds.
   Time troubled_since = kEndOfTime;
 };
 

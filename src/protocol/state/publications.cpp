@@ -29,16 +29,28 @@ bool has_news(const Resident& resident) {
 }  // namespace
 
 void Publications::follow_lineage() {
-  if (std::exchange(lineage_, record_.current().lineage) == record_.current().lineage) return;
-  for (const auto& resident : residents_)
-    resident->seen.before_lineage = std::ranges::max(whole_stamps(resident->mailbox.header->state));
+  const FleetRecord& record = record_.current();
+  if (record.entry != 0)
+    context_.view.header->dealings.recoveries.store(short_count_of_recoveries(record.entry));
+  // A mailbox outlasts the superseded record that shows this.
+  for (const LostStays& stays : record_.overtaken_stays()) {
+    const Resident* resident = residents_.find(stays.worker);
+    if (resident == nullptr) continue;
+    // Never the present stay, nor an incarnation that has yet to start here.
+    const Incarnation end =
+        std::min({stays.end, resident->permit().incarnation + 1,
+                  first_incarnation_of(record.workers.find(stays.worker)->moves)});
+    std::atomic<Incarnation>& noted = resident->mailbox.header->state.overtaken_end;
+    noted.store(std::max(noted.load(), end));
+  }
 }
 
-// A mailbox outlasts the superseded record that showed its stay to be overtaken. The last version
-// of any other stay is taken while this machine still holds the worker.
-bool Publications::may_be_of_lost_stay(WorkerId subject, Stamp stamp) const {
+// The disk may have lost the superseded record before it showed anything. The last version of a
+// stay that was not lost is taken while this machine still holds the worker.
+bool Publications::may_be_of_lost_stay(const Resident& resident, Stamp stamp) const {
+  if (stamp.incarnation < resident.mailbox.header->state.overtaken_end.load()) return true;
   const FleetRecord& record = record_.current();
-  const RecordedWorker* worker = record.workers.find(subject);
+  const RecordedWorker* worker = record.workers.find(resident.id);
   return record.entry > kLineageSpan && worker != nullptr && worker->held_by != context_.self &&
          stamp.incarnation < first_incarnation_of(worker->moves);
 }
@@ -49,6 +61,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   const Stamp stamp = publication.stamp;
   const std::uint64_t length = publication.length;
   const bool is_event = publication.is_event != 0;
+  const std::uint16_t recoveries = publication.recoveries;
   const std::uint64_t checksum = publication.checksum;
   const auto is_torn = [&] {
     std::atomic_thread_fence(std::memory_order_acquire);
@@ -61,10 +74,11 @@ void Publications::take(Resident& resident, std::size_t index) {
     return;
   }
   if (length > context_.plan.geometry.state.max_state_bytes ||
-      may_be_of_lost_stay(resident.id, stamp)) {
+      may_be_of_lost_stay(resident, stamp)) {
     taken = stamp;
     return;
   }
+  seen.published_after = std::max(seen.published_after, recoveries);
   if (store_.ask_room(resident.id, stamp, length, Store::Source::mailbox) != Store::Verdict::kept)
     return;
   const std::byte* bytes = resident.mailbox.published(index);

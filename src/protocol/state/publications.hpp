@@ -41,7 +41,7 @@ class Publications {
   [[nodiscard]] Stamp last_of(WorkerId subject, Incarnation incarnation) const;
 
  private:
-  [[nodiscard]] bool may_be_of_lost_stay(WorkerId subject, Stamp stamp) const;
+  [[nodiscard]] bool may_be_of_lost_stay(const Resident& resident, Stamp stamp) const;
   void take(Resident& resident, std::size_t index);
   void take_versions(Resident& resident);
 
@@ -51,7 +51,6 @@ class Publications {
   Store& store_;
   Saving& saving_;
   KeeperFeed& claims_;
-  std::uint64_t lineage_ = 0;
   std::uint64_t losses_ = 0;
   std::vector<std::byte> scratch_;
 };

@@ -33,10 +33,18 @@ class Saving {
   void review(WorkerId subject);
   // A new set has been made whose members all have those.
   void on_handed_over(WorkerId subject, const Sightings& goals);
+  // Likewise, by a change of this machine's. If it has no writer, that is how they are saved.
+  void on_set_made(WorkerId subject, const Sightings& goals);
   void tick();
   void pass_over_late_members(WorkerId subject, Time patience);
 
   [[nodiscard]] bool has_unsaved(WorkerId subject) const { return unsaved_.contains(subject); }
+  // Whether such a change has given that version of a worker of this machine to its set.
+  [[nodiscard]] bool is_carried(WorkerId subject, Stamp stamp) const {
+    const auto found = carried_.find(subject);
+    return found != carried_.end() && found->second.stamp >= stamp &&
+           found->second.lineage == placement_.record().lineage;
+  }
   // Whether the worker has moved away or this machine is retired, and it may have left a version
   // here that its set lacks.
   [[nodiscard]] bool is_left_behind(WorkerId subject) const;
@@ -90,6 +98,12 @@ class Saving {
     std::map<Incarnation, Transfers> transfers = {};
   };
 
+  // Every later set of that lineage has it too, or a later one.
+  struct Carried {
+    Stamp stamp;
+    std::uint64_t lineage = 0;
+  };
+
   // A machine's longest recent wait, over all workers, since they share this machine's link.
   struct Pace {
     Time wait = 0;
@@ -103,6 +117,7 @@ class Saving {
   [[nodiscard]] Send next_for(const Transfer& transfer) const;
   Stamp send_what_is_due(Store::Key key, Term& term);
   void tell_publisher(WorkerId subject, const CopySet& set, Stamp saved);
+  void tell_of_carried();
   void note_wait(MachineId machine, const Transfer& transfer, bool ends_copy);
   // Of the quickest other member.
   [[nodiscard]] Time pace(WorkerId subject) const;
@@ -119,6 +134,7 @@ class Saving {
   std::set<WorkerId> waiting_;
   // Those, and the workers that had versions here while this was their machine but not the writer.
   std::set<WorkerId> unsaved_;
+  std::map<WorkerId, Carried> carried_;
   std::map<MachineId, Pace> paces_;
   Time choked_until_ = kLongAgo;
   std::map<MachineId, std::vector<Store::Key>> queues_;

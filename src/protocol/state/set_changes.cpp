@@ -150,7 +150,7 @@ void SetChanges::propose(Change& change) {
                    goals = change.goals](const ChangeOutcome& outcome) {
                     if (outcome.kind == ChangeOutcome::Kind::made) {
                       ++context_.metrics.sets_changed;
-                      saving_.on_handed_over(subject, goals);
+                      saving_.on_set_made(subject, goals);
                     }
                     const auto found = changes_.find(subject);
                     if (found != changes_.end() && found->second.question == question)

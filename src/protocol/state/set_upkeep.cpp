@@ -110,22 +110,31 @@ bool SetUpkeep::is_handing_over(WorkerId subject) const {
          context_.now - care.need_since < tuning_.slow_after;
 }
 
-// After a recovery, only once it has something new to save. A disk that returns can so tell whether
-// its own copies are still the latest.
-bool SetUpkeep::needs_writer(const RecordedWorker& worker) const {
-  if (worker.written_after == short_count_of_recoveries(record_.current().entry)) return true;
+// The newest that the worker has published in its stay on this machine, unless it is known as
+// saved.
+const Store::Version* SetUpkeep::unsaved_version(const RecordedWorker& worker) const {
   const Resident* resident = worker.machine == context_.self ? residents_.find(worker.id) : nullptr;
   const Store::Version* newest = store_.find(worker.id, 0);
-  if (resident == nullptr || newest == nullptr) return false;
-  const Permit& permit = resident->permit();
-  if (permit.first_binding == 0 || newest->stamp.incarnation < permit.first_binding ||
-      newest->stamp <= resident->mailbox.header->state.copied.live())
-    return false;
-  // One from before the recovery may be older than a lost stay, and counts only while its publisher
-  // can wait for it.
-  return newest->stamp > resident->seen.before_lineage ||
-         (newest->stamp.incarnation == permit.incarnation && permit.phase == Phase::running &&
-          context_.host.is_open(worker.id));
+  if (resident == nullptr || newest == nullptr) return nullptr;
+  const Binding first = resident->permit().first_binding;
+  const bool is_own = first != 0 && newest->stamp.incarnation >= first;
+  return is_own && newest->stamp > resident->mailbox.header->state.copied.live() ? newest : nullptr;
+}
+
+// After a recovery, only once it has published since. A disk that returns can so tell whether its
+// own copies are still the latest.
+bool SetUpkeep::needs_writer(const RecordedWorker& worker) const {
+  return worker.written_after == short_count_of_recoveries(record_.current().entry) ||
+         (unsaved_version(worker) != nullptr &&
+          residents_.find(worker.id)->seen.published_after > worker.written_after);
+}
+
+// A version from before the recovery may be older than a stay that it lost. So that gets no writer,
+// and is saved by a change of set.
+bool SetUpkeep::needs_carrying(const RecordedWorker& worker) const {
+  const Store::Version* version = needs_writer(worker) ? nullptr : unsaved_version(worker);
+  return version != nullptr && store_.is_available(*version) &&
+         !saving_.is_carried(worker.id, version->stamp);
 }
 
 // Whether it takes a new term to save again, even with the same members.
@@ -134,7 +143,7 @@ bool SetUpkeep::is_term_spent(const RecordedWorker& worker) const {
   if (set.term == 0) return store_.find(worker.id, 0) != nullptr;
   const bool may_have_writer =
       record_.current().machines.find(worker.machine)->admitted != 0 && needs_writer(worker);
-  return set.is_scattered() || saving_.is_term_over(worker.id) ||
+  return set.is_scattered() || saving_.is_term_over(worker.id) || needs_carrying(worker) ||
          (may_have_writer && !placement_.has_rightful_writer(worker.id)) ||
          std::ranges::any_of(set.members(), [&](MachineId one) {
            return !placement_.is_named(set, one) ||

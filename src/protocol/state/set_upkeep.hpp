@@ -57,7 +57,9 @@ class SetUpkeep {
   [[nodiscard]] Placement::Machines choose(const RecordedWorker& worker) const;
   [[nodiscard]] bool has_lost_some(const RecordedWorker& worker) const;
   [[nodiscard]] bool has_surplus(const RecordedWorker& worker) const;
+  [[nodiscard]] const Store::Version* unsaved_version(const RecordedWorker& worker) const;
   [[nodiscard]] bool needs_writer(const RecordedWorker& worker) const;
+  [[nodiscard]] bool needs_carrying(const RecordedWorker& worker) const;
   [[nodiscard]] bool is_term_spent(const RecordedWorker& worker) const;
   [[nodiscard]] Need need_of(const RecordedWorker& worker, const Placement::Machines& best) const;
   [[nodiscard]] bool is_turn(const RecordedWorker& worker, const Care& care) const;
