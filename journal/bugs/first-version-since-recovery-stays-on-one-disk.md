@@ -1,10 +1,10 @@
 # A worker's first version since a recovery is never saved, if it published and closed while its agent was down
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), who tried the last fixes of saved state and edits
 - Promises: a published version is copied to three disks
-- Test: tests/bugs/first-version-since-recovery-stays-on-one-disk.sh
+- Test: `RecoveredFleet.SavesWhatAWorkerPublishesAsItEndsWhileItsAgentIsDown`
 - Cost: none
 
 ## How it showed
@@ -13,8 +13,8 @@ The version kept one copy, while `--safe-to-stop` said yes. After the loss of th
 
 ## Cause
 
-By reading: each start of the agent notes anew which versions are from before the recovery. It came with the fix of [a worse bug](unsaved-version-deletes-later-saves.md).
+Each start of the agent noted anew which versions were from before the recovery, and nothing saved those. It came with the fix of [a worse bug](unsaved-version-deletes-later-saves.md).
 
-## Left to try
+## Fix
 
-Nothing was built. Spread it by a change of set that names no writer.
+[The version itself says when it was published](../rules/a-lost-stay-outranks-no-later-save.md), so this one gets a writer. One that is from before is saved too, by a change of set, and until then its machine is not safe to stop. The finder's script holds.

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), who tried the fix of [returning-machine-buries-saves-since-recovery](returning-machine-buries-saves-since-recovery.md)
 - Promises: S1, S2
-- Test: `LostStay.OnceOvertakenDoesNotComeBackFromItsMailbox`
+- Test: `LostStay.OnceOvertakenDoesNotComeBackFromItsMailbox`, `LostStay.OnceOvertakenIsNotHandedOverWithALaterStayOnItsMachine`
 - Cost: in a fleet that was once recovered, a moved worker's version that is still only in its old mailbox is lost once that machine no longer holds the worker, as after a `take_over`
 
 ## How it showed
@@ -19,6 +19,6 @@ The version was still in the worker's mailbox. The next agent took it as unsaved
 
 In a recovered fleet, an agent takes a version of an earlier stay from a mailbox only while its machine holds that worker. An ordinary move is not released until the version is taken. Blanking the mailbox instead would race with a worker that still has it open.
 
-## What is left
+That alone left a hole, which was found by reading and then staged in the simulator. If the same mailbox lasted until the worker had been moved onto this machine and off again, with no publish between, and the agent restarted before it released the worker, the version was taken once more, and buried the later save. The restart must come after the second move has reached the disk; a first staging, with the agent down for that move, held.
 
-By reading: if that same mailbox lasts until the worker has been moved onto this machine and off again, with no publish since the recovery's save, and the agent restarts before it releases the worker, the version is taken once more.
+So an agent that finds a stay overtaken also notes that in the mailbox, as `overtaken_end`, and no later agent takes a version from below it. The first rule stays, for a disk that has lost its superseded record.

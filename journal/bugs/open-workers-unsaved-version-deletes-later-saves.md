@@ -1,11 +1,11 @@
 # After a recovery, an idle worker's old unsaved version can replace later saves that the recovery lacked
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), who tried the last fixes of saved state and edits
 - Promises: S1, S2
-- Test: tests/bugs/open-workers-unsaved-version-deletes-later-saves.sh
-- Cost: none
+- Test: `LostStay.IsNotOvertakenByWhatARunningWorkerPublishedBeforeIt`; `LostStay.IsOvertakenByWhatIsPublishedSinceWhileTheAgentIsDown` and `RecoveredFleet.*` for what must still hold
+- Cost: at most one more change of set for each worker that has an unsaved version at a recovery; two bytes of shared memory for each version
 
 ## How it showed
 
@@ -13,8 +13,10 @@ As in [unsaved-version-deletes-later-saves](unsaved-version-deletes-later-saves.
 
 ## Cause
 
-By reading: `SetUpkeep::needs_writer` takes the unsaved version of a worker that still runs for one from since the recovery. It came with the fix of [a bug that any save after a recovery could meet](returning-machine-buries-saves-since-recovery.md), so that fix stays.
+A set's writer was both the only way to save a version, and the record's evidence that its worker had saved since the recovery. So `SetUpkeep::needs_writer` took the unsaved version of a worker that still runs for one from since the recovery: that worker may be waiting for it. This came with the fix of [a bug that any save after a recovery could meet](returning-machine-buries-saves-since-recovery.md).
 
-## Left to try
+## Fix
 
-Nothing was built. Count such a version only while a `wait_for_copies` is pending.
+[A version says after how many recoveries it was published](../rules/a-lost-stay-outranks-no-later-save.md), and one from before is saved by a change of set that names no writer. Its publisher is told so, and the later version of the lost stay still wins. The finder's script holds.
+
+The first idea was to count such a version only while a `wait_for_copies` is pending. That was not built: a worker that publishes and then waits is the usual one, and it would have lost the later save all the same.

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), who tried the fix of [returning-machine-buries-saves-since-recovery](returning-machine-buries-saves-since-recovery.md). That fix caused it
 - Promises: S1, S2
 - Test: `LostStay.IsNotOvertakenByAVersionThatWasLeftUnsavedBeforeIt`; `RecoveredFleet.*` for what must still be saved
-- Cost: if a worker's first version since a recovery is unsaved when both it and its agent end, that version stays on its machine alone until the set next changes
+- Cost: none
 
 ## How it showed
 
@@ -17,8 +17,6 @@ A worker published while its agent was stopped, closed, was taken over on anothe
 
 ## Fix
 
-An agent notes each mailbox's newest version when it first has a lineage. Only a later one needs a writer, or one whose incarnation still runs, since that may be waiting for it. An older one is still spread by the first change of set, which names no writer.
+Only a version that was published since the recovery needs a writer, and each says whether it was.
 
-## What is left
-
-A worker that ran on behind a cut, with an unsaved version, has that saved after the recovery, and is told so. This overtakes the lost stay, as its next publish would.
+The first fix had the agent note each mailbox's newest version when it first had a lineage, and made an exception for a worker that still ran. [The note](first-version-since-recovery-stays-on-one-disk.md) and [the exception](open-workers-unsaved-version-deletes-later-saves.md) were each a bug.
