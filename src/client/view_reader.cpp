@@ -16,6 +16,16 @@ Stamp best_held(const View& view, WorkerId q) {
   return whole && best.known() ? best : Stamp{};
 }
 
+// The newest incarnation that `freshest` goes by. Word of a start can come with the standings
+// alone, and they are stored before the lead.
+Incarnation newest_in_tables(const View& view, WorkerId q) {
+  Incarnation newest = 0;
+  const bool whole = view.stored_standings(q).read([&](const StoredStandings& stored) {
+    newest = std::max(stored.head.newest, stored.newest.incarnation);
+  });
+  return std::max(whole ? newest : 0, best_held(view, q).incarnation);
+}
+
 // What is left of an earlier owner of the column says nothing of this one. But a machine that
 // reports on the column, and does not name that owner, has seen neither start.
 Life life_of_next_owner(const Life& last) {
@@ -58,8 +68,7 @@ Life life_of_successor(const View& view, WorkerId q, const Life& last, Incarnati
 Life current_life(const View& view, const Asker* asker, WorkerId q) {
   Life life = view.life(q);
   if (view.is_bygone(q, life.incarnation)) life = life_of_next_owner(life);
-  Incarnation current =
-      current_incarnation(life.incarnation, best_held(view, q).incarnation, asker, q);
+  Incarnation current = current_incarnation(life.incarnation, newest_in_tables(view, q), asker, q);
   if (view.is_bygone(q, current)) current = 0;
   const bool is_lost_too = life.phase == Phase::lost && current <= life.binding;
   if (life.incarnation != 0 && current != life.incarnation && !is_lost_too)

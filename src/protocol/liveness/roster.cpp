@@ -382,8 +382,9 @@ bool Roster::update(WorkerId worker, Life report) {
     report.unread = report.restarts = 0;
     report.awaits_successor = false;
     if (report.phase == Phase::running) report.phase = Phase::lost;
-    // Only a claim may have told of its last incarnation, for which no agent will ever speak.
-    const Incarnation held = context_.view.lead(worker).peek().best.incarnation;
+    // Only the standings may have told of its last incarnation, for which no agent will ever speak.
+    const Incarnation held = std::max(context_.view.lead(worker).peek().best.incarnation,
+                                      context_.view.stored_standings(worker).peek().head.newest);
     if (entry != nullptr && entry->machine == latest.machine && held > known.progress().first &&
         held < std::max(first_incarnation_of(entry->moves),
                         incarnation_of(entry->moves, latest.machine_epoch))) {
