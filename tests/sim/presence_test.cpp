@@ -256,6 +256,25 @@ TEST_F(PresenceOfAWorker, AWatchTellsOfOneThatRanBeforeTheFleetFileCame) {
   EXPECT_EQ(changes(4), (Kinds{Kind::started, Kind::went_silent}));
 }
 
+TEST_F(PresenceOfAWorker, AWatchOnABootedMachineMissesAStartInABootThatItNeverHeard) {
+  close(1);
+  move_to(2);
+  install({0, 1, 2});
+  for (const int other : {0, 1}) rig.cut(rig.computers[2], rig.computers[other]);
+  rig.workers[0].reset();
+  reboot(0);
+  ASSERT_NE(presence().incarnation, 0U);
+  cursor = reader().changes_end();
+  start(1);
+  rig.workers[2].reset();
+  rig.workers[1].reset();
+  rig.computers[2].power_off();
+  for (const int other : {0, 1}) rig.mend(rig.computers[2], rig.computers[other]);
+  reboot(2);
+  start(1);
+  EXPECT_GE(count_missed(), 1);
+}
+
 TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAnIncarnation) {
   for (const int restarts : {1, 3}) {
     rig.computers[0].kill_agent();

@@ -478,7 +478,8 @@ void Roster::note_gap(Time from, Time catch_up) {
   if (listened_until_ == 0) {
     const Pulse last = context_.view.header->pulse.live();
     knew_who_was_gone_ = last.hears_most && last.listened_until == 0;
-    if (last.machines != 0 && 2 * last.machines_heard <= last.machines) out_of_touch_at_ = from;
+    // Or it has booted, and the view has no pulse yet.
+    if (2 * last.machines_heard <= last.machines) out_of_touch_at_ = from;
     listened_until_ = from;
   }
   if (context_.now - listened_until_ >= kHeardWithin) out_of_touch_at_ = context_.now;
