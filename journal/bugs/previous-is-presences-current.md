@@ -1,11 +1,11 @@
 # `freshest` of the previous incarnation names the one that `presence` still calls current
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: `chaos.short`, under ASan in CI
 - Promises: presence names the newest incarnation that the asker has heard of
-- Test: `EarlyWord.OfAStartInATableNeverMakesTheIncarnationOfPresenceThePreviousOne`, expected to fail
-- Cost: none
+- Test: `EarlyWord.OfAStartInATableNeverMakesTheIncarnationOfPresenceThePreviousOne`
+- Cost: a worker whose start the table tells first can be listed for a moment, as [one whose stamp comes first](stamp-overtakes-move.md)
 
 ## How it showed
 
@@ -19,6 +19,6 @@ By reading: a clerk's table says which incarnation has started, and can overtake
 
 `weigh_previous` counted from the same incarnation as `presence`, and was `awaited` while the table knew of a later one. That passed this bug's test, but broke `Recalling.ABootedMachineLearnsOfAnIncarnationThatNobodyHeardFrom`, where the table's word is all that there is. So it was undone: it is `presence` that lags.
 
-## Left to try
+## Fix
 
-Have `current_life` read the table's `newest` too. That also changes what `silent` lists, so it needs a sweep. Until then `chaos.short` can fail by chance, as it did in about one run of twenty.
+`presence` and `silent` go by the newest incarnation in the standings too, as `freshest` does. So does the agent, where it ends an incarnation for which nobody will speak. The test had been an expected failure, and passes now, as does the one that the first attempt broke.

@@ -40,7 +40,8 @@ class OriginClocks {
       if (is_vague && !was_known) clock.grade = Grade::vague;
     } else if (clock.grade == Grade::close) {
       // The origin may have made up for a pause, which errs on the long side.
-      clock.offset -= std::min(transit + slack / 500 + 10 * kMillisecond, placed - here);
+      clock.offset -= std::min(transit + 10 * kMillisecond, placed - here);
+      clock.longest_pause = slack;
       clock.grade = Grade::kept;
     }
   }
@@ -51,9 +52,11 @@ class OriginClocks {
   // `kLongAgo` until either has come from that boot of the machine.
   [[nodiscard]] Time here(MachineId machine, std::uint64_t epoch, Time there) const {
     if (machine >= clocks_.size() || clocks_[machine].epoch != epoch) return kLongAgo;
+    const Clock& clock = clocks_[machine];
+    const Time since = std::max<Time>(there - clock.there, 0);
     // Linux lets a time server bend a clock's rate by 500 ppm, so two may differ by a thousandth.
-    return there + clocks_[machine].offset -
-           std::max<Time>(there - clocks_[machine].there, 0) / 1000;
+    // A pause that the origin has made up for is part of the time since.
+    return there + clock.offset - since / 1000 - std::min(since, clock.longest_pause) / 500;
   }
 
  private:
@@ -64,6 +67,7 @@ class OriginClocks {
     std::uint64_t epoch = 0;
     Time there = 0;
     Time offset = 0;
+    Time longest_pause = 0;  // That the origin can have made up for, while the dating is `kept`.
     Grade grade = Grade::close;
   };
 

@@ -156,12 +156,6 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  // Where a wall clock suggests a pause since, the age is rightly left open.
-  for (const Computer* one :
-       {&observer.computer, &std::as_const(*lives_.ranked(q).back()->computer)}) {
-    if (one->view()->is_unsure(one->now() - truth - last.on_its_way.value_or(kQuerySlack)))
-      return std::nullopt;
-  }
   const Time early = last.on_its_way.value_or(kQuerySlack);
   const Computer& here = observer.computer;
   const auto hops = static_cast<Time>(
@@ -169,6 +163,10 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   const Time slack =
       std::max(kAgeSlack, hops * (2 * site_.network.shape().delay + kMillisecond) + kDrift);
   if (said < truth + slack + early) return std::nullopt;
+  // Where a wall clock suggests a pause within an age that would pass, it is rightly left open.
+  for (const Computer* one : {&here, &std::as_const(*lives_.ranked(q).back()->computer)}) {
+    if (one->view()->is_unsure(one->now() - truth - slack - early)) return std::nullopt;
+  }
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s, with {:.3f} s allowed",
                      observer.computer.index(), q, seconds(said), seconds(truth), seconds(early));
 }
