@@ -9,7 +9,7 @@
 
 ## How it showed, and its cause
 
-`removed: t3 was away for only 0.019 s`. The first witness had been cut off for longer than `remove_after`. A tenth of a second after the heal it removed a worker that ran on the other machine. With `state_retention` set and a cut as long, that would take the worker's saved state, which is why this has rank 1. Only the eviction was staged, and only in the simulator.
+`removed: t3 was away for only 0.019 s`. The first witness had been cut off for longer than `remove_after`. A tenth of a second after the heal it removed a worker that ran on the other machine. With `state_retention` set and a cut as long, that would take the worker's saved state, which is why this has rank 1. An independent tester (a model) then showed both on the real programs.
 
 Time stops counting in a wide outage: when the agent does not hear half of the fleet, or misses two or more machines that make a quarter. In a fleet of two, the agent alone is half, and misses only one. So it took its own cut for the other's absence. Its proposal could not be decided without the other machine, and was decided by that machine's return.
 
