@@ -69,5 +69,22 @@ TEST_F(RetiredWitness, IsNotMissedAfterItsYesHoweverSlowTheOtherDisksAre) {
   publish_and_wait(0, "later");
 }
 
+using RetiredThird = SavedAmong<3>;
+
+TEST_F(RetiredThird, IsNotNeededForGrowthAfterItsYes) {
+  rig.run_for(3 * kSecond);
+  rig.computers[2].disk.latency = 900 * kMillisecond;
+  const Fleet pair = with_retirements(first_file(), {2}, 0);
+  install(pair);
+  ASSERT_TRUE(rig.run_until([&] { return metrics(2).record_seated == 0 && is_safe_to_stop(2); },
+                            30 * kSecond));
+  power_off({2});
+  const Fleet grown = with_machines(pair, 4);
+  give(grown, {0, 1});
+  start_added(grown);
+  const RecordService& record = rig.computers[0].agent()->record();
+  EXPECT_TRUE(rig.run_until([&] { return record.current().witnesses.contains(3); }, 10 * kSecond));
+}
+
 }  // namespace
 }  // namespace hearsay::sim::spare_witnesses_test

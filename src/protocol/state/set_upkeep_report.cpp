@@ -79,14 +79,13 @@ void SetUpkeep::report() {
   std::uint64_t lacking = 0;
   std::uint64_t awaited = scattered_.size() + (record_.is_named() && store_.is_open() ? 0 : 1);
   // A retired witness is still waited for, until the others have stored that it is none. Only the
-  // next entry shows that.
+  // next entry shows that. And the fleet cannot grow until it has yielded its seat.
   const FleetRecord& record = record_.current();
   if (const RecordedMachine* self = record.machines.find(context_.self);
-      self != nullptr && self->retired)
-    awaited +=
-        record.witnesses.contains(self->id) || (record.seated == record.entry && record.entry != 1)
-            ? 1
-            : 0;
+      self != nullptr && self->retired &&
+      (record.witnesses.contains(self->id) || self->may_claim_seat ||
+       (record.seated == record.entry && record.entry != 1)))
+    ++awaited;
   bool has_lost = false;
   Impasse impasse;
   if (record_.current().entry == 0)
