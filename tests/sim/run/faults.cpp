@@ -39,6 +39,14 @@ void Faults::heal() {
   healed_ = true;
   healed_at_ = timeline_.now();
   while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
+  // A turn that began while its agent was starved could last for many more seconds.
+  for (Computer& computer : cluster_.site.computers) {
+    if (computer.processor.busy_until() <= healed_at_) continue;
+    timeline_.trace("c{} ends a turn {:.3f} early", computer.index(),
+                    seconds(computer.processor.busy_until() - healed_at_));
+    computer.processor.abandon_turn();
+    computer.wake_agent();
+  }
   for (Program& program : cluster_.programs) program.heal();
   health_.survey();
 }
