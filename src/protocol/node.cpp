@@ -11,8 +11,7 @@
 #include "protocol/membership/leveller.hpp"
 #include "protocol/membership/registrar.hpp"
 #include "protocol/membership/steward.hpp"
-#include "protocol/record/lost_changes.hpp"
-#include "protocol/record/spreading.hpp"
+#include "protocol/record/given_record.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
 
@@ -34,7 +33,8 @@ class RunningNode final : public Node, NetworkUser {
         leaving_(context_, network_.record, *options.fleet.machine(options.machine)),
         handovers_(context_, network_.record,
                    [this](const WorkerEntry& worker) { return is_taken_over(worker); }),
-        steward_(context_, network_.record, std::move(options.fleet), options.was_file_contradicted,
+        steward_(context_, network_.record, std::move(options.fleet), options.file_digest,
+                 Verdicts(options.verdicts),
                  [this](const FleetNews& news, bool has_new_plan) {
                    return follow_change(news, has_new_plan);
                  }),
@@ -47,17 +47,15 @@ class RunningNode final : public Node, NetworkUser {
 
   Result<> start();
   Wait turn(Time now) override;
-  Result<> reload(Fleet file, Time now) override {
+  Result<> reload(Fleet file, std::uint64_t digest, Time now) override {
     advance(now);
-    return steward_.take_file(std::move(file));
+    return steward_.take_file(std::move(file), digest);
   }
   void order_to_leave(bool is_ordered) override { leaving_.set_ordered(is_ordered); }
   [[nodiscard]] const Fleet& fleet() const override { return context_.fleet; }
   [[nodiscard]] bool has_judged_file() const override { return steward_.has_judged_file(); }
   [[nodiscard]] bool is_refusing_fleet() const override { return steward_.is_refusing(); }
-  [[nodiscard]] bool is_file_contradicted() const override {
-    return steward_.is_file_contradicted();
-  }
+  std::optional<std::string> take_verdicts() override { return steward_.take_verdicts(); }
 
   void on_connected(LinkId link, Time now) override {
     advance(now);
@@ -389,21 +387,6 @@ Wait RunningNode::turn(Time now) {
   return wait;
 }
 
-// As if a neighbour had brought it. But of two rivals, the agent needs one in which it has its id.
-void take_given_record(consensus::StoredRecord& stored, FleetRecord given,
-                       const MachineEntry& self) {
-  FleetRecord& own = stored.record;
-  const RecordedMachine* listed = own.machines.find(self.id);
-  if (consensus::outranks(consensus::position_of(given), own) &&
-      !consensus::is_another_branch(own, given)) {
-    if (consensus::has_gone_back(own, given))
-      stored.superseded.push_back(consensus::with_vote(std::move(own), stored.pledge));
-    own = std::move(given);
-  } else if (given.entry > own.entry && listed != nullptr && listed->name != self.name) {
-    own = std::move(given);
-  }
-}
-
 Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions& options) {
   auto stored = consensus::load_record_file(options.stored_fleet_record, options.fleet.id);
   if (!stored) {
@@ -414,7 +397,10 @@ Result<consensus::StoredRecord> load_fleet_record(Host& host, const NodeOptions&
   if (!options.given_record.empty()) {
     std::optional<FleetRecord> given = consensus::decode_record(options.given_record);
     if (!given) return fail(Errc::incompatible, "the fleet's record has a later format");
-    take_given_record(*stored, std::move(*given), *options.fleet.machine(options.machine));
+    const MachineEntry& self = *options.fleet.machine(options.machine);
+    if (const Result<> taken = consensus::take_given_record(*stored, std::move(*given), self);
+        !taken)
+      return fail(taken.error());
   }
   if (stored->disk == 0) stored->has_strays = !options.stored_record.empty();
   return stored;

@@ -30,7 +30,7 @@ class StateService {
   [[nodiscard]] bool is_behind() const { return publications_.is_behind(); }
   BulletinPart& bulletin_part() { return claims_; }
   Retirements& retirements() { return retirements_; }
-  void on_copies_done(const CopyJobEnd& end) { store_.on_job_done(end); }
+  void on_copies_done(const CopyJobEnd& end);
   // Call before each turn of an agent that is to stop. True once its copies are synced and handed
   // on, or it has waited long enough.
   bool hand_over();
