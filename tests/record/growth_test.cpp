@@ -100,6 +100,25 @@ TEST_F(FleetOfThree, ExpectedToFail_AFourthStandsInForAThirdThatDiesBeforeItStar
   EXPECT_TRUE(fleet.confirms_latest(0));
 }
 
+// The third tells m1 of the record before m1 has it, and has no reason to tell again.
+TEST(GrowingPair, GoesOnAfterABlackoutThoughTheThirdHasTheRecordBeforeAWitness) {
+  for (const bool is_emptied : {false, true}) {
+    Settled fleet(make_fleet(2, 1));
+    const auto backup = fleet[1].disk.record();
+    ASSERT_TRUE(fleet.decides(0));
+    fleet.members.emplace_back(fleet, 2).start();
+    fleet.timeline.run_for(2 * kSecond);
+    fleet.switch_off({0, 1});
+    is_emptied ? fleet[1].disk.restore({}) : fleet[1].disk.restore(backup);
+    for (Member& member : fleet.members) member.listed = {0, 1, 2};
+    fleet.switch_on({1});
+    fleet.timeline.run_for(kSecond);
+    fleet.switch_on({0});
+    fleet.timeline.run_for(fleet.tuning.founding_wait);
+    EXPECT_TRUE(fleet.decides(0)) << is_emptied;
+  }
+}
+
 // Expected to fail: journal/bugs/small-file-denies-saved-state.md. It is also why a joinable pair
 // must wait after a boot, though both of its machines are back.
 TEST(OutgrownPair, ExpectedToFail_IsNotSureWithItsBackupsAndAFileThatIsNotJoinable) {

@@ -224,6 +224,10 @@ void Spreading::update() {
     patience_ = kRetryGap / 2;
     heard_of_record_at_.clear();
     last_told_.clear();
+    // One that had this record first will not tell of it again.
+    for (const auto& [link, neighbour] : neighbours_) {
+      if (record_.witnesses.size() < kSetSize) last_told_[neighbour.machine] = neighbour.position;
+    }
   }
   if (outgoing_.entry != 0 && now - outgoing_.used_at > kSnapshotKeptFor) outgoing_ = {};
   if (!may_be_behind_ || (is_pulling_ && now - pulled_at_ < patience_)) return;
