@@ -14,7 +14,7 @@
 #include "fleet/text.hpp"
 #include "os/clock.hpp"
 #include "protocol/record/encoding.hpp"
-#include "protocol/record/record_file.hpp"
+#include "protocol/record/given_record.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -126,6 +126,7 @@ class Joiner {
   [[nodiscard]] Fleet with_own_paths(Fleet fleet) const;
   [[nodiscard]] Result<Fleet> read_file(const Welcome& welcome) const;
   [[nodiscard]] Result<> try_starting(const Welcome& trial) const;
+  [[nodiscard]] Result<> check_against_disk(const Welcome& welcome, const Fleet& fleet) const;
   [[nodiscard]] Result<Papers> keep(Fleet fleet, std::string record) const;
   [[nodiscard]] Result<Papers> keep(Welcome welcome) const;
   void ask_for_marks(MachineEntry& own) const;
@@ -266,10 +267,19 @@ Result<Papers> Joiner::keep(Fleet fleet, std::string record) const {
   });
 }
 
+// Before the file is replaced: by that, a disk that must stay out can still run in its own fleet.
+Result<> Joiner::check_against_disk(const Welcome& welcome, const Fleet& fleet) const {
+  auto stored = stored_record(fleet);
+  std::optional<FleetRecord> given = consensus::decode_record(as_bytes(welcome.record));
+  if (!stored || !given) return {};
+  return consensus::take_given_record(*stored, std::move(*given), *fleet.machine(machine_.name));
+}
+
 Result<Papers> Joiner::keep(Welcome welcome) const {
   Result<Fleet> fleet = read_file(welcome);
   if (!fleet) return fail(fleet.error());
   if (earlier_ && earlier_->id == fleet->id) {
+    if (const Result<> fits = check_against_disk(welcome, *fleet); !fits) return fail(fits.error());
     const MachineEntry& before = *earlier_->machine(machine_.name);
     if (is_another(before, *fleet->machine(machine_.name))) {
       // It was removed meanwhile, so its shared memory is another machine's.

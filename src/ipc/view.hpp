@@ -280,6 +280,9 @@ struct RecordInventory {
   std::uint64_t entry = 0;   // The last that was in force, synced or not.
   std::uint64_t renewals_then = 0;
   std::uint64_t rested = 0;  // The highest `FleetRecord::rested` that was had or heard of.
+  // The origin of the last record that was had, in which the mailboxes' moves are counted.
+  std::uint64_t founding = 0;
+  std::uint64_t has_founding = 0;
 };
 
 struct ViewHeader {

@@ -82,7 +82,7 @@ class ScriptedPeer : public testing::Test {
     host.node->on_connected(kLink, host.now);
     const Buffer hello = record(1, U16{7}, U16{7}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun},
                                 kCopy, errand, digest_of(fleet), Var{1024}, Var{65536}, host.now,
-                                Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{1});
+                                Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{0}, Var{1}, U8{0});
     host.node->on_bytes(kLink, hello.bytes(), host.now);
     host.step();
   }
@@ -485,7 +485,7 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   const Buffer hello =
       record(1, Levels().oldest, Levels().newest, fleet.id, Var{2}, Var{0}, Var{kEpoch}, Var{kRun},
              kCopy, U8{0}, digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0},
-             Var{0}, Var{0}, Var{0}, Var{0}, Var{2}, "a field");
+             Var{0}, Var{0}, Var{0}, Var{0}, Var{2}, U8{0}, "a field");
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
   host.node->on_bytes(

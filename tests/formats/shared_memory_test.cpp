@@ -92,7 +92,7 @@ std::string describe_view() {
             AT(superseded_blocks));
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
-            AT(renewals_then), AT(rested));
+            AT(renewals_then), AT(rested), AT(founding), AT(has_founding));
   STRUCTURE(Dealings, AT(inventory), AT(impasse), AT(may_versions_lead), AT(recoveries),
             AT(ownerless_end));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(is_complete));

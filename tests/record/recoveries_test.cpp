@@ -391,8 +391,8 @@ class Refounding : public StaleRecovery {
       change.members.push_back({id, fleet[0].record().machines.find(id)->admitted});
     make(0, change);
   }
-  bool is_followed(bool had_moved, bool has_saved_since) {
-    give_w0_a_set();
+  bool is_followed(bool had_moved, bool has_saved_since, bool had_set = true) {
+    if (had_set) give_w0_a_set();
     if (had_moved) move("w0", 5);
     fleet.timeline.run_for(kSecond);
     fleet.switch_off({5});
@@ -428,6 +428,11 @@ TEST_F(Refounding, ADiskComesBackIfItsWorkerHadNotMoved) { EXPECT_TRUE(is_follow
 // The recovery may lack the set, as after a power loss.
 TEST_F(Refounding, ADiskStaysOutThoughTheRecordShowsNoSave) {
   EXPECT_FALSE(is_followed(true, false));
+}
+
+// It may have a version that was never saved.
+TEST_F(Refounding, ADiskStaysOutThoughItsOwnRecordShowsNoSave) {
+  EXPECT_FALSE(is_followed(true, true, false));
 }
 
 TEST_F(Refounding, SuchADiskStaysOutIfItsMachineJoins) {

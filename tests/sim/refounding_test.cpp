@@ -66,6 +66,29 @@ TEST_F(MovedBeforeRefounding, AMachineThatHasNotBootedBuriesNoSave) {
   for (const std::size_t asker : rest) expect_sure(asker, 0, saved);
 }
 
+TEST_F(MovedBeforeRefounding, ARunFolderThatOutlastsItsDiskBuriesNoSave) {
+  Computer& old = rig.computers[5];
+  const auto restart_empty = [&] {
+    old.kill_agent();
+    old.disk.restore({});
+    old.disk.copies.replace({});
+    ASSERT_TRUE(old.start_agent());
+    rig.run_for(5 * kSecond);
+  };
+  publish_and_wait(0, "old");
+  rig.workers[0].reset();
+  old.kill_agent();
+  const Stamp saved = found_again(rest);
+  give(first_file(), {5});
+  std::optional<Errc> end;
+  old.on_exit = [&](const auto& failure) { end = failure.value_or(Error()).code; };
+  restart_empty();
+  EXPECT_EQ(end, Errc::superseded);
+  restart_empty();
+  EXPECT_TRUE(old.serving());
+  for (const std::size_t asker : {0, 1, 5}) expect_sure(asker, 0, saved);
+}
+
 TEST_F(MovedBeforeRefoundingOfThree, AMemberThatBootsWithItsOldDiskBuriesNoSave) {
   publish_and_wait(0, "old");
   rig.run_for(kSecond);

@@ -52,7 +52,8 @@ struct MachineContext {
   bool may_lack_members = false;
   // Whether the machines that it knows may be few of the fleet's, unless it hears three.
   bool needs_third_disk = false;
-  std::optional<std::uint64_t> founding;  // The origin of its record, if it has one.
+  std::optional<std::uint64_t>
+      founding;  // The origin of its record, or of the last one that it had.
   // The least entry that a machine with an era has greeted this one with.
   std::uint64_t vouched_entry = UINT64_MAX;
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead

@@ -266,8 +266,8 @@ const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& 
   const Evidence evidence(later, old);
   for (const RecordedWorker& worker : old.workers) {
     const RecordedWorker* same = evidence.find(worker);
-    // It may have saved though `later` shows no set, since a recovery can lack any entry.
-    if (same == nullptr || same->retired || worker.set.term == 0) continue;
+    // Sets prove nothing: a recovery can lack one, and an unsaved version needs none.
+    if (same == nullptr || same->retired) continue;
     // Once it has been edited, nothing shows in which stay it last saved.
     if (worker.moves > (same->revision == same->added ? same->moves : same->first_moves))
       return same;

@@ -41,10 +41,33 @@ bool RecordCarrier::is_in_doubt() const {
          keeper_->doubts_fleets_size();
 }
 
+// The next agent makes the run folder afresh, since a mailbox may have the same state as the disk.
+void RecordCarrier::stay_out(const std::string& worker) {
+  context_.view.header->superseded.store(1);
+  context_.failure = consensus::disk_that_outranks(worker);
+  stays_out_ = true;
+}
+
+// A run folder can outlast its disk, and then only the fleet in force has its founding's moves.
+void RecordCarrier::follow_founding(const FleetRecord& record) {
+  RecordInventory& own = inventory().live();
+  if (record.entry != 0 && own.has_founding != 0 && own.founding != record.origin.lineage) {
+    for (const WorkerEntry& worker : context_.fleet.workers) {
+      const RecordedWorker* same = record.workers.find(worker.name);
+      if (same != nullptr && !same->retired && same->moves < worker.moves)
+        return stay_out(worker.name);
+    }
+  }
+  if (record.entry != 0) {
+    own.founding = record.origin.lineage;
+    own.has_founding = 1;
+  }
+  if (own.has_founding != 0) context_.founding = own.founding;
+}
+
 void RecordCarrier::update() {
   keeper_->update();
-  if (const std::string& worker = keeper_->endangered_worker(); !worker.empty())
-    context_.failure = consensus::disk_that_outranks(worker);
+  if (const std::string& worker = keeper_->endangered_worker(); !worker.empty()) stay_out(worker);
   context_.may_lack_members =
       context_.furthest_entry == 0 || is_in_doubt() ||
       (!context_.ready() && context_.now - context_.started_at > kLongestUsualBoot);
@@ -61,7 +84,7 @@ void RecordCarrier::follow() {
   context_.furthest_entry = std::max(record.entry, inventory().live().entry);
   inventory().live().rested =
       std::min(std::max(inventory().live().rested, record.rested), context_.furthest_entry);
-  if (record.entry != 0) context_.founding = record.origin.lineage;
+  follow_founding(record);
   context_.metrics.record_entry = record.entry;
   context_.metrics.record_seated = record.witnesses.count(context_.self);
   // So that a boot reserves an era which the record can admit.
@@ -103,6 +126,8 @@ void RecordCarrier::on_new_life() {
 }
 
 void RecordCarrier::store(const StoreJob& job, Stores::Then then) {
+  // With this record on its disk, the next agent would take the old copies for that founding's.
+  if (stays_out_) return;
   storing_since_ = context_.now;
   context_.stores.store(job, [this, then = std::move(then)](const Result<>& result) {
     storing_since_ = kEndOfTime;

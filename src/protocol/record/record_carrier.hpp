@@ -50,6 +50,8 @@ class RecordCarrier final : consensus::Surroundings {
 
   [[nodiscard]] bool is_in_doubt() const;
   void follow();
+  void follow_founding(const FleetRecord& record);
+  void stay_out(const std::string& worker);
 
   [[nodiscard]] MachineId self() const override { return context_.self; }
   [[nodiscard]] const RecordTuning& tuning() const override { return context_.tuning.record; }
@@ -80,6 +82,7 @@ class RecordCarrier final : consensus::Surroundings {
   std::map<MachineId, Buffer> partial_words_;
   Time storing_since_ = kEndOfTime;
   Time hand_over_until_ = kEndOfTime;
+  bool stays_out_ = false;
   std::unique_ptr<consensus::Keeper> keeper_;
 };
 
