@@ -70,7 +70,10 @@ class Answering : public Interface {
                                        const FreshestOptions& options) final {
     if (origin_.forked()) return fail(Errc::forked);
     ExactQuestion question(q);
+    // A worker that has closed may still ask, but its close ends the waits that have begun.
+    const bool was_closed = is_closed();
     for (Time asked_at = os::now();; os::sleep_until(os::now() + kMillisecond)) {
+      if (!was_closed && is_closed()) return fail(Errc::closed);
       const bool is_due = Clock::now() >= deadline;
       auto result = handle().consult([&](const ViewReader& reader, Time now) {
         return question.poll(view_, reader, by_columns(reader, options), interest_, is_due, now);
@@ -202,6 +205,11 @@ class Answering : public Interface {
 
  private:
   Handle& handle() { return static_cast<Handle&>(*this); }
+
+  bool is_closed() {
+    const Result<MappedView> view = handle().check_in();
+    return !view && view.error().code == Errc::closed;
+  }
 
   static std::vector<Member> by_id(std::vector<Member> all) {
     if (!std::ranges::is_sorted(all, {}, &Member::id)) std::ranges::sort(all, {}, &Member::id);

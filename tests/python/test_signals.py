@@ -128,6 +128,21 @@ def test_awaiting_a_change_of_the_fleet(fleet_file, agent_process, wish):
     assert any(ends_promptly() for _ in range(10))  # A busy host may hold up any one.
 
 
+def test_a_close_ends_an_exact_question(fleet_file, agent_process):
+    def is_ended():
+        w0 = hearsay.Worker(fleet_file, "w0", timeout=PATIENCE)
+        eventually(lambda: w0.coverage().reliable)
+        closer = threading.Timer(0.2, w0.close, (0,))
+        # The question would last until the agent has been paused for a second.
+        with paused(agent_process), pytest.raises((hearsay.Closed, hearsay.NoAgent)) as raised:
+            closer.start()
+            w0.freshest_exact(1, PATIENCE)
+        closer.join()
+        return raised.type is hearsay.Closed
+
+    assert any(is_ended() for _ in range(10))  # A busy host may hold up any one.
+
+
 def test_a_harmless_signal_costs_an_open_no_incarnation(fleet_file, agent_process):
     def open_and_close():
         with hearsay.Worker(fleet_file, "w0", timeout=PATIENCE) as worker:
