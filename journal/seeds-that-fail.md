@@ -124,8 +124,12 @@ Seed 53000004 failed as `stale freshest`. It is [fixed](bugs/mute-machine-lacks-
 
 Seed 53001040 was reported as failing, with no commit, check or options. It passes, also with `--churn`, on `0161bea6`, `e31393ad`, `dea67287` and `f6827c54`, the commits around that sweep, and on `e31393ad` with the check that it had replaced. So it probably failed on a tree that was never committed. It is not traced, and must not count as fixed.
 
-Seed 7129, with faults that retire and move, failed as `watch` with a needless `missed`. The check was wrong: the asker had heard two machines of four, and was judged by the three that were left. The worker's old home was unheard too, which the check now allows. It still goes by the present fleet.
+Seed 7129, with faults that retire and move, failed as `watch` with a needless `missed`. The check was wrong: the asker had heard two machines of four, and was judged by the three that were left. The worker's old home was unheard too, which the check now allows. Seeds 92000024 and 91003638 then failed so on `ed01f921`. The check now also remembers when the asker last reached no more than half of the fleet that it then had.
 
-Seed 54000030 fails on `7487c7ca` as `unreliable`. In a new fleet of three, one machine lost its power and disk 40 ms after its start, before the other two had a record with it. They then hear two of three, and are reliable only in view. By reading, that is the manual's `minority` for two booted machines of a joinable fleet. The check does not allow it, and we have not eased it.
+Seed 54000030 fails on `7487c7ca` as `unreliable`. In a new fleet of three, one machine lost its power and disk 40 ms after its start, before the other two had a record with it. They then hear two of three, and are reliable only in view. That is the manual's `minority` for two booted machines of a joinable fleet. The product is right: two empty disks with an old file look the same, and a reliable `silent` would omit all who had joined since. The check now allows it for exactly two machines of a joinable three, neither of whose lives the record names, and still demands `reliable_in_view`. Chaos's `silent_is_usable` has no such excuse. It would take two reboots, and the third machine unheard for over 2 s after them.
+
+Seed 92002131 fails on `ed01f921` as `false flag`: 1.55 s after a start of 35 machines with the smallest pages, a worker's state is listed as `machine_unheard`. A clean start counts as joined all along once every agent has caught up, but only then does an agent ask when its workers were last heard. The check now gives that question the promised 5 s from the agent's start.
+
+With those changes of the checks alone, all four seeds pass on `ed01f921`.
 
 Of the 600 fresh seeds from 770001, 770110 and 770474 fail with `no progress`: a change of the fleet is not complete. They ran on the product of `c483e142`, and are not traced.

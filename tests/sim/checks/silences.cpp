@@ -1,6 +1,7 @@
 #include "sim/checks/silences.hpp"
 
 #include "protocol/epochs/numbers.hpp"
+#include "protocol/record/record_service.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
@@ -93,8 +94,12 @@ bool Silences::may_lack_word(const Questioner& asker, const Change& before,
   if (started == nullptr) return false;
   const bool has_moved = started->stay != (last != nullptr ? last->stay : 0);
   if (has_moved && !has_heard(last)) return true;
-  return (has_moved || last == nullptr || last->mailbox_file != started->mailbox_file) &&
-         !health_.joined_to_most(here, last != nullptr ? last->permitted_at : 0);
+  if (!has_moved && last != nullptr && last->mailbox_file == started->mailbox_file) return false;
+  const Time since = last != nullptr ? last->permitted_at : 0;
+  // A machine that has been retired since still counted then.
+  const auto outnumbered = outnumbered_at_.find(here.index());
+  return !health_.joined_to_most(here, since) ||
+         (outnumbered != outnumbered_at_.end() && outnumbered->second >= since);
 }
 
 // An old home can tell of a start after its successor's has been told. That excuses one `missed`.
@@ -148,6 +153,8 @@ void Silences::ask(const Questioner& asker) {
   const Time now = asker.computer.now();
   const Silent life = asker.queries.silent(Duration(kSilence), Silence::life, now);
   const Silent state = asker.queries.silent(Duration(kSilence), Silence::state, now);
+  if (!health_.joined_to_most(asker.computer, timeline_.now() + kRecovery))
+    outnumbered_at_[asker.computer.index()] = timeline_.now();
   check_usable(asker, life.coverage, state.coverage);
   check_modest(asker, life.coverage);
   tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;
@@ -190,6 +197,18 @@ void Silences::check_ages(const Questioner& asker, WorkerId q) {
   require("unheard", presence.unheard_for, timeline_.now() - lives_.hearing(q).last_spread_at);
 }
 
+// Two machines that have both booted, and that no entry has admitted since, may be all that is left
+// of a fleet which has grown without them.
+bool Silences::is_in_doubtful_pair(const Computer& here) const {
+  std::size_t joined = 0;
+  for (const Computer& one : health_.computers()) {
+    if (!health_.joined(here, one, timeline_.now())) continue;
+    if (one.agent() == nullptr || one.agent()->record().is_named()) return false;
+    ++joined;
+  }
+  return joined == 2 && here.in_force().machines_in_service() == 3 && here.in_force().is_joinable();
+}
+
 // Saying that nothing is reliable would pass every other check. Only the asker's own troubles are
 // a reason to, whatever has befallen the others.
 void Silences::check_usable(const Questioner& asker, const Coverage& life, const Coverage& state) {
@@ -203,7 +222,8 @@ void Silences::check_usable(const Questioner& asker, const Coverage& life, const
     violate("unreliable", "c{} reaches {}, but has not been reliable for them since {:.3f}",
             asker.computer.index(), reach, seconds(since));
   };
-  demand(unreliable_since_, &Coverage::reliable, health_.joined_to_most(asker.computer, now),
+  demand(unreliable_since_, &Coverage::reliable,
+         health_.joined_to_most(asker.computer, now) && !is_in_doubtful_pair(asker.computer),
          "most machines");
   demand(blind_since_, &Coverage::reliable_in_view, health_.joined_to_any(asker.computer, now),
          "some machines");
@@ -249,6 +269,11 @@ void Silences::check_state_flag(const Questioner& asker, WorkerId q, const Prese
   ++tally_.listed_for_state;
   if (flag->cause == Cause::machine_unheard) {
     if (!health_.in_view(*life, asker.computer, now - kSilence)) return;
+    // A clean start counts as joined all along, but a new agent asks the others when its workers
+    // were heard only once it has caught up.
+    if (now - life->computer->agent_started_at < kRecovery &&
+        asker.computer.view()->life(q).is_undecided())
+      return;
     violate("false flag", "c{} hears the machine of {}, but calls it unheard",
             asker.computer.index(), life->label());
   }

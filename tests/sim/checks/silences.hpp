@@ -44,6 +44,7 @@ class Silences {
                   const Change& change) const;
   void check_end_is_told(const Questioner& asker, WorkerId q, bool reliable);
   void check_ages(const Questioner& asker, WorkerId q);
+  [[nodiscard]] bool is_in_doubtful_pair(const Computer& here) const;
   void check_usable(const Questioner& asker, const Coverage& life, const Coverage& state);
   void check_modest(const Questioner& asker, const Coverage& coverage);
   void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
@@ -60,6 +61,7 @@ class Silences {
   std::map<std::shared_ptr<Mapping>, Watcher> watchers_;
   std::map<std::size_t, Time> unreliable_since_;  // By computer.
   std::map<std::size_t, Time> blind_since_;       // The same for `reliable_in_view`.
+  std::map<std::size_t, Time> outnumbered_at_;    // When it last reached no more than half.
 };
 
 }  // namespace hearsay::sim
