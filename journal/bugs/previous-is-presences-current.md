@@ -5,7 +5,7 @@
 - Found by: `chaos.short`, under ASan in CI
 - Promises: presence names the newest incarnation that the asker has heard of
 - Test: `EarlyWord.OfAStartInATableNeverMakesTheIncarnationOfPresenceThePreviousOne`
-- Cost: a worker whose start the table tells first can be listed for a moment, as [one whose stamp comes first](stamp-overtakes-move.md)
+- Cost: [an optional worker whose close was missed can be listed](closed-optional-listed-after-cut-and-reboot.md), and a worker whose start the table tells first can be listed for a moment, as [one whose stamp comes first](stamp-overtakes-move.md)
 
 ## How it showed
 
@@ -22,3 +22,5 @@ By reading: a clerk's table says which incarnation has started, and can overtake
 ## Fix
 
 `presence` and `silent` go by the newest incarnation in the standings too, as `freshest` does. So does the agent, where it ends an incarnation for which nobody will speak. The test had been an expected failure, and passes now, as does the one that the first attempt broke.
+
+`EarlyWord.OfAStartInATableEndsWithTheBootOfItsMachine` has a start that only the table tells, and then a reboot. `UnseenRun.OfAnOptionalWorkerThatCrashedLeavesItSilent` shows that the old rule also excused an optional worker whose crash the asker had missed. Both fail without the fix.

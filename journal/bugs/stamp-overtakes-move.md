@@ -1,7 +1,7 @@
 # A worker is `machine_unheard` for a moment if its stamp overtakes both its machine's word of the start and the news of its move
 
 - Rank: 3
-- State: open
+- State: given up
 - Found by: reading [the fix for the usual case](moved-worker-unheard-for-a-moment.md)
 - Promises: the causes of silence
 - Test: `EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive`, which is expected to fail
@@ -17,9 +17,15 @@ It also shows at a move or a reboot if the asker's machine has been out of touch
 
 A stamp has no time. The asker can date a start only if it knows which boot alone can draw that number, and that this had not done so by its last beat. Without the move's entry it does not know the machine. After being out of touch it cannot rule out that the worker came and went.
 
-## What was weighed
+## A failed attempt
 
-Nothing was built for these cases.
+The first number of a stay is the epoch of the boot that drew it. So `life_of_successor` looked for a machine whose boot has that epoch, and dated the start by its last beat, with no need of the move's entry.
+
+This bug's test passed. But a roll also lacks a worker that has come and gone. `EarlyStamp.OneThatHasComeAndGoneUnseenIsNotAlive` moves, crashes and retires one behind the asker's cut, and the attempt called it alive 35 s after its crash. A reliable `silent` would omit it for as long as that machine beats and the asker lacks the entries, which is worse than a moment of `machine_unheard`. The attempt was undone, and that test stays.
+
+The agent could rule that out while it has been in touch, but it would need each machine's boot in the view. That would mend only the first of the three cases, and was not built.
+
+## What else was weighed
 
 | Option | Why not |
 |---|---|

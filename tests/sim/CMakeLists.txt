@@ -62,6 +62,8 @@ set(open_bugs Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing)
 # And stamp-overtakes-move.md and close-after-agents-stop-is-untold.md.
 string(APPEND open_bugs :EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive
   :OptionalWorkers.AreExcusedIfTheyCloseOnceTheirAgentHasStopped)
+# And closed-optional-listed-after-cut-and-reboot.md.
+string(APPEND open_bugs :UnseenRun.OfAnOptionalWorkerThatClosedLeavesItExcused)
 gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
 gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 

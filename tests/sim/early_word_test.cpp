@@ -145,6 +145,20 @@ TEST_F(EarlyWord, OfAStartInATableNeverMakesTheIncarnationOfPresenceThePreviousO
     EXPECT_LT(holder.stamp.incarnation, presence(asker, 1).incarnation);
 }
 
+TEST_F(EarlyWord, OfAStartInATableEndsWithTheBootOfItsMachine) {
+  const Computer& asker = rig.computers[0];
+  const Incarnation untold = rig.endpoint(1).incarnation() + 1;
+  asker.view()->stored_standings(1).edit(
+      [&](StoredStandings& stored) { stored.head.newest = untold; });
+  rig.workers[1].reset();
+  rig.computers[1].power_off();
+  rig.computers[1].power_on();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(presence(asker, 1).incarnation, untold);
+  EXPECT_EQ(presence(asker, 1).cause, Cause::never_started);
+}
+
 TEST_F(EarlyStamp, OneThatHasMovedBeganAfterTheLastBeatOfItsNewMachine) {
   move_to_machine_2();
   expect_alive_until_its_roll_is_overdue(2);
@@ -156,6 +170,28 @@ TEST_F(EarlyStamp, TheFirstOfABootBeganAfterTheLastBeatOfThatBoot) {
   ASSERT_TRUE(rig.computers[1].start_agent());
   rig.run_for(3 * kSecond);
   expect_alive_until_its_roll_is_overdue(1);
+}
+
+// No roll names it any more, and its number is the first of a boot that still beats.
+TEST_F(EarlyStamp, OneThatHasComeAndGoneUnseenIsNotAlive) {
+  rig.computers[0].lacks_room_for_names = true;
+  for (const int other : {1, 2}) rig.cut(rig.computers[0], rig.computers[other]);
+  move_to_machine_2();
+  rig.homes[1] = 2;
+  rig.workers[1] = open(rig.computers[2], 1);
+  const Incarnation gone = rig.endpoint(1).incarnation();
+  rig.require_delivery(1, 2);
+  rig.workers[1].reset();
+  fleet.workers[1].retired = true;
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  rig.run_for(30 * kSecond);
+  for (const int other : {1, 2}) rig.mend(rig.computers[0], rig.computers[other]);
+  rig.run_for(5 * kSecond);
+  rig.require_delivery(2, 0);
+  ASSERT_LT(rig.computers[0].view()->life(1).incarnation, gone);
+  const Presence seen = rig.workers[0]->queries().presence(1, rig.computers[0].now());
+  EXPECT_EQ(seen.incarnation, gone);
+  EXPECT_TRUE(seen.is_silent());
 }
 
 TEST_F(EarlyStamp, OneWhoseMoveIsNotYetInForceForTheAskerIsAlive) {

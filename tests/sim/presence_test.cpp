@@ -189,6 +189,32 @@ TEST_F(PresenceOfAWorker, AMoveFromADeadMachineIsNoIncidentOfTheNewOne) {
   EXPECT_EQ(history[0].subject, 1);
 }
 
+class UnseenRun : public PresenceOfAWorker {
+ protected:
+  // Only the other machines see this run, and then its own forgets it.
+  void end_it_with(const std::function<void()>& end) {
+    mark_optional(true);
+    close(1);
+    rig.run_for(kSecond);
+    rig.computers[0].kill_agent();
+    start(1);
+    end();
+    rig.run_for(kSecond);
+    reboot();
+    start_agent(0);
+  }
+};
+
+TEST_F(UnseenRun, OfAnOptionalWorkerThatCrashedLeavesItSilent) {
+  end_it_with([&] { rig.workers[1].reset(); });
+  EXPECT_TRUE(presence().is_silent());
+}
+
+TEST_F(UnseenRun, OfAnOptionalWorkerThatClosedLeavesItExcused) {
+  end_it_with([&] { close(1); });
+  EXPECT_TRUE(presence().is_excused());
+}
+
 TEST_F(PresenceOfAWorker, AnOptionalOneThatARebootTookIsSilent) {
   mark_optional(true);
   reboot();
