@@ -16,6 +16,9 @@ import (
 
 const roundTime = 200 * time.Millisecond
 
+// Keys that begin so are the aggregators' own, and no samples.
+const ownSeries = "pipeline."
+
 var (
 	rate  = flag.Int("rate", 0, "aggregator: handle at most this many messages a second")
 	drain = flag.Bool("drain", false, "aggregator: on SIGTERM, first read the backlog")
@@ -56,7 +59,7 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 			log.Print("running")
 		}
 	}
-	a.awaitCopy()
+	awaitCopy(w, w.ID(), a.table, func() { a.readRound() })
 	retiring := member.Err() != nil
 	if retiring || staying.Err() != nil {
 		a.leave()
@@ -76,6 +79,7 @@ func aggregate(running context.Context, w *hearsay.Worker) {
 		failure = a.handOver(running)
 	}
 	k.awaitRelief()
+	a.awaitCopies(k)
 	if retiring && failure == nil {
 		check(w.RetireAtClose())
 		failure = w.Close(context.Background())
@@ -111,20 +115,9 @@ func (a *aggregator) readRound() (count int, drained bool) {
 	if count > 0 {
 		stamp := must(a.w.Tick())
 		a.table.endRound(stamp)
-		a.rounds <- round{stamp, last, len(a.table.rows) == 0}
+		a.rounds <- round{stamp, last, a.table.isEmpty()}
 	}
 	return count, drained
-}
-
-// awaitCopy reads on for as long as the table would end with this process.
-func (a *aggregator) awaitCopy() {
-	self, round := a.w.ID(), a.table.lastRound()
-	for tries := 0; len(a.table.rows) > 0 && len(lacking(a.w, self, round)) == len(keepersOf(a.w, self)); tries++ {
-		if tries == 10 {
-			log.Print("it stays until another aggregator keeps its table")
-		}
-		a.readRound()
-	}
 }
 
 func (a *aggregator) readAll() {
@@ -158,8 +151,8 @@ func (a *aggregator) apply(m hearsay.Message) error {
 	// Two series of its own count the batches, and those that a time-series database would refuse
 	// for coming behind a later one. A batch's tag is when it was sent.
 	one := tally{Count: [replicas]uint64{1}, Time: m.Tag}
-	if a.table.add(row{key: fmt.Sprint("pipeline.batches.", m.Sender), own: one}).own.Time > m.Tag {
-		a.table.add(row{key: "pipeline.late", own: one})
+	if a.table.add(row{key: fmt.Sprint(ownSeries, "batches.", m.Sender), own: one}).own.Time > m.Tag {
+		a.table.add(row{key: ownSeries + "late", own: one})
 	}
 	return err
 }

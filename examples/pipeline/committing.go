@@ -108,6 +108,9 @@ func (a *aggregator) tryToRecover() error {
 	if errors.Is(err, hearsay.ErrEmpty) {
 		return nil
 	}
+	if err == nil && saved.OutOfReach {
+		return errors.New("a later round may be saved on machines that are out of reach")
+	}
 	if err != nil || !confirmed.Known() {
 		return err
 	}

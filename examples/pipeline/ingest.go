@@ -67,8 +67,12 @@ func finish(out *sharder) {
 		out.countOutcomes()
 		time.Sleep(20 * time.Millisecond)
 	}
+	// A close would wait as long, but after it a batch that is only queued looks like a failure.
+	for began := time.Now(); len(out.open) > 0 && time.Since(began) < patience; out.countOutcomes() {
+		time.Sleep(20 * time.Millisecond)
+	}
 	out.countOutcomes()
-	closeWorker(out.w)
+	closeWithin(out.w, 0)
 	if lost := out.failures() - before; lost > 0 {
 		log.Fatalf("%d of the last batches failed", lost)
 	}

@@ -18,7 +18,7 @@ type question struct {
 	Kind    string
 	Subject hearsay.WorkerID
 	At      cursor
-	Prefix  string
+	Prefix  []byte // JSON would spoil a string that is not UTF-8.
 	Of      hearsay.Incarnation
 	Members roll // As the asker sees them, so that all who answer count the same gifts.
 }
@@ -27,6 +27,7 @@ const (
 	askToKeep   = "keep"
 	askToYield  = "yield"
 	askIfGiving = "giving"
+	askRound    = "round"
 	askPage     = "page"
 	askSummary  = "summary"
 )
@@ -70,6 +71,7 @@ type keeper struct {
 	w      *hearsay.Worker
 	kept   sync.Map    // From a subject's id to its *keptTable. Its own is there once it is whole.
 	giving atomic.Bool // Its aggregator is handing over, or has.
+	ending atomic.Bool // Its tables are about to go, so no other may count on them.
 }
 
 type keptTable struct {
@@ -93,10 +95,16 @@ func (k *keeper) answer(asker hearsay.WorkerID, q question) (any, error) {
 	if t == nil || !t.lastRound().Known() {
 		return nil, fmt.Errorf("there is no table of worker %d here", q.Subject)
 	}
+	if q.Kind == askRound {
+		if k.ending.Load() {
+			return hearsay.Stamp{}, nil
+		}
+		return t.lastRound(), nil
+	}
 	if q.Kind == askPage {
 		return t.pageAt(q.At, k.w), nil
 	}
-	return t.summarise(q.Prefix, q.Members), nil
+	return t.summarise(string(q.Prefix), q.Members), nil
 }
 
 func (k *keeper) refresh(subject hearsay.WorkerID) {
@@ -136,10 +144,7 @@ func (k *keeper) keep(subject hearsay.WorkerID, t *keptTable) {
 
 func (k *keeper) isNeeded(subject hearsay.WorkerID, round hearsay.Stamp) bool {
 	members, _ := k.w.Group(aggregators) // None, once this worker has closed.
-	exists, chosen := false, false
-	for _, m := range members {
-		exists = exists || m.ID == subject
-	}
+	exists, chosen := rollOf(members)[subject], false
 	for _, id := range keepersOf(k.w, subject) {
 		chosen = chosen || id == k.w.ID()
 	}

@@ -57,8 +57,10 @@ func main() {
 }
 
 // closeWorker does not wait for long, since what is queued at its receiver needs no sender.
-func closeWorker(w *hearsay.Worker) {
-	ctx, cancel := patiently()
+func closeWorker(w *hearsay.Worker) { closeWithin(w, patience) }
+
+func closeWithin(w *hearsay.Worker, span time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), span)
 	defer cancel()
 	if err := w.Close(ctx); err != nil {
 		log.Print("close: ", err)

@@ -87,6 +87,7 @@ func (c client) Read(into []byte) (int, error) {
 
 func readLines(from client, samples chan<- row) error {
 	lines := bufio.NewScanner(from)
+	lines.Split(skippingLongLines())
 	for lines.Scan() {
 		if lines.Err() != nil {
 			return fmt.Errorf("a line was cut short: %w", lines.Err())
@@ -94,13 +95,31 @@ func readLines(from client, samples chan<- row) error {
 		if sample, isValid := parseLine(lines.Text()); isValid {
 			samples <- sample
 		} else {
-			log.Printf("%.80q is not key:number|type[|@rate], with a key of up to %d bytes", lines.Text(), maxKeyBytes)
+			log.Printf("%.80q is not key:number|type[|@rate], with a key of up to %d bytes that does not begin with %q",
+				lines.Text(), maxKeyBytes, ownSeries)
 		}
 	}
 	if errors.Is(lines.Err(), errQuiet) {
 		return nil
 	}
 	return lines.Err()
+}
+
+// A line that is too long for a scanner would otherwise end its connection.
+func skippingLongLines() bufio.SplitFunc {
+	isSkipping := false
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		used, line, err := bufio.ScanLines(data, atEOF)
+		switch {
+		case used == 0 && len(data) >= bufio.MaxScanTokenSize:
+			isSkipping = true
+			return len(data), nil, nil
+		case used > 0 && isSkipping:
+			isSkipping = false
+			return used, []byte("(a very long line)"), nil
+		}
+		return used, line, err
+	}
 }
 
 func parseLine(line string) (sample row, isValid bool) {
@@ -119,5 +138,6 @@ func parseLine(line string) (sample row, isValid bool) {
 	}
 	// No comparison holds for NaN. The bound on a counter keeps every sum finite, as JSON needs.
 	isInRange := math.Abs(value) <= math.MaxFloat64 && math.Abs(one.Sum[0]) <= math.MaxUint64 && rate > 0 && rate <= 1
-	return row{key: key, own: one}, err == nil && len(fields) > 1 && isInRange && len(key) <= maxKeyBytes
+	isKey := len(key) <= maxKeyBytes && !strings.HasPrefix(key, ownSeries)
+	return row{key: key, own: one}, err == nil && len(fields) > 1 && isInRange && isKey
 }

@@ -53,6 +53,12 @@ func (t *table) lastRound() hearsay.Stamp {
 	return t.stamp
 }
 
+func (t *table) isEmpty() bool {
+	t.lock.Lock()
+	defer t.lock.Unlock()
+	return len(t.rows) == 0
+}
+
 func (t *table) cutLog(through hearsay.Stamp) {
 	t.lock.Lock()
 	defer t.lock.Unlock()
@@ -89,7 +95,8 @@ func (t *table) summarise(prefix string, members roll) summary {
 	defer t.lock.Unlock()
 	sum := summary{Logged: len(t.log.entries)}
 	for _, r := range t.rows {
-		if counted := r.among(members); strings.HasPrefix(r.key, prefix) && !counted.isEmpty() {
+		isAsked := strings.HasPrefix(r.key, prefix) && strings.HasPrefix(r.key, ownSeries) == strings.HasPrefix(prefix, ownSeries)
+		if counted := r.among(members); isAsked && !counted.isEmpty() {
 			sum.add(summary{tally: counted, Rows: 1})
 		}
 	}

@@ -291,3 +291,79 @@ def test_an_ingest_counts_what_several_predecessors_lost(rig, shell, loses_log):
     reboot_machine_of_owner(rig)
     fates = {"unknown": 2_000, "uncounted_ranges": 1} if loses_log else {"unknown": 4_000}
     assert eventually(lambda: rig.stats()[0]["fates"]) == fates
+
+
+def end_is_held_up(rig, name, how=signal.SIGTERM):
+    rig.workers[name].send_signal(how)
+    rig.workers[name].wait_for("it stays until another")
+    assert rig.workers[name].poll() is None
+    return rig.workers[name]
+
+
+def test_an_aggregator_whose_agent_is_paused_does_not_count_on_keepers_that_have_gone(rig, shell):
+    fill(rig, aggregators=3)
+    agent = shell.agents[rig.homes[LEAVER]]
+    agent.send_signal(signal.SIGSTOP)
+    for keeper in OWNER, "aggregator-2":
+        deploy(rig, keeper, signal.SIGKILL)
+    leaver = end_is_held_up(rig, LEAVER)
+    agent.send_signal(signal.SIGCONT)
+    assert leaver.finish() == 0
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_the_last_keeper_of_a_dead_aggregator_stays_for_its_successor(rig):
+    fill(rig, aggregators=3)
+    rig.destroy_machine_of(OWNER)
+    deploy(rig, "aggregator-2")
+    keeper = end_is_held_up(rig, LEAVER)
+    rig.machine("spare", 1)
+    rig.worker(OWNER, "spare", "-take-over").wait_for("running")
+    assert keeper.finish() == 0
+    rig.worker(LEAVER).wait_for("running")
+    assert "lost" not in rig.tally()
+
+
+def test_a_lone_aggregator_stays_for_first_samples_that_it_reads_as_it_leaves(rig, shell):
+    rig.start(aggregators=1, settings="--delivery-timeout 1min")
+    agent = shell.agents[rig.homes[INGESTS[0]]]
+    leaver = rig.workers[LEAVER]
+    leaver.wait_for("running")
+    agent.send_signal(signal.SIGSTOP)
+    rig.feed(1_000)
+    eventually(lambda: rig.stats()[0]["accepted"] == 1_000)
+    leaver.send_signal(signal.SIGUSR2)
+    eventually(lambda: shell.json("members aggregator -m m0", None)["members"][0]["draining"])
+    agent.send_signal(signal.SIGCONT)
+    leaver.wait_for("it stays until another")
+    rig.machine("n1", 1)
+    rig.worker(OWNER, "n1")
+    assert leaver.finish() == 0
+    rig.worker(LEAVER).wait_for("running")
+    assert rig.tally() == {}
+
+
+def test_a_stopped_ingest_exits_with_1_if_a_batch_fails_after_it_has_left(rig):
+    fill(rig, aggregators=3)
+    ingest, owner = rig.workers[INGESTS[0]], rig.workers[OWNER]
+    for keeper in LEAVER, "aggregator-2":  # So that no round is confirmed.
+        rig.workers[keeper].send_signal(signal.SIGSTOP)
+    rig.feed(1_000)
+    eventually(lambda: rig.stats()[0]["accepted"] == 6_000)
+    ingest.terminate()
+    time.sleep(0.8)
+    owner.kill()
+    # On a busy host it may have stopped waiting before that.
+    assert ingest.finish() == 1 or "ended as" not in ingest.err.read_text()
+
+
+def test_a_query_counts_just_the_samples_that_an_ingest_took(rig):
+    rig.start(aggregators=2)
+    long_line = b"pay." + b"x" * 200_000 + b":1|c\n"
+    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
+        link.sendall(b"pay.a:7|c\n" + long_line + b"pipeline.late:1|c\ncaf\xe9:7|c\n")
+    eventually(lambda: rig.query("caf%E9")["Count"] == rig.query("pay.")["Count"] == [1, 1])
+    assert rig.query("p")["Count"] == [1, 1]
+    assert rig.query("")["Sum"] == [14, 14]
+    assert rig.stats()[0]["accepted"] == 2
