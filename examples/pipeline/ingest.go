@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"log"
 	"net/http"
@@ -72,7 +73,9 @@ func finish(out *sharder) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	out.countOutcomes()
-	closeWithin(out.w, 0)
+	if err := closeWithin(out.w, 0); errors.Is(err, hearsay.ErrUndelivered) && len(out.open) > 0 {
+		log.Fatal("a batch may have failed just now")
+	}
 	if lost := out.failures() - before; lost > 0 {
 		log.Fatalf("%d of the last batches failed", lost)
 	}

@@ -59,12 +59,14 @@ func main() {
 // closeWorker does not wait for long, since what is queued at its receiver needs no sender.
 func closeWorker(w *hearsay.Worker) { closeWithin(w, patience) }
 
-func closeWithin(w *hearsay.Worker, span time.Duration) {
+func closeWithin(w *hearsay.Worker, span time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), span)
 	defer cancel()
-	if err := w.Close(ctx); err != nil {
+	err := w.Close(ctx)
+	if err != nil {
 		log.Print("close: ", err)
 	}
+	return err
 }
 
 func patiently() (context.Context, context.CancelFunc) {

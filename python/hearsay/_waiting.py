@@ -44,7 +44,7 @@ def left_of(deadline: Deadline | None) -> float | None:
 
 def expiry_in(seconds: float | None) -> float | None:
     """A moment of `time.monotonic`, which a pause before the native call cannot put off."""
-    return None if seconds is None else Deadline(seconds).end
+    return None if seconds is None or seconds == math.inf else Deadline(seconds).end
 
 
 def room_wait(timeout: float | None, seconds: float = 0) -> float:

@@ -345,15 +345,14 @@ def test_a_lone_aggregator_stays_for_first_samples_that_it_reads_as_it_leaves(ri
 
 
 def test_a_stopped_ingest_exits_with_1_if_a_batch_fails_after_it_has_left(rig):
-    fill(rig, aggregators=3)
-    ingest, owner = rig.workers[INGESTS[0]], rig.workers[OWNER]
-    for keeper in LEAVER, "aggregator-2":  # So that no round is confirmed.
-        rig.workers[keeper].send_signal(signal.SIGSTOP)
+    rig.start(aggregators=3)
+    rig.stop(OWNER)
     rig.feed(1_000)
-    eventually(lambda: rig.stats()[0]["accepted"] == 6_000)
+    eventually(lambda: rig.stats()[0]["accepted"] == 1_000 and rig.unread(OWNER))
+    ingest = rig.workers[INGESTS[0]]
     ingest.terminate()
-    time.sleep(0.8)
-    owner.kill()
+    time.sleep(0.3)
+    reboot_machine_of_owner(rig)
     # On a busy host it may have stopped waiting before that.
     assert ingest.finish() == 1 or "ended as" not in ingest.err.read_text()
 

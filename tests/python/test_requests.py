@@ -1,4 +1,5 @@
 import asyncio
+import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,6 +21,16 @@ def test_an_urgent_message_comes_first_with_its_tag_and_its_wait(w0, w1):
     assert take(w1).tag == 0
     w0.flush(PATIENCE)
     assert w0.outcomes() == [(slow, slow, Fate.DELIVERED), (fast, fast, Fate.DELIVERED)]
+
+
+def test_a_request_may_have_an_infinite_timeout(w0, w1):
+    with ThreadPoolExecutor() as pool:
+        reply = pool.submit(w0.request, w1.id, b"ping", math.inf)
+        eventually(lambda: reply.done() or w1.stats().unread)
+        if not reply.done():
+            with w1.receive(PATIENCE) as request:
+                w1.reply(request, b"pong")
+        assert reply.result(PATIENCE).payload == b"pong"
 
 
 def test_a_thread_answers_requests_while_another_has_a_message_in_hand(w0, w1):
