@@ -196,39 +196,46 @@ TEST(Connections, LetACrowdOfHonestDiallersAllIn) {
   }));
 }
 
+struct Crowd {
+  std::ptrdiff_t dropped = 0;
+  bool is_last_dropped = false;
+  Time age = 0;
+};
+
 // Has a crowd call while that many more descriptors can be opened, of which 32 are kept spare.
-// Returns whether the last caller had been dropped once the loop could sleep.
-bool drops_the_last_of_a_crowd(int descriptors) {
+// Returns what had become of it once the loop could sleep.
+Crowd meet_crowd(int descriptors) {
   Station a;
   Station b;
+  const Time began = os::now();
   std::vector<os::Descriptor> callers(100);
   for (auto& caller : callers) caller = start_connecting(addresses_of(b.port.address())[0]);
   rlimit before{};
   getrlimit(RLIMIT_NOFILE, &before);
   const rlimit tight{static_cast<rlim_t>(callers.back().get() + descriptors), before.rlim_max};
   setrlimit(RLIMIT_NOFILE, &tight);
-  b.skipped = -os::now();  // However slow a turn is, it ends no pause.
   // A turn with no events is one in which a real loop would sleep.
   EXPECT_TRUE(run_until({&b}, [&] { return !b.logged.empty() && b.turn() == 0; }));
-  const bool is_dropped = was_dropped(callers.back());
+  const Crowd crowd{std::ranges::count_if(callers, was_dropped), was_dropped(callers.back()),
+                    os::now() - began};
   EXPECT_TRUE(os::open_file("/dev/null", O_RDONLY));
   setrlimit(RLIMIT_NOFILE, &before);
   EXPECT_THAT(b.logged, HasSubstr("Too many open files"));
-  b.skipped = 0;
   connect(a, b);
-  return is_dropped;
+  return crowd;
 }
 
+// With room for nobody, each try drops one caller, and is followed by a pause of 20 ms.
 TEST(Connections, NeitherSpinNorTakeTheLastDescriptors) {
-  EXPECT_FALSE(drops_the_last_of_a_crowd(20));
+  const Crowd crowd = meet_crowd(20);
+  EXPECT_LE(crowd.dropped, 1 + crowd.age / (20 * kMillisecond));
 }
 
 // A caller that names no key rightly gives way after 100 ms, which the kernel counts in steps of up
 // to 10 ms. On a busy host the whole crowd can be that old.
 TEST(Connections, KeepCallersForTheirGraceWhileDescriptorsAreScarce) {
-  const Time began = os::now();
-  const bool is_dropped = drops_the_last_of_a_crowd(40);
-  EXPECT_TRUE(!is_dropped || os::now() - began >= 90 * kMillisecond);
+  const Crowd crowd = meet_crowd(40);
+  EXPECT_TRUE(!crowd.is_last_dropped || crowd.age >= 90 * kMillisecond);
 }
 
 TEST(Connections, ResolveAtEachDialAndTryEveryAddress) {

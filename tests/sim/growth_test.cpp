@@ -202,6 +202,30 @@ TEST_F(Growth, SpilledQueuesTakeTurnsAtOneReadWindowAndStalledOnesHoldUpNone) {
   read({4, 6}, kCount / 2);
 }
 
+TEST_F(Growth, SlowReadersThatShareAWindowHaveTheirSpillsReadAboutOnce) {
+  fill(0);
+  install();
+  ASSERT_TRUE(plan_memory(fleet, 0, &host.view()->header->geometry)->shares_read_window);
+  constexpr std::size_t kCount = 800;
+  const std::string payload(10'000, 'x');
+  for (std::size_t number = 0; number < 2 * kCount; ++number) {
+    bool sent = false;
+    const auto is_sent = [&] {
+      return sent || (sent = rig.send(1, number % 2 * 2, as_bytes(payload)).has_value());
+    };
+    ASSERT_TRUE(rig.run_until(is_sent, 5 * kSecond));
+  }
+  rig.run_for(kSecond);
+  for (std::size_t number = 0; number < 2 * kCount; ++number) {
+    bool taken = false;
+    const auto has_one = [&] { return taken || (taken = rig.receive(number % 2 * 2).has_value()); };
+    ASSERT_TRUE(rig.run_until(has_one, kSecond));
+    rig.run_for(2 * kMillisecond);
+  }
+  EXPECT_GT(host.spill_bytes_read, kCount * payload.size() / 2);
+  EXPECT_LT(host.spill_bytes_read, 2 * (2 * kCount * payload.size()));
+}
+
 TEST(CompactMailboxes, CarryTheLargestMessageWithinTheBoundAndLetTheMachineGrow) {
   Fleet fleet = make_fleet(2, 200);
   fleet.settings = {.max_message_bytes = 1 << 10, .agent_memory = 64 << 20};

@@ -340,8 +340,13 @@ void Inbox::read_when_due() {
     read_again_at_ = context_.now;
     return;
   }
-  const std::size_t most = mailbox_.geometry.read_window_bytes();
+  std::size_t most = mailbox_.geometry.read_window_bytes();
   window_.bytes.reserve(most);
+  // What the ring cannot take now would be lost with the window, and read again.
+  if (context_.plan.shares_read_window && window_user_ == User::refill) {
+    const std::size_t room = mailbox_.geometry.inbox_bytes - (state_.tail - head());
+    most = std::min(most, room + sizeof(Letterhead));
+  }
   window_.bytes.resize(std::min<std::uint64_t>(most, state_.written - window_start_));
   context_.host.spill_read(worker_, window_start_, window_.bytes);
 }

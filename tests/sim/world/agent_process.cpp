@@ -202,7 +202,10 @@ bool AgentProcess::perform(const SpillJob& job) {
     if (room) *room -= std::ssize(job.from);
     return disk.write_spill(job.worker, job.offset, job.from);
   }
-  if (job.kind == SpillJob::Kind::read) return disk.read_spill(job.worker, job.offset, job.into);
+  if (job.kind == SpillJob::Kind::read) {
+    computer_.spill_bytes_read += job.into.size();
+    return disk.read_spill(job.worker, job.offset, job.into);
+  }
   if (job.kind == SpillJob::Kind::check) return disk.has_spill(job.worker, job.offset, job.count);
   disk.discard_spill(job.worker, job.offset, job.kind == SpillJob::Kind::discard_all);
   if (room) *room += before - stored();

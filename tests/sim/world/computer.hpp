@@ -68,6 +68,7 @@ class Computer {
   bool lacks_room_for_names = false;       // So the fleet in force stays behind the record.
   std::optional<std::int64_t> spill_room;  // On its disk. What is discarded comes back.
   bool lacks_descriptors = false;          // So no spill can be opened.
+  std::size_t spill_bytes_read = 0;
 
   std::uint64_t boot_id = 0;
   bool is_agent_dying = false;  // For `on_step`: it did not finish that step.
