@@ -13,6 +13,7 @@
 #include "fleet/files.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
+#include "protocol/membership/verdicts.hpp"
 #include "protocol/record/record_service.hpp"
 
 namespace hearsay::agent {
@@ -179,7 +180,8 @@ Result<> Loop::listen_and_start(Parts& parts) {
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
   options->file_digest = digest_of_text(parts.loaded.text);
-  const std::string verdicts = read_config(folders_.verdicts_file(), Readers::anyone).value_or("");
+  const std::string verdicts =
+      read_config(folders_.verdicts_file(), Readers::anyone).value_or(std::string(Verdicts::kLost));
   options->verdicts = verdicts;
   options->stored_record = as_bytes(*record);
   options->given_record = as_bytes(parts.given_record);

@@ -37,10 +37,9 @@ void SystemHost::keep_copy(const std::filesystem::path& file, std::string text) 
 void SystemHost::keep_verdicts(std::string text) {
   spill_thread_.post([this, text = std::move(text)] {
     const std::filesystem::path file = folders_.verdicts_file();
-    if (text.empty()) return void(unlink(file.c_str()));
     if (const Result<> kept = write_config(file, text, Readers::owner); !kept) {
       loop_.post([this, cause = kept.error().message()] {
-        io_log_.warn("the next start will judge the fleet file afresh: " + cause);
+        io_log_.warn("the next start will not know what came of the fleet file: " + cause);
       });
     }
   });

@@ -237,6 +237,17 @@ def test_no_edit_beside_stopped_agents_makes_what_was_refused(shell):
     check_no_edit_makes_what_was_refused(shell)
 
 
+def test_a_new_disk_does_not_make_what_was_refused(shell):
+    refuse_for_a_ground_that_goes(shell)
+    power_off(shell, "m0", loses_disk=True)
+    shell.start_agents("m0")
+    shell.agents["m0"].wait_for("only a file that is up to date can retire anything")
+    assert "retired" not in shown(shell)
+    assert shell.until("fetch a -m m0") == "precious"
+    install(shell, retiring(shell, "m3"))
+    eventually(lambda: "retired" in shown(shell))
+
+
 def test_a_retirement_that_was_made_holds_up_no_other_once_its_id_is_reused(shell):
     found(shell, "--machines 4 --workers 1")
     work(shell, "m1", "job", "save=old")

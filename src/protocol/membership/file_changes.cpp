@@ -107,10 +107,11 @@ Result<> check_retirements(const Fleet& file, const FleetRecord& record, const P
 // a file keeps its retirements, so only one that is up to date shows that they are still meant.
 Result<> check_is_new_wish(const Fleet& file, std::uint64_t digest, const FleetRecord& record,
                            const Proposed& changes, const Verdicts& verdicts) {
-  if (changes.empty() || !verdicts.refused()) return {};
+  if (changes.empty() || !verdicts.may_have_refused()) return {};
   if (verdicts.refused() == digest) return contradiction("this file has been refused before");
   if (!retires_any(changes) || !is_out_of_date(file, record.machines, record.workers)) return {};
-  return contradiction("after a refusal, only a file that is up to date can retire anything");
+  return contradiction(
+      "after a refusal, or on a new disk, only a file that is up to date can retire anything");
 }
 
 // A command that had no agent to ask may have added the very worker that the upgrade's file lacked,

@@ -25,8 +25,10 @@ Verdicts::Verdicts(std::string_view text) {
     const auto digest = parse_number<std::uint64_t>(line, 16);
     if (digest && kind == "settled") {
       settled_.insert(*digest);
+    } else if (digest && kind == "refused") {
+      refused_ = digest;
     } else {
-      refused_ = digest.value_or(0);  // A damaged line may have been one.
+      is_lost_ = true;
     }
   }
 }

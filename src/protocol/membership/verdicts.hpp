@@ -10,6 +10,9 @@ namespace hearsay {
 
 class Verdicts {
  public:
+  // Stands for a text that is not there, as on a new disk. It may have had a refusal.
+  static constexpr std::string_view kLost = "lost";
+
   // From what `take_news` last gave.
   explicit Verdicts(std::string_view text);
   // The text to keep, if it has changed.
@@ -17,12 +20,16 @@ class Verdicts {
 
   // The record has contradicted the file whose text has that digest, or has let one pass.
   void note_refused(std::uint64_t digest) { set(refused_, std::optional(digest)); }
-  void note_passed() { set(refused_, {}); }
+  void note_passed() {
+    set(refused_, {});
+    set(is_lost_, false);
+  }
   // The record has all that this file asks for.
   void note_settled(const Fleet& file);
 
   // The last file that was contradicted, unless one has passed since.
   [[nodiscard]] std::optional<std::uint64_t> refused() const { return refused_; }
+  [[nodiscard]] bool may_have_refused() const { return refused_ || is_lost_; }
   // Whether the last settled file had this very retirement of a worker that had joined.
   [[nodiscard]] bool is_settled(const WorkerEntry& line) const;
 
@@ -35,6 +42,7 @@ class Verdicts {
 
   std::optional<std::uint64_t> refused_;
   std::set<std::uint64_t> settled_;
+  bool is_lost_ = false;
   bool has_news_ = false;
 };
 
