@@ -46,6 +46,29 @@ TEST_F(LastVersions, SoDoesOneOfAWorkerThatHasNoSetYet) {
   expect_to_move_along(publish(kJoiner, "only"));
 }
 
+TEST_F(LastVersions, OneThatReachedOnlySomeMembersBeforeItsOldMachineDiedIsSpread) {
+  ASSERT_TRUE(joins(kOldHome, "mover"));
+  rig.homes[kJoiner] = kOldHome;
+  publish_and_wait(kJoiner, "first");
+  isolate(kOldHome);
+  const Stamp last = publish(kJoiner, "last");
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(apply(kNewHome, {Wish::take_over, FixedText<64>("mover")}));
+  rig.run_for(3 * kSecond);
+  for (const Computer& other : rig.computers) {
+    if (other.index() != kOldHome) rig.mend(rig.computers[kOldHome], other);
+  }
+  const auto knows = [&] { return record_of(kOldHome).workers.find(kJoiner)->machine == kNewHome; };
+  ASSERT_TRUE(rig.run_until(knows, 5 * kSecond, 10 * kMicrosecond));
+  rig.computers[kNewHome].pause_agent(true);
+  rig.run_for(500 * kMillisecond);
+  power_off({kOldHome});
+  rig.computers[kNewHome].pause_agent(false);
+  rig.run_for(5 * kSecond);
+  expect_sure(0, kJoiner, last);
+  EXPECT_EQ(fetch(0, kJoiner).copies, kSetSize);
+}
+
 TEST_F(LastVersions, AMachineDoesNotLeaveWithTheFirst) {
   ASSERT_TRUE(joins(kOldHome, "job"));
   rig.run_for(kSecond);
