@@ -78,6 +78,21 @@ void StateService::drop_overtaken() {
   if (!store_.is_blanking()) record_.note_overtaken_gone();
 }
 
+void StateService::on_copies_done(const CopyJobEnd& end) {
+  const bool was_open = store_.is_open();
+  store_.on_job_done(end);
+  // Until the fleet is founded, the operator can still give a new worker's line its copies back.
+  if (was_open || record_.current().entry != 0 ||
+      std::ranges::none_of(context_.fleet.workers, &WorkerEntry::is_new))
+    return;
+  if (!store_.is_open()) return store_.serve();
+  for (const WorkerId id : store_.ownerless_columns()) {
+    const WorkerEntry* listed = context_.fleet.worker(id);
+    if (listed != nullptr && listed->is_new && !listed->retired)
+      context_.failure = {Errc::bad_config, why_new_worker_is_unsure(*listed, id)};
+  }
+}
+
 void StateService::follow_store() {
   drop_overtaken();
   const bool has_worked = std::exchange(jobs_done_, store_.jobs_done()) != store_.jobs_done();
