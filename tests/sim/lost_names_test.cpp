@@ -258,6 +258,30 @@ TEST_F(LostStay, IsNotOvertakenByWhatARunningWorkerPublishedBeforeIt) {
   expect_to_outlast_a_running_workers_version();
 }
 
+TEST_F(LostStay, IsNotOvertakenByWhatWasPublishedBeforeItSinceAnEarlierRecovery) {
+  save_on(0, "first");
+  recover_on(0);
+  rig.run_for(5 * kSecond);
+  expect_to_outlast_a_running_workers_version();
+}
+
+TEST_F(LostStay, IsOvertakenByWhatIsPublishedSinceAndSavedAfterAnotherRecovery) {
+  save_on(0, "first");
+  stop_the_survivors();
+  save_in_the_lost_stay();
+  recover_without_it();
+  ASSERT_TRUE(joins(0, "job"));
+  rig.homes[kJoiner] = 0;
+  rig.computers[0].kill_agent();
+  const Stamp since = publish(kJoiner, "since");
+  recover_on(1);
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  ASSERT_TRUE(is_copied_within(kJoiner, 10 * kSecond));
+  let_it_return();
+  expect_sure(0, kJoiner, since);
+}
+
 TEST_F(LostStay, IsOvertakenByWhatIsPublishedSinceWhileTheAgentIsDown) {
   save_on(0, "first");
   stop_the_survivors();

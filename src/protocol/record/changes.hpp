@@ -119,6 +119,8 @@ struct ReplaceSet {
   std::vector<AdmittedMachine> members;  // `kSetSize` in service, or all of a smaller fleet.
   std::optional<AdmittedMachine> writer = {};
   Moves moves = 0;
+  // With no writer: the members have a version that was published after so many recoveries.
+  std::uint16_t published_after = 0;
 };
 
 // Scatters a set that was named after a recovery without asking that machine, which has copies from

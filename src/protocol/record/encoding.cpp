@@ -207,6 +207,7 @@ void fields(auto& io, Is<ReplaceSet> auto& change) {
   io.list(change.members, kSetSize);
   io.maybe(change.writer, [&](auto& writer) { fields(io, writer); });
   io.number(change.moves);
+  if (io.has_format(2)) io.number(change.published_after, 1 << 16);
 }
 
 void fields(auto& io, Is<RereadSet> auto& change) {

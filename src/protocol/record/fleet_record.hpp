@@ -90,7 +90,8 @@ struct RecordedWorker : WorkerEntry {
   // history.
   bool has_had_set = false;
   bool is_restored = false;  // A recovery had lost it.
-  // The recoveries before its last set with a writer. After one, it gets none until it publishes.
+  // The recoveries before the last version that its sets were let save. After one, a set gets no
+  // writer until it publishes.
   std::uint16_t written_after = 0;
   Owner owner = kAnyOwner;  // That only if it lost its name in format 1.
   EntryNumber added = 0;    // The entry that gave it its id, or 0 if that had format 1.

@@ -30,8 +30,17 @@ void Intake::on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
   } else if (store_.marks().is_promised_beyond(subject, placement_.marked_term(subject)) ||
              placement_.set_of(subject).term != term) {
     late_pulls_[subject] = term;
+  } else {
+    note_stray(subject, goal.machine);
   }
   on_progress_();
+}
+
+void Intake::note_stray(WorkerId subject, MachineId source) {
+  const CopySet set = placement_.set_of(subject);
+  if (std::ranges::count(set.members(), context_.self) != 0 &&
+      !(placement_.has_rightful_writer(subject) && set.writer == source))
+    strays_[subject] = {set.term, context_.now};
 }
 
 std::optional<Compliance> Intake::pursue(WorkerId subject, const Sighting& goal, Time came_at) {
@@ -124,6 +133,14 @@ bool Intake::has_surplus(WorkerId subject) const {
 }
 
 void Intake::tick() {
+  std::erase_if(strays_, [&](const auto& one) {
+    const auto& [subject, stray] = one;
+    if (stray.term != placement_.set_of(subject).term) return true;
+    if (context_.now - stray.got_at < 2 * context_.tuning.state.slow_after || is_under_way(subject))
+      return false;
+    if (!placement_.is_writer(subject)) late_pulls_[subject] = 0;
+    return true;
+  });
   std::erase_if(late_pulls_, [&](const auto& one) {
     // The next term's writer spreads all that it has.
     return store_.find(one.first, 0) == nullptr ||

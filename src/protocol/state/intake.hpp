@@ -25,7 +25,8 @@ class Intake {
                                    RecordService::Question& confirmation);
   // Whether versions of it are being got, so that those which have come must stay.
   [[nodiscard]] bool is_under_way(WorkerId subject) const { return pursued_at_.contains(subject); }
-  // Whether a change that lost its race may have left a version here which the set's others lack.
+  // Whether a change that lost its race, or never ended, may have left a version here which the
+  // set's others lack.
   [[nodiscard]] bool has_surplus(WorkerId subject) const;
   void tick();
 
@@ -46,6 +47,13 @@ class Intake {
     Time due_by = 0;
   };
 
+  // What a member has got from any machine but its writer, nobody else may spread.
+  struct Stray {
+    EntryNumber term = 0;
+    Time got_at = 0;
+  };
+
+  void note_stray(WorkerId subject, MachineId source);
   [[nodiscard]] bool may_pull_from(MachineId machine) const;
 
   Context& context_;
@@ -58,7 +66,9 @@ class Intake {
   std::map<Source, Time> failed_at_;
   std::map<WorkerId, Time> pursued_at_;  // When some goal was last found to be lacking.
   // The term in which a pull began that ended after this machine had promised, or after that term.
+  // Or 0, for a stray whose change has not ended.
   std::map<WorkerId, EntryNumber> late_pulls_;
+  std::map<WorkerId, Stray> strays_;
 };
 
 }  // namespace hearsay

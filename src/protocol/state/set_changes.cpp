@@ -143,6 +143,7 @@ void SetChanges::propose(Change& change) {
   for (const MachineId member : change.plan.members.span())
     replacement.members.push_back(*std::ranges::find(change.ready, member, &AdmittedMachine::id));
   if (change.plan.has_writer && home.admitted != 0) replacement.writer = {home.id, home.admitted};
+  replacement.published_after = change.plan.published_after;
   change.step = Step::proposing;
   const Time deadline = context_.now + context_.tuning.state.answer_timeout;
   record_.propose(std::move(replacement), deadline,

@@ -25,7 +25,8 @@ class SetChanges {
     // Only the rehearsal is wanted, to learn whether these are quicker than the present members.
     bool is_trial = false;
     bool has_writer = false;
-    Time patience = 0;  // For each step, unless saves take as long.
+    std::uint16_t published_after = 0;  // As in `ReplaceSet`.
+    Time patience = 0;                  // For each step, unless saves take as long.
   };
   enum class End : std::uint8_t {
     superseded,   // The term is over, by this change or another, or needs none.

@@ -121,12 +121,16 @@ const Store::Version* SetUpkeep::unsaved_version(const RecordedWorker& worker) c
   return is_own && newest->stamp > resident->mailbox.header->state.copied.live() ? newest : nullptr;
 }
 
+// The recoveries before that version, if there is one.
+std::uint16_t SetUpkeep::published_after(const RecordedWorker& worker) const {
+  return unsaved_version(worker) != nullptr ? residents_.find(worker.id)->seen.published_after : 0;
+}
+
 // After a recovery, only once it has published since. A disk that returns can so tell whether its
 // own copies are still the latest.
 bool SetUpkeep::needs_writer(const RecordedWorker& worker) const {
-  return worker.written_after == short_count_of_recoveries(record_.current().entry) ||
-         (unsaved_version(worker) != nullptr &&
-          residents_.find(worker.id)->seen.published_after > worker.written_after);
+  return std::max(worker.written_after, published_after(worker)) >=
+         short_count_of_recoveries(record_.current().entry);
 }
 
 // A version from before the recovery may be older than a stay that it lost. So that gets no writer,
@@ -134,7 +138,8 @@ bool SetUpkeep::needs_writer(const RecordedWorker& worker) const {
 bool SetUpkeep::needs_carrying(const RecordedWorker& worker) const {
   const Store::Version* version = needs_writer(worker) ? nullptr : unsaved_version(worker);
   return version != nullptr && store_.is_available(*version) &&
-         !saving_.is_carried(worker.id, version->stamp);
+         (!saving_.is_carried(worker.id, version->stamp) ||
+          published_after(worker) > worker.written_after);
 }
 
 // Whether it takes a new term to save again, even with the same members.
@@ -214,12 +219,14 @@ void SetUpkeep::review(WorkerId subject) {
       !is_turn(*worker, care) || !changes_.has_room_for(worker->set) || record_.has_regressed()) {
     return;
   }
-  changes_.begin({.subject = subject,
-                  .members = best,
-                  .rehearses = care.need == Need::improvement,
-                  .asks_witnesses = !is_term_spent(*worker),
-                  .has_writer = needs_writer(*worker),
-                  .patience = tuning_.slow_after << care.timeouts});
+  changes_.begin(
+      {.subject = subject,
+       .members = best,
+       .rehearses = care.need == Need::improvement,
+       .asks_witnesses = !is_term_spent(*worker),
+       .has_writer = needs_writer(*worker),
+       .published_after = needs_carrying(*worker) ? published_after(*worker) : std::uint16_t{0},
+       .patience = tuning_.slow_after << care.timeouts});
 }
 
 // Only another machine can show whether the members are slow, or this machine's link is.

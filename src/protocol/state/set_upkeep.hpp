@@ -58,6 +58,7 @@ class SetUpkeep {
   [[nodiscard]] bool has_lost_some(const RecordedWorker& worker) const;
   [[nodiscard]] bool has_surplus(const RecordedWorker& worker) const;
   [[nodiscard]] const Store::Version* unsaved_version(const RecordedWorker& worker) const;
+  [[nodiscard]] std::uint16_t published_after(const RecordedWorker& worker) const;
   [[nodiscard]] bool needs_writer(const RecordedWorker& worker) const;
   [[nodiscard]] bool needs_carrying(const RecordedWorker& worker) const;
   [[nodiscard]] bool is_term_spent(const RecordedWorker& worker) const;
