@@ -304,8 +304,11 @@ class Editor {
     for (const AdmittedMachine& member : change.members) set.places[set.size++] = member.id;
     RecordedWorker& worker = record_.workers.edit(change.worker);
     worker.set = set;
-    worker.has_had_set |= set.has_writer || entry_ < kLineageSpan;
-    if (set.has_writer) worker.written_after = short_count_of_recoveries(entry_);
+    const std::uint16_t recoveries = short_count_of_recoveries(entry_);
+    const std::uint16_t after =
+        set.has_writer ? recoveries : std::min(change.published_after, recoveries);
+    worker.has_had_set |= after != 0 || recoveries == 0;
+    worker.written_after = std::max(worker.written_after, after);
     news_.sets.push_back(change.worker);
   }
 
