@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: an independent tester (a model), who tried the last fixes of saved state and edits
 - Promises: S1, S2
-- Test: `LostStay.IsNotOvertakenByWhatARunningWorkerPublishedBeforeIt`; `LostStay.IsOvertakenByWhatIsPublishedSinceWhileTheAgentIsDown` and `RecoveredFleet.*` for what must still hold
-- Cost: at most one more change of set for each worker that has an unsaved version at a recovery; two bytes of shared memory for each version
+- Test: `LostStay.IsNotOvertakenByWhatARunningWorkerPublishedBeforeIt`; the other tests of `LostStay` and `RecoveredFleet` for two recoveries, and for what must still hold
+- Cost: at most one more change of set for each worker that has an unsaved version at a recovery; a byte in each change of set
 
 ## How it showed
 

@@ -18,3 +18,5 @@ A version stays in its mailbox while the store has no room. The successor was st
 ## Fix
 
 `Resident::start` waits until the store has the version. It does not wait for a disk that fails or hangs, since a worker must be able to run there. Taking the version whatever the room would have passed `agent_memory`.
+
+It waits for room, and not for the sync. If the agent is killed before that sync, and the successor publishes twice before another agent runs, the version is gone. That was read, not staged, and is left so: the version was not saved, later ones replace it, and waiting would make every restart [depend on the disk](restart-waits-for-slow-disk.md).
