@@ -382,8 +382,9 @@ bool Roster::update(WorkerId worker, Life report) {
     report.unread = report.restarts = 0;
     report.awaits_successor = false;
     if (report.phase == Phase::running) report.phase = Phase::lost;
-    // Only a claim may have told of its last incarnation, for which no agent will ever speak.
-    const Incarnation held = context_.view.lead(worker).peek().best.incarnation;
+    // Only the standings may have told of its last incarnation, for which no agent will ever speak.
+    const Incarnation held = std::max(context_.view.lead(worker).peek().best.incarnation,
+                                      context_.view.stored_standings(worker).peek().head.newest);
     if (entry != nullptr && entry->machine == latest.machine && held > known.progress().first &&
         held < std::max(first_incarnation_of(entry->moves),
                         incarnation_of(entry->moves, latest.machine_epoch))) {
@@ -477,7 +478,8 @@ void Roster::note_gap(Time from, Time catch_up) {
   if (listened_until_ == 0) {
     const Pulse last = context_.view.header->pulse.live();
     knew_who_was_gone_ = last.hears_most && last.listened_until == 0;
-    if (last.machines != 0 && 2 * last.machines_heard <= last.machines) out_of_touch_at_ = from;
+    // Or it has booted, and the view has no pulse yet.
+    if (2 * last.machines_heard <= last.machines) out_of_touch_at_ = from;
     listened_until_ = from;
   }
   if (context_.now - listened_until_ >= kHeardWithin) out_of_touch_at_ = context_.now;
