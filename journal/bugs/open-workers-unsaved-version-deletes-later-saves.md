@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), who tried the last fixes of saved state and edits
 - Promises: S1, S2
 - Test: `LostStay.IsNotOvertakenByWhatARunningWorkerPublishedBeforeIt`; the other tests of `LostStay` and `RecoveredFleet` for two recoveries, and for what must still hold
-- Cost: at most one more change of set for each worker that has an unsaved version at a recovery; a byte in each change of set
+- Cost: [a version that such a worker publishes after the recovery, unaware of it, ranks by its stamp too](save-confirmed-after-recovery-loses-to-lost-stay.md); at most one more change of set for each worker that has an unsaved version at a recovery
 
 ## How it showed
 

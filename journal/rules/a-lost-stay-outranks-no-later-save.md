@@ -8,7 +8,7 @@ Stamps rank by moves first. A recovery can lack a move, and a fleet that is foun
 
 - After a recovery, a set has no writer until its worker publishes anew. The record notes after how many recoveries each worker last had one.
 - Each version carries the count of recoveries that its machine knew of when it was published. So no agent has to guess which are new.
-- [One from before](../bugs/open-workers-unsaved-version-deletes-later-saves.md) is saved by a change of set that its machine makes, and that names no writer. Every member has synced it before that is proposed, and its publisher is told once the entry is safe. Against a lost stay it ranks by its stamp. That holds too for a version that was published after the recovery, on a machine that had yet to hear of it: its worker can have a later stay only if that machine was stated to be off.
+- [One from before](../bugs/open-workers-unsaved-version-deletes-later-saves.md) is saved by a change of set that its machine makes, and that names no writer. Every member has synced it before that is proposed, and its publisher is told once the entry is safe. Against a lost stay it ranks by its stamp. That holds too for [a version that was published after the recovery, on a machine that had yet to hear of it](../bugs/save-confirmed-after-recovery-loses-to-lost-stay.md): its worker can have a later stay only if that machine was stated to be off.
 - That change tells the record the version's count. So after two recoveries, a version from between them overtakes the stays that the first lost, and not those that the second did.
 - A returning disk frees its copies from a lost stay if that worker has had a writer since, and only raises its `moves`. Otherwise the move is made again, as before. The superseded record stays until the copies are off the disk, and the disk answers for no scattered set until the record is off it too: after a restart it would take new copies for lost ones.
 - If the worker has had no writer since, and its set was named without this disk, the set is scattered and read again.

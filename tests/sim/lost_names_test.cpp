@@ -237,6 +237,7 @@ class LostStay : public JoinedAmong<6> {
     EXPECT_EQ(fetch(1, kJoiner).copies, kSetSize);
     let_it_return();
     expect_sure(0, kJoiner, saved);
+    EXPECT_EQ(fetch(0, kJoiner, earlier.incarnation).stamp, earlier);
   }
 
   const Machines survivors{0, 1, 5};
