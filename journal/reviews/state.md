@@ -18,3 +18,16 @@ All 22 scripts of the known bugs of saved state held on 6f025c17 with the fix of
 
 `RecoveringAtRandom` recovers from a stale record amid joins, moves, retirements and crashes. Every 50 ms it looks on the disks for the bytes of each saved version, and at the end fetches it by name on every machine. Seeds 1 to 300 passed, with 587 changes of id.
 Its six fixed seeds all fail if the store frees what it should set aside, and if it gives a copy to whoever has the id. It loses no disk, adds no machine and writes none off. `hearsay-sim` itself still goes by id.
+
+## Saves and sure fetches
+
+The testers' two kits of churn, with three founders, seeds 401 and 402, and a minute of faults each. The two builds ran at the same time on a crowded host, so the counts are rough. Neither broke a rule. [An earlier, longer run](../checking-the-fixes.md#what-the-testers-ran) agrees.
+
+| Kit | Build | Saves | Waits of 1 s that ran out | Sure fetches | Unsure |
+|---|---|---|---|---|---|
+| Bad disks | 0127566e | 12,015 | 140 | 21,177 | 2,026 |
+| | With the last fixes of saved state | 14,343 | 136 | 20,476 | 41 |
+| Power losses | 0127566e | 22,198 | 85 | 20,042 | 981 |
+| | With the last fixes of saved state | 24,466 | 28 | 21,824 | 5 |
+
+On that build, 42 of 43 scripts of recoveries and saved state held. That of [added-worker-fetches-strangers-old-state](../bugs/added-worker-fetches-strangers-old-state.md) stops in its set-up, since the edit that it needs is now refused.
