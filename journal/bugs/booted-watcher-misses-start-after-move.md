@@ -5,7 +5,7 @@
 - Found by: the simulator, with seeds 91001350 and 92002274 on ed01f921
 - Promises: A19
 - Test: `AWatchOnABootedMachineMissesAStartInABootThatItNeverHeard` in tests/sim/presence_test.cpp
-- Cost: a booted machine says `missed`, often needlessly, when a worker that was last alive before that boot starts after a move or a reboot of its own machine
+- Cost: a booted machine says `missed`, often needlessly, when a worker that was last alive before that boot starts after a move
 
 ## How it showed, and its cause
 
@@ -15,4 +15,6 @@ The other guard says `missed` if this machine has been out of touch since it las
 
 ## Fix
 
-A boot is a time out of touch: the exception for a view with no pulse is deleted. The test failed without that. Both seeds pass on ed01f921 with only this change.
+A start after a move is a `missed` if the worker was last alive before this machine booted. The test failed without that.
+
+The first form counted a boot as any other time out of touch. Both seeds, and 91003735, passed on ed01f921 with only that change. But it [listed workers that had just started](booted-asker-lists-starting-worker.md).

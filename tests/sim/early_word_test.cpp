@@ -194,6 +194,21 @@ TEST_F(EarlyStamp, OneThatHasComeAndGoneUnseenIsNotAlive) {
   EXPECT_TRUE(seen.is_silent());
 }
 
+TEST_F(EarlyStamp, SoDidItForAnAskerThatHasBootedToo) {
+  for (const std::size_t machine : {0, 1}) {
+    rig.workers[machine].reset();
+    rig.computers[machine].power_off();
+    if (machine == 0) rig.workers[1].reset();
+    rig.run_for(kSecond);
+    rig.computers[machine].power_on();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+    rig.run_for(3 * kSecond);
+  }
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0);
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->try_open(); }, 5 * kSecond));
+  expect_alive_until_its_roll_is_overdue(1);
+}
+
 TEST_F(EarlyStamp, OneWhoseMoveIsNotYetInForceForTheAskerIsAlive) {
   rig.computers[0].lacks_room_for_names = true;
   move_to_machine_2();

@@ -335,6 +335,8 @@ void Roster::follow_count(WorkerId worker, const Life& known, const Life& next) 
         has_skipped_a_start(known, std::max(known.restarts, changes_.told_restarts(worker)), next);
     if (!is_same_count(known, next) && context_.view.is_of(id, known.incarnation)) {
       is_missed |= may_have_started_unseen(known) || has_left_unheard_home(worker, known, next);
+      // Its new machine may have had a boot that this one has never heard of.
+      is_missed |= known.stay != next.stay && known.incarnation != 0 && known.alive_at < booted_at_;
       last_counted = known.incarnation;
     }
   }
@@ -478,8 +480,8 @@ void Roster::note_gap(Time from, Time catch_up) {
   if (listened_until_ == 0) {
     const Pulse last = context_.view.header->pulse.live();
     knew_who_was_gone_ = last.hears_most && last.listened_until == 0;
-    // Or it has booted, and the view has no pulse yet.
-    if (2 * last.machines_heard <= last.machines) out_of_touch_at_ = from;
+    if (2 * last.machines_heard <= last.machines)
+      (last.machines != 0 ? out_of_touch_at_ : booted_at_) = from;
     listened_until_ = from;
   }
   if (context_.now - listened_until_ >= kHeardWithin) out_of_touch_at_ = context_.now;

@@ -176,6 +176,7 @@ class Roster {
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   // By worker: the last start that was heard of before its count of restarts began again, or 0.
   std::vector<Incarnation> last_counted_;
+  Time booted_at_ = kLongAgo;        // Only for the first agent of a boot.
   Time out_of_touch_at_ = kLongAgo;  // When the others may last have heard what this one did not.
   std::uint64_t version_ = 0;
   Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.
