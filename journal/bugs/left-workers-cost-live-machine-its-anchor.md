@@ -2,7 +2,7 @@
 
 - Rank: 1
 - State: fixed
-- Found by: an independent tester (a model), whose part was saved state. The script needs common.sh and state_lab.py
+- Found by: an independent tester (a model), whose part was saved state
 - Promises: S11
 - Test: `OneAnchorOfAll.IsNotUsedUpByTheWorkersOfMachinesThatHaveLeft`
 - Cost: none

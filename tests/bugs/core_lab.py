@@ -1,6 +1,4 @@
-"""Real agents, each in a network namespace on one bridge, for the scripts on saved state. Needs PREFIX, HERE and R from common.sh."""
-import atexit
-import json
+"""Real agents, each in a network namespace on one bridge. Needs PREFIX and R from common.sh."""
 import os
 import shutil
 import signal
@@ -9,11 +7,11 @@ import sys
 import time
 import traceback
 
-PREFIX, HERE, R = os.environ["PREFIX"], os.environ["HERE"], os.environ["R"]
+PREFIX, R, CONTROL = os.environ["PREFIX"], os.environ["R"], bool(os.environ.get("CONTROL"))
 sys.path.insert(0, PREFIX + "/python")
 import hearsay
 
-H, T0 = PREFIX + "/bin/hearsay", time.time()
+H = PREFIX + "/bin/hearsay"
 machines = {}
 
 
@@ -30,10 +28,6 @@ def crashed(*error):
 
 
 sys.excepthook = crashed
-
-
-def say(*words):
-    print(f"{time.time() - T0:7.2f}", *words, flush=True)
 
 
 def sh(line, check=True):
@@ -57,16 +51,9 @@ def until(test, seconds=20, must=True):
 
 
 class Machine:
-    def __init__(s, number, join=None, faulty=False):
-        s.name, s.ip, s.join, s.agent, s.fuse, s.seen = (
-            f"m{number}",
-            f"10.7.0.{number + 1}",
-            join,
-            None,
-            None,
-            None,
-        )
-        s.id, s.run, s.disk = number, f"{R}/{s.name}", os.path.abspath(f"fleet.state/{s.name}")
+    def __init__(s, number):
+        s.name, s.ip, s.agent, s.seen = f"m{number}", f"10.7.0.{number + 1}", None, None
+        s.run = f"{R}/{s.name}"
         if not machines:
             sh("ip link add br0 type bridge; ip link set br0 up")
         machines[s.name] = s
@@ -78,25 +65,10 @@ class Machine:
             f"ip link add v{number} type veth peer name e netns {s.ns.pid}; ip link set v{number} master br0 up; "
             f"{s.inside} sh -c 'ip link set lo up; ip addr add {s.ip}/24 dev e; ip link set e up'"
         )
-        os.makedirs(s.disk, 0o700, True)
-        s.mount = s.disk
-        if faulty:
-            program = os.environ.get("STATE_DISK", "./state_disk")
-            if not os.path.exists(program):
-                sh(f"g++ -std=c++20 -O1 -w {HERE}/state_disk.cpp -o {program} -lfuse3")
-            s.disk = os.path.abspath(s.name + ".disk")
-            os.mkdir(s.disk, 0o700)
-            s.fuse = sp.Popen([program, s.disk, s.mount], stderr=sp.DEVNULL)
-            until(lambda: os.path.ismount(s.mount))
 
     def start(s):
-        how = (
-            f"{s.join} --key {os.getcwd()}/fleet.key --run-dir {R} --address {s.ip}:7400"
-            if s.join
-            else ""
-        )
         s.agent = sp.Popen(
-            f"{s.inside} {H} agent -m {s.name} {how}".split(),
+            f"{s.inside} {H} agent -m {s.name}".split(),
             stderr=open(s.name + ".log", "a"),
             stdout=sp.DEVNULL,
         )
@@ -106,7 +78,6 @@ class Machine:
         if s.agent:
             s.agent.send_signal(how)
             s.agent.send_signal(signal.SIGCONT)
-            s.mend("hung")
             s.agent.wait(30)
             s.agent = None
 
@@ -114,20 +85,6 @@ class Machine:
         s.stop()
         s.seen = None
         shutil.rmtree(s.run, True)
-
-    def empty_disk(s):
-        sh(f"find {s.disk} -mindepth 1 -delete")
-
-    def fault(s, kind, ms=0):
-        open(f"{s.disk}.{kind}", "w").write(str(ms))
-
-    def mend(s, *kinds):
-        for kind in kinds or "slow hung full eio unreadable slowread".split():
-            if os.path.exists(f"{s.disk}.{kind}"):
-                os.unlink(f"{s.disk}.{kind}")
-
-    def cli(s, words, check=True):
-        return sh(f"{H} {words} -f {s.run}", check)
 
     def worker(s, name, **options):
         return hearsay.Worker(s.run, name, **options)
@@ -137,14 +94,10 @@ class Machine:
         s.seen = s.seen or hearsay.Observer(s.run, timeout=2)
         return s.seen
 
-    def state(s, name, seconds=10, **options):
-        return next(iter(s.ask.snapshot(seconds, workers=[s.ask.find(name)], **options)))
-
     def metric(s, name):
         return next(m.value for m in s.ask.status().metrics if m.name == name)
 
     def is_up(s):
-        s.id = s.ask.status().machine
         return (
             s.ask.coverage().reliable
             and s.metric("record_entry")
@@ -152,91 +105,17 @@ class Machine:
         )
 
     def finish(s):
-        s.mend()
         s.stop()
         s.ns.kill()
-        if s.fuse:
-            s.fuse.kill()
-            sh(f"umount -l {s.mount}", False)
 
 
-def found(count, options="", traits=lambda i: "", faulty=()):
+def found(count, options=""):
     """Starts a fleet file's machines."""
-    ms = [Machine(i, faulty=faulty is True or i in faulty) for i in range(count)]
-    open("hosts", "w").write("".join(f"{m.ip} {traits(m.id)}\n" for m in ms))
-    if not faulty:
-        shutil.rmtree("fleet.state")
+    ms = [Machine(i) for i in range(count)]
+    open("hosts", "w").write("".join(f"{m.ip}\n" for m in ms))
     sh(f"{H} init --hosts hosts --run-dir {R} {options}")
     for m in ms:
         m.start()
     until(lambda: all(m.is_up() for m in ms))
     time.sleep(0.5)
     return ms
-
-
-def join(number, options="", at="10.7.0.1", **more):
-    m = Machine(number, f"--join {at} {options}", **more).start()
-    until(m.is_up)
-    return m
-
-
-def cut(*side):
-    """Parts those from the rest. With none, heals."""
-    for m in list(machines.values()):
-        far = ",".join(o.ip for o in machines.values() if (o in side) != (m in side))
-        sh(
-            f"{m.inside} nft 'flush ruleset"
-            + (
-                "; add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c ip saddr { "
-                + far
-                + " } drop"
-                if far
-                else ""
-            )
-            + "'"
-        )
-
-
-def names(ids):
-    return [next((m.name for m in reversed(machines.values()) if m.id == i), i) for i in ids]
-
-
-def brief(s):
-    return f"{s.bytes[:16]!r} stamp={tuple(s.stamp)} newer={tuple(s.newer)} out_of_reach={s.out_of_reach} {s.obstacle.name} awaited={s.awaited} kept_on={names(s.kept_on)}"
-
-
-def save(worker, data, seconds=10):
-    version = worker.publish(data)
-    worker.wait_for_copies(version, seconds)
-    return version
-
-
-import threading
-
-CONTROL, lively = bool(os.environ.get("CONTROL")), set()
-
-
-def _keep_alive():
-    while True:
-        for w in list(lively):
-            try:
-                w.busy_for(1)
-            except hearsay.Error:
-                lively.discard(w)
-        time.sleep(0.1)
-
-
-threading.Thread(target=_keep_alive, daemon=True).start()
-
-
-def run(machine, name, **options):
-    w = machine.worker(name, **options)
-    lively.add(w)
-    return w
-
-
-def tell(a, b, data=b"x", **options):
-    a.send(b.id, data, 5, **options)
-    m = b.receive(5)
-    b.confirm(m)
-    return m

@@ -39,6 +39,11 @@ def shown(shell, machine="m0"):
     return shell.last.stdout.decode()
 
 
+def save_and_await_listing(shell, machine, name, state):
+    work(shell, machine, name, f"save={state}")
+    eventually(lambda: f"\n{name} = " in shown(shell))
+
+
 def return_alone(shell, machine):
     """Its agent starts again, and can hear nothing of what it has missed."""
     others = list(shell.agents)
@@ -155,8 +160,7 @@ def check_no_edit_makes_what_was_refused(shell):
 
 def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
     found_five(shell, "--workers 1")
-    work(shell, "m4", "a", "save=old")
-    eventually(lambda: "\na = " in shown(shell))
+    save_and_await_listing(shell, "m4", "a", "old")
     stale = retiring(shell, "m4")
     work(shell, "m0", "a", "take_over save=precious")
     install(shell, stale)
@@ -166,8 +170,7 @@ def test_a_file_retires_no_worker_on_a_machine_that_it_has_left(shell):
 
 def test_a_retirement_that_was_refused_is_not_made_once_the_worker_is_back(shell):
     found(shell, "--machines 3 --workers 1")
-    work(shell, "m1", "a", "save=old")
-    eventually(lambda: "\na = " in shown(shell))
+    save_and_await_listing(shell, "m1", "a", "old")
     stale = shown(shell).replace("joined = true", "joined = true, retired = true")
     for machine in "m2", "m1":
         work(shell, machine, "a", "save=precious")
@@ -187,8 +190,7 @@ def verdicts(shell, machine):
 def refuse_for_a_ground_that_goes(shell):
     """Leaves a file installed that retires m3 and its worker `a`, and contradicts nothing now."""
     found(shell, "--machines 4 --workers 1")
-    work(shell, "m3", "a", "save=precious")
-    eventually(lambda: "\na = " in shown(shell))
+    save_and_await_listing(shell, "m3", "a", "precious")
     stale = retiring(shell, "m3")
     shell.run("fleet add worker late --on m3")
     for machine in shell.agents:
@@ -239,8 +241,7 @@ def test_no_edit_beside_stopped_agents_makes_what_was_refused(shell):
 
 def test_a_retirement_that_was_made_holds_up_no_other_once_its_id_is_reused(shell):
     found(shell, "--machines 4 --workers 1")
-    work(shell, "m1", "job", "save=old")
-    eventually(lambda: "\njob = " in shown(shell))
+    save_and_await_listing(shell, "m1", "job", "old")
     shell.run("fleet retire worker job")
 
     def has_heir():
@@ -267,8 +268,7 @@ def test_a_retirement_that_was_made_holds_up_no_other_once_its_id_is_reused(shel
 def test_a_file_that_lacks_a_move_retires_nothing_once_that_worker_has_ended(shell, heir):
     found(shell, "--machines 4 --workers 1")
     work(shell, "m3", "job", "save=old")
-    work(shell, "m3", "a", "save=precious")
-    eventually(lambda: "\na = " in shown(shell))
+    save_and_await_listing(shell, "m3", "a", "precious")
     stale = retiring(shell, "m3")
     work(shell, "m0", "job", "retire")
     for machine in shell.agents:
@@ -282,8 +282,7 @@ def test_a_file_that_lacks_a_move_retires_nothing_once_that_worker_has_ended(she
 
 def test_a_worker_that_has_ended_where_the_file_has_it_holds_up_no_retirement(shell):
     found(shell, "--machines 4 --workers 1")
-    work(shell, "m3", "job", "save=old")
-    eventually(lambda: "\njob = " in shown(shell))
+    save_and_await_listing(shell, "m3", "job", "old")
     text = retiring(shell, "m3")
     work(shell, "m3", "job", "retire")
     install(shell, text)

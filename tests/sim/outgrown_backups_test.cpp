@@ -11,6 +11,18 @@ class OutgrownBackup : public SavedAmong<1> {
     EXPECT_FALSE(
         rig.run_until([&] { return rig.computers[0].serving() || process.poll(); }, 15 * kSecond));
   }
+
+  // The founder is off while the fleet's file grows to that many, and all then start.
+  void expect_sure_after_growth_to(std::size_t machines) {
+    const Stamp saved = publish_and_wait(0, "precious");
+    power_off({0});
+    const Fleet file = with_machines(first_file(), machines);
+    install(file);
+    boot(0);
+    start_added(file);
+    rig.run_for(8 * kSecond);
+    expect_sure(machines - 1, 0, saved);
+  }
 };
 
 TEST_F(OutgrownBackup, DeniesNothingWhileItsFileListsTheOthers) {
@@ -32,14 +44,7 @@ TEST_F(OutgrownBackup, DeniesNothingWhileItsFileListsTheOthers) {
 }
 
 TEST_F(OutgrownBackup, IsNotSuspectedOnceAMachineThatWasAddedMeanwhileHasStarted) {
-  const Stamp saved = publish_and_wait(0, "precious");
-  power_off({0});
-  const Fleet file = with_machines(first_file(), 3);
-  install(file);
-  boot(0);
-  start_added(file);
-  rig.run_for(8 * kSecond);
-  expect_sure(2, 0, saved);
+  expect_sure_after_growth_to(3);
 }
 
 TEST_F(OutgrownBackup, AwaitsNoEntryThatTheSecondMachineHadOnlyInMemory) {
@@ -100,14 +105,7 @@ TEST_F(OutgrownBackup, DeniesNothingWhileTheSecondMachinesFileListsTheOthers) {
 }
 
 TEST_F(OutgrownBackup, IsNotSuspectedOnceTheOnlyOtherMachineAgrees) {
-  const Stamp saved = publish_and_wait(0, "precious");
-  power_off({0});
-  const Fleet file = with_machines(first_file(), 2);
-  install(file);
-  boot(0);
-  start_added(file);
-  rig.run_for(8 * kSecond);
-  expect_sure(1, 0, saved);
+  expect_sure_after_growth_to(2);
 }
 
 // The leader, m0, keeps the file of two.

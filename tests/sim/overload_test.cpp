@@ -29,6 +29,15 @@ class Overload : public testing::Test {
 
   std::unique_ptr<Rig> rig;
   std::unique_ptr<Load> load;
+
+  // One agent of 26 has that share of a core, and finds every message dear.
+  void expect_a_slow_agent_to_fail_nothing(int thousandths, Time span) {
+    start(26, 104, small_settings());
+    rig->computers[25].processor.thousandths = thousandths;
+    rig->computers[25].processor.message_weight = 300;
+    const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
+    EXPECT_EQ(load->run({flow}, span, 10 * kMillisecond).failed, 0);
+  }
 };
 
 TEST(RoomGrants, AmongThousandsOfSendersEachGrantTakesASmallBacklogWhole) {
@@ -92,20 +101,12 @@ TEST_F(Overload, AgentsThatAreShortOfCpuFailNothing) {
 }
 
 TEST_F(Overload, OneAgentThatFallsEverFurtherBehindFailsNothing) {
-  start(26, 104, small_settings());
-  rig->computers[25].processor.thousandths = 100;
-  rig->computers[25].processor.message_weight = 300;
-  const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
-  EXPECT_EQ(load->run({flow}, 20 * kSecond, 10 * kMillisecond).failed, 0);
+  expect_a_slow_agent_to_fail_nothing(100, 20 * kSecond);
 }
 
 // No limit is in force before a turn has been long, and this one's first outlasts the timeout.
 TEST_F(Overload, AnAgentThatIsSwampedAllAtOnceFailsNothing) {
-  start(26, 104, small_settings());
-  rig->computers[25].processor.thousandths = 10;
-  rig->computers[25].processor.message_weight = 300;
-  const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
-  EXPECT_EQ(load->run({flow}, 8 * kSecond, 10 * kMillisecond).failed, 0);
+  expect_a_slow_agent_to_fail_nothing(10, 8 * kSecond);
 }
 
 TEST_F(Overload, APauseJustAfterABusyTurnLimitsNoTurnsForLong) {
