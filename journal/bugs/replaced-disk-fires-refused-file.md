@@ -19,4 +19,4 @@ The refusal was only on that disk, and no memory of one was taken for there havi
 
 A machine writes its verdicts down once it has judged any file, even if there is nothing to say. One that finds none, or cannot read them, goes on as after a refusal.
 
-A disk that is put back from a backup has verdicts, from before the refusal. It is then like a machine that was off when the file came: it finds a file that contradicts nothing, and cannot tell it from one that was edited while its agent was stopped. To refuse all of those if they are out of date would refuse the write-off that a fleet needs in an outage, when no agent may be there to bring the file up to date.
+A disk that is put back from a backup has verdicts, but old ones. That is [a bug of its own](restored-disk-fires-refused-file.md).
