@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"log"
 	"net/http"
@@ -67,8 +68,14 @@ func finish(out *sharder) {
 		out.countOutcomes()
 		time.Sleep(20 * time.Millisecond)
 	}
+	// A close would wait as long, but after it a batch that is only queued looks like a failure.
+	for began := time.Now(); len(out.open) > 0 && time.Since(began) < patience; out.countOutcomes() {
+		time.Sleep(20 * time.Millisecond)
+	}
 	out.countOutcomes()
-	closeWorker(out.w)
+	if err := closeWithin(out.w, 0); errors.Is(err, hearsay.ErrUndelivered) && len(out.open) > 0 {
+		log.Fatal("a batch may have failed just now")
+	}
 	if lost := out.failures() - before; lost > 0 {
 		log.Fatalf("%d of the last batches failed", lost)
 	}
