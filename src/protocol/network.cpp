@@ -150,6 +150,7 @@ void Network::on_record(Link& link, Record type, Reader& in) {
     case Record::listed_moves:
     case Record::moves:
     case Record::versions_lead:
+    case Record::write_offs:
     case Record::floors:
     case Record::reserve:
     case Record::verdict:

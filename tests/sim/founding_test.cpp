@@ -87,6 +87,52 @@ TEST_P(Founding, ANameThatTwoFilesAddOpensOnOneMachine) {
   EXPECT_FALSE(opens(one));
 }
 
+// Three of five witnesses are gone with their workers, and one machine's file says so.
+class LostWitnesses : public testing::TestWithParam<std::size_t> {
+ protected:
+  void start(const Machines& machines) {
+    for (const std::size_t machine : machines) ASSERT_TRUE(rig.computers[machine].start_agent());
+    rig.run_for(2 * kSecond);
+  }
+  void write_off() {
+    Fleet file = with_witnesses(with_retirements(first, {2, 3, 4}, 1), {0, 1, 5, 6, 7});
+    for (const std::size_t machine : {2, 3, 4}) file.machines[machine].written_off = true;
+    for (const std::size_t machine : {5, 6, 7}) ++file.machines[machine].edits;
+    rig.computers[GetParam()].install(file);
+  }
+
+  const Machines left{0, 1, 5, 6, 7, 8};
+  const Fleet first = with_witnesses(make_fleet(9, 9), {0, 1, 2, 3, 4});
+  Rig rig{first};
+};
+
+// The first witness, another, a new one, and none.
+INSTANTIATE_TEST_SUITE_P(EditedOn, LostWitnesses, testing::Values(0, 1, 5, 8));
+
+TEST_P(LostWitnesses, OneFileFoundsTheRecord) {
+  start(left);
+  write_off();
+  const auto is_named = [&](std::size_t one) {
+    return rig.computers[one].agent()->record().is_named();
+  };
+  ASSERT_TRUE(rig.run_until([&] { return std::ranges::all_of(left, is_named); }, 10 * kSecond));
+  for (const WorkerId worker : {2, 3, 4}) {
+    WorkerProcess process(rig.computers[1], worker);
+    EXPECT_TRUE(rig.run_until([&] { return process.try_open(); }, 5 * kSecond));
+  }
+  for (const std::size_t machine : left)
+    EXPECT_EQ(rig.computers[machine].agent()->metrics().fleet_reloads_refused, 0U);
+}
+
+// Those that are away may have a record, and eras that these lack.
+TEST_P(LostWitnesses, NoEraIsTakenWithoutMostOfThatFilesWitnesses) {
+  const Machines few = GetParam() == 5 ? Machines{1, 5, 8} : Machines{0, 1, 8};
+  start(few);
+  write_off();
+  rig.run_for(10 * kSecond);
+  for (const std::size_t machine : few) EXPECT_FALSE(rig.computers[machine].serving());
+}
+
 TEST(FirstStart, TwoFilesThatEachMarkTheOtherMachineStillFoundTheRecord) {
   Rig rig(with_witnesses(make_fleet(2, 2), {0}));
   rig.computers[0].install(with_witnesses(make_fleet(2, 2), {1}));

@@ -25,6 +25,7 @@ enum class Record : std::uint8_t {
   listed_moves = 16,
   moves = 17,
   versions_lead = 18,
+  write_offs = 19,
   base = 20,
   awaiting = 21,
   wall_clock = 22,

@@ -25,6 +25,7 @@ Reservation::Reservation(MachineContext& context, Links& links, Floors floors,
       hears_clone_(std::move(hears_clone)) {}
 
 bool Reservation::is_witness(MachineId machine) const {
+  if (const MachineList* borrowed = borrowed_.all()) return borrowed->contains(machine);
   const MachineEntry* entry = context_.fleet.machine(machine);
   return entry != nullptr && entry->witness;
 }
@@ -122,6 +123,7 @@ void Reservation::put_owed(Link& link) {
     }
   });
   if (context_.may_versions_lead) put_record(link.control, Record::versions_lead, [] {});
+  borrowed_.put(link.control);
   put_floors(link);
 }
 
@@ -173,6 +175,8 @@ void Reservation::on_record(Link& link, Record type, Reader& in) {
     on_listed_moves(link.peer, in);
   } else if (type == Record::versions_lead) {
     context_.may_versions_lead = true;
+  } else if (type == Record::write_offs) {
+    borrowed_.take(in);
   } else if (type == Record::reserve && link.errand) {
     if (const std::uint64_t era = in.below(kEraLimit); in.ok()) vote(link, era);
   } else if (type == Record::verdict && link.errand) {
@@ -377,7 +381,14 @@ void Reservation::advance() {
   }
 }
 
+void Reservation::share_write_offs() {
+  if (!borrowed_.update()) return;
+  floors_rose_ = true;
+  links_.for_each_errand([&](Link& link) { on_open(link); });
+}
+
 void Reservation::tick() {
+  share_write_offs();
   if (is_witness(context_.self)) prepare_to_vote();
   if (step_ != Step::idle) contact_peers();
   advance();

@@ -11,6 +11,7 @@
 //              same era from another copy of this machine, refuses, and a higher one is proposed.
 #pragma once
 
+#include "protocol/epochs/borrowed_witnesses.hpp"
 #include "protocol/epochs/floors.hpp"
 #include "protocol/links/links.hpp"
 
@@ -32,6 +33,7 @@ class Reservation {
   [[nodiscard]] const Floors& floors() const { return floors_; }
   [[nodiscard]] std::uint64_t own_floor() const { return floors_.of(context_.self).era; }
   [[nodiscard]] std::vector<MachineId> waiting_for() const;
+  [[nodiscard]] const MachineList* borrowed_witnesses() const { return borrowed_.all(); }
 
   // An agent was heard to run with this identity.
   void remember(MachineId machine, const Identity& identity);
@@ -80,6 +82,7 @@ class Reservation {
   void end_errands();
   void put_floors(Link& link);
   void contact_peers();
+  void share_write_offs();
   void advance();
   [[nodiscard]] bool has_enough_votes() const;
   [[nodiscard]] SerialRange won_range() const;
@@ -96,6 +99,7 @@ class Reservation {
   Links& links_;
   Floors floors_;
   HearsClone hears_clone_;
+  BorrowedWitnesses borrowed_{context_};
 
   Step step_ = Step::idle;
   bool wanted_ = false;        // Otherwise it is gathering only so that it may vote.

@@ -72,6 +72,12 @@ class Links {
       if (link->stage == Link::Stage::open && !link->errand) visit(*link);
     }
   }
+  template <class Visit>
+  void for_each_errand(Visit visit) const {
+    for (const auto& [id, link] : links_) {
+      if (link->stage == Link::Stage::open && link->errand) visit(*link);
+    }
+  }
 
  private:
   void greet(Link& link);

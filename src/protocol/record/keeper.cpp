@@ -181,6 +181,7 @@ bool Keeper::may_be_a_branch() const {
   }
   MachineList founders = founders_for(world_);
   if (founders.size() < kSetSize) return is_early && !is_new_fleet_;
+  if (const MachineList* borrowed = world_.borrowed_witnesses()) founders = *borrowed;
   // The leader's file may be an older one, with fewer.
   std::erase_if(founders, [&](MachineId id) { return !world_.in_reach(id); });
   return founders.size() < kSetSize;

@@ -60,6 +60,9 @@ class RecordCarrier final : consensus::Surroundings {
     return context_.first_listed;
   }
   [[nodiscard]] bool is_joinable() const override { return context_.is_joinable; }
+  [[nodiscard]] const MachineList* borrowed_witnesses() const override {
+    return reservation_.borrowed_witnesses();
+  }
   [[nodiscard]] const Fleet& file() const override { return context_.fleet; }
   [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override;
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;

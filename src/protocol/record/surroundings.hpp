@@ -24,6 +24,8 @@ class Surroundings {
   // Both are as in `MachineContext`.
   [[nodiscard]] virtual std::span<const MachineId> first_listed() const { return {}; }
   [[nodiscard]] virtual bool is_joinable() const { return false; }
+  // As in `BorrowedWitnesses`.
+  [[nodiscard]] virtual const MachineList* borrowed_witnesses() const { return nullptr; }
   // The first entry is made from these two.
   [[nodiscard]] virtual const Fleet& file() const = 0;
   [[nodiscard]] virtual bool may_keep_strays(const MachineEntry& machine) const = 0;
