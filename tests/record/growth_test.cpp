@@ -119,6 +119,21 @@ TEST(GrowingPair, GoesOnAfterABlackoutThoughTheThirdHasTheRecordBeforeAWitness) 
   }
 }
 
+// As in a grid of four, where the second and the third have no link.
+TEST(GrowingPair, GoesOnAfterABlackoutThoughTheThirdIsNoNeighbourOfAWitness) {
+  for (const bool is_heard : {true, false}) {
+    Settled fleet(make_fleet(2, 1));
+    fleet.members.emplace_back(fleet, 2).start();
+    fleet.timeline.run_for(2 * kSecond);
+    fleet.switch_off({0, 1});
+    fleet.cut(fleet[1], fleet[2], is_heard);
+    for (Member& member : fleet.members) member.listed = {0, 1, 2};
+    fleet.switch_on({0, 1});
+    fleet.timeline.run_for(fleet.tuning.founding_wait);
+    EXPECT_EQ(fleet.decides(0), is_heard);
+  }
+}
+
 // Expected to fail: journal/bugs/small-file-denies-saved-state.md. It is also why a joinable pair
 // must wait after a boot, though both of its machines are back.
 TEST(OutgrownPair, ExpectedToFail_IsNotSureWithItsBackupsAndAFileThatIsNotJoinable) {

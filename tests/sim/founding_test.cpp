@@ -94,11 +94,23 @@ class LostWitnesses : public testing::TestWithParam<std::size_t> {
     for (const std::size_t machine : machines) ASSERT_TRUE(rig.computers[machine].start_agent());
     rig.run_for(2 * kSecond);
   }
-  void write_off() {
-    Fleet file = with_witnesses(with_retirements(first, {2, 3, 4}, 1), {0, 1, 5, 6, 7});
+  void write_off(const Machines& witnesses) {
+    Fleet file = with_witnesses(with_retirements(first, {2, 3, 4}, 1), witnesses);
     for (const std::size_t machine : {2, 3, 4}) file.machines[machine].written_off = true;
     for (const std::size_t machine : {5, 6, 7}) ++file.machines[machine].edits;
     rig.computers[GetParam()].install(file);
+  }
+  void expect_founded() {
+    const auto is_named = [&](std::size_t one) {
+      return rig.computers[one].agent()->record().is_named();
+    };
+    ASSERT_TRUE(rig.run_until([&] { return std::ranges::all_of(left, is_named); }, 10 * kSecond));
+    for (const WorkerId worker : {2, 3, 4}) {
+      WorkerProcess process(rig.computers[1], worker);
+      EXPECT_TRUE(rig.run_until([&] { return process.try_open(); }, 5 * kSecond));
+    }
+    for (const std::size_t machine : left)
+      EXPECT_EQ(rig.computers[machine].agent()->metrics().fleet_reloads_refused, 0U);
   }
 
   const Machines left{0, 1, 5, 6, 7, 8};
@@ -111,24 +123,21 @@ INSTANTIATE_TEST_SUITE_P(EditedOn, LostWitnesses, testing::Values(0, 1, 5, 8));
 
 TEST_P(LostWitnesses, OneFileFoundsTheRecord) {
   start(left);
-  write_off();
-  const auto is_named = [&](std::size_t one) {
-    return rig.computers[one].agent()->record().is_named();
-  };
-  ASSERT_TRUE(rig.run_until([&] { return std::ranges::all_of(left, is_named); }, 10 * kSecond));
-  for (const WorkerId worker : {2, 3, 4}) {
-    WorkerProcess process(rig.computers[1], worker);
-    EXPECT_TRUE(rig.run_until([&] { return process.try_open(); }, 5 * kSecond));
-  }
-  for (const std::size_t machine : left)
-    EXPECT_EQ(rig.computers[machine].agent()->metrics().fleet_reloads_refused, 0U);
+  write_off({0, 1});
+  expect_founded();
+}
+
+TEST_P(LostWitnesses, SoDoesOneThatMarksOthers) {
+  start(left);
+  write_off({0, 1, 5, 6, 7});
+  expect_founded();
 }
 
 // Those that are away may have a record, and eras that these lack.
 TEST_P(LostWitnesses, NoEraIsTakenWithoutMostOfThatFilesWitnesses) {
   const Machines few = GetParam() == 5 ? Machines{1, 5, 8} : Machines{0, 1, 8};
   start(few);
-  write_off();
+  write_off({0, 1, 5, 6, 7});
   rig.run_for(10 * kSecond);
   for (const std::size_t machine : few) EXPECT_FALSE(rig.computers[machine].serving());
 }

@@ -56,8 +56,6 @@ class BorrowedWitnesses {
   }
 
  private:
-  static constexpr std::size_t kLeastLent = 3;
-
   // Of one file.
   struct Marks {
     MachineList written_off;
@@ -66,7 +64,7 @@ class BorrowedWitnesses {
   };
 
   // No write-off is taken back, so a later file has all of an earlier one's. And it is of use only
-  // if this machine can reach its witnesses, and they are enough to show that no record exists.
+  // if this machine can reach its witnesses.
   [[nodiscard]] bool follows(const Marks& later, const Marks& earlier) const {
     const auto is_in_service = [&](MachineId id) {
       const MachineEntry* machine = context_.fleet.machine(id);
@@ -74,7 +72,7 @@ class BorrowedWitnesses {
     };
     return later.written_off.size() > earlier.written_off.size() &&
            std::ranges::includes(later.written_off, earlier.written_off) &&
-           !later.written_off.contains(context_.self) && later.witnesses.size() >= kLeastLent &&
+           !later.written_off.contains(context_.self) && !later.witnesses.empty() &&
            std::ranges::all_of(later.witnesses, is_in_service);
   }
 

@@ -181,7 +181,12 @@ bool Keeper::may_be_a_branch() const {
   }
   MachineList founders = founders_for(world_);
   if (founders.size() < kSetSize) return is_early && !is_new_fleet_;
-  if (const MachineList* borrowed = world_.borrowed_witnesses()) founders = *borrowed;
+  if (const MachineList* borrowed = world_.borrowed_witnesses()) {
+    founders = *borrowed;
+    for (const MachineEntry& machine : world_.file().machines) {
+      if (founders.size() < kSetSize && world_.in_reach(machine.id)) founders.insert(machine.id);
+    }
+  }
   // The leader's file may be an older one, with fewer.
   std::erase_if(founders, [&](MachineId id) { return !world_.in_reach(id); });
   return founders.size() < kSetSize;
@@ -245,7 +250,10 @@ void Keeper::on_word(MachineId from, Word word) {
                        [&](const Query& query) {
                          if (!may_be_a_branch()) acceptor_.on_query(from, query);
                        },
-                       [&](const Reply& reply) { questions_.on_reply(from, reply); }},
+                       [&](const Reply& reply) {
+                         questions_.on_reply(from, reply);
+                         spreading_.on_reply(from, reply);
+                       }},
              word);
 }
 
@@ -365,6 +373,7 @@ void Keeper::update() {
   if (!petitions_.is_empty()) petitions_.update(is_ready());
   if (is_ready()) questions_.update();
   spreading_.update();
+  if (is_ready()) spreading_.ask_if_level(unmet_founders());
   file_.update();
   advise();
 }

@@ -82,6 +82,22 @@ bool Spreading::is_level_with(MachineId machine) const {
   return found != last_told_.end() && found->second.mark == record_.mark;
 }
 
+void Spreading::ask_if_level(const MachineList& machines) {
+  if (world_.now() - level_asked_at_ < kRetryGap) return;
+  for (const MachineId machine : machines) {
+    const auto is_its = [&](const auto& one) { return one.second.machine == machine; };
+    if (!world_.in_reach(machine) || std::ranges::any_of(neighbours_, is_its)) continue;
+    if (!level_query_) level_query_ = Query{world_.random()};
+    level_asked_at_ = world_.now();
+    world_.send(machine, *level_query_);
+  }
+}
+
+void Spreading::on_reply(MachineId machine, const Reply& reply) {
+  if (level_query_ && reply.nonce == level_query_->nonce && reply.mark == record_.mark)
+    last_told_[machine] = position_of(record_);
+}
+
 std::size_t Spreading::rivals() const {
   MachineList machines;
   for (const auto& [link, neighbour] : neighbours_) {

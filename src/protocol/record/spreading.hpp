@@ -40,6 +40,9 @@ class Spreading {
   [[nodiscard]] bool has_heard_of_record() const;
   // With fewer than three witnesses: whether that machine has told of this very record.
   [[nodiscard]] bool is_level_with(MachineId machine) const;
+  // Only neighbours tell unasked.
+  void ask_if_level(const MachineList& machines);
+  void on_reply(MachineId machine, const Reply& reply);
   // The machines whose records are of another history, and that have a link or just had one.
   [[nodiscard]] std::size_t rivals() const;
   // Those that it has met in this lineage. Their links may have closed since.
@@ -81,6 +84,8 @@ class Spreading {
   EntryNumber told_;
   std::map<MachineId, Time> heard_of_record_at_;
   std::map<MachineId, Position> last_told_;  // For `is_level_with`. It outlasts links.
+  std::optional<Query> level_query_;
+  Time level_asked_at_ = kLongAgo;
   Rivals rivals_met_;
   std::map<MachineId, Parted> parted_rivals_;
 
