@@ -111,5 +111,6 @@ Nobody has followed these.
 | The record | With `joinable`, a rebooted survivor of three had not started 20 s after both write-offs. `discard-unclaimed` does not confirm its record |
 | Messages | Past 64 gaps, `join_two_gaps` may shorten a timeout. With over 380 servers, dead requests may stay open. Among 36 machines under reboots, healthy channels took up to 2.9 s |
 | Answers | `ends_of` names a channel by its newest message, but counts all of it. Polling over 256 third incarnations may leave some `awaited`. `last_counted_` does not outlast a restart |
+| Paused machines | Where four of five machines were paused by turns, and the pauses overlapped, the ages of one machine's earlier holds stayed 0.13 s short, also for its own askers. A second run showed it too. Promise A4 excepts stopped clocks, but the manual says that a neighbour which ran on ends that. The cause is not traced, and the tester's stand-in for stopped clocks is not ruled out |
 | Run folders | A mailbox or `state` file that was cut short stayed so until its agent restarted, with no log line |
 | Long ways | In the simulator, at a round trip of 1.4 s or more, a cut of 4.8 s failed its message as `unknown` in 15 of 16 seeds. A dial that began during the cut is waited out. Four more one-way delays mostly mended a like staging, but pass the stated time by which a real cut fails messages. It was not tried on real processes |

@@ -47,3 +47,10 @@ After the round's fixes of answers, one run each of that command, on a host with
 |---|---|---|---|
 | `0127566e` | 99.74% | 99.954% | 8 |
 | With the fixes | 100% | 99.948% | 0 |
+
+Near the end of the round, on `f9567de7`, two runs each, in turn, on a host that was as busy:
+
+| Build | Usable `silent` | Usable `freshest` | Workers called unheard in reach |
+|---|---|---|---|
+| `0127566e` | 99.38%, 99.15% | 99.942%, 99.946% | 9, 10 |
+| `f9567de7` | 100%, 100% | 99.951%, 99.947% | 0, 0 |
