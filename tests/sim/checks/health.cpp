@@ -79,6 +79,7 @@ void Health::notice(const Computer& computer) {
 }
 
 void Health::backdate() {
+  outnumbered_at_.clear();
   for (auto& row : joined_since_) {
     for (Time& since : row) {
       if (since != kEndOfTime) since = -kRecovery;

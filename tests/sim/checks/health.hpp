@@ -79,6 +79,15 @@ class Health {
         site_.computers, [&](const Computer& b) { return joined_to_member(a, b, instant); });
     return std::cmp_greater(2 * count, a.in_force().machines_in_service());
   }
+  // When it was last seen to reach no more than half of the fleet that it then had.
+  [[nodiscard]] Time outnumbered_at(const Computer& a) const {
+    const auto found = outnumbered_at_.find(a.index());
+    return found != outnumbered_at_.end() ? found->second : kLongAgo;
+  }
+  void note_if_outnumbered(const Computer& a) {
+    const Time now = site_.timeline.now();
+    if (!joined_to_most(a, now + kRecovery)) outnumbered_at_[a.index()] = now;
+  }
   // To any other machine in that fleet.
   [[nodiscard]] bool joined_to_any(const Computer& a, Time instant) {
     return std::ranges::any_of(site_.computers, [&](const Computer& b) {
@@ -115,6 +124,7 @@ class Health {
   std::vector<Time> deaf_since_;
   std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Time> stepped_at_;
+  std::map<std::size_t, Time> outnumbered_at_;
   std::set<std::weak_ptr<Mapping>, std::owner_less<>> views_;
   std::set<MachineId> booted_;
   std::map<std::size_t, std::set<Time>> agent_starts_;

@@ -97,9 +97,7 @@ bool Silences::may_lack_word(const Questioner& asker, const Change& before,
   if (!has_moved && last != nullptr && last->mailbox_file == started->mailbox_file) return false;
   const Time since = last != nullptr ? last->permitted_at : 0;
   // A machine that has been retired since still counted then.
-  const auto outnumbered = outnumbered_at_.find(here.index());
-  return !health_.joined_to_most(here, since) ||
-         (outnumbered != outnumbered_at_.end() && outnumbered->second >= since);
+  return !health_.joined_to_most(here, since) || health_.outnumbered_at(here) >= since;
 }
 
 // An old home can tell of a start after its successor's has been told. That excuses one `missed`.
@@ -153,8 +151,7 @@ void Silences::ask(const Questioner& asker) {
   const Time now = asker.computer.now();
   const Silent life = asker.queries.silent(Duration(kSilence), Silence::life, now);
   const Silent state = asker.queries.silent(Duration(kSilence), Silence::state, now);
-  if (!health_.joined_to_most(asker.computer, timeline_.now() + kRecovery))
-    outnumbered_at_[asker.computer.index()] = timeline_.now();
+  health_.note_if_outnumbered(asker.computer);
   check_usable(asker, life.coverage, state.coverage);
   check_modest(asker, life.coverage);
   tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;

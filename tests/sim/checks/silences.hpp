@@ -61,7 +61,6 @@ class Silences {
   std::map<std::shared_ptr<Mapping>, Watcher> watchers_;
   std::map<std::size_t, Time> unreliable_since_;  // By computer.
   std::map<std::size_t, Time> blind_since_;       // The same for `reliable_in_view`.
-  std::map<std::size_t, Time> outnumbered_at_;    // When it last reached no more than half.
 };
 
 }  // namespace hearsay::sim
