@@ -64,6 +64,8 @@ string(APPEND open_bugs :EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAliv
   :OptionalWorkers.AreExcusedIfTheyCloseOnceTheirAgentHasStopped)
 # And closed-optional-listed-after-cut-and-reboot.md.
 string(APPEND open_bugs :UnseenRun.OfAnOptionalWorkerThatClosedLeavesItExcused)
+# And second-recall-looks-unheard.md.
+string(APPEND open_bugs :Recalling.AMachineThatAsksAgainWhenMostAreBackDoesNotCallItselfUnheard)
 gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
 gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 

@@ -36,6 +36,15 @@ TEST_F(Recalling, ABootedMachineDoesNotCallItsWorkerUnheardBeforeItHasAsked) {
   EXPECT_EQ(listed_unheard(0, 5, 60 * kSecond), Cause::never_started);
 }
 
+TEST_F(Recalling, AMachineThatAsksAgainWhenMostAreBackDoesNotCallItselfUnheard) {
+  for (const std::size_t machine : {0, 2, 3, 4}) cut_power(machine);
+  restore_power(0);
+  rig.run_for(6 * kSecond);
+  for (const std::size_t machine : {2, 3, 4}) restore_power(machine);
+  EXPECT_FALSE(rig.run_until(
+      [&] { return listed_unheard(0, kSubject, kSecond) == Cause::machine_unheard; }, 3 * kSecond));
+}
+
 TEST_F(Recalling, ANewHomeAsksWhenItsWorkerWasLastHeard) {
   const WorkerId moved = join("q", 3);
   pass_on(moved, {1});
