@@ -17,6 +17,6 @@ The refusal was only on that disk, and no memory of one was taken for there havi
 
 ## Fix
 
-A machine writes its verdicts down once it has judged any file, even if there is nothing to say. One that finds none, or cannot read them, goes on as after a refusal.
+A machine writes its verdicts down once it has judged any file. One that finds none, or cannot read them, goes on as after a refusal.
 
 A disk that is put back from a backup has verdicts, but old ones. That is [a bug of its own](restored-disk-fires-refused-file.md).

@@ -25,4 +25,4 @@ The first version had the second rule only in the agent. Its test showed that an
 
 ## What is left
 
-For those other grounds, the memory is each machine's own. One that never refused the file, since it was off, or that was killed before it had written the digest, judges it as a new one. It then finds a file that contradicts nothing. A file that was touched or edited was [a further bug](edit-beside-stopped-agent-fires-refused-file.md).
+For those other grounds, the memory is each machine's own. One that never refused the file, since it was off, or that was killed before it had written the digest, judges it as a new one. It then finds a file that contradicts nothing, but [retires no worker by it if it is out of date](restored-disk-fires-refused-file.md). A file that was touched or edited was [a further bug](edit-beside-stopped-agent-fires-refused-file.md).

@@ -78,12 +78,15 @@ Result<> add_change(const WorkerEntry& listed, const MachineEntry& home, const F
   return {};
 }
 
+bool retires_a_worker(const RecordChange& change) {
+  const auto* edit = std::get_if<EditWorker>(&change);
+  return edit != nullptr && edit->worker.retired;
+}
+
 bool retires_any(const Proposed& changes) {
   return std::ranges::any_of(changes, [](const RecordChange& change) {
-    const auto* worker = std::get_if<EditWorker>(&change);
     const auto* machine = std::get_if<EditMachine>(&change);
-    return (worker != nullptr && worker->worker.retired) ||
-           (machine != nullptr && machine->machine.retired);
+    return retires_a_worker(change) || (machine != nullptr && machine->machine.retired);
   });
 }
 
@@ -107,6 +110,12 @@ Result<> check_retirements(const Fleet& file, const FleetRecord& record, const P
 // a file keeps its retirements, so only one that is up to date shows that they are still meant.
 Result<> check_is_new_wish(const Fleet& file, std::uint64_t digest, const FleetRecord& record,
                            const Proposed& changes, const Verdicts& verdicts) {
+  // A machine's retirement deletes nothing, and an outage may leave no agent to edit the file by.
+  if (!verdicts.may_have_refused() && verdicts.came_unseen(digest) &&
+      std::ranges::any_of(changes, retires_a_worker) &&
+      is_out_of_date(file, record.machines, record.workers))
+    return contradiction(
+        "a file that came while the agent was stopped must be up to date to retire a worker");
   if (changes.empty() || !verdicts.may_have_refused()) return {};
   if (verdicts.refused() == digest) return contradiction("this file has been refused before");
   if (!retires_any(changes) || !is_out_of_date(file, record.machines, record.workers)) return {};

@@ -199,7 +199,7 @@ Result<> Steward::take_file(Fleet file, std::uint64_t digest) {
     note_if_contradicted(file, digest, by_hand);
     return taken;
   }
-  if (is_record_usable()) verdicts_.note_passed();
+  if (is_record_usable()) verdicts_.note_passed(digest);
   file_ = std::move(file);
   digest_ = digest;
   by_hand_ = std::move(by_hand);
@@ -341,7 +341,7 @@ bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) 
 void Steward::review_file() {
   review_at_ = kEndOfTime;
   Result<std::vector<RecordChange>> changes = check(file_, digest_, by_hand_);
-  if (changes && is_last_given_) verdicts_.note_passed();
+  if (changes && is_last_given_) verdicts_.note_passed(digest_);
   if (changes && must_leave_to_witnesses(*changes)) {
     review_at_ = context_.now + kRetryAfter / 8;
     if (context_.now < explain_at_) return;

@@ -27,6 +27,8 @@ Verdicts::Verdicts(std::string_view text) {
       settled_.insert(*digest);
     } else if (digest && kind == "refused") {
       refused_ = digest;
+    } else if (digest && kind == "passed") {
+      passed_ = digest;
     } else {
       is_lost_ = true;
     }
@@ -36,6 +38,7 @@ Verdicts::Verdicts(std::string_view text) {
 std::optional<std::string> Verdicts::take_news() {
   if (!std::exchange(has_news_, false)) return std::nullopt;
   std::string text = refused_ ? fmt::format("refused {:016x}\n", *refused_) : "";
+  if (passed_) text += fmt::format("passed {:016x}\n", *passed_);
   for (const std::uint64_t line : settled_) text += fmt::format("settled {:016x}\n", line);
   return text;
 }

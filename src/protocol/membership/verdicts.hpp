@@ -20,7 +20,9 @@ class Verdicts {
 
   // The record has contradicted the file whose text has that digest, or has let one pass.
   void note_refused(std::uint64_t digest) { set(refused_, std::optional(digest)); }
-  void note_passed() {
+  void note_passed(std::uint64_t digest) {
+    set(passed_, std::optional(digest));
+    is_just_started_ = false;
     set(refused_, {});
     set(is_lost_, false);
   }
@@ -30,6 +32,11 @@ class Verdicts {
   // The last file that was contradicted, unless one has passed since.
   [[nodiscard]] std::optional<std::uint64_t> refused() const { return refused_; }
   [[nodiscard]] bool may_have_refused() const { return refused_ || is_lost_; }
+  // Whether that text came while no agent ran, as far as this disk knows. If it is from a backup,
+  // the text may have been refused since.
+  [[nodiscard]] bool came_unseen(std::uint64_t digest) const {
+    return is_just_started_ && passed_ && passed_ != digest;
+  }
   // Whether the last settled file had this very retirement of a worker that had joined.
   [[nodiscard]] bool is_settled(const WorkerEntry& line) const;
 
@@ -42,6 +49,8 @@ class Verdicts {
 
   std::optional<std::uint64_t> refused_;
   std::set<std::uint64_t> settled_;
+  std::optional<std::uint64_t> passed_;
+  bool is_just_started_ = true;  // No file has passed under this agent.
   bool is_lost_ = false;
   bool has_news_ = false;
 };
