@@ -50,6 +50,8 @@ class RecordCarrier final : consensus::Surroundings {
 
   [[nodiscard]] bool is_in_doubt() const;
   void follow();
+  void follow_founding(const FleetRecord& record);
+  void stay_out(const std::string& worker);
 
   [[nodiscard]] MachineId self() const override { return context_.self; }
   [[nodiscard]] const RecordTuning& tuning() const override { return context_.tuning.record; }
@@ -60,6 +62,9 @@ class RecordCarrier final : consensus::Surroundings {
     return context_.first_listed;
   }
   [[nodiscard]] bool is_joinable() const override { return context_.is_joinable; }
+  [[nodiscard]] const MachineList* borrowed_witnesses() const override {
+    return reservation_.borrowed_witnesses();
+  }
   [[nodiscard]] const Fleet& file() const override { return context_.fleet; }
   [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override;
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;
@@ -80,6 +85,7 @@ class RecordCarrier final : consensus::Surroundings {
   std::map<MachineId, Buffer> partial_words_;
   Time storing_since_ = kEndOfTime;
   Time hand_over_until_ = kEndOfTime;
+  bool stays_out_ = false;
   std::unique_ptr<consensus::Keeper> keeper_;
 };
 
