@@ -17,7 +17,7 @@ The old machine's greeting had told of its founding's `moves`, which fence every
 
 In a record that has overruled a founding, a worker's home raises its `moves` above what it has heard. It waits until no machine may have a past, it has no rival for a neighbour, and the fence has stood for a second, so that a disk which does follow makes its move again first.
 
-The record does not say which recovery overruled, or a greeting which founding it is of. So in such a fleet a later move that a record lacks is passed likewise, if its machine does not propose it within that second. This was read, not seen.
+The record does not say which recovery overruled, or a fence which founding it is of. So in such a fleet a move that a later recovery lacks can be passed likewise. That too waits until every machine has settled or is written off, and a machine settles only once the record has all that it can take of its past. So only a move that nobody will make again is passed, and the new stay fences the old. This was read, not tested.
 
 ## Options that lost
 

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), of the operator's tools
 - Promises: R1
 - Test: `test_a_file_from_before_the_fleet_was_founded_again_retires_no_namesake`
-- Cost: `hearsay fleet show` gives every worker that joins a large `edits`, which a line about it must keep. One founding in 1,024 draws the same number as a given earlier one
+- Cost: `hearsay fleet show` gives every worker that joins a large `edits`, which a line about it must keep. [One founding in 1,024](one-founding-in-1024-has-namesakes.md) draws the same number as a given earlier one
 
 ## How it showed
 

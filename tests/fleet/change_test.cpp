@@ -1,5 +1,6 @@
 #include "fleet/files.hpp"
 #include "fleet/keys.hpp"
+#include "fleet/namesakes.hpp"
 #include "fleet/save.hpp"
 #include "sample.hpp"
 
@@ -92,6 +93,18 @@ TEST(CreateFleet, WritesTheLargestSupportedFleetAndAKeyOnce) {
   EXPECT_TRUE(fails_with(create_fleet(file, {}), "big.toml already exists"));
   fs::remove(file);
   EXPECT_TRUE(fails_with(create_fleet(file, {}), "big.key already exists"));
+}
+
+// Expected to fail: journal/bugs/one-founding-in-1024-has-namesakes.md.
+TEST(Namesakes, ExpectedToFail_AreToldApartInAnyTwoFoundings) {
+  WorkerEntry old{.id = 6, .name = "joiner"};
+  old.joined = true;
+  WorkerEntry present = old;
+  old.edits = first_edits(0, 7);
+  present.edits = first_edits(0, 8);
+  ASSERT_FALSE(is_same_joiner(old, present));
+  present.edits = first_edits(0, 7 + 1024);
+  EXPECT_TRUE(is_same_joiner(old, present)) << "the bug is fixed";
 }
 
 }  // namespace
