@@ -43,6 +43,10 @@ At nice 10, on a host with a load of 50, the same test failed 14 of those 32 run
 
 **`NoneIsRefusedForOutcomesThatAreAllDelivered`** took a passing `no_room` for the refusal that it looks for. In 60 runs of it and its sibling on a busy host there were 14, and each ended with no outcome read. They now try again after that code alone, so `outcomes_unread` or a lasting refusal still fails them.
 
+**Two failures under TSan at a load of 240** were no races. `Connections.NeitherSpinNorTakeTheLastDescriptors` took 1.2 s, so its callers' grace of 100 ms had run out, and the last was rightly dropped. It now bounds the drops by the time that has passed. A first form froze the clock, and an independent tester (a model) showed that it then missed a spin.
+
+In `chaos.short`, messages to one worker waited for 4 s. Its journal shows no receive that timed out in 7 s: it was starved, and for seconds took only one message for each that it sent. `healthy_channels_move` assumes a reader that keeps up. The test is unchanged.
+
 ## A hang limit that a slower host could reach
 
 CI failed once in the busy half of `asan`, which passed here, and only the end of its log was kept. We first guessed ctest's timeout, but the step had taken its usual share of the time. The tests that draw their own seeds passed 100 times.

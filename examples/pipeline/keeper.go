@@ -18,7 +18,8 @@ type question struct {
 	Kind    string
 	Subject hearsay.WorkerID
 	At      cursor
-	Prefix  []byte // JSON would spoil a string that is not UTF-8.
+	Prefix  string
+	Raw     []byte // The same, since JSON spoils a string that is not UTF-8.
 	Of      hearsay.Incarnation
 	Members roll // As the asker sees them, so that all who answer count the same gifts.
 }
@@ -104,7 +105,10 @@ func (k *keeper) answer(asker hearsay.WorkerID, q question) (any, error) {
 	if q.Kind == askPage {
 		return t.pageAt(q.At, k.w), nil
 	}
-	return t.summarise(string(q.Prefix), q.Members), nil
+	if q.Raw != nil {
+		q.Prefix = string(q.Raw)
+	}
+	return t.summarise(q.Prefix, q.Members), nil
 }
 
 func (k *keeper) refresh(subject hearsay.WorkerID) {

@@ -32,7 +32,7 @@ func gather(w *hearsay.Worker, prefix string) (all answer) {
 	var lock sync.Mutex
 	var asking sync.WaitGroup
 	members := must(w.Group(aggregators))
-	asked := question{Kind: askSummary, Prefix: []byte(prefix), Members: rollOf(members)}
+	asked := question{Kind: askSummary, Prefix: prefix, Raw: []byte(prefix), Members: rollOf(members)}
 	for _, member := range members {
 		asking.Add(1)
 		go func(member hearsay.Member) {

@@ -1,10 +1,10 @@
 # One way between two machines stalls for 10 s after a paused agent goes on
 
 - Rank: 2
-- State: given up
+- State: open
 - Found by: an independent tester (a model), chaos
 - Promises: O1, O5
-- Test: none, since it could not be staged
+- Test: none. It shows by chance on a busy host, with the staging below
 - Cost: none
 
 ## How it showed
@@ -23,9 +23,13 @@ Messages from 27 to 19 flowed from second 5.0 on, and 3, 21 and 25 reached 27 me
 
 ## Cause
 
-Not traced. One guess is that the pause was taken for a round trip, so that `SendStream::timeout` was about 10 s when a piece was lost. Against it, later messages should have drawn an acknowledgement sooner.
+Traced in one later run, with a print in each agent. A lane had stood for 6.3 s with a route, 8,946 bytes to send, and its window at the least, 2 KiB. Its own smoothed round trip was 2.5 s, left from the faults, while the delay that lanes share was down to 44 to 107 ms. A lane whose window is full sends nothing until `SendStream::timeout`, which adds four deviations to that round trip. That channel was held up for 10.0 s.
 
-That guess is wrong as it stands: `Delay::note` limits a sample to twice the usual delay and 100 ms. The delay that all lanes share can still make a timeout of up to 15 s, but only after many long samples.
+We had first guessed so, and wrongly dropped the guess because `Delay::note` limits each sample. That only slows the rise.
+
+## Staging
+
+The chaos driver was patched to pause agents 7, 14, 27 and 34 for 4.8 s, split the fleet for 1.2 s, and slow the links to 21, amid the random faults of `grid` for 10 s. It allowed 2 s to recover, in place of 5. Of 18 runs, six held a channel up past that, and three had a stall of about 10 s, which was one way where we looked. All six were among the runs whose proxy stalled for over 280 ms. On three shared cores the whole fleet starved, which shows nothing.
 
 ## Attempts
 
@@ -34,3 +38,5 @@ We staged those faults on 36 simulated machines, with random sides, and with all
 Forty more seeds added messages of up to 60 KB, links to machine 21 at 50 KB a second, and agents with 2 to 10% of a core. The latest message came 0.76 s after the heal. But lanes' timeouts did reach 4.6 s, so the shared delay can make long ones under these faults. A lane whose window is full sends nothing that would draw an acknowledgement sooner.
 
 So we built a fix for that guess: five times a second, a timeout is brought forward to what a fresh one would be, if that saves 0.5 s. To try it, we raised a machine's round trips to between 1 and 2.5 s, healed its links, and lost a message of 300 KB. Over 36 such runs the worst wait fell from 3.65 s to 2.58 s, and none came near 10 s without it. It was not kept: it does not explain this stall, and it adds probes where a fleet is short of CPU.
+
+That fix could not have helped, since a fresh timeout is as long. The last attempt is another: five times a second, a lane that has bytes in flight, a route, and over 2 s to its timeout sends an empty probe, whose answer corrects the round trip. Five staged runs passed with it, but the host was calmer, with stalls of at most 234 ms, and such runs had passed without it too. It came too late for a test in the simulator and a sweep, so it is not in the product. It is the next thing to try.

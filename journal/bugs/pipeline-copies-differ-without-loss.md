@@ -17,4 +17,4 @@ Aggregators keep their counts of batches among the samples, with one copy. The p
 
 ## Fix
 
-Only a prefix that begins with `pipeline.` finds those series. The prefix goes as bytes. A long line is skipped, and logged like any bad one.
+Only a prefix that begins with `pipeline.` finds those series. The prefix also goes as bytes. Sending it only so gave wrong totals beside an earlier build, as a second tester found. A long line is skipped, and logged like any bad one.
