@@ -10,20 +10,26 @@ import (
 // isHeldElsewhere reports whether another aggregator says itself that it has that round of a table.
 // Freshest only tells whom to ask: with this machine's agent down, it names keepers that have gone.
 func isHeldElsewhere(w *hearsay.Worker, subject hearsay.WorkerID, round hearsay.Stamp) bool {
-	has := func(id hearsay.WorkerID) bool {
+	has := func(id hearsay.WorkerID, claimed hearsay.Stamp) bool {
 		if id == w.ID() {
 			return false
 		}
-		held, err := call[hearsay.Stamp](w, id, question{Kind: askRound, Subject: subject})
+		held, err := call[struct {
+			hearsay.Stamp
+			Rows *int
+		}](w, id, question{Kind: askRound, Subject: subject})
+		if held.Rows != nil { // In a deploy, an earlier build gives a summary, if it has the table.
+			held.Stamp = claimed
+		}
 		return err == nil && !held.Before(round)
 	}
 	freshest, _ := w.Freshest(subject, hearsay.FreshestOptions{}) // None, if it has retired.
 	for _, k := range freshest.Keepers {
-		if has(k.Worker) {
+		if has(k.Worker, k.Stamp) {
 			return true
 		}
 	}
-	return has(subject)
+	return has(subject, round)
 }
 
 // awaitCopy does something else for as long as a table would end with this process.

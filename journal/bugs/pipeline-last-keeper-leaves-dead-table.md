@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), of the clients
 - Promises: O8, O9
 - Test: `test_the_last_keeper_of_a_dead_aggregator_stays_for_its_successor`
-- Cost: a rolling deploy waits at the last keeper of an aggregator that is dead or out of reach, until that is back, taken over or retired
+- Cost: a rolling deploy waits at the last keeper of an aggregator that is dead or out of reach, until that is back, taken over or retired. A successor waits while half of the witnesses are off
 
 ## How it showed
 
