@@ -66,27 +66,42 @@ TEST_F(MovedBeforeRefounding, AMachineThatHasNotBootedBuriesNoSave) {
   for (const std::size_t asker : rest) expect_sure(asker, 0, saved);
 }
 
-TEST_F(MovedBeforeRefounding, ARunFolderThatOutlastsItsDiskBuriesNoSave) {
-  Computer& old = rig.computers[5];
-  const auto restart_empty = [&] {
-    old.kill_agent();
-    old.disk.restore({});
-    old.disk.copies.replace({});
-    ASSERT_TRUE(old.start_agent());
+class RunFolderOfOldFounding : public RefoundedAmong<7> {
+ protected:
+  Stamp saved;
+
+  void SetUp() override {
+    RefoundedAmong::SetUp();
+    publish_and_wait(0, "old");
+    rig.workers[0].reset();
+    for (const std::size_t machine : {5, 6}) rig.computers[machine].kill_agent();
+    give(first_file(), {5, 6});
+    saved = found_again({0, 1, 2, 3, 4});
+  }
+  bool serves_with_empty_disk(std::size_t machine) {
+    Computer& computer = rig.computers[machine];
+    computer.disk.restore({});
+    computer.disk.copies.replace({});
+    EXPECT_TRUE(computer.start_agent());
     rig.run_for(5 * kSecond);
-  };
-  publish_and_wait(0, "old");
-  rig.workers[0].reset();
-  old.kill_agent();
-  const Stamp saved = found_again(rest);
-  give(first_file(), {5});
-  std::optional<Errc> end;
-  old.on_exit = [&](const auto& failure) { end = failure.value_or(Error()).code; };
-  restart_empty();
-  EXPECT_EQ(end, Errc::superseded);
-  restart_empty();
-  EXPECT_TRUE(old.serving());
-  for (const std::size_t asker : {0, 1, 5}) expect_sure(asker, 0, saved);
+    return computer.serving();
+  }
+};
+
+TEST_F(RunFolderOfOldFounding, BuriesNoSave) {
+  EXPECT_FALSE(serves_with_empty_disk(kLast));
+  ASSERT_TRUE(serves_with_empty_disk(kLast));
+  for (const std::size_t asker : {0, 1, 6}) expect_sure(asker, 0, saved);
+}
+
+TEST_F(RunFolderOfOldFounding, StaysOutThoughTheWorkerHasSinceMovedAsOften) {
+  give(with_move(first_file(), 0, 1), {0});
+  ASSERT_TRUE(opens_on(0, 1));
+  EXPECT_FALSE(serves_with_empty_disk(kLast));
+}
+
+TEST_F(RunFolderOfOldFounding, IsKeptIfThatWorkerHasNeverBeenThere) {
+  EXPECT_TRUE(serves_with_empty_disk(5));
 }
 
 TEST_F(MovedBeforeRefoundingOfThree, AMemberThatBootsWithItsOldDiskBuriesNoSave) {

@@ -261,6 +261,11 @@ std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord
   return all;
 }
 
+// Once it has been edited, nothing shows in which stay it last saved.
+bool could_outrank(Moves old_moves, const RecordedWorker& worker) {
+  return old_moves > (worker.revision == worker.added ? worker.moves : worker.first_moves);
+}
+
 const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later) {
   if (old.entry == 0 || old.origin == later.origin) return nullptr;
   const Evidence evidence(later, old);
@@ -268,9 +273,7 @@ const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& 
     const RecordedWorker* same = evidence.find(worker);
     // Sets prove nothing: a recovery can lack one, and an unsaved version needs none.
     if (same == nullptr || same->retired) continue;
-    // Once it has been edited, nothing shows in which stay it last saved.
-    if (worker.moves > (same->revision == same->added ? same->moves : same->first_moves))
-      return same;
+    if (could_outrank(worker.moves, *same)) return same;
   }
   return nullptr;
 }

@@ -28,6 +28,8 @@ std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord
 // Two foundings count moves apart, and stamps rank by those. Returns a worker that may have saved
 // under `later`, and whose older copies from the time of `old` could pass for newer ones, or null.
 const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later);
+// The same for one version, which another founding made after so many moves.
+bool could_outrank(Moves old_moves, const RecordedWorker& worker);
 
 // Whether `later` cannot have followed from `old` by entries alone. No id leaves a record, and no
 // count falls.

@@ -3,6 +3,7 @@
 #include "protocol/record/given_record.hpp"
 #include "protocol/record/keeper.hpp"
 #include "protocol/record/link_tidings.hpp"
+#include "protocol/record/lost_changes.hpp"
 
 namespace hearsay {
 namespace {
@@ -48,13 +49,25 @@ void RecordCarrier::stay_out(const std::string& worker) {
   stays_out_ = true;
 }
 
+// Only then can this run folder have its mailbox.
+bool RecordCarrier::has_lived_here(const WorkerEntry& worker) const {
+  const auto is_here = [&](const auto& stored) {
+    const Home home = stored.load();
+    return home.since_ms != 0 && home.machine == context_.self;
+  };
+  return worker.machine == context_.self ||
+         (worker.id < context_.view.column_count() &&
+          std::ranges::any_of(context_.view.column(worker.id).homes, is_here));
+}
+
 // A run folder can outlast its disk, and then only the fleet in force has its founding's moves.
 void RecordCarrier::follow_founding(const FleetRecord& record) {
   RecordInventory& own = inventory().live();
   if (record.entry != 0 && own.has_founding != 0 && own.founding != record.origin.lineage) {
     for (const WorkerEntry& worker : context_.fleet.workers) {
       const RecordedWorker* same = record.workers.find(worker.name);
-      if (same != nullptr && !same->retired && same->moves < worker.moves)
+      if (same != nullptr && !same->retired && consensus::could_outrank(worker.moves, *same) &&
+          has_lived_here(worker))
         return stay_out(worker.name);
     }
   }

@@ -50,6 +50,7 @@ class RecordCarrier final : consensus::Surroundings {
 
   [[nodiscard]] bool is_in_doubt() const;
   void follow();
+  [[nodiscard]] bool has_lived_here(const WorkerEntry& worker) const;
   void follow_founding(const FleetRecord& record);
   void stay_out(const std::string& worker);
 

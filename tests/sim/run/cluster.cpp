@@ -110,7 +110,13 @@ void Cluster::on_exit(Computer& computer, const std::optional<Error>& failure) {
     site.timeline.trace("c{} stops: {}", computer.index(), failure->message());
     const bool is_sent_away = fleet.machine(computer.machine())->retired &&
                               (failure->code == Errc::evicted || failure->code == Errc::superseded);
-    if (!excuses_.contains({computer.machine(), failure->code}) && !is_sent_away) {
+    // Only past the limit of lost disks can there be two foundings. The operator does as told.
+    if (judge.records.may_need_recovery() && failure->detail.ends_with("with an empty one")) {
+      site.timeline.trace("the state folder of c{} is moved aside", computer.index());
+      computer.disk.restore({});
+      computer.disk.copies.replace({});
+      judge.states.disk_lost(computer);
+    } else if (!excuses_.contains({computer.machine(), failure->code}) && !is_sent_away) {
       violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
     }
     if (failure->code == Errc::superseded) {
