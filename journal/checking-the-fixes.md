@@ -39,3 +39,9 @@ The same comparison with a later commit gave these ranges of three runs. No mess
 | p99, ms | 0.64 to 0.69 | 0.67 to 0.84 |
 | The agents' CPU, µs a message | 68.6 to 69.5 | 70.7 to 72.1 |
 | Longest snapshot, ms | 1.35 to 1.72 | 2.41 to 2.80 |
+
+## The scripts of earlier releases' bugs
+
+All 162 scripts of bugs that 0.3 and 0.4 had hold: 153 on ed01f921, and on d9313963 the nine that need other programs. So do 46 of the 47 older cases that take an install.
+
+The other runs 32 agents on a fifth of a core, and fails if a reliable `silent` about state lists a worker that was read in the last 0.3 s. It failed in about one run of ten, and 0127566e has failed it too. Few answers are reliable there at all. With the causes printed, three more runs failed: `machine_unheard`, which is documented for a starved machine, and twice the verdict of the worker's own agent. For the one of those that we could check, the worker had just been unheard for over 0.8 s. So the case seems to ask more than the manual, but that is not shown for every failure.

@@ -132,4 +132,19 @@ Seed 92002131 fails on `ed01f921` as `false flag`: 1.55 s after a start of 35 ma
 
 With those changes of the checks alone, all four seeds pass on `ed01f921`.
 
-Of the 600 fresh seeds from 770001, 770110 and 770474 fail with `no progress`: a change of the fleet is not complete. They ran on the product of `c483e142`, and are not traced.
+Of the 600 fresh seeds from 770001, 770110 and 770474 fail with `no progress`: a change of the fleet is not complete. They ran on the product of `c483e142`. The first was [the simulator's](bugs/starved-turn-outlasts-the-heal.md), and the second [a stall](bugs/growing-pair-misses-that-third-is-level.md).
+
+## A sweep of ed01f921
+
+Of 8,000 fresh seeds and 2,250 with `--churn`, 13 failed. All but one are traced.
+
+| Seeds | Failed as | Were |
+|---|---|---|
+| 91000303, 91002962, with `--churn` | `removed` | [A cut in a fleet of two](bugs/cut-pair-removes-running-workers.md) |
+| 91000335, with `--churn` | `removed` | [A link that stayed estranged](bugs/caught-up-machine-stays-estranged.md) |
+| 92000160 | `copies` | [A giver that died](bugs/dead-giver-leaves-two-copies.md) |
+| 91001045 | `no progress` | [A seat that was not yielded](bugs/retired-third-is-safe-to-stop-too-soon.md) |
+| 91001350, 91003735, 92002274 | `watch` | [A booted watcher](bugs/booted-watcher-misses-start-after-move.md) |
+| 91002670 | `stale freshest` | [The check's](bugs/unknown-age-beside-a-wall-gain.md) |
+| 91003638, 92000024, 92002131 | `watch`, `false flag` | The checks', as above |
+| 91003057 | `clock` | Not traced. A machine doubts its ages just as its links are reset, and the check knows of no gain |

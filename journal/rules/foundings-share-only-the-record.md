@@ -27,4 +27,6 @@ A machine with neither a record nor an earlier run folder links to both, and cou
 
 ## Why the simulator missed it
 
-Its faults stay within the limit of lost disks, so no seed founds a fleet twice. tests/sim/refounding_test.cpp stages that with whole agents. The first tests had only keepers of the record, which have no links and no copies.
+Only a fleet of two or three that loses every disk is founded twice, which few seeds do, and the checks of saved state then bind no longer. Seed 12 of `LateStays` is one. It failed as `agent failed` once the guard was stricter, since the simulator's operator did not know the exit with 8. Past the limit of lost disks, that operator now empties the machine, as the manual says.
+
+tests/sim/refounding_test.cpp stages two foundings with whole agents. The first tests had only keepers of the record, which have no links and no copies.
