@@ -45,3 +45,7 @@ The same comparison with a later commit gave these ranges of three runs. No mess
 All 162 scripts of bugs that 0.3 and 0.4 had hold: 153 on ed01f921, and on d9313963 the nine that need other programs. So do 46 of the 47 older cases that take an install.
 
 The other runs 32 agents on a fifth of a core, and fails if a reliable `silent` about state lists a worker that was read in the last 0.3 s. It failed in about one run of ten, and 0127566e has failed it too. Few answers are reliable there at all. With the causes printed, three more runs failed: `machine_unheard`, which is documented for a starved machine, and twice the verdict of the worker's own agent. For the one of those that we could check, the worker had just been unheard for over 0.8 s. So the case seems to ask more than the manual, but that is not shown for every failure.
+
+## The last check of every promise
+
+An independent tester (a model) repeated the check on 5c877558, a few small fixes before the end, and found nothing. Its records had 5.2 million messages, 128,103 saves and 150,955 fetches under over 1,000 faults, seven recoveries, and three upgrades from each release with saved state and backups. The checkers caught 24 of 24 planted errors, one of them in only two records of four. An earlier tester, with fewer of those loads, counted 78 of 275 promises as checked in some clause, and 180 as not at all.

@@ -128,7 +128,7 @@ Seed 7129, with faults that retire and move, failed as `watch` with a needless `
 
 Seed 54000030 fails on `7487c7ca` as `unreliable`. In a new fleet of three, one machine lost its power and disk 40 ms after its start, before the other two had a record with it. They then hear two of three, and are reliable only in view. That is the manual's `minority` for two booted machines of a joinable fleet. The product is right: two empty disks with an old file look the same, and a reliable `silent` would omit all who had joined since. The check now allows it for exactly two machines of a joinable three, neither of whose lives the record names, and still demands `reliable_in_view`. Chaos's `silent_is_usable` has no such excuse. It would take two reboots, and the third machine unheard for over 2 s after them.
 
-Seed 92002131 fails on `ed01f921` as `false flag`: 1.55 s after a start of 35 machines with the smallest pages, a worker's state is listed as `machine_unheard`. A clean start counts as joined all along once every agent has caught up, but only then does an agent ask when its workers were last heard. The check now gives that question the promised 5 s from the agent's start.
+Seed 92002131 fails on `ed01f921` as `false flag`: 1.55 s after a start of 35 machines with the smallest pages, a worker's state is listed as `machine_unheard`. A clean start counts as joined all along once every agent has caught up, but only then does an agent ask when its workers were last heard. The check now gives that question the simulator's usual 5 s from the agent's start.
 
 With those changes of the checks alone, all four seeds pass on `ed01f921`.
 
