@@ -11,11 +11,13 @@ using Level = std::uint16_t;
 
 // That of any record that has not been raised. To come from a lower one, the whole fleet stops.
 inline constexpr Level kFirstLevel = 7;
+// Whatever an agent of level 7 could not read is written only from this one on.
+inline constexpr Level kLevel8 = 8;
 
 // What an agent can read and write. Only tests have others than these.
 struct Levels {
   Level oldest = 7;
-  Level newest = 7;
+  Level newest = 8;
 
   // Whether `who`, which has these, can run in a fleet at that level. Fails with `incompatible`.
   [[nodiscard]] Result<> check(Level level, std::string_view who) const;
