@@ -19,4 +19,4 @@ A user with no key and no rights on m1 opened its running worker on m0 with `joi
 
 `take_over` counts only for a machine that is unheard. To move a fleet file's worker, or to finalize, also takes a **warrant**: a folder that the applicant makes in the run folder, as only the agent's user and root can. Its name has the wish, the worker and the form's lease. A secret in the form would not do, since the group can read the board.
 
-Members may still move a worker that joined by itself and is not heard running, and then retire it. An orchestrator's workers need that, and the manual now says so. Only the first of the three tests was seen to fail without the fix.
+Members may still move a worker that joined by itself and is not heard running, and then retire it. An orchestrator's workers need the move. The retirement [was closed later](worker-group-deletes-joined-state.md). Only the first of the three tests was seen to fail without the fix.

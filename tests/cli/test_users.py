@@ -149,6 +149,23 @@ def test_the_worker_group_publishes_and_fetches_on_a_machine_that_has_just_boote
     assert f"group {WORKERS}" in host.run("asker", "fetch w0", 7)
 
 
+def test_the_worker_group_deletes_only_the_state_that_it_has_saved_itself(host):
+    host.boot(ACCESS)
+    joiner = shutil.copy(BIN / "joining_worker", host.shell.folder)
+
+    def join(user, line, code=0):
+        return host.run(user, "fleet.toml " + line, code, program=joiner)
+
+    join("worker", "job save=precious")
+    for steps in ("retire", "save=other retire"):
+        assert "another incarnation" in join("worker", "job " + steps, 1)
+    assert host.run("worker", "fetch job") == "other"
+    join("worker", "idle")
+    for user, line in [("worker", "idle"), ("worker", "brief save=own"), ("agent", "job")]:
+        join(user, line + " retire")
+    eventually(lambda: not {"job", "idle", "brief"} & {*host.run("agent", "members").split()})
+
+
 def test_access_outlasts_growth_and_restarts_and_can_be_taken_away(host):
     host.boot(ACCESS)
     host.run("agent", "fleet add worker later --on m0")

@@ -94,6 +94,27 @@ TEST_F(Applications, WithoutAWarrantAFilesWorkerFailsOverButCannotThenBeRetired)
   expect_sure(5, 0, saved);
 }
 
+TEST_F(Applications, WithoutAWarrantNoIncarnationDeletesWhatAnotherSaved) {
+  Fleet file = first_file();
+  file.access = {.agent_user = "0", .worker_group = "4100"};
+  install(file);
+  ASSERT_TRUE(joins(6, "job"));
+  Stamp saved = publish_and_wait(kJoiner, "precious");
+  close(kJoiner);
+  for (const auto& [machine, publishes] : {std::pair(6, false), {5, false}, {4, true}}) {
+    rig.run_for(2 * kSecond);
+    ASSERT_TRUE(joins(machine, "job"));
+    if (publishes) saved = publish_and_wait(kJoiner, "its own");
+    const ApplicationForm retirement = form_of(Wish::retire, "job", kJoiner);
+    close(kJoiner);
+    rig.run_for(kSecond);
+    const Result<> ruling = apply(machine, retirement);
+    ASSERT_TRUE(!ruling && ruling.error().code == Errc::io) << machine;
+    rig.run_for(2 * kSecond);
+    expect_sure(0, kJoiner, saved);
+  }
+}
+
 TEST_F(Applications, AJoinSparesAWorkerThatRestartedBehindAFreshCut) {
   ASSERT_TRUE(joins(6, "job"));
   close(kJoiner);

@@ -313,11 +313,17 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, St
   };
   if (form.wish != ApplicationForm::Wish::retire)
     return record_.propose(std::move(**step), deadline, done);
-  const auto is_still_wished = [this, form](const RecordedWorker& worker, const auto&) {
-    return retire(&worker, form).has_value();
+  // Any member of the group can open any name, so that gives no right to what others have saved.
+  const auto allowed = std::make_shared<Result<>>();
+  const auto consents = [=, this](const RecordedWorker& worker, const auto& found) {
+    if (!retire(&worker, form)) return false;
+    if (found.oldest != 0 && found.oldest != form.incarnation)
+      *allowed = check_warrant(form, "delete state that another incarnation has saved");
+    return allowed->has_value();
   };
-  if (!retirements_.begin(*record_.current().workers.find(form.name.text()), deadline,
-                          is_still_wished, done))
+  const auto end = [=](const ChangeOutcome& outcome) { *allowed ? done(outcome) : rule(*allowed); };
+  if (!retirements_.begin(*record_.current().workers.find(form.name.text()), deadline, consents,
+                          end))
     rule(fail(Errc::no_agent, "the machines with its state cannot be asked now"));
 }
 

@@ -74,8 +74,10 @@ void Retirements::conclude(Sealing sealing) {
   std::optional<ChangeRefusal> refusal = refusal_of(record_.current(), sealing.change);
   if (!refusal && !sealing.reading.is_enough())
     refusal = {ChangeRefusal::Cause::out_of_reach, "the machines with its state do not answer"};
+  const Sightings& known = sealing.reading.known();
   if (!refusal && !sealing.consent(*record_.current().workers.find(sealing.change.worker),
-                                   {sealing.reading.known().of(0).stamp, sealing.has_home_told}))
+                                   {known.of(0).stamp, sealing.has_home_told,
+                                    known.count != 0 ? known.span().back().stamp.incarnation : 0}))
     refusal = {ChangeRefusal::Cause::outdated, "it may have started again"};
   if (refusal) return sealing.done({ChangeOutcome::Kind::refused, *refusal});
   record_.propose(sealing.change, sealing.deadline, std::move(sealing.done));

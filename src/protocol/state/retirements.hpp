@@ -16,6 +16,7 @@ class Retirements {
   struct Findings {
     Stamp newest;
     bool has_home_told = false;
+    Incarnation oldest = 0;  // Of those that have a version.
   };
   // Asked once the set is sealed: whether the worker is still to go.
   using Consent = std::function<bool(const RecordedWorker&, const Findings&)>;
