@@ -1,6 +1,6 @@
 # What the fixes of 0.4.0 cost in speed
 
-[Benchmarks](../docs/benchmarks.md#040-beside-030) has the method, and the three runs of 9a225ed against 3758520. Later commits changed recovery, timeouts and when an answer is reliable, and were not measured.
+[Another page](earlier-figures.md#040-beside-030) has the method, and the three runs of 9a225ed against 3758520. Later commits changed recovery, timeouts and when an answer is reliable, and were not measured.
 
 An earlier set, of 58b5d21 against 3758520 on another such machine, agrees. The host took CPU from the first run of 0.3.0.
 
