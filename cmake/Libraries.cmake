@@ -76,7 +76,7 @@ function(hearsay_public_library name)
     list(APPEND libraries ${arg_FILE}-shared)
     add_library(${arg_FILE}-shared SHARED ${objects})
     set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
-    # Before 1.0, a minor version may change the ABI.
+    # A change of the ABI needs a new minor version: tests/formats/abi.py checks that.
     set_target_properties(${arg_FILE}-shared PROPERTIES EXPORT_NAME ${name} LINK_DEPENDS ${exports}
       VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
     target_link_options(${arg_FILE}-shared PRIVATE

@@ -1,24 +1,26 @@
 #!/usr/bin/python3
 """Usage: tests/formats/released.py [--freeze VERSION]
 
-Programs that were built on a release keep running, so shared memory and the C ABI only grow. This
+Workers that were built on a release run beside later agents, so shared memory only grows. This
 fails if a line of released/VERSION.txt no longer holds. Unlike a golden file, those are never
-written again. With --freeze it writes that file, which is a step of each release.
+written again. With --freeze it writes that file, and the headers that abi.py compares, which is a
+step of each release.
 """
 
 import re
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
+
+import abi
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
-RELEASED = HERE / "released"
+GOLDEN = HERE / "golden/shared-memory.txt"
+RELEASED = abi.RELEASED
 FIRST_RELEASE = (0, 5, 0)
 
 
-def memory_facts(golden):
+def facts(golden):
     """Each line under its heading. A value's place in a list counts; a field has its offset."""
     heading, place = "", 0
     for line in filter(None, golden.splitlines()[1:]):
@@ -34,46 +36,6 @@ def memory_facts(golden):
             place += 1
 
 
-def c_facts(header):
-    """Every declaration, with the offsets and values that the compiler gives."""
-
-    def say(text, value=""):
-        text = " ".join(text.split())
-        return f'printf("{text} %lld\\n", (long long)({value}));' if value else f'puts("{text}");'
-
-    text = re.sub(r"/\*.*?\*/|#ifdef __cplusplus.*?#endif", "", header, flags=re.S)
-    code = [say(f"{name} is", name) for name in re.findall(r"#define (\w+) +\S", text)]
-    definition = re.compile(r"(?:typedef )?(struct|enum) (?:\w+ )?\{(.*?)\} ?(\w*);", re.S)
-    for kind, body, name in definition.findall(text):
-        if kind == "enum":
-            code += [say(f"{value} is", value) for value in re.findall(r"HEARSAY_\w+", body)]
-            continue
-        fields = body.split(";")[:-1]
-        if fields[0].split() != ["size_t", "size"]:  # Otherwise the caller says how much it has.
-            code.append(say(f"sizeof {name} is", f"sizeof({name})"))
-        for field in fields:
-            member = re.search(r"(\w+)(\[\w+\]|\)\(.*\))?$", field)[1]
-            if member != "reserved":
-                code.append(say(f"{name}: {field} at", f"offsetof({name}, {member})"))
-    code += map(say, re.sub(r"#.*", "", definition.sub("", text)).split(";")[:-1])
-    with tempfile.TemporaryDirectory() as folder:
-        source = f"{header}\n#include <stdio.h>\nint main(void) {{ {' '.join(code)} }}"
-        program = f"{folder}/facts"
-        subprocess.run(["cc", "-xc", "-", "-o", program], input=source, text=True, check=True)
-        return subprocess.check_output(program, text=True).splitlines()
-
-
-def read_sources():
-    return (
-        (HERE / "golden/shared-memory.txt").read_text(),
-        (ROOT / "include/hearsay/hearsay.h").read_text(),
-    )
-
-
-def facts(golden, header):
-    return [*memory_facts(golden), *c_facts(header)]
-
-
 def faults(changelog, released, current):
     for version in re.findall(r"^## (\d+\.\d+\.\d+)\b(?! \(not released\))", changelog, re.M):
         if tuple(map(int, version.split("."))) >= FIRST_RELEASE and version not in released:
@@ -83,12 +45,13 @@ def faults(changelog, released, current):
 
 
 def main():
-    current = facts(*read_sources())
+    current = list(facts(GOLDEN.read_text()))
     match sys.argv[1:]:
         case ["--freeze", version]:
             RELEASED.mkdir(exist_ok=True)
             with open(RELEASED / f"{version}.txt", "x") as file:
                 print(*current, sep="\n", file=file)
+            abi.freeze(version)
         case []:
             released = {path.stem: path.read_text().splitlines() for path in RELEASED.glob("*.txt")}
             found = faults((ROOT / "CHANGELOG.md").read_text(), released, set(current))
