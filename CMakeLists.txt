@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Hearsay VERSION 0.6.0 LANGUAGES C CXX
+project(Hearsay VERSION 0.5.0 LANGUAGES C CXX
   DESCRIPTION "Message passing in which each message carries what its sender knew")
 
 option(HEARSAY_BUILD_PROGRAM "Build the hearsay program" ${PROJECT_IS_TOP_LEVEL})

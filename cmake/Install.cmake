@@ -22,13 +22,7 @@ if(TARGET hearsay_program)
 endif()
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Hearsay)
-write_basic_package_version_file(HearsayConfigVersion.cmake COMPATIBILITY SameMajorVersion)
-# Sources that were written for an earlier version than this one must change.
-file(APPEND ${PROJECT_BINARY_DIR}/HearsayConfigVersion.cmake [[
-if(PACKAGE_FIND_VERSION AND PACKAGE_FIND_VERSION VERSION_LESS 0.5)
-  set(PACKAGE_VERSION_COMPATIBLE FALSE)
-endif()
-]])
+write_basic_package_version_file(HearsayConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(EXPORT HearsayTargets NAMESPACE Hearsay:: DESTINATION ${package_folder})
 install(FILES cmake/HearsayConfig.cmake ${PROJECT_BINARY_DIR}/HearsayConfigVersion.cmake
   DESTINATION ${package_folder})

@@ -2,6 +2,9 @@
 
 find_package(PkgConfig REQUIRED)
 
+# The soname's number. It rises when the ABI differs from a release's: tests/formats/abi.py says so.
+set(hearsay_abi 6)
+
 # Finds each pkg-config module as the target PkgConfig::<module>. Layers name their dependencies
 # this way so that the installed CMake package and pkg-config files can be derived from them.
 function(hearsay_require)
@@ -76,9 +79,9 @@ function(hearsay_public_library name)
     list(APPEND libraries ${arg_FILE}-shared)
     add_library(${arg_FILE}-shared SHARED ${objects})
     set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
-    # A change of the ABI needs a new minor version: tests/formats/abi.py checks that.
+    # With no VERSION, the file is named by its soname, so an install replaces no other ABI's.
     set_target_properties(${arg_FILE}-shared PROPERTIES EXPORT_NAME ${name} LINK_DEPENDS ${exports}
-      VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+      SOVERSION ${hearsay_abi})
     target_link_options(${arg_FILE}-shared PRIVATE
       LINKER:--version-script=${exports},--as-needed,--no-undefined)
   endif()

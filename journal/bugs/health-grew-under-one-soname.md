@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), auditing 3cb2bf44
 - Test: `formats.abi`, `formats.test_abi`
-- Cost: programs that link a shared library are rebuilt for each minor version
+- Cost: programs that link a shared library are rebuilt whenever the ABI changes
 
 ## How it showed
 
@@ -14,7 +14,8 @@
 ## Fix
 
 A soname stands for one ABI. Each release leaves its public headers in `tests/formats/released`, and `abi.py` fails if they give another ABI than today's under the same soname.
-The version is now 0.6.0. Python links the library statically, and Go by its soname, so the same rule covers both. `find_package(Hearsay 0.5)` still accepts it, since sources need no change.
+The soname has a number of its own, now 6, since two releases can share a version. The file has no other name: `libhearsay.so.0.5.0` would have replaced the one that `.so.0.5` points at.
+Python links the library statically, and Go by its soname, so the same rule covers both.
 
 | Option | Verdict |
 |---|---|

@@ -12,7 +12,7 @@ add_test(NAME formats.test_released COMMAND /usr/bin/python3 -B -m pytest -q -p 
 # Without the install rules there is no shared library.
 if(HEARSAY_INSTALL AND NOT HEARSAY_SANITIZE)
   add_test(NAME formats.abi COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/abi.py
-    ${PROJECT_VERSION} $<TARGET_SONAME_FILE_NAME:hearsay-shared>)
+    $<TARGET_SONAME_FILE_NAME:hearsay-shared>)
   add_test(NAME formats.test_abi COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
     ${CMAKE_CURRENT_SOURCE_DIR}/test_abi.py)
 endif()

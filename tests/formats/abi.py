@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""Usage: tests/formats/abi.py VERSION SONAME
+"""Usage: tests/formats/abi.py SONAME
 
 A program loads any library that has the soname it was built with. So this fails if a release had
-SONAME, and the public headers now give another ABI than its own: raise the minor version then.
+SONAME, and the public headers now give another ABI than its own: raise `hearsay_abi` in
+cmake/Libraries.cmake then.
 
 Both sets of headers are compiled here, so the verdict holds for any compiler and architecture.
 libabigail compares the C++ ABI, which may not change at all. The C ABI may grow where it says so.
@@ -19,7 +20,6 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 INCLUDE = HERE.parents[1] / "include"
 RELEASED = HERE / "released"
-ARCHIVE = ".tar.gz"
 # The symbols of cmake/exports.map. A changed result would leave their names as they are.
 FUNCTIONS = ["Agent::start", "Error::message", "Observer::open", "Status::metric", "Worker::open"]
 TYPE = re.compile(r"^(?:struct|class|enum class|enum) (?:\[\[\w+]] )?(\w+) [^;]", re.M)
@@ -27,12 +27,15 @@ PURE_METHOD = re.compile(r"\b(virtual\s([^;(]*)\s\w+\([^;]*\)[ a-z]*)\s=\s+0;")
 DEFINED_METHOD = r"__attribute__((used)) \1 { struct It; gives<It, \2>(); __builtin_trap(); }"
 
 
-def soname_of(version: str) -> str:
-    return f"libhearsay.so.{version.rpartition('.')[0]}"
+def current_soname() -> str:
+    settings = (INCLUDE.parent / "cmake/Libraries.cmake").read_text()
+    return "libhearsay.so." + re.findall(r"set\(hearsay_abi (\S+)\)", settings)[0]
 
 
 def freeze(version: str) -> None:
-    shutil.make_archive(str(RELEASED / version), "gztar", INCLUDE, "hearsay")
+    shutil.make_archive(
+        str(RELEASED / f"{version}-{current_soname()}"), "gztar", INCLUDE, "hearsay"
+    )
 
 
 def c_facts(header: str) -> list[str]:
@@ -99,23 +102,20 @@ def c_changes(old: Path, new: Path) -> list[str]:
 
 def faults(soname: str, include: Path) -> list[str]:
     found = []
-    for archive in sorted(RELEASED.glob(f"*{ARCHIVE}")):
-        version = archive.name.removesuffix(ARCHIVE)
-        if soname_of(version) != soname:
-            continue
+    for archive in sorted(RELEASED.glob(f"*-{soname}.tar.gz")):
         with tempfile.TemporaryDirectory() as folder:
             shutil.unpack_archive(archive, folder)
             if changes := c_changes(Path(folder), include) + cpp_changes(Path(folder), include):
-                found += [*changes, f"{version} has another ABI under {soname}: raise the version"]
+                found += [*changes, f"{archive.name} has another ABI: raise hearsay_abi"]
     return found
 
 
 def main() -> None:
     match sys.argv[1:]:
-        case [version, soname] if soname == soname_of(version):
+        case [soname] if soname == current_soname():
             sys.exit("\n".join(faults(soname, INCLUDE)) or None)
-        case [version, soname]:
-            sys.exit(f"soname_of must give {soname} for {version}")
+        case [soname]:
+            sys.exit(f"The library is {soname}, but would be frozen as {current_soname()}")
         case _:
             sys.exit(__doc__)
 

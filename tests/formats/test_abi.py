@@ -7,7 +7,7 @@ from pathlib import Path
 import abi
 import pytest
 
-SONAME = abi.soname_of("0.5.0")
+SONAME = "libhearsay.so.0.5"
 Edit = Callable[[str, str], tuple[Path, Path]]
 
 
@@ -17,7 +17,7 @@ def edit(tmp_path: Path) -> Edit:
 
     def replace(old: str, new: str) -> tuple[Path, Path]:
         before, after = tmp_path / "before", tmp_path / "after"
-        shutil.unpack_archive(abi.RELEASED / f"0.5.0{abi.ARCHIVE}", before)
+        shutil.unpack_archive(abi.RELEASED / f"3cb2bf44-{SONAME}.tar.gz", before)
         shutil.copytree(before, after)
         headers = [header for header in after.glob("hearsay/*") if old in header.read_text()]
         assert len(headers) == 1
@@ -30,7 +30,7 @@ def edit(tmp_path: Path) -> Edit:
 def test_a_grown_result_needs_a_new_soname(edit: Edit) -> None:
     _, after = edit("struct Health {", "struct Health { std::vector<int> more;")
     assert "hearsay::Health" in "".join(abi.faults(SONAME, after))
-    assert abi.faults(abi.soname_of("0.6.0"), after) == []
+    assert abi.faults("libhearsay.so.5", after) == []
 
 
 def test_a_changed_c_call_needs_a_new_soname(edit: Edit) -> None:

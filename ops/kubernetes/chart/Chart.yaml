@@ -1,5 +1,5 @@
 apiVersion: v2
 name: hearsay
 description: Hearsay's witnesses, and an agent on every node
-version: 0.6.0
-appVersion: 0.6.0
+version: 0.5.0
+appVersion: 0.5.0
