@@ -1,5 +1,6 @@
 add_executable(formats_test
-  golden.cpp disk_test.cpp record_test.cpp shared_memory_test.cpp wire_test.cpp scripted_peer_test.cpp)
+  golden.cpp disk_test.cpp log_test.cpp record_test.cpp shared_memory_test.cpp wire_test.cpp
+  scripted_peer_test.cpp)
 target_link_libraries(formats_test PRIVATE hearsay_protocol hearsay_client GTest::gtest_main)
 target_compile_definitions(formats_test PRIVATE
   HEARSAY_GOLDEN_FOLDER="${CMAKE_CURRENT_SOURCE_DIR}/golden")

@@ -174,7 +174,7 @@ TEST(DiskFormat, AnyChangedByteOfAVersionLeavesTheOneBefore) {
 
 TEST(DiskFormat, CopiesOfALaterFormatAreRefused) {
   Buffer file = blocks_of("state");
-  file.patch(16, std::uint32_t{3});
+  file.patch(16, std::uint32_t{4});
   file.patch(8, std::uint64_t{XXH3_64bits(file.data() + 16, file.size() - 16)});
   EXPECT_EQ(CopyScan(sample_fleet().id).feed(file.bytes()).error().code, Errc::incompatible);
 }

@@ -45,7 +45,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Target{"spill", spill, 100}, Target{"tls_records", tls_records, 5000},
                     Target{"tls_handshake", tls_handshake, 1000}, Target{"copies", copies, 300},
                     Target{"fleet_record", fleet_record, 3000}, Target{"listeners", listeners, 200},
-                    Target{"changes", changes, 100}, Target{"enrolment", enrolment, 5000}));
+                    Target{"changes", changes, 100}, Target{"enrolment", enrolment, 5000},
+                    Target{"log_head", log_head, 5000}, Target{"log_pages", log_pages, 3000}));
 
 }  // namespace
 }  // namespace hearsay::fuzz

@@ -23,6 +23,10 @@ void mailbox(Bytes input);
 void record(Bytes input);
 // The input edits the file of published state that an agent starts from.
 void copies(Bytes input);
+// The input edits a log's head, alone and in a block of that file.
+void log_head(Bytes input);
+// The input chooses a log's records, and edits its pages on their way to a reader.
+void log_pages(Bytes input);
 // The input edits the fleet record's entries, snapshots, words or file.
 void fleet_record(Bytes input);
 // The input edits a queue that has spilled to disk.

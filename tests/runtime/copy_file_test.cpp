@@ -34,7 +34,7 @@ class RealCopies : public testing::Test {
     CopyScan scan(kFleet);
     EXPECT_TRUE(scan.feed(file));
     std::map<WorkerId, std::string> found;
-    for (const auto& [label, blocks] : scan.finish()) {
+    for (const auto& [label, blocks, head] : scan.finish()) {
       std::vector<std::byte> state;
       const Bytes own = file.subspan(blocks[0] * kCopyBlockBytes, blocks.size() * kCopyBlockBytes);
       EXPECT_TRUE(take_copy(own, kFleet, label, state));

@@ -8,7 +8,10 @@ namespace hearsay {
 namespace {
 
 constexpr std::string_view kMagic = "HRSYCOPY";
-constexpr std::uint32_t kFormat = 2;
+// Only a head has the later one, so that a program which knows of no logs refuses just the files
+// that have any.
+constexpr std::uint32_t kPlainFormat = 2;
+constexpr std::uint32_t kHeadsFormat = 3;
 constexpr std::size_t kCheckedFrom = 16;
 
 std::uint64_t checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
@@ -35,7 +38,8 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
   block.label = {.subject = subject,
                  .stamp = {in.fixed<std::uint64_t>(), in.fixed<std::uint64_t>()},
                  .length = in.fixed<std::uint32_t>(),
-                 .is_event = index_and_flag % 2 != 0};
+                 .is_event = index_and_flag % 2 != 0,
+                 .is_head = block.format == kHeadsFormat};
   if (block.format == 1) {
     block.index = in.fixed<std::uint32_t>();
     block.label.checksum = static_cast<std::uint32_t>(in.fixed<std::uint64_t>());
@@ -45,7 +49,7 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
     block.label.owner = in.fixed<Owner>();
   }
   block.piece = in.rest();
-  block.is_usable = block.format != 0 && block.format <= kFormat && is_ours &&
+  block.is_usable = block.format != 0 && block.format <= kHeadsFormat && is_ours &&
                     subject < kMaxWorkers && block.label.stamp.known() &&
                     block.index < copy_blocks_for(block.label.length);
   return block;
@@ -53,10 +57,19 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
 
 }  // namespace
 
+SharedHead share_head(Bytes bytes) {
+  std::optional<LogHead> head = LogHead::take(bytes);
+  return head ? std::make_shared<const LogHead>(std::move(*head)) : nullptr;
+}
+
 CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, bool is_event, Bytes state, Owner owner) {
-  return {subject,  owner,
-          stamp,    static_cast<std::uint32_t>(state.size()),
-          is_event, short_checksum_of(state)};
+  return {subject,
+          owner,
+          stamp,
+          static_cast<std::uint32_t>(state.size()),
+          is_event,
+          false,
+          short_checksum_of(state)};
 }
 
 std::uint64_t CopyLabel::hash() const {
@@ -71,7 +84,7 @@ void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes
     std::memset(out.prepare(kCopyBlockBytes), 0, kCopyBlockBytes);
     copy_bytes(as_bytes(kMagic), out.data() + start);
     out.commit(kCheckedFrom);
-    out.fixed(kFormat);
+    out.fixed(label.is_head ? kHeadsFormat : kPlainFormat);
     out.fixed(column_of(label.subject));
     out.fixed(static_cast<std::uint16_t>(2 * index + (label.is_event ? 1 : 0)));
     out.fixed(fleet_id);
@@ -105,12 +118,18 @@ bool take_copy(Bytes blocks, std::uint64_t fleet_id, const CopyLabel& label,
 
 Result<> CopyScan::take(Bytes bytes, std::uint32_t place) {
   const Block block = take_block(bytes.first(kCopyBlockBytes), fleet_id_);
-  if (block.format > kFormat) {
+  if (block.format > kHeadsFormat) {
     return fail(Errc::incompatible, "the copies of published state on this disk have format " +
                                         std::to_string(block.format) +
                                         ", which a later version wrote");
   }
-  if (block.is_usable) pieces_.push_back({block.label, block.index, place});
+  if (!block.is_usable) return {};
+  if (block.label.is_head) {
+    SharedHead head = share_head(Reader(block.piece).take(block.label.length));
+    if (!head) return {};
+    heads_[place] = std::move(head);
+  }
+  pieces_.push_back({block.label, block.index, place});
   return {};
 }
 
@@ -158,8 +177,11 @@ std::vector<CopyScan::Copy> CopyScan::finish(
         copies.back().label.stamp.incarnation == copy.label.stamp.incarnation) {
       copies.pop_back();
     }
+    if (copy.label.is_head) copy.head = heads_.at(copy.blocks.front());
     copies.push_back(std::move(copy));
   }
+  // A head is one block, so none is loose.
+  heads_.clear();
   return copies;
 }
 

@@ -7,9 +7,10 @@
 
 #include <compare>
 #include <functional>
+#include <map>
 #include <vector>
 
-#include "base/bytes.hpp"
+#include "ipc/log_format.hpp"
 #include "protocol/record/owner.hpp"
 
 namespace hearsay {
@@ -18,7 +19,14 @@ inline constexpr std::size_t kCopyBlockBytes = 4096;
 inline constexpr std::size_t kCopyHeaderBytes = 64;
 inline constexpr std::size_t kCopyPieceBytes = kCopyBlockBytes - kCopyHeaderBytes;
 
+static_assert(LogHead::bytes_for(LogHead::kMostRuns) <= kCopyPieceBytes);
+
 using BlockList = std::vector<std::uint32_t>;
+// Null for a plain version.
+using SharedHead = std::shared_ptr<const LogHead>;
+
+// Null if the bytes are no head.
+SharedHead share_head(Bytes bytes);
 
 constexpr std::size_t copy_blocks_for(std::size_t state_bytes) {
   return std::max<std::size_t>(1, (state_bytes + kCopyPieceBytes - 1) / kCopyPieceBytes);
@@ -31,6 +39,7 @@ struct CopyLabel {
   Stamp stamp;
   std::uint32_t length = 0;
   bool is_event = false;       // Otherwise the stamp was ahead of the worker's events.
+  bool is_head = false;        // Of a log.
   std::uint32_t checksum = 0;  // Of the whole version.
 
   static CopyLabel of(WorkerId subject, Stamp stamp, bool is_event, Bytes state,
@@ -51,6 +60,7 @@ class CopyScan {
   struct Copy {
     CopyLabel label;
     BlockList blocks;
+    SharedHead head = {};
   };
 
   explicit CopyScan(std::uint64_t fleet_id) : fleet_id_(fleet_id) {}
@@ -80,6 +90,7 @@ class CopyScan {
   std::uint64_t fleet_id_;
   std::uint32_t fed_ = 0;
   std::vector<Piece> pieces_;
+  std::map<std::uint32_t, SharedHead> heads_;  // Of those, by block.
 };
 
 }  // namespace hearsay
