@@ -18,6 +18,7 @@ inline constexpr Level kLevel8 = 8;
 struct Levels {
   Level oldest = 7;
   Level newest = 8;
+  Level founding = newest;  // Of a fleet that this agent founds.
 
   // Whether `who`, which has these, can run in a fleet at that level. Fails with `incompatible`.
   [[nodiscard]] Result<> check(Level level, std::string_view who) const;

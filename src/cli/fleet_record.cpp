@@ -244,6 +244,8 @@ Exit recover(const ViewOptions& options) {
 Exit finalize(const ViewOptions& options) {
   const Names names(options.fleet, options.machine);
   const auto agent = observe(names);
+  // Until it has the record, an agent shows the oldest level.
+  comes_to(*agent, 3s, [](const Status& status) { return status.metric("record_entry") != 0; });
   const std::uint64_t before = agent->status().metric("fleet_level");
   const Time began = names.agent().view.view().time_at(os::now());
   const Result<> raised = os::retry_until(os::time_after(5s), Errc::no_agent, [&] {

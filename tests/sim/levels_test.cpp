@@ -11,6 +11,10 @@ constexpr Levels kAfterNew{kFirstLevel + 1, kFirstLevel + 2};
 
 class Upgrade : public SavedAmong<6, 5, 6> {
  protected:
+  Upgrade() {
+    for (Computer& computer : rig.computers) computer.tuning.record.levels = kOld;
+  }
+
   void install(std::size_t machine, Levels levels, Time wait = 2 * kSecond) {
     Computer& computer = rig.computers[machine];
     computer.kill_agent();
@@ -53,6 +57,21 @@ class Upgrade : public SavedAmong<6, 5, 6> {
 
   std::string said;
 };
+
+class Founding : public Upgrade {
+ protected:
+  Founding() {
+    for (Computer& computer : rig.computers) computer.tuning.record.levels = kNew;
+  }
+};
+
+TEST_F(Founding, BeginsAtTheNewestLevel) { expect_level(kNew.newest); }
+
+TEST_F(Founding, TellsAnAgentOfTheReleaseBeforeToUpgrade) {
+  install(5, kOld);
+  EXPECT_FALSE(rig.computers[5].serving());
+  EXPECT_NE(said.find("this agent ends at level 7: upgrade it"), said.npos) << said;
+}
 
 TEST_F(Upgrade, EndsOnlyOnceEveryMachineHasTheNewRelease) {
   EXPECT_EQ(finalize(), "");

@@ -13,9 +13,11 @@ Drafted::Stay stay_of(const WorkerEntry& worker) {
 // Empty if the bytes are anything else.
 FoundFleet founding_in(Bytes value) {
   std::optional<RecordEntry> entry = decode_entry(value);
-  if (!entry || entry->proposals.empty()) return {};
-  auto* founding = std::get_if<FoundFleet>(&entry->proposals.front().change);
-  return founding != nullptr ? std::move(*founding) : FoundFleet();
+  if (!entry) return {};
+  for (Proposal& proposal : entry->proposals) {
+    if (auto* founding = std::get_if<FoundFleet>(&proposal.change)) return std::move(*founding);
+  }
+  return {};
 }
 
 // The item with that id, which is added if there is none. Null if it has another name.

@@ -94,7 +94,13 @@ void Proposer::choose_value() {
   std::optional<RecordEntry> entry = decode_entry(round_->value);
   if (!entry) {
     entry = {round_->bid.entry, round_->bid.follows, world_.random()};
-    if (record_.entry == 0) entry->proposals.push_back({.change = founding()});
+    if (record_.entry == 0) {
+      // While the record lists no machine, none can be behind. An older agent reads this alike,
+      // and so stops with the advice to upgrade it.
+      for (Level level = record_.level; level < world_.tuning().levels.founding;)
+        entry->proposals.push_back({.change = RaiseLevel{++level}});
+      entry->proposals.push_back({.change = founding()});
+    }
     // At once, since until then each entry may need every witness.
     for (const auto& [witness, voice] : round_->voices) {
       if (!record_.is_named(witness, voice.life))

@@ -1,6 +1,7 @@
 #include "sim/churn/estate.hpp"
 
 #include "protocol/record/encoding.hpp"
+#include "sim/run/upgrade.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
@@ -16,6 +17,8 @@ Estate::Estate(std::uint64_t seed, bool late_stays, Tally& tally) : site(seed, {
   Random& random = site.timeline.random;
   tuning_.record.id_rest = random.spread(50, 2000) * kMillisecond;
   tuning_.record.witness_absence = 2 * kSecond;
+  tuning_.record.levels = levels_for(seed);
+  plan_upgrade(site, seed, 20 * kSecond);
   tuning_.residents.always_take_back_contacts = random.one_in(2);
   settings.remove_after = Duration(random.between(5, 7) * kSecond);
   settings.delivery_timeout = Duration(random.between(1, 4) * kSecond);

@@ -5,6 +5,7 @@
 #include "fleet/units.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "sim/run/tuning/tuning.hpp"
+#include "sim/run/upgrade.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -134,6 +135,7 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen, bool may_be_li
   Random random(~seed);
   Scenario scenario;
   scenario.tuning = draw_tuning(seed);
+  scenario.tuning.record.levels = levels_for(seed);
   const std::size_t machines =
       seed % kLargeEvery == 0 ? draw_large_machine_count(random) : draw_machine_count(random);
   scenario.fleet = draw_fleet(random, chosen.machines.value_or(machines), scenario.spare_ids);

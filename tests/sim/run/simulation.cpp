@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "sim/run/faults.hpp"
+#include "sim/run/upgrade.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -105,6 +106,7 @@ Report report_on(std::uint64_t seed, const Scenario& scenario, bool tracing) {
   Timeline& timeline = cluster.site.timeline;
   timeline.trace("{}", cluster.scenario.describe());
   Faults faults(cluster);
+  plan_upgrade(cluster.site, seed, scenario.duration);
   Report report;
   try {
     run(cluster, faults);
