@@ -15,8 +15,9 @@ CMAKE = cmake -G Ninja -S . --log-level=WARNING -DCMAKE_UNITY_BUILD=ON $(CMAKE_F
 UNTRAINED = -DHEARSAY_PROFILE=
 CONFIGURE = $(CMAKE) -B $(BUILD) $(UNTRAINED)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
+CTEST = scripts/isolated ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600
 
-.PHONY: build build-quick build-all test test-bugs test-install test-systems test-upgrade demo chaos compare package format lint clean
+.PHONY: build build-quick build-all test test-cost check-path test-bugs test-install test-systems test-upgrade demo chaos compare package format lint clean
 .NOTPARALLEL:
 
 # The program, at build/bin/hearsay, and the libraries, optimised by a profile that is made first.
@@ -42,8 +43,17 @@ build-all:
 test: build-all
 	@$(UNPACK) promtool promtool prometheus
 	@$(UNPACK) prometheus prometheus
-	scripts/isolated ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure \
-	  --no-tests=error --timeout 600 $(CTEST_FLAGS)
+	$(CTEST) --test-dir $(BUILD) $(CTEST_FLAGS)
+
+# The instructions that a message costs, against the recorded figure.
+test-cost: build-all
+	scripts/isolated tests/cost/run $(BUILD)
+
+# What a change to the message path must pass.
+check-path: test-cost
+	$(CTEST) --test-dir $(BUILD)/tests/formats
+	$(CTEST) --test-dir $(BUILD) --label-regex simulated
+	scripts/isolated tests/chaos/run $(BUILD) grid requests
 
 # The open bugs, each of which is expected to show.
 test-bugs: build-all
