@@ -3,6 +3,7 @@
 
 #include "agent/loop.hpp"
 #include "agent/openssl_user.hpp"
+#include "agent/standby.hpp"
 #include "os/cancellation.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
@@ -21,6 +22,8 @@ std::invoke_result_t<Act> without_exceptions(Act act) {
   }
 }
 
+using Prepare = std::function<Result<agent::Preparation>(const AgentOptions&)>;
+
 class ThreadedAgent final : public Agent {
  public:
   explicit ThreadedAgent(std::shared_ptr<agent::LoopQueue> queue) : queue_(std::move(queue)) {}
@@ -35,11 +38,11 @@ class ThreadedAgent final : public Agent {
     }
   }
 
-  Result<> launch(AgentOptions options) {
+  Result<> launch(AgentOptions options, const Prepare& prepare) {
     if (!options.log) options.log = agent::Log::standard_error(options.machine);
     auto started = started_.get_future();
     thread_ =
-        os::start_thread("hearsay-agent", [this, options] { ending_.set_value(live(options)); });
+        os::start_thread("hearsay-agent", [=, this] { ending_.set_value(live(options, prepare)); });
     return started.get();
   }
 
@@ -66,10 +69,14 @@ class ThreadedAgent final : public Agent {
   }
 
   // The loop is gone when this returns, so whoever has waited can start another agent.
-  Result<> live(const AgentOptions& options) {
+  Result<> live(const AgentOptions& options, const Prepare& prepare) {
     // Every message of the machine, and of its neighbours, waits for this thread and its start.
     os::outrank_workers();
-    const auto loop = without_exceptions([&] { return agent::Loop::start(options, queue_); });
+    const auto loop = without_exceptions([&] {
+      return prepare(options).and_then([&](agent::Preparation&& prepared) {
+        return agent::Loop::start(options, std::move(prepared), queue_);
+      });
+    });
     started_.set_value(loop ? Result<>() : fail(loop.error()));
     if (!loop) return fail(loop.error());
     return without_exceptions([&] { return (*loop)->run(stopping_); });
@@ -86,15 +93,24 @@ class ThreadedAgent final : public Agent {
   agent::OpensslUser openssl_user_{[this] { end(); }};
 };
 
-}  // namespace
-
-Result<std::unique_ptr<Agent>> Agent::start(const AgentOptions& options) {
+Result<std::unique_ptr<Agent>> start_by(const AgentOptions& options, const Prepare& prepare) {
   auto queue = agent::LoopQueue::make();
   if (!queue) return fail(queue.error());
   auto handle = std::make_unique<ThreadedAgent>(std::move(*queue));
-  const auto launched = without_exceptions([&] { return handle->launch(options); });
+  const auto launched = without_exceptions([&] { return handle->launch(options, prepare); });
   if (!launched) return fail(launched.error());
   return handle;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Agent>> Agent::start(const AgentOptions& options) {
+  return start_by(options, agent::Preparation::make);
+}
+
+Result<std::unique_ptr<Agent>> agent::start_as_standby(const AgentOptions& options,
+                                                       const Standby& standby) {
+  return start_by(options, [standby](const AgentOptions& own) { return stand_by(own, standby); });
 }
 
 }  // namespace hearsay

@@ -3,9 +3,8 @@
 
 #include <set>
 
-#include "agent/file_watcher.hpp"
-#include "agent/joining.hpp"
 #include "agent/metrics_port.hpp"
+#include "agent/preparation.hpp"
 #include "agent/system_host.hpp"
 
 namespace hearsay::agent {
@@ -19,7 +18,7 @@ class Loop final : public FileEvents {
   };
 
   // Fails as `Agent::start` does.
-  static Result<std::unique_ptr<Loop, End>> start(const AgentOptions& options,
+  static Result<std::unique_ptr<Loop, End>> start(const AgentOptions& options, Preparation prepared,
                                                   const std::shared_ptr<LoopQueue>& queue);
 
   // Until `stopping` is set and the queue is woken, and the fleet has routed round this machine.
@@ -30,7 +29,7 @@ class Loop final : public FileEvents {
   struct Parts;
 
   Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<LoopQueue>& queue);
-  Result<> listen_and_start(Parts& parts);
+  Result<> listen_and_start(Preparation& prepared);
   Result<std::span<epoll_event>> await_events(const Wait& wait);
   Result<> take_input(const Wait& wait);
   bool has_stopped(Time now);
@@ -49,7 +48,7 @@ class Loop final : public FileEvents {
   void refuse_file(std::string_view kind, const Error& error);
   void accept_file(std::string_view kind);
 
-  const MachineFolders folders_;
+  MachineFolders folders_;
   const std::shared_ptr<LoopQueue> queue_;
   const os::Poller everything_;
   const os::Poller without_links_;

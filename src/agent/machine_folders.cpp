@@ -80,21 +80,20 @@ Result<> reclaim_copies(const std::filesystem::path& state, std::uint64_t fleet_
 Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEntry& machine) {
   // Before any folder is made in the wrong user's name.
   if (const auto sharing = Sharing::of(fleet.access); !sharing) return fail(sharing.error());
-  const os::RunFolder run{fleet.run_dir_of(machine)};
-  const std::filesystem::path state = fleet.state_dir_of(machine);
-  auto state_lock = lock_folder(state / "state.lock", machine);
+  const MachinePaths paths = of(fleet, machine);
+  auto state_lock = lock_folder(paths.state_lock_file(), machine);
   if (!state_lock) return fail(state_lock.error());
-  auto run_lock = lock_folder(run.agent_lock(), machine);
+  auto run_lock = lock_folder(paths.run.agent_lock(), machine);
   if (!run_lock) return fail(run_lock.error());
-  auto bell = os::Bell::open(run.agent_bell());
+  auto bell = os::Bell::open(paths.run.agent_bell());
   if (!bell) return fail(bell.error());
   // The temporary files of stores that were cut short.
-  os::remove_entries(state, [](const std::filesystem::path& file) {
+  os::remove_entries(paths.state, [](const std::filesystem::path& file) {
     return (file.stem() == kRecordName || file.stem() == RecordDisk::kName ||
             file.stem() == kVerdictsName || file.stem() == kept_copy_name(file.stem().stem())) &&
            file.extension().native().size() == sizeof "XXXXXX";
   });
-  return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
+  return MachineFolders{paths, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
 }
 
 // The record says who last used the copies, so it leaves last and comes back first.
@@ -129,7 +128,7 @@ Result<std::optional<std::filesystem::path>> MachineFolders::switch_to(
 
 // LXC and systemd-nspawn show each start of a container a new boot id. But no tmpfs outlives a
 // boot, so the id that was first seen with one stands for as long as it does.
-Result<std::uint64_t> MachineFolders::boot_id() const {
+Result<std::uint64_t> MachinePaths::boot_id() const {
   const std::optional<std::uint64_t> tmpfs = os::tmpfs_id(run.path);
   if (!tmpfs) return os::boot_id();
   const std::string text = read_config(run.boot(), Readers::anyone).value_or("");
@@ -145,7 +144,7 @@ Result<std::uint64_t> MachineFolders::boot_id() const {
   return boot;
 }
 
-Result<std::string> MachineFolders::read_record() const {
+Result<std::string> MachinePaths::read_record() const {
   const auto file = state / kRecordName;
   if (access(file.c_str(), F_OK) != 0 && errno == ENOENT) return "";
   return read_config(file, Readers::anyone).map_error([](const Error& error) {

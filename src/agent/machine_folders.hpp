@@ -8,12 +8,26 @@
 
 namespace hearsay::agent {
 
-struct MachineFolders {
+// What needs no lock.
+struct MachinePaths {
+  os::RunFolder run;
+  std::filesystem::path state;
+
+  static MachinePaths of(const Fleet& fleet, const MachineEntry& machine) {
+    return {{fleet.run_dir_of(machine)}, fleet.state_dir_of(machine)};
+  }
+
+  [[nodiscard]] std::filesystem::path state_lock_file() const { return state / "state.lock"; }
+  // Changes whenever the run folder's contents may be left from another boot.
+  [[nodiscard]] Result<std::uint64_t> boot_id() const;
+  // The incarnation record. It waits for the disk. Empty if none was ever stored.
+  [[nodiscard]] Result<std::string> read_record() const;
+};
+
+struct MachineFolders : MachinePaths {
   static constexpr std::string_view kCopiesName = "copies";
   static constexpr std::string_view kVerdictsName = "verdicts";
 
-  os::RunFolder run;
-  std::filesystem::path state;
   os::LockFile run_lock;
   os::LockFile state_lock;
   os::Bell bell;
@@ -31,11 +45,7 @@ struct MachineFolders {
   [[nodiscard]] Result<std::optional<std::filesystem::path>> switch_to(
       std::uint64_t fleet_id) const;
 
-  // Changes whenever the run folder's contents may be left from another boot.
-  [[nodiscard]] Result<std::uint64_t> boot_id() const;
-
-  // The incarnation record. Both wait for the disk. Empty if none was ever stored.
-  [[nodiscard]] Result<std::string> read_record() const;
+  // The incarnation record. It waits for the disk.
   [[nodiscard]] Result<> store_record(std::string_view record) const;
 };
 

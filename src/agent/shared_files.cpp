@@ -9,7 +9,9 @@
 namespace hearsay::agent {
 namespace {
 
-Result<os::Mapping> map_file(const std::filesystem::path& file, std::size_t reserve) {
+Result<os::Mapping> map_file(WarmFiles& warm, const std::filesystem::path& file,
+                             std::size_t reserve) {
+  if (std::optional<os::Mapping> mapped = warm.take(file, reserve)) return std::move(*mapped);
   return os::Mapping::open(file, os::Mapping::Access::create, reserve);
 }
 
@@ -17,10 +19,11 @@ Result<std::byte*> grown(os::Mapping& mapping, std::size_t bytes) {
   return mapping.grow(bytes).map([&] { return mapping.data(); });
 }
 
-Result<std::byte*> map_once(std::optional<os::Mapping>& kept, const std::filesystem::path& file,
-                            std::size_t bytes, std::size_t reserve) {
+Result<std::byte*> map_once(WarmFiles& warm, std::optional<os::Mapping>& kept,
+                            const std::filesystem::path& file, std::size_t bytes,
+                            std::size_t reserve) {
   if (!kept) {
-    auto mapping = map_file(file, reserve);
+    auto mapping = map_file(warm, file, reserve);
     if (!mapping) return fail(mapping.error());
     kept.emplace(std::move(*mapping));
   }
@@ -35,20 +38,20 @@ Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
     if (!board) return fail(board.error());
     ask_board_.emplace(std::move(*board));
   }
-  return map_once(view_, folder_.view(), bytes, kViewReserve);
+  return map_once(warm_, view_, folder_.view(), bytes, kViewReserve);
 }
 
 // Its size follows from the geometry, so it never grows.
 Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
-  const Result<std::byte*> memory = map_once(state_, folder_.state(), bytes, bytes);
+  const Result<std::byte*> memory = map_once(warm_, state_, folder_.state(), bytes, bytes);
   if (!memory) return fail(memory.error());
   if (!state_guard_) state_guard_.emplace(*state_);
   // It is made after `publish_names` has shared the files that were there.
   return sharing_.apply(folder_, folder_.state()).map([&] { return *memory; });
 }
 
-Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) const {
-  auto memory = map_file(folder_.mailbox(worker),
+Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) {
+  auto memory = map_file(warm_, folder_.mailbox(worker),
                          agents_mailbox_reserve(View(view_->data()).header->geometry));
   if (!memory) return fail(memory.error());
   auto lock = os::LockFile::open(folder_.mailbox(worker), os::LockFile::IfMissing::fail);

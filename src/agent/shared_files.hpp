@@ -8,6 +8,7 @@
 #include "agent/cut_guard.hpp"
 #include "agent/name_files.hpp"
 #include "agent/sharing.hpp"
+#include "agent/warm_files.hpp"
 #include "ipc/view.hpp"
 #include "os/ask_board.hpp"
 #include "os/ask_doors.hpp"
@@ -23,6 +24,8 @@ class SharedFiles {
  public:
   explicit SharedFiles(os::RunFolder folder) : folder_(std::move(folder)) {}
 
+  // Later calls use these in place of new mappings.
+  void offer(WarmFiles warm) { warm_ = std::move(warm); }
   Result<std::byte*> map_view(std::size_t bytes);
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes);
   Result<std::byte*> map_state(std::size_t bytes);
@@ -67,7 +70,7 @@ class SharedFiles {
   };
   using Residents = std::map<WorkerId, Resident>;
 
-  Result<Resident> open_resident(WorkerId worker) const;
+  Result<Resident> open_resident(WorkerId worker);
   void release_arena();
   Result<> open_doors(const Fleet& fleet);
 
@@ -83,6 +86,7 @@ class SharedFiles {
   std::size_t doors_ = 0;
   Time release_arena_at_ = kEndOfTime;
   Residents residents_;
+  WarmFiles warm_;
 };
 
 }  // namespace hearsay::agent

@@ -59,7 +59,8 @@ Result<> Sharing::allow(const std::filesystem::path& path, const Rights& rights)
 
 Result<> Sharing::apply(const os::RunFolder& folder, const std::filesystem::path& file) const {
   // Whoever can read a file can lock it, and so keep the next agent from starting.
-  if (file == folder.agent_lock()) return allow(file, {"rw-", "---", "---"});
+  if (file == folder.agent_lock() || file == folder.standby_lock())
+    return allow(file, {"rw-", "---", "---"});
   if (file == folder.view() || file == folder.setup() ||
       file.extension() == os::RunFolder::kNamesExtension)
     return allow(file, {"rw-", "r--", "r--"});

@@ -19,6 +19,7 @@ class SystemHost final : public Host, public LinkEvents {
              Resolver& resolver, TlsContext tls, const Log::Sink& sink);
 
   Result<> start_node(NodeOptions options);
+  void offer(WarmFiles warm) { files_.offer(std::move(warm)); }
   [[nodiscard]] Node& node() const { return *node_; }
   [[nodiscard]] Connections& connections() { return connections_; }
   [[nodiscard]] const SharedFiles& files() const { return files_; }

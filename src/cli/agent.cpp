@@ -9,6 +9,7 @@
 #include <hearsay/agent.hpp>
 #include <thread>
 
+#include "agent/standby.hpp"
 #include "cli/command.hpp"
 #include "cli/local_agents.hpp"
 #include "cli/signals.hpp"
@@ -30,6 +31,7 @@ struct Options {
   std::string machine;
   bool quiet = false;
   bool spin = false;
+  bool stands_by = false;
   std::optional<std::string> through;
   JoinOptions join;
 };
@@ -66,31 +68,45 @@ std::string log_line(std::string_view machine, LogLevel level, std::string_view 
   return fmt::format("{} {} {}{}", utc_time(), machine, label, one_line(text));
 }
 
+// For a supervisor, which may have stopped reading.
+void announce(std::string_view line) {
+  std::ignore = write(STDOUT_FILENO, line.data(), line.size());
+}
+
 // A start reads files and looks up names, any of which can hang. It cannot be cancelled, but may be
 // killed at any point.
-Result<std::unique_ptr<Agent>> start_unless_stopped(const AgentOptions& options) {
+Result<std::unique_ptr<Agent>> start_unless_stopped(const AgentOptions& options, bool stands_by) {
   constexpr Duration kPatience = std::chrono::seconds(3);
   constexpr std::string_view kCauses =
       "the fleet file, the key, the state folder, a name server or a core";
   const auto started = std::make_shared<std::promise<void>>();
-  std::ignore = os::start_detached("hearsay-start", [started, done = started->get_future().share(),
-                                                     machine = options.machine, kPatience,
-                                                     kCauses] {
-    const auto say = [&](LogLevel level, std::string_view text) {
-      os::StandardError().write_line(log_line(machine, level, fmt::format("{} {}", text, kCauses)));
-    };
-    if (done.wait_for(kPatience) == std::future_status::ready) return;
-    say(LogLevel::warning, "the start waits for");
-    for (bool is_last = false; !is_last;) {
-      is_last = stop_requested();
-      if (done.wait_for(is_last ? kPatience : Duration(kStopCheckInterval)) ==
-          std::future_status::ready)
-        return;
-    }
-    say(LogLevel::error, "stopped, with no answer from");
-    _exit(static_cast<int>(Exit::system));
-  });
-  auto agent = Agent::start(options);
+  const auto is_ready = std::make_shared<std::atomic<bool>>();
+  std::ignore =
+      os::start_detached("hearsay-start", [started, is_ready, done = started->get_future().share(),
+                                           machine = options.machine, kPatience, kCauses] {
+        const auto say = [&](LogLevel level, std::string_view text) {
+          os::StandardError().write_line(
+              log_line(machine, level, fmt::format("{} {}", text, kCauses)));
+        };
+        if (done.wait_for(kPatience) == std::future_status::ready) return;
+        if (!*is_ready) say(LogLevel::warning, "the start waits for");
+        for (bool is_last = false; !is_last;) {
+          is_last = stop_requested();
+          if (done.wait_for(is_last ? kPatience : Duration(kStopCheckInterval)) ==
+              std::future_status::ready)
+            return;
+        }
+        say(LogLevel::error, "stopped, with no answer from");
+        _exit(static_cast<int>(Exit::system));
+      });
+  const auto on_ready = [&] {
+    *is_ready = true;
+    options.log(LogLevel::info, "standing by: the running agent may be stopped");
+    announce("standing by\n");
+  };
+  auto agent = stands_by ? agent::start_as_standby(options, {on_ready, stop_requested})
+                         : Agent::start(options);
+  if (agent && stands_by) announce("serving\n");
   started->set_value();
   return agent;
 }
@@ -107,23 +123,26 @@ JoinOptions with_defaults(JoinOptions join, const std::string& through) {
   return join;
 }
 
-Result<> serve(const AgentOptions& options, bool& has_run) {
-  return start_unless_stopped(options).and_then([&](const std::unique_ptr<Agent>& agent) {
-    has_run = true;
-    running_agent = agent.get();
-    if (stop_requested()) agent->stop();
-    Result<> result = agent->wait();
-    running_agent = nullptr;
-    return result;
-  });
+Result<> serve(const AgentOptions& options, bool stands_by, bool& has_run) {
+  return start_unless_stopped(options, stands_by)
+      .and_then([&](const std::unique_ptr<Agent>& agent) {
+        has_run = true;
+        running_agent = agent.get();
+        if (stop_requested()) agent->stop();
+        Result<> result = agent->wait();
+        running_agent = nullptr;
+        return result;
+      });
 }
 
 // One that joins asks for as long as it takes, and again if the fleet has removed it while it was
 // away. Any starts afresh if a recovery has given away ids that it ran by.
-Result<> keep_serving(const AgentOptions& options) {
+Result<> keep_serving(const AgentOptions& options, bool stands_by) {
   for (std::string said;;) {
     bool has_run = false;
-    Result<> ended = serve(options, has_run);
+    Result<> ended = serve(options, stands_by, has_run);
+    if (!ended && ended.error().code == Errc::closed) return {};
+    stands_by &= !has_run;
     if (ended || !(ended.error().code == Errc::no_agent
                        ? has_run || options.join
                        : ended.error().code == Errc::evicted && options.join))
@@ -153,7 +172,7 @@ Exit run_agent(const Options& options) {
   std::signal(SIGHUP, SIG_IGN);
   AgentOptions wanted{.fleet = options.fleet, .machine = machine, .log = log, .spin = options.spin};
   if (options.through) wanted.join = with_defaults(options.join, *options.through);
-  const Result<> ended = keep_serving(wanted);
+  const Result<> ended = keep_serving(wanted, options.stands_by);
   if (ended) return Exit::ok;
   // Not thrown, since printing it there would wait for standard error.
   const Failure failure(ended.error());
@@ -183,6 +202,9 @@ void add_agent(CLI::App& app) {
       "Which machine this is; by default the only one, or the one named like this host");
   command.add_flag("-q,--quiet", options.quiet, "Log errors only");
   command.add_flag("--spin", options.spin, "Take a whole core, to shorten waits at light load");
+  command.add_flag("--stand-by", options.stands_by,
+                   "If an agent runs, prepare, print `standing by`, and take over when it ends. "
+                   "Then print `serving`");
   CLI::Option* join =
       add_text_option(command, "--join", options.through,
                       "Join the fleet that has an agent at this address, with no fleet file")

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <thread>
 
+#include "agent/standby.hpp"
 #include "cli/command.hpp"
 #include "cli/table.hpp"
 #include "cli/view.hpp"
@@ -138,6 +139,10 @@ Exit leave(const LeaveOptions& options) {
   const Deadline deadline = deadline_after(options.timeout);
   Names names(options.fleet, options.machine);
   if (options.machine.empty()) check_is_meant(names);
+  if (options.is_stopping && agent::has_standby(names.agent().view.site().folder)) {
+    fmt::print("{} stays, since a successor stands by.\n", names.agent().machine_name());
+    return Exit::ok;
+  }
   const auto agent = observe(names);
   const MachineEntry machine = *names.fleet().machine(agent->status().machine);
   if (agent->status().state != AgentState::running)
@@ -183,8 +188,9 @@ void add_leave(CLI::App& app) {
                      "Which machine; by default the only one on this host");
   command.add_flag("--force", options.force,
                    "Evict open workers, and give up unread and unsent messages");
-  command.add_flag("--stopping", options.is_stopping,
-                   "Its agent will stop even if it cannot leave, so its absence is no outage");
+  command.add_flag(
+      "--stopping", options.is_stopping,
+      "Its agent will stop anyway, so its absence is no outage. With a standby, it stays");
   add_duration_option(command, "--timeout", options.timeout, "How long to wait; by default 2m");
   command.footer("Its workers keep their names and their saved state, and may join elsewhere.");
 }

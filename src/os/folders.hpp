@@ -42,6 +42,7 @@ struct RunFolder {
   [[nodiscard]] std::filesystem::path leave_order() const { return path / "leave"; }
   [[nodiscard]] std::filesystem::path boot() const { return path / "boot"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
+  [[nodiscard]] std::filesystem::path standby_lock() const { return path / "standby.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }
   [[nodiscard]] std::filesystem::path ask_board() const { return path / "asked"; }
   [[nodiscard]] std::filesystem::path ask_doors() const { return path / "doors"; }

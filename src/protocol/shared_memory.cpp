@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "protocol/epochs/numbers.hpp"
 #include "protocol/membership/steward.hpp"
+#include "protocol/record/record_file.hpp"
 
 namespace hearsay {
 namespace {
@@ -25,9 +26,9 @@ Result<> check_arrivals(View view, const NodeOptions& options) {
   return {};
 }
 
-Result<SharedMemory> take_over(Host& host, std::byte* memory, const NodeOptions& options,
-                               Fleet fleet) {
-  const View view(memory);
+Result<SharedMemory> take_over(ViewHeader& header, const NodeOptions& options, Fleet fleet,
+                               const LastNames& last_names) {
+  const View view(reinterpret_cast<std::byte*>(&header));
   const Geometry& geometry = view.header->geometry;
   const auto changed = [](const std::string& setting, std::uint32_t was) {
     return fail(Errc::bad_config,
@@ -42,7 +43,7 @@ Result<SharedMemory> take_over(Host& host, std::byte* memory, const NodeOptions&
   if (view.header->record.load().entry == 0) {
     if (const Result<> counted = check_arrivals(view, options); !counted)
       return fail(counted.error());
-  } else if (std::optional<Fleet> last = host.published_names()) {
+  } else if (std::optional<Fleet> last = last_names()) {
     // The disk may lack entries that were in force, or have some that there was no room for.
     fleet = with_members(options.fleet, std::move(*last), options.machine);
   }
@@ -76,10 +77,7 @@ bool is_left_over(const ViewHeader& header, Floor proposed) {
          proposed.era > era_of(tenure.identity.epoch);
 }
 
-}  // namespace
-
-Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
-                                        const Floors& floors, const FleetRecord& record) {
+Result<Fleet> first_fleet(const NodeOptions& options, const FleetRecord& record) {
   const Fleet& file = options.fleet;
   Fleet fleet = record.entry != 0 ? with_members(file, members_of(record), options.machine) : file;
   const MachineEntry& own = *file.machine(options.machine);
@@ -87,9 +85,11 @@ Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
     return fail(own.joined ? Errc::evicted : Errc::bad_config,
                 "the fleet record gives this machine's id to " + name);
   }
-  const Result<std::byte*> memory = host.map_view(sizeof(ViewHeader));
-  if (!memory) return fail(memory.error());
-  const auto& header = *reinterpret_cast<const ViewHeader*>(*memory);
+  return fleet;
+}
+
+Result<bool> can_take_over(const ViewHeader& header, const NodeOptions& options,
+                           const Floors& floors) {
   const std::uint64_t magic = header.magic.load();
   // The magic, fleet and boot keep their places in every version.
   const bool ours = magic << 8 == kViewFamily << 8 && header.fleet_id == options.fleet.id &&
@@ -99,12 +99,49 @@ Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
                 "this machine's shared memory was made by another version: stop its workers and "
                 "remove its run folder");
   }
-  if (ours && header.machine == options.machine && header.superseded.load() == 0 &&
-      header.namespace_offset == options.namespace_offset &&
-      !is_left_over(header, floors.proposed_here(options.machine))) {
-    return take_over(host, *memory, options, std::move(fleet));
+  return ours && header.machine == options.machine && header.superseded.load() == 0 &&
+         header.namespace_offset == options.namespace_offset &&
+         !is_left_over(header, floors.proposed_here(options.machine));
+}
+
+}  // namespace
+
+Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
+                                        const Floors& floors, const FleetRecord& record) {
+  Result<Fleet> fleet = first_fleet(options, record);
+  if (!fleet) return fail(fleet.error());
+  const Result<std::byte*> memory = host.map_view(sizeof(ViewHeader));
+  if (!memory) return fail(memory.error());
+  auto& header = *reinterpret_cast<ViewHeader*>(*memory);
+  return can_take_over(header, options, floors).and_then([&](bool can) {
+    if (!can) return make(host, options, std::move(*fleet));
+    return take_over(header, options, std::move(*fleet), [&] { return host.published_names(); });
+  });
+}
+
+// A file that is only damaged does not keep an agent from starting.
+Result<SharedMemory> rehearse_take_over(ViewHeader& header, const NodeOptions& options,
+                                        const LastNames& last_names) {
+  Floors floors;
+  const Result<> loaded = floors.load(options.stored_record, options.fleet);
+  if (!loaded && loaded.error().code == Errc::incompatible) return fail(loaded.error());
+  auto stored = consensus::load_record_file(options.stored_fleet_record, options.fleet.id);
+  if (!stored && stored.error().code == Errc::incompatible) return fail(stored.error());
+  if (!stored) stored.emplace();
+  if (stored->record.entry != 0) {
+    const Result<> known = options.tuning.record.levels.check(stored->record.level, "this agent");
+    if (!known) return fail(known.error());
   }
-  return make(host, options, std::move(fleet));
+  const Result<bool> can = can_take_over(header, options, floors);
+  if (!can) return fail(can.error());
+  if (!*can) {
+    return fail(Errc::bad_config,
+                "the running agent's shared memory is of another fleet, machine, boot or clock, so "
+                "a successor would evict its workers: stop that agent first");
+  }
+  return first_fleet(options, stored->record).and_then([&](Fleet&& fleet) {
+    return take_over(header, options, std::move(fleet), last_names);
+  });
 }
 
 }  // namespace hearsay

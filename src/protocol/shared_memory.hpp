@@ -17,4 +17,12 @@ struct SharedMemory {
 Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
                                         const Floors& floors, const FleetRecord& record);
 
+// Reads the names that the view's digest stands for.
+using LastNames = std::function<std::optional<Fleet>()>;
+
+// What that would give, once the agent that has this view has gone. It changes nothing. Fails as
+// `Node::start` would, and with `bad_config` where that would make a new view.
+Result<SharedMemory> rehearse_take_over(ViewHeader& header, const NodeOptions& options,
+                                        const LastNames& last_names);
+
 }  // namespace hearsay

@@ -14,7 +14,7 @@ add_executable(hearsay-check check/main.cpp)
 target_link_libraries(hearsay-check PRIVATE chaos_check)
 
 add_library(chaos_driver STATIC driver/changes.cpp driver/clock_probe.cpp driver/faults.cpp
-  driver/joins.cpp driver/mistakes.cpp driver/upkeep.cpp
+  driver/joins.cpp driver/mistakes.cpp driver/standbys.cpp driver/upkeep.cpp
   driver/host.cpp driver/local_fleet.cpp driver/proxy.cpp)
 target_link_libraries(chaos_driver PUBLIC chaos_check hearsay_test_support PRIVATE hearsay_client
   hearsay_protocol)

@@ -36,6 +36,8 @@ Faults::Faults(LocalFleet& fleet, unsigned kinds, std::uint64_t seed, Duration m
   offer(kJoins, 6, &Faults::churn_workers);
   offer(kJoins, 3, &Faults::churn_machines);
   offer(kMistakes, 2, &Faults::ship_bad_file);
+  offer(kStandbys, 10, &Faults::succeed_agent);
+  may_kill_agents_ = (kinds & kAgentFaults) != 0;
 }
 
 void Faults::log(const std::string& text) { log_ << wall_now() << ' ' << text << std::endl; }

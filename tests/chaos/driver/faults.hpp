@@ -28,6 +28,8 @@ enum FaultKind : std::uint16_t {
   kWideOutages = 8192,  // A third of the machines, or 60%, lose power together.
   // Further machines and workers come, move and go by themselves. It does not mix with edits.
   kJoins = 16384,
+  // Agents hand over to standbys, or those end first. With `kAgentFaults`, either may be killed.
+  kStandbys = 32768,
 };
 inline constexpr unsigned kHarmfulFaults = kWorkerFaults | kAgentFaults | kMachineFaults |
                                            kLinkFaults | kClones | kRollingReboots | kReplacements |
@@ -48,6 +50,8 @@ class Faults {
   // Retired machines that were allowed to stop, and those that never were.
   [[nodiscard]] std::size_t machines_discarded() const { return machines_discarded_; }
   [[nodiscard]] std::size_t machines_stuck() const { return machines_stuck_; }
+
+  [[nodiscard]] std::size_t hand_overs() const { return hand_overs_; }
 
   // Does what is due. Call it often.
   void step();
@@ -73,6 +77,7 @@ class Faults {
   void hurt_link();
   void split_fleet();
   void restart_next_agent();
+  void succeed_agent();
   void change_fleet();
   void rotate_key();
   void start_clone();
@@ -105,6 +110,7 @@ class Faults {
   void break_for(Duration duration, MachineId from, MachineId to, const Conditions& conditions);
   void when_safe_to_stop(MachineId machine, Deadline give_up_at,
                          const std::function<void(bool is_safe)>& then);
+  void when_standing_by(MachineId machine, const std::function<void()>& then);
   void log(const std::string& text);
 
   std::size_t below(std::size_t limit) { return random_() % limit; }
@@ -125,6 +131,8 @@ class Faults {
   std::map<Word, Micros> retired_at_;
   MachineId next_restart_ = 0;
   Deadline restart_done_;
+  bool may_kill_agents_ = false;
+  std::size_t hand_overs_ = 0;
   std::optional<Process> clone_;
   MachineId next_reboot_ = 0;
   // The commands that give up dead machines, by when each is due. The first may be running.

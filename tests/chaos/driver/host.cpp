@@ -44,23 +44,55 @@ void Service::measure() {
   journal_.write(resident_);
 }
 
+// Returns whether it has failed.
+bool Service::judge(int status) {
+  const bool failed = WIFEXITED(status) && WEXITSTATUS(status) != 0;
+  const bool broke = WIFSIGNALED(status)
+                         ? WTERMSIG(status) != SIGKILL && WTERMSIG(status) != SIGTERM &&
+                               WTERMSIG(status) != SIGUSR2
+                         : failed && WEXITSTATUS(status) != EX_TEMPFAIL && !may_fail &&
+                               !(may_be_superseded && WEXITSTATUS(status) == kSupersededStatus);
+  if (broke)
+    journal_.write(Broke{wall_now(), resident_.role, resident_.id, static_cast<Word>(status)});
+  return failed || broke;
+}
+
 void Service::reap() {
+  if (const std::optional<int> status = standby_ ? standby_->poll() : std::nullopt) {
+    judge(*status);
+    standby_.reset();
+  }
   const std::optional<int> status = process_ ? process_->poll() : std::nullopt;
   if (!status) return;
-  process_.reset();
+  process_ = std::move(standby_);
   wakes_at_ = kNever;
-  const bool failed = WIFEXITED(*status) && WEXITSTATUS(*status) != 0;
-  const bool broke = WIFSIGNALED(*status)
-                         ? WTERMSIG(*status) != SIGKILL && WTERMSIG(*status) != SIGTERM &&
-                               WTERMSIG(*status) != SIGUSR2
-                         : failed && WEXITSTATUS(*status) != EX_TEMPFAIL && !may_fail &&
-                               !(may_be_superseded && WEXITSTATUS(*status) == kSupersededStatus);
-  has_left_ = WIFEXITED(*status) && (!failed || WEXITSTATUS(*status) == kSupersededStatus);
-  if (broke) {
-    journal_.write(Broke{wall_now(), resident_.role, resident_.id, static_cast<Word>(*status)});
-  }
+  const bool failed = judge(*status);
+  has_left_ =
+      !process_ && WIFEXITED(*status) && (!failed || WEXITSTATUS(*status) == kSupersededStatus);
   starts_at_ = Clock::now() + std::exchange(down_for_, {}) +
-               (failed || broke ? kRetryAfterFailure : Duration::zero());
+               (failed ? kRetryAfterFailure : Duration::zero());
+}
+
+// A request must not kill a program that has yet to install its handler.
+std::unique_ptr<Process> Service::spawn(const std::vector<std::string>& command) const {
+  return std::make_unique<Process>(
+      command, ProcessOptions{.ignored_signal = SIGUSR1, .log = log_, .environment = environment});
+}
+
+bool Service::start_standby(pid_t server) {
+  reap();
+  if (!process_ || standby_ || process_->pid() != server) return false;
+  std::vector<std::string> command = command_;
+  command.emplace_back("--stand-by");
+  standby_ = spawn(command);
+  return true;
+}
+
+void Service::end_standby(int signal) {
+  if (!standby_) return;
+  standby_->signal(signal);
+  if (signal == SIGKILL) standby_->wait();
+  reap();
 }
 
 void Service::tend(bool may_start) {
@@ -72,15 +104,13 @@ void Service::tend(bool may_start) {
   }
   if (!process_ && may_start && now >= starts_at_) {
     has_left_ = false;
-    // A request must not kill a program that has yet to install its handler.
-    process_.emplace(
-        command_,
-        ProcessOptions{.ignored_signal = SIGUSR1, .log = log_, .environment = environment});
+    process_ = spawn(command_);
   }
   if (now >= measured_at_ + kMeasureEvery) measure();
 }
 
 void Service::end(int signal, Duration down_for) {
+  end_standby(SIGKILL);
   reap();
   if (!process_) {
     starts_at_ = std::max(starts_at_, Clock::now() + down_for);

@@ -25,8 +25,13 @@ class Service {
   // Wakes it if it is paused, and lets it start if it is down.
   void heal();
   void signal(int number);
+  // A second agent, which takes the place of the first if that is stopped or killed by `signal`.
+  // False if there is one already, or if the first is not `server`, which has the machine's lock.
+  bool start_standby(pid_t server);
+  void end_standby(int signal);
 
-  [[nodiscard]] bool running() const { return process_.has_value(); }
+  [[nodiscard]] bool has_standby() const { return standby_ != nullptr; }
+  [[nodiscard]] bool running() const { return process_ != nullptr; }
   // It has exited as an agent does whose machine is removed.
   [[nodiscard]] bool has_left() const { return has_left_; }
   [[nodiscard]] Process::Usage usage() const {
@@ -40,12 +45,15 @@ class Service {
  private:
   void measure();
   void reap();
+  bool judge(int status);
+  [[nodiscard]] std::unique_ptr<Process> spawn(const std::vector<std::string>& command) const;
 
   Journal& journal_;
   Resident resident_;
   std::vector<std::string> command_;
   std::filesystem::path log_;
-  std::optional<Process> process_;
+  std::unique_ptr<Process> process_;
+  std::unique_ptr<Process> standby_;
   Duration down_for_{};
   Deadline starts_at_;
   Deadline wakes_at_ = kNever;

@@ -127,6 +127,11 @@ bool reached_its_aims(const RunOptions& options, const Faults& faults, const Fin
     if (faults.machines_stuck() != 0) fmt::print("FAIL: {} never were\n", faults.machines_stuck());
     reached &= faults.machines_stuck() == 0;
   }
+  if (std::ranges::count(options.faults, kStandbys) != 0) {
+    fmt::print("{}{} agents were stopped for a standby\n", faults.hand_overs() == 0 ? "FAIL: " : "",
+               faults.hand_overs());
+    reached &= faults.hand_overs() != 0;
+  }
   for (const Rule rule : options.must_check) {
     const auto index = static_cast<std::size_t>(rule);
     if (findings.tallies.at(index).checked != 0) continue;
@@ -178,7 +183,8 @@ bool run(const RunOptions& options) {
   if (options.outgrow_mesh) faults.outgrow_mesh_after(options.seconds * 1s / 4);
   hurt(fleet, faults, options);
   faults.finish();
-  constexpr unsigned kBeyondWorkers = (kHarmfulFaults & ~kWorkerFaults) | kRollingRestarts;
+  constexpr unsigned kBeyondWorkers =
+      (kHarmfulFaults & ~kWorkerFaults) | kRollingRestarts | kStandbys;
   if ((kinds & kHarmfulFaults) != 0) {
     fleet.run_for(kRecovery);
     calm_from = wall_now();
@@ -217,7 +223,8 @@ void add_run_command(CLI::App& app, int& exit_status) {
       {"links", kLinkFaults},        {"fleet", kFleetChanges},        {"keys", kKeyRotations},
       {"rolling", kRollingRestarts}, {"mistakes", kMistakes},         {"clones", kClones},
       {"reboots", kRollingReboots},  {"replacements", kReplacements}, {"blackouts", kBlackouts},
-      {"disks", kFullDisks},         {"outages", kWideOutages},       {"joins", kJoins}};
+      {"disks", kFullDisks},         {"outages", kWideOutages},       {"joins", kJoins},
+      {"standbys", kStandbys}};
   const auto options = std::make_shared<RunOptions>();
   CLI::App& command = *app.add_subcommand("run", "Hurt, heal and judge a fleet on this host");
   command.option_defaults()->always_capture_default();
