@@ -82,3 +82,9 @@ It failed once on CI's host, and the log was lost, so no cause is proven. It pas
 | A machine came back at another address just after it was killed. A member hears it for 1 s more, or up to 2.75 s when short of CPU, and a joiner gives up after 1.5 s | Reading | The test waits until it has been unheard for 3 s |
 | The status of an agent that was killed under a second ago passed for its successor's, which was then killed before it had moved the spill back | Reading | The test waits for the successor to listen |
 | A sleep of 1 s stood for an entry on every disk | Reading | The test waits for that |
+
+## Counting a message's instructions
+
+CI had no figure for speed, since its host is shared. `perf stat` has no counters on these virtual machines, so `tests/cost/run` takes Callgrind's count of a simulated fleet, less the simulator's own functions. It takes 42 s of CPU.
+With 144 workers every send is an event, and differences led the profile, at 26,202 instructions a message. That is not the job's profile, so the fleet has 288 workers: 19,043 at 3cb2bf44, led by `send_run`, copies and `Inbound::queue`.
+It sees no cache miss, system call or cipher, which are over half of a real message's time.
