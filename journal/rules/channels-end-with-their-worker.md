@@ -16,6 +16,18 @@ The owners of a column share one contact in each mailbox, and one numbering at e
 - **`confirmed` may not simply pass the old owner's messages.** One that was removed for its absence still runs behind its cut, and would be told `delivered`. So they are logged as a gap first, and it hears `unknown` even of those that are confirmed later.
 - **One saved range in each contact** would have cost 64 bytes a contact, and could not hold a third owner. The table costs nothing until it is used. Past its 4,096 places, or with a full run folder, `left_unsettled` leaves a retired sender out. No outcome depends on it.
 
+## What is held up
+
+A stopped agent keeps messages for as long as it is down, so nothing may rest on how long they can be under way, or on how few owners a column has had since.
+
+- **A contact that is taken back leaves a floor.** Each owner of a column has its own span of incarnations, so the floor is where the present owner's begins, or the next one's if it has retired. The view has both, and so it needs no memory. All below it counts as accepted, and its sender is told `unknown`. A contact is taken back only if the floor covers its mark, since the next owner's messages can come before its entry.
+- **A message is for the owner that its sender last turned to**, unless the worker has already reported it, and then it is for an earlier one. Both facts were in the mailbox already, so workers of the last release need no change.
+
+Folding a retired sender's contact would keep its true mark, but at 84 bytes for each id in each mailbox, which the memory plan lacks. The floor's price is that a message which was held up across a reuse fails, even if this receiver never heard from that owner.
+One case is left, by reading: if a recovery of the record undoes a retirement, the floor falls with it.
+
+`--churn` now strands messages in a third of its seeds. Without the floor, 2 of the first 100 fail. A first form, which waited for the sender to be removed for its absence, failed none: its readers seldom lived so long.
+
 ## Why the simulator missed it
 
 With `--churn`, a worker confirms each message before it takes the next, and never calls `left_unsettled`. That is still so. tests/sim/reused_channels_test.cpp stages the cases instead. It also showed that a message which lay unread through two reuses named a sender that never existed.

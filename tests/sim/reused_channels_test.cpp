@@ -1,5 +1,6 @@
 // Nothing that a retired worker sent, was sent or was owed touches its column's next owner.
 #include "ipc/desks.hpp"
+#include "protocol/record/record_service.hpp"
 #include "sim/channel_fixture.hpp"
 
 namespace hearsay::sim::reused_channels_test {
@@ -45,13 +46,13 @@ class ReusedChannels : public Channels {
     return guest;
   }
   // Returns once its column is free.
-  void retire(Guest& guest) {
+  void retire(Guest& guest, Time rest = 18 * kSecond) {
     const Incarnation last = guest.process->endpoint().incarnation();
     guest.process.reset();
     apply(guest.machine, {.wish = ApplicationForm::Wish::retire,
                           .name = FixedText<64>(guest.name),
                           .incarnation = last});
-    rig->run_for(18 * kSecond);
+    rig->run_for(rest);
   }
   MessageId submit(const Guest& guest) {
     const MessageId id =
@@ -206,6 +207,117 @@ TEST_F(ReusedChannels, TheNextOwnerMovesToTheLastOnesMachineAtOnce) {
   join("new", 2);
   rig->run_for(2 * kSecond);
   EXPECT_TRUE(join("new", 1).process->has_endpoint());
+}
+
+// A job's messages are held up in an agent that is down, while its column changes hands.
+class HeldUpMessages : public ReusedChannels {
+ protected:
+  void SetUp() override {
+    ReusedChannels::SetUp();
+    for (Computer& one : rig->computers) {
+      one.tuning.residents.always_take_back_contacts = true;
+      one.tuning.record.id_rest = 100 * kMillisecond;
+      restart_agent(one.index());
+      rig->run_for(3 * kSecond);
+    }
+  }
+  // Its machine is down, so it takes its name along by force.
+  Guest move(Guest& guest, std::size_t machine) {
+    guest.process.reset();
+    apply(machine, {.wish = ApplicationForm::Wish::take_over, .name = FixedText<64>(guest.name)});
+    return join(guest.name, machine);
+  }
+  // The stayer reads and confirms it, and its agent dies before it hears of that.
+  void submit_unanswered(const Guest& job, Time lifetime = kEndOfTime) {
+    Computer& home = computer(job.machine);
+    const auto change_cuts = [&](int step) {
+      for (const Computer& other : rig->computers)
+        rig->network.path(other.station, home.station).cuts += step;
+    };
+    change_cuts(1);
+    const Time expiry = lifetime == kEndOfTime ? kEndOfTime : home.now() + lifetime;
+    ASSERT_TRUE(job.process->endpoint().try_send(0, {}, home.now(), expiry));
+    job.process->ring_if_needed();
+    rig->run_for(50 * kMillisecond);
+    confirm(rig->receive(0).value().id);
+    home.kill_agent();
+    change_cuts(-1);
+  }
+  void retire_and_forget(Guest& job) {
+    retire(job, 2 * kSecond);
+    ASSERT_EQ(rig->workers[0]->mailbox().peers(1).slots[1], kContactForgotten);
+  }
+  // It never starts, so no machine that runs keeps a mailbox for it.
+  void come_and_go(const std::string& name) {
+    const auto propose = [&](const RecordChange& change) {
+      computer(1).agent()->use_record(
+          [&](RecordService& record) { record.propose(change, computer(1).now() + kSecond, {}); });
+      rig->run_for(500 * kMillisecond);
+    };
+    propose(AddWorker{{.joined = true, .name = name, .machine = 0}, true});
+    const RecordedWorker& worker = *computer(1).agent()->record().current().workers.find(name);
+    EditWorker retirement{worker.revision, worker.as_listed()};
+    retirement.worker.retired = true;
+    propose(retirement);
+  }
+  void bring_back(std::size_t machine) {
+    ASSERT_TRUE(computer(machine).start_agent());
+    rig->run_for(5 * kSecond);
+  }
+};
+
+TEST_F(HeldUpMessages, OneThatWasReadDoesNotComeAgain) {
+  Guest job = join("job", 1);
+  submit_unanswered(job);
+  job = move(job, 2);
+  retire_and_forget(job);
+  const Guest heir = join("heir", 0);
+  bring_back(1);
+  EXPECT_FALSE(rig->receive(0));
+  const MessageId id = submit(heir);
+  EXPECT_EQ(rig->receive(0).value().id, id);
+  confirm(id);
+  EXPECT_EQ(told(heir), std::vector{Fate::delivered});
+}
+
+TEST_F(HeldUpMessages, OneThatWasOvertakenDoesNotComeLate) {
+  Guest job = join("job", 1);
+  computer(1).kill_agent();
+  submit(job);
+  job = move(job, 2);
+  submit(job);
+  confirm(rig->receive(0).value().id);
+  retire_and_forget(job);
+  const Guest heir = join("heir", 0);
+  bring_back(1);
+  EXPECT_FALSE(rig->receive(0));
+}
+
+TEST_F(HeldUpMessages, OneThatWasReadAndThenExpiredIsNotCalledUndelivered) {
+  Guest job = join("job", 1);
+  submit_unanswered(job, kSecond);
+  job = move(job, 2);
+  retire_and_forget(job);
+  const Guest heir = join("heir", 0);
+  bring_back(1);
+  EXPECT_EQ(metrics(1).outcomes_not_delivered, 0U);
+  EXPECT_EQ(metrics(1).outcomes_unknown, 1U);
+}
+
+// An envelope has only eight bits for its receiver's reuses.
+TEST_F(HeldUpMessages, OneForARetiredWorkerReachesNoStranger256OwnersLater) {
+  Guest first = join("first", 1);
+  computer(0).kill_agent();
+  send(0, first.id);
+  retire(first, 3 * kSecond);
+  for (int count = 1; count < 256; ++count) come_and_go("owner-" + std::to_string(count));
+  const Guest owner = join("last", 2);
+  ASSERT_EQ(reuses_of(owner.id), 256);
+  bring_back(0);
+  EXPECT_FALSE(receive(owner));
+  EXPECT_EQ(fates(0), std::vector{Fate::not_delivered});
+  send(0, owner.id);
+  EXPECT_TRUE(rig->run_until([&] { return receive(owner).has_value(); }, kSecond));
 }
 
 }  // namespace

@@ -47,8 +47,8 @@ ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding bindi
     return status;
   }
   if (receiver->contacts.is_forgotten(name.sender)) return status;
+  const Accepted accepted = receiver->contacts.accepted_from(name.sender);
   const Contact& contact = receiver->mailbox.contact(name.sender);
-  const Accepted accepted = contact.accepted.load();
   if (accepted.binding > binding) return status;
   status.reception = receiver->reception(binding);
   status.is_withheld = status.reception == Reception::open && receiver->has_urgent_stop();

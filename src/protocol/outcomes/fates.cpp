@@ -84,7 +84,7 @@ void Fates::on_asks(Session& session, Reader& in) {
     if (!in.ok() || receiver == nullptr || name.sender >= context_.columns ||
         receiver->contacts.is_forgotten(name.sender))
       continue;
-    const Accepted accepted = receiver->mailbox.contact(name.sender).accepted.load();
+    const Accepted accepted = receiver->contacts.accepted_from(name.sender);
     const Reception reception = receiver->reception(binding);
     if (accepted.binding > binding || reception == Reception::forgotten || !session.has_room(lane))
       continue;

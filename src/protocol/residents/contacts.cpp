@@ -70,12 +70,25 @@ Result<> Contacts::allocate(std::size_t count) {
 bool Contacts::is_retired(WorkerId worker) const {
   const WorkerEntry* entry =
       context_.view.is_member(worker) ? nullptr : context_.fleet.worker(worker);
-  return entry != nullptr && entry->retired;
+  // The view can have the column's next owner before the fleet in force does.
+  return entry != nullptr && entry->retired && entry->reuses >= context_.view.owner(worker).reuses;
 }
 
 // An agent may be restarted with an older file, in which the worker is not retired yet.
 bool Contacts::is_forgotten(WorkerId worker) const {
-  return slots_[worker] == 0 && shown(worker).load() == kContactForgotten && is_retired(worker);
+  return was_taken_back(worker) && is_retired(worker);
+}
+
+// It lies above all that the column's retired owners can have sent, and only rises.
+Accepted Contacts::floor_of(WorkerId worker) const {
+  const ColumnOwner owner = context_.view.owner(worker);
+  if (owner.successors_first != 0) return {.mark = {owner.successors_first, 0}};
+  if (is_retired(worker)) return {.binding = ~Binding{}, .mark = {~Incarnation{}, 0}};
+  return {.mark = {owner.first, 0}};
+}
+
+Accepted Contacts::accepted_from(WorkerId worker) const {
+  return was_taken_back(worker) ? floor_of(worker) : mailbox_.contact(worker).accepted.load();
 }
 
 bool Contacts::add(WorkerId worker) {
@@ -106,13 +119,7 @@ bool Contacts::add(WorkerId worker) {
   free_.pop_back();
   for (const std::span<std::byte> part : mailbox_.contact_memory(slot, slot + (is_used ? 1 : 0)))
     std::ranges::fill(part, std::byte{});
-  // A message was sent as its receiver retired. What that one had sent must still be refused.
-  if (is_forgotten(worker)) {
-    const Incarnation successor = context_.view.owner(worker).successors_first;
-    mailbox_.contact_at(slot).accepted.store(
-        successor != 0 ? Accepted{.mark = {successor, 0}}
-                       : Accepted{.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});
-  }
+  if (was_taken_back(worker)) mailbox_.contact_at(slot).accepted.store(floor_of(worker));
   if (slots_[worker] == kContactFolded) {
     // The worker may be using its own `Redo`.
     Redo& redo = mailbox_.port->agent_redo;
@@ -177,7 +184,8 @@ void Contacts::take_back(const Permit& permit, const std::function<bool(WorkerId
   bool any_retired = false;
   for (StoredWorker& owner : owners_) {
     if (owner == kNobody) continue;
-    const bool is_gone = is_retired(owner);
+    // The next owner's messages can come before its entry does.
+    const bool is_gone = is_retired(owner) && accepted_from(owner).mark <= floor_of(owner).mark;
     any_retired |= is_gone;
     if (!(is_gone || can_fold) || !release(owner, is_gone)) continue;
     if (!is_gone) {

@@ -1,10 +1,12 @@
 // Gives out the places for one mailbox's contacts, at the first message with each other worker.
 //
-// When places run short, those of retired workers are taken back. If the plan has too few for all,
-// contacts at rest are folded too, and unfolded at their next message. The worker may be paused
-// just after looking a place up, so that is used again only once it has acknowledged a later
-// version, or no process has the mailbox. A side track's few places grow while the bounds have
-// room.
+// When places run short, those of retired workers are taken back. From then on, all that their
+// column's retired owners sent counts as accepted, so none of it can come twice or late.
+//
+// If the plan has too few places for all, contacts at rest are folded too, and unfolded at their
+// next message. The worker may be paused just after looking a place up, so that is used again only
+// once it has acknowledged a later version, or no process has the mailbox. A side track's few
+// places grow while the bounds have room.
 #pragma once
 
 #include "protocol/common/context.hpp"
@@ -39,6 +41,8 @@ class Contacts {
   [[nodiscard]] std::size_t reserved() const { return reserved_; }
   [[nodiscard]] bool is_retired(WorkerId worker) const;
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;
+  // Use this, and not the contact, unless the worker is known to have a place.
+  [[nodiscard]] Accepted accepted_from(WorkerId worker) const;
 
   // Gives a place to the contact of a worker that has none, also beyond the plan. False if the
   // bounds or the system have no memory for it.
@@ -58,6 +62,10 @@ class Contacts {
   void take_back(const Permit& permit, const std::function<bool(WorkerId, bool)>& release);
 
  private:
+  [[nodiscard]] bool was_taken_back(WorkerId worker) const {
+    return slots_[worker] == 0 && shown(worker).load() == kContactForgotten;
+  }
+  [[nodiscard]] Accepted floor_of(WorkerId worker) const;
   Result<> allocate(std::size_t count);
   bool allocate_marks();
   void free_drained();

@@ -254,17 +254,24 @@ Mark Outbox::last_expired(const Channel& channel) const {
   return last;
 }
 
+// An envelope has only the low bits. But before a worker turns to a column's next owner, it reports
+// all that it sent to the last, and then notes the new count. Hence the order of the loads.
+int Outbox::reuses_addressed(std::uint32_t index) const {
+  const Envelope& envelope = messages_[index].envelope;
+  const std::uint16_t latest = mailbox_.addressed(envelope.receiver).load();
+  if (envelope.mark <= mailbox_.reported(envelope.receiver).load()) return -1;
+  return latest % 256U == envelope.reuses ? latest : envelope.reuses;
+}
+
 Mark Outbox::last_for_retired(WorkerId receiver) const {
   const Channel& channel = channels_[places_[receiver]];
   const WorkerEntry* owner = channel.head != kNoMessage ? context_.fleet.worker(receiver) : nullptr;
   Mark last;
   if (owner == nullptr || (!owner->retired && owner->reuses == 0)) return last;
   for (std::uint32_t index = channel.head; index != kNoMessage; index = messages_[index].next) {
-    const Envelope& envelope = messages_[index].envelope;
     // It may be for the next owner, of which this machine has yet to hear.
-    const auto owners_since = static_cast<std::int8_t>(owner->reuses - envelope.reuses);
-    if (owners_since < (owner->retired ? 0 : 1)) break;
-    last = envelope.mark;
+    if (reuses_addressed(index) >= owner->reuses + (owner->retired ? 1 : 0)) break;
+    last = messages_[index].envelope.mark;
   }
   return last;
 }
@@ -272,7 +279,7 @@ Mark Outbox::last_for_retired(WorkerId receiver) const {
 bool Outbox::has_turned_to_successor(WorkerId receiver) const {
   const Channel& channel = channels_[places_[receiver]];
   return channel.head != kNoMessage && context_.view.is_bygone(receiver, channel.state.binding) &&
-         messages_[channel.tail].envelope.reuses == context_.view.owner(receiver).reuses % 256U;
+         reuses_addressed(channel.tail) == context_.view.owner(receiver).reuses;
 }
 
 bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {

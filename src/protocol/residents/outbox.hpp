@@ -259,6 +259,9 @@ class Outbox {
   [[nodiscard]] Mark last_expired(const Channel& channel) const;
   // The same for those whose receiver has retired.
   [[nodiscard]] Mark last_for_retired(WorkerId receiver) const;
+  // Those in the public id of a waiting message's receiver, or -1 if its sender has since turned to
+  // a later owner of the column.
+  [[nodiscard]] int reuses_addressed(std::uint32_t index) const;
   // Whether its newest message is for a later owner of the column than that of its binding.
   [[nodiscard]] bool has_turned_to_successor(WorkerId receiver) const;
   // Every open channel, and perhaps some that no longer are.

@@ -12,7 +12,9 @@ namespace {
 
 class Churn {
  public:
-  Churn(std::uint64_t seed, bool late_stays) : estate_(seed, late_stays, annals.tally) {}
+  Churn(std::uint64_t seed, bool late_stays) : estate_(seed, late_stays, annals.tally) {
+    if (Random own(~seed); own.one_in(3)) strands_at_ = own.between(2 * kSecond, 10 * kSecond);
+  }
 
   void run();
 
@@ -32,6 +34,7 @@ class Churn {
   void isolate(const Computer& computer);
   void strike();
   void strike_disk();
+  void strand_messages();
   void note_who_is_heard();
   void check_removals();
   void check_drops(const Computer& computer);
@@ -51,6 +54,8 @@ class Churn {
   std::map<WorkerId, Time> heard_at_;        // When each was last open on one that had no trouble.
   DropWatch drops_;
   std::size_t names_used_ = 0;
+  Time strands_at_ = kEndOfTime;
+  const Tenant* spared_ = nullptr;
 
  public:
   Timeline& timeline = estate_.site.timeline;
@@ -131,6 +136,7 @@ void Churn::change_workers() {
     return add_tenant(is_new ? fmt::format("t{}", ++names_used_) : random_.pick(tenants_).name());
   }
   Tenant& tenant = *random_.pick(living);
+  if (&tenant == spared_) return;
   switch (random_.below(9)) {
     case 0:
       return tenant.end(random_.one_in(2));
@@ -193,6 +199,36 @@ void Churn::strike_disk() {
   cloned_.insert(computer.machine());
   estate_.clone(computer, any_duration());
   if (random_.one_in(2)) isolate(computer);
+}
+
+// An agent dies with messages that are unsent or unanswered. Their senders go on elsewhere and
+// retire. It stays down until their columns may have gone to others, and their reader stays too.
+void Churn::strand_messages() {
+  std::vector<Tenant*> open;
+  for (Tenant& tenant : tenants_) {
+    if (tenant.is_open() && tenant.computer().serving()) open.push_back(&tenant);
+  }
+  if (open.empty()) return;
+  Tenant& reader = *random_.pick(open);
+  Computer& computer = random_.pick(open)->computer();
+  if (&computer == &reader.computer()) return;
+  timeline.trace("c{} strands its messages for {}", computer.index(), reader.name());
+  strands_at_ = timeline.now() + 5 * kSecond;
+  spared_ = &reader;
+  std::erase_if(open, [&](const Tenant* one) { return &one->computer() != &computer; });
+  for (Tenant* sender : open) std::ignore = sender->send(reader.id().value_or(0));
+  timeline.run_for(random_.spread(100 * kMicrosecond, 2 * kMillisecond));
+  computer.kill_agent();
+  for (Tenant* sender : open) {
+    taken_over_.insert(sender->name());
+    sender->move_to(reader.computer(), true);
+    timeline.after(1500 * kMillisecond, [this, sender, &reader] {
+      if (!sender->is_open()) return;
+      std::ignore = sender->send(reader.id().value_or(0));
+      retire(*sender);
+    });
+  }
+  estate_.start_agent(computer, random_.between(3, 5) * kSecond);
 }
 
 void Churn::strike() {
@@ -350,6 +386,7 @@ void Churn::run() {
   step_tenants();
   const auto calm = random_.pick<std::uint64_t>({8, 25, estate_.loses_disks ? 15U : 1000U});
   while (timeline.now() < 25 * kSecond) {
+    if (timeline.now() >= strands_at_) strand_messages();
     timeline.run_for(random_.spread(10, 500) * kMillisecond);
     random_.one_in(calm) ? strike() : random_.one_in(8) ? change_machines() : change_workers();
     check_removals();
