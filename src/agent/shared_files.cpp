@@ -168,10 +168,10 @@ bool SharedFiles::is_open(WorkerId worker) const {
   return lock && lock->held_by_another();
 }
 
-void SharedFiles::wake_futex(WorkerId worker) const {
+void SharedFiles::wake_futex(WorkerId worker, std::uint32_t reasons) const {
   const auto found = residents_.find(worker);
   if (found == residents_.end()) return;
-  os::futex_wake_all(found->second.header->futex);
+  os::futex_wake_all(found->second.header->futex, reasons);
 }
 
 void SharedFiles::ring_bell(WorkerId worker) const {

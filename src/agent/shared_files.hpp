@@ -52,7 +52,7 @@ class SharedFiles {
     return name.find('/') == std::string::npos &&
            std::filesystem::exists(folder_.path / name, error);
   }
-  void wake_futex(WorkerId worker) const;
+  void wake_futex(WorkerId worker, std::uint32_t reasons) const;
   void ring_bell(WorkerId worker) const;
   void wake_desks() const;
   [[nodiscard]] std::size_t take_asked_rows(std::span<AskId> into);

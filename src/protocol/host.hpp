@@ -71,8 +71,8 @@ class Host {
   [[nodiscard]] virtual bool is_open(WorkerId worker) = 0;
   // Whether the run folder has an entry of that name: see `ApplicationForm::warrant`.
   [[nodiscard]] virtual bool has_warrant(const std::string& /*name*/) { return false; }
-  // Wakes all who wait on the mailbox's futex.
-  virtual void wake_futex(WorkerId worker) = 0;
+  // Wakes those who wait on the mailbox's futex for any of these reasons.
+  virtual void wake_futex(WorkerId worker, std::uint32_t reasons) = 0;
   virtual void ring_bell(WorkerId worker) = 0;
   // Wakes all who wait on the futex of the desks.
   virtual void wake_desks() = 0;

@@ -68,7 +68,7 @@ class LoneHost final : Host {
   void remove_mailbox(WorkerId) override {}
   void remove_all() override {}
   bool is_open(WorkerId) override { return true; }
-  void wake_futex(WorkerId) override {}
+  void wake_futex(WorkerId, std::uint32_t) override {}
   void ring_bell(WorkerId) override {}
   void store(const StoreJob&) override { ++stores_; }
   void work_on_copies(const CopyJob&) override { has_copy_job_ = true; }

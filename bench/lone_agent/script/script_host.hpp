@@ -48,7 +48,7 @@ class ScriptHost final : public Host {
   void remove_mailbox(WorkerId) override { unused(); }
   void remove_all() override { unused(); }
   [[nodiscard]] bool is_open(WorkerId) override { unused(); }
-  void wake_futex(WorkerId) override { unused(); }
+  void wake_futex(WorkerId, std::uint32_t) override { unused(); }
   void ring_bell(WorkerId) override { unused(); }
   void wake_desks() override { unused(); }
   void work_on_copies(const CopyJob&) override { unused(); }

@@ -300,7 +300,7 @@ bool Resident::wake(Time slack, Time gap) {
   ++context_.metrics.worker_wakeups;
   if ((taken & kWakeAll) != 0) {
     header.futex.fetch_add(1);
-    context_.host.wake_futex(id);
+    context_.host.wake_futex(id, taken & kWakeAll);
   }
   if (taken >> kWakeByBell != 0) context_.host.ring_bell(id);
   return true;

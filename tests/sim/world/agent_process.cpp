@@ -335,7 +335,7 @@ bool AgentProcess::is_open(WorkerId worker) {
   return computer_.locks.contains(worker);
 }
 
-void AgentProcess::wake_futex(WorkerId worker) {
+void AgentProcess::ring_bell(WorkerId worker) {
   const Charge call = enter();
   if (const auto lock = computer_.locks.find(worker); lock != computer_.locks.end()) lock->second();
 }

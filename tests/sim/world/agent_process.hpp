@@ -54,8 +54,8 @@ class AgentProcess final : public Host {
   void remove_mailbox(WorkerId worker) override;
   void remove_all() override;
   [[nodiscard]] bool is_open(WorkerId worker) override;
-  void wake_futex(WorkerId worker) override;
-  void ring_bell(WorkerId worker) override { wake_futex(worker); }
+  void wake_futex(WorkerId worker, std::uint32_t /*reasons*/) override { ring_bell(worker); }
+  void ring_bell(WorkerId worker) override;
   std::size_t take_asked_rows(std::span<AskId> into) override {
     const Charge call = enter();
     std::size_t count = 0;
