@@ -67,6 +67,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [Does overload fail messages?](does-overload-fail-messages.md) | |
 | [How much CPU to spend, and on what](spending-cpu.md) | |
 | [How workers and the agent wake each other](wake-ups.md) | |
+| [Many threads on one worker](threads.md) | |
 | [Rationing wake-ups before a machine is full](rationing-sooner.md) | |
 | [The agent's system calls](event-loop.md) | |
 | [The CPU of channels and sessions](cpu-of-channels.md) | |

@@ -17,6 +17,8 @@ namespace hearsay {
 // Implements the `Queries` part of `Interface`. `Handle` derives from this, and provides:
 //   consult(question)  calls question(const ViewReader&, Time now) under the handle's lock
 //   glance(question)   the same, with a time that may be a few milliseconds late
+//   survey(size, question)  for one about so many workers, perhaps without the lock. Its third
+//                      argument is a `NoteAsk`, and it may use nothing that the lock guards
 //   life_sign()        what a watch should call to show life
 //   check_in()         as in `SnapshotOwner`
 template <class Interface, class Handle>
@@ -45,16 +47,17 @@ class Answering : public Interface {
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       Freshest answer =
-          reader.freshest(column_of(q), by_columns(reader, options), now, note_ask(now));
+          reader.freshest(column_of(q), by_columns(reader, options, excluded_), now, note_ask(now));
       if (reader.reuses_ids() || reuses_of(q) != 0) make_public(reader.view(), answer, q);
       return answer;
     });
   }
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
-    return ask([&](const ViewReader& reader, Time now) {
-      const std::vector<WorkerId> lacking = view_.view().left_out();
+    return ask_about(kEveryone, [&](const ViewReader& reader, Time now, const NoteAsk& note) {
+      const std::vector<WorkerId> lacking = reader.view().left_out();
+      std::vector<WorkerId> excluded;
       std::vector<Freshest> all =
-          reader.freshest_all(by_columns(reader, options), now, note_ask(now));
+          reader.freshest_all(by_columns(reader, options, excluded), now, note);
       for (const WorkerId q : lacking) {
         const auto place = std::ranges::lower_bound(all, q, {}, &Freshest::subject);
         if (place != all.end() && place->subject == q) continue;
@@ -76,7 +79,8 @@ class Answering : public Interface {
       if (!was_closed && is_closed()) return fail(Errc::closed);
       const bool is_due = Clock::now() >= deadline;
       auto result = handle().consult([&](const ViewReader& reader, Time now) {
-        return question.poll(view_, reader, by_columns(reader, options), interest_, is_due, now);
+        return question.poll(view_, reader, by_columns(reader, options, excluded_), interest_,
+                             is_due, now);
       });
       if (result) return std::move(*result);
       if (os::now() - asked_at < Interrupter::kAskedEvery) continue;
@@ -102,8 +106,10 @@ class Answering : public Interface {
     return answer;
   }
   KnownBy known_by(std::span<const WorkerId> group, WorkerId q) final {
-    return ask([&](const ViewReader& reader, Time now) {
-      for (const WorkerId p : group) interest_.note(column_of(p), now);
+    return ask_about(group.size(), [&](const ViewReader& reader, Time now, const NoteAsk& note) {
+      for (const WorkerId p : group) {
+        if (column_of(p) < kMaxWorkers) note(column_of(p));
+      }
       return reader.known_by(group, q, now);
     });
   }
@@ -115,8 +121,9 @@ class Answering : public Interface {
         [](const ViewReader& reader, Time now) { return in_public(reader, reader.health(now)); });
   }
   Status status() final {
-    return ask(
-        [](const ViewReader& reader, Time now) { return in_public(reader, reader.status(now)); });
+    return ask_about(kEveryone, [](const ViewReader& reader, Time now, const NoteAsk&) {
+      return in_public(reader, reader.status(now));
+    });
   }
 
   Result<std::unique_ptr<Watch>> watch() final {
@@ -158,8 +165,9 @@ class Answering : public Interface {
                                    std::optional<std::string_view> group = {}) {
     if (origin_.forked()) return {};
     const Directory& names = directory();
-    return ask(
-        [&](const ViewReader& reader, Time) { return names.members(reader, first, most, group); });
+    return ask_about(most, [&](const ViewReader& reader, Time, const NoteAsk&) {
+      return names.members(reader, first, most, group);
+    });
   }
   Result<WorkerId> find(std::string_view name) final {
     if (origin_.forked()) return fail(Errc::forked);
@@ -198,12 +206,25 @@ class Answering : public Interface {
     arena_hold_.let_go();
   }
 
+  // For use under the lock.
+  NoteAsk note_ask(Time now) {
+    return [this, now](AskId id) { interest_.name(id, now); };
+  }
+
+  template <class Question>
+  auto survey_under_lock(Question question) {
+    return handle().consult(
+        [&](const ViewReader& reader, Time now) { return question(reader, now, note_ask(now)); });
+  }
+
   // A child has neither the shared memory nor a usable lock, so every call checks this first.
   os::Origin origin_;
   MappedView view_;       // Guarded by the handle's lock.
   ArenaHold arena_hold_;  // Likewise.
 
  private:
+  static constexpr std::size_t kEveryone = SIZE_MAX;
+
   Handle& handle() { return static_cast<Handle&>(*this); }
 
   bool is_closed() {
@@ -239,14 +260,10 @@ class Answering : public Interface {
     if (reader.reuses_ids()) make_public(reader.view(), answer);
     return answer;
   }
-  FreshestOptions by_columns(const ViewReader& reader, FreshestOptions options) {
-    if (reader.reuses_ids())
-      options.exclude = excluded_ = columns_of(reader.view(), options.exclude);
+  static FreshestOptions by_columns(const ViewReader& reader, FreshestOptions options,
+                                    std::vector<WorkerId>& room) {
+    if (reader.reuses_ids()) options.exclude = room = columns_of(reader.view(), options.exclude);
     return options;
-  }
-
-  NoteAsk note_ask(Time now) {
-    return [this, now](AskId id) { interest_.name(id, now); };
   }
 
   // Only to prefetch from, since without the lock it may have been unmapped. A load would have to
@@ -262,9 +279,16 @@ class Answering : public Interface {
   }
 
   template <class Question>
+  std::invoke_result_t<Question, const ViewReader&, Time, const NoteAsk&> ask_about(
+      std::size_t workers, Question question) {
+    if (origin_.forked()) return {};
+    return handle().survey(workers, question);
+  }
+
+  template <class Question>
   auto ask_about_all(Question question) {
-    return ask([&](const ViewReader& reader, Time now) {
-      const bool has_all = view_.view().left_out().empty();
+    return ask_about(kEveryone, [&](const ViewReader& reader, Time now, const NoteAsk&) {
+      const bool has_all = reader.view().left_out().empty();
       auto answer = question(reader, now);
       rely_only_if(answer.coverage, has_all, Doubt::unknown_worker);
       return answer;

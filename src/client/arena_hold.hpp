@@ -24,6 +24,8 @@ class ArenaHold {
   void renew(const MappedView& view) {
     if (round_ != kNone) take(view);
   }
+  // While a question is answered without the lock, other calls must leave the mark where it is.
+  void pin(bool is_pinned) { is_pinned_ = is_pinned; }
   void let_go() {
     if (round_ != kNone) mapping_->unmark(std::exchange(round_, kNone));
     mapping_.reset();
@@ -37,6 +39,7 @@ class ArenaHold {
   }
 
   [[gnu::noinline]] void move_on(const MappedView& mapped) {
+    if (is_pinned_) return;
     // The agent may have looked for marks just before this one was made.
     do {
       let_go();
@@ -50,6 +53,7 @@ class ArenaHold {
 
   std::shared_ptr<const os::Mapping> mapping_;
   std::uint64_t round_ = kNone;
+  bool is_pinned_ = false;
 };
 
 }  // namespace hearsay

@@ -73,9 +73,11 @@ Result<> SeatedWorker::set_queue_grace(Duration grace) {
   return while_open([&](Call&) { return endpoint_.set_queue_grace(grace); });
 }
 
-Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadline) {
+// A later flush covers an earlier one, so they stand in one line, unless they count their messages.
+Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadline,
+                             std::uint64_t line) {
   Ledger& ledger = endpoint_.ledger();
-  auto waited = wait_for(call, kOutcomes, deadline, [&] {
+  auto waited = wait_for(call, {kOutcomes, line, ledger.sent()}, deadline, [&] {
     const bool is_reached = ledger.reached(target);
     if (!is_reached) endpoint_.note_flushing();
     return is_reached;
@@ -96,15 +98,8 @@ Result<> SeatedWorker::flush_first(std::uint64_t count, Deadline deadline) {
   if (close_called_) return fail(Errc::closed);
   if (const auto obstacle = call.obstacle(stage_)) return fail(*obstacle);
   Ledger& ledger = endpoint_.ledger();
-  return ledger.verdict_for_first(count, flush(call, ledger.target_for_first(count), deadline));
-}
-
-// Every wait belongs to one stage, and fails when that ends.
-void SeatedWorker::enter_stage(Stage stage) {
-  stage_ = stage;
-  if (waiters_ == 0) return;
-  header().futex.fetch_add(1);
-  os::futex_wake_all(header().futex);
+  return ledger.verdict_for_first(count,
+                                  flush(call, ledger.target_for_first(count), deadline, count));
 }
 
 void SeatedWorker::stop_reading() {
@@ -113,7 +108,7 @@ void SeatedWorker::stop_reading() {
 }
 
 void SeatedWorker::begin_close() {
-  if (origin_.forked() || mutex_.is_held_by_caller()) return;
+  if (origin_.forked() || is_within_a_call()) return;
   const Call call(*this);
   if (stage_ == Stage::open) stop_reading();
 }
@@ -215,7 +210,7 @@ Result<> SeatedWorker::try_retire() {
 Result<> SeatedWorker::close(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   // It has no detail, since the interrupted call may be in the allocator.
-  if (mutex_.is_held_by_caller()) return fail(Errc::invalid_argument);
+  if (is_within_a_call()) return fail(Errc::invalid_argument);
   Call call(*this);
   Result<> result;
   if (retirement_) {

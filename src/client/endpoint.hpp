@@ -72,7 +72,7 @@ class Endpoint final : public Asker {
   // Takes up what the agent has changed, such as the limit of the send buffer.
   void heed_agent(Time now);
   // The agent has ended this incarnation, or the machine was superseded.
-  [[nodiscard]] bool evicted() const {
+  [[nodiscard, gnu::always_inline]] bool evicted() const {
     return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
            live_permit_->read([&](const Permit& permit) {
              return permit.incarnation != tenancy_.permit.incarnation ||

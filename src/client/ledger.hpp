@@ -31,6 +31,7 @@ class Ledger {
   // public id, as outcomes have.
   std::uint64_t next_number(Track track, WorkerId receiver);
   void note_sent(Track track, WorkerId peer);
+  [[nodiscard]] std::uint64_t sent() const { return sent_; }
   // False while too many requests that lie between urgent messages have no outcome, and some of
   // them are to this column.
   bool make_room_for_request(WorkerId peer);

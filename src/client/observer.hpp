@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/answering.hpp"
+#include "client/call_lock.hpp"
 #include "os/clock.hpp"
 
 namespace hearsay {
@@ -29,6 +30,10 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
     arena_hold_.take(view_);
     return question(reader(), view_.view().time_at(glanced_at_) + os::KernelTick::kLongest);
   }
+  template <class Question>
+  auto survey(std::size_t /*size*/, Question question) {
+    return survey_under_lock(question);
+  }
   Result<MappedView> check_in() {
     return consult([&](const ViewReader&, Time) { return view_; });
   }
@@ -37,7 +42,7 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
 
   std::size_t groups_limit_;
   PageBudget page_budget_{[this] { view_.unmap_pages(); }};
-  std::mutex mutex_;
+  CallLock mutex_;
   os::KernelTick kernel_tick_;
   Time glanced_at_ = 0;
 };

@@ -53,6 +53,7 @@ void OpenRequests::add(const MessageId& request, Time deadline) {
 void OpenRequests::cancel(const MessageId& request) {
   Entry* entry = find(request);
   if (entry == nullptr) return;
+  if (entry->stage == Stage::waiting && tell_) tell_(request.receiver, request.number);
   note_named(request.receiver, *entry);
   entry->stage = Stage::ended;
   replies_.erase(request);
@@ -76,6 +77,7 @@ void OpenRequests::finish(WorkerId receiver, Entry& entry, Stage stage) {
     if (server.unnamed++ == 0 || entry.number < server.unnamed_from)
       server.unnamed_from = entry.number;
     entry.is_unnamed = true;
+    if (tell_) tell_(receiver, entry.number);
   }
   entry.stage = stage;
 }

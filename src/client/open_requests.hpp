@@ -24,6 +24,9 @@ class OpenRequests {
     Readership readers = {};
   };
 
+  // `tell(server, number)` is then called as each request gets its result, or is cancelled.
+  void tell_of_ends(std::function<void(WorkerId, std::uint64_t)> tell) { tell_ = std::move(tell); }
+
   [[nodiscard]] bool has_room() const { return count_ < Worker::kMostRequests; }
   // Numbers must not fall.
   void add(const MessageId& request, Time deadline);
@@ -89,6 +92,7 @@ class OpenRequests {
   std::set<WorkerId> with_unnamed_;
   std::size_t count_ = 0;
   std::size_t endless_ = 0;
+  std::function<void(WorkerId, std::uint64_t)> tell_;
 };
 
 }  // namespace hearsay

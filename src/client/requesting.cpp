@@ -44,7 +44,8 @@ Result<> SeatedWorker::await_result(Call& call, const MessageId& request, Deadli
            !endpoint_.awaits_reply(request, on_callers_clock(Clock::now()));
   };
   const Deadline due(Duration(endpoint_.requests().deadline_of(request)));
-  Result<> waited = wait_for(call, kReplies, std::min(until, due), is_over);
+  Result<> waited =
+      wait_for(call, {kReplies, request.receiver, request.number}, std::min(until, due), is_over);
   // The request's deadline may have passed since the last look.
   if (!waited && waited.error().code == Errc::timed_out && is_over()) return {};
   return waited;

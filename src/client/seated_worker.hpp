@@ -1,8 +1,6 @@
 // `Worker`: an `Endpoint`, with a lock, waiting and wake-ups around it.
 #pragma once
 
-#include <sched.h>
-
 #include <hearsay/stepwise.hpp>
 
 #include "client/admission.hpp"
@@ -12,8 +10,9 @@
 #include "client/closed_asker.hpp"
 #include "client/conversation.hpp"
 #include "client/deadline_rounding.hpp"
+#include "client/survey.hpp"
+#include "client/waiters.hpp"
 #include "os/clock.hpp"
-#include "os/futex.hpp"
 
 namespace hearsay {
 
@@ -117,10 +116,14 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   std::invoke_result_t<Act, Call&> while_open(Act act);
   template <class Act>
   Result<> settle(Act act);
-  template <class Attempt>
-  Result<> wait_for(Call& call, std::uint32_t reasons, Deadline deadline, Attempt attempt);
+  template <class Try>
+  Result<> wait_for(Call& call, const Wish& wish, Deadline deadline, Try attempt);
+  using Attempt = const std::function<bool()>&;
+  Result<> keep_waiting(Call& call, const Wish& wish, Deadline deadline, Attempt attempt);
+  bool look_out(Call& call, std::uint32_t reason, Time until, Attempt attempt);
+  [[nodiscard]] Time rounded(Time wake_at) const;
   Time start_spinning(Time now);
-  Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
+  Result<> flush(Call& call, Ledger::Target target, Deadline deadline, std::uint64_t line = 0);
   Result<> last_flush(Call& call, Deadline deadline);
   Result<> try_to_apply(const Call& call, std::optional<Applicant>& attempt,
                         ApplicationForm::Wish wish);
@@ -157,12 +160,21 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   auto consult(Question question);
   template <class Question>
   auto glance(Question question);
+  template <class Question>
+  auto survey(std::size_t size, Question question);
+  Asker& asker() {
+    return stage_ == Stage::closed ? static_cast<Asker&>(closed_asker_) : endpoint_;
+  }
+  [[nodiscard]] bool is_within_a_call() const {
+    return mutex_.is_in_use_by_caller() || survey_mutex_.is_in_use_by_caller();
+  }
   View bounded_view();
   std::function<void()> life_sign();
   Result<MappedView> check_in();
   [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
 
   CallLock mutex_;
+  CallLock survey_mutex_;  // Taken first.
   Seat seat_;
   Endpoint endpoint_;
   PageBudget page_budget_{[this] { view_.unmap_pages(); }};
@@ -181,7 +193,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Time called_at_ = 0;
   os::KernelTick kernel_tick_;
   bool evicted_ = false;
-  unsigned waiters_ = 0;
+  Waiters waiters_{mutex_};
   Stats final_stats_;
   ClosedAsker closed_asker_;
   const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();
@@ -195,7 +207,7 @@ class SeatedWorker::Call {
   struct RoughTime {};
 
   explicit Call(SeatedWorker& worker) : worker_(worker) { enter(); }
-  Call(SeatedWorker& worker, RoughTime) : worker_(worker) {
+  [[gnu::always_inline]] Call(SeatedWorker& worker, RoughTime) : worker_(worker) {
     worker_.mutex_.lock();
     now = worker_.called_at_;
     if (worker_.kernel_tick_.has_passed() || worker_.endpoint_.is_near_new_event(view_time())) {
@@ -251,7 +263,9 @@ class SeatedWorker::Call {
   }
 
   // `now` as the endpoint and the view count time. Sleeps go by `now` itself.
-  [[nodiscard]] Time view_time() const { return worker_.view_.view().time_at(now); }
+  [[nodiscard, gnu::always_inline]] Time view_time() const {
+    return worker_.view_.view().time_at(now);
+  }
 
   Time now = 0;
   bool made_progress = false;
@@ -269,49 +283,12 @@ std::invoke_result_t<Act, SeatedWorker::Call&> SeatedWorker::while_open(Act act)
   return act(call);
 }
 
-// Repeats `attempt` until it returns true, and sleeps in between until one of `reasons` holds.
-template <class Attempt>
-Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline deadline,
-                                Attempt attempt) {
+// Repeats `attempt` until it returns true, and sleeps in between. Unless the wish is for an
+// arrival, another thread may make an attempt in this one's stead.
+template <class Try>
+Result<> SeatedWorker::wait_for(Call& call, const Wish& wish, Deadline deadline, Try attempt) {
   if (attempt()) return {};
-  const Stage stage = stage_;
-  call.read_clock();
-  Time until = os::to_time(deadline);
-  const Time spin_until = (reasons & kWakeArrivals) != 0 ? start_spinning(call.now) : 0;
-  std::optional<Errc> obstacle;
-  ++waiters_;
-  do {
-    if (call.now >= until && os::has_passed(deadline, until)) {
-      obstacle = Errc::timed_out;
-      break;
-    }
-    if ((reasons & kWakeArrivals) != 0) received_in_a_row_ = 0;
-    if (call.now < spin_until) {
-      call.leave();
-      sched_yield();  // The agent may need this very core.
-    } else {
-      const std::uint32_t seen = header().futex.load();
-      const Time grain = view_.view().header->deadline_grain.load(std::memory_order_relaxed);
-      const Time wake_at = rounding_.wake_at(std::min(until, call.now + kLifeEvery), grain);
-      header().sleeps_until.store(waiters_ == 1 ? view_.view().time_at(wake_at) : kEndOfTime,
-                                  std::memory_order_relaxed);
-      header().worker_waits_for.fetch_or(reasons | kWakeControl);
-      std::atomic_thread_fence(std::memory_order_seq_cst);
-      if (attempt()) break;
-      call.leave();
-      call.was_signalled = !os::futex_wait(header().futex, seen, wake_at);
-    }
-    call.enter();
-    if (call.now >= until) rounding_.on_timeout(call.now);
-    obstacle = call.obstacle(stage);
-  } while (!obstacle && !attempt());
-  // Reasons left standing would cost the agent a system call that wakes nobody.
-  if (--waiters_ == 0 && stage_ != Stage::closed &&
-      (header().worker_waits_for.load(std::memory_order_relaxed) & kWakeAll) != 0) {
-    header().worker_waits_for.fetch_and(~kWakeAll);
-  }
-  if (obstacle) return fail(*obstacle);
-  return {};
+  return keep_waiting(call, wish, deadline, std::ref(attempt));
 }
 
 // The view for a question. Before that touches new columns, the send buffer makes room for them.
@@ -326,17 +303,44 @@ inline View SeatedWorker::bounded_view() {
 }
 
 template <class Question>
-auto SeatedWorker::consult(Question question) {
+[[gnu::noinline]] auto SeatedWorker::consult(Question question) {
   const Call call(*this);
-  Asker* const asker = stage_ == Stage::closed ? static_cast<Asker*>(&closed_asker_) : &endpoint_;
-  return question(ViewReader(bounded_view(), asker), call.view_time());
+  return question(ViewReader(bounded_view(), &asker()), call.view_time());
+}
+
+// The view needs no lock, so other threads' calls go on meanwhile.
+template <class Question>
+auto SeatedWorker::survey(std::size_t size, Question question) {
+  if (std::min(size, view_.view().column_count()) <= kLargestQuickSurvey)
+    return survey_under_lock(question);
+  const std::lock_guard turn(survey_mutex_);
+  std::optional<Call> call(*this);
+  View view = bounded_view();
+  const Time now = call->view_time();
+  PageBudget pages = page_budget_;
+  if (view.budget != nullptr) view.budget = &pages;
+  Survey survey(asker(), [this, now](auto act) {
+    const std::lock_guard lock(mutex_);
+    act(asker(), note_ask(now));
+  });
+  const auto end = [&](SeatedWorker*) {
+    const std::lock_guard lock(mutex_);
+    arena_hold_.pin(false);
+    if (view.budget != nullptr) page_budget_.add(pages);
+  };
+  arena_hold_.pin(true);
+  call.reset();
+  const std::unique_ptr<SeatedWorker, decltype(end)> ending(this, end);
+  auto answer = question(ViewReader(view, &survey), now, [&](AskId id) { survey.note_ask(id); });
+  survey.finish();
+  return answer;
 }
 
 // Reading the exact time would keep one question's cache misses from overlapping the next one's.
 // So what every call owes is done only by the first since the kernel's last tick, unless
 // the program polls `fd`, which every call must bring up to date.
 template <class Question>
-auto SeatedWorker::glance(Question question) {
+[[gnu::flatten]] auto SeatedWorker::glance(Question question) {
   if (const std::lock_guard lock(mutex_); stage_ != Stage::closed && !seat_.readiness.in_use()) {
     if (!kernel_tick_.has_passed()) {
       return question(ViewReader(bounded_view(), &endpoint_),

@@ -24,6 +24,20 @@ constexpr Interest interest_in(From from) {
   return from == From::any ? kMessages : from == From::urgent ? kUrgentMessages : kOrdinaryMessages;
 }
 
+// Sends that one claim would cover stand in one line.
+Wish wish_for_room(WorkerId peer, Bytes payload, const Postage& postage) {
+  const std::uint64_t blocks =
+      send_blocks_for(postage.label.bytes(postage.track).size() + payload.size());
+  const bool is_request = postage.track == Track::urgent && postage.label.is_request;
+  return {kRoom, std::uint64_t{peer} << 32 | blocks << 4 | index_of(postage.track) << 2 |
+                     (is_request ? 2U : 0U)};
+}
+
+// A line of its own, for a wait that is like no other.
+Wish lone_wish_for_room(const void* waiter) {
+  return {kRoom, reinterpret_cast<std::uintptr_t>(waiter) | 1};
+}
+
 }  // namespace
 
 SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
@@ -37,13 +51,9 @@ SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
       name_(options.name) {
   endpoint_.use_clock(os::now, os::KernelTick::kLongest);
   endpoint_.use_budget(page_budget_);
-}
-
-// Returns when to stop, which may be at once.
-Time SeatedWorker::start_spinning(Time now) {
-  if (!conversation_.lively()) return now;
-  header().spins_until.store(now + Conversation::kLongestSpin, std::memory_order_relaxed);
-  return now + Conversation::kLongestSpin;
+  endpoint_.requests().tell_of_ends([this](WorkerId server, std::uint64_t number) {
+    waiters_.call({kReplies, server, number});
+  });
 }
 
 std::function<void()> SeatedWorker::life_sign() {
@@ -126,7 +136,8 @@ void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId pe
       if (attempt(Spare::leave)) return;
     }
   }
-  const Result<> waited = wait_for(call, kRoom, deadline, [&] { return attempt(Spare::take); });
+  const Result<> waited = wait_for(call, wish_for_room(peer, payload, postage), deadline,
+                                   [&] { return attempt(Spare::take); });
   if (!waited) result = fail(waited.error());
 }
 
@@ -152,7 +163,9 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
     };
     if (!deadline) {
       attempt();
-    } else if (const Result<> waited = wait_for(call, kRoom, *deadline, attempt); !waited) {
+    } else if (const Result<> waited =
+                   wait_for(call, lone_wish_for_room(&call), *deadline, attempt);
+               !waited) {
       refuse_rest(waited.error());
     }
     for (const Result<MessageId>& result : results) count_send(call, result);
@@ -181,7 +194,7 @@ void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline d
     return result || result.error().code != Errc::empty || endpoint_.drained(from);
   };
   Result<> waited = rest_in_stream(call, deadline, from);
-  if (waited) waited = wait_for(call, interest_in(from), deadline, attempt);
+  if (waited) waited = wait_for(call, {interest_in(from)}, deadline, attempt);
   if (!waited) result = fail(waited.error());
 }
 
@@ -192,7 +205,7 @@ Result<> SeatedWorker::wait_for_message(Deadline deadline, From from) {
              endpoint_.drained(from);
     };
     return rest_in_stream(call, deadline, from).and_then([&] {
-      return wait_for(call, interest_in(from), deadline, is_over);
+      return wait_for(call, {interest_in(from)}, deadline, is_over);
     });
   });
 }
@@ -306,8 +319,8 @@ Result<> SeatedWorker::wait_for_copies(Stamp version, Deadline deadline) {
   return while_open([&](Call& call) -> Result<> {
     if (version.incarnation != incarnation() || version > endpoint_.state().published())
       return fail(Errc::invalid_argument, "this incarnation has not published that version");
-    Result<> waited =
-        wait_for(call, kWakeCopies, deadline, [&] { return endpoint_.state().is_copied(version); });
+    Result<> waited = wait_for(call, {kWakeCopies, 0, version.event}, deadline,
+                               [&] { return endpoint_.state().is_copied(version); });
     if (waited || waited.error().code != Errc::timed_out) return waited;
     waited.error().detail = "the deadline passed before the state had all of its copies";
     if (const Impasse impasse = endpoint_.state().impasse())

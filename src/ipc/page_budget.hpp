@@ -36,6 +36,13 @@ class PageBudget {
     }
   }
 
+  // Counts what a copy has touched too.
+  void add(const PageBudget& copy) {
+    touched_ |= copy.touched_;
+    windows_ = touched_.count();
+    if (windows_ > most_windows_) start_afresh();
+  }
+
  private:
   static constexpr std::size_t kWindows = 8192;  // More than any mapping spans.
 

@@ -11,7 +11,7 @@
 
 namespace hearsay::os {
 
-inline Time read_clock(clockid_t clock) {
+[[gnu::always_inline]] inline Time read_clock(clockid_t clock) {
   timespec value;
   clock_gettime(clock, &value);
   return value.tv_sec * kSecond + value.tv_nsec;

@@ -38,9 +38,9 @@ class Berth {
  public:
   [[nodiscard]] bool is_called() const { return word_.load(std::memory_order_acquire) != 0; }
   void reset() { word_.store(0, std::memory_order_relaxed); }
-  // As `futex_wait`.
-  bool sleep(Time until) const {
-    return futex_wait(word_, 0, until, kAnyReason, FUTEX_PRIVATE_FLAG);
+  // As `futex_wait`. The reasons only tell a tracer what it waits for.
+  bool sleep(Time until, std::uint32_t reasons = kAnyReason) const {
+    return futex_wait(word_, 0, until, reasons, FUTEX_PRIVATE_FLAG);
   }
 
   // `wake` must follow. By then the berth may be gone, which does no harm: the kernel only compares

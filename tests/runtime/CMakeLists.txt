@@ -1,7 +1,7 @@
 # The system layer and the agent's parts, each without the protocol.
 add_executable(runtime_parts_test amendments_test.cpp shared_files_test.cpp
   os_test.cpp tls_test.cpp connections_test.cpp spill_files_test.cpp
-  conversation_test.cpp copy_file_test.cpp cpu_test.cpp unconfirmed_test.cpp)
+  call_lock_test.cpp conversation_test.cpp copy_file_test.cpp cpu_test.cpp unconfirmed_test.cpp)
 target_link_libraries(runtime_parts_test PRIVATE
   hearsay_agent hearsay_test_support GTest::gmock GTest::gtest_main)
 set_target_properties(runtime_parts_test PROPERTIES UNITY_BUILD OFF)
@@ -11,7 +11,8 @@ gtest_discover_tests(runtime_parts_test TEST_PREFIX runtime.)
 add_executable(runtime_test changes_test.cpp deadlines_test.cpp descriptor_test.cpp
   messages_test.cpp opening_test.cpp outcomes_test.cpp send_to_all_test.cpp packet_size_test.cpp queries_test.cpp state_test.cpp
   every_wait_test.cpp groups_test.cpp long_waits_test.cpp
-  interruptions_test.cpp joining_test.cpp requests_test.cpp settling_test.cpp waiting_for_room_test.cpp)
+  interruptions_test.cpp joining_test.cpp requests_test.cpp settling_test.cpp threads_test.cpp
+  waiting_for_room_test.cpp)
 target_link_libraries(runtime_test PRIVATE
   hearsay hearsay_c hearsay_test_support PkgConfig::cpp-httplib GTest::gmock GTest::gtest_main)
 gtest_discover_tests(runtime_test TEST_PREFIX runtime.)

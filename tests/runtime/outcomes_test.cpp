@@ -26,14 +26,15 @@ Numbers numbers_of(const std::vector<Outcome>& outcomes) {
   return numbers;
 }
 
-// Whether the thread sleeps on a futex that processes share, as only the library's waits do.
+// Whether the thread sleeps on a futex for certain reasons, as only the library's waits do.
 bool sleeps(pid_t thread) {
   std::ifstream call("/proc/self/task/" + std::to_string(thread) + "/syscall");
   long number = 0;
-  unsigned long word = 0;
-  unsigned long operation = 0;
-  call >> number >> std::hex >> word >> operation;
-  return number == SYS_futex && operation == FUTEX_WAIT_BITSET;
+  std::array<unsigned long, 6> arguments{};
+  call >> number >> std::hex;
+  for (unsigned long& argument : arguments) call >> argument;
+  return number == SYS_futex && (arguments[1] & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET &&
+         static_cast<std::uint32_t>(arguments[5]) != FUTEX_BITSET_MATCH_ANY;
 }
 
 class Outcomes : public testing::Test {
