@@ -35,6 +35,7 @@ func everyWait(f *fleet) (*hearsay.Worker, *hearsay.Watch, map[string]wait) {
 		"receive":    func(ctx context.Context) error { return errorOf(w.Receive(ctx)) },
 		"flush":      w.Flush,
 		"copies":     func(ctx context.Context) error { return w.WaitForCopies(ctx, version) },
+		"resume":     func(ctx context.Context) error { return errorOf(w.Resume(ctx)) },
 		"fetch":      func(ctx context.Context) error { return errorOf(w.Fetch(ctx, 1)) },
 		"leaveGroup": w.LeaveGroup,
 		"snapshot": func(ctx context.Context) error {

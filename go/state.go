@@ -60,6 +60,34 @@ func (w *Worker) Hold(subject WorkerID, stamp Stamp) error {
 	return w.whileOpen(noCode, func() C.hearsay_code { return C.hearsay_worker_hold(w.worker, subject.c(), stamp.c()) })
 }
 
+// Resume gives this worker's state to go on from. It waits until no saved version can be later, and
+// no earlier incarnation can save again, even one that still runs. The stamp is not Known if there
+// is none.
+func (w *Worker) Resume(ctx context.Context) (State, error) {
+	obstacle := StateObstacleNone
+	for {
+		state, err := w.Fetch(ctx, w.id)
+		switch {
+		case errors.Is(err, ErrEmpty):
+			return State{Worker: w.id}, nil
+		case state.OutOfReach:
+			obstacle, err = state.Obstacle, pause(ctx, resumeGap)
+		case state.Newer.Known(): // That may be the saved one.
+			obstacle, err = StateObstacleSetOutOfReach, pause(ctx, resumeGap)
+		case err == nil:
+			return state, nil
+		}
+		if errors.Is(err, ErrTimedOut) && obstacle != StateObstacleNone {
+			return State{}, &failure{ErrTimedOut, fmt.Sprintf("the saved state was not certain in time: %v", obstacle)}
+		}
+		if err != nil {
+			return State{}, err
+		}
+	}
+}
+
+const resumeGap = 25 * time.Millisecond
+
 // Publish has agents keep this as the worker's state, and gives the version's stamp at once.
 func (w *Worker) Publish(state []byte) (Stamp, error) {
 	var stamp C.hearsay_stamp

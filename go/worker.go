@@ -31,8 +31,8 @@ type Options struct {
 	Confirm      ConfirmMode
 	NewsAbout    []string // The third parties that News.Entries lists.
 	NewsAboutAll bool
-	// TakeOver states that the worker's old machine is off. If it is not, the worker can be open
-	// on both.
+	// TakeOver does not wait for the worker's old machine to release it. If that runs, the
+	// worker can be open on both. After Resume, only the new one can save.
 	TakeOver   bool
 	Join       bool   // Adds the name to the fleet if it is new, or moves the worker here.
 	FreshQueue bool   // Fails back what an earlier incarnation left unread.

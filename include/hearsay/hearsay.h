@@ -790,6 +790,9 @@ typedef struct hearsay_state {
 
 /* A stamp of zeros lets go. */
 hearsay_code hearsay_worker_hold(hearsay_worker* worker, hearsay_worker_id q, hearsay_stamp stamp);
+/* The state's stamp is zeros if none was saved. */
+hearsay_code hearsay_worker_resume(hearsay_worker* worker, int64_t timeout_ns,
+                                   const hearsay_state** state);
 /* `stamp` may be null. */
 hearsay_code hearsay_worker_publish(hearsay_worker* worker, const void* state, size_t size,
                                     hearsay_stamp* stamp);

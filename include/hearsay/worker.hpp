@@ -113,8 +113,9 @@ struct WorkerOptions {
   /// The names of the third parties that `News::entries` lists; or all, later members included.
   std::vector<std::string> news_about = {};
   bool news_about_all = false;
-  /// A worker that has moved opens only once its old machine has evicted it. This states that the
-  /// old machine is off. If it is not, the worker can be open on both, and read out of order.
+  /// A worker that has moved opens only once its old machine has evicted it. This does not wait for
+  /// that. If the old machine runs, the worker can be open on both, and read out of order. After
+  /// `resume`, only the new one can save.
   bool take_over = false;
   /// Fails back what an earlier incarnation left unread, which this one would otherwise take over.
   bool fresh_queue = false;
@@ -262,6 +263,10 @@ class Worker : public Queries {
   /// Fails with `unknown_worker`, or `invalid_argument` for itself or for a stamp that is above
   /// `knows(q)` and cannot be a published version. One that `q` has not reached is never shown.
   [[nodiscard]] virtual Result<> hold(WorkerId q, Stamp stamp) = 0;
+  /// This worker's state to go on from. It waits until no saved version can be later, and no
+  /// earlier incarnation can save again, even one that still runs. The stamp is not `known()` if
+  /// there is none. Fails with `timed_out`, `unknown_worker`, `no_agent` or `io`.
+  [[nodiscard]] Result<State> resume(Deadline deadline);
   /// "This is my state now." Never waits. The version's stamp is above this worker's earlier
   /// events and versions, and below its next `tick`; only at an `event_resolution` of 0 is it an
   /// event itself. Agents keep it on this machine and two others until a later one replaces it.

@@ -29,6 +29,7 @@ from ._modes import Confirm
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
+from ._resuming import Resuming
 from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version
 from ._values import Interest, MessageId, Reply, Stamp, State, Track
 from ._waiting import (
@@ -306,6 +307,21 @@ class AsyncWorker(BaseWorker):
         except Undelivered as error:
             self._raised_failure = error.args[0]
             raise
+
+    async def resume(self, timeout: float | None = None) -> State:
+        """This worker's state to go on from, whose stamp is not `known` if there is none.
+
+        It waits until no saved version can be later, and no earlier incarnation can save again,
+        even one that still runs. Raises TimedOut.
+        """
+        resuming = Resuming(timeout)
+        with resuming.explaining():
+            while True:
+                snapshot = self.snapshot(resuming.deadline.left(), workers=[self.id])
+                (state,) = [one async for one in snapshot]
+                if resuming.accepts(state):
+                    return state
+                await asyncio.sleep(resuming.rest())
 
     async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""

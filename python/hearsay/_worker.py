@@ -23,8 +23,9 @@ from ._handlers import current_handler
 from ._modes import Confirm
 from ._native import Message
 from ._queries import BlockingQueries, Path
+from ._resuming import Resuming
 from ._snapshot import POLL_SLICE
-from ._values import Interest, MessageId, Reply, Stamp, Track
+from ._values import Interest, MessageId, Reply, Stamp, State, Track
 from ._waiting import (
     ROOM_SLICE,
     SLICE,
@@ -230,6 +231,20 @@ class Worker(BaseWorker, BlockingQueries):
         return closure.thread != threading.get_native_id() or (
             shares_its_thread() and closure.handler is not current_handler()
         )
+
+    def resume(self, timeout: float | None = None) -> State:
+        """This worker's state to go on from, whose stamp is not `known` if there is none.
+
+        It waits until no saved version can be later, and no earlier incarnation can save again,
+        even one that still runs. Raises TimedOut.
+        """
+        resuming = Resuming(timeout)
+        with resuming.explaining():
+            while True:
+                (state,) = self.snapshot(resuming.deadline.left(), workers=[self.id])
+                if resuming.accepts(state):
+                    return state
+                pause(resuming.rest())
 
     def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""

@@ -36,6 +36,15 @@ hearsay_code hearsay_worker_hold(hearsay_worker* worker, hearsay_worker_id q, he
   return guard([&] { return object(worker)->hold(q, {stamp.incarnation, stamp.event}); });
 }
 
+hearsay_code hearsay_worker_resume(hearsay_worker* worker, int64_t timeout_ns,
+                                   const hearsay_state** state) {
+  return guard([&] {
+    return object(worker)->resume(deadline(timeout_ns)).map([&](State&& found) {
+      *state = release(std::move(found));
+    });
+  });
+}
+
 hearsay_code hearsay_worker_publish(hearsay_worker* worker, const void* state, size_t size,
                                     hearsay_stamp* stamp) {
   return guard([&] {

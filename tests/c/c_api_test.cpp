@@ -168,8 +168,14 @@ TEST_F(CApi, StateIsHeldPublishedAndFetched) {
   hearsay_queries* queries = hearsay_worker_queries(w1);
   const hearsay_state* state = nullptr;
   EXPECT_EQ(hearsay_query_fetch(queries, 0, 0, kPatience, &state), HEARSAY_EMPTY);
+  ASSERT_OK(hearsay_worker_resume(w0, kPatience, &state));
+  EXPECT_EQ(state->stamp.incarnation, 0);
+  hearsay_free(state);
   hearsay_stamp version{};
   ASSERT_OK(hearsay_worker_publish(w0, "a\0b", 3, &version));
+  ASSERT_OK(hearsay_worker_resume(w0, kPatience, &state));
+  EXPECT_EQ(hearsay_stamp_compare(state->stamp, version), 0);
+  hearsay_free(state);
   ASSERT_OK(hearsay_worker_wait_for_copies(w0, version, kPatience));
   ASSERT_OK(hearsay_query_fetch(queries, 0, 0, kPatience, &state));
   EXPECT_EQ(std::string_view(static_cast<const char*>(state->bytes), state->size),

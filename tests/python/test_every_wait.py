@@ -41,6 +41,7 @@ def waits_of(worker):
         "receive": worker.receive,
         "flush": worker.flush,
         "wait_for_copies": lambda timeout: worker.wait_for_copies(version, timeout),
+        "resume": worker.resume,
         "fetch": lambda timeout: worker.fetch(1, timeout),
         "snapshot": lambda timeout: first(worker.snapshot(timeout)),
     }

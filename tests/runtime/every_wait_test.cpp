@@ -64,6 +64,7 @@ class EveryWait : public testing::TestWithParam<bool> {
             {"flush", [=](Duration span) { return code_of(w->flush(in(span))); }},
             {"copies",
              [=, this](Duration span) { return code_of(w->wait_for_copies(version, in(span))); }},
+            {"resume", [=](Duration span) { return code_of(w->resume(in(span))); }},
             {"fetch", [=](Duration span) { return code_of(w->fetch(1, in(span))); }},
             {"snapshot",
              [=](Duration span) {
@@ -101,6 +102,10 @@ class EveryWait : public testing::TestWithParam<bool> {
         {"flush", of([=](std::int64_t ns) { return hearsay_worker_flush(w, ns); })},
         {"copies", of([=, this](std::int64_t ns) {
            return hearsay_worker_wait_for_copies(w, {version.incarnation, version.event}, ns);
+         })},
+        {"resume", of([=](std::int64_t ns) {
+           const hearsay_state* state = nullptr;
+           return hearsay_worker_resume(w, ns, &state);
          })},
         {"fetch", of([=](std::int64_t ns) {
            const hearsay_state* state = nullptr;

@@ -131,6 +131,21 @@ TEST_F(PublishedState, OfAnIdThatMayHaveJoinedIsNotDeniedWithoutTheWitnesses) {
   EXPECT_EQ(code_of(asker->fetch(6, patiently())), Errc::out_of_reach);
 }
 
+TEST_F(PublishedState, IsResumedFromOnlyOnceItIsSure) {
+  EXPECT_FALSE(must(publisher->resume(patiently())).stamp.known());
+  const Stamp version = must(publisher->publish(as_bytes("state")));
+  must(publisher->wait_for_copies(version, patiently()));
+  fleet.stop(1);
+  fleet.stop(2);
+  EXPECT_TRUE(eventually([&] {
+    const Result<State> state = publisher->resume(Clock::now() + 2s);
+    EXPECT_EQ(code_of(state), Errc::timed_out);
+    return state || state.error().detail.find("too few witnesses") != std::string::npos;
+  }));
+  fleet.start(1);
+  EXPECT_EQ(must(publisher->resume(patiently())).stamp, version);
+}
+
 TEST_F(PublishedState, BadCallsAreRefused) {
   EXPECT_EQ(code_of(asker->fetch(6, patiently())), Errc::unknown_worker);
   EXPECT_EQ(code_of(asker->fetch(2, patiently())), Errc::empty);
