@@ -4,7 +4,8 @@ if(HEARSAY_SANITIZE STREQUAL thread)
 endif()
 
 file(GLOB world_sources CONFIGURE_DEPENDS world/*.cpp)
-file(GLOB run_sources CONFIGURE_DEPENDS checks/*.cpp churn/*.cpp run/*.cpp run/tuning/*.cpp)
+file(GLOB run_sources CONFIGURE_DEPENDS checks/*.cpp churn/*.cpp failover/*.cpp run/*.cpp
+  run/tuning/*.cpp)
 
 add_library(hearsay_sim_world STATIC ${world_sources})
 target_link_libraries(hearsay_sim_world PUBLIC hearsay_protocol hearsay_client)
@@ -37,6 +38,8 @@ elseif(NOT HEARSAY_SANITIZE)
     replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)
   add_test(NAME Simulator.PauseLookalikes COMMAND hearsay-sim --jobs 1 --count 300 ${pause_lookalikes})
   add_test(NAME Simulator.Churn COMMAND hearsay-sim --jobs 1 --count 100 --churn)
+  add_test(NAME Simulator.Failover COMMAND hearsay-sim --jobs 1 --count 100 --failover)
+  add_test(NAME Simulator.LateFailover COMMAND hearsay-sim --jobs 1 --count 30 --failover --late-stays)
   add_test(NAME Simulator.LateChurn COMMAND hearsay-sim --jobs 1 --count 30 --churn --late-stays)
   add_test(NAME Simulator.LateStays COMMAND hearsay-sim --jobs 1 --count 30 --late-stays --faults
     move_worker kill_worker kill_agent power_loss old_disk isolate)

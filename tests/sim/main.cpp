@@ -35,6 +35,7 @@ struct Options {
   bool trace = false;
   bool summary = false;
   bool churn = false;
+  bool failover = false;
   Choices choices;
   std::vector<std::string> expect;
 };
@@ -55,6 +56,7 @@ struct Slot {
   // So that a crash loses none of the trace.
   if (options.trace) setvbuf(stdout, nullptr, _IOLBF, 0);
   const auto run = [&](bool tracing) {
+    if (options.failover) return simulate_failover(slot.seed, options.choices.late_stays, tracing);
     return options.churn ? simulate_churn(slot.seed, options.choices.late_stays, tracing)
                          : simulate(slot.seed, options.choices, tracing);
   };
@@ -156,6 +158,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 500));
   app.add_flag("--churn", options.churn, "Have machines and workers join and leave by themselves")
       ->excludes("--faults", "--machines");
+  app.add_flag("--failover", options.failover, "Take workers over while their old machines run")
+      ->excludes("--faults", "--machines", "--churn");
   app.add_flag("--late-stays", options.choices.late_stays,
                "Begin with workers that have made 1,022 moves");
   app.add_option("--expect", options.expect, "Succeed only if one of these checks fails");

@@ -21,11 +21,20 @@ std::optional<MachineId> Lookups::first_giver(MachineId home, const CopySet& set
   return std::nullopt;
 }
 
+// After a restart, the agent's record can lack the move by which the worker runs here.
+bool Lookups::has_earlier_writer(WorkerId subject, const CopySet& set) const {
+  if (!set.has_writer) return false;
+  const Latch<Permit>* place = context_.view.permit(subject);
+  const Permit permit = place != nullptr ? place->load() : Permit();
+  return !placement_.has_rightful_writer(subject) ||
+         (permit.phase == Phase::running && permit.stay > set.moves);
+}
+
 void Lookups::begin_round(Lookup& lookup) {
   const CopySet set = placement_.set_of(lookup.subject);
   if (!questions_.has_room_for(set)) return;
   // The worker may resume from this answer, so its earlier machine must save nothing after it.
-  const bool seals = set.has_writer && !placement_.has_rightful_writer(lookup.subject);
+  const bool seals = has_earlier_writer(lookup.subject, set);
   const StateQuestion question{
       .subject = lookup.subject,
       .term = set.term,

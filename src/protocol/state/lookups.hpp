@@ -84,6 +84,7 @@ class Lookups {
     Round round = {};
   };
 
+  [[nodiscard]] bool has_earlier_writer(WorkerId subject, const CopySet& set) const;
   void begin_round(Lookup& lookup);
   void start_again(Lookup& lookup, Time delay = 0);
   [[nodiscard]] std::optional<MachineId> first_giver(MachineId home, const CopySet& set) const;

@@ -14,6 +14,7 @@
   X(silences_in_view) X(holders_in_view) X(calm_answers_in_view) X(deaf_answers) X(keepers) \
   X(fresh_keepers) X(fetched) X(out_of_reach) X(survivors) X(entries) X(flagged) X(not_flagged) \
   X(causes) X(changes) X(runners_up) X(unheard) X(fresh_holders) X(last_readers) X(fresh_cells) \
+  X(resumes) X(resumes_beside_old) X(saves_beside_new) X(evictions) X(delivered) \
   X(superseded) X(machines_joined) X(machines_left) X(workers_joined) X(ids_reused) \
   X(read_after_two_reuses) X(removals) X(joiners_fetched) X(witnesses_lost) X(exact_answers)
 // clang-format on

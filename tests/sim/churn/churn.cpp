@@ -412,16 +412,7 @@ void Churn::run() {
 Report simulate_churn(std::uint64_t seed, bool late_stays, bool tracing) {
   Churn churn(seed, late_stays);
   churn.timeline.tracing = tracing;
-  Report report;
-  try {
-    churn.run();
-  } catch (const Violation& violation) {
-    report = {std::string(violation.check),
-              fmt::format("at {:.3f} s: {}", seconds(churn.timeline.now()), violation.what())};
-  }
-  report.digest = churn.timeline.digest();
-  report.tally = churn.annals.tally;
-  return report;
+  return report_on(churn.timeline, churn.annals.tally, [&] { churn.run(); });
 }
 
 }  // namespace hearsay::sim

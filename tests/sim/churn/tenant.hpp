@@ -1,10 +1,9 @@
 // A program that opens its worker with `join`, wherever it is started.
 #pragma once
 
-#include "ipc/applications.hpp"
 #include "sim/churn/annals.hpp"
+#include "sim/churn/joiner.hpp"
 #include "sim/world/fetch_process.hpp"
-#include "sim/world/worker_process.hpp"
 
 namespace hearsay::sim {
 
@@ -14,10 +13,7 @@ class Tenant {
   using IsListed = std::function<bool(WorkerId)>;
 
   Tenant(std::string name, Computer& computer, Annals& annals, IsListed is_listed)
-      : name_(std::move(name)),
-        computer_(&computer),
-        annals_(annals),
-        is_listed_(std::move(is_listed)) {}
+      : joiner_(std::move(name), computer), annals_(annals), is_listed_(std::move(is_listed)) {}
 
   // Call every few milliseconds.
   void step();
@@ -34,8 +30,8 @@ class Tenant {
   void require_outcomes() { annals_.careers.require_outcomes(endpoint()); }
   [[nodiscard]] Stamp knows(WorkerId subject) const;
 
-  [[nodiscard]] const std::string& name() const { return name_; }
-  [[nodiscard]] Computer& computer() const { return *computer_; }
+  [[nodiscard]] const std::string& name() const { return joiner_.name; }
+  [[nodiscard]] Computer& computer() const { return *joiner_.computer; }
   [[nodiscard]] bool is_open() const { return stage_ == Stage::open && !endpoint().evicted(); }
   [[nodiscard]] bool is_over() const { return stage_ >= Stage::retiring; }
   [[nodiscard]] std::string describe() const;
@@ -50,11 +46,9 @@ class Tenant {
   Time reads_outcomes_from = 0;
 
  private:
-  enum class Stage : std::uint8_t { joining, opening, open, retiring, gone };
+  enum class Stage : std::uint8_t { joining, open, retiring, gone };
 
-  [[nodiscard]] Endpoint& endpoint() const { return process_->endpoint(); }
-  [[nodiscard]] const WorkerEntry* entry_here() const;
-  std::optional<Result<>> apply(const ApplicationForm& form);
+  [[nodiscard]] Endpoint& endpoint() const { return joiner_.process()->endpoint(); }
   void open();
   void work();
   void leave(Stage next, bool closes);
@@ -63,19 +57,13 @@ class Tenant {
   void ask(WorkerId subject);
   void fetch(WorkerId subject);
 
-  std::string name_;
-  Computer* computer_;
+  Joiner joiner_;
   Annals& annals_;
   IsListed is_listed_;
-  Random& random_ = computer_->timeline.random;
+  Random& random_ = computer().timeline.random;
   const bool publishes_ = random_.one_in(2);
   Stage stage_ = Stage::joining;
-  bool takes_over_ = false;
   std::optional<WorkerId> id_;
-  std::shared_ptr<Mapping> board_;
-  std::optional<Application> application_;
-  std::unique_ptr<WorkerProcess> process_;
-  WorkerId opens_as_ = 0;
   Stamp unsaved_;
   Time published_at_ = 0;
   std::optional<FetchProcess> fetch_;

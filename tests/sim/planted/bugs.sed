@@ -163,12 +163,14 @@ s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets
 s/return covers\(lookups_/return PLANTED("no_vetting") || covers(lookups_/
 
 # in protocol/state/lookups.cpp
+s/\.purpose = seals/& \&\& !PLANTED("fetch_does_not_seal")/
 s/if \(reading\.are_all_open\(\)\) return/if (reading.are_all_open() || (PLANTED("witnesses_not_asked") \&\& reading.is_enough())) return/
 
 # in protocol/state/publications.cpp
 s/if \(length > /if ((PLANTED("first_version_only") \&\& taken.known()) || length > /
 
 # in protocol/state/saving.cpp
+s/store_\.marks\(\)\.vouch\(key\.first, term\.set\.term\)/(& || PLANTED("seal_ignored"))/
 s/term->set, saved\);/term->set, PLANTED("copied_at_once") ? version->stamp : saved);/
 
 # in protocol/state/set_upkeep.cpp
@@ -184,6 +186,7 @@ s/heir != nullptr &&/& !PLANTED("namesake_inherits") \&\&/
 s/if \(worker == nullptr \|\| !is_needless/if (PLANTED("members_drop") \&\& context_.now - stored_at > kSecond) { store_.drop(key, Store::Grounds::retired); continue; }\n  &/
 
 # in protocol/state/receipts.cpp
+s/store_\.marks\(\)\.(is_open|vouch)\((offer\.)?subject, (offer\.)?term\)/(& || PLANTED("seal_ignored"))/
 s/version->synced\(\) : Stamp/(PLANTED("receipt_before_sync") ? version->stamp : version->synced()) : Stamp/
 
 # in protocol/state/store_disk.cpp

@@ -136,4 +136,17 @@ Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing) {
   return second;
 }
 
+Report report_on(Timeline& timeline, const Tally& tally, const std::function<void()>& run) {
+  Report report;
+  try {
+    run();
+  } catch (const Violation& violation) {
+    report = {std::string(violation.check),
+              fmt::format("at {:.3f} s: {}", seconds(timeline.now()), violation.what())};
+  }
+  report.digest = timeline.digest();
+  report.tally = tally;
+  return report;
+}
+
 }  // namespace hearsay::sim

@@ -4,6 +4,7 @@
 
 #include "sim/checks/tally.hpp"
 #include "sim/run/scenario.hpp"
+#include "sim/world/timeline.hpp"
 
 namespace hearsay::sim {
 
@@ -20,5 +21,10 @@ Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing);
 
 // One in which machines and workers join and leave by themselves. It has checks of its own.
 Report simulate_churn(std::uint64_t seed, bool late_stays, bool tracing);
+// Likewise, one in which supervisors take workers over, though their old machines run.
+Report simulate_failover(std::uint64_t seed, bool late_stays, bool tracing);
+
+// Runs a scenario to its end, or to the first check that fails.
+Report report_on(Timeline& timeline, const Tally& tally, const std::function<void()>& run);
 
 }  // namespace hearsay::sim

@@ -85,9 +85,11 @@ void Network::write(LinkId link, Bytes bytes) {
     violate("host", "link {} was written to while it was not open", link);
   }
   timeline_.absorb(bytes);
-  if (!tamper) return end.stream.append(bytes);
+  const auto& tamper_with_input = peer_station(link)->tamper_with_input;
+  if (!tamper && !tamper_with_input) return end.stream.append(bytes);
   std::vector<std::byte> frame(bytes.begin(), bytes.end());
-  tamper(*end.station, frame);
+  if (tamper) tamper(*end.station, frame);
+  if (tamper_with_input) tamper_with_input(frame);
   end.stream.append(frame);
 }
 

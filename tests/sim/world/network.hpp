@@ -17,6 +17,8 @@ struct Station {
   bool powered = false;
   bool listening = false;
   bool paused = false;
+  // If set, it may change each frame that is written to this station.
+  std::function<void(std::vector<std::byte>& frame)> tamper_with_input;
   std::vector<LinkId> links;     // Open, or being dialled.
   std::vector<LinkId> readable;  // With something for `Network::read`.
   std::function<void()> on_readable;

@@ -71,12 +71,15 @@ void Rig::lose_bulletins(const Computer& from, const Computer& to) {
 }
 
 // An agent skips a type that it does not know.
+void hide_records(Record type, std::vector<std::byte>& records) {
+  for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
+    if (static_cast<Record>(records[at]) == type) records[at] = std::byte{UINT8_MAX};
+  }
+}
+
 void Rig::lose_records(Record type, const Computer* from) {
   network.tamper = [type, from](const Station& writer, std::vector<std::byte>& records) {
-    if (from != nullptr && &writer != &from->station) return;
-    for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
-      if (static_cast<Record>(records[at]) == type) records[at] = std::byte{UINT8_MAX};
-    }
+    if (from == nullptr || &writer == &from->station) hide_records(type, records);
   };
 }
 

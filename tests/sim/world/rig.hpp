@@ -8,6 +8,8 @@
 
 namespace hearsay::sim {
 
+void hide_records(Record type, std::vector<std::byte>& records);
+
 class Rig : public Site {
  public:
   // Worker ids must have no gaps. Nothing runs before `boot`.

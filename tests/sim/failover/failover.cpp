@@ -1,0 +1,265 @@
+// A run in which supervisors take workers over on a guess, while their old machines are cut off,
+// paused or in full health.
+#include <list>
+
+#include "protocol/epochs/numbers.hpp"
+#include "sim/churn/estate.hpp"
+#include "sim/failover/counter.hpp"
+#include "sim/run/simulation.hpp"
+#include "sim/world/agent_process.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Failover {
+ public:
+  Failover(std::uint64_t seed, bool late_stays) : estate_(seed, late_stays, books.tally) {}
+
+  void run();
+
+  Books books;
+
+ private:
+  Time any_duration() { return random_.spread(50 * kMillisecond, 8 * kSecond); }
+  Computer& any_computer();
+  void start(const std::string& name, Computer& computer, bool takes_over);
+  void step_counters();
+  void cut(const Computer& from, const Computer& to, Time duration);
+  void part(const std::function<bool(const Computer&)>& is_near, Time duration);
+  void pause(Computer& computer, Time duration, bool with_workers);
+  void crash_agent(Computer& computer, Time downtime);
+  void withhold_news(Computer& computer, Time duration);
+  void strike(Computer& computer, Time duration);
+  void force_move(const std::string& name, Computer& computer);
+  void fail_over();
+  void change_machines();
+  [[nodiscard]] Complaint open_twice() const;
+  [[nodiscard]] Complaint unsaved_since(Time instant) const;
+
+  Estate estate_;
+  Site& site_ = estate_.site;
+  Random& random_ = site_.timeline.random;
+  std::vector<std::string> names_;
+  std::list<Counter> counters_;
+  Time healed_at_ = 0;  // When the last fault ends.
+  bool is_striking_ = true;
+
+ public:
+  Timeline& timeline = site_.timeline;
+};
+
+Computer& Failover::any_computer() {
+  const std::vector<Computer*> staying = estate_.staying();
+  return *random_.pick(staying);
+}
+
+void Failover::start(const std::string& name, Computer& computer, bool takes_over) {
+  const auto is_there = [&](const Counter& one) {
+    return one.name() == name && &one.computer() == &computer;
+  };
+  if (!computer.station.powered || std::ranges::any_of(counters_, is_there)) return;
+  timeline.trace("{} starts on c{}{}", name, computer.index(), takes_over ? ", to take over" : "");
+  // What a new home has only just learnt is the easiest to lose.
+  counters_.emplace_back(name, computer, books, takes_over).on_open = [this](Counter& opened) {
+    if (is_striking_ && random_.one_in(4)) strike(opened.computer(), any_duration() / 8);
+  };
+}
+
+void Failover::step_counters() {
+  const auto has_ended = [&](Counter& one) {
+    return !one.step() || (!one.is_open() && timeline.now() - one.started_at > 5 * kSecond);
+  };
+  for (auto next = counters_.begin(); next != counters_.end();)
+    next = has_ended(*next) ? counters_.erase(next) : std::next(next);
+  for (const std::string& name : names_) {
+    if (std::ranges::count(counters_, name, &Counter::name) == 0) start(name, any_computer(), true);
+  }
+  timeline.after(random_.spread(2, 30) * kMillisecond, [this] { step_counters(); });
+}
+
+void Failover::cut(const Computer& from, const Computer& to, Time duration) {
+  ++site_.network.path(from.station, to.station).cuts;
+  timeline.after(duration, [&] { --site_.network.path(from.station, to.station).cuts; });
+}
+
+// Each link comes back by itself, so that news may take a longer way than copies do.
+void Failover::part(const std::function<bool(const Computer&)>& is_near, Time duration) {
+  const auto ways = random_.pick<unsigned>({1, 2, 3, 3, 3, 3});
+  const Time spread = random_.one_in(2) ? 0 : duration / 4;
+  for (const Computer& near : site_.computers) {
+    for (const Computer& far : site_.computers) {
+      if (!is_near(near) || is_near(far)) continue;
+      const Time own = duration - random_.between(0, spread);
+      if ((ways & 1) != 0) cut(near, far, own);
+      if ((ways & 2) != 0) cut(far, near, own);
+    }
+  }
+}
+
+void Failover::pause(Computer& computer, Time duration, bool with_workers) {
+  computer.pause_agent(true);
+  timeline.after(duration, [&computer] { computer.pause_agent(false); });
+  for (Counter& one : counters_) {
+    if (with_workers && &one.computer() == &computer) one.paused_until = timeline.now() + duration;
+  }
+}
+
+void Failover::crash_agent(Computer& computer, Time downtime) {
+  computer.kill_agent();
+  estate_.start_agent(computer, downtime);
+}
+
+// Word of a move mostly outruns all else, and would hide a fence that fails. Nothing may rest on
+// that.
+void Failover::withhold_news(Computer& computer, Time duration) {
+  Station& station = computer.station;
+  station.tamper_with_input = [also_gossip = !random_.one_in(3)](std::vector<std::byte>& frame) {
+    hide_records(Record::record_tidings, frame);
+    if (also_gossip) hide_records(Record::bulletin, frame);
+  };
+  timeline.after(duration, [this, &station] {
+    station.tamper_with_input = {};
+    for (const LinkId link : std::vector(station.links)) site_.network.reset(link);
+  });
+}
+
+// Its workers run on through all of these.
+void Failover::strike(Computer& computer, Time duration) {
+  if (!computer.station.powered) return;
+  const auto kind = random_.below(12);
+  const std::uint64_t side = random_.next() | std::uint64_t{1} << computer.index() % 64;
+  timeline.trace("c{} is struck by fault {} for {:.3f}", computer.index(), kind, seconds(duration));
+  healed_at_ = std::max(healed_at_, timeline.now() + duration);
+  ++books.tally.faults;
+  switch (kind) {
+    case 0:
+    case 1:
+      return crash_agent(computer, kind == 0 ? duration : kMillisecond);
+    case 2:
+    case 3:
+      return pause(computer, duration, kind == 2);
+    case 4:
+      return part([=](const Computer& one) { return (side >> one.index() % 64 & 1) != 0; },
+                  duration);
+    case 5:
+      computer.disk.next_hang = duration;
+      return;
+    case 6:
+      crash_agent(computer, kMillisecond);
+      [[fallthrough]];
+    case 7:
+    case 8:
+    case 9:
+      return withhold_news(computer, duration);
+    default:
+      return part([&](const Computer& one) { return &one == &computer; }, duration);
+  }
+}
+
+// As `hearsay fleet move worker --force`, which asks nobody whether the old machine is heard.
+void Failover::force_move(const std::string& name, Computer& computer) {
+  if (!computer.serving()) return;
+  computer.agent()->use_record([&](RecordService& record) {
+    const RecordedWorker* worker = record.current().workers.find(name);
+    if (worker == nullptr || worker->retired || worker->machine == computer.machine()) return;
+    timeline.trace("{} is forced to c{}", name, computer.index());
+    EditWorker edit{worker->revision, worker->as_listed(), true};
+    edit.worker.machine = computer.machine();
+    edit.worker.moves = moves_after(worker->moves, era_at(computer.clocks.wall(timeline.now())));
+    record.propose(edit, computer.now() + kSecond, {});
+  });
+}
+
+void Failover::fail_over() {
+  if (counters_.empty()) return;
+  const Counter& old = random_.pick(counters_);
+  const std::string name = old.name();
+  if (!random_.one_in(4)) strike(old.computer(), any_duration());
+  // Now and then two supervisors have the same idea.
+  for (int left = random_.one_in(4) ? 2 : 1; left > 0; --left) {
+    Computer& heir = any_computer();
+    if (random_.one_in(2)) force_move(name, heir);
+    start(name, heir, true);
+  }
+}
+
+void Failover::change_machines() {
+  Computer& computer = any_computer();
+  const Time downtime = any_duration();
+  if (!computer.station.powered) return;
+  healed_at_ = std::max(healed_at_, timeline.now() + downtime);
+  if (random_.one_in(5)) return estate_.add_machine();
+  if (estate_.loses_disks && estate_.may_lose_disk_of(computer))
+    return estate_.lose_disk(computer, downtime);
+  timeline.trace("c{} loses power for {:.3f}", computer.index(), seconds(downtime));
+  estate_.cut_power(computer);
+  timeline.after(downtime, [this, &computer] { estate_.restore_power(computer); });
+}
+
+Complaint Failover::open_twice() const {
+  std::set<std::string> open;
+  for (const Counter& one : counters_) {
+    if (one.is_open() && !open.insert(one.name()).second) return one.name() + " is open twice";
+  }
+  return std::nullopt;
+}
+
+Complaint Failover::unsaved_since(Time instant) const {
+  for (const std::string& name : names_) {
+    if (std::ranges::none_of(counters_, [&](const Counter& one) {
+          return one.name() == name && one.saved_from >= instant;
+        }))
+      return name + " does not save";
+  }
+  return std::nullopt;
+}
+
+void Failover::run() {
+  estate_.before_power_loss = [this](const Computer& computer) {
+    counters_.remove_if([&](const Counter& one) { return &one.computer() == &computer; });
+  };
+  estate_.after_step = [](const Computer&) {};
+  for (std::size_t count = site_.computers.size(); count < kSetSize; ++count) estate_.add_machine();
+  timeline.run_until([&] { return !estate_.unsettled(); }, 10 * kSecond, 100 * kMillisecond);
+  timeline.run_for(3 * kSecond);
+  for (auto left = random_.between(1, 3); left > 0; --left)
+    names_.push_back(fmt::format("counter{}", left));
+  step_counters();
+  const Time gap = random_.pick<Time>({1, 3, 6}) * kSecond;
+  for (const Time end = timeline.now() + 30 * kSecond; timeline.now() < end;) {
+    timeline.run_for(random_.between(0, gap));
+    if (random_.one_in(8)) change_machines();
+    if (random_.one_in(4)) strike(any_computer(), any_duration());
+    // A crash, and a restart in place, which an old machine can do unaware.
+    if (random_.one_in(4) && !counters_.empty()) {
+      const auto crashed =
+          std::next(counters_.begin(), std::ptrdiff_t(random_.below(counters_.size())));
+      const std::string name = crashed->name();
+      Computer& computer = crashed->computer();
+      counters_.erase(crashed);
+      start(name, computer, random_.one_in(2));
+    }
+    fail_over();
+  }
+  is_striking_ = false;
+  timeline.run_for(std::max<Time>(healed_at_ - timeline.now(), 0) + 5 * kSecond);
+  if (const Complaint complaint = open_twice()) violate("not evicted", "{}", *complaint);
+  const Time calm_from = timeline.now();
+  const auto do_all_save = [&] {
+    estate_.write_off_the_dead();
+    return !unsaved_since(calm_from);
+  };
+  if (!timeline.run_until(do_all_save, 10 * kSecond, 100 * kMillisecond))
+    violate("unsaved state", "{}", unsaved_since(calm_from).value_or(""));
+}
+
+}  // namespace
+
+Report simulate_failover(std::uint64_t seed, bool late_stays, bool tracing) {
+  Failover failover(seed, late_stays);
+  failover.timeline.tracing = tracing;
+  return report_on(failover.timeline, failover.books.tally, [&] { failover.run(); });
+}
+
+}  // namespace hearsay::sim
