@@ -65,7 +65,8 @@ class Endpoint final : public Asker {
   void show_life(Time now) {
     // The agent reads this line, so leave it alone most of the time.
     if (now - life_ < kMillisecond) return;
-    life_ = now;
+    mailbox_.header->recent_calls.note(
+        std::exchange(life_, now), mailbox_.port->letters_taken.load(std::memory_order_relaxed));
     mailbox_.header->life.store(now, std::memory_order_relaxed);
     heed_agent(now);
   }

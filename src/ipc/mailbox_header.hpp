@@ -5,6 +5,7 @@
 #include "ipc/letters.hpp"
 #include "ipc/news_entries.hpp"
 #include "ipc/number_jumps.hpp"
+#include "ipc/recent_calls.hpp"
 
 namespace hearsay {
 
@@ -84,7 +85,8 @@ struct MailboxHeader {
   FailureLog failures;         // Worker.
   Latch<NumberJumps> jumps;    // Agent, before the permit that makes one.
 
-  std::array<std::uint64_t, 32> spare;  // For later releases.
+  std::array<std::uint64_t, 16> spare;  // For later releases.
+  RecentCalls recent_calls;             // Worker. The letters are those of the ordinary track.
 };
 
 // Of its messages on one track.

@@ -129,6 +129,8 @@ enum class BlockUse : std::uint8_t { unwritten, in_use, found_no_room };
 inline constexpr std::size_t kSupersededBytes = blocks_for(kMaxWorkers) * sizeof(SupersededBlock);
 // Likewise, what a witness has counted of the absence of workers and machines: see `Janitor`.
 inline constexpr std::size_t kAbsenceBytes = 4 << 20;
+// Their end, which not even the largest fleet's counts reach, holds a `WaitBoard` for all to read.
+inline constexpr std::size_t kWaitBoardBytes = 16 << 10;
 
 // A queue is `kept` from the end of one reader until the next, or until its grace has run out.
 enum class QueuePhase : std::uint8_t { ended, read, kept };
@@ -355,10 +357,11 @@ struct ViewHeader {
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   Latch<RecordInventory> record;                         // For the next agent.
   std::array<BlockUse, blocks_for(kMaxWorkers)> superseded_blocks;
-  std::atomic<std::uint32_t> absence_bytes;  // Those that are valid.
-  std::uint32_t absence_room;                // Those that are allocated.
+  std::atomic<std::uint32_t> absence_bytes;   // Those that are valid.
+  std::uint32_t absence_room;                 // Those that are allocated.
+  std::atomic<std::uint64_t> has_wait_board;  // It is allocated.
 
-  std::array<std::uint64_t, 511> spare;  // For later releases.
+  std::array<std::uint64_t, 510> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.

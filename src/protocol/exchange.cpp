@@ -39,6 +39,7 @@ Exchange::Exchange(Context& context, Network& network)
                fates),
       inbound(context, residents, roster, holders, sessions, Expiry(context, sessions, clocks)),
       owed_rows(context, residents, roster, requests, departures),
+      wait_meter(context, residents, network.routes, clocks),
       context_(context),
       network_(network) {
   gossip.carry(Topic::life, signs);
@@ -199,7 +200,6 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   outbound.end_polls();
   inbound.answer_flushes();
   if (owes_word_of_awaiting()) tell_of_awaiting();
-  wait_meter_.poll(look_for_deaths);
   return submitted;
 }
 
@@ -256,6 +256,7 @@ void Exchange::tick(unsigned phase) {
   pulls.tick();
   roster.review_gap(network_.routes);
   wait_sampler_.tick();
+  wait_meter.tick();
   gossip.tick(phase);
   if (++ticks_ % context_.policy.messages.factor != 0) return;
   reviewed_at_ = now;
@@ -361,7 +362,7 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     case Record::run:
       return inbound.on_run(session, lane, in);
     case Record::trace:
-      return wait_meter_.on_trace(session.peer, in);
+      return wait_meter.on_trace(session, lane, in);
     case Record::statuses:
       return outbound.on_statuses(session.peer, in);
     case Record::tally:

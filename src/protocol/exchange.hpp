@@ -42,6 +42,11 @@ class Exchange final : SessionUser {
   // In place of those two, until the machine has an era.
   void tick_as_listener(unsigned phase);
   void serve_as_listener();
+  // Call at the end of each turn.
+  void follow_samples() {
+    wait_sampler_.follow();
+    wait_meter.follow();
+  }
   // Asks the workers to ring the bell for these reasons. False if one already has cause to.
   bool listen(std::uint32_t reasons);
   [[nodiscard]] Time next_due() const;
@@ -77,6 +82,7 @@ class Exchange final : SessionUser {
   Outbound outbound;
   Inbound inbound;
   OwedRows owed_rows;
+  WaitMeter wait_meter;
 
  private:
   bool fill(Session& session, bool only_channels) override;
@@ -98,7 +104,6 @@ class Exchange final : SessionUser {
   Network& network_;
   ListenerRepairs listener_repairs_{context_, network_.listening, requests, repairs, holders};
   WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
-  WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
   std::uint64_t stays_version_ = 0;
   std::uint64_t roster_version_ = 0;
   CloneDoubt clone_doubt_;

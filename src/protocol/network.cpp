@@ -98,8 +98,11 @@ void Network::on_segment(Link& link, Reader& in) {
   Bytes whole = in.rest();
   if (!relay.on_segment(link, in)) return pacer.note_demand(1);
   const auto header = Reader(whole).fixed<SegmentHeader>();
-  if ((header.flags & SegmentHeader::kDated) != 0)
-    user_.on_clock(header.source, SegmentDate::take_from_end(whole, link, context_.now));
+  if ((header.flags & SegmentHeader::kDated) != 0) {
+    const SegmentEnd end = SegmentEnd::take(whole, header, link, context_);
+    if (end.date.epoch != 0) user_.on_clock(header.source, end.date);
+    if (end.has_waybill) user_.on_waybill(header.source, end.waybill);
+  }
   if ((header.flags & SegmentHeader::kForListener) != 0) return listening.on_segment(Reader(whole));
   pacer.note_arrival();
   if (pacer.batching() && arrivals_.hold(whole)) return;

@@ -25,6 +25,8 @@ class NetworkUser {
   virtual void on_frame(Link& link) = 0;
   // A segment has come that was dated.
   virtual void on_clock(MachineId machine, const SegmentDate& date) = 0;
+  // Ahead of its segment.
+  virtual void on_waybill(MachineId /*source*/, const Waybill& /*waybill*/) {}
   // A worker of that neighbour waits for outcomes.
   virtual void on_awaiting(const Link& link) = 0;
   // Another agent than before now runs that machine.

@@ -35,7 +35,7 @@ std::string describe_mailbox() {
             AT(urgent_stopping), AT(stop_seen), AT(urgent_stop_seen), AT(row_frozen),
             AT(admitted_at), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
             AT(learnt), AT(state), AT(news_subjects), AT(subjects_changed_at), AT(failures),
-            AT(jumps));
+            AT(jumps), AT(recent_calls));
   STRUCTURE(PortHeader, AT(send_extent), AT(send_growth), AT(contacts_seen), AT(refused_groups),
             AT(refused_since), AT(unsettled_places), AT(submitted), AT(inbox_head),
             AT(letters_taken), AT(letters_settled), AT(inbox_taken), AT(inbox_read), AT(inbox),
@@ -89,7 +89,7 @@ std::string describe_view() {
             AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
             AT(covers_from), AT(returned_at), AT(exact_canvasses), AT(feeds), AT(beats),
             AT(least_transits), AT(served), AT(dealings), AT(offsets), AT(record), AT(reuses_ids),
-            AT(superseded_blocks));
+            AT(superseded_blocks), AT(has_wait_board));
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested), AT(founding), AT(has_founding));

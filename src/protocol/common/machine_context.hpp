@@ -7,6 +7,7 @@
 
 #include "base/assert.hpp"
 #include "base/metrics.hpp"
+#include "protocol/common/attention.hpp"
 #include "protocol/common/budget.hpp"
 #include "protocol/common/stays.hpp"
 #include "protocol/common/stores.hpp"
@@ -74,6 +75,7 @@ struct MachineContext {
   WorkBudgets budgets{tuning.network.cpu, policy};
   Metrics metrics;  // Only for reporting: no decision reads them.
   std::optional<Error> failure;
+  Attention attention;
 
   [[nodiscard]] bool ready() const { return identity.epoch != 0; }
 

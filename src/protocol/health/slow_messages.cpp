@@ -10,21 +10,39 @@ constexpr double kLeastShare = 0.01;
 // With each report, so the sums are of about the last ten seconds.
 constexpr double kDecay = 0.9;
 
+constexpr Holdup holdup_in(WaitStage stage) {
+  using enum WaitStage;
+  if (stage == reader || stage == queue) return Holdup::reader;
+  if (stage == room) return Holdup::room;
+  if (stage == window) return Holdup::window;
+  return stage == buffer || stage == slot || stage == arrivals ? Holdup::starved_machine
+                                                               : Holdup::route;
+}
+
 }  // namespace
+
+Holdup longest_holdup(const ByStage<Time>& stages) {
+  std::array<Time, kHoldups> parts{};
+  for (std::size_t stage = 0; stage < kWaitStages; ++stage)
+    parts[static_cast<std::size_t>(holdup_in(static_cast<WaitStage>(stage)))] += stages[stage];
+  return static_cast<Holdup>(std::ranges::max_element(parts) - parts.begin());
+}
 
 void SlowMessages::note(const WaitSample& sample, Time wait) {
   const auto weight = static_cast<double>(sample.weight);
   residents_.find(sample.name.receiver)->lately_read += weight;
   if (Duration(wait) <= Slowness::kLeastWait) return;
-  const Holdup holdup = sample.longest_part();
+  const Holdup holdup = longest_holdup(sample.stages);
   auto run = std::ranges::find_if(runs_, [&](const Run& one) {
     return one.example.holdup == holdup &&
            (!is_receivers(holdup) || one.receiver == sample.name.receiver);
   });
   if (run == runs_.end()) run = runs_.insert(run, {.first_at = context_.now});
-  const MachineId machine = is_receivers(holdup)                ? context_.self
-                            : holdup == Holdup::starved_machine ? sample.starved
-                                                                : sample.peer;
+  const bool is_starved_here =
+      holdup == Holdup::starved_machine &&
+      sample.stages[WaitStage::arrivals] >
+          sample.stages[WaitStage::buffer] + sample.stages[WaitStage::slot];
+  const MachineId machine = is_receivers(holdup) || is_starved_here ? context_.self : sample.peer;
   // Boyer and Moore's vote: a machine that has most of the weight is the one named.
   run->votes += machine == run->example.machine ? weight : -weight;
   if (run->samples++ == 0 || run->votes < 0) {

@@ -7,6 +7,8 @@
 
 namespace hearsay {
 
+Holdup longest_holdup(const ByStage<Time>& stages);
+
 class SlowMessages {
  public:
   SlowMessages(const Context& context, const Residents& residents)

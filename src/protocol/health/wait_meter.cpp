@@ -1,11 +1,10 @@
 #include "protocol/health/wait_meter.hpp"
 
-#include <numeric>
+#include "ipc/wait_board.hpp"
 
 namespace hearsay {
 namespace {
 
-constexpr std::size_t kLookedAtEachTurn = 4;
 constexpr Time kGivenUpAfter = 600 * kSecond;
 constexpr std::uint64_t kWeightEnd = std::uint64_t{1} << 40;
 
@@ -15,76 +14,132 @@ Time take_microseconds(Reader& in) {
 
 }  // namespace
 
-void WaitMeter::on_trace(MachineId machine, Reader& in) {
+void WaitMeter::on_trace(Session& session, const Lane& lane, Reader& in) {
   WaitSample sample{.name = ChannelName::take(in),
-                    .peer = machine,
-                    .starved = machine,
+                    .peer = session.peer,
+                    .stage = WaitStage::reader,
                     .mark = {in.fixed<Incarnation>(), in.varint()},
                     .weight = in.below(kWeightEnd),
                     .looked_at = context_.now};
-  Time left_at = in.below<Time>(-kLongAgo / kMicrosecond) * kMicrosecond;
+  const Time written_at = in.below<Time>(-kLongAgo / kMicrosecond) * kMicrosecond;
   const bool is_sender_starved = in.byte() != 0;
-  for (Time& part : sample.parts) part = take_microseconds(in);
-  if (machine != context_.self)
-    left_at = clocks_.here(machine, routes_.identity(machine).epoch, left_at);
+  for (const WaitStage stage : kStagesAtSender) sample.stages[stage] = take_microseconds(in);
+  const Waybill* waybill = in.empty() ? nullptr
+                                      : find_waybill(session.peer, &lane != &session.small(),
+                                                     in.fixed<std::uint32_t>(), written_at);
   const Port* receiver = residents_.receiver_of(sample.name);
   if (!in.ok() || sample.weight == 0 || sample.name.sender >= context_.columns ||
-      receiver == nullptr || is_unknown(left_at))
+      receiver == nullptr)
     return;
   sample.sender = context_.view.id_at(sample.name.sender, sample.mark.incarnation);
   if (reuses_of(sample.sender) == ColumnOwner::kForgotten) return;
   sample.reader = receiver->permit().incarnation;
-  add_way(sample, left_at, is_sender_starved);
+  sample.letters = receiver->mailbox.port->inbox.load().letters;
+  if (waybill != nullptr) {
+    add_way(sample, *waybill, lane, written_at);
+  } else if (!guess_way(sample, written_at, is_sender_starved)) {
+    return;
+  }
   unread_.add(sample);
 }
 
-void WaitMeter::add_way(WaitSample& sample, Time left_at, bool is_sender_starved) {
-  stalls_.note_running(context_.now);
-  const auto part = [&](Holdup holdup) -> Time& {
-    return sample.parts[static_cast<std::size_t>(holdup)];
-  };
-  const Time sent_at = left_at - std::reduce(sample.parts.begin(), sample.parts.end());
-  const bool is_starved = context_.policy.starved;
-  sample.add(is_sender_starved && !is_starved ? Holdup::starved_machine : Holdup::route,
-             context_.now - left_at);
-  // A sender cannot tell a receiving agent that does not run from a closed window or a lost route.
-  Time own = 0;
-  const Time stalled = is_starved ? kEndOfTime : stalls_.since(sent_at);
-  for (const Holdup holdup : {Holdup::route, Holdup::window}) {
-    const Time moved = std::min(part(holdup), stalled - own);
-    part(holdup) -= moved;
-    own += moved;
+const Waybill* WaitMeter::find_waybill(MachineId source, bool is_bulk, std::uint32_t offset,
+                                       Time written_at) const {
+  const Waybill* first = nullptr;
+  for (const auto& [waybill, from] : arrived_) {
+    if (from == source && offset - waybill.offset < waybill.length &&
+        ((waybill.piece_flags & Waybill::kBulkLane) != 0) == is_bulk &&
+        waybill.left_at >= written_at && waybill.left_at - written_at < kGivenUpAfter &&
+        (first == nullptr || waybill.queued_at < first->queued_at))
+      first = &waybill;
   }
-  if (own > part(Holdup::starved_machine)) sample.starved = context_.self;
-  sample.add(Holdup::starved_machine, own);
+  return first;
 }
 
-bool WaitMeter::follow(WaitSample& sample) {
+void WaitMeter::add_way(WaitSample& sample, const Waybill& waybill, const Lane& lane,
+                        Time written_at) const {
+  using enum WaitStage;
+  sample.add((waybill.piece_flags & Waybill::kResent) != 0 ? repair : window,
+             waybill.left_at - written_at);
+  for (const WaitStage stage : Waybill::kStages) sample.add(stage, waybill.time_in(stage));
+  // If another piece has come since, this one had to wait for that.
+  sample.add(lane.in.timestamp() == waybill.timestamp ? arrivals : repair,
+             context_.now - waybill.queued_at);
+  take_own_share(sample, {repair, window});
+}
+
+// With no waybill, the whole way counts as wire. It errs long, like every other age.
+bool WaitMeter::guess_way(WaitSample& sample, Time written_at, bool is_sender_starved) const {
+  using enum WaitStage;
+  const MachineId machine = sample.peer;
+  if (machine != context_.self)
+    written_at = clocks_.here(machine, routes_.identity(machine).epoch, written_at);
+  if (is_unknown(written_at)) return false;
+  sample.add(is_sender_starved && !context_.policy.starved ? buffer : wire,
+             context_.now - written_at);
+  take_own_share(sample, {wire, repair, window});
+  return true;
+}
+
+// A sender cannot tell a receiving agent that does not run from a closed window or a lost route.
+void WaitMeter::take_own_share(WaitSample& sample, std::initializer_list<WaitStage> from) const {
+  Time& own = sample.stages[WaitStage::arrivals];
+  const Time stalled = context_.policy.starved
+                           ? kEndOfTime
+                           : context_.attention.stalled_since(context_.now - sample.stages.total());
+  for (const WaitStage stage : from) {
+    const Time moved = std::clamp<Time>(stalled - own, 0, sample.stages[stage]);
+    sample.stages[stage] -= moved;
+    own += moved;
+  }
+}
+
+bool WaitMeter::look_at(WaitSample& sample) {
+  using enum WaitStage;
   Port* receiver = residents_.receiver_of(sample.name);
   if (receiver == nullptr || !receiver->is_reading() ||
       receiver->permit().incarnation != sample.reader)
     return true;
   const Contact contact = receiver->mailbox.contact(sample.name.sender);
   if (contact.drops.last() >= sample.mark) return true;
-  const Time since = std::exchange(sample.looked_at, context_.now);
+  const Time now = context_.now;
   if (contact.accepted.load().mark < sample.mark) {  // It was turned away, and may come again.
-    sample.add(Holdup::room, context_.now - since);
-    return sample.parts[static_cast<std::size_t>(Holdup::room)] > kGivenUpAfter;
+    sample.stage = room;
+    sample.look(now);
+    return sample.stages[room] > kGivenUpAfter;
   }
-  if (contact.read.load().mark < sample.mark) {
-    sample.add(Holdup::reader, context_.now - since);
-    return false;
+  if (sample.stage == room) {
+    sample.look(now);
+    sample.stage = reader;
+    sample.letters = receiver->mailbox.port->inbox.load().letters;
   }
-  // The worker read it no later than its last call. If this agent has not been looking, that may be
-  // all that is known.
-  const Time last_call = std::clamp(receiver->mailbox.header->life.load(), since, context_.now);
-  sample.add(Holdup::reader, last_call - since - stalls_.since(since));
-  count(sample);
-  return true;
+  const bool is_read = contact.read.load().mark >= sample.mark;
+  const MailboxHeader& header = *receiver->mailbox.header;
+  const Time since = sample.looked_at;
+  const Time life = std::clamp<Time>(header.life.load(), 0, now);
+  Time until = now;
+  if (is_read) {
+    // A run of calls lasts for a millisecond at most.
+    const Time run =
+        sample.name.track == Track::ordinary
+            ? header.recent_calls.first_to_take(sample.letters, since - kMillisecond, life)
+            : life;
+    // After a long stall of this agent, the calls that read it may have been forgotten.
+    const Time stalled = context_.attention.stalled_since(since);
+    until = std::max(run - (stalled > RecentCalls::kLeastRemembered ? stalled : 0), since);
+  }
+  if (const Time ran_at = header.recent_calls.first(since + 1, life);
+      sample.stage == reader && ran_at > since && ran_at <= until) {
+    sample.look(ran_at);
+    sample.stage = queue;
+  }
+  sample.look(until);
+  if (is_read) count(sample);
+  return is_read;
 }
 
 void WaitMeter::count(const WaitSample& sample) {
-  const Time wait = std::reduce(sample.parts.begin(), sample.parts.end());
+  const Time wait = sample.stages.total();
   Metrics& metrics = context_.metrics;
   metrics.waits += sample.weight;
   metrics.wait_microseconds += sample.weight * static_cast<std::uint64_t>(wait / kMicrosecond);
@@ -92,21 +147,21 @@ void WaitMeter::count(const WaitSample& sample) {
     if (wait <= bound_ms * kMillisecond) metrics.*counter += sample.weight;
   }
   if (Duration(wait) > Slowness::kLeastWait)
-    metrics.*kSlowCounters[static_cast<std::size_t>(sample.longest_part())] += sample.weight;
+    metrics.*kSlowCounters[static_cast<std::size_t>(longest_holdup(sample.stages))] +=
+        sample.weight;
   slow_.note(sample, wait);
+  if (WaitBoard* board = wait_board(context_.view)) {
+    board->read_here.edit(
+        [&](WaitTable& table) { table.note(sample.stages, static_cast<double>(sample.weight)); });
+  }
 }
 
-void WaitMeter::poll(bool is_tick) {
-  stalls_.note_running(context_.now);
-  std::vector<WaitSample>& samples = unread_.items;
-  const std::size_t first =
-      is_tick ? 0 : samples.size() - std::min(samples.size(), kLookedAtEachTurn);
-  std::size_t kept = first;
-  for (WaitSample& sample : std::span(samples).subspan(first)) {
-    if (!follow(sample)) samples[kept++] = sample;
-  }
-  samples.resize(kept);
-  if (is_tick) slow_.tick();
+void WaitMeter::tick() {
+  slow_.tick();
+  if (wait_board(context_.view) != nullptr || context_.now < ask_for_board_at_) return;
+  ask_for_board_at_ = context_.now + kSecond;
+  if (context_.host.allocate(wait_board_memory(context_.view)))
+    context_.view.header->has_wait_board.store(1);
 }
 
 }  // namespace hearsay

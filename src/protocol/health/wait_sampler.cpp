@@ -23,11 +23,14 @@ void WaitSampler::pick(Port& sender, std::uint64_t taken_since) {
   const Envelope* envelope = sender.outbox.taken_before(taken_since);
   if (envelope == nullptr) return;
   WaitSample sample{.name = {sender.id, envelope->receiver, sender.track()},
-                    .peer = roster_.life(envelope->receiver).machine,
                     .mark = envelope->mark,
                     .weight = weight,
                     .looked_at = context_.now};
-  sample.add(Holdup::starved_machine, context_.now - envelope->sent_at);
+  // A worker's clock may be behind by its lag. Within that, the agent's own looks tell more.
+  const Time lag = std::clamp<Time>(sender.mailbox.header->send_lag.load(), 0, kSecond);
+  const Time sent_at =
+      std::clamp(context_.attention.away_since(), envelope->sent_at - lag, envelope->sent_at);
+  sample.add(WaitStage::buffer, context_.now - sent_at);
   held_.add(sample);
 }
 
@@ -40,22 +43,38 @@ bool WaitSampler::lacks_room(const Outbox& outbox, const Channel& channel) const
          (!channel.in_flight() && !departures_.has_room(outbox, channel));
 }
 
-Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
-                              const LifeRecord& receiver) const {
+WaitStage WaitSampler::stage_of(const Outbox& outbox, const Channel& channel,
+                                const LifeRecord& receiver) const {
   if (channel.stuck_since != 0 && channel.obstacle != Obstacle::receiver_full) {
     const bool has_ended = receiver.phase == Phase::closed || receiver.phase == Phase::crashed;
-    return channel.obstacle == Obstacle::receiver_unreachable && !has_ended ? Holdup::route
-                                                                            : Holdup::reader;
+    return channel.obstacle == Obstacle::receiver_unreachable && !has_ended ? WaitStage::repair
+                                                                            : WaitStage::reader;
   }
   const MachineId machine = receiver.machine;
   const Time unanswered = sessions_.unanswered_since(machine);
   const bool is_mute =
       unanswered != 0 && Duration(context_.now - unanswered) > Slowness::kLeastWait;
-  if (!is_mute && lacks_room(outbox, channel)) return Holdup::room;
-  if (!is_mute && departures_.gathers(outbox, channel)) return Holdup::reader;
-  if (context_.policy.starved) return Holdup::starved_machine;
-  return machine != context_.self && (is_mute || routes_.hops(machine) == 0) ? Holdup::route
-                                                                             : Holdup::window;
+  if (!is_mute && lacks_room(outbox, channel)) return WaitStage::room;
+  if (!is_mute && departures_.gathers(outbox, channel)) return WaitStage::reader;
+  if (context_.policy.starved) return WaitStage::buffer;
+  return machine != context_.self && (is_mute || routes_.hops(machine) == 0) ? WaitStage::repair
+                                                                             : WaitStage::window;
+}
+
+void WaitSampler::count_time(WaitSample& sample) const {
+  const Time stalled = context_.attention.stalled_since(sample.looked_at);
+  sample.add(WaitStage::buffer, stalled);
+  sample.look(context_.now, stalled);
+}
+
+bool WaitSampler::look_at(WaitSample& sample) const {
+  Port* sender = residents_.sender_of(sample.name);
+  if (sender == nullptr) return true;
+  const Channel& channel = sender->outbox.channel(sample.name.receiver);
+  if (channel.state.left >= sample.mark || channel.head == kNoMessage) return true;
+  count_time(sample);
+  sample.stage = stage_of(sender->outbox, channel, roster_.life(sample.name.receiver));
+  return false;
 }
 
 void WaitSampler::trace(Session& session) {
@@ -67,9 +86,11 @@ void WaitSampler::trace(Session& session) {
     const Channel& channel = sender->outbox.channel(sample.name.receiver);
     if (channel.state.left < sample.mark) return false;
     if (channel.state.accepted >= sample.mark || channel.state.machine != session.peer) return true;
-    sample.add(Holdup::window, context_.now - sample.looked_at);
+    count_time(sample);
     // In the message's own lane, it comes just when the message does.
-    Buffer& out = session.lane(channel.lane).out;
+    Lane& lane = session.lane(channel.lane);
+    Buffer& out = lane.out;
+    const std::uint64_t offset = lane.end();
     put_record(out, Record::trace, [&] {
       sample.name.put(out);
       out.fixed(sample.mark.incarnation);
@@ -77,29 +98,16 @@ void WaitSampler::trace(Session& session) {
       out.varint(sample.weight);
       out.varint(static_cast<std::uint64_t>(context_.now / kMicrosecond));
       out.byte(context_.policy.starved ? 1 : 0);
-      for (const Time part : sample.parts)
-        out.varint(static_cast<std::uint64_t>(part / kMicrosecond));
+      for (const WaitStage stage : kStagesAtSender)
+        out.varint(static_cast<std::uint64_t>(sample.stages[stage] / kMicrosecond));
+      if (context_.level < kLevel8 || session.peer == context_.self) return;
+      out.fixed(static_cast<std::uint32_t>(offset));
+      lane.trace(offset);
     });
     return true;
   });
 }
 
-void WaitSampler::tick() {
-  set_stride(stride_ / kStrideStep);
-  stalls_.note_running(context_.now);
-  std::erase_if(held_.items, [&](WaitSample& sample) {
-    Port* sender = residents_.sender_of(sample.name);
-    if (sender == nullptr) return true;
-    const Channel& channel = sender->outbox.channel(sample.name.receiver);
-    if (channel.state.left >= sample.mark || channel.head == kNoMessage) return true;  // It failed.
-    sample.peer = roster_.life(sample.name.receiver).machine;
-    const Time stalled = stalls_.since(sample.looked_at);
-    sample.add(Holdup::starved_machine, stalled);
-    sample.add(holdup_of(sender->outbox, channel, roster_.life(sample.name.receiver)),
-               context_.now - sample.looked_at - stalled);
-    sample.looked_at = context_.now;
-    return false;
-  });
-}
+void WaitSampler::tick() { set_stride(stride_ / kStrideStep); }
 
 }  // namespace hearsay

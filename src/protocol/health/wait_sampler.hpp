@@ -30,14 +30,21 @@ class WaitSampler {
   void fill(Session& session) {
     if (!held_.items.empty()) trace(session);
   }
+  // Call it at the end of each turn.
+  void follow() {
+    held_.follow(context_.now, [this](WaitSample& sample) { return look_at(sample); });
+  }
   void tick();
 
  private:
   void pick(Port& sender, std::uint64_t taken_since);
   void set_stride(double stride);
   [[nodiscard]] bool lacks_room(const Outbox& outbox, const Channel& channel) const;
-  [[nodiscard]] Holdup holdup_of(const Outbox& outbox, const Channel& channel,
-                                 const LifeRecord& receiver) const;
+  [[nodiscard]] WaitStage stage_of(const Outbox& outbox, const Channel& channel,
+                                   const LifeRecord& receiver) const;
+  void count_time(WaitSample& sample) const;
+  // Returns whether the message has failed.
+  bool look_at(WaitSample& sample) const;
   void trace(Session& session);
 
   const Context& context_;
@@ -50,7 +57,6 @@ class WaitSampler {
   double stride_ = 1;  // Each message is picked with a chance of one in this, rounded down.
   std::uint64_t to_skip_ = 0;
   WaitSamples held_;
-  Stalls stalls_;
 };
 
 }  // namespace hearsay

@@ -5,28 +5,37 @@
 #include <hearsay/health.hpp>
 
 #include "base/assert.hpp"
+#include "ipc/wait_table.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/common/machine_context.hpp"
 
 namespace hearsay {
 
+// The stages that a message can be in before it leaves, in the order of a `Record::trace`.
+inline constexpr std::array kStagesAtSender{WaitStage::reader, WaitStage::room, WaitStage::window,
+                                            WaitStage::repair, WaitStage::buffer};
+
 struct WaitSample {
-  void add(Holdup holdup, Time time) {
-    parts[static_cast<std::size_t>(holdup)] += std::max<Time>(time, 0);
+  void add(WaitStage to, Time time) { stages[to] += std::max<Time>(time, 0); }
+  // Puts the time since the last look down to the stage that was seen then.
+  void look(Time now, Time stalled = 0) {
+    add(stage, now - looked_at - stalled);
+    looked_at = now;
   }
-  [[nodiscard]] Holdup longest_part() const {
-    return static_cast<Holdup>(std::ranges::max_element(parts) - parts.begin());
-  }
+  // Looks cost cache misses, so they are only as frequent as an error of 3% needs.
+  [[nodiscard]] Time next_look() const { return looked_at + (looked_at - followed_since) / 32; }
 
   ChannelName name;
-  MachineId peer = 0;     // The machine at the other end.
-  MachineId starved = 0;  // The one that has most of that part.
+  MachineId peer = 0;  // The machine at the other end.
+  WaitStage stage = WaitStage::window;
   Mark mark;
   WorkerId sender = 0;  // Its public id. This and the next are set once it has arrived.
   Incarnation reader = 0;
-  std::uint64_t weight = 0;  // How many messages it stands for.
-  Time looked_at = 0;        // `parts` add up to its wait until then.
-  std::array<Time, kHoldups> parts{};
+  std::uint64_t letters = 0;  // That its queue had had, once it was there.
+  std::uint64_t weight = 0;   // How many messages it stands for.
+  Time looked_at = 0;         // `stages` add up to its wait until then.
+  Time followed_since = looked_at;
+  ByStage<Time> stages{};
 };
 
 // The samples under way, the newest last.
@@ -51,6 +60,18 @@ class WaitSamples {
       items.erase(first_stays ? first + 1 : first);
     }
     items.push_back(sample);
+    next_look_ = 0;
+  }
+  // Calls `is_over` on each that is due for a look, and drops those for which it is true.
+  template <class IsOver>
+  void follow(Time now, IsOver is_over) {
+    if (now < next_look_) return;
+    next_look_ = kEndOfTime;
+    std::erase_if(items, [&](WaitSample& sample) {
+      if (now >= sample.next_look() && is_over(sample)) return true;
+      next_look_ = std::min(next_look_, sample.next_look());
+      return false;
+    });
   }
 
   std::vector<WaitSample> items;
@@ -59,27 +80,7 @@ class WaitSamples {
   static constexpr std::size_t kMost = 64;
 
   std::minstd_rand random_;
-};
-
-// When this agent lately did not run.
-class Stalls {
- public:
-  // Call it each turn.
-  void note_running(Time now) {
-    if (seen_at_ != 0 && now - seen_at_ > 3 * kTick)
-      recent_[count_++ % recent_.size()] = {seen_at_, now};
-    seen_at_ = now;
-  }
-  [[nodiscard]] Time since(Time instant) const {
-    Time total = 0;
-    for (const auto& [from, to] : recent_) total += std::max<Time>(to - std::max(from, instant), 0);
-    return total;
-  }
-
- private:
-  std::array<std::pair<Time, Time>, 16> recent_{};
-  std::size_t count_ = 0;
-  Time seen_at_ = 0;
+  Time next_look_ = kEndOfTime;
 };
 
 }  // namespace hearsay

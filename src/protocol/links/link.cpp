@@ -10,6 +10,11 @@ constexpr Time kLongestSteadyGap = 500 * kMillisecond;
 
 void LinkClock::observe(Time sent_at, Time now) {
   if (now - window_began_ >= kSecond) {
+    if (known_) {
+      const Time offset = bound() - way_here();
+      steady_offset_ =
+          std::clamp(best_offset(), offset - kDriftMargin / 2, offset + kDriftMargin / 2);
+    }
     windows_ = {kEndOfTime, now - window_began_ < 2 * kSecond ? windows_[0] : kEndOfTime};
     window_began_ = now;
   }

@@ -23,6 +23,7 @@ class LinkClock {
   // This machine's clock has been moved on.
   void skip(Time span) {
     for (Time& window : windows_) window += window != kEndOfTime ? span : 0;
+    steady_offset_ += span;
   }
   // `proven` is what all of the peer's earlier words still prove. Its latest bound is loose by as
   // long as this machine's frames have lately been held up.
@@ -50,6 +51,15 @@ class LinkClock {
   // How old the length of the way makes a frame look. One late frame may only have been held up, so
   // this rises only after a second in which frames kept coming, and all were that late.
   [[nodiscard]] Time transit() const { return transit_; }
+  // The share of the round trip that is the way here. What has lately been added to it is put down
+  // to the direction in which it came, and only in the course of minutes to both alike.
+  [[nodiscard]] Time way_here() const {
+    const Time least = least_round_trip() / 2;
+    const Time most = known_ ? std::max(least, round_trip() - least) : 0;
+    return std::clamp(bound() - steady_offset_, least, most);
+  }
+  // When the frame that is being read was sent, on the peer's clock.
+  [[nodiscard]] Time last_sent_at() const { return sent_at_; }
 
  private:
   // A bound is at most two seconds old, and clocks drift by far less than this in that time.
@@ -65,6 +75,7 @@ class LinkClock {
   Time sent_since_ = 0;
   Time sent_at_ = 0;
   Time transit_ = 0;
+  Time steady_offset_ = 0;  // Follows `best_offset` no faster than clocks can drift.
   Time peer_bound_ = 0;
   Time tight_peer_bound_ = 0;
   Time least_round_trip_ = kEndOfTime;

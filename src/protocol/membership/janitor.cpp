@@ -63,7 +63,7 @@ void Janitor::leave_counts() {
   const Time step = context_.fleet.settings.remove_after.count() / Time{Horizon::kSteps};
   leave_counts_at_ = context_.now + std::min(kSecond, step);
   view.absence_bytes.store(0);
-  if (out.empty() || out.size() > kAbsenceBytes) return;
+  if (out.empty() || out.size() > kAbsenceBytes - kWaitBoardBytes) return;
   if (const std::size_t room = (out.size() + kPage - 1) / kPage * kPage; room > view.absence_room) {
     if (!context_.host.allocate({context_.view.absences, room})) return;
     view.absence_room = static_cast<std::uint32_t>(room);

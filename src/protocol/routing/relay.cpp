@@ -30,6 +30,29 @@ SegmentDate SegmentDate::take_from_end(Bytes& segment, const Link& link, Time no
   return in.ok() ? date : SegmentDate{};
 }
 
+SegmentEnd SegmentEnd::take(Bytes& segment, SegmentHeader header, const Link& link,
+                            const MachineContext& context) {
+  SegmentEnd end{.date = SegmentDate::take_from_end(segment, link, context.now)};
+  const bool is_announced = (end.date.epoch & SegmentDate::kHasWaybill) != 0;
+  end.date.epoch &= ~SegmentDate::kHasWaybill;
+  if (!is_announced || segment.size() < sizeof(Waybill)) return end;
+  end.waybill = Reader(segment.last(sizeof(Waybill))).fixed<Waybill>();
+  segment = segment.first(segment.size() - sizeof(Waybill));
+  end.has_waybill = end.waybill.is_valid();
+  if (end.has_waybill) end.waybill.note_arrival(context, link, header.source, header.destination);
+  return end;
+}
+
+Bytes SegmentEnd::bytes_for(const Link& link, std::size_t segment_bytes,
+                            const MachineContext& context) {
+  static_assert(offsetof(SegmentEnd, date) == sizeof(Waybill));
+  const Bytes both = std::as_bytes(std::span(this, 1)).first(sizeof waybill + sizeof date);
+  if (!has_waybill) return both.last(sizeof date);
+  waybill.note_departure(context, link, segment_bytes);
+  date.epoch |= SegmentDate::kHasWaybill;
+  return both;
+}
+
 void Relay::update() {
   queued_bytes_ = 0;
   for (Link* link : links_.neighbours()) {
@@ -173,7 +196,25 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   link.window.room() != 0 ? link.send_by(context_.now) : link.health.note_blocked(context_.now);
 }
 
-bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes date) {
+void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data, const Waybill& waybill) {
+  SegmentEnd end{.waybill = waybill, .has_waybill = true};
+  if (to_date_[header.destination])
+    end.date = {context_.identity.epoch, context_.now, context_.now};
+  to_date_[header.destination] = false;
+  header.flags |= SegmentHeader::kDated;
+  Buffer body;
+  body.append(head);
+  body.append(data);
+  send(link, header, body.bytes(), end.bytes_for(link, body.size(), context_));
+}
+
+bool Relay::pass_on_dated(const Link& from, Link* onward, SegmentHeader header, Bytes rest) {
+  SegmentEnd end = SegmentEnd::take(rest, header, from, context_);
+  return pass_on(onward, header, rest,
+                 onward != nullptr ? end.bytes_for(*onward, rest.size(), context_) : Bytes());
+}
+
+bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes end) {
   // While link states spread, a route can loop.
   const bool looping =
       header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + kSpareHops;
@@ -181,7 +222,7 @@ bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes date) 
     ++context_.metrics.segments_dropped;
     return false;
   }
-  send(*onward, header, rest, date);
+  send(*onward, header, rest, end);
   return true;
 }
 
@@ -195,9 +236,8 @@ bool Relay::on_segment(Link& link, Reader& in) {
   link.used_at = context_.now;
   if (header.destination == context_.self) return header.source != context_.self;
   Link* onward = choose(header, link.bit, 0);
-  Bytes rest = in.rest();
-  const auto date = is_dated ? SegmentDate::take_from_end(rest, link, context_.now) : SegmentDate{};
-  if (pass_on(onward, header, rest, std::as_bytes(std::span(&date, is_dated ? 1 : 0))))
+  if (is_dated ? pass_on_dated(link, onward, header, in.rest())
+               : pass_on(onward, header, in.rest()))
     ++context_.metrics.segments_relayed;
   relayed_at_ = context_.now;
   return false;

@@ -6,6 +6,7 @@
 
 #include "protocol/links/pacer.hpp"
 #include "protocol/routing/routes.hpp"
+#include "protocol/routing/waybill.hpp"
 
 namespace hearsay {
 
@@ -35,12 +36,28 @@ static_assert(sizeof(SegmentHeader) == 6);
 // When a segment left. Rolls are rare in a large fleet, so this is how the machines that get
 // another's messages keep track of its clock.
 struct SegmentDate {
+  // In `epoch`: a `Waybill` comes before this. With no other bit, there is only that.
+  static constexpr std::uint64_t kHasWaybill = std::uint64_t{1} << 63;
+
   std::uint64_t epoch = 0;
   Time there = 0;  // On its source's clock.
   Time here = 0;   // On that of the machine that has it, and never too late.
 
   // Shortens the segment, which has just come on that link.
   static SegmentDate take_from_end(Bytes& segment, const Link& link, Time now);
+};
+
+// All that a dated segment ends in.
+struct SegmentEnd {
+  // Likewise. One that is malformed has no waybill.
+  static SegmentEnd take(Bytes& segment, SegmentHeader header, const Link& link,
+                         const MachineContext& context);
+  // For the segment to be queued on that link with.
+  Bytes bytes_for(const Link& link, std::size_t segment_bytes, const MachineContext& context);
+
+  Waybill waybill;
+  SegmentDate date;
+  bool has_waybill = false;
 };
 
 class Relay {
@@ -54,6 +71,7 @@ class Relay {
   [[nodiscard]] Link* exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wait) const;
   // Queues a segment whose body is `head` and then `data`.
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data);
+  void send(Link& link, SegmentHeader header, Bytes head, Bytes data, const Waybill& waybill);
 
   // The next of this machine's own to each other machine.
   void date_next_segments() { to_date_.set(); }
@@ -80,7 +98,8 @@ class Relay {
   [[nodiscard]] std::uint64_t links_astray(MachineId destination) const;
   // Charges any detour to the header. Null if there is no route.
   Link* choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t avoided) const;
-  bool pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes date = {});
+  bool pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes end = {});
+  bool pass_on_dated(const Link& from, Link* onward, SegmentHeader header, Bytes rest);
   void send_recalled(Buffer& records, bool are_copies);
 
   Context& context_;

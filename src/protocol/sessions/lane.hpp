@@ -14,6 +14,18 @@ class Lane : public SendStream {
   Lane(bool bulk, const TransportTuning& tuning, Bases& bases)
       : SendStream(bulk, tuning), writer(bases), reader(bases) {}
 
+  // The piece that holds this offset is to have a `Waybill`, each time that it is sent.
+  void trace(std::uint64_t offset) {
+    if (traced_end <= acked()) traced_from = offset;
+    traced_end = offset + 1;
+  }
+  [[nodiscard]] bool is_traced(const Piece& piece) const {
+    return piece.offset < traced_end && !piece.data.empty() &&
+           piece.offset + piece.data.size() > traced_from;
+  }
+  std::uint64_t traced_from = 0;
+  std::uint64_t traced_end = 0;
+
   // ---- For `StreamMemory`.
   std::size_t counted = 0;  // As of its last look.
   std::size_t counted_spare = 0;

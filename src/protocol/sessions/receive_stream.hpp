@@ -42,6 +42,8 @@ class ReceiveStream {
   [[nodiscard]] Bytes following() const { return following_; }
   // Call for each piece, before `accept`.
   void note_arrival(const Piece& piece, Time now, const SharedTiming& timing);
+  // Of the piece that came last.
+  [[nodiscard]] std::uint32_t timestamp() const { return timestamp_; }
   void note_queue() { met_queue_ = true; }
   // Every segment acknowledges. The ranges are written to `scratch`.
   Acknowledgement take_ack(Time now, std::size_t allowance, Buffer& scratch);
