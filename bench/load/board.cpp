@@ -39,6 +39,8 @@ void Board::add(std::uint32_t second, Tally Second::*part, const Tally& tally) {
   (timeline_[second].*part).combine(tally, add_shared);
 }
 
+void Board::add(const WaitSplit& split) { split_->combine(split, add_shared); }
+
 void Board::add_to_tenth(RunTime intended, std::uint64_t Tally::*count) {
   const auto index = static_cast<std::size_t>(intended / kTenth);
   if (index < tenth_count_) add_shared(tenths_[index].*count, 1);

@@ -9,6 +9,7 @@
 #include "bench/load/failure.hpp"
 #include "bench/load/note.hpp"
 #include "bench/load/tally.hpp"
+#include "bench/load/wait_split.hpp"
 
 namespace hearsay::bench {
 
@@ -88,6 +89,8 @@ class Board {
 
   void add(std::uint32_t second, Tally Second::*part, const Tally& tally);
   [[nodiscard]] const Second& second(std::uint32_t index) const { return timeline_[index]; }
+  void add(const WaitSplit& split);
+  [[nodiscard]] const WaitSplit& split() const { return split_[0]; }
   // Of the messages from or to failing machines.
   void add_to_tenth(RunTime intended, std::uint64_t Tally::*count);
   void add_to_tenth(RunTime intended, Duration wait);
@@ -130,6 +133,7 @@ class Board {
   RunTime warmup_;
   std::size_t tenth_count_;
   SharedArray<Control> control_{1};
+  SharedArray<WaitSplit> split_{1};
   SharedArray<bool> absent_;
   SharedArray<WorkerSlot> slots_;
   SharedArray<FineHistogram> waits_;

@@ -48,7 +48,8 @@ void Courier::tick() {
 
 Bytes Courier::compose(const Send& send, bool timed) {
   if (stage_.plan.tick) tick();
-  Header header{.intended_ns = send.intended.count(),
+  Header header{.intended_units = send.intended / Header::kUnit,
+                .lateness = Lateness::code_of(now_ - send.intended),
                 .timed = timed,
                 .wants_reply = send.wants_reply,
                 .chained = send.chain.has_value(),
@@ -110,7 +111,8 @@ Arrival Courier::take(const Message& message) {
   Arrival arrival{id.sender, static_cast<std::uint32_t>(message.payload.size())};
   // A payload with no room for a header counts in the second that it arrives.
   const Header header =
-      read_header(message.payload).value_or(Header{.intended_ns = now_.count(), .timed = false});
+      read_header(message.payload)
+          .value_or(Header{.intended_units = now_ / Header::kUnit, .timed = false});
   if (header.timed) read_clock();
   ++received_;
   knowledge_.count_event();
@@ -124,9 +126,12 @@ Arrival Courier::take(const Message& message) {
   if (header.thread != 0) check_thread_order(header, id);
   if (header.evidence != Evidence::none) knowledge_.check(header, message);
 
-  const RunTime intended(header.intended_ns);
+  const RunTime intended = header.intended();
   recorder_.received(id.sender, intended);
-  if (header.timed) recorder_.waited(id.sender, intended, now_ - intended);
+  if (header.timed) {
+    recorder_.waited(id.sender, intended, now_ - intended);
+    recorder_.split(now_, now_ - intended, Lateness::of(header.lateness));
+  }
   if (recorder_.faulted(id.sender)) {
     diary_.read(message, intended, now_);
   } else {

@@ -56,7 +56,6 @@ struct Histogram {
     return std::numeric_limits<double>::infinity();
   }
 
- private:
   static double floor_ms(std::size_t bucket) {
     const std::size_t shift = std::max<std::size_t>(bucket >> Bits, 1) - 1;
     return static_cast<double>((bucket - (shift << Bits)) << (shift + kUnitBits)) / 1e6;

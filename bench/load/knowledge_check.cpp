@@ -70,7 +70,7 @@ WorkerId KnowledgeCheck::subject(const Header& header, WorkerId receiver, std::s
   const std::uint64_t first =
       header.evidence == Evidence::of_receiver
           ? receiver
-          : scramble(static_cast<std::uint64_t>(header.intended_ns) + header.number) >> 1;
+          : scramble(static_cast<std::uint64_t>(header.intended_units) + header.number) >> 1;
   return static_cast<WorkerId>((first + index) % stage_.plan.workers());
 }
 

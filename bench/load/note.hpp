@@ -22,7 +22,7 @@ struct Note {
     fault_ended,  // Likewise it was resumed, or its successor was spawned.
     // By the coordinator and the dashboard, just after each answer.
     freshest_answer,  // The holder `who` has `stamp` of `subject`.
-    cell_answer,      // knows(`who`, `subject`) is `stamp`.
+    cell_answer,      // knows(`who`, `subject`) is `stamp`. `value` is 1 for a first answer.
     reader_answer,    // The last reader of `subject` is now `who`, with a stamp as in `read`.
     omitted,  // A reliable `silent`, asked `value` nanoseconds before `time`, left out `subject`.
     // By the dashboard, for a run of answers that began at `time` and named `stamp`'s incarnation

@@ -23,8 +23,14 @@ enum class Evidence : std::uint8_t {
 };
 
 struct Header {
-  std::int64_t intended_ns : 53 = 0;
-  bool timed : 1 = true;  // Otherwise its wait is not recorded.
+  // A tenth of a second is a whole number of them.
+  static constexpr Duration kUnit{256};
+
+  [[nodiscard]] RunTime intended() const { return intended_units * kUnit; }
+
+  std::int64_t intended_units : 45 = 0;
+  std::uint64_t lateness : 8 = 0;  // See `Lateness`.
+  bool timed : 1 = true;           // Otherwise its wait is not recorded.
   bool wants_reply : 1 = false;
   bool chained : 1 = false;  // A `Chain` stands in the place of its one stamp.
   Evidence evidence : 2 = Evidence::none;

@@ -23,6 +23,11 @@ class Recorder {
     count(peers_[sender].from, intended, &Tally::received);
   }
   void waited(WorkerId sender, RunTime intended, Duration wait);
+  // Like the agents' trace, this goes by when a message was read, and leaves none out.
+  void split(RunTime now, Duration wait, Time late) {
+    if (now >= std::chrono::seconds(stage_.plan.warmup) && now < stage_.board.end())
+      split_.note(wait.count(), late);
+  }
 
   void flush();
 
@@ -50,6 +55,7 @@ class Recorder {
   WorkerId self_;
   std::vector<Peer> peers_;
   std::array<std::array<Pending, kSecondsHeld>, 2> pending_;  // By path, up to `faulted`.
+  WaitSplit split_;
 };
 
 }  // namespace hearsay::bench

@@ -16,7 +16,7 @@ std::vector<std::uint64_t> pour(const Stage& stage, Endpoint& endpoint, Header h
   std::vector<std::byte> payload(stage.pool.largest_payload());
   header.number = 1;
   for (RunTime now = board.now(); now < board.end(); now = board.now()) {
-    header.intended_ns = now.count();
+    header.intended_units = now / Header::kUnit;
     const Deadline deadline = board.deadline(now + 100ms);
     int sends = 0;
     for (; sends < kSendsPerClockReading; ++sends, ++header.number) {

@@ -18,6 +18,7 @@ void append(std::vector<T>& items, std::vector<T>& more) {
 AgentFigures& AgentFigures::operator+=(const AgentFigures& other) {
   for (const auto& [name, value] : other.counters) counters[name] += value;
   for (const auto& [name, value] : other.gauges) gauges[name] = std::max(gauges[name], value);
+  for (const auto& [machine, table] : other.waits) waits[machine].add(table);
   return *this;
 }
 
@@ -72,6 +73,7 @@ void Report::merge(Report other) {
     violations[kind] += other.violations[kind];
   }
   books += other.books;
+  split.combine(other.split, [](std::uint64_t& mine, std::uint64_t theirs) { mine += theirs; });
 }
 
 }  // namespace hearsay::bench

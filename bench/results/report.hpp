@@ -5,12 +5,14 @@
 
 #include "bench/load/note.hpp"
 #include "bench/load/tally.hpp"
+#include "bench/load/wait_split.hpp"
 
 namespace hearsay::bench {
 
 struct AgentFigures {
   std::map<std::string, std::uint64_t> counters;  // Summed over the agents.
   std::map<std::string, std::uint64_t> gauges;    // The highest of any agent.
+  std::map<MachineId, WaitTable> waits;           // As traced, by the receivers' machine.
 
   AgentFigures& operator+=(const AgentFigures& other);
   [[nodiscard]] std::uint64_t counter(const std::string& name) const;
@@ -26,6 +28,10 @@ struct Usage {
   double stolen = 0;         // By the hypervisor.
   double agents_queued = 0;  // Ready to run, but waiting for a core.
   double workers_queued = 0;
+  double agents_in_kernel = 0;  // Part of `agents`.
+  double workers_in_kernel = 0;
+  double idle = 0;  // Of the whole host, as is this:
+  double awaiting_disk = 0;
   // Plain counts, of the whole host.
   double switches = 0;
   double segments_in = 0;  // Of TCP.
@@ -33,10 +39,22 @@ struct Usage {
   double segments_resent = 0;
   AgentFigures figures;
 
-  static constexpr std::array kAmounts{
-      &Usage::seconds,  &Usage::agents,      &Usage::workers,       &Usage::askers,
-      &Usage::busy,     &Usage::stolen,      &Usage::agents_queued, &Usage::workers_queued,
-      &Usage::switches, &Usage::segments_in, &Usage::segments_out,  &Usage::segments_resent};
+  static constexpr std::array kAmounts{&Usage::seconds,
+                                       &Usage::agents,
+                                       &Usage::workers,
+                                       &Usage::askers,
+                                       &Usage::busy,
+                                       &Usage::stolen,
+                                       &Usage::agents_queued,
+                                       &Usage::workers_queued,
+                                       &Usage::switches,
+                                       &Usage::segments_in,
+                                       &Usage::segments_out,
+                                       &Usage::segments_resent,
+                                       &Usage::agents_in_kernel,
+                                       &Usage::workers_in_kernel,
+                                       &Usage::idle,
+                                       &Usage::awaiting_disk};
 
   Usage& operator+=(const Usage& other);
 };
@@ -46,6 +64,9 @@ struct HostRecord {
   std::string name;  // As the fleet file has it. Empty in a run on one host.
   std::uint32_t cores = 0;
   double startup_s = 0;
+  // From when the load starts until the first second in which under 5% of the messages that it
+  // received waited over 250 ms.
+  double settling_s = 0;
   double clock_error_ms = 0;
   double generator_cpu_us = 0;  // For each message. 0 if it was not measured.
   double worker_peak_mib = 0;
@@ -84,6 +105,7 @@ struct Report {
   ViolationCounts violations{};
   Books books;
   std::vector<Note> notes;
+  WaitSplit split;  // Of the messages that were read in the windows.
 
   [[nodiscard]] bool covers(MachineId machine) const;
   // Throws `Failure`, and changes nothing, if `other` is of another run or repeats a machine.

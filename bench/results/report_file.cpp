@@ -5,6 +5,30 @@
 #include "bench/load/failure.hpp"
 #include "fleet/fleet.hpp"
 
+namespace hearsay {
+
+// For each band that is used: its number, its messages, and its microseconds in each stage.
+void to_json(nlohmann::json& out, const WaitTable& table) {
+  out = nlohmann::json::array();
+  for (std::size_t index = 0; index < kWaitBands; ++index) {
+    const WaitTable::Band& band = table.bands[index];
+    if (band.messages < 1) continue;
+    nlohmann::json& row = out.emplace_back(nlohmann::json{index, std::llround(band.messages)});
+    for (const double seconds : band.seconds) row.push_back(std::llround(seconds * 1e6));
+  }
+}
+
+void from_json(const nlohmann::json& in, WaitTable& table) {
+  for (const nlohmann::json& row : in) {
+    WaitTable::Band& band = table.bands.at(row.at(0).get<std::size_t>());
+    band.messages = row.at(1).get<double>();
+    for (std::size_t stage = 0; stage < kWaitStages; ++stage)
+      band.seconds[stage] = row.at(2 + stage).get<double>() / 1e6;
+  }
+}
+
+}  // namespace hearsay
+
 namespace hearsay::bench {
 
 using nlohmann::json;
@@ -37,6 +61,12 @@ void to_json(json& out, const Tally& tally) {
 void from_json(const json& in, Tally& tally) {
   tally = {in.at(0), in.at(1), in.at(2), in.at(3), in.at(4).get<CoarseHistogram>()};
 }
+
+void to_json(json& out, const WaitSplit::Band& band) {
+  out = {band.messages, band.late_ns, band.rest_ns};
+}
+
+void from_json(const json& in, WaitSplit::Band& band) { band = {in.at(0), in.at(1), in.at(2)}; }
 
 void to_json(json& out, const Note& note) {
   out = {note.kind,        note.who,  note.subject, note.time.count(), note.stamp.incarnation,
@@ -124,18 +154,22 @@ void from_json(const json& in, Plan& plan) {
 // What has defaults may be missing from the results of an earlier release.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Second, healthy, faulted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Books, delivered, received, unknown, stamps_checked, failed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentFigures, counters, gauges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WaitSplit, by_wait, by_rest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AgentFigures, counters, gauges, waits)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Usage, seconds, agents, workers, askers, busy,
                                                 stolen, agents_queued, workers_queued, switches,
-                                                segments_in, segments_out, segments_resent, figures)
+                                                segments_in, segments_out, segments_resent, figures,
+                                                agents_in_kernel, workers_in_kernel, idle,
+                                                awaiting_disk)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostRecord, machines, name, worker_library_mib,
                                                 cores, startup_s, clock_error_ms, generator_cpu_us,
-                                                worker_peak_mib, agent_peak_mib, crashes, windows)
+                                                worker_peak_mib, agent_peak_mib, crashes, windows,
+                                                settling_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverRecord, worker, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, receiver, window, count, from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Report, plan, run, tracks, absent, hosts, receivers,
                                                 losses, timeline, tenths, chains, outages,
-                                                violations, books, notes)
+                                                violations, books, notes, split)
 
 namespace {
 

@@ -105,6 +105,10 @@ class Judge {
     if (higher == records.end()) return;
     const RunTime rose = (higher == records.begin() ? higher : std::prev(higher))->time;
     const double stale_ms = to_ms(answer.time - rose);
+    if (answer.value != 0) {
+      freshness.stalest_first_row_ms = std::max(freshness.stalest_first_row_ms, stale_ms);
+      return;
+    }
     double& of_second = freshness.stalest_row_ms_by_second[answer.time / 1s];
     of_second = std::max(of_second, stale_ms);
     if (stale_ms <= freshness.stalest_row_ms) return;

@@ -9,6 +9,7 @@ namespace hearsay::bench {
 struct Freshness {
   FineHistogram freshest_lags;
   double stalest_row_ms = 0;
+  double stalest_first_row_ms = 0;  // Of the answers that are left out of that.
   Note stalest_cell;
   std::map<std::int64_t, double> stalest_row_ms_by_second;
   std::uint64_t cells_checked = 0;

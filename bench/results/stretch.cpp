@@ -53,13 +53,6 @@ constexpr std::size_t kWorstNamed = 5;
 // A figure of each machine or host, with that machine's id.
 using Spread = std::vector<std::pair<double, MachineId>>;
 
-std::string host_name(const Report& report, MachineId machine) {
-  for (const HostRecord& host : report.hosts) {
-    if (host.machines == std::vector{machine} && !host.name.empty()) return host.name;
-  }
-  return default_machine_name(machine);
-}
-
 class Stretch {
  public:
   Stretch(const Report& report, std::uint32_t first, std::uint32_t end)
@@ -78,6 +71,12 @@ class Stretch {
       if (by_machine_.contains(machine)) waits += by_machine_.at(machine);
     }
     return waits;
+  }
+
+  [[nodiscard]] std::map<MachineId, double> p99_ms_by_machine() const {
+    std::map<MachineId, double> all;
+    for (const auto& [machine, waits] : by_machine_) all[machine] = waits.p99_ms();
+    return all;
   }
 
   [[nodiscard]] Summary describe(const HostRecord& host) const {
@@ -130,7 +129,7 @@ class Stretch {
     out["worst_receiver_p99_ms"] = std::max(rounded(worst_.first), out["p99_ms"].get<double>());
     out["worst_receiver"] = worst_.second;
     Spread spread;
-    for (const auto& [machine, waits] : by_machine_) spread.emplace_back(waits.p99_ms(), machine);
+    for (const auto& [machine, ms] : p99_ms_by_machine()) spread.emplace_back(ms, machine);
     out["machine_p99_ms"] = describe(spread);
   }
 
@@ -251,6 +250,17 @@ class Stretch {
 };
 
 }  // namespace
+
+std::string host_name(const Report& report, MachineId machine) {
+  for (const HostRecord& host : report.hosts) {
+    if (host.machines == std::vector{machine} && !host.name.empty()) return host.name;
+  }
+  return default_machine_name(machine);
+}
+
+std::map<MachineId, double> p99_ms_by_machine(const Report& report) {
+  return Stretch(report, 0, report.plan.windows).p99_ms_by_machine();
+}
 
 Second sum_seconds(const Report& report, std::size_t first, std::size_t end) {
   Second sum;

@@ -5,6 +5,10 @@
 
 namespace hearsay::bench {
 
+std::string host_name(const Report& report, MachineId machine);
+// Of the healthy messages that each received in the windows.
+std::map<MachineId, double> p99_ms_by_machine(const Report& report);
+
 // The timeline's seconds from `first` up to `end`, as far as there are any.
 Second sum_seconds(const Report& report, std::size_t first, std::size_t end);
 

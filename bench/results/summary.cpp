@@ -7,6 +7,7 @@
 #include "bench/results/outages.hpp"
 #include "bench/results/score.hpp"
 #include "bench/results/stretch.hpp"
+#include "bench/results/time_table.hpp"
 #include "hearsay/answers.hpp"
 
 namespace hearsay::bench {
@@ -73,6 +74,7 @@ void add_freshness(Summary& out, const Freshness& freshness) {
   out["freshest_lag_p99_ms"] = if_judged(lags.total(), lags.quantile_ms(0.99));
   out["freshest_lag_max_ms"] = if_judged(lags.total(), lags.quantile_ms(1));
   out["stalest_row_ms"] = if_judged(freshness.cells_checked, freshness.stalest_row_ms);
+  out["stalest_first_row_ms"] = rounded(freshness.stalest_first_row_ms);
   if (const Note& cell = freshness.stalest_cell; freshness.stalest_row_ms > 0) {
     Summary& row = out["stalest_row"];
     row = {{"owner", cell.who}, {"subject", cell.subject}, {"was_empty", !cell.stamp.known()}};
@@ -232,7 +234,7 @@ Summary timeline_of(const Report& report) {
 
 void add_lines(std::string& text, const std::string& prefix, const Summary& figures) {
   for (const auto& [name, value] : figures.items()) {
-    if (value.is_structured() && (value.empty() || name == "timeline")) continue;
+    if (value.is_structured() && (value.empty() || name == "timeline" || name == "time")) continue;
     if (name == "windows" || name == "outages" || name == "chains") {
       for (std::size_t index = 0; index < value.size(); ++index) {
         add_lines(text, fmt::format("{} {}: ", name.substr(0, name.size() - 1), index + 1),
@@ -288,6 +290,7 @@ Summary summarise(const Report& report, bool per_host) {
                                           out["windows"].back()["p99_ms"].get<double>());
   }
   add_host_tables(out, report, per_host);
+  if (report.tracks && plan.open_loop()) out["time"] = time_figures(report);
   if (plan.open_loop()) {
     const Summary timeline = timeline_of(report);
     const Summary& p99s = timeline["p99_ms"];
@@ -306,6 +309,7 @@ bool clean(const Summary& summary) {
 std::string format_summary(const Summary& summary) {
   std::string text;
   add_lines(text, "", summary);
+  if (summary.contains("time")) text += format_time_table(summary["time"]);
   return text;
 }
 

@@ -146,11 +146,13 @@ class Coordinator {
     notes_.push_back(answer);
   }
 
+  // A row is kept fresh only once it has been asked for, so the first answers are set apart.
   void ask_cells() {
+    const bool is_first = std::exchange(cells_asked_at_, board_.now()) < board_.now() - 10s;
     for (const WorkerId owner : stage_.roster.watched) {
       for (const WorkerId subject : stage_.roster.watched) {
         const Stamp stamp = queries_.knows(owner, subject).stamp;
-        notes_.push_back({Note::Kind::cell_answer, owner, subject, board_.now(), stamp});
+        notes_.push_back({Note::Kind::cell_answer, owner, subject, board_.now(), stamp, is_first});
       }
     }
   }
@@ -179,6 +181,7 @@ class Coordinator {
   Random random_{stage_.plan.seed, kAskerStream + 1};
   Polls polls_{Call::freshest};
   std::vector<Subject> subjects_;
+  RunTime cells_asked_at_ = RunTime::min();
   std::vector<Note> notes_;
 };
 

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "bench/load/failure.hpp"
@@ -87,6 +89,7 @@ void Children::reap(pid_t pid) {
 
   Spent& spent = spent_[role];
   spent.cpu_seconds += to_seconds(usage.ru_utime) + to_seconds(usage.ru_stime);
+  spent.kernel_seconds += to_seconds(usage.ru_stime);
   spent.peak_mib = std::max(spent.peak_mib, static_cast<double>(usage.ru_maxrss) / 1024);
   if (WIFSIGNALED(status) && WTERMSIG(status) != last_signal) {
     fmt::print(stderr, "{}: ended by signal {}\n", name, WTERMSIG(status));
@@ -115,13 +118,33 @@ double Children::cpu_seconds(Role role) const {
   return seconds;
 }
 
-double Children::queued_seconds(Role role, const std::function<void()>& meanwhile) const {
+std::vector<pid_t> Children::living(Role role) const {
   std::vector<pid_t> pids;
   for (const auto& [pid, child] : living_) {
     if (child.role == role) pids.push_back(pid);
   }
+  return pids;
+}
+
+// As proc(5) describes it: `stime` is the thirteenth field after the name.
+double Children::kernel_seconds(Role role, const std::function<void()>& meanwhile) const {
+  double seconds = spent_.contains(role) ? spent_.at(role).kernel_seconds : 0;
+  for (const pid_t pid : living(role)) {
+    meanwhile();
+    std::string word;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), word);
+    std::istringstream fields(word.substr(word.rfind(')') + 1));
+    for (int skipped = 0; skipped < 12; ++skipped) fields >> word;
+    double ticks = 0;
+    fields >> ticks;
+    seconds += ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
+  }
+  return seconds;
+}
+
+double Children::queued_seconds(Role role, const std::function<void()>& meanwhile) const {
   double seconds = 0;
-  for (const pid_t pid : pids) {
+  for (const pid_t pid : living(role)) {
     meanwhile();
     std::error_code gone;
     using Threads = std::filesystem::directory_iterator;

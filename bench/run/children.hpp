@@ -40,6 +40,8 @@ class Children {
   [[nodiscard]] std::uint32_t crashes() const { return crashes_; }
   // Of the living and the ended together.
   [[nodiscard]] double cpu_seconds(Role role) const;
+  // The part of that which was in the kernel.
+  [[nodiscard]] double kernel_seconds(Role role, const std::function<void()>& meanwhile) const;
   // How long the threads of the living have waited for a core, all together.
   [[nodiscard]] double queued_seconds(Role role, const std::function<void()>& meanwhile) const;
   // The highest resident size of any that has ended.
@@ -54,10 +56,12 @@ class Children {
   };
   struct Spent {
     double cpu_seconds = 0;
+    double kernel_seconds = 0;
     double peak_mib = 0;
   };
 
   void reap(pid_t pid);
+  [[nodiscard]] std::vector<pid_t> living(Role role) const;
 
   std::map<pid_t, Child> living_;
   std::map<Role, Spent> spent_;

@@ -20,6 +20,8 @@ void read_host_times(Usage& usage) {
   }
   const auto ticks_per_second = static_cast<double>(sysconf(_SC_CLK_TCK));
   usage.busy = (user + nice + system + irq + softirq) / ticks_per_second;
+  usage.idle = idle / ticks_per_second;
+  usage.awaiting_disk = iowait / ticks_per_second;
   usage.stolen = steal / ticks_per_second;
   while (stat >> label && label != "ctxt") continue;
   stat >> usage.switches;
@@ -48,6 +50,8 @@ Usage Meter::take(const std::function<void()>& meanwhile) {
   now.workers = children_.cpu_seconds(Role::worker);
   now.askers = children_.cpu_seconds(Role::asker);
   Usage spent{.figures = system_.take_figures()};
+  now.agents_in_kernel = children_.kernel_seconds(Role::agent, meanwhile);
+  now.workers_in_kernel = children_.kernel_seconds(Role::worker, meanwhile);
   // Last, since on a swamped host reading every thread's figures can take as long as the window.
   now.agents_queued = children_.queued_seconds(Role::agent, meanwhile);
   now.workers_queued = children_.queued_seconds(Role::worker, meanwhile);

@@ -1,5 +1,5 @@
 add_executable(bench_test checks_test.cpp control_test.cpp load_test.cpp outage_test.cpp
-  results_test.cpp score_test.cpp)
+  results_test.cpp score_test.cpp time_table_test.cpp)
 target_link_libraries(bench_test PRIVATE hearsay_bench GTest::gtest_main)
 gtest_discover_tests(bench_test)
 

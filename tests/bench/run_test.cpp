@@ -34,6 +34,8 @@ TEST(Run, CarriesTheLoadInEveryWindow) {
         "worker_peak_mib", "worker_library_mib", "agent_peak_mib"}) {
     EXPECT_GT(summary[field], 0) << field;
   }
+  for (const char* field : {"traced", "measured", "from_intended"})
+    EXPECT_GT(summary["time"]["stages_ms"]["slowest_1%"][field], 0) << field;
 }
 
 TEST(Run, StreamsEmptyPayloads) {

@@ -62,6 +62,15 @@ TEST_F(Scoring, ARowIsStaleSinceItsOwnerLastKnewNoMore) {
   EXPECT_EQ(score().overstated, 0U);
 }
 
+TEST_F(Scoring, TheFirstAnswerAboutARowIsSetApart) {
+  for (int second = 1; second <= 5; ++second) note(cell_known, p_, q_, second * 1s, second * 10);
+  note(cell_answer, p_, q_, 4s, 0);
+  report_.notes.back().value = 1;
+  note(cell_answer, p_, q_, 4500ms, 45);
+  EXPECT_EQ(score().busy.stalest_first_row_ms, 3000);
+  EXPECT_EQ(score().busy.stalest_row_ms, 500);
+}
+
 TEST_F(Scoring, AnAnswerAboveTheNextRecordOverstates) {
   note(cell_known, p_, q_, 2s, 10);
   note(cell_answer, p_, q_, 1s, 11);
