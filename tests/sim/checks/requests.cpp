@@ -28,7 +28,10 @@ void Messages::answered(Lifetime& asker, const MessageId& id, const Result<Reply
     request.outcome = code == Errc::undelivered ? Fate::not_delivered : Fate::unknown;
     return check_failure(request, *request.outcome);
   }
-  const Time early = (request.expires_at - request.sent_at) / 500 + kMicrosecond;
+  Time early = (request.expires_at - request.sent_at) / 500 + kMicrosecond;
+  // A clone can look like a pause, which moves the clock on. `Pauses` checks by how much.
+  if (health_.standing(*asker.computer).since() >= request.sent_at)
+    early += asker.computer->view()->header->hidden_time.load();
   if (code != Errc::timed_out || timeline_.now() < request.expires_at - early)
     violate("reply", "{} ended as {} before its deadline", label(id), name(code));
   for (const SentMessage* reply : request.replies) {
