@@ -27,18 +27,22 @@ tl::unexpected<Error> refused(Errc code, std::string_view verb, const std::files
 // The most that a secret file may allow. Root can hand one to a service only through its group.
 mode_t private_mode(const struct stat& file) { return file.st_uid == 0 ? 0740 : 0700; }
 
+// A service's system call filter may refuse fchown, so it is called only for a real change.
+bool give_owner_of(const struct stat& old, int fd) {
+  struct stat made {};
+  if (fstat(fd, &made) != 0) return false;
+  return (made.st_uid == old.st_uid && made.st_gid == old.st_gid) ||
+         fchown(fd, old.st_uid, old.st_gid) == 0;
+}
+
 bool copy_access(int fd, const std::filesystem::path& target, Readers readers) {
   struct stat old {};
   if (stat(target.c_str(), &old) != 0) {
     return fchmod(fd, readers == Readers::owner ? 0600 : 0644) == 0;
   }
   // When root edits the file of a service's account, the service must still be able to read it.
-  // A service's system call filter may refuse fchown, so it is called only for a real change.
-  struct stat made {};
-  if (fstat(fd, &made) != 0) return false;
-  const bool differs = made.st_uid != old.st_uid || made.st_gid != old.st_gid;
-  if (differs && geteuid() == 0 && fchown(fd, old.st_uid, old.st_gid) != 0) return false;
-  if (geteuid() != 0) old.st_uid = made.st_uid;
+  if (geteuid() == 0 && !give_owner_of(old, fd)) return false;
+  if (geteuid() != 0) old.st_uid = geteuid();
   return fchmod(fd, old.st_mode & (readers == Readers::owner ? private_mode(old) : 0777)) == 0;
 }
 
@@ -63,7 +67,7 @@ bool copy_all_access(int fd, const std::filesystem::path& model) {
   const ssize_t size = getxattr(model.c_str(), kList, list.data(), list.size());
   // With none to copy, one that came from the folder's default must go.
   if (size < 0 && !(is_absent() && (fremovexattr(fd, kList) == 0 || is_absent()))) return false;
-  if (fchown(fd, old.st_uid, old.st_gid) == 0) {
+  if (give_owner_of(old, fd)) {
     return (size < 0 || fsetxattr(fd, kList, list.data(), size, 0) == 0) &&
            fchmod(fd, old.st_mode & 0777) == 0;
   }

@@ -102,6 +102,7 @@ TEST_F(KeyFile, IsReplacedWithoutFchown) {
     ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
     ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
     EXPECT_TRUE(save_keys(file, keys));
+    EXPECT_TRUE(write_config_like(file, file, "as an agent writes its names"));
   }).join();
 }
 
