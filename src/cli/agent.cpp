@@ -182,11 +182,14 @@ Exit run_agent(const Options& options) {
 
 Exit run_up(const Options& options) {
   catch_stop_signals();
+  static std::atomic<bool> is_to_upgrade = false;
+  std::signal(SIGUSR2, [](int) { is_to_upgrade = true; });
   LocalAgents agents(options.fleet, options.quiet);
   if (!agents.start()) return Exit::ok;
   fmt::print("Running {}. Press Ctrl-C to stop.\n", counted(agents.supervise(), "agent"));
   flush_output();
   while (!stop_requested()) {
+    if (is_to_upgrade.exchange(false)) agents.upgrade();
     if (agents.supervise() == 0) throw Failure(Exit::no_view, "every agent has exited");
     std::this_thread::sleep_for(kStopCheckInterval);
   }
@@ -242,7 +245,8 @@ void add_up(CLI::App& app) {
       add_command(app, "up", "Run every agent of a local fleet, each as its own process", run_up);
   command.add_flag("-q,--quiet", options.quiet, "Log errors only");
   command.footer(
-      "Ctrl-C stops the agents and deletes their shared memory, which evicts any open worker.");
+      "Ctrl-C stops the agents and deletes their shared memory, which evicts any open worker.\n"
+      "SIGUSR2 hands each agent in turn over to the program that is now installed.");
 }
 
 }  // namespace hearsay::cli

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "agent/standby.hpp"
 #include "cli/safe_to_stop.hpp"
 #include "cli/signals.hpp"
 #include "fleet/address.hpp"
@@ -31,6 +32,7 @@ bool is_to_run(const Fleet& fleet, const MachineEntry& machine) {
 }  // namespace
 
 LocalAgents::~LocalAgents() {
+  standby_.reset();
   for (auto& [id, process] : agents_) {
     if (process.child) process.child->signal(SIGTERM);
   }
@@ -124,10 +126,11 @@ bool LocalAgents::reload() {
 std::size_t LocalAgents::supervise() {
   if (reload()) start_missing();
   stop_retired();
+  go_on_upgrading();
   std::size_t running = 0;
   for (auto& [id, process] : agents_) {
     const auto code = process.child->exit_code();
-    if (!code) {
+    if (!code || (standby_ && id == to_upgrade_.front())) {
       ++running;
     } else if (!std::exchange(process.reported, true)) {
       warn(
@@ -152,10 +155,57 @@ void LocalAgents::stop_retired() {
 void LocalAgents::start_missing() {
   for (const MachineEntry& machine : file_.fleet.machines) {
     if (agents_.contains(machine.id) || !is_to_run(file_.fleet, machine)) continue;
-    std::vector<std::string> arguments{this_program(), "agent",     "--fleet",
-                                       file_.file,     "--machine", machine.name};
-    if (quiet_) arguments.emplace_back("--quiet");
-    agents_[machine.id].child.emplace(arguments, ProcessOptions{.graceful = true});
+    agents_[machine.id].child = spawn(machine, false);
+  }
+}
+
+std::unique_ptr<Process> LocalAgents::spawn(const MachineEntry& machine, bool stands_by) const {
+  std::vector<std::string> arguments{program_,   "agent",     "--fleet",
+                                     file_.file, "--machine", machine.name};
+  if (quiet_) arguments.emplace_back("--quiet");
+  if (stands_by) arguments.emplace_back("--stand-by");
+  return std::make_unique<Process>(arguments, ProcessOptions{.graceful = true});
+}
+
+void LocalAgents::upgrade() {
+  for (const auto& [id, unused] : agents_) to_upgrade_.push_back(id);
+}
+
+void LocalAgents::go_on_upgrading() {
+  if (to_upgrade_.empty()) return;
+  const MachineEntry& machine = *file_.fleet.machine(to_upgrade_.front());
+  std::unique_ptr<Process>& agent = agents_.at(machine.id).child;
+  const auto give_up = [&](const std::string& cause) {
+    warn(fmt::format("the upgrade stops at {}, whose new agent {}", machine.name, cause));
+    standby_.reset();
+    to_upgrade_.clear();
+    has_handed_over_ = false;
+  };
+  const auto go_to_next = [&] {
+    has_handed_over_ = false;
+    to_upgrade_.pop_front();
+    if (!to_upgrade_.empty()) return;
+    fmt::print("Every agent has been upgraded.\n");
+    flush_output();
+  };
+  if (has_handed_over_) {
+    const Status status = local_status(finder_, machine).value_or(Status{});
+    if (status.pid == agent->pid() && status.state == AgentState::running) return go_to_next();
+    if (agent->exit_code()) give_up("has exited");
+  } else if (!standby_) {
+    if (agent->exit_code()) return go_to_next();
+    try {
+      standby_ = spawn(machine, true);
+    } catch (const std::system_error& error) {
+      give_up(std::string("cannot be run: ") + error.what());
+    }
+  } else if (standby_->exit_code()) {
+    give_up("did not start");
+  } else if (agent->exit_code()) {
+    agent = std::move(standby_);
+    has_handed_over_ = true;
+  } else if (agent::has_standby({file_.fleet.run_dir_of(machine)})) {
+    agent->signal(SIGTERM);
   }
 }
 

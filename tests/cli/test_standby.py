@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import Shell, eventually
+from conftest import BIN, Shell, eventually
 from test_joining import found, join, machines, start_joiner
 
 
@@ -120,8 +120,7 @@ def test_a_full_run_folder_is_told_before_the_old_agent_stops(shell):
         cat /dev/zero >run/filler || true
         hearsay agent --stand-by 2>&1 | grep 'run/m0 is full'
         hearsay publish --as w0 after"""
-    programs = Path(os.environ["HEARSAY_BIN"]).resolve()
-    argv = ["unshare", "--mount", "sh", "-ec", f"PATH={programs}:$PATH {script}"]
+    argv = ["unshare", "--mount", "sh", "-ec", f"PATH={BIN}:$PATH {script}"]
     subprocess.run(argv, check=True, timeout=60, **shell.options)
 
 
@@ -157,3 +156,30 @@ def test_a_joined_machine_stays_for_its_standby_which_does_not_undo_a_leave(shel
     assert "has left" in shell.run("leave -m a")
     assert standby.finish() != 0 and "nothing is left to take over" in standby.err.read_text()
     eventually(lambda: machines(shell, "m0") == 3)
+
+
+def test_up_upgrades_to_the_installed_program_or_leaves_the_agents_running(shell):
+    def install(script: str) -> None:
+        program.unlink()
+        program.write_text(f"#!/bin/sh\n{script}\n")
+        program.chmod(0o755)
+        up.send_signal(signal.SIGUSR2)
+
+    shell.run("init --machines 3")
+    program = Path(shutil.copy(BIN / "hearsay", shell.folder))
+    up = shell.agents["up"] = shell.start("up", program)
+    up.wait_for("Press Ctrl-C")
+    reader = shell.listener("w0")
+    old = {server(shell, name) for name in ("m0", "m1", "m2")}
+    install("exit 1")
+    up.wait_for("the upgrade stops at m0")
+    assert {server(shell, name) for name in ("m0", "m1", "m2")} == old
+
+    install(f'echo $$ >>started; exec {BIN}/hearsay "$@"')
+    up.wait_for("Every agent has been upgraded")
+    new = [str(server(shell, name)) for name in ("m0", "m1", "m2")]
+    assert new == (shell.folder / "started").read_text().split()
+    shell.run("send --as w1 --to w0", stdin=b"upgraded\n")
+    reader.wait_for("upgraded")
+    up.terminate()
+    assert up.finish() == 0 and "exited" not in up.err.read_text()

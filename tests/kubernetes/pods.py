@@ -26,7 +26,7 @@ def eventually(probe):
             value = probe()
             assert value
             return value
-        except (AssertionError, OSError):
+        except (AssertionError, OSError, ValueError):
             if time.monotonic() > deadline:
                 raise
         time.sleep(0.1)
@@ -139,11 +139,14 @@ class Pod:
         with opener.open(f"http://{self.address}:{number}{path}", body, PATIENCE) as answer:
             return answer.status
 
+    def probe(self):
+        probe = self.container.get("readinessProbe") or self.container["startupProbe"]
+        if "exec" in probe:
+            return [self.exec(*probe["exec"]["command"])]
+        return self.http(probe["httpGet"]["port"], probe["httpGet"]["path"])
+
     def ready(self):
-        probe = (self.container.get("readinessProbe") or self.container["startupProbe"])["httpGet"]
-        eventually(
-            lambda: self.process.poll() is not None or self.http(probe["port"], probe["path"])
-        )
+        eventually(lambda: self.process.poll() is not None or self.probe())
         assert self.process.poll() is None
         return self
 
@@ -162,3 +165,10 @@ class Pod:
     def replace(self, node=None):
         self.delete()
         return self.successor(node)
+
+    def surge(self):
+        """As a rollout with maxSurge."""
+        successor = self.successor()
+        self.delete()
+        eventually(lambda: "listening on" in (successor.folder / "log").read_text())
+        return successor.ready()

@@ -1,5 +1,7 @@
 """The chart and the example workers, through a scale-out, a rollout and a scale-in."""
 
+import contextlib
+import copy
 import itertools
 import json
 import re
@@ -37,37 +39,80 @@ def test_the_witnesses_have_names_and_pods_before_any_is_ready():
         assert setting in manifest and setting in manual
 
 
-def test_the_manuals_way_to_remove_a_node_ends_its_pods_and_starts_no_others(cluster):
-    def pods():
-        listed = json.loads(sh("kubectl get pods -n removal -o json"))["items"]
+class Namespace:
+    """Has the chart, one node, and real controllers. The test is the scheduler and the kubelet."""
+
+    def __init__(self, name):
+        self.name = name
+        sh(f"kubectl create namespace {name}; kubectl create serviceaccount default -n {name}")
+        self.apply("")
+
+    def apply(self, more):
+        sh(f"{INSTALL.replace('install', 'template')} {more} | kubectl apply -n {self.name} -f -")
+
+    def pods(self):
+        listed = json.loads(sh(f"kubectl get pods -n {self.name} -o json"))["items"]
         return [pod["metadata"] for pod in listed]
 
-    def create(**fields):
-        sh(f"echo '{json.dumps({'apiVersion': 'v1', **fields})}' | kubectl create -n removal -f -")
+    def create(self, **fields):
+        text = json.dumps({"apiVersion": "v1", **fields})
+        sh(f"echo '{text}' | kubectl create -n {self.name} -f -")
 
-    sh("kubectl create namespace removal; kubectl create serviceaccount default -n removal")
-    sh(INSTALL.replace("install", "template") + " | kubectl apply -n removal -f -")
+    def bind(self, pod):
+        self.create(kind="Binding", metadata={"name": pod["name"]}, target={"name": "old"})
+
+    @contextlib.contextmanager
+    def running(self):
+        self.create(kind="Node", metadata={"name": "old"})
+        sh("kubectl taint node old node.kubernetes.io/not-ready-")
+        controllers = sh(
+            "kube-controller-manager --kubeconfig $KUBECONFIG --leader-elect=false --secure-port 0 "
+            "--controllers daemonset,taint-eviction-controller >$HOME/controllers.log 2>&1 & echo $!"
+        )
+        try:
+            yield
+        finally:
+            sh(f"kill {controllers}")
+            sh(f"kubectl delete node old; kubectl delete daemonsets --all -n {self.name}")
+
+
+def test_the_manuals_way_to_remove_a_node_ends_its_pods_and_starts_no_others(cluster):
+    space = Namespace("removal")
     sh("kubectl apply -n removal -f ops/kubernetes/workers/in-place.yaml")
-    create(kind="Node", metadata={"name": "old"})
-    sh("kubectl taint node old node.kubernetes.io/not-ready-")
-    controllers = sh(
-        "kube-controller-manager --kubeconfig $KUBECONFIG --leader-elect=false --secure-port 0 "
-        "--controllers daemonset,taint-eviction-controller >$HOME/controllers.log 2>&1 & echo $!"
-    )
-    try:
-        eventually(lambda: len(pods()) == 2)
-        for pod in pods():
-            create(kind="Binding", metadata={"name": pod["name"]}, target={"name": "old"})
+    with space.running():
+        eventually(lambda: len(space.pods()) == 2)
+        for pod in space.pods():
+            space.bind(pod)
         # The second is what the node controller would do.
         sh("kubectl drain old --ignore-daemonsets")
         sh("kubectl taint node old node.kubernetes.io/unschedulable:NoSchedule")
         manual = Path("docs/reference/kubernetes.md").read_text()
         sh(re.search(r"Remove a node .*?`(.*?)`", manual)[1].replace("NODE", "old"))
-        eventually(lambda: all("deletionTimestamp" in pod for pod in pods()))
+        eventually(lambda: all("deletionTimestamp" in pod for pod in space.pods()))
         wanted = "kubectl get daemonsets -n removal -o jsonpath={..desiredNumberScheduled}"
         eventually(lambda: sh(wanted) == "0 0")
-    finally:
-        sh(f"kill {controllers}")
+
+
+def test_an_upgrade_stops_an_agent_only_once_its_successor_is_ready(cluster):
+    def make_ready(pod):
+        space.bind(pod)
+        ready = {"type": "Ready", "status": "True", "lastTransitionTime": "2000-01-01T00:00:00Z"}
+        status = json.dumps({"status": {"phase": "Running", "conditions": [ready]}})
+        sh(f"kubectl patch pod {pod['name']} -n rollout --subresource status -p '{status}'")
+
+    def staying():
+        return {pod["name"] for pod in space.pods() if "deletionTimestamp" not in pod}
+
+    space = Namespace("rollout")
+    with space.running():
+        (old,) = eventually(space.pods)
+        make_ready(old)
+        space.apply("--set image=next")
+        (new,) = eventually(lambda: [pod for pod in space.pods() if pod["name"] != old["name"]])
+        assert staying() == {old["name"], new["name"]}
+        assert "hostPort" not in sh("kubectl get pods -n rollout -o yaml")
+        make_ready(new)
+        eventually(lambda: staying() == {new["name"]})
 
 
 def add_node(cluster, node, pool):
@@ -121,7 +166,15 @@ def test_no_message_is_lost(cluster):
             eventually(lambda: hears(witnesses[0]) == (8, 8))
 
             witnesses = [witness.replace() for witness in witnesses]
-            first_agent.replace()
+            # A successor that cannot start is never ready, and its end leaves the old agent be.
+            broken = copy.deepcopy(first_agent.template)
+            broken["spec"]["template"]["spec"]["containers"][0]["command"][2] = "sleep infinity"
+            stuck = Pod(cluster, broken, "agent", first_agent.node)
+            eventually(lambda: stuck.exec("hearsay", "status"))
+            with pytest.raises(AssertionError):
+                stuck.probe()
+            assert stuck.exec(*stuck.container["lifecycle"]["preStop"]["exec"]["command"]) == ""
+            first_agent.surge().replace()
             shard = shard.replace(spot_agent.node)
             # A queue waits, with no worker open, while its agent is replaced.
             collector.delete()
@@ -131,7 +184,9 @@ def test_no_message_is_lost(cluster):
 
             shard.replace(agent.node)
             spot_collector.delete()
-            # In a rollout, the agent of an empty node leaves, and its successor joins again.
+            # An empty node stays through a rollout. Without a standby it leaves, and joins again.
+            before, spot_agent = spot_agent, spot_agent.surge()
+            assert "has left" not in (before.folder / "log").read_text()
             spot_agent = spot_agent.replace()
             eventually(lambda: hears(witnesses[0]) == (8, 8))
             spot_agent.delete()

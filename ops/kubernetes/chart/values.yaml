@@ -12,7 +12,7 @@ clusterDomain: cluster.local
 
 # The fleet file's [settings]. A node's agent takes them when it first joins.
 settings:
-  # It must outlast the replacement of a pod, with the pull of its image.
+  # It must outlast the replacement of a worker's pod, with the pull of its image.
   delivery_timeout: 2 min
 
 witnesses:

@@ -10,13 +10,7 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{/* What the containers of witnesses and agents share. */}}
 {{- define "hearsay.container" -}}
 image: {{ required "set image to your build of ops/kubernetes/Containerfile" .Values.image | quote }}
-ports:
-  - {name: agent, containerPort: {{ .Values.port }}}
-  - {name: metrics, containerPort: {{ .Values.metricsPort }}}
 # There is no liveness probe, since a restart does not help an agent that waits for witnesses.
-readinessProbe:
-  httpGet: {path: /ready, port: metrics}
-  periodSeconds: 2
 securityContext:
   runAsUser: 0 # The kubelet makes host paths for root.
   allowPrivilegeEscalation: false

@@ -8,8 +8,8 @@ metadata:
 spec:
   minReadySeconds: 5
   updateStrategy:
-    # A node's run folder has room for one agent at a time.
-    rollingUpdate: {maxSurge: 0, maxUnavailable: 5%}
+    # The new pod stands by, and the old one is stopped once that is ready.
+    rollingUpdate: {maxSurge: 5%, maxUnavailable: 0}
   selector:
     matchLabels: {{- include "hearsay.labels" $ | nindent 6 }}
       app.kubernetes.io/component: agent-{{ .name }}
@@ -17,8 +17,11 @@ spec:
     metadata:
       labels: {{- include "hearsay.labels" $ | nindent 8 }}
         app.kubernetes.io/component: agent-{{ .name }}
+      annotations:
+        prometheus.io/port: {{ $.Values.metricsPort | quote }}
     spec:
-      # The machine then keeps its address when the pod is replaced.
+      # The machine then keeps its address when the pod is replaced. The container declares no
+      # ports, since they would keep a second pod off the node.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       automountServiceAccountToken: false
@@ -36,7 +39,7 @@ spec:
             - -c
             - |
               {{- include "hearsay.nameMachine" $ | nindent 14 }}
-              exec hearsay agent "$@"
+              exec hearsay agent --stand-by "$@" >/pod/said
             - sh
             - --join={{ include "hearsay.witnesses" $ }}
             - --key=/etc/hearsay-key/fleet.key
@@ -51,9 +54,27 @@ spec:
           env:
             - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+          # Either pod could answer on the node's port, so the agent's own word comes first.
+          readinessProbe:
+            exec:
+              command:
+                - bash
+                - -ec
+                - |
+                  case $(tail -n 1 /pod/said) in
+                    "standing by") hearsay status --safe-to-stop ;;
+                    serving)
+                      exec 3<>/dev/tcp/127.0.0.1/{{ $.Values.metricsPort }}
+                      printf 'GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n' >&3
+                      read -r _ status _ <&3
+                      [ "$status" = 200 ] ;;
+                    *) exit 1 ;;
+                  esac
+            periodSeconds: 2
+            timeoutSeconds: 10
           lifecycle:
-            # A drained node leaves the fleet. One with workers or queues refuses, and so stays
-            # until it has been away for `remove_after`.
+            # A drained node leaves the fleet, unless a successor stands by. One with workers or
+            # queues refuses, and so stays until it has been away for `remove_after`.
             # Each refusal takes 2 s, so a worker has 10 s to begin its drain, and 45 s to end it.
             preStop:
               exec:
@@ -62,13 +83,17 @@ spec:
                   - -c
                   - |
                     {{- include "hearsay.nameMachine" $ | nindent 20 }}
+                    grep -qx serving /pod/said || exit 0
                     for try in 1 2 3 4 5; do hearsay leave --stopping --timeout 9s && break; done; true
           volumeMounts:
             - {name: key, mountPath: /etc/hearsay-key, readOnly: true}
+            - {name: pod, mountPath: /pod}
             - {name: run, mountPath: /run/hearsay}
             - {name: state, mountPath: /var/lib/hearsay}
       volumes:
         {{- include "hearsay.keyVolume" $ | nindent 8 }}
+        - name: pod
+          emptyDir: {medium: Memory}
         - name: run
           hostPath: {path: /run/hearsay, type: DirectoryOrCreate}
         - name: state

@@ -60,6 +60,12 @@ spec:
           {{- include "hearsay.container" . | nindent 10 }}
           resources: {{ toJson .Values.witnesses.resources }}
           command: [hearsay, agent]
+          ports:
+            - {name: agent, containerPort: {{ .Values.port }}}
+            - {name: metrics, containerPort: {{ .Values.metricsPort }}}
+          readinessProbe:
+            httpGet: {path: /ready, port: metrics}
+            periodSeconds: 2
           env:
             - name: HEARSAY_MACHINE
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
