@@ -5,6 +5,7 @@
 - Found by: a fixer (a model), when the unit first ran under a real systemd
 - Promises: none
 - Test: `KeyFile.IsReplacedWithoutFchown`, `tests/install/unit-under-systemd`
+- Cost: none
 
 ## How it showed
 

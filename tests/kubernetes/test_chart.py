@@ -67,7 +67,7 @@ class Namespace:
         sh("kubectl taint node old node.kubernetes.io/not-ready-")
         controllers = sh(
             "kube-controller-manager --kubeconfig $KUBECONFIG --leader-elect=false --secure-port 0 "
-            "--controllers daemonset,taint-eviction-controller >$HOME/controllers.log 2>&1 & echo $!"
+            "--controllers daemonset,taint-eviction-controller >$HOME/manager.log 2>&1 & echo $!"
         )
         try:
             yield

@@ -33,6 +33,7 @@ agents:
       nodeSelector: {}
   tolerations: []
   priorityClassName: ""
-  # A limit on CPU would stall every message of the node.
+  # A limit on CPU would stall every message of the node. Between busy pods only the request counts,
+  # so raise it to 1 where that fits twice: a rollout needs room for two agents.
   resources:
     requests: {cpu: 500m, memory: 256Mi}
