@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/channels/departures.hpp"
+#include "protocol/channels/ready_channels.hpp"
 #include "protocol/channels/tally.hpp"
 #include "protocol/outcomes/fates.hpp"
 #include "protocol/routing/extra_links.hpp"
@@ -54,7 +55,7 @@ class Outbound final : Requester {
 
  private:
   struct alignas(kCacheLine) Work {
-    ChannelList<2> ready;
+    ReadyChannels ready;
     Runs<SentRun, 2> tallied;
     bool is_flushed = false;  // The machine is to be told, once all that is ready has left.
   };
@@ -92,6 +93,7 @@ class Outbound final : Requester {
   void enlist(MachineId machine, ChannelName name);
   void send_fresh();
   void schedule(Port& sender, WorkerId receiver);
+  bool send_round(Session& session, Work& work);
   bool send_some(Session& session, Work& work, ChannelName name, bool& wrote);
   bool ask(Port& sender, WorkerId receiver);
   Written write(const Request& request, Session& session) override;
