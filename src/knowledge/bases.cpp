@@ -58,7 +58,19 @@ std::shared_ptr<Base> Bases::successor(std::uint64_t random) const {
   return base;
 }
 
-bool Bases::keep(const BaseRef& base, std::size_t most) {
+// Of the highest, in the room of `most` that share all their highs.
+std::size_t Bases::count_that_fit(std::size_t most) const {
+  const std::size_t room = most * Reference::bytes_for(highest_->blocks());
+  std::size_t held = 0;
+  std::size_t count = 1;
+  for (; count < std::min(kept_.size(), most); ++count) {
+    held += kept_[count].bytes;
+    if (held > room) break;
+  }
+  return count;
+}
+
+bool Bases::keep(const BaseRef& base, std::size_t most, std::size_t most_spare) {
   if (base->rank <= dropped_ || find(base->rank.id) != nullptr) return false;
   Kept fresh{base->rank.id, base, unlike_blocks(*base, highest_ ? *highest_ : nothing())};
   if (!highest_ || base->rank > highest_->rank) {
@@ -78,13 +90,9 @@ bool Bases::keep(const BaseRef& base, std::size_t most) {
                   sizeof(Highs) * row.blocks_with_other_highs(kept[-1].base->row());
   }
   most = std::min(most, most_kept_);
-  const std::size_t room = most * Reference::bytes_for(highest_->blocks());
-  std::size_t held = 0;
-  std::size_t count = 1;
-  for (; count < std::min(kept_.size(), most); ++count) {
-    held += kept_[count].bytes;
-    if (held > room) break;
-  }
+  if (const std::size_t sure = count_that_fit(most); sure < kept_.size())
+    outlived_ = std::max(outlived_, kept_[sure].base->rank);
+  const std::size_t count = count_that_fit(most + std::min(most_spare, kSpareTimes * most));
   if (count < kept_.size()) dropped_ = kept_[count].base->rank;
   kept_.resize(count);
   return true;

@@ -48,6 +48,9 @@ class Bases {
  public:
   // Enough for a segment that is sent again after a second or two.
   static constexpr std::size_t kKept = 64;
+  // A writer finds out only afterwards that its runs have met a long queue. So a reader that has
+  // the memory keeps so many times more, on which no writer counts.
+  static constexpr std::size_t kSpareTimes = 3;
   // Streams keep rows only while one for each machine makes at most so many blocks.
   static constexpr std::size_t kMostStreamBlocks = 32 << 10;
 
@@ -81,14 +84,15 @@ class Bases {
   [[nodiscard]] std::span<const Kept> all() const { return kept_; }
   // Null if it never came, or has been dropped.
   [[nodiscard]] const Kept* find(std::uint64_t id) const;
-  [[nodiscard]] bool has_dropped(std::uint64_t generation) const {
-    return generation <= dropped_.generation;
+  // Whether it is dropped, or only spare.
+  [[nodiscard]] bool is_outlived(std::uint64_t generation) const {
+    return generation <= outlived_.generation;
   }
   // A copy of the highest base, or an empty one, that ranks above all. It is yet to be kept.
   [[nodiscard]] std::shared_ptr<Base> successor(std::uint64_t random) const;
   // False if it is kept already, or ranks below one that was dropped. So each is new only once.
-  // Keeps no more than `most`, if that is fewer than usual.
-  bool keep(const BaseRef& base, std::size_t most = kKept);
+  // Keeps no more than `most`, if that is fewer than usual, and `most_spare` beyond those.
+  bool keep(const BaseRef& base, std::size_t most = kKept, std::size_t most_spare = 0);
 
   // The memory of the bases, without their highs, if none is longer than this.
   [[nodiscard]] std::size_t bytes(std::size_t blocks) const {
@@ -104,12 +108,15 @@ class Bases {
   }
 
  private:
+  [[nodiscard]] std::size_t count_that_fit(std::size_t most) const;
+
   HighsPool& pool_;
   std::size_t most_kept_;
   std::vector<Kept> kept_;  // The highest first.
   BaseRef highest_;
   std::uint64_t highest_id_ = 0;
   BaseRank dropped_;
+  BaseRank outlived_;
   bool in_use_ = true;
   bool streams_keep_rows_ = true;
   Reference nothing_;

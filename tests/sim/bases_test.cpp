@@ -132,6 +132,17 @@ TEST(Bases, ARunWhoseBaseIsGoneIsSentAgain) {
   EXPECT_EQ(busy.failed + rest.failed + busy.refused, 0U);
 }
 
+// The stall outlasts the four bases that writers count on, and bases pass the runs that wait.
+TEST(Bases, SpareOnesServeRunsThatMeetAQueueUnawares) {
+  Busy fleet({.kept = 4, .most_stream_blocks = 0}, Duration(kShortest));
+  fleet.run(500 * kMillisecond);
+  fleet.rig.computers[0].pause_agent(true);
+  fleet.run(400 * kMillisecond);
+  fleet.rig.computers[0].pause_agent(false);
+  EXPECT_EQ(fleet.run(kSecond).failed, 0U);
+  EXPECT_EQ(fleet.load.total(&Metrics::bases_missed), 0U);
+}
+
 // Everybody sends to worker 0, in a fleet that stands in for one too large for streams to keep
 // rows.
 class FallingBehind : public testing::Test {

@@ -45,7 +45,11 @@ void BaseFlood::put_owed(Link& link) {
 }
 
 void BaseFlood::hand_round(const BaseRef& base, bool is_own) {
-  if (!context_.bases.keep(base, context_.plan.comforts.bases) || !context_.ready()) return;
+  const MemoryPlan& plan = context_.plan;
+  const std::size_t bytes =
+      Reference::bytes_for(std::max(blocks_for(context_.columns), base->blocks()));
+  const std::size_t spare = plan.spare_base_bytes / std::max<std::size_t>(bytes, 1);
+  if (!context_.bases.keep(base, plan.comforts.bases, spare) || !context_.ready()) return;
   // A new link's first base is absolute, and says nothing of what the others carry.
   std::optional<std::size_t> least;
   for (Link* link : links_.neighbours()) {

@@ -173,6 +173,7 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
   extra -= cache * 5 / 4;
   plan.reference_bytes = costs.least_references(columns) -
                          Costs::references_saved(plan.comforts, columns) + extra * 9 / 16;
+  plan.spare_base_bytes = extra / 4;
   plan.outcome_pages = costs.outcome_pages(extra / 16);
   plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
   plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;

@@ -67,10 +67,11 @@ struct MemoryPlan {
   // allocated for this many.
   std::size_t allocated_columns = 0;
   // The agent's heap.
-  bool has_subject_notes = true;    // Only a machine with bare mailboxes can lack room for them.
-  bool shares_read_window = false;  // Only where side tracks would not fit otherwise.
-  std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
-  std::size_t stream_bytes = 0;     // Sessions' unacknowledged bytes.
+  bool has_subject_notes = true;     // Only a machine with bare mailboxes can lack room for them.
+  bool shares_read_window = false;   // Only where side tracks would not fit otherwise.
+  std::size_t reference_bytes = 0;   // Rows that differences are made from, and their highs.
+  std::size_t spare_base_bytes = 0;  // Of those, for bases that only a late run needs.
+  std::size_t stream_bytes = 0;      // Sessions' unacknowledged bytes.
   std::size_t reassembly_bytes = 0;
   std::size_t store_bytes = 0;    // The index and cache of published state.
   std::size_t outcome_pages = 0;  // For all tables of outcomes together.

@@ -13,7 +13,7 @@ class BaseLag {
  public:
   // Call before a record is appended to the stream.
   void review(const SendStream& stream, const Bases& bases) {
-    const bool is_outlived = generation_ != 0 && bases.has_dropped(generation_);
+    const bool is_outlived = generation_ != 0 && bases.is_outlived(generation_);
     if (generation_ != 0 && stream.acked() <= offset_) {
       is_too_long_ = is_too_long_ || is_outlived;
       return;

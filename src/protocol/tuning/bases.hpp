@@ -9,8 +9,8 @@
 namespace hearsay {
 
 struct BaseTuning {
-  // The bases that an agent keeps, up to `Bases::kKept`. A run that names an older one is sent
-  // again.
+  // The bases that an agent keeps, up to `Bases::kKept`, beside its spare ones. A run that names an
+  // older one is sent again.
   std::size_t kept = 64;
   // Up to `Bases::kMostStreamBlocks`.
   std::size_t most_stream_blocks = 32 << 10;
