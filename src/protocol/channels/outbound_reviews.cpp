@@ -15,6 +15,9 @@ constexpr Time kTripsToDial = 4;
 constexpr Time kLongestDialledTrip = 2500 * kMillisecond;
 // A machine that is written off gets this long to tell the true outcomes, however long the timeout.
 constexpr Time kWaitForWrittenOff = 5 * kSecond;
+// An answer that is in a queue at either end needs no question, which would only lengthen that.
+constexpr Time kLagsAwaited = 3;
+constexpr Time kLongestLagAwaited = 4 * kSecond;
 
 Time time_to_dial(Time transit) {
   return kLastDial + kTripsToDial * std::min(transit, kLongestDialledTrip);
@@ -182,7 +185,8 @@ void Outbound::review(Port& sender, WorkerId receiver) {
   // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.
   // A worker with many channels open asks about no more than 250 a second.
   const Time ask_gap = context_.tuning.transport.ask_gap *
-                       static_cast<Time>(1 + sender.outbox.listed().size() / 250);
+                           static_cast<Time>(1 + sender.outbox.listed().size() / 250) +
+                       std::min(kLagsAwaited * sessions_.lag(machine), kLongestLagAwaited);
   // A queue that has ended tells nothing unasked.
   const bool has_ended = found == Obstacle::receiver_not_running && !channel.record_full;
   if (unreachable) {

@@ -91,6 +91,10 @@ class SendStream {
   }
   [[nodiscard]] std::size_t usual_window() const { return window_.usual(); }
   [[nodiscard]] Time round_trip() const { return round_trip_.smoothed(); }
+  // How long an answer takes at present. It rises as soon as a queue forms, and falls slowly.
+  [[nodiscard]] Time lag(Time now) const {
+    return std::max(round_trip(), flight_.empty() ? 0 : now - flight_.front().at);
+  }
   // Starts loading the places of the next record and the next entry in flight.
   void expect_sending() const {
     out.prefetch_end();

@@ -100,6 +100,11 @@ class Sessions {
     if (session == nullptr || session->small().kept() == 0) return std::nullopt;
     return session->small().acked();
   }
+  // Of its small lane.
+  [[nodiscard]] Time lag(MachineId machine) const {
+    Session* session = machine != context_.self ? session_with(machine) : nullptr;
+    return session != nullptr ? session->small().lag(context_.now) : 0;
+  }
   // Of the boot that the session is with. Routes may already know of a later one.
   [[nodiscard]] std::uint64_t epoch(MachineId machine) const {
     return machine < peers_.size() ? peers_[machine].epoch : 0;
