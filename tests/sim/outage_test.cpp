@@ -21,6 +21,26 @@ TEST(Outage, AMessageSentDuringALongTurnWaitsItsWholeTimeout) {
             rig.computers[0].fleet.settings.delivery_timeout.count());
 }
 
+// Its links work, so its route stands. Another machine comes and goes meanwhile.
+TEST(Outage, TriesForAMuteMachineGrowRareThoughOtherRoutesChange) {
+  Rig rig{make_fleet(4, 4)};
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  rig.lose_records(Record::segment, &rig.computers[1]);
+  ASSERT_TRUE(rig.send(0, 1, {}));
+  rig.run_for(2 * kSecond);
+  const Metrics& metrics = rig.computers[0].agent()->metrics();
+  const std::uint64_t before = metrics.segments_resent;
+  for (int round = 0; round < 20; ++round) {
+    rig.computers[3].kill_agent();
+    rig.run_for(100 * kMillisecond);
+    ASSERT_TRUE(rig.computers[3].start_agent());
+    rig.run_for(100 * kMillisecond);
+  }
+  // Some are for the other machine. If each change ended the backoff, there would be over 100.
+  EXPECT_LT(metrics.segments_resent - before, 40U);
+}
+
 // The last two lines of a square of 36 are down. Each had links to many of the others.
 TEST(Outage, AMachineThatReturnsLeadsToNoneThatAreStillDown) {
   constexpr std::size_t kMachines = 36;
