@@ -64,6 +64,7 @@ Where a later page has superseded all or part of one, the second column names it
 | Page | Superseded by |
 |---|---|
 | [A machine that falls behind, and stays there](falling-behind.md) | |
+| [Four loops that kept a slow agent slow](small-cures.md) | |
 | [Does overload fail messages?](does-overload-fail-messages.md) | |
 | [How much CPU to spend, and on what](spending-cpu.md) | |
 | [How workers and the agent wake each other](wake-ups.md) | |
