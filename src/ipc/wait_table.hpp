@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 #include <string_view>
+#include <utility>
 
 #include "base/time.hpp"
 
@@ -100,9 +101,10 @@ struct WaitTable {
   [[nodiscard]] ByStage<double> stages_between(double from, double to) const {
     ByStage<double> mean{};
     const double all = messages();
-    double before = 0;
-    for (std::size_t index = 0; index < kWaitBands; before += bands[index++].messages) {
+    double passed = 0;
+    for (std::size_t index = 0; index < kWaitBands; ++index) {
       const Band& band = bands[index];
+      const double before = std::exchange(passed, passed + band.messages);
       const double first = std::max(from * all - before, 0.0);
       const double last = std::min(to * all - before, band.messages);
       if (last <= first || band.seconds.total() <= 0) continue;
@@ -118,9 +120,10 @@ struct WaitTable {
   // In seconds, and 0 if there are no messages.
   [[nodiscard]] double quantile(double share) const {
     double rank = share * messages();
-    for (std::size_t index = 0; index < kWaitBands; rank -= bands[index++].messages) {
+    for (std::size_t index = 0; index < kWaitBands; ++index) {
       if (bands[index].messages > 0 && rank <= bands[index].messages)
         return wait_within(index, rank);
+      rank -= bands[index].messages;
     }
     return 0;
   }
