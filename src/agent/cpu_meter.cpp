@@ -29,6 +29,11 @@ CpuSample within_both(const CpuSample& a, const CpuSample& b) {
 }  // namespace
 
 std::optional<CpuSample> CpuMeter::sample(Time now) {
+  if (now >= find_group_at_) {
+    find_group_at_ = now + kSecond;
+    if (const auto left = std::exchange(group_, os::own_control_group()); left != group_)
+      limits_.clear();
+  }
   const Time elapsed = now - std::exchange(sampled_at_, now);
   const auto before = std::exchange(limits_, os::quota_cpu_times(now, group_));
   if (const auto machine = os::machine_cpu_times(now)) limits_.push_back(*machine);

@@ -8,8 +8,10 @@ namespace hearsay::agent {
 
 class CpuMeter {
  public:
-  explicit CpuMeter(std::filesystem::path group = os::own_control_group())
-      : group_(std::move(group)) {}
+  // It follows this process from one control group to the next.
+  CpuMeter() = default;
+  explicit CpuMeter(std::filesystem::path group)
+      : group_(std::move(group)), find_group_at_(kEndOfTime) {}
 
   // The use since the last call. The agent's own share is not filled in. Empty the first time, and
   // if the kernel does not say.
@@ -17,6 +19,7 @@ class CpuMeter {
 
  private:
   std::filesystem::path group_;
+  Time find_group_at_ = 0;
   std::vector<os::CpuTimes> limits_;  // Each quota above the agent, and the machine.
   Time sampled_at_ = 0;
 };

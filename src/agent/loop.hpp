@@ -5,6 +5,7 @@
 
 #include "agent/metrics_port.hpp"
 #include "agent/preparation.hpp"
+#include "agent/spinning.hpp"
 #include "agent/system_host.hpp"
 
 namespace hearsay::agent {
@@ -73,7 +74,7 @@ class Loop final : public FileEvents {
   std::set<std::string_view> refused_files_;  // By kind.
   Time reload_at_ = kEndOfTime;
   Time file_read_at_ = 0;  // By the wall clock, until clients have been told that it is judged.
-  bool spins_;
+  Spinning spinning_;
   std::size_t outranked_ = 0;
   Time sampled_at_ = 0;
   Time cpu_time_ = 0;  // This thread's, by then.

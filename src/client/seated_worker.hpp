@@ -123,6 +123,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   bool look_out(Call& call, std::uint32_t reason, Time until, Attempt attempt);
   [[nodiscard]] Time rounded(Time wake_at) const;
   Time start_spinning(Time now);
+  bool look_for_quota(Call& call);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline, std::uint64_t line = 0);
   Result<> last_flush(Call& call, Deadline deadline);
   Result<> try_to_apply(const Call& call, std::optional<Applicant>& attempt,
@@ -180,6 +181,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   PageBudget page_budget_{[this] { view_.unmap_pages(); }};
   std::size_t columns_seen_ = 0;
   Conversation conversation_;
+  std::atomic<bool> is_under_quota_ = true;
+  Time look_for_quota_at_ = 0;
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
   bool close_called_ = false;

@@ -2,14 +2,25 @@
 #include <sched.h>
 
 #include "client/seated_worker.hpp"
+#include "os/cpu_times.hpp"
 
 namespace hearsay {
 
-// Returns when to stop, which may be at once.
+// Returns when to stop, which may be at once. A spin saves tens of microseconds, but a quota that
+// it uses up stops the whole control group for tens of milliseconds.
 Time SeatedWorker::start_spinning(Time now) {
-  if (!conversation_.lively()) return now;
+  if (!conversation_.lively() || is_under_quota_.load(std::memory_order_relaxed)) return now;
   header().spins_until.store(now + Conversation::kLongestSpin, std::memory_order_relaxed);
   return now + Conversation::kLongestSpin;
+}
+
+// Limits can change at any time. Gives up the lock if it looks, which is seldom.
+bool SeatedWorker::look_for_quota(Call& call) {
+  if (!conversation_.lively() || call.now < look_for_quota_at_) return false;
+  look_for_quota_at_ = call.now + kSecond;
+  call.leave();
+  is_under_quota_.store(os::is_under_quota(), std::memory_order_relaxed);
+  return true;
 }
 
 Time SeatedWorker::rounded(Time wake_at) const {
@@ -40,7 +51,7 @@ Result<> SeatedWorker::keep_waiting(Call& call, const Wish& wish, Deadline deadl
   call.read_clock();
   Time until = os::to_time(deadline);
   const bool is_for_arrival = (wish.reason & kWakeArrivals) != 0;
-  const Time spin_until = is_for_arrival ? start_spinning(call.now) : 0;
+  Time spin_until = is_for_arrival ? start_spinning(call.now) : 0;
   std::optional<Errc> obstacle;
   Waiters::Waiter own(waiters_, wish, [&call, &attempt](Time now) {
     call.now = now;
@@ -52,7 +63,9 @@ Result<> SeatedWorker::keep_waiting(Call& call, const Wish& wish, Deadline deadl
       break;
     }
     if (is_for_arrival) received_in_a_row_ = 0;
-    if (call.now < spin_until) {
+    if (is_for_arrival && look_for_quota(call)) {
+      if (is_under_quota_.load(std::memory_order_relaxed)) spin_until = 0;
+    } else if (call.now < spin_until) {
       call.leave();
       sched_yield();  // The agent may need this very core.
     } else if (own.must_look_out()) {

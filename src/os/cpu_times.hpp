@@ -24,7 +24,11 @@ std::optional<CpuTimes> machine_cpu_times(Time now,
 std::filesystem::path own_control_group();
 // Of each that has a quota among `group` and its ancestors, innermost first. Time for which one was
 // throttled counts as stolen, and the kernel shows it only in the group whose quota ran out.
-std::vector<CpuTimes> quota_cpu_times(Time now, std::filesystem::path group);
+std::vector<CpuTimes> quota_cpu_times(Time now, const std::filesystem::path& group);
+
+// Whether one of those quotas is less than the cores that the calling thread may run on, and so can
+// run out. It allocates nothing.
+bool is_under_quota();
 
 Time thread_cpu_time();
 

@@ -11,6 +11,19 @@
 
 namespace hearsay::test {
 
+inline std::string status_of(pid_t thread, std::string_view field) {
+  std::ifstream status("/proc/self/task/" + std::to_string(thread) + "/status");
+  std::string word;
+  while (status >> word && word != field) {
+  }
+  status >> word;
+  return word;
+}
+
+inline long sleeps_of(pid_t thread) {
+  return std::stol(status_of(thread, "voluntary_ctxt_switches:"));
+}
+
 class WatchedThread {
  public:
   explicit WatchedThread(std::function<void()> body) {
@@ -20,29 +33,19 @@ class WatchedThread {
       body();
     });
     while (id == 0) std::this_thread::yield();
-    status_ = "/proc/self/task/" + std::to_string(id) + "/status";
+    id_ = id;
   }
 
   // These two need it to be still running.
   [[nodiscard]] bool falls_asleep() const {
-    return eventually([&] { return field("State:") == "S"; });
+    return eventually([&] { return status_of(id_, "State:") == "S"; });
   }
-  [[nodiscard]] long sleeps() const { return std::stol(field("voluntary_ctxt_switches:")); }
+  [[nodiscard]] long sleeps() const { return sleeps_of(id_); }
 
-  [[nodiscard]] pthread_t handle() { return thread_.native_handle(); }
   void join() { thread_.join(); }
 
  private:
-  [[nodiscard]] std::string field(std::string_view name) const {
-    std::ifstream status(status_);
-    std::string word;
-    while (status >> word && word != name) {
-    }
-    status >> word;
-    return word;
-  }
-
-  std::string status_;
+  pid_t id_ = 0;
   std::jthread thread_;
 };
 
