@@ -57,7 +57,7 @@ func (q *Queries) Freshest(subject WorkerID, options FreshestOptions) (Freshest,
 func (q *Queries) FreshestAll(options FreshestOptions) ([]Freshest, error) {
 	asked, free := options.c()
 	defer free()
-	return answer(q.handle, func(all *C.hearsay_freshest_all) []Freshest {
+	return answerBy(q.handle.survey, func(all *C.hearsay_freshest_all) []Freshest {
 		return list(all.items, all.count, freshestOf)
 	}, func(out **C.hearsay_freshest_all) C.hearsay_code {
 		return C.hearsay_query_freshest_all(q.queries, asked, out)

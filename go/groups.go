@@ -17,7 +17,7 @@ func (q *Queries) Group(group string) ([]Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	return answer(q.handle, membersOf, func(out **C.hearsay_members) C.hearsay_code {
+	return answerBy(q.handle.survey, membersOf, func(out **C.hearsay_members) C.hearsay_code {
 		return C.hearsay_query_group(q.queries, name, out)
 	})
 }

@@ -19,6 +19,7 @@ type handle struct {
 	// The library runs one call at a time. A goroutine that waited for its turn in C would hold a
 	// thread, and the runtime ends a program that has too many.
 	turn      sync.Mutex
+	surveys   sync.Mutex // The same for questions about many workers, which run beside those calls.
 	calls     sync.RWMutex
 	destroyed bool
 }
@@ -43,6 +44,12 @@ func (h *handle) tryWaiting(routine Code, call func() C.hearsay_code) error {
 func (h *handle) call(call func() C.hearsay_code) error { return h.try(noCode, call) }
 
 func (h *handle) callWaiting(call func() C.hearsay_code) error { return h.tryWaiting(noCode, call) }
+
+func (h *handle) survey(call func() C.hearsay_code) error {
+	h.surveys.Lock()
+	defer h.surveys.Unlock()
+	return h.callWaiting(call)
+}
 
 // do makes a call that cannot fail.
 func (h *handle) do(call func()) error {

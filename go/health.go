@@ -18,7 +18,7 @@ type Health struct {
 
 // Health gives the fleet's backlogs, crash loops and latest incidents.
 func (q *Queries) Health() (Health, error) {
-	return answer(q.handle, func(h *C.hearsay_health) Health {
+	return answerBy(q.handle.survey, func(h *C.hearsay_health) Health {
 		return Health{
 			Backlogs:   list(h.backlogs, h.backlog_count, backlogOf),
 			CrashLoops: list(h.crash_loops, h.crash_loop_count, crashLoopOf),

@@ -42,6 +42,22 @@ func outcomesOf(all *C.hearsay_outcomes) []Outcome {
 	})
 }
 
+// WaitForOutcome waits for the outcome of one message of this incarnation, and gives its fate. Any
+// number of goroutines may, before or after [Worker.Outcomes] has reported it, and during or after
+// Close. It takes nothing from Outcomes, which must still be read. A message that is older than the
+// last 1,024 failed ranges may be called Unknown, whatever became of it. With an error, the fate is
+// Unknown too.
+func (w *Worker) WaitForOutcome(ctx context.Context, id MessageID) (Fate, error) {
+	fate := C.hearsay_fate(Unknown)
+	watch := func() C.hearsay_code { return C.hearsay_worker_watch_outcome(w.worker, id.c(), &fate) }
+	err := w.await(ctx, &w.outcomes, id, func() error { return w.handle.try(ErrEmpty, watch) })
+	return Fate(fate), err
+}
+
+func (w *Worker) nextWatchedOutcome(id *C.hearsay_message_id) error {
+	return w.handle.try(ErrEmpty, func() C.hearsay_code { return C.hearsay_worker_next_watched_outcome(w.worker, id) })
+}
+
 // Dismiss says that a failure has been acted on. Pass it just as [Worker.Outcomes] gave it.
 func (w *Worker) Dismiss(o Outcome) error {
 	outcome := C.hearsay_outcome{first: o.First.c(), last: o.Last.c(), fate: C.hearsay_fate(o.Fate)}

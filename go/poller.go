@@ -28,23 +28,29 @@ const longestRound = 100 * time.Millisecond
 // A poller lets goroutines wait on one of the library's descriptors, each for its own reason. It
 // calls the library only for a caller that waits: a call shows life, and a stuck program has none.
 type poller struct {
-	file        *os.File // A duplicate, which is in Go's own poller.
-	raw         syscall.RawConn
-	setInterest func(uint)
+	file    *os.File // A duplicate, which is in Go's own poller.
+	raw     syscall.RawConn
+	library interests
 
 	mutex    sync.Mutex
-	round    chan struct{} // Closed when the descriptor is next readable. Nil if nobody watches it.
-	interest uint          // Of all who have joined that round.
+	rounds   map[uint]chan struct{} // By interest, closed when that may hold. Empty if nobody watches.
+	interest uint                   // Of all those rounds.
 }
 
-func newPoller(fd C.int, setInterest func(uint)) (*poller, error) {
+// The interests of a descriptor are bits. A watch has just one, and needs neither function.
+type interests struct {
+	set   func(uint)
+	ready func(uint) uint // Which of them hold.
+}
+
+func newPoller(fd C.int, library interests) (*poller, error) {
 	duplicate, err := C.duplicate(fd)
 	if duplicate < 0 {
 		return nil, &failure{ErrIO, "cannot duplicate a descriptor: " + err.Error()}
 	}
 	// Go polls only a descriptor that does not block.
 	err = syscall.SetNonblock(int(duplicate), true)
-	p := &poller{file: os.NewFile(uintptr(duplicate), "hearsay"), setInterest: setInterest}
+	p := &poller{file: os.NewFile(uintptr(duplicate), "hearsay"), library: library, rounds: map[uint]chan struct{}{}}
 	if err == nil {
 		p.raw, err = p.file.SyscallConn()
 	}
@@ -78,32 +84,61 @@ func (p *poller) join(interest uint) <-chan struct{} {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if interest&^p.interest != 0 {
-		p.interest |= interest
-		p.setInterest(p.interest)
+		p.setInterest(p.interest | interest)
 	}
-	if p.round == nil {
-		p.round = make(chan struct{})
+	if len(p.rounds) == 0 {
 		_ = p.file.SetReadDeadline(time.Now().Add(longestRound))
 		go p.watch()
 	}
-	return p.round
+	if p.rounds[interest] == nil {
+		p.rounds[interest] = make(chan struct{})
+	}
+	return p.rounds[interest]
+}
+
+func (p *poller) setInterest(interest uint) {
+	if p.interest = interest; p.library.set != nil {
+		p.library.set(interest)
+	}
 }
 
 // leave spares the agent from ringing for a program that is not waiting.
 func (p *poller) leave() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.round == nil {
+	if len(p.rounds) == 0 {
 		p.setInterest(0)
 	}
 }
 
-// watch ends one round. Go's poller reports only edges, so it must look at the level first.
+// watch lasts until no round is left. Go's poller reports only edges, so it must look at the level
+// first.
 func (p *poller) watch() {
-	// It fails at the round's deadline, or once the file is closed, as the waiters' next calls say.
-	_ = p.raw.Read(func(fd uintptr) bool { return bool(C.is_readable(C.int(fd))) })
+	isReadable := func(fd uintptr) bool { return bool(C.is_readable(C.int(fd))) }
+	// It fails at the deadline, or once the file is closed, as the waiters' next calls say.
+	for p.endRounds(p.raw.Read(isReadable) == nil) {
+	}
+}
+
+// endRounds ends those whose interests hold, or all if there is no telling. It reports whether any
+// is left.
+func (p *poller) endRounds(isReadable bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	close(p.round)
-	p.round, p.interest = nil, 0
+	var ready uint
+	if isReadable && len(p.rounds) > 1 {
+		ready = p.library.ready(p.interest)
+	}
+	for interest, round := range p.rounds {
+		if ready == 0 || interest&ready != 0 {
+			close(round)
+			delete(p.rounds, interest)
+		}
+	}
+	if len(p.rounds) == 0 {
+		p.interest = 0
+		return false
+	}
+	p.setInterest(p.interest &^ ready)
+	return true
 }

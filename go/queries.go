@@ -84,14 +84,14 @@ func (q *Queries) KnowsThat(knower, subject WorkerID) (Claim, error) {
 
 // KnownBy gives the least that any of the group knows of the subject, and who lags.
 func (q *Queries) KnownBy(group []WorkerID, subject WorkerID) (KnownBy, error) {
-	return answer(q.handle, knownByOf, func(out **C.hearsay_known_by) C.hearsay_code {
+	return answerBy(q.handle.survey, knownByOf, func(out **C.hearsay_known_by) C.hearsay_code {
 		return C.hearsay_query_known_by(q.queries, lend[C.hearsay_worker_id](group), C.size_t(len(group)), subject.c(), out)
 	})
 }
 
 // Silent lists the workers that have been silent for at least the threshold, in order of id.
 func (q *Queries) Silent(threshold time.Duration, kind Silence) (Silent, error) {
-	return answer(q.handle, func(s *C.hearsay_silent) Silent {
+	return answerBy(q.handle.survey, func(s *C.hearsay_silent) Silent {
 		return Silent{list(s.workers, s.count, presenceOf), coverageOf(s.coverage)}
 	}, func(out **C.hearsay_silent) C.hearsay_code {
 		return C.hearsay_query_silent(q.queries, C.int64_t(threshold), C.hearsay_silence(kind), out)
@@ -107,7 +107,7 @@ func (q *Queries) Presence(subject WorkerID) (Presence, error) {
 
 // Members lists the workers that are not retired, in order of id.
 func (q *Queries) Members() ([]Member, error) {
-	return answer(q.handle, membersOf, func(out **C.hearsay_members) C.hearsay_code {
+	return answerBy(q.handle.survey, membersOf, func(out **C.hearsay_members) C.hearsay_code {
 		return C.hearsay_query_members(q.queries, out)
 	})
 }

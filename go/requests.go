@@ -22,7 +22,6 @@ import "C"
 
 import (
 	"context"
-	"sync"
 	"unsafe"
 )
 
@@ -94,68 +93,19 @@ func (w *Worker) attemptReply(request MessageID, payload []byte, timeout C.int64
 	})
 }
 
-// openRequests lets one of the goroutines that await replies watch for all, so that a reply wakes
-// two at most.
-type openRequests struct {
-	watch    line
-	mutex    sync.Mutex
-	finished map[MessageID]chan struct{}
-}
-
-func (r *openRequests) add(request MessageID) <-chan struct{} {
-	finished := make(chan struct{})
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.finished[request] = finished
-	return finished
-}
-
-func (r *openRequests) finish(request MessageID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if finished, ok := r.finished[request]; ok {
-		close(finished)
-		delete(r.finished, request)
-	}
-}
-
 func (w *Worker) awaitReply(ctx context.Context, request MessageID) (reply Reply, err error) {
-	finished := w.requests.add(request)
-	defer w.requests.finish(request)
-	// The watcher may have seen it finish before it was added.
-	if reply, err = w.takeReply(request); err != ErrEmpty {
-		return reply, err
-	}
-	select {
-	case <-finished:
+	err = w.await(ctx, &w.requests, request, func() error {
 		reply, err = w.takeReply(request)
-	case w.requests.watch <- struct{}{}:
-		reply, err = w.watchRequests(ctx, request)
-		w.requests.watch.leave()
-	case <-ctx.Done():
-		err = ended(ctx)
-	}
+		return err
+	})
 	if err != nil {
 		_ = w.handle.do(func() { C.hearsay_worker_cancel_request(w.worker, request.c()) })
 	}
 	return reply, err
 }
 
-// watchRequests wakes the others whose requests finish, until its own does.
-func (w *Worker) watchRequests(ctx context.Context, own MessageID) (Reply, error) {
-	var other C.hearsay_message_id
-	next := func() C.hearsay_code { return C.hearsay_worker_next_finished_request(w.worker, &other) }
-	for {
-		for w.whileOpen(ErrEmpty, next) == nil {
-			w.requests.finish(messageIDOf(other))
-		}
-		if reply, err := w.takeReply(own); err != ErrEmpty {
-			return reply, err
-		}
-		if err := w.poller.wait(ctx, C.HEARSAY_REPLIES, nil); err != nil {
-			return Reply{}, err
-		}
-	}
+func (w *Worker) nextFinishedRequest(id *C.hearsay_message_id) error {
+	return w.whileOpen(ErrEmpty, func() C.hearsay_code { return C.hearsay_worker_next_finished_request(w.worker, id) })
 }
 
 // takeReply gives a bare ErrEmpty while the request stays open.

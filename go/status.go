@@ -26,7 +26,7 @@ type Status struct {
 
 // Status gives the state of this machine's agent.
 func (q *Queries) Status() (Status, error) {
-	return answer(q.handle, func(s *C.hearsay_status) Status {
+	return answerBy(q.handle.survey, func(s *C.hearsay_status) Status {
 		return Status{
 			Machine:         MachineID(s.machine),
 			State:           AgentState(s.state),

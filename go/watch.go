@@ -49,7 +49,7 @@ func (q *Queries) Watch() (*Watch, error) {
 	if err := q.handle.call(func() C.hearsay_code { return C.hearsay_watch_open(q.queries, &watch) }); err != nil {
 		return nil, err
 	}
-	poller, err := newPoller(C.hearsay_watch_fd(watch), func(uint) {})
+	poller, err := newPoller(C.hearsay_watch_fd(watch), interests{})
 	if err != nil {
 		C.hearsay_watch_destroy(watch)
 		return nil, err

@@ -52,7 +52,8 @@ type Worker struct {
 	poller    *poller
 	senders   channelLines
 	receivers [3]line // By From.
-	requests  openRequests
+	requests  endings
+	outcomes  endings
 	copying   sync.Mutex // Each receive ends the last payload's life, so that must be copied first.
 	rejecting sync.Mutex
 	arrival   *C.hearsay_message
@@ -78,13 +79,20 @@ func Open(ctx context.Context, options Options) (*Worker, error) {
 		maxUrgentBytes:  int(C.hearsay_worker_max_urgent_bytes(worker)),
 		senders:         channelLines{lines: map[channel]*countedLine{}},
 		receivers:       [3]line{newLine(), newLine(), newLine()},
-		requests:        openRequests{watch: newLine(), finished: map[MessageID]chan struct{}{}},
+		requests:        newEndings(C.HEARSAY_REPLIES, (*Worker).nextFinishedRequest),
+		outcomes:        newEndings(C.HEARSAY_WATCHED_OUTCOMES, (*Worker).nextWatchedOutcome),
 		arrival:         (*C.hearsay_message)(C.malloc(C.sizeof_hearsay_message)),
 	}
 	// It must not capture w, since a finalizer does not run on a cycle.
 	h := w.handle
-	w.poller, err = newPoller(C.hearsay_worker_fd(worker, 0), func(interest uint) {
-		_ = h.do(func() { C.hearsay_worker_fd(worker, C.unsigned(interest)) })
+	w.poller, err = newPoller(C.hearsay_worker_fd(worker, 0), interests{
+		set: func(interest uint) {
+			_ = h.do(func() { C.hearsay_worker_fd(worker, C.unsigned(interest)) })
+		},
+		ready: func(interest uint) (ready uint) {
+			_ = h.do(func() { ready = uint(C.hearsay_worker_ready(worker, C.unsigned(interest))) })
+			return ready
+		},
 	})
 	if err != nil {
 		C.hearsay_worker_destroy(worker)

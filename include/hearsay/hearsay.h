@@ -194,7 +194,8 @@ enum {
   HEARSAY_FLUSH = 8,
   HEARSAY_ORDINARY_MESSAGES = 16,
   HEARSAY_URGENT_MESSAGES = 32,
-  HEARSAY_REPLIES = 64
+  HEARSAY_REPLIES = 64,
+  HEARSAY_WATCHED_OUTCOMES = 128
 };
 
 /* `fleet` is the path of the fleet file or the run folder. `timeout_ns` is how long to wait for the
@@ -338,6 +339,8 @@ hearsay_code hearsay_worker_stop_receiving_from(hearsay_worker* worker, hearsay_
 hearsay_code hearsay_worker_stop_for_successor_from(hearsay_worker* worker, hearsay_from from);
 hearsay_code hearsay_worker_set_queue_grace(hearsay_worker* worker, int64_t grace_ns);
 hearsay_code hearsay_worker_left_unsettled(hearsay_worker* worker, const hearsay_outcomes** ranges);
+hearsay_code hearsay_worker_wait_for_outcome(hearsay_worker* worker, hearsay_message_id id,
+                                             int64_t timeout_ns, hearsay_fate* fate);
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns);
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest);
 hearsay_stats hearsay_worker_stats(hearsay_worker* worker);
@@ -357,6 +360,12 @@ hearsay_code hearsay_worker_wait_for_result(hearsay_worker* worker, hearsay_mess
 /* HEARSAY_EMPTY if there is none. */
 hearsay_code hearsay_worker_next_finished_request(hearsay_worker* worker,
                                                   hearsay_message_id* request);
+/* Both give HEARSAY_EMPTY if there is none. */
+hearsay_code hearsay_worker_watch_outcome(hearsay_worker* worker, hearsay_message_id id,
+                                          hearsay_fate* fate);
+hearsay_code hearsay_worker_next_watched_outcome(hearsay_worker* worker, hearsay_message_id* id);
+unsigned hearsay_worker_ready(hearsay_worker* worker, unsigned interest);
+void hearsay_worker_shorten_waits(hearsay_worker* worker);
 /* Give each send of such a wait a timeout above 0, or it keeps no place in line for room. */
 void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count);
 hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count, int64_t timeout_ns);

@@ -48,6 +48,18 @@ class Stepwise {
   /// Succeeds when `try_take_reply` is worth trying, and fails with `timed_out`.
   [[nodiscard]] virtual Result<> wait_for_result(const MessageId& request, Deadline until) = 0;
 
+  /// `wait_for_outcome` without the wait. If it fails with `empty`, `next_watched_outcome` names
+  /// the message once, when another try is worthwhile.
+  [[nodiscard]] virtual Result<Fate> watch_outcome(const MessageId& id) = 0;
+  [[nodiscard]] virtual std::optional<MessageId> next_watched_outcome() = 0;
+
+  /// Which of these `Interest` bits hold, so that a loop need wake only those who wait for them.
+  /// All do once the worker has closed or is evicted.
+  [[nodiscard]] virtual unsigned ready(unsigned interest) = 0;
+  /// For a binding whose threads must soon notice that it is ending the worker. From now on, a wait
+  /// times out once it has lasted 100 ms. That includes those under way.
+  virtual void shorten_waits() = 0;
+
  protected:
   ~Stepwise() = default;
 };

@@ -96,7 +96,8 @@ enum Interest : std::uint8_t {
   kFlush = 8,     ///< A `Stepwise::flush_first` that timed out can now finish.
   kOrdinaryMessages = 16,  ///< `kMessages`, for a receive from that track alone.
   kUrgentMessages = 32,
-  kReplies = 64,  ///< `Stepwise::next_finished_request` has one.
+  kReplies = 64,           ///< `Stepwise::next_finished_request` has one.
+  kWatchedOutcomes = 128,  ///< `Stepwise::next_watched_outcome` has one.
 };
 
 /// Where messages wait while a worker drains.
@@ -290,6 +291,13 @@ class Worker : public Queries {
   /// Each later incarnation is told of a failure again, until one dismisses it. Works after `close`
   /// too. If this throws `std::bad_alloc`, it has taken nothing.
   [[nodiscard]] virtual std::vector<Outcome> outcomes() = 0;
+  /// Waits for the outcome of one message of this incarnation, and gives its fate. Any number of
+  /// threads may, before or after `outcomes` has reported it, and during or after `close`. It takes
+  /// nothing from `outcomes`, which must still be read. A message that is older than the last
+  /// `kFailuresRemembered` failed ranges may be called `unknown`, whatever became of it. Fails with
+  /// `timed_out`, with `outcomes_unread` as `flush` does, or with `invalid_argument`.
+  [[nodiscard]] virtual Result<Fate> wait_for_outcome(const MessageId& id, Deadline deadline) = 0;
+  static constexpr std::size_t kFailuresRemembered = 1024;
   /// "I have acted on this failure", so no later incarnation is told of it. Pass it just as
   /// `outcomes` gave it. Any other range, a delivered one or a repeat does nothing. Works after
   /// `close` too, until the successor opens. Fails only with `forked`, or with `invalid_argument`

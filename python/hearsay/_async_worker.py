@@ -21,7 +21,16 @@ from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._base_worker import ARRIVALS, NO_MESSAGE_IN_TIME, BaseWorker, NewsAbout, Steps, opener
+from ._base_worker import (
+    ARRIVALS,
+    NO_MESSAGE_IN_TIME,
+    NO_OUTCOME_IN_TIME,
+    WATCHED_OUTCOMES,
+    BaseWorker,
+    NewsAbout,
+    Steps,
+    opener,
+)
 from ._errors import Closed, Empty, Error, TimedOut, Undelivered
 from ._fanout import Fanout
 from ._lines import Lines, Ticket
@@ -31,7 +40,7 @@ from ._queries import Path
 from ._readable import Readable
 from ._resuming import Resuming
 from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version
-from ._values import Interest, MessageId, Reply, Stamp, State, Track
+from ._values import Fate, Interest, MessageId, Reply, Stamp, State, Track
 from ._waiting import (
     ROOM_SLICE,
     SLICE,
@@ -323,6 +332,22 @@ class AsyncWorker(BaseWorker):
                     return state
                 await asyncio.sleep(resuming.rest())
 
+    async def wait_for_outcome(self, id: MessageId, timeout: float | None = None) -> Fate:
+        """As in `Worker`. Any number of tasks may wait at once."""
+        deadline, waits = Deadline(timeout), slices(timeout, NO_OUTCOME_IN_TIME)
+        # The first in line for outcomes watches for all. The other line lists who awaits this one.
+        with Ticket(self._lines, ["outcomes", id]) as ticket:
+            while (fate := _native.watch_outcome(self._handle, id)) is None:
+                seconds = next(waits)
+                if not ticket.is_first("outcomes"):
+                    await ticket.moves_up(deadline.left())
+                    continue
+                await self._readable.wait(self._descriptor, WATCHED_OUTCOMES, seconds, self._ready)
+                while over := _native.next_watched_outcome(self._handle):
+                    for other in self._lines.get(over, ()):
+                        other.wake()
+            return fate
+
     async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""
         deadline, waits = Deadline(timeout), COPIES.hasten(itertools.repeat(POLL_SLICE))
@@ -368,7 +393,7 @@ class AsyncWorker(BaseWorker):
                     if interest == 0:
                         await asyncio.sleep(seconds)
                     elif deadline is None:
-                        await self._readable.wait(self._descriptor, interest, seconds)
+                        await self._readable.wait(self._descriptor, interest, seconds, self._ready)
                     else:
                         await self._wait(ticket, interest, seconds, deadline)
                     interest, seconds = steps.send(0)
@@ -376,12 +401,15 @@ class AsyncWorker(BaseWorker):
     async def _wait(self, ticket: Ticket, interest: int, seconds: float, until: Deadline) -> None:
         """Only the first of a line watches the descriptor, so a long line costs nothing."""
         if ticket.leads_any():
-            await self._readable.wait(self._descriptor, interest, seconds)
+            await self._readable.wait(self._descriptor, interest, seconds, self._ready)
         else:
             await ticket.moves_up(until.left())
 
     def _descriptor(self, interest: int) -> int:
         return _native.worker_fd(self._handle, self._fd, interest)
+
+    def _ready(self, interest: int) -> int:
+        return _native.ready(self._handle, interest)
 
     def abandon(self) -> None:
         self._readable.wake()

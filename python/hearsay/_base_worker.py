@@ -17,16 +17,19 @@ from ._modes import Confirm
 from ._native import Message
 from ._queries import Path, Queries
 from ._values import Interest, MessageId, Outcome, Reply, Stamp, Stats, Track
-from ._waiting import Deadline, expiry_in, slices
+from ._waiting import SLICE, Deadline, expiry_in, slices
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
 NO_MESSAGE_IN_TIME = "no message came in time"
+NO_OUTCOME_IN_TIME = "the message had no outcome in time"
 UNFLUSHED = "some messages had no outcome in time"
 
 # The interest in a flush that can finish.
 FLUSH = 8
+# That in the outcome of a message that is watched.
+WATCHED_OUTCOMES = 128
 # That in the messages of a track, or of any.
 ARRIVALS = {
     None: Interest.MESSAGES,
@@ -316,14 +319,15 @@ class BaseWorker(Queries):
 
     def abandon(self) -> None:
         """Ends the incarnation as a crash would: it confirms nothing and waits for nothing."""
-        if self._handle is not None:
+        if (handle := self._handle) is not None:
             self._is_ending = True
             self._live = self._handle = None
+            _native.shorten_waits(handle)
 
-    def _flushing(self, timeout: float | None) -> Steps:
+    def _flushing(self, timeout: float | None, longest: float = SLICE) -> Steps:
         """The native worker keeps the last failure, so a flush that is interrupted or overtaken
         loses none. Its words name the messages, and so tell one that is old."""
-        waits = slices(timeout, UNFLUSHED)
+        waits = slices(timeout, UNFLUSHED, longest)
         count, raised_before = self.stats().sent, self._raised_failure
         wait = 0.0
         with suppress(Undelivered):
@@ -378,6 +382,7 @@ class BaseWorker(Queries):
             if self._closure is not None or self._live is None:
                 return
             self._closure, self._is_ending, self._live = closure, True, None
+            _native.shorten_waits(self._handle)
             while self.has_unsettled() and min(closure.deadline.left(), grace.left()) > 0:
                 self.coverage()  # Any call is a sign of life.
                 yield 0, CLOSE_SLICE

@@ -45,8 +45,8 @@ class Fanout:
     def waiting(self) -> list[int]:
         return [self.peers[index] for index in self._left]
 
-    def next_wait(self) -> float:
-        return max(0.0, min(ROOM_SLICE, self.deadline.left()))
+    def next_wait(self, longest: float = ROOM_SLICE) -> float:
+        return self.deadline.slice(longest)
 
     def attempt(
         self, worker: BaseWorker, wait: float, has_turn: Callable[[int], bool] = lambda peer: True

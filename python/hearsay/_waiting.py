@@ -19,6 +19,7 @@ from ._errors import InvalidArgument, NameInUse, NoAgent, TimedOut
 T = TypeVar("T")
 
 SLICE = 0.1
+LONG_SLICE = 60.0
 # Another task's send clears the sign of room, so a task that waits for it also looks by itself.
 ROOM_SLICE = 0.01
 # A killed process keeps its worker's name until the kernel has taken its memory apart.
@@ -51,6 +52,14 @@ def room_wait(timeout: float | None, seconds: float = 0) -> float:
     """For one attempt of a send with that timeout. Only one that is above 0 keeps smaller sends
     from taking all the room."""
     return 0 if timeout is not None and timeout <= 0 else max(seconds, 2e-9)
+
+
+def native_slice(shortest: float = SLICE) -> float:
+    """How long a call may wait in the library. Only the main thread runs signal handlers, so any
+    other sleeps on. A worker that is being ended shortens its waits."""
+    if threading.get_ident() == threading.main_thread().ident or shares_its_thread():
+        return shortest
+    return LONG_SLICE
 
 
 def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Iterator[float]:

@@ -11,6 +11,7 @@ from . import _native
 from ._base_worker import (
     ARRIVALS,
     NO_MESSAGE_IN_TIME,
+    NO_OUTCOME_IN_TIME,
     BaseWorker,
     Closure,
     NewsAbout,
@@ -25,13 +26,14 @@ from ._native import Message
 from ._queries import BlockingQueries, Path
 from ._resuming import Resuming
 from ._snapshot import POLL_SLICE
-from ._values import Interest, MessageId, Reply, Stamp, State, Track
+from ._values import Fate, Interest, MessageId, Reply, Stamp, State, Track
 from ._waiting import (
     ROOM_SLICE,
     SLICE,
     Deadline,
     Interests,
     expiry_in,
+    native_slice,
     open_patiently,
     pause,
     room_wait,
@@ -99,7 +101,9 @@ class Worker(BaseWorker, BlockingQueries):
             else _native.send(self._live, peer, payload, 0, expiry, tag, urgent)
         )
         if sent is None:
-            waits = self._room_slices(timeout, ROOM_SLICE if shares_its_thread() else SLICE)
+            waits = self._room_slices(
+                timeout, ROOM_SLICE if shares_its_thread() else native_slice()
+            )
             while sent is None:
                 wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
                 sent = _native.send(self._live, peer, payload, wait, expiry, tag, urgent)
@@ -121,7 +125,7 @@ class Worker(BaseWorker, BlockingQueries):
         """
         fanout, wait = Fanout(peers, payload, timeout, expires, tag, urgent), 0.0
         while not fanout.attempt(self, wait):
-            wait = self._share_wait(Interest.ROOM, fanout.next_wait())
+            wait = self._share_wait(Interest.ROOM, fanout.next_wait(native_slice(ROOM_SLICE)))
         return fanout.results
 
     def request(
@@ -131,7 +135,7 @@ class Worker(BaseWorker, BlockingQueries):
 
         Raises Undelivered if it was never received. After TimedOut or Unanswered it may have been.
         """
-        expiry, wait, waits = expiry_in(timeout), 0.0, self._room_slices(timeout, ROOM_SLICE)
+        expiry, wait, waits = expiry_in(timeout), 0.0, self._slices_for_room(timeout)
         while (sent := _native.send_request(self._live, peer, payload, wait, expiry, tag)) is None:
             wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
         try:
@@ -146,14 +150,14 @@ class Worker(BaseWorker, BlockingQueries):
             if shares_its_thread():
                 pause(POLL_SLICE)
             else:
-                _native.wait_for_result(self._live, request, SLICE)
+                _native.wait_for_result(self._live, request, native_slice())
         return reply
 
     def reply(
         self, request: MessageId | Message, payload: ReadableBuffer, timeout: float | None = None
     ) -> None:
         """Like `try_reply`, but waits for room. Raises TimedOut."""
-        wait, waits = 0.0, self._room_slices(timeout, ROOM_SLICE)
+        wait, waits = 0.0, self._slices_for_room(timeout)
         while not _native.reply(self._live, request, payload, wait):
             wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
 
@@ -165,10 +169,14 @@ class Worker(BaseWorker, BlockingQueries):
         receiver, waits = self._receiver(), None
         # Nothing is called once it has a message: a signal handler might raise, and drop it.
         while (message := _native.receive_now[self._live, receiver, track]) is None:
-            waits = waits or slices(timeout, NO_MESSAGE_IN_TIME)
+            waits = waits or slices(timeout, NO_MESSAGE_IN_TIME, native_slice())
             if wait := self._share_wait(ARRIVALS[track], next(waits)):
                 _native.wait_for_message(self._live, track, wait)
         return message
+
+    def _slices_for_room(self, timeout: float | None) -> Iterator[float]:
+        """It costs nothing until the first is needed."""
+        yield from self._room_slices(timeout, native_slice(ROOM_SLICE))
 
     def _poll(self, interest: int, seconds: float) -> None:
         try:
@@ -208,10 +216,24 @@ class Worker(BaseWorker, BlockingQueries):
         Raises TimedOut, Undelivered or OutcomesUnread.
         """
         try:
-            self._run(self._flushing(timeout))
+            self._run(self._flushing(timeout, native_slice()))
         except Undelivered as error:
             self._raised_failure = error.args[0]
             raise
+
+    def wait_for_outcome(self, id: MessageId, timeout: float | None = None) -> Fate:
+        """Waits for the fate of one message of this incarnation, also during and after `close`.
+
+        It takes nothing from `outcomes`, which must still be read. A message that is older than
+        the last 1,024 failed ranges may be called UNKNOWN. Raises TimedOut or OutcomesUnread.
+        """
+        polls = shares_its_thread()
+        wait, waits = 0.0, slices(
+            timeout, NO_OUTCOME_IN_TIME, POLL_SLICE if polls else native_slice()
+        )
+        while (fate := _native.wait_for_outcome(self._handle, id, wait)) is None:
+            wait = self._share_wait(0 if polls else Interest.OUTCOMES, next(waits))
+        return fate
 
     def leave_group(self, timeout: float | None = 10) -> None:
         """Gives its keys to the rest of its group, until it starts again. Raises NoAgent."""
@@ -249,8 +271,8 @@ class Worker(BaseWorker, BlockingQueries):
     def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""
         polls = shares_its_thread()
-        deadline = Deadline(timeout)
-        while not self._is_saved_within(0 if polls else deadline.slice(SLICE), version, deadline):
+        deadline, longest = Deadline(timeout), 0 if polls else native_slice()
+        while not self._is_saved_within(deadline.slice(longest), version, deadline):
             if polls:
                 pause(deadline.slice(POLL_SLICE))
 

@@ -2,7 +2,7 @@
 //
 // A call that may wait releases the GIL, and handles no signals: the package keeps such calls
 // short, or else they use `heeding_signals`. Calls that cannot wait keep the GIL, which costs less
-// than passing it on.
+// than passing it on, except for the one that can take milliseconds.
 #include <unistd.h>
 
 #include <cstring>
@@ -183,10 +183,26 @@ PyObject* wait_for_result(hearsay_worker* worker, hearsay_message_id request, Ti
       without_gil([&] { return hearsay_worker_wait_for_result(worker, request, timeout.ns); }));
 }
 
-PyObject* next_finished_request(hearsay_worker* worker) {
+template <auto Next>
+PyObject* next_id(hearsay_worker* worker) {
   hearsay_message_id id{};
-  const auto code = hearsay_worker_next_finished_request(worker, &id);
+  const auto code = Next(worker, &id);
   return result_unless(HEARSAY_EMPTY, code, id);
+}
+
+PyObject* wait_for_outcome(hearsay_worker* worker, hearsay_message_id id, Time timeout) {
+  hearsay_fate fate{};
+  const auto wait = [&] { return hearsay_worker_wait_for_outcome(worker, id, timeout.ns, &fate); };
+  return result_unless(HEARSAY_TIMED_OUT, timeout.ns == 0 ? wait() : without_gil(wait), fate);
+}
+
+PyObject* watch_outcome(hearsay_worker* worker, hearsay_message_id id) {
+  hearsay_fate fate{};
+  return result_unless(HEARSAY_EMPTY, hearsay_worker_watch_outcome(worker, id, &fate), fate);
+}
+
+PyObject* ready(hearsay_worker* worker, std::uint64_t interest) {
+  return to_python(hearsay_worker_ready(worker, static_cast<unsigned>(interest)));
 }
 
 PyObject* reply(hearsay_worker* worker, hearsay_message_id request, const Payload& payload,
@@ -278,7 +294,8 @@ PyObject* freshest_all(hearsay_queries* queries, const WorkerIds& exclude,
                        bool previous_incarnation) {
   const hearsay_freshest_options options{exclude.data(), exclude.size(), previous_incarnation, 0};
   const hearsay_freshest_all* answer = nullptr;
-  return result(hearsay_query_freshest_all(queries, &options, &answer), answer);
+  const auto ask = [&] { return hearsay_query_freshest_all(queries, &options, &answer); };
+  return result(without_gil(ask), answer);
 }
 
 PyObject* freshest_exact(hearsay_queries* queries, hearsay_worker_id q, const WorkerIds& exclude,
@@ -393,7 +410,12 @@ PyMethodDef functions[] = {
     exported<send_request>("send_request"),
     exported<wait_for_result>("wait_for_result"),
     exported<kPlain<hearsay_worker_cancel_request>>("cancel_request"),
-    exported<next_finished_request>("next_finished_request"),
+    exported<next_id<hearsay_worker_next_finished_request>>("next_finished_request"),
+    exported<wait_for_outcome>("wait_for_outcome"),
+    exported<watch_outcome>("watch_outcome"),
+    exported<next_id<hearsay_worker_next_watched_outcome>>("next_watched_outcome"),
+    exported<ready>("ready"),
+    exported<kPlain<hearsay_worker_shorten_waits>>("shorten_waits"),
     exported<reply>("reply"),
     exported<try_send>("try_send"),
     exported<send>("send"),

@@ -305,6 +305,8 @@ PyObject* raise(hearsay_code code, const char* message) {
   return nullptr;
 }
 
+PyObject* to_python(hearsay_fate fate) { return fate_of(fate); }
+
 PyObject* to_python(const hearsay_stamp& stamp) {
   return record<"Stamp">(stamp.incarnation, stamp.event);
 }

@@ -9,6 +9,7 @@ namespace hearsay::python {
 
 PyObject* to_python(const hearsay_stamp& stamp);
 PyObject* to_python(const hearsay_message_id& id);
+PyObject* to_python(hearsay_fate fate);
 PyObject* to_python(const hearsay_news& news);
 PyObject* to_python(const hearsay_reply& reply);
 PyObject* to_seconds(std::int64_t nanoseconds);

@@ -29,7 +29,8 @@ static_assert(same(Fate::unknown, HEARSAY_UNKNOWN));
 static_assert(same(Confirm::manual, HEARSAY_CONFIRM_MANUAL) &&
               same(Confirm::individual, HEARSAY_CONFIRM_INDIVIDUAL));
 static_assert(same(kMessages, HEARSAY_MESSAGES) && same(kOutcomes, HEARSAY_OUTCOMES) &&
-              same(kRoom, HEARSAY_ROOM) && same(kFlush, HEARSAY_FLUSH));
+              same(kRoom, HEARSAY_ROOM) && same(kFlush, HEARSAY_FLUSH) &&
+              same(kWatchedOutcomes, HEARSAY_WATCHED_OUTCOMES));
 static_assert(same(Cause::machine_unheard, HEARSAY_CAUSE_MACHINE_UNHEARD));
 static_assert(same(Silence::state, HEARSAY_SILENCE_STATE));
 static_assert(same(Change::Kind::closed, HEARSAY_OPTIONAL_CLOSED));

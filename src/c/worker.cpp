@@ -151,6 +151,39 @@ hearsay_code hearsay_worker_left_unsettled(hearsay_worker* worker,
   });
 }
 
+hearsay_code hearsay_worker_wait_for_outcome(hearsay_worker* worker, hearsay_message_id id,
+                                             int64_t timeout_ns, hearsay_fate* fate) {
+  return guard([&] {
+    return object(worker)->wait_for_outcome(from_c(id), deadline(timeout_ns)).map([&](Fate found) {
+      *fate = static_cast<hearsay_fate>(found);
+    });
+  });
+}
+
+hearsay_code hearsay_worker_watch_outcome(hearsay_worker* worker, hearsay_message_id id,
+                                          hearsay_fate* fate) {
+  return guard([&] {
+    return object(worker)->stepwise().watch_outcome(from_c(id)).map([&](Fate found) {
+      *fate = static_cast<hearsay_fate>(found);
+    });
+  });
+}
+
+hearsay_code hearsay_worker_next_watched_outcome(hearsay_worker* worker, hearsay_message_id* id) {
+  return guard([&] {
+    const std::optional<MessageId> next = object(worker)->stepwise().next_watched_outcome();
+    return store(next ? Result<MessageId>(*next) : fail(Errc::empty), id);
+  });
+}
+
+unsigned hearsay_worker_ready(hearsay_worker* worker, unsigned interest) {
+  return object(worker)->stepwise().ready(interest);
+}
+
+void hearsay_worker_shorten_waits(hearsay_worker* worker) {
+  object(worker)->stepwise().shorten_waits();
+}
+
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns) {
   return guard([&] { return object(worker)->flush(deadline(timeout_ns)); });
 }

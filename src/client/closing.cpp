@@ -11,6 +11,8 @@ namespace {
 constexpr Time kHandlerGrace = kSecond;
 constexpr Time kLongestApplicantsNap = 8 * kMillisecond;
 
+bool is_pending(const Result<Fate>& fate) { return !fate && fate.error().code == Errc::empty; }
+
 Result<> unsettled_at_close(const Result<>& flushed) {
   std::string detail =
       "the worker has closed with a message unsettled, whose sender is told `unknown`: add "
@@ -38,6 +40,43 @@ std::vector<Outcome> SeatedWorker::outcomes() {
   std::vector<Outcome> found = endpoint_.ledger().outcomes();
   if (found.empty() && stage_ != Stage::closed) endpoint_.note_awaiting();
   return found;
+}
+
+Result<Fate> SeatedWorker::look_for_fate(const Call& call, const MessageId& id) {
+  if (call.is_evicted()) return fail(Errc::evicted);
+  Result<Fate> fate = endpoint_.ledger().fate_of(id);
+  if (is_pending(fate)) endpoint_.note_flushing();
+  return fate;
+}
+
+Result<Fate> SeatedWorker::wait_for_outcome(const MessageId& id, Deadline deadline) {
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  // Each channel has a line, and those of flushes lie below.
+  const Wish wish{kOutcomes, std::uint64_t{1} << 63 | index_of(id.track) << 32 | id.receiver,
+                  id.number};
+  Result<Fate> fate;
+  const auto attempt = [&] { return !is_pending(fate = look_for_fate(call, id)); };
+  for (;;) {
+    const Result<> waited = wait_for(call, wish, deadline, attempt);
+    if (waited) return fate;
+    // It outlasts each stage of a close, whose end gives every message an outcome.
+    if (waited.error().code != Errc::closed) return fail(waited.error());
+  }
+}
+
+Result<Fate> SeatedWorker::watch_outcome(const MessageId& id) {
+  if (origin_.forked()) return fail(Errc::forked);
+  const Call call(*this);
+  Result<Fate> fate = look_for_fate(call, id);
+  if (is_pending(fate)) endpoint_.ledger().watch(id);
+  return fate;
+}
+
+std::optional<MessageId> SeatedWorker::next_watched_outcome() {
+  if (origin_.forked()) return std::nullopt;
+  const Call call(*this, Call::RoughTime{});
+  return call.is_evicted() ? std::nullopt : endpoint_.ledger().next_watched_outcome();
 }
 
 Result<> SeatedWorker::dismiss(const Outcome& outcome) {

@@ -325,6 +325,8 @@ unsigned Endpoint::ready(unsigned interest) {
     found |= kRoom;
   }
   if ((interest & kFlush) != 0 && ledger_.has_reached_target()) found |= kFlush;
+  if ((interest & kWatchedOutcomes) != 0 && ledger_.has_watched_outcome())
+    found |= kWatchedOutcomes;
   if ((interest & ~found & kOutcomes) != 0) note_awaiting();
   return found;
 }

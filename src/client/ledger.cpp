@@ -39,6 +39,11 @@ std::string describe(const MessageId& first, const MessageId& last) {
          std::to_string(last.receiver);
 }
 
+tl::unexpected<Error> too_many_unread(WorkerId receiver) {
+  return fail(Errc::outcomes_unread, "the channel to worker " + std::to_string(receiver) +
+                                         " has too many unread failures; read the outcomes first");
+}
+
 }  // namespace
 
 Ledger::Ledger(const Mailbox& mailbox, const Inherited& inherited, const Permit& permit,
@@ -132,6 +137,7 @@ void Ledger::split(const Book& book, WorkerId peer, Mark after, Mark last, Fate 
     const Outcome failure = range(from, to, fate);
     end_growing_range(failure.last.receiver);
     requests_.note_failure(failure);
+    recent_failures_.add(failure, book.channels[peer].settled);
   });
 }
 
@@ -167,6 +173,7 @@ void Ledger::note_request(WorkerId peer, std::uint64_t number) {
 // of that run is reported, so these hold still. To `report`, call `reserve_for_report` first.
 void Ledger::update(Book& book, WorkerId peer, bool report) {
   if (peer >= book.channels.size()) book.channels.resize(peer + std::size_t{1});
+  has_news_for_watches_ = true;
   Channel& channel = book.channels[peer];
   const Contact contact = book.mailbox.contact(peer);
   const SendState state = contact.send.load();
@@ -210,6 +217,7 @@ void Ledger::update(Book& book, WorkerId peer, bool report) {
 void Ledger::count_failure(const Outcome& failure) {
   const MessageId& last = failure.last;
   if (last.incarnation != incarnation_ || last.number <= channel_of(last).settled) return;
+  recent_failures_.add(failure, channel_of(last).settled);
   if (failures_seen_++ == failures_flushed_) failure_ = failure;
 }
 
@@ -226,7 +234,7 @@ bool Ledger::report_waiting(Book& book, std::optional<WorkerId> only) {
     const auto reported = book.mailbox.reported(range.peer);
     if (range.after > reported.live() || range.through <= reported.live()) continue;
     if (untaken() >= kMostUntaken) return false;
-    any = true;
+    any = has_news_for_watches_ = true;
     reserve_for_report();
     split(book, range.peer, reported.live(), range.through, range.fate,
           [&](const Outcome& outcome) {
@@ -478,7 +486,37 @@ void Ledger::close() {
   }
   // That may have found more outcomes.
   report_listed();
-  closed_ = true;
+  closed_ = has_news_for_watches_ = true;
+}
+
+bool Ledger::awaits_outcome(const MessageId& id) {
+  const Channel& channel = channel_of(id);
+  return !closed_ && channel.settled < id.number && !channel.full;
+}
+
+Result<Fate> Ledger::fate_of(const MessageId& id) {
+  if (id.sender != self_ || id.incarnation != incarnation_ ||
+      index_of(id.track) >= std::min(books_.size(), index_of(Track::reply)) ||
+      column_of(id.receiver) >= books_[index_of(id.track)].channels.size() || id.number == 0 ||
+      id.number > channel_of(id).sent)
+    return fail(Errc::invalid_argument, "this incarnation has sent no message with that id");
+  if (!closed_) collect();
+  if (awaits_outcome(id)) return fail(Errc::empty);
+  if (const std::optional<Fate> failed = recent_failures_.fate_of(id)) return *failed;
+  if (channel_of(id).settled >= id.number) return Fate::delivered;
+  if (closed_) return Fate::unknown;
+  return too_many_unread(id.receiver);
+}
+
+bool Ledger::has_watched_outcome() {
+  if (!closed_) collect();
+  if (std::exchange(has_news_for_watches_, false))
+    watches_.review([this](const MessageId& id) { return !awaits_outcome(id); });
+  return watches_.any_over();
+}
+
+std::optional<MessageId> Ledger::next_watched_outcome() {
+  return has_watched_outcome() ? watches_.take_one_that_is_over() : std::nullopt;
 }
 
 std::uint64_t Ledger::last_to_flush(const Book& book, WorkerId peer) const {
@@ -517,10 +555,7 @@ bool Ledger::reached(Target& target) {
 Result<> Ledger::verdict(const Target& target) {
   const auto is_open = [&](const MessageId& id) { return channel_of(id).settled < id.number; };
   for (const MessageId& id : target.last_sent) {
-    if (!is_open(id) || !channel_of(id).full) continue;
-    return fail(Errc::outcomes_unread,
-                "the channel to worker " + std::to_string(id.receiver) +
-                    " has too many unread failures; read the outcomes first");
+    if (is_open(id) && channel_of(id).full) return too_many_unread(id.receiver);
   }
   if (const auto open = std::ranges::find_if(target.last_sent, is_open);
       open != target.last_sent.end()) {

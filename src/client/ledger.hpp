@@ -6,6 +6,7 @@
 
 #include "client/awaited_replies.hpp"
 #include "client/failures.hpp"
+#include "client/fates.hpp"
 #include "client/open_requests.hpp"
 #include "client/waiting_outcomes.hpp"
 #include "ipc/view.hpp"
@@ -63,6 +64,14 @@ class Ledger {
   // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
   // `outcomes`, which from now on leaves the channels to the successor.
   void close();
+
+  // Takes nothing. Fails with `empty` while the message has none (kOutcomes), and otherwise as
+  // `Worker::wait_for_outcome` does.
+  Result<Fate> fate_of(const MessageId& id);
+  // As in `Stepwise`, for a message that has none.
+  void watch(const MessageId& id) { watches_.add(id); }
+  [[nodiscard]] bool has_watched_outcome();
+  std::optional<MessageId> next_watched_outcome();
 
   // A flush takes a target, waits (kOutcomes) until it is reached, and returns the verdict.
   Target flush_target();
@@ -126,6 +135,7 @@ class Ledger {
   bool report_waiting(Book& book, std::optional<WorkerId> only = std::nullopt);
   void count_failure(const Outcome& failure);
   [[nodiscard]] Result<> undelivered() const;
+  [[nodiscard]] bool awaits_outcome(const MessageId& id);
   void keep_target();
   template <class Emit>
   void split_inherited(Mark after, Mark last, Fate fate, Emit emit) const;
@@ -148,6 +158,9 @@ class Ledger {
   PackedOutcomes delivered_;  // Reported, but not yet taken.
   // The same for each receiver's newest urgent messages, once very many wait.
   std::map<WorkerId, Outcome> growing_;
+  RecentFailures recent_failures_;
+  OutcomeWatches watches_;
+  bool has_news_for_watches_ = false;
   bool closing_ = false;
   bool closed_ = false;
 

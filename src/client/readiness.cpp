@@ -9,7 +9,9 @@ namespace {
 constexpr Time kStrayRingTime = 50 * kMicrosecond;
 
 std::uint32_t reasons_for(unsigned interest) {
-  return ((interest & ~kFlush) | ((interest & kFlush) != 0 ? kOutcomes : 0)) << kWakeByBell;
+  constexpr unsigned kByOutcomes = kFlush | kWatchedOutcomes;
+  return ((interest & ~kByOutcomes) | ((interest & kByOutcomes) != 0 ? kOutcomes : 0))
+         << kWakeByBell;
 }
 
 }  // namespace
@@ -28,7 +30,7 @@ Result<Readiness> Readiness::open(const std::filesystem::path& bell_file) {
 }
 
 void Readiness::set_interest(unsigned interest, MailboxHeader& header) {
-  interest &= kWakeArrivals | kOutcomes | kRoom | kFlush;
+  interest &= kWakeArrivals | kOutcomes | kRoom | kFlush | kWatchedOutcomes;
   if (const unsigned dropped = reasons_for(interest_) & ~reasons_for(interest)) {
     header.worker_waits_for.fetch_and(~dropped);
   }

@@ -64,6 +64,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> wait_for_copies(Stamp version, Deadline deadline) override;
   Result<> busy_for(Duration span) override;
   std::vector<Outcome> outcomes() override;
+  Result<Fate> wait_for_outcome(const MessageId& id, Deadline deadline) override;
+  Result<Fate> watch_outcome(const MessageId& id) override;
+  std::optional<MessageId> next_watched_outcome() override;
   Result<> dismiss(const Outcome& outcome) override;
   void dismiss_lost_outcomes() override;
   void stop_receiving(Drain drain, From from) override;
@@ -79,6 +82,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> try_retire() override;
   Result<> close(Deadline deadline) override;
   int fd(unsigned interest) override;
+  unsigned ready(unsigned interest) override;
+  void shorten_waits() override;
   Stats stats() override;
   Stepwise& stepwise() override { return *this; }
 
@@ -125,6 +130,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Time start_spinning(Time now);
   bool look_for_quota(Call& call);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline, std::uint64_t line = 0);
+  Result<Fate> look_for_fate(const Call& call, const MessageId& id);
   Result<> last_flush(Call& call, Deadline deadline);
   Result<> try_to_apply(const Call& call, std::optional<Applicant>& attempt,
                         ApplicationForm::Wish wish);
@@ -197,6 +203,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   os::KernelTick kernel_tick_;
   bool evicted_ = false;
   Waiters waiters_{mutex_};
+  bool are_waits_short_ = false;
   Stats final_stats_;
   ClosedAsker closed_asker_;
   const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();
@@ -268,6 +275,11 @@ class SeatedWorker::Call {
   // `now` as the endpoint and the view count time. Sleeps go by `now` itself.
   [[nodiscard, gnu::always_inline]] Time view_time() const {
     return worker_.view_.view().time_at(now);
+  }
+
+  // For the calls that work after `close`.
+  [[nodiscard]] bool is_evicted() const {
+    return worker_.stage_ != Stage::closed && obstacle(worker_.stage_);
   }
 
   Time now = 0;

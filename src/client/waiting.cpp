@@ -52,13 +52,16 @@ Result<> SeatedWorker::keep_waiting(Call& call, const Wish& wish, Deadline deadl
   Time until = os::to_time(deadline);
   const bool is_for_arrival = (wish.reason & kWakeArrivals) != 0;
   Time spin_until = is_for_arrival ? start_spinning(call.now) : 0;
+  const Time short_end = call.now + kLifeEvery;
   std::optional<Errc> obstacle;
   Waiters::Waiter own(waiters_, wish, [&call, &attempt](Time now) {
     call.now = now;
     return attempt();
   });
   do {
-    if (call.now >= until && os::has_passed(deadline, until)) {
+    if (are_waits_short_) until = std::min(until, short_end);
+    if (call.now >= until &&
+        ((are_waits_short_ && until == short_end) || os::has_passed(deadline, until))) {
       obstacle = Errc::timed_out;
       break;
     }
@@ -89,6 +92,13 @@ Result<> SeatedWorker::keep_waiting(Call& call, const Wish& wish, Deadline deadl
   }
   if (obstacle) return fail(*obstacle);
   return {};
+}
+
+void SeatedWorker::shorten_waits() {
+  if (origin_.forked() || is_within_a_call()) return;
+  const Call call(*this);
+  are_waits_short_ = true;
+  if (stage_ != Stage::closed) enter_stage(stage_);
 }
 
 // Every wait belongs to one stage, and fails when that ends.

@@ -348,6 +348,12 @@ int SeatedWorker::fd(unsigned interest) {
   return seat_.readiness.fd();
 }
 
+unsigned SeatedWorker::ready(unsigned interest) {
+  if (origin_.forked()) return interest;
+  const Call call(*this, Call::RoughTime{});
+  return close_called_ || call.obstacle(stage_) ? interest : endpoint_.ready(interest);
+}
+
 Stats SeatedWorker::stats() {
   if (origin_.forked()) return {};
   const Call call(*this);

@@ -226,6 +226,9 @@ TEST_F(CApi, SingleMessagesAreConfirmedAndAnEventLoopCanClose) {
   hearsay_worker_begin_close(w0);
   EXPECT_EQ(hearsay_worker_flush_first(w0, 2, HEARSAY_SECOND / 10), HEARSAY_TIMED_OUT);
   ASSERT_OK(hearsay_worker_confirm(w1, first));
+  hearsay_fate fate = HEARSAY_UNKNOWN;
+  ASSERT_OK(hearsay_worker_wait_for_outcome(w0, first, kPatience, &fate));
+  EXPECT_EQ(fate, HEARSAY_DELIVERED);
   ASSERT_OK(hearsay_worker_flush_first(w0, 2, kPatience));
   ASSERT_OK(hearsay_worker_close(w0, 0));
 }

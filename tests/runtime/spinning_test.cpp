@@ -117,7 +117,8 @@ void expect_overruled(const Settings& settings, std::string_view reason) {
   const auto log = [&](LogLevel, std::string_view line) {
     if (line.find(reason) != std::string_view::npos) loop = gettid();
   };
-  const auto agent = must(Agent::start({fleet.file(), "m0", log, true}));
+  const auto agent =
+      must(Agent::start({.fleet = fleet.file(), .machine = "m0", .log = log, .spin = true}));
   ASSERT_TRUE(eventually([&] { return loop != 0; }));
   const long before = sleeps_of(loop);
   EXPECT_TRUE(eventually([&] { return sleeps_of(loop) > before + 20; }));

@@ -1,6 +1,8 @@
 // Many threads on one worker: who is woken, and who is held up.
 #include <sys/mman.h>
 
+#include <hearsay/stepwise.hpp>
+
 #include "running_fleet.hpp"
 #include "watched_thread.hpp"
 
@@ -85,6 +87,22 @@ TEST_F(Crowd, AnotherMessagesOutcomeWakesOneFlusherAtMost) {
     std::ignore = worker->flush(kNever);
   });
   EXPECT_LT(wakeups_during([&] { flush_to_busy(); })[1], kEvents / 8);
+}
+
+TEST_F(Crowd, AnOutcomeWakesOneOtherWhoAwaitsOneAtMost) {
+  gather([&] { std::ignore = worker->wait_for_outcome(send(*worker, stuck->id(), "x"), kNever); });
+  const auto deliver = [&] {
+    must(worker->wait_for_outcome(send(*worker, busy->id(), "x"), patiently()));
+  };
+  EXPECT_LT(wakeups_during(deliver)[1], kEvents / 8);
+}
+
+TEST_F(Crowd, ShortenedWaitsEndNowAndLater) {
+  const auto wait = [&] { EXPECT_EQ(code_of(worker->receive(kNever)), Errc::timed_out); };
+  gather(wait);
+  worker->stepwise().shorten_waits();
+  crowd.clear();
+  wait();
 }
 
 TEST_F(Crowd, AMessageWakesItsReceiverAndTheNextInLine) {
