@@ -32,7 +32,7 @@ const (
 	ErrEvicted         Code = C.HEARSAY_EVICTED          // The worker was moved or retired.
 	ErrBadConfig       Code = C.HEARSAY_BAD_CONFIG       // The fleet file or key file is wrong.
 	ErrIncompatible    Code = C.HEARSAY_INCOMPATIBLE     // This version does not read that format.
-	ErrSuperseded      Code = C.HEARSAY_SUPERSEDED       // Another copy of this machine is running.
+	ErrSuperseded      Code = C.HEARSAY_SUPERSEDED       // Another copy of this machine is running, or a recovery ended a save.
 	ErrIO              Code = C.HEARSAY_IO               // The system refused.
 	ErrUnanswered      Code = C.HEARSAY_UNANSWERED       // The request may have been handled, but gets no reply.
 	ErrUnsettled       Code = C.HEARSAY_UNSETTLED        // A message was not confirmed or rejected.

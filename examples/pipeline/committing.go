@@ -79,8 +79,13 @@ func (a *aggregator) tend(stamp hearsay.Stamp) bool {
 }
 
 func (a *aggregator) save(stamp hearsay.Stamp) {
-	version := must(a.w.Publish(must(json.Marshal(stamp))))
-	check(a.w.WaitForCopies(context.Background(), version))
+	for {
+		version := must(a.w.Publish(must(json.Marshal(stamp))))
+		if err := a.w.WaitForCopies(context.Background(), version); !errors.Is(err, hearsay.ErrSuperseded) {
+			check(err)
+			return
+		}
+	}
 }
 
 // recover gets back the table of the last incarnation. It gives up only if the context ends.

@@ -88,7 +88,7 @@ enum class Errc : std::uint8_t {
   evicted,           ///< The worker was moved or retired, or its shared memory was removed.
   bad_config,        ///< The fleet file or key file is wrong; the detail has the line and cause.
   incompatible,      ///< A file was written in a format that this version does not read.
-  superseded,        ///< Another copy of this machine is running.
+  superseded,        ///< Another copy of this machine is running, or a recovery ended a save.
   io,                ///< The system refused; the detail has the path and cause.
   // This one may succeed later too.
   out_of_reach,  ///< The machines that keep a worker's published state cannot be asked.

@@ -277,8 +277,8 @@ class Worker : public Queries {
   /// Waits until that version, or a later one, is synced to disk on three machines, or on all of a
   /// smaller fleet. It then survives the loss of all but one of those disks, and a power loss of
   /// every machine.
-  /// Fails with `timed_out`, or with `invalid_argument` if this incarnation has not published so
-  /// far.
+  /// Fails with `timed_out`; with `invalid_argument` if this incarnation has not published so far;
+  /// or with `superseded` if `hearsay fleet recover` came first, and you must publish again.
   [[nodiscard]] virtual Result<> wait_for_copies(Stamp version, Deadline deadline) = 0;
 
   static constexpr Duration kLongestBusy = std::chrono::hours(24);

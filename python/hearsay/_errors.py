@@ -123,7 +123,7 @@ class Incompatible(Error):
 
 
 class Superseded(Error):
-    """Another copy of this machine is running."""
+    """Another copy of this machine is running, or a recovery ended a save: publish again."""
 
     code = "superseded"
 

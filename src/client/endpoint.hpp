@@ -124,6 +124,10 @@ class Endpoint final : public Asker {
   Result<> hold(WorkerId subject, Stamp stamp, Time now);
   Result<Stamp> publish(Bytes state, Time now);
   [[nodiscard]] const StateWriter& state() const { return state_; }
+  // Whether the last version is from before a recovery, after which only a later one is confirmed.
+  [[nodiscard]] bool must_publish_again() const {
+    return state_.recoveries() < view_.header->dealings.recoveries.load();
+  }
   Result<> busy_for(Duration span, Time now);
   void stop_receiving(Drain drain = Drain::last_on_machine, From from = From::any);
   Result<> set_queue_grace(Duration grace);

@@ -45,6 +45,7 @@ void StateWriter::publish(Stamp stamp, bool is_event, std::uint16_t recoveries, 
   publication.sequence.store(odd + 1, std::memory_order_release);
   header.changes.fetch_add(1);
   published_ = stamp;
+  recoveries_ = recoveries;
 }
 
 }  // namespace hearsay

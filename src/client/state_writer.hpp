@@ -17,6 +17,8 @@ class StateWriter {
   void publish(Stamp stamp, bool is_event, std::uint16_t recoveries, Bytes state);
   // This incarnation's last version.
   [[nodiscard]] Stamp published() const { return published_; }
+  // Of the fleet record, before that version.
+  [[nodiscard]] std::uint16_t recoveries() const { return recoveries_; }
   [[nodiscard]] Impasse impasse() const { return mailbox_.header->state.impasse.load(); }
   [[nodiscard]] bool is_copied(Stamp version) const {
     return mailbox_.header->state.copied.load() >= version;
@@ -26,6 +28,7 @@ class StateWriter {
   Mailbox mailbox_;
   Incarnation incarnation_;
   Stamp published_;
+  std::uint16_t recoveries_ = 0;
 };
 
 }  // namespace hearsay

@@ -319,8 +319,15 @@ Result<> SeatedWorker::wait_for_copies(Stamp version, Deadline deadline) {
   return while_open([&](Call& call) -> Result<> {
     if (version.incarnation != incarnation() || version > endpoint_.state().published())
       return fail(Errc::invalid_argument, "this incarnation has not published that version");
-    Result<> waited = wait_for(call, {kWakeCopies, 0, version.event}, deadline,
-                               [&] { return endpoint_.state().is_copied(version); });
+    bool is_copied = false;
+    Result<> waited = wait_for(call, {kWakeCopies, 0, version.event}, deadline, [&] {
+      is_copied = endpoint_.state().is_copied(version);
+      return is_copied || endpoint_.must_publish_again();
+    });
+    if (waited && !is_copied) {
+      return fail(Errc::superseded,
+                  "the fleet was recovered before this version was saved: publish it again");
+    }
     if (waited || waited.error().code != Errc::timed_out) return waited;
     waited.error().detail = "the deadline passed before the state had all of its copies";
     if (const Impasse impasse = endpoint_.state().impasse())

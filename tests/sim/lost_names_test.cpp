@@ -203,7 +203,7 @@ class LostStay : public JoinedAmong<6> {
     give(first_file(), lost);
     for (const std::size_t machine : survivors) ASSERT_TRUE(rig.computers[machine].start_agent());
     rig.run_for(3 * kSecond);
-    recover_on(0);
+    recover_on(*survivors.begin());
     for (const std::size_t machine : lost) {
       Disk& disk = rig.computers[machine].disk;
       disk.restore(disk.backups()[0]);
@@ -225,7 +225,7 @@ class LostStay : public JoinedAmong<6> {
     ++edit.worker.moves;
     make(0, edit, 0);
   }
-  // The worker stays open on m0, and is told after the recovery that its version is saved.
+  // The worker stays open on m0. Its version is kept, but ranks lower, so it is not called saved.
   void expect_to_outlast_a_running_workers_version() {
     stop_the_survivors();
     const Stamp earlier = publish(kJoiner, "earlier");
@@ -233,14 +233,14 @@ class LostStay : public JoinedAmong<6> {
     const std::unique_ptr<WorkerProcess> running = std::move(rig.workers[kJoiner]);
     const Stamp saved = save_in_the_lost_stay();
     recover_without_it();
-    EXPECT_TRUE(state.is_copied(earlier));
     EXPECT_EQ(fetch(1, kJoiner).copies, kSetSize);
     let_it_return();
+    EXPECT_FALSE(state.is_copied(earlier));
     expect_sure(0, kJoiner, saved);
     EXPECT_EQ(fetch(0, kJoiner, earlier.incarnation).stamp, earlier);
   }
 
-  const Machines survivors{0, 1, 5};
+  Machines survivors{0, 1, 5};
   const Machines lost{2, 3, 4};
 };
 
@@ -266,7 +266,7 @@ TEST_F(LostStay, IsNotOvertakenByWhatWasPublishedBeforeItSinceAnEarlierRecovery)
   expect_to_outlast_a_running_workers_version();
 }
 
-TEST_F(LostStay, IsOvertakenByWhatIsPublishedSinceAndSavedAfterAnotherRecovery) {
+TEST_F(LostStay, IsOvertakenByWhatIsPublishedSinceAndKeptAfterAnotherRecovery) {
   save_on(0, "first");
   stop_the_survivors();
   save_in_the_lost_stay();
@@ -278,9 +278,27 @@ TEST_F(LostStay, IsOvertakenByWhatIsPublishedSinceAndSavedAfterAnotherRecovery) 
   recover_on(1);
   rig.run_for(3 * kSecond);
   ASSERT_TRUE(rig.computers[0].start_agent());
-  ASSERT_TRUE(is_copied_within(kJoiner, 10 * kSecond));
+  rig.run_for(10 * kSecond);
+  ASSERT_EQ(fetch(1, kJoiner).copies, kSetSize);
   let_it_return();
   expect_sure(0, kJoiner, since);
+}
+
+TEST_F(LostStay, OutranksNothingThatAWorkerWhichRanOnIsToldIsSaved) {
+  save_on(0, "first");
+  stop_the_survivors();
+  std::unique_ptr<WorkerProcess> running = std::move(rig.workers[kJoiner]);
+  save_in_the_lost_stay();
+  survivors = {1, 5};
+  recover_without_it();
+  rig.workers[kJoiner] = std::move(running);
+  rig.homes[kJoiner] = 0;
+  publish(kJoiner, "unaware of the recovery");
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  EXPECT_FALSE(is_copied_within(kJoiner, 10 * kSecond));
+  const Stamp saved = publish_and_wait(kJoiner, "again");
+  let_it_return();
+  expect_sure(1, kJoiner, saved);
 }
 
 TEST_F(LostStay, IsOvertakenByWhatIsPublishedSinceWhileTheAgentIsDown) {
@@ -336,12 +354,18 @@ TEST_F(LostStay, OnceOvertakenIsNotHandedOverWithALaterStayOnItsMachine) {
 
 using RecoveredFleet = JoinedAmong<5>;
 
-TEST_F(RecoveredFleet, SavesWhatARunningWorkerPublishedBefore) {
+TEST_F(RecoveredFleet, KeepsWhatARunningWorkerPublishedBeforeAndConfirmsOnlyItsNext) {
   publish_and_wait(0, "first");
   for (Computer& computer : rig.computers) computer.disk.hung_until = rig.timeline.now() + kSecond;
-  publish(0, "second");
+  const Stamp second = publish(0, "second");
   recover_on(0);
-  EXPECT_TRUE(is_copied_within(0, 10 * kSecond));
+  EXPECT_FALSE(is_copied_within(0, 10 * kSecond));
+  const State kept = fetch(1, 0);
+  EXPECT_EQ(kept.stamp, second);
+  EXPECT_EQ(kept.copies, kSetSize);
+  EXPECT_TRUE(rig.endpoint(0).must_publish_again());
+  publish_and_wait(0, "third");
+  EXPECT_FALSE(rig.endpoint(0).must_publish_again());
 }
 
 TEST_F(RecoveredFleet, SavesWhatAWorkerPublishesJustBeforeItEnds) {

@@ -30,8 +30,12 @@ bool has_news(const Resident& resident) {
 
 void Publications::follow_lineage() {
   const FleetRecord& record = record_.current();
-  if (record.entry != 0)
-    context_.view.header->dealings.recoveries.store(short_count_of_recoveries(record.entry));
+  const std::uint16_t recoveries = short_count_of_recoveries(record.entry);
+  // A wait for a version from before is over.
+  if (record.entry != 0 &&
+      context_.view.header->dealings.recoveries.exchange(recoveries) != recoveries) {
+    for (const auto& resident : residents_) resident->wake_for(kWakeCopies);
+  }
   // A mailbox outlasts the superseded record that shows this.
   for (const LostStays& stays : record_.overtaken_stays()) {
     const Resident* resident = residents_.find(stays.worker);

@@ -131,20 +131,13 @@ void Saving::on_set_made(WorkerId subject, const Sightings& goals) {
   if (goals.cover(own)) carried_[subject] = {newest->stamp, placement_.record().lineage};
 }
 
-void Saving::tell_of_carried() {
+void Saving::prune_carried() {
   const FleetRecord& record = placement_.record();
   std::erase_if(carried_, [&](const auto& one) {
     const RecordedWorker* worker = record.workers.find(one.first);
     return worker == nullptr || worker->machine != context_.self || worker->set.has_writer ||
            residents_.find(one.first) == nullptr || one.second.lineage != record.lineage;
   });
-  for (const auto& [subject, carried] : carried_) {
-    const RecordedWorker& worker = *record.workers.find(subject);
-    // Otherwise the record has yet to show that it overtakes any stay that a recovery lost.
-    if (worker.written_after >= residents_.find(subject)->seen.published_after &&
-        placement_.is_safely_recorded(worker.set))
-      tell_publisher(subject, worker.set, carried.stamp);
-  }
 }
 
 // The disk of a machine that is written off counts as empty.
@@ -217,7 +210,7 @@ bool Saving::is_any_under_way() const {
 }
 
 void Saving::tick() {
-  tell_of_carried();
+  prune_carried();
   for (const WorkerId subject : std::exchange(waiting_, {})) {
     review(subject);
     if (!is_waiting(subject)) continue;

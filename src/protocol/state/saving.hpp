@@ -33,7 +33,8 @@ class Saving {
   void review(WorkerId subject);
   // A new set has been made whose members all have those.
   void on_handed_over(WorkerId subject, const Sightings& goals);
-  // Likewise, by a change of this machine's. If it has no writer, that is how they are saved.
+  // Likewise, by a change of this machine's. If it has no writer, that is how they are kept. Their
+  // publisher is not told, since a stay that a recovery lost may yet outrank them.
   void on_set_made(WorkerId subject, const Sightings& goals);
   void tick();
   void pass_over_late_members(WorkerId subject, Time patience);
@@ -117,7 +118,7 @@ class Saving {
   [[nodiscard]] Send next_for(const Transfer& transfer) const;
   Stamp send_what_is_due(Store::Key key, Term& term);
   void tell_publisher(WorkerId subject, const CopySet& set, Stamp saved);
-  void tell_of_carried();
+  void prune_carried();
   void note_wait(MachineId machine, const Transfer& transfer, bool ends_copy);
   // Of the quickest other member.
   [[nodiscard]] Time pace(WorkerId subject) const;

@@ -134,7 +134,7 @@ bool SetUpkeep::needs_writer(const RecordedWorker& worker) const {
 }
 
 // A version from before the recovery may be older than a stay that it lost. So that gets no writer,
-// and is saved by a change of set.
+// and is kept by a change of set.
 bool SetUpkeep::needs_carrying(const RecordedWorker& worker) const {
   const Store::Version* version = needs_writer(worker) ? nullptr : unsaved_version(worker);
   return version != nullptr && store_.is_available(*version) &&

@@ -45,8 +45,9 @@ void StateHabits::work() {
     judge_.states.copied(life_, uncopied_[0]);
   // Once more disks are lost than the record survives, saves may wait, but must be told why.
   const bool awaits_recovery =
-      endpoint_.state().impasse().obstacle == StateObstacle::too_few_witnesses &&
-      judge_.records.may_need_recovery();
+      (endpoint_.state().impasse().obstacle == StateObstacle::too_few_witnesses &&
+       judge_.records.may_need_recovery()) ||
+      endpoint_.must_publish_again();
   if (!uncopied_.empty()) judge_.states.still_unsaved(life_, uncopied_[0], awaits_recovery);
   if (!random_.one_in(publish_rarity_) || !endpoint_.state().can_publish()) return;
   const auto largest = static_cast<std::int64_t>(life_.geometry.state.max_state_bytes);
