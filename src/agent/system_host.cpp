@@ -21,6 +21,9 @@ Result<> SystemHost::start_node(NodeOptions options) {
   const Result<std::string> record = record_disk_.read();
   if (!record) return fail(record.error());
   options.stored_fleet_record = as_bytes(*record);
+  std::error_code error;
+  options.has_copies = std::filesystem::file_size(folders_.copy_file(), error) != 0 &&
+                       error != std::errc::no_such_file_or_directory;
   auto node = Node::start(*this, std::move(options), os::now());
   if (!node) return fail(node.error());
   node_ = std::move(*node);

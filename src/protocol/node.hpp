@@ -24,6 +24,7 @@ struct NodeOptions {
   // What `Host::store` last left in each file; empty if nothing.
   Bytes stored_record;
   Bytes stored_fleet_record;
+  bool has_copies = false;    // The file of published state may not be empty.
   Bytes given_record;         // A snapshot, for a machine that has just joined.
   std::uint64_t boot_id = 0;  // Shared memory from another boot is thrown away.
   Time namespace_offset = 0;  // Likewise, since every time in it would be off.

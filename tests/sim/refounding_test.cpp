@@ -66,6 +66,109 @@ TEST_F(MovedBeforeRefounding, AMachineThatHasNotBootedBuriesNoSave) {
   for (const std::size_t asker : rest) expect_sure(asker, 0, saved);
 }
 
+// The disk of m5 has w0's copies from the first founding, and no record that says so.
+class OldDiskWithoutRecord : public MovedBeforeRefounding {
+ protected:
+  void SetUp() override {
+    MovedBeforeRefounding::SetUp();
+    old = publish_and_wait(0, "old");
+    rig.run_for(kSecond);
+    power_off({kLast});
+    incarnations = rig.computers[kLast].disk.record().incarnations;
+    copies = rig.computers[kLast].disk.copies.synced();
+    give(first_file(), {kLast});
+  }
+  void boot_with_it() {
+    rig.computers[kLast].disk.restore({incarnations});
+    rig.computers[kLast].disk.copies.replace(copies);
+    boot(kLast);
+  }
+  // It publishes nothing there.
+  void move_back() {
+    rig.workers[0].reset();
+    give(with_move(first_file(), 0, kLast), {0});
+    ASSERT_TRUE(opens_on(0, kLast, 15 * kSecond));
+    rig.run_for(5 * kSecond);
+  }
+
+  Stamp old;
+  FileImage incarnations;
+  CopyFile::Image copies;
+};
+
+TEST_F(OldDiskWithoutRecord, BuriesNoSaveOfAWorkerThatGoesBack) {
+  const Stamp saved = found_again(rest);
+  boot_with_it();
+  move_back();
+  for (const std::size_t asker : {0, 5}) expect_sure(asker, 0, saved);
+}
+
+TEST_F(OldDiskWithoutRecord, BuriesNoSaveIfItsAgentDiesBeforeItHasReadTheCopies) {
+  const Stamp saved = found_again(rest);
+  Computer& computer = rig.computers[kLast];
+  computer.disk.copies.unreadable = 1;
+  boot_with_it();
+  rig.run_for(5 * kSecond);
+  ASSERT_EQ(metrics(kLast).record_life_admitted, 1U);
+  computer.kill_agent();
+  computer.disk.copies.unreadable = 0;
+  ASSERT_TRUE(computer.start_agent());
+  move_back();
+  for (const std::size_t asker : {0, 5}) expect_sure(asker, 0, saved);
+}
+
+TEST_F(OldDiskWithoutRecord, BuriesNoSaveInThePlaceOfAMembersDisk) {
+  const Stamp saved = found_again({0, 1, 2, 3, 4, kLast});
+  move_back();
+  power_off({kLast});
+  boot_with_it();
+  rig.run_for(5 * kSecond);
+  for (const std::size_t asker : {0, 5}) expect_sure(asker, 0, saved);
+}
+
+TEST_F(OldDiskWithoutRecord, KeepsTheOnlyVersionBelowEveryLaterOne) {
+  power_off(rest);
+  for (const std::size_t machine : rest) start_empty(machine);
+  boot_with_it();
+  rig.run_for(10 * kSecond);
+  EXPECT_EQ(metrics(kLast).copies_kept, 1U);
+  ASSERT_TRUE(opens_on(0, 0, 15 * kSecond));
+  EXPECT_GT(publish_and_wait(0, "new"), old);
+}
+
+TEST_F(MovedBeforeRefounding, DisksThatHaveOnlyLostTheirRecordsGiveTheLastSaveAndBuryNone) {
+  const Stamp old = publish_and_wait(0, "old");
+  const Machines all{0, 1, 2, 3, 4, kLast};
+  power_off(all);
+  give(first_file(), all);
+  for (const std::size_t machine : all) {
+    Disk& disk = rig.computers[machine].disk;
+    disk.restore({disk.record().incarnations});
+    boot(machine);
+  }
+  rig.run_for(10 * kSecond);
+  expect_sure(1, 0, old);
+  ASSERT_TRUE(opens_on(0, 0, 15 * kSecond));
+  expect_sure(1, 0, publish_and_wait(0, "new"));
+}
+
+using MovedAmongNine = RefoundedAmong<9>;
+
+TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopies) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  const std::set<std::size_t> members = keeping();
+  ASSERT_EQ(members.size(), kSetSize);
+  rig.run_for(kSecond);
+  power_off({members.begin(), members.end()});
+  for (const std::size_t machine : members) {
+    Disk& disk = rig.computers[machine].disk;
+    disk.restore({disk.record().incarnations});
+    boot(machine);
+  }
+  rig.run_for(10 * kSecond);
+  expect_sure(2, 0, saved);
+}
+
 class RunFolderOfOldFounding : public RefoundedAmong<7> {
  protected:
   Stamp saved;

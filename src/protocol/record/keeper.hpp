@@ -47,7 +47,11 @@ class Keeper final : public RecordService {
   [[nodiscard]] EntryNumber safe_entry() const override { return file_.safe_entry(); }
   [[nodiscard]] bool has_regressed() const override;
   [[nodiscard]] bool is_catching_up() const override;
-  [[nodiscard]] bool has_past() const override { return file_.first_superseded() != nullptr; }
+  [[nodiscard]] bool has_past() const override {
+    return file_.first_superseded() != nullptr || file_.has_unvetted_copies();
+  }
+  [[nodiscard]] Provenance provenance() const override { return past_.provenance(); }
+  void note_copies_vetted() override { file_.note_copies_vetted(); }
   [[nodiscard]] std::span<const LostStays> overtaken_stays() const override {
     return past_.overtaken_stays();
   }

@@ -11,7 +11,17 @@ void Past::note_ownerless(std::vector<WorkerId> ids) {
   settled_at_ = 0;
 }
 
+Provenance Past::provenance() const {
+  if (!file_.has_unvetted_copies()) return Provenance::record;
+  return had_last_boot_.value_or(false) ? Provenance::life : Provenance::none;
+}
+
 void Past::follow_record() {
+  if (const FleetRecord& record = service_.current(); record.entry != 0 && !had_last_boot_) {
+    const RecordedMachine* self = record.machines.find(world_.self());
+    had_last_boot_ =
+        self != nullptr && self->life.epoch != 0 && self->life.copy == file_.last_boot();
+  }
   overtaken_.clear();
   for (const FleetRecord& old : file_.superseded())
     std::ranges::copy(consensus::overtaken_stays(old, service_.current()),

@@ -17,6 +17,7 @@ class Past {
   void note_ownerless(std::vector<WorkerId> ids);
   [[nodiscard]] std::span<const LostStays> overtaken_stays() const { return overtaken_; }
   void note_overtaken_gone() { are_overtaken_gone_ = true; }
+  [[nodiscard]] Provenance provenance() const;
 
   // Call whenever the record has changed, before anybody is told.
   void follow_record();
@@ -34,6 +35,7 @@ class Past {
   std::optional<std::vector<WorkerId>> ownerless_;
   std::vector<LostStays> overtaken_;
   bool are_overtaken_gone_ = false;
+  std::optional<bool> had_last_boot_;  // The first record that this agent had.
   std::size_t proposals_ = 0;
   Time review_at_ = kLongAgo;
   EntryNumber settled_at_ = 0;  // It had nothing to say to the record at this entry.

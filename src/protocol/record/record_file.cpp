@@ -7,7 +7,7 @@
 #include "protocol/record/history.hpp"
 
 //   file:   | magic: 8 | format: 4 | fleet id: 8 | the format, inverted: 4 | frame ... |
-//   frame:  | checksum: 8 | length: 4 | disk: 8 | writer: 8 | writes | has strays: 1 | item ... |
+//   frame:  | checksum: 8 | length: 4 | disk: 8 | writer: 8 | writes | flags: 1 | item ... |
 //   item:   | kind: 1 | length | bytes |
 //
 // A checksum is of what follows the length, seeded with the checksum before, or the fleet's id.
@@ -17,6 +17,9 @@ namespace {
 
 constexpr std::uint64_t kRecordMagic = 0x4443'4552'5953'5248;  // "HRSYRECD"
 constexpr std::size_t kFrameHeadBytes = 12;
+// An agent of level 7 takes any flag for the first, which is true enough of a disk with copies.
+constexpr unsigned kHasStrays = 1;
+constexpr unsigned kHasUnvettedCopies = 2;
 
 enum class Item : std::uint8_t { snapshot, entry, pledge, superseded };
 
@@ -62,7 +65,9 @@ bool take_frame(Reader in, StoredRecord& stored) {
   stored.disk = in.fixed<std::uint64_t>();
   stored.writer = in.fixed<std::uint64_t>();
   stored.writes = in.below(kEntryLimit);
-  stored.has_strays = in.byte() != 0;
+  const unsigned flags = in.byte();
+  stored.has_strays = (flags & kHasStrays) != 0;
+  stored.has_unvetted_copies = (flags & kHasUnvettedCopies) != 0;
   while (!in.empty()) {
     const auto kind = in.fixed<Item>();
     if (!take_item(kind, in.sized(), stored)) return false;
@@ -118,6 +123,8 @@ RecordFile::RecordFile(Surroundings& world, StoredRecord stored, const FleetReco
       pledge_(pledge),
       disk_(stored.disk != 0 ? stored.disk : world.random() | 1),
       has_strays_(stored.has_strays),
+      has_unvetted_copies_(stored.has_unvetted_copies),
+      last_boot_(stored.last_boot),
       superseded_(std::move(stored.superseded)),
       // Without the file, the next agent would take this one's state folder for an old release's.
       is_urgent_(stored.disk == 0) {
@@ -229,7 +236,7 @@ void RecordFile::write() {
   out.fixed(disk_);
   out.fixed(world_.inventory().live().writer);
   out.varint(++writes_);
-  out.byte(has_strays_ ? 1 : 0);
+  out.byte((has_strays_ ? kHasStrays : 0) | (has_unvetted_copies_ ? kHasUnvettedCopies : 0));
   is_whole ? put_item(out, Item::snapshot, encode(record_)) : out.append(entries_.bytes());
   for (const FleetRecord& old : superseded().subspan(erasing_write_ != 0 ? 1 : 0)) {
     if (is_whole) put_item(out, Item::superseded, encode(old));

@@ -25,6 +25,10 @@ struct StoredRecord {
   std::uint64_t writer = 0;  // Stands for the life that wrote last,
   std::uint64_t writes = 0;  // which had then written so often.
   bool has_strays = false;   // The state folder was in use before it had this file.
+  // It had copies then, and nothing has yet shown that they fit the history of `record`.
+  bool has_unvetted_copies = false;
+  // Never stored. If there was no file: `Identity::copy` of the last boot from this disk, if known.
+  std::optional<std::uint64_t> last_boot = {};
   // Those that it had before recoveries, and that `record` has yet to absorb.
   std::vector<FleetRecord> superseded = {};
 };
@@ -42,6 +46,9 @@ class RecordFile {
   // 0 while no write has succeeded for long.
   [[nodiscard]] std::uint64_t disk() const;
   [[nodiscard]] bool has_strays() const { return has_strays_; }
+  [[nodiscard]] bool has_unvetted_copies() const { return has_unvetted_copies_; }
+  [[nodiscard]] std::optional<std::uint64_t> last_boot() const { return last_boot_; }
+  void note_copies_vetted() { is_urgent_ |= std::exchange(has_unvetted_copies_, false); }
   // Its epoch is 0 until the agent is ready.
   [[nodiscard]] MachineLife life() const;
   void begin_new_life();
@@ -81,6 +88,8 @@ class RecordFile {
   const Pledge& pledge_;
   std::uint64_t disk_;
   bool has_strays_;
+  bool has_unvetted_copies_;
+  std::optional<std::uint64_t> last_boot_;
   std::vector<FleetRecord> superseded_;
   std::uint64_t erasing_write_ = 0;  // The first that lacks the first of those, or 0.
 

@@ -37,6 +37,7 @@ void StateService::follow_record(const RecordNews& news) {
   if (!is_open_) return;
   if (news.is_all_new || !news.machines.empty()) placement_.follow_machines();
   store_.follow_owners(news);
+  strange_.review();
   drop_overtaken();
   publications_.follow_lineage();
   upkeep_.follow_record(news);
@@ -81,6 +82,7 @@ void StateService::drop_overtaken() {
 void StateService::on_copies_done(const CopyJobEnd& end) {
   const bool was_open = store_.is_open();
   store_.on_job_done(end);
+  strange_.review();
   // Until the fleet is founded, the operator can still give a new worker's line its copies back.
   if (was_open || record_.current().entry != 0 ||
       std::ranges::none_of(context_.fleet.workers, &WorkerEntry::is_new))
@@ -128,6 +130,7 @@ void StateService::serve() {
 }
 
 void StateService::tick() {
+  strange_.review();
   publications_.tick();
   questions_.tick();
   saving_.tick();

@@ -7,6 +7,7 @@
 #include "protocol/state/retirements.hpp"
 #include "protocol/state/set_upkeep.hpp"
 #include "protocol/state/state_answers.hpp"
+#include "protocol/state/strange_copies.hpp"
 
 namespace hearsay {
 
@@ -54,6 +55,7 @@ class StateService {
   std::uint64_t jobs_done_ = 0;
   Time hand_over_until_ = kEndOfTime;
   Store store_;
+  StrangeCopies strange_{context_, record_, store_};
   Placement placement_;
   StateQuestions questions_;
   Lookups lookups_;

@@ -69,6 +69,7 @@ class Store {
     not_a_member,  // The record names a set without this machine, which has promised no later one.
     retired,       // Its very owner is.
     overtaken,     // It is from a stay that a recovery lost, and its worker has saved since.
+    strange,       // This disk has lost its record, and the copy could outrank a later save.
     discarded,     // No worker has its id, and an operator has said that none will.
   };
 
@@ -90,6 +91,10 @@ class Store {
   void drop(Key key, Grounds grounds);
   // Frees those whose workers the fleet does not have. That takes an operator's word.
   void drop_unclaimed();
+  // Of those that are set aside, the ones that are chosen.
+  using Choice = bool (*)(const CopyLabel&);
+  void drop_unclaimed(Choice is_chosen);
+  [[nodiscard]] bool has_unclaimed(Choice is_chosen) const;
   // These two are for a missing version that was never saved. The first lets that earlier one take
   // its place, though its blocks stay until then. The second keeps only what can still be read.
   void admit_stand_in(Key key, Stamp saved);

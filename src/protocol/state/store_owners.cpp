@@ -61,8 +61,20 @@ std::vector<Store::Key> Store::unclaimed_keys() const {
 
 void Store::drop_unclaimed() {
   for (const Key& key : unclaimed_keys()) drop(key, Grounds::discarded);
-  is_blanking_due_ |= !unclaimed_.empty();
-  for (const auto& [owner, copy] : std::exchange(unclaimed_, {})) mark(copy.blocks, false);
+  drop_unclaimed([](const CopyLabel&) { return true; });
+}
+
+void Store::drop_unclaimed(Choice is_chosen) {
+  std::erase_if(unclaimed_, [&](const auto& one) {
+    if (!is_chosen(one.second.label)) return false;
+    mark(one.second.blocks, false);
+    is_blanking_due_ = true;
+    return true;
+  });
+}
+
+bool Store::has_unclaimed(Choice is_chosen) const {
+  return std::ranges::any_of(unclaimed_ | std::views::values, is_chosen, &Copy::label);
 }
 
 void Store::claim(Copy copy) {

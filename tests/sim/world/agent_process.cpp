@@ -55,6 +55,7 @@ Result<> AgentProcess::start() {
                         .machine = computer_.machine(),
                         .stored_record = computer_.disk.record().incarnations.bytes(),
                         .stored_fleet_record = computer_.disk.record().fleet_record.bytes(),
+                        .has_copies = !computer_.disk.copies.synced().empty(),
                         .given_record = computer_.given_record,
                         .boot_id = computer_.boot_id,
                         .seed = timeline_.random.next(),
