@@ -181,8 +181,8 @@ void check_no_worker_is_lacking(const Fleet& fleet, const Options& options) {
       Exit::usage,
       fmt::format(
           "the fleet saved state before its upgrade for a worker with id {0}, which this "
-          "file lacks. Install the file that lists it, or add {1} by hand: with the id that "
-          "it had then, or with id = {2} if it is new",
+          "file lacks. Add {1} by hand: with the id that it had then and `upgraded = true`, or "
+          "with id = {2} if it is new",
           end - 1, options.names.front(), std::max(end, next)));
 }
 

@@ -79,6 +79,7 @@ struct WorkerEntry {
   WorkerId id = 0;
   std::uint16_t reuses = 0;  // These two are as for a machine.
   bool joined = false;
+  bool is_old = false;  // Only in a file: its line states that it ran under version 0.4.
   std::string name;
   MachineId machine = 0;
   Moves moves = 0;  // Rises whenever `machine` changes.
@@ -162,7 +163,7 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed);
 // workers of that machine, and a retirement deletes saved state.
 bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed);
 
-// For a person, of a new worker that may be the one which saved state under that id in version 0.4.
+// For a person, of an added worker that may be the one which saved state under that id in version 0.4.
 std::string why_new_worker_is_unsure(const WorkerEntry& added, WorkerId old_id);
 
 // Whether a running agent can take the id, paths and settings of `next`. Fails with `bad_config`.

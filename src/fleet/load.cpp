@@ -283,6 +283,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
       .id = entry.number<WorkerId>("id", kMaxWorkers - 1),
       .reuses = static_cast<std::uint16_t>(entry.count("reuses", UINT16_MAX)),
       .joined = entry.flag("joined"),
+      .is_old = entry.flag("upgraded"),
       .name = std::string(entry.name()),
       .machine = home->second->id,
       .moves = entry.has("moves") ? entry.number<Moves>("moves", kMovesLimit - 1) : 0,

@@ -59,6 +59,7 @@ std::string format_entry(const Fleet& fleet, const WorkerEntry& worker) {
   if (!worker.group.empty()) line += ", group = " + toml_string(std::string(worker.group.text()));
   if (worker.edits != 0) line += ", edits = " + std::to_string(worker.edits);
   if (worker.is_new) line += ", upgraded = false";
+  if (worker.is_old) line += ", upgraded = true";
   if (worker.retired) line += ", retired = true";
   return line + format_origin(worker) + " }";
 }

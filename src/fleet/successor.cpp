@@ -91,9 +91,8 @@ bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed)
 std::string why_new_worker_is_unsure(const WorkerEntry& added, WorkerId old_id) {
   return fmt::format(
       "the fleet saved state before its upgrade for a worker with id {0}, which may or may not be "
-      "{1}. "
-      "Install the file that lists that worker, or take `upgraded = false` off the line of {1} and "
-      "give it the id that it had then, or an unused one above {0} if it is new",
+      "{1}. Give each added worker that ran then the id that it had, and `upgraded = true`. If {1} "
+      "is new, give it an unused id above {0}, and no such key",
       old_id, added.name);
 }
 

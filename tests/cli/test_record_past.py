@@ -40,7 +40,7 @@ def test_a_worker_that_the_upgrades_file_lacked_keeps_its_state_without_its_mach
     shutil.rmtree(shell.folder / "disk" / "m1")
     file = shell.folder / "fleet.toml"
     right = file.with_suffix(".new")
-    right.write_text(file.read_text())
+    right.write_text(re.sub(r"(?m)^(w[12] = .*) }$", r"\1, upgraded = true }", file.read_text()))
     file.write_text(re.sub(r"(?m)^w[12] = .*$", "", file.read_text()))
     shell.start_agents(*MACHINES)
     assert shell.until("fetch w0 -m m1") == "latest"

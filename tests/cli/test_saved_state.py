@@ -84,9 +84,56 @@ def test_a_worker_that_is_added_with_no_agent_is_refused_the_id_of_a_lacking_one
     shell.agents["m0"].wait_for("a worker with id 1, which may or may not be w1")
     assert "\nw1 = " not in shell.until("fleet show -m m0")
     by_hand = file.with_suffix(".new")
-    by_hand.write_text(file.read_text().replace(", upgraded = false", ""))
+    by_hand.write_text(file.read_text().replace("upgraded = false", "upgraded = true"))
     by_hand.rename(file)
     assert shell.until("fetch w1 -m m2")
+
+
+def add_by_hand(file, line):
+    by_hand = file.with_suffix(".new")
+    by_hand.write_text(file.read_text().replace("\nw0 = ", f"\n{line}\nw0 = "))
+    by_hand.rename(file)
+
+
+def test_a_line_that_is_added_by_hand_is_refused_the_id_of_a_lacking_worker(shell):
+    file, _ = lack_a_worker_of_0_4(shell)
+    start_with_an_unclaimed_copy(shell)
+    add_by_hand(file, 'mailer = { id = 1, machine = "m2" }')
+    shell.agents["m0"].wait_for("a worker with id 1, which may or may not be mailer")
+    assert "\nmailer = " not in shell.until("fleet show -m m0")
+
+
+def leave_the_only_disk_of_0_4_with_w1_to_a_late_machine(shell):
+    (shell.folder / "disk/m0").rename(shell.folder / "disk/late")
+    for machine in "m1", "m2":
+        copies_of(shell, machine).unlink()
+    shell.start_agents(*MACHINES)
+    eventually(lambda: shell.json("status -m m0", None).get("metrics", {}).get("record_entry"))
+
+
+def test_a_line_that_is_added_by_hand_waits_for_a_disk_of_0_4_that_has_yet_to_tell(shell):
+    file, _ = lack_a_worker_of_0_4(shell)
+    shell.run("fleet add machine late local")
+    (shell.folder / "old.toml").write_text(file.read_text())
+    leave_the_only_disk_of_0_4_with_w1_to_a_late_machine(shell)
+    add_by_hand(file, 'mailer = { id = 1, machine = "m2" }')
+    shell.agents["m0"].wait_for("mailer is added once machine late has started")
+    shell.agents["late"] = shell.start("agent -m late -f old.toml")
+    shell.agents["m0"].wait_for("a worker with id 1, which may or may not be mailer")
+    assert "\nmailer = " not in shell.until("fleet show -m m0")
+
+
+def test_a_line_that_is_added_by_hand_gets_no_state_from_a_machine_that_is_added_later(shell):
+    file, _ = lack_a_worker_of_0_4(shell)
+    leave_the_only_disk_of_0_4_with_w1_to_a_late_machine(shell)
+    add_by_hand(file, 'mailer = { id = 1, machine = "m2" }')
+    eventually(lambda: "\nmailer = { id = 1," in shell.until("fleet show -m m0"))
+    shell.run("fleet add machine late local")
+    # Until it has the record, its agent refuses a file that calls the worker with that id new.
+    (shell.folder / "old.toml").write_text(re.sub(r"(?m)^mailer = .*$", "", file.read_text()))
+    shell.agents["late"] = shell.start("agent -m late -f old.toml")
+    eventually(lambda: shell.json("health -m late", None).get("unclaimed") == 1)
+    eventually(lambda: "no published state" in shell.run("fetch mailer -m late", None))
 
 
 def test_no_upgrade_begins_with_a_new_worker_under_the_id_of_a_lacking_one(shell):
@@ -99,11 +146,7 @@ def test_a_new_worker_gets_no_state_from_a_disk_of_0_4_that_returns_later(shell)
     file, _ = lack_a_worker_of_0_4(shell)
     shell.run("fleet add machine late local")
     (shell.folder / "old.toml").write_text(file.read_text())
-    (shell.folder / "disk/m0").rename(shell.folder / "disk/late")
-    for machine in "m1", "m2":
-        copies_of(shell, machine).unlink()
-    shell.start_agents(*MACHINES)
-    eventually(lambda: shell.json("status -m m0", None).get("metrics", {}).get("record_entry"))
+    leave_the_only_disk_of_0_4_with_w1_to_a_late_machine(shell)
     shell.run("fleet add worker mailer --on m2")
     eventually(lambda: "\nmailer = { id = 1," in shell.until("fleet show -m m0"))
     shell.agents["late"] = shell.start("agent -m late -f old.toml")

@@ -123,8 +123,8 @@ Result<> check_is_new_wish(const Fleet& file, std::uint64_t digest, const FleetR
       "after a refusal, or on a new disk, only a file that is up to date can retire anything");
 }
 
-// A command that had no agent to ask may have added the very worker that the upgrade's file lacked,
-// or another. Only the operator knows, and a line of theirs at that id or above shows the choice.
+// An added worker may be the very one that the upgrade's file lacked, or another. Only the operator
+// knows. For those of a command, a line by hand at that id or above shows the choice.
 Result<> check_none_is_lacking(const Fleet& file, const FleetRecord& record,
                                const Proposed& changes) {
   const std::vector<WorkerId>& ownerless = record.ownerless_ids;
@@ -138,14 +138,50 @@ Result<> check_none_is_lacking(const Fleet& file, const FleetRecord& record,
                          });
   for (const RecordChange& change : changes) {
     const auto* added = std::get_if<AddWorker>(&change);
-    if (added == nullptr || !added->worker.is_new || added->worker.retired) continue;
+    if (added == nullptr || added->worker.is_old || added->worker.retired) continue;
     const bool has_such_id = std::ranges::binary_search(ownerless, added->worker.id);
-    if (has_such_id || !is_chosen)
+    if (has_such_id || (added->worker.is_new && !is_chosen))
       return fail(Errc::bad_config,
                   why_new_worker_is_unsure(added->worker,
                                            has_such_id ? added->worker.id : ownerless.back()));
   }
   return {};
+}
+
+// The name of a machine that may yet tell of copies from version 0.4, or null.
+const std::string* find_untold(const FleetRecord& record, const Proposed& changes) {
+  for (const RecordedMachine& machine : record.machines) {
+    if (machine.may_have_ownerless && !machine.written_off) return &machine.name;
+  }
+  for (const RecordChange& change : changes) {
+    const auto* added = std::get_if<AddMachine>(&change);
+    if (added != nullptr && !added->machine.retired) return &added->machine.name;
+  }
+  return nullptr;
+}
+
+// A line that does not say whether it ran under 0.4 is a new worker's, once no disk has copies
+// under its id. Until then its addition is left out, and this says why.
+std::string decide_ages(Proposed& changes, const FleetRecord& record) {
+  const auto is_unstated = [](const RecordChange& change) {
+    const auto* added = std::get_if<AddWorker>(&change);
+    return added != nullptr && added->worker.may_be_upgraded() && !added->worker.is_old &&
+           !added->worker.retired;
+  };
+  const auto first = std::ranges::find_if(changes, is_unstated);
+  if (!record.is_upgraded || first == changes.end()) return "";
+  if (const std::string* machine = find_untold(record, changes)) {
+    std::string delay = fmt::format(
+        "worker {} is added once machine {} has started, whose disk may have state from version 0.4 "
+        "under that id. To add it now, put `upgraded = false` on its line, or true if it ran then",
+        std::get<AddWorker>(*first).worker.name, *machine);
+    std::erase_if(changes, is_unstated);
+    return delay;
+  }
+  for (RecordChange& change : changes) {
+    if (is_unstated(change)) std::get<AddWorker>(change).worker.is_new = true;
+  }
+  return "";
 }
 
 Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
@@ -207,8 +243,10 @@ Result<FileChanges> changes_for(const Fleet& file, std::uint64_t digest, const F
     return fail(sure.error());
   // Last, so that a ground which is still there is named.
   const Result<> wished = check_is_new_wish(file, digest, record, changes, verdicts);
+  // All of them are tried, so that a mistake in one that waits is refused at once.
   Result<FileChanges> tried = try_out(std::move(changes), record);
   if (tried && !wished) return fail(wished.error());
+  if (tried) tried->delay = decide_ages(tried->changes, record);
   return tried;
 }
 

@@ -14,6 +14,7 @@ namespace hearsay {
 struct FileChanges {
   std::vector<RecordChange> changes;  // In the order in which they can be made.
   FleetRecord result;                 // Empty if there are none.
+  std::string delay = {};  // For a person: why a further one cannot be made yet. Or "".
 };
 
 // Fails with `bad_config` if the file contradicts the record, or any change would be refused. The

@@ -1,7 +1,6 @@
 #include "protocol/membership/steward.hpp"
 
 #include "base/error.hpp"
-#include "protocol/membership/file_changes.hpp"
 
 namespace hearsay {
 namespace {
@@ -142,12 +141,11 @@ bool Steward::is_record_usable() const {
 }
 
 // Nothing is proposed that this machine, or one that gains workers, would have no room for.
-Result<std::vector<RecordChange>> Steward::check(const Fleet& file, std::uint64_t digest,
+Result<FileChanges> Steward::check(const Fleet& file, std::uint64_t digest,
                                                  const HandEdits& by_hand) const {
   const FleetRecord& record = record_.current();
   Result<FileChanges> asked = changes_for(file, digest, record, context_.self, by_hand, verdicts_);
-  if (!asked) return fail(asked.error());
-  if (asked->changes.empty()) return {};
+  if (!asked || (asked->changes.empty() && asked->delay.empty())) return asked;
   const Fleet next = with_members(file, members_of(asked->result), context_.self);
   const bool grows =
       next.workers.size() + next.machines.size() > record.workers.size() + record.machines.size();
@@ -158,7 +156,8 @@ Result<std::vector<RecordChange>> Steward::check(const Fleet& file, std::uint64_
     const auto plan = plan_memory(next, machine.id, is_self ? &context_.plan.geometry : nullptr);
     if (!plan) return fail(plan.error());
   }
-  return std::move(asked->changes);
+  asked->result = {};
+  return asked;
 }
 
 // A restart is the cure for some other refusals, as for lack of room.
@@ -338,20 +337,23 @@ bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) 
          });
 }
 
+void Steward::put_off(std::string_view reason) {
+  review_at_ = context_.now + kRetryAfter / 8;
+  if (context_.now < explain_at_) return;
+  explain_at_ = context_.now + 60 * kSecond;
+  context_.host.log(LogLevel::info, reason);
+}
+
 void Steward::review_file() {
   review_at_ = kEndOfTime;
-  Result<std::vector<RecordChange>> changes = check(file_, digest_, by_hand_);
-  if (changes && is_last_given_) verdicts_.note_passed(digest_);
-  if (changes && must_leave_to_witnesses(*changes)) {
-    review_at_ = context_.now + kRetryAfter / 8;
-    if (context_.now < explain_at_) return;
-    explain_at_ = context_.now + 60 * kSecond;
-    return context_.host.log(LogLevel::info,
-                             "a fleet of one or two machines grows only by a file on one of those");
-  }
-  if (changes && (!changes->empty() || proposals_ != 0)) {
+  Result<FileChanges> asked = check(file_, digest_, by_hand_);
+  if (asked && is_last_given_) verdicts_.note_passed(digest_);
+  if (asked && must_leave_to_witnesses(asked->changes))
+    return put_off("a fleet of one or two machines grows only by a file on one of those");
+  if (asked && asked->changes.empty() && !asked->delay.empty()) return put_off(asked->delay);
+  if (asked && (!asked->changes.empty() || proposals_ != 0)) {
     // Whatever comes of these, the next review finds it in the record.
-    for (RecordChange& change : *changes) {
+    for (RecordChange& change : asked->changes) {
       ++proposals_;
       const HandEdits::Line line = HandEdits::line_of(change);
       record_.propose(
@@ -370,11 +372,11 @@ void Steward::review_file() {
     return;
   }
   is_pending_ = false;
-  has_refused_ = !changes;
-  if (!changes && is_last_given_) note_if_contradicted(file_, digest_, by_hand_);
-  if (changes) verdicts_.note_settled(file_);
-  if (changes) by_hand_.note_all_made();
-  if (const std::string entry = changes ? first_uncounted_edit(file_, record_.current()) : "";
+  has_refused_ = !asked;
+  if (!asked && is_last_given_) note_if_contradicted(file_, digest_, by_hand_);
+  if (asked) verdicts_.note_settled(file_);
+  if (asked) by_hand_.note_all_made();
+  if (const std::string entry = asked ? first_uncounted_edit(file_, record_.current()) : "";
       !entry.empty())
     context_.warn("the fleet record differs from this file about " + entry +
                   ", and stays as it is: to change it, raise its `edits`");
@@ -383,7 +385,7 @@ void Steward::review_file() {
       !listed && states_small_fleet(file_))
     context_.warn(listed.error().detail +
                   ", or a backup of this machine can pass for the whole fleet");
-  if (changes && is_reload_) note_taken_up();
+  if (asked && is_reload_) note_taken_up();
   if (const std::string entry = first_line_of_namesake(file_, record_.current(), context_.self);
       !entry.empty())
     context_.warn("this file's line about " + entry +
@@ -391,11 +393,11 @@ void Steward::review_file() {
                   "`hearsay fleet show` prints that one's line");
   file_.workers = std::vector<WorkerEntry>();
   list_moves();
-  if (changes) return;
+  if (asked) return;
   is_behind_ = true;
   ++context_.metrics.fleet_reloads_refused;
   context_.host.log(LogLevel::error,
-                    "the fleet file's changes are refused: " + changes.error().message());
+                    "the fleet file's changes are refused: " + asked.error().message());
 }
 
 void Steward::explain_delay(const ChangeOutcome& outcome) {

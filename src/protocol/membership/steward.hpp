@@ -4,6 +4,7 @@
 // Paths and settings are the file's. Until the fleet has a record, all of the file is in force.
 #pragma once
 
+#include "protocol/membership/file_changes.hpp"
 #include "protocol/membership/fleet_in_force.hpp"
 #include "protocol/membership/hand_edits.hpp"
 #include "protocol/membership/verdicts.hpp"
@@ -38,13 +39,14 @@ class Steward {
   void note_if_contradicted(const Fleet& file, std::uint64_t digest, const HandEdits& by_hand);
   [[nodiscard]] bool is_before_record() const;
   [[nodiscard]] bool is_record_usable() const;
-  [[nodiscard]] Result<std::vector<RecordChange>> check(const Fleet& file, std::uint64_t digest,
+  [[nodiscard]] Result<FileChanges> check(const Fleet& file, std::uint64_t digest,
                                                         const HandEdits& by_hand) const;
   [[nodiscard]] Fleet wanted_fleet() const;
   [[nodiscard]] bool follow_entry(const RecordNews& news);
   void note_first_listed();
   void follow_record();
   [[nodiscard]] bool must_leave_to_witnesses(const std::vector<RecordChange>& changes) const;
+  void put_off(std::string_view reason);
   void review_file();
   void list_moves();
   void note_taken_up();
