@@ -49,6 +49,7 @@ struct Access {
 
 struct MachineEntry {
   MachineId id = 0;
+  std::uint32_t lineage = 0;  // Tells one that joined from its namesakes, as namesakes.hpp says.
   std::string name;
   std::string address;  // host:port or [v6]:port, as other machines dial it.
   std::string listen;   // The same form. Filled in from `address` if the file gives none.
@@ -82,7 +83,8 @@ struct WorkerEntry {
   bool is_old = false;  // Only in a file: its line states that it ran under version 0.4.
   std::string name;
   MachineId machine = 0;
-  Moves moves = 0;  // Rises whenever `machine` changes.
+  std::uint32_t lineage = 0;  // As for a machine.
+  Moves moves = 0;            // Rises whenever `machine` changes.
   bool retired = false;
   bool optional = false;    // It is not silent before it starts, or after it closes.
   bool takes_over = false;  // Only in a file: its last move need not wait for its old machine.
@@ -163,7 +165,8 @@ WorkerEntry later_of(const WorkerEntry& in_force, const WorkerEntry& listed);
 // workers of that machine, and a retirement deletes saved state.
 bool retires_at_old_home(const WorkerEntry& in_force, const WorkerEntry& listed);
 
-// For a person, of an added worker that may be the one which saved state under that id in version 0.4.
+// For a person, of an added worker that may be the one which saved state under that id in version
+// 0.4.
 std::string why_new_worker_is_unsure(const WorkerEntry& added, WorkerId old_id);
 
 // Whether a running agent can take the id, paths and settings of `next`. Fails with `bad_config`.

@@ -208,12 +208,20 @@ Address read_address(const Section& entry, std::string_view key) {
   return *address;
 }
 
+// No file can add one that joined, so none brings this key into a fleet of level 7.
+std::uint32_t read_lineage(const Section& entry) {
+  if (entry.has("lineage") && !entry.flag("joined"))
+    entry.refuse_key("lineage", "only one that has joined by itself has that");
+  return entry.count("lineage", UINT32_MAX);
+}
+
 MachineEntry read_machine(const Section& entry) {
   static constexpr auto kKeys = std::to_array<std::string_view>(
       {"id", "address", "listen", "metrics", "zone", "witness", "retired", "written_off",
-       "short_lived", "removed", "edits", "joined", "reuses"});
+       "short_lived", "removed", "edits", "joined", "lineage", "reuses"});
   entry.allow_only(kKeys);
   MachineEntry machine{.id = entry.number<MachineId>("id", kMaxMachines - 1),
+                       .lineage = read_lineage(entry),
                        .name = std::string(entry.name()),
                        .witness = entry.flag("witness"),
                        .retired = entry.flag("retired"),
@@ -271,9 +279,9 @@ std::vector<MachineEntry> read_machines(const Section& top) {
 using MachinesByName = std::unordered_map<std::string_view, const MachineEntry*>;
 
 WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
-  static constexpr auto kKeys =
-      std::to_array<std::string_view>({"id", "machine", "moves", "take_over", "optional", "group",
-                                       "edits", "retired", "joined", "reuses", "upgraded"});
+  static constexpr auto kKeys = std::to_array<std::string_view>(
+      {"id", "machine", "moves", "take_over", "optional", "group", "edits", "retired", "joined",
+       "lineage", "reuses", "upgraded"});
   entry.allow_only(kKeys);
   const std::string_view home_name = entry.text("machine");
   const auto home = machines.find(home_name);
@@ -286,6 +294,7 @@ WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
       .is_old = entry.flag("upgraded"),
       .name = std::string(entry.name()),
       .machine = home->second->id,
+      .lineage = read_lineage(entry),
       .moves = entry.has("moves") ? entry.number<Moves>("moves", kMovesLimit - 1) : 0,
       .retired = entry.flag("retired"),
       .optional = entry.flag("optional"),

@@ -13,8 +13,8 @@ namespace {
 
 using Entry = NameTable::Entry;
 
-std::uint32_t flags_of(std::initializer_list<std::pair<bool, Entry::Flag>> marks) {
-  std::uint32_t flags = 0;
+std::uint16_t flags_of(std::initializer_list<std::pair<bool, Entry::Flag>> marks) {
+  std::uint16_t flags = 0;
   for (const auto& [is_set, flag] : marks) flags |= is_set ? flag : 0;
   return flags;
 }
@@ -43,25 +43,28 @@ std::string NameTable::format(std::uint64_t fleet_id, std::uint64_t digest, cons
   for (const MachineEntry& one : fleet.machines) {
     entries.push_back({add_text(fmt::format("{}\n{}\n{}\n{}\n{}", one.name, one.address, one.listen,
                                             one.metrics, one.zone)),
-                       one.id, one.id, one.reuses, 0, one.edits,
+                       one.id, one.id, one.reuses, static_cast<std::uint16_t>(one.lineage),
+                       one.edits,
                        flags_of({{one.retired, Entry::kRetired},
                                  {one.witness, Entry::kWitness},
                                  {one.marked, Entry::kMarked},
                                  {one.short_lived, Entry::kShortLived},
                                  {one.written_off, Entry::kWrittenOff},
                                  {one.joined, Entry::kJoined},
-                                 {one.removed, Entry::kRemoved}})});
+                                 {one.removed, Entry::kRemoved}}),
+                       static_cast<std::uint16_t>(one.lineage >> 16)});
   }
   for (const WorkerEntry& one : fleet.workers) {
     entries.push_back(
         {add_text(one.group.empty() ? one.name : one.name + '\n' + std::string(one.group.text())),
-         column_of(one.id), one.machine, one.reuses, 0, one.edits,
+         column_of(one.id), one.machine, one.reuses, static_cast<std::uint16_t>(one.lineage),
+         one.edits,
          flags_of({{one.retired, Entry::kRetired},
                    {one.optional, Entry::kOptional},
                    {one.is_new, Entry::kNew},
                    {one.drainer != 0, Entry::kDraining},
                    {one.joined, Entry::kJoined}}),
-         one.moves});
+         static_cast<std::uint16_t>(one.lineage >> 16), one.moves});
   }
   std::iota(by_name.begin(), by_name.end(), 0);
   std::ranges::sort(by_name, {}, [&](std::uint16_t index) {
@@ -181,6 +184,7 @@ Fleet NameTable::fleet() const {
     std::string_view lines = read(entry.text);
     const auto line = [&] { return std::string(take_until(lines, '\n')); };
     fleet.machines.push_back({.id = entry.id,
+                              .lineage = entry.lineage(),
                               .name = line(),
                               .address = line(),
                               .listen = line(),
@@ -203,6 +207,7 @@ Fleet NameTable::fleet() const {
                              .joined = entry.has(Entry::kJoined),
                              .name = std::string(name_of(entry)),
                              .machine = entry.machine,
+                             .lineage = entry.lineage(),
                              .moves = entry.moves,
                              .retired = entry.retired(),
                              .optional = entry.has(Entry::kOptional),

@@ -46,12 +46,16 @@ class NameTable {
     std::uint16_t id = 0;
     MachineId machine = 0;
     std::uint16_t reuses = 0;
-    std::uint16_t spare = 0;
+    std::uint16_t low_lineage = 0;
     std::uint32_t edits = 0;
-    std::uint32_t flags = 0;
+    std::uint16_t flags = 0;
+    std::uint16_t high_lineage = 0;
     Moves moves = 0;
 
     [[nodiscard]] bool has(Flag flag) const { return (flags & flag) != 0; }
+    [[nodiscard]] std::uint32_t lineage() const {
+      return std::uint32_t{high_lineage} << 16 | low_lineage;
+    }
     [[nodiscard]] bool retired() const { return has(kRetired); }
     [[nodiscard]] WorkerId public_id() const { return hearsay::public_id(id, reuses); }
   };

@@ -29,6 +29,7 @@ std::string toml_path(const std::filesystem::path& path, const std::string& writ
 
 std::string format_origin(const auto& entry) {
   return (entry.joined ? ", joined = true" : "") +
+         (entry.lineage != 0 ? ", lineage = " + std::to_string(entry.lineage) : "") +
          (entry.reuses != 0 ? ", reuses = " + std::to_string(entry.reuses) : "");
 }
 

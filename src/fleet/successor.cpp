@@ -79,6 +79,7 @@ MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) 
   later.removed = in_force.removed;
   later.joined = in_force.joined;
   later.reuses = in_force.reuses;
+  later.lineage = in_force.lineage;
   return later;
 }
 

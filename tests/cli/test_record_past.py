@@ -141,6 +141,20 @@ def test_machines_that_had_joined_bring_back_what_a_recovery_lacked(shell):
     assert shell.until("fetch late -m m0") == "precious"
 
 
+def test_a_save_that_a_recovery_overtakes_fails_with_its_cure(shell):
+    found_five(shell, "--workers 1")
+    shell.run("publish --as w0 first")
+    switch_off(shell, "m2", "m3", "m4")
+    waiting = shell.start("publish --as w0 second --timeout 10min")
+    eventually(lambda: metric(shell, "m0", "states_published") == 2)
+    shell.until("fleet recover -m m0")
+    waiting.wait_for("publish it again")
+    assert waiting.finish() == 8
+    shell.start_agents("m2", "m3", "m4")
+    shell.until("publish --as w0 third")
+    assert shell.until("fetch w0 -m m1") == "third"
+
+
 @pytest.mark.parametrize("last", ["lost", "new"])
 def test_a_disk_with_a_lost_move_gives_its_version_unless_one_was_saved_since(shell, last):
     found_five(shell, "--workers 0")

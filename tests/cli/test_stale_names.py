@@ -310,18 +310,23 @@ def test_the_log_names_a_line_that_lacks_the_edits_of_a_joined_worker(shell):
     assert shell.until("fetch job -m m0") == "precious"
 
 
+def with_the_edits_of(line, old):
+    """As if both foundings had drawn the same, as one in 1,024 does."""
+    return re.sub(r"edits = \d{6,}", re.search(r"edits = \d+", line)[0], old)
+
+
 def test_a_file_from_before_the_fleet_was_founded_again_retires_no_namesake(shell):
     def join_and_show():
         work(shell, "m1", "job", "save=precious")
         return eventually(lambda: re.search(r"\njob = .*", shown(shell)))[0]
 
     found(shell, "--machines 3 --workers 1")
-    first_file, first = shown(shell), join_and_show()
+    first_file = shown(shell)
+    join_and_show()
     shell.run("fleet retire worker job")
     old_file = (shell.folder / "fleet.toml").read_text()
     back_up_and_lose_every_disk(shell, first_file)
-    if join_and_show() == first and "edits" in first:
-        pytest.skip("one founding in 1,024 draws the same number")
+    old_file = with_the_edits_of(join_and_show(), old_file)
     install(shell, old_file + 'b = { id = 9, machine = "m0" }\n')
     shell.until("publish --as b text")
     assert shell.until("fetch job -m m0") == "precious"
@@ -337,9 +342,7 @@ def test_a_file_from_before_the_fleet_was_founded_again_retires_no_machine_of_th
     retired = first.replace(", witness = true", "").replace(" }", ", retired = true }")
     power_off(shell, "j", loses_disk=True)
     back_up_and_lose_every_disk(shell, first_file)
-    edits = re.findall(r"edits = (\d+)", first + join_and_show())
-    if len(edits) == 2 and edits[0] == edits[1]:
-        pytest.skip("one founding in 1,024 draws the same number")
+    retired = with_the_edits_of(join_and_show(), retired)
     old_file = first_file.replace("[machines]", "[machines]" + retired)
     install(shell, old_file + 'b = { id = 9, machine = "m0" }\n')
     shell.until("publish --as b text")

@@ -95,16 +95,19 @@ TEST(CreateFleet, WritesTheLargestSupportedFleetAndAKeyOnce) {
   EXPECT_TRUE(fails_with(create_fleet(file, {}), "big.key already exists"));
 }
 
-// Expected to fail: journal/bugs/one-founding-in-1024-has-namesakes.md.
-TEST(Namesakes, ExpectedToFail_AreToldApartInAnyTwoFoundings) {
-  WorkerEntry old{.id = 6, .name = "joiner"};
-  old.joined = true;
-  WorkerEntry present = old;
-  old.edits = first_edits(0, 7);
-  present.edits = first_edits(0, 8);
-  ASSERT_FALSE(is_same_joiner(old, present));
-  present.edits = first_edits(0, 7 + 1024);
-  EXPECT_TRUE(is_same_joiner(old, present)) << "the bug is fixed";
+TEST(Namesakes, AreToldApartInFoundingsThatDrawTheSameEdits) {
+  const auto joiner = [](std::uint64_t lineage, Level level) {
+    WorkerEntry worker{.id = 6, .joined = true, .name = "joiner"};
+    mark_joiner(worker, 0, lineage, level);
+    return worker;
+  };
+  constexpr std::uint64_t kOne = 0x1234'5678'0000'0007;
+  constexpr std::uint64_t kOther = 0x1234'5679'0000'0007;
+  ASSERT_EQ(joiner(kOne, kLevel8).edits, joiner(kOther, kLevel8).edits);
+  EXPECT_TRUE(is_same_joiner(joiner(kOne, kLevel8), joiner(kOne, kLevel8)));
+  EXPECT_FALSE(is_same_joiner(joiner(kOne, kLevel8), joiner(kOther, kLevel8)));
+  EXPECT_FALSE(is_same_joiner(joiner(7, kFirstLevel), joiner(7, kLevel8)));
+  EXPECT_EQ(joiner(kOne, kFirstLevel).lineage, 0U) << "an agent of level 7 could not read it";
 }
 
 }  // namespace

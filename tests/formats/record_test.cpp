@@ -14,11 +14,14 @@ namespace {
 // A file of three frames, whose records have entries 1, 2 and 3. The last has a vote too.
 class RecordFormat : public testing::Test, Surroundings {
  protected:
-  RecordFormat() {
+  RecordFormat() { write_file(3); }
+
+  void write_file(std::size_t count) {
+    ends_.clear();
     FleetRecord record;
     Pledge pledge;
     RecordFile writer(*this, {.has_strays = true}, record, pledge);
-    for (const RecordEntry& entry : std::span(entries).first(3)) {
+    for (const RecordEntry& entry : std::span(entries).first(count)) {
       apply_entry(record, entry);
       writer.note_entry(encode(entry));
       if (entry.number == 3) pledge = {4, {3, 0xb3}, {2, 0xb2}, encode(entries[3])};
@@ -101,11 +104,27 @@ TEST_F(RecordFormat, ACutOrAFlippedBitCostsTheFramesFromThereOn) {
   }
 }
 
+TEST_F(RecordFormat, AFileOfLevel8HasLineagesAndAFormatThatLevel7Refuses) {
+  const auto format = [&] { return Reader(stored.bytes().subspan(8)).fixed<std::uint32_t>(); };
+  EXPECT_EQ(format(), 2U);
+  constexpr std::uint32_t kLineage = 0xfedc'ba98;
+  entries[3].proposals.push_back(
+      {.change = AddMachine{{.id = 2, .lineage = kLineage, .name = "m", .joined = true}}});
+  entries[3].proposals.push_back(
+      {.change = AddWorker{{.id = 9, .joined = true, .name = "k", .lineage = kLineage}}});
+  EXPECT_EQ(encode(decode_entry(encode(entries[3])).value()), encode(entries[3]));
+  write_file(4);
+  EXPECT_EQ(format(), 3U);
+  const FleetRecord record = load(stored.bytes()).value().record;
+  EXPECT_EQ(record.machines.find(2)->lineage, kLineage);
+  EXPECT_EQ(record.workers.find(9)->lineage, kLineage);
+}
+
 TEST_F(RecordFormat, ALaterFormatAndAnotherFleetAreToldApart) {
   EXPECT_EQ(load_record_file(stored.bytes(), 1).error().code, Errc::io);
-  stored.patch(8, kRecordFormat + 1);
+  stored.patch(8, kNewestFileFormat + 1);
   EXPECT_EQ(load(stored.bytes()).error().code, Errc::io) << "only damage changes that alone";
-  stored.patch(20, ~(kRecordFormat + 1));
+  stored.patch(20, ~(kNewestFileFormat + 1));
   EXPECT_EQ(load(stored.bytes()).error().code, Errc::incompatible);
 }
 

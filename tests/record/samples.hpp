@@ -7,8 +7,8 @@ namespace hearsay::consensus {
 
 // Every change in them is made.
 inline std::vector<RecordEntry> sample_entries() {
-  const MachineEntry alpha{0, "alpha", "a:1", "0.0.0.0:1", "a:2", "z", true};
-  const MachineEntry beta{1, "beta", "b:1", "b:1"};
+  const MachineEntry alpha{0, 0, "alpha", "a:1", "0.0.0.0:1", "a:2", "z", true};
+  const MachineEntry beta{1, 0, "beta", "b:1", "b:1"};
   MachineEntry gone = beta;
   gone.retired = gone.written_off = true;
   const WorkerEntry worker{.id = 300, .name = "w", .machine = 1};

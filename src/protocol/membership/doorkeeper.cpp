@@ -60,8 +60,8 @@ Result<std::optional<RecordChange>> Doorkeeper::step_for(const Enrolment& enrolm
   if (!is_member && !able) return fail(able.error());
   if (known == nullptr || (known->removed && known->joined)) {
     AddMachine addition{machine, true};
-    addition.machine.edits =
-        first_edits(record_.current().entry / kLineageSpan, record_.current().lineage);
+    const FleetRecord& record = record_.current();
+    mark_joiner(addition.machine, record.entry / kLineageSpan, record.lineage, record.level);
     if (context_.is_joinable) return addition;
     return fail(Errc::bad_config,
                 fmt::format("machine {} lets no new machine join: put `joinable = true` under "

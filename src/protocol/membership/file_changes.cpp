@@ -172,7 +172,8 @@ std::string decide_ages(Proposed& changes, const FleetRecord& record) {
   if (!record.is_upgraded || first == changes.end()) return "";
   if (const std::string* machine = find_untold(record, changes)) {
     std::string delay = fmt::format(
-        "worker {} is added once machine {} has started, whose disk may have state from version 0.4 "
+        "worker {} is added once machine {} has started, whose disk may have state from version "
+        "0.4 "
         "under that id. To add it now, put `upgraded = false` on its line, or true if it ran then",
         std::get<AddWorker>(*first).worker.name, *machine);
     std::erase_if(changes, is_unstated);

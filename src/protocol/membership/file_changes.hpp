@@ -14,7 +14,7 @@ namespace hearsay {
 struct FileChanges {
   std::vector<RecordChange> changes;  // In the order in which they can be made.
   FleetRecord result;                 // Empty if there are none.
-  std::string delay = {};  // For a person: why a further one cannot be made yet. Or "".
+  std::string delay = {};             // For a person: why a further one cannot be made yet. Or "".
 };
 
 // Fails with `bad_config` if the file contradicts the record, or any change would be refused. The
@@ -24,7 +24,7 @@ Result<FileChanges> changes_for(const Fleet& file, std::uint64_t digest, const F
 
 // An entry whose line differs from the record's under the same `edits`, for a person. Or "".
 std::string first_uncounted_edit(const Fleet& file, const FleetRecord& record);
-// Likewise one that is ignored only since its `edits` are those of another lineage.
+// Likewise one that is ignored only since it is of another lineage.
 std::string first_line_of_namesake(const Fleet& file, const FleetRecord& record, MachineId self);
 
 }  // namespace hearsay

@@ -49,7 +49,7 @@ Registrar::Step Registrar::add(const ApplicationForm& form) const {
                       .machine = context_.self,
                       .group = GroupName(form.group.text())},
                      true};
-  addition.worker.edits = first_edits(record.entry / kLineageSpan, record.lineage);
+  mark_joiner(addition.worker, record.entry / kLineageSpan, record.lineage, record.level);
   const ViewHeader& view = *context_.view.header;
   for (const Latch<Permit>& permit : std::span(view.permits).first(view.residents.load())) {
     const RecordedWorker* last = record.workers.find(WorkerId{permit.load().worker});

@@ -142,7 +142,7 @@ bool Steward::is_record_usable() const {
 
 // Nothing is proposed that this machine, or one that gains workers, would have no room for.
 Result<FileChanges> Steward::check(const Fleet& file, std::uint64_t digest,
-                                                 const HandEdits& by_hand) const {
+                                   const HandEdits& by_hand) const {
   const FleetRecord& record = record_.current();
   Result<FileChanges> asked = changes_for(file, digest, record, context_.self, by_hand, verdicts_);
   if (!asked || (asked->changes.empty() && asked->delay.empty())) return asked;
@@ -388,9 +388,10 @@ void Steward::review_file() {
   if (asked && is_reload_) note_taken_up();
   if (const std::string entry = first_line_of_namesake(file_, record_.current(), context_.self);
       !entry.empty())
-    context_.warn("this file's line about " + entry +
-                  " is ignored, since its `edits` are not those of the one that has joined: "
-                  "`hearsay fleet show` prints that one's line");
+    context_.warn(
+        "this file's line about " + entry +
+        " is ignored, since its `lineage` or `edits` are not those of the one that has joined: "
+        "`hearsay fleet show` prints that one's line");
   file_.workers = std::vector<WorkerEntry>();
   list_moves();
   if (asked) return;

@@ -40,7 +40,7 @@ class Steward {
   [[nodiscard]] bool is_before_record() const;
   [[nodiscard]] bool is_record_usable() const;
   [[nodiscard]] Result<FileChanges> check(const Fleet& file, std::uint64_t digest,
-                                                        const HandEdits& by_hand) const;
+                                          const HandEdits& by_hand) const;
   [[nodiscard]] Fleet wanted_fleet() const;
   [[nodiscard]] bool follow_entry(const RecordNews& news);
   void note_first_listed();

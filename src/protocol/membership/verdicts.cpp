@@ -13,7 +13,7 @@ namespace {
 std::uint64_t digest_of_retirement(const WorkerEntry& line) {
   const std::string text = fmt::format("{} {} {} {} {} {}", line.name, line.id, line.reuses,
                                        line.edits, line.machine, line.moves);
-  return XXH3_64bits(text.data(), text.size());
+  return XXH3_64bits_withSeed(text.data(), text.size(), line.lineage);
 }
 
 }  // namespace

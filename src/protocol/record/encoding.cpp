@@ -22,8 +22,10 @@ void fields(auto& io, Is<MachineEntry> auto& machine) {
   io.text(machine.metrics);
   io.text(machine.zone);
   io.number(machine.edits, std::uint64_t{1} << 32);
+  bool has_lineage = machine.lineage != 0;
   io.flags(machine.witness, machine.retired, machine.written_off, machine.short_lived,
-           machine.joined, machine.removed);
+           machine.joined, machine.removed, has_lineage);
+  if (has_lineage) io.number(machine.lineage, std::uint64_t{1} << 32);
   io.number(machine.reuses, 1 << 16);
 }
 
@@ -33,7 +35,9 @@ void fields(auto& io, Is<WorkerEntry> auto& worker) {
   io.number(worker.machine, kMaxMachines);
   io.number(worker.moves);
   io.number(worker.edits, std::uint64_t{1} << 32);
-  io.flags(worker.retired, worker.optional, worker.joined, worker.is_new);
+  bool has_lineage = worker.lineage != 0;
+  io.flags(worker.retired, worker.optional, worker.joined, worker.is_new, has_lineage);
+  if (has_lineage) io.number(worker.lineage, std::uint64_t{1} << 32);
   io.number(worker.reuses, 1 << 16);
   io.text(worker.group);
   io.number(worker.drainer, UINT64_MAX);

@@ -99,10 +99,10 @@ Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
   const auto format = in.fixed<std::uint32_t>();
   const auto owning_fleet = in.fixed<std::uint64_t>();
   if (format != 1 && in.fixed<std::uint32_t>() != ~format) return damaged();
-  if (format > kRecordFormat) {
+  if (format > kNewestFileFormat) {
     return fail(Errc::incompatible,
                 fmt::format("the fleet record has format {}, and this version reads up to {}",
-                            format, kRecordFormat));
+                            format, kNewestFileFormat));
   }
   if (owning_fleet != fleet_id && in.ok())
     return fail(Errc::io, "the stored fleet record belongs to another fleet");
@@ -223,13 +223,15 @@ void RecordFile::check() {
 }
 
 void RecordFile::write() {
+  const std::uint32_t format = record_.level >= kLevel8 ? kNewestFileFormat : kRecordFormat;
+  needs_snapshot_ |= std::exchange(format_, format) != format;
   const bool is_whole = std::exchange(needs_snapshot_, false) || tail_room_ == 0;
   Buffer out;
   if (is_whole) {
     out.fixed(kRecordMagic);
-    out.fixed(kRecordFormat);
+    out.fixed(format);
     out.fixed(checksum_ = world_.file().id);
-    out.fixed(~kRecordFormat);
+    out.fixed(~format);
   }
   const std::size_t frame = out.size();
   out.fixed(std::array<std::byte, kFrameHeadBytes>());

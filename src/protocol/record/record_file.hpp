@@ -6,6 +6,10 @@
 
 namespace hearsay::consensus {
 
+// Of a file whose record is past level 7. An agent of that level would take its items for damage,
+// and replace it.
+inline constexpr std::uint32_t kNewestFileFormat = 3;
+
 // What a witness has said about the entry after its record.
 struct Pledge {
   EntryNumber entry = 0;
@@ -109,6 +113,7 @@ class RecordFile {
   std::uint64_t synced_ = 0;
   EntryNumber written_entry_ = 0;
   EntryNumber synced_entry_ = 0;
+  std::uint32_t format_ = 0;    // As last written.
   std::uint64_t checksum_ = 0;  // The last frame's.
   std::size_t tail_room_ = 0;
 };

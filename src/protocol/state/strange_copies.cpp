@@ -17,10 +17,12 @@ void StrangeCopies::raise_moves(const RecordedWorker& worker, Incarnation above)
   if (context_.now < raise_at_ || !raising_.insert(worker.id).second) return;
   EditWorker edit{worker.revision, worker.as_listed()};
   edit.worker.moves = moves_after(least_moves_of(above), era_of(above));
-  record_.propose(std::move(edit), kEndOfTime, [this, id = worker.id](const ChangeOutcome& outcome) {
-    raising_.erase(id);
-    if (outcome.kind != ChangeOutcome::Kind::made) raise_at_ = context_.now + kSecond / 4;
-  });
+  record_.propose(std::move(edit), kEndOfTime,
+                  [this, id = worker.id](const ChangeOutcome& outcome) {
+                    raising_.erase(id);
+                    if (outcome.kind != ChangeOutcome::Kind::made)
+                      raise_at_ = context_.now + kSecond / 4;
+                  });
 }
 
 bool StrangeCopies::vet(Store::Key key) {

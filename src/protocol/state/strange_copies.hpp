@@ -1,6 +1,6 @@
 // The copies that a disk has after it has lost its record. They may be from another founding, or
-// from a stay that a recovery lacked. Stamps rank by moves, so such a copy could pass for newer than
-// a later save. See journal/rules/a-lost-stay-outranks-no-later-save.md.
+// from a stay that a recovery lacked. Stamps rank by moves, so such a copy could pass for newer
+// than a later save. See journal/rules/a-lost-stay-outranks-no-later-save.md.
 #pragma once
 
 #include "protocol/state/store.hpp"
