@@ -19,4 +19,4 @@ A machine with a kept queue was paused, and its clone read 4, 5 and 6 and was sw
 
 After a gap of a second between its turns, an agent hands over no unread letters until it has heard most witnesses. They would have told it of the clone.
 
-This covers a pause that the machine's clock shows. An original that is cut off, lacks its agent, or whose clocks stood still cannot tell that from a plain cut, in which workers must be able to restart. Nor does it stop a reader that was open throughout. Those remain the manual's exception.
+This covers a pause that the machine's clock shows. An original that is cut off, lacks its agent, or whose clocks stood still cannot tell that from a plain cut, in which workers must be able to restart. Nor does it stop a reader that was open throughout. [Those remain](cut-off-original-reads-out-of-order.md).

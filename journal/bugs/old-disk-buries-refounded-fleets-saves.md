@@ -19,6 +19,6 @@
 
 [A lost stay outranks no later save](../rules/a-lost-stay-outranks-no-later-save.md). The disk no longer follows the new founding, and its agent says what to do. Nothing on it is deleted. The finder's script holds.
 
-A disk that has lost `record` but kept `copies` shows no founding, and still follows. That was read, not seen.
+It left [a disk that has lost `record` but kept `copies`](old-disk-without-record-buries-saves.md).
 
 The fix [left the worker unable to open](old-disk-leaves-worker-unable-to-open.md), and missed [a machine that has not booted](unbooted-old-machine-buries-refounded-saves.md).

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), who tried the last fixes of saved state and edits
 - Promises: S1, S2
 - Test: `LostStay.IsNotOvertakenByWhatARunningWorkerPublishedBeforeIt`; the other tests of `LostStay` and `RecoveredFleet` for two recoveries, and for what must still hold
-- Cost: [a version that such a worker publishes after the recovery, unaware of it, ranks by its stamp too](save-confirmed-after-recovery-loses-to-lost-stay.md); at most one more change of set for each worker that has an unsaved version at a recovery
+- Cost: [such a version is never confirmed](save-confirmed-after-recovery-loses-to-lost-stay.md); at most one more change of set for each worker that has an unsaved version at a recovery
 
 ## How it showed
 
@@ -17,6 +17,6 @@ A set's writer was both the only way to save a version, and the record's evidenc
 
 ## Fix
 
-[A version says after how many recoveries it was published](../rules/a-lost-stay-outranks-no-later-save.md), and one from before is saved by a change of set that names no writer. Its publisher is told so, and the later version of the lost stay still wins. The finder's script holds.
+[A version says after how many recoveries it was published](../rules/a-lost-stay-outranks-no-later-save.md), and one from before is kept by a change of set that names no writer. The later version of the lost stay still wins. The finder's script holds.
 
 The first idea was to count such a version only while a `wait_for_copies` is pending. That was not built: a worker that publishes and then waits is the usual one, and it would have lost the later save all the same.

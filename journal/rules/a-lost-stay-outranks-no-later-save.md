@@ -8,11 +8,23 @@ Stamps rank by moves first. A recovery can lack a move, and a fleet that is foun
 
 - After a recovery, a set has no writer until its worker publishes anew. The record notes after how many recoveries each worker last had one.
 - Each version carries the count of recoveries that its machine knew of when it was published. So no agent has to guess which are new.
-- [One from before](../bugs/open-workers-unsaved-version-deletes-later-saves.md) is saved by a change of set that its machine makes, and that names no writer. Every member has synced it before that is proposed, and its publisher is told once the entry is safe. Against a lost stay it ranks by its stamp. That holds too for [a version that was published after the recovery, on a machine that had yet to hear of it](../bugs/save-confirmed-after-recovery-loses-to-lost-stay.md): its worker can have a later stay only if that machine was stated to be off.
+- [One from before](../bugs/open-workers-unsaved-version-deletes-later-saves.md) is kept by a change of set that its machine makes, and that names no writer. Against a lost stay it ranks by its stamp, so [it is never confirmed](../bugs/save-confirmed-after-recovery-loses-to-lost-stay.md). Its publisher is told to publish again.
 - That change tells the record the version's count. So after two recoveries, a version from between them overtakes the stays that the first lost, and not those that the second did.
 - A returning disk frees its copies from a lost stay if that worker has had a writer since, and only raises its `moves`. Otherwise the move is made again, as before. The superseded record stays until the copies are off the disk, and the disk answers for no scattered set until the record is off it too: after a restart it would take new copies for lost ones.
 - If the worker has had no writer since, and its set was named without this disk, the set is scattered and read again.
 - A disk of another founding, whose copies could outrank a save in the present one, does not follow. Its agent stops, and asks for an empty state folder. It frees nothing, since the operator may have overruled the wrong founding.
+
+## A disk without its record
+
+[Such a disk](../bugs/old-disk-without-record-buries-saves.md) cannot say which history its copies are from. Its new record's file notes that until they are vetted, and meanwhile it answers for no scattered set. Only copies from a stay after the first can do harm.
+
+- If the fleet's record has the last boot from this disk, as its incarnation record names that, the copies are of this history, and all are kept. That is the usual damage, and may strike a whole set at once.
+- Otherwise the disk counts as lost. A copy that could outrank another is freed if its worker may have saved in this history. So is one whose worker the fleet lacks, unless the founding or a recovery has asked for this disk's copies.
+- A copy that is kept may be the latest. If it is above its worker's present stay, the machine raises that worker's `moves`.
+
+To exit with 8, as a disk with another founding's record does, lost: a disk that only lacks both small files would need an operator, and so would every disk of a fleet that has lost only its records. A further file that names the founding lost too: no disk of an earlier release has it, and it can be lost with the record.
+
+It leaves two cases, which were read and not staged. A file `copies` that is put back alone, beside a later founding's record, is not vetted. And a copy that was kept for a worker which the fleet lacked can outrank that worker's saves if it is later added with fewer moves. That takes a founding from disks that have all lost their records, or a recovery that lacks the worker.
 
 ## Options that lost
 

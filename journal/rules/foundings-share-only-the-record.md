@@ -16,7 +16,7 @@ Until `fleet recover` has chosen, no message crosses between the two foundings, 
 
 ## What it leaves
 
-A machine with neither a record nor an earlier run folder links to both, and could pass on a roll in the moment before it takes one. A disk that has `copies` but no `record`, as those of 0.4 do, names no founding. Two foundings that were both made in format 1 have the same origin. These were read, not seen.
+A machine with neither a record nor an earlier run folder links to both, and could pass on a roll in the moment before it takes one. A disk of 0.4 names no founding. Two foundings that were both made in format 1 have the same origin. These were read, not seen.
 
 ## Options that lost
 
