@@ -48,7 +48,7 @@ type Doubt uint8
 const (
 	DoubtNone          Doubt = C.HEARSAY_DOUBT_NONE           // It is reliable.
 	DoubtOwnAgent      Doubt = C.HEARSAY_DOUBT_OWN_AGENT      // It is down, stalled, starting or only just back.
-	DoubtMinority      Doubt = C.HEARSAY_DOUBT_MINORITY       // Fewer than half of the machines are heard.
+	DoubtMinority      Doubt = C.HEARSAY_DOUBT_MINORITY       // It is on the lesser side of a cut.
 	DoubtAwaited       Doubt = C.HEARSAY_DOUBT_AWAITED        // Word from other machines has yet to come. Ask again.
 	DoubtExcluded      Doubt = C.HEARSAY_DOUBT_EXCLUDED       // So many are left out that the next best is not on record.
 	DoubtForgotten     Doubt = C.HEARSAY_DOUBT_FORGOTTEN      // Workers have forgotten that incarnation.

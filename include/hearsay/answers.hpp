@@ -34,7 +34,7 @@ struct Owners {
 enum class Doubt : std::uint8_t {
   none,
   own_agent,  ///< This machine's agent is down, stalled, starting or only just back.
-  minority,   ///< It hears fewer than half of the machines, or too few to know the fleet's size.
+  minority,   ///< It is on the lesser side of a cut, or hears too few to know the fleet's size.
   /// Word from other machines has yet to come, as just after a first question or a loss. Ask again.
   awaited,
   excluded,        ///< So many are left out that the next best is not on record.

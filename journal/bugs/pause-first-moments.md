@@ -1,11 +1,11 @@
-# Known bug 2, on real processes: on waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong
+# On waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong, until a neighbour is heard or for 0.3 s
 
 - Rank: 2
 - State: impossible
 - Found by: an independent tester (a model), known bugs
 - Promises: see below
-- Test: none, since it is a stated limit
-- Cost: none
+- Test: `UncheckedClock`, for all but those first moments
+- Cost: a machine that hears nobody holds back other machines' expiring messages, and drops them after `delivery_timeout`
 
 ## How it showed, and its likely cause
 
@@ -20,13 +20,28 @@
 
 ## Fix
 
-Nothing was changed. Take two histories of one machine, alike up to a moment. In the first, its neighbours' next frames are late, or it is cut off. In the second it is paused there with all its clocks, and woken an hour later. Every clock, register and byte on the machine is the same in both until a frame comes. So it does the same in both, and whatever it hands over or calls reliable in the first is wrong in the second.
+The first moments cannot be closed. Take two histories of one machine, alike up to a moment. In the first, its neighbours' next frames are late, or it is cut off. In the second it is paused there with all its clocks, and woken an hour later. Every clock, register and byte on the machine is the same in both until a frame comes. So it does the same in both, and whatever it hands over or calls reliable in the first is wrong in the second.
 
 To be right in the second, each `receive` of a message that expires and each answer would have to wait for a round trip that began after the call. A pause can come just after that too. So no rule closes the window.
 
-It could be shortened where no frame comes at all, and that was weighed:
+All that follows them was a choice, with rank 1, and is now closed: **a neighbour's frame checks the clock for 300 ms, and an unchecked clock vouches for nothing of another machine.**
 
-- A fleet of three or more is already unreliable after 0.7 s. The same for a fleet of two would make the survivor of any outage unreliable for as long as that lasts, so that such a fleet could never report a lost machine.
-- Holding back messages that expire while no neighbour is heard would stop the reader's one queue, and so the channels of its living senders, for up to 30 days. That breaks promise 6 at every cut, to spare a pause that comes with one.
+| While it is unchecked | Before | Now |
+|---|---|---|
+| Answers, among three machines or more | Reliable for 0.7 s | Not reliable |
+| Answers, of two | Reliable for good | Reliable only if no pause could change who is listed or named. So the survivor still reports a lost machine, once the threshold has passed |
+| Another machine's request or expiring message | Handed over | Waits at the head of its queue, until a neighbour is heard, its life ends, or nobody has been heard for `delivery_timeout` |
 
-The proof was checked again. A mark on the doubtful answers does not help either: any answer may be the first after a pause, so all would carry it. The manual therefore defines ages and expiry by the machine's own clock plus what its neighbours have shown, in one place. A program's own deadlines go by that clock too.
+The readers decide, from one word of the view, so that holds without an agent too. A second word shows whether an earlier release's agent has taken over, which would leave the first as it was.
+
+**Why 300 ms.** Idle neighbours send every 100 ms, and TCP repeats a lost packet after 200. A shorter check would lapse at each loss on a small fleet's link. To get near a round trip, every idle link would need a frame each round trip.
+
+| Option for messages | Why not |
+|---|---|
+| Set `may_have_expired`, and hand it over | The program must know to look |
+| Drop it at once | A stall of the agent would cost messages, against promise 7 |
+| Hold it for all its life | The survivor of two machines would stop its reader for up to 30 days. By `delivery_timeout` the sender has been told `unknown` anyway |
+
+Making the lone one of two machines unreliable would have been one rule for all sizes. But such a fleet could then never report a loss.
+
+**What is left.** The ages that the lone one of two machines gives go by its own clock: an unknown age would excuse an optional worker, and blank every outage's length. So do all judgements of a machine's own workers, which were paused with it. Machines that are paused together check each other's clocks in vain.

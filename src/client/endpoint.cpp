@@ -313,7 +313,7 @@ unsigned Endpoint::ready(unsigned interest) {
   unsigned found = 0;
   for (std::size_t index = 0; index < queues().size(); ++index) {
     const unsigned wanted = interest & arrival_reasons(kTracks[index]) & ~found;
-    if (wanted != 0 && halves_[index]->reader.is_ready()) found |= wanted;
+    if (wanted != 0 && halves_[index]->reader.is_ready(life_)) found |= wanted;
   }
   if ((interest & kReplies) != 0 && !is_closing_) {
     follow_requests();

@@ -76,9 +76,12 @@ class Judge {
     require(!field_.empty() || view_.transit(machine_of(q)) < kHeardWithin ||
                 !is_running(q, view_.vitals(q).running.load()),
             Doubt::awaited);
-    if (generation == nullptr || field_.empty()) return;
-    rank(generation->incarnation);
-    if (asker_ != nullptr) asker_->learn(q, out.holders[0].stamp);
+    if (generation != nullptr && !field_.empty()) {
+      rank(generation->incarnation);
+      if (asker_ != nullptr) asker_->learn(q, out.holders[0].stamp);
+    }
+    // Those may have died long ago, in a pause of this machine.
+    require(!is_unchecked_ || !names_any_elsewhere(out), Doubt::distance);
   }
 
   // Starts to fetch what `answer` will need.
@@ -93,6 +96,13 @@ class Judge {
  private:
   void require(bool is_sure, Doubt doubt) const { rely_only_if(out_->coverage, is_sure, doubt); }
   [[nodiscard]] MachineId machine_of(std::size_t p) const { return view_.vitals(p).machine.load(); }
+  [[nodiscard]] bool names_any_elsewhere(const Freshest& out) const {
+    const auto is_far = [&](const Holder& one) {
+      return machine_of(one.worker) != view_.header->machine;
+    };
+    return std::ranges::any_of(out.holders, is_far) || std::ranges::any_of(out.readers, is_far) ||
+           std::ranges::any_of(out.keepers, is_far);
+  }
   [[nodiscard]] bool is_excluded(std::size_t p) const {
     return !options_.exclude.empty() && std::ranges::count(options_.exclude, p) != 0;
   }
@@ -340,6 +350,7 @@ class Judge {
   const NoteAsk& note_ask_;
   std::size_t asker_id_;
   Time now_;
+  bool is_unchecked_ = view_.unchecked_for(now_) != 0;
   Time as_of_;
   Time threshold_;
   std::size_t columns_;

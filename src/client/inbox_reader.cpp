@@ -39,12 +39,39 @@ InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMe
     subjects_ = named_subjects(view_, mailbox.header->news_subjects);
 }
 
-bool InboxReader::has_message() {
+bool InboxReader::has_message(Time now) {
   if (head_ >= tail_) {
     tail_ = mailbox_.port->inbox.read([](const InboxState& state) { return state.tail; });
   }
   return head_ < tail_ && (letters_to_pass_ == UINT64_MAX || !is_next_for_successor()) &&
-         !is_gap_log_full(mailbox_);
+         !is_gap_log_full(mailbox_) &&
+         (next_letterhead().lifetime == 0 || !awaits_clock_check(now));
+}
+
+// There must be a next letter.
+inline Letterhead InboxReader::next_letterhead() const {
+  Letterhead letter;
+  std::memcpy(&letter.length, mailbox_.inbox + head_offset_ + offsetof(Letterhead, length),
+              sizeof letter.length);
+  std::memcpy(&letter, mailbox_.inbox + (letter.length == Letterhead::kWrap ? 0 : head_offset_),
+              sizeof letter);
+  return letter;
+}
+
+// Whether its life may have ended in a pause that nothing has shown yet. A sender on this machine
+// was paused too, and so was its deadline.
+bool InboxReader::may_outlast_pause(const Letterhead& letter, Time now) const {
+  if (letter.lifetime == 0 || view_.unchecked_for(now) == 0) return false;
+  if (letter.sender >= view_.column_count()) return true;
+  const Home home = view_.within(tenancy_.page_budget).column(letter.sender).homes[0].load();
+  return home.machine != view_.header->machine || home.since() > letter.arrived_at;
+}
+
+// Such a letter waits for a neighbour's word. It is dropped once its sender has given it up.
+[[gnu::noinline]] bool InboxReader::awaits_clock_check(Time now) const {
+  const Letterhead letter = next_letterhead();
+  return may_outlast_pause(letter, now) && now < letter.expires_at() &&
+         view_.unchecked_for(now) < view_.header->delivery_timeout.load();
 }
 
 void InboxReader::end_last_payload() {
@@ -78,14 +105,14 @@ void InboxReader::prefetch_letters() {
 }
 
 // The one place where a letter is handed over. Null if there is none.
-const std::byte* InboxReader::take_letter() {
+const std::byte* InboxReader::take_letter(Time now) {
   const std::size_t capacity = mailbox_.geometry.inbox_bytes;
   const auto length_at = [&](std::size_t offset) {
     std::uint32_t length = 0;
     std::memcpy(&length, mailbox_.inbox + offset + offsetof(Letterhead, length), sizeof length);
     return length;
   };
-  if (!has_message()) return nullptr;
+  if (!has_message(now)) return nullptr;
   std::size_t offset = head_offset_;
   // The agent publishes a wrap together with the letter after it.
   if (length_at(offset) == Letterhead::kWrap) head_ += capacity - std::exchange(offset, 0);
@@ -157,11 +184,12 @@ void InboxReader::pass_letter() {
 
 // Skips the letters that are dropped. Null if none is left.
 const std::byte* InboxReader::take_live_letter(Letterhead& letter, Time& now) {
-  while (const std::byte* const place = take_letter()) {
+  while (const std::byte* const place = take_letter(now)) {
     std::memcpy(&letter, place, sizeof letter);
     if (!may_be_dropped(mailbox_, letter)) return place;
+    const bool is_given_up = may_outlast_pause(letter, now);
     now = tenancy_.exact(now);
-    if (!skip_if_dropped(mailbox_, letter, place, now)) {
+    if (!skip_if_dropped(mailbox_, letter, place, is_given_up ? kEndOfTime : now)) {
       if (is_gap_log_full(mailbox_)) tenancy_.ring_reasons |= kRingForSends;
       return place;
     }
@@ -345,12 +373,8 @@ void InboxReader::list_left_unsettled(std::vector<Outcome>& ranges,
   for (const UnsettledRange& range : retired_.inherited()) list(range, true);
 }
 
-// There must be a next letter.
 bool InboxReader::is_next_for_successor() {
-  Letterhead letter;
-  std::memcpy(&letter, mailbox_.inbox + head_offset_, sizeof letter);
-  if (letter.length == Letterhead::kWrap) std::memcpy(&letter, mailbox_.inbox, sizeof letter);
-  if (letter.arrived_at > stopped_at_) letters_to_pass_ = letters_passed_;
+  if (next_letterhead().arrived_at > stopped_at_) letters_to_pass_ = letters_passed_;
   return letters_passed_ >= letters_to_pass_;
 }
 

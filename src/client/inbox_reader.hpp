@@ -14,9 +14,8 @@ class InboxReader {
   // Begins where the agent has said.
   InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare);
 
-  [[nodiscard]] bool has_message();
   // Whether a receive has anything to do.
-  [[nodiscard]] bool is_ready() { return has_message() || blocks_inbox(); }
+  [[nodiscard]] bool is_ready(Time now) { return has_message(now) || blocks_inbox(); }
   void end_last_payload();
   // The last payload must have been ended.
   Result<Message> try_receive(Time now);
@@ -45,11 +44,15 @@ class InboxReader {
   [[nodiscard]] WorkerId public_id() const { return tenancy_.public_id; }
   [[nodiscard]] Incarnation incarnation() const { return tenancy_.permit.incarnation; }
   void note_heard(WorkerId sender) { tenancy_.note_heard(mailbox_.port->heard, sender); }
+  [[nodiscard]] bool has_message(Time now);
+  [[nodiscard]] Letterhead next_letterhead() const;
+  [[nodiscard]] bool may_outlast_pause(const Letterhead& letter, Time now) const;
+  [[nodiscard]] bool awaits_clock_check(Time now) const;
   bool is_next_for_successor();
   void free_inbox();
   void prefetch_letters();
   void prefetch_next_contact() const;
-  const std::byte* take_letter();
+  const std::byte* take_letter(Time now);
   const std::byte* take_live_letter(Letterhead& letter, Time& now);
   void set_aside(WorkerId column);
   void note_reading(const Letterhead& letter);

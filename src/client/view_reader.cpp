@@ -206,7 +206,20 @@ Coverage ViewReader::coverage(Time now) const {
     rely_only_if(answer.coverage, !may_be_listed_for_distance(life, kind, *cause, now, threshold),
                  Doubt::distance);
   }
+  if (answer.coverage.reliable_in_view && view_.unchecked_for(now) != 0)
+    rely_only_if(answer.coverage, lists_all_elsewhere(answer.workers, now), Doubt::distance);
   return answer;
+}
+
+// Then no pause of this machine, however long, could add to the list.
+bool ViewReader::lists_all_elsewhere(std::span<const Presence> listed, Time now) const {
+  for (WorkerId q = 0; q < view_.column_count(); ++q) {
+    if (view_.is_member(q) && view_.vitals(q).machine.load() != view_.header->machine &&
+        !std::ranges::binary_search(listed, q, {}, &Presence::worker) &&
+        !presence(q, now).is_excused())
+      return false;
+  }
+  return true;
 }
 
 Presence ViewReader::presence(WorkerId q, Time now) const {

@@ -84,6 +84,8 @@ class ViewReader {
   [[nodiscard]] std::optional<Change> next_change(std::uint64_t& cursor, Time now) const;
 
  private:
+  [[nodiscard]] bool lists_all_elsewhere(std::span<const Presence> listed, Time now) const;
+
   View view_;
   Asker* asker_;
 };

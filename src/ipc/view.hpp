@@ -177,7 +177,7 @@ struct Pulse {
   std::uint32_t machines = 0;
   std::int32_t pid = 0;
   AgentState state = AgentState::stopped;
-  bool hears_most = false;       // Half of the machines, and not only just.
+  bool hears_most = false;       // Enough of them to outweigh the rest, and not only just.
   bool hears_any = false;        // Another machine, likewise.
   bool has_later_doubt = false;  // A later release has a reason for doubt that this one lacks.
 
@@ -272,6 +272,15 @@ struct ClockOffset {
 // A prime, since the ids of neighbours in a grid differ by multiples of its sides.
 inline constexpr std::size_t kKeptOffsets = 31;
 
+// Only a neighbour's word shows that this machine's clock has stood still. Each sends one every
+// 100 ms, and TCP repeats a lost one after 200.
+struct ClockCheck {
+  static constexpr Time kLasts = 300 * kMillisecond;
+
+  std::atomic<Time> at;    // Of the last word. Stored after any time that it has made up.
+  std::atomic<Time> beat;  // Stored before each pulse, except by an earlier release's agent.
+};
+
 // What the agents of this run folder have done with the fleet record. By it, the next one can tell
 // whether its disk still has all that they answered for.
 struct RecordInventory {
@@ -360,8 +369,9 @@ struct ViewHeader {
   std::atomic<std::uint32_t> absence_bytes;   // Those that are valid.
   std::uint32_t absence_room;                 // Those that are allocated.
   std::atomic<std::uint64_t> has_wait_board;  // It is allocated.
+  ClockCheck clock_check;
 
-  std::array<std::uint64_t, 510> spare;  // For later releases.
+  std::array<std::uint64_t, 508> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -414,6 +424,14 @@ class View {
   [[nodiscard]] Time time_at(Time instant) const {
     return instant == kEndOfTime ? instant
                                  : instant + header->hidden_time.load(std::memory_order_relaxed);
+  }
+  // For how long a pause could have gone unnoticed, once that is more than usual. Otherwise 0, as
+  // on a fleet's only machine.
+  [[nodiscard]] Time unchecked_for(Time now) const {
+    const Time span = now - header->clock_check.at.load(std::memory_order_acquire);
+    if (span < ClockCheck::kLasts) return 0;
+    const Pulse pulse = header->pulse.load();
+    return pulse.machines > 1 && pulse.beat <= header->clock_check.beat.load() ? span : 0;
   }
   // Whether a pause that was not counted may have followed that instant.
   [[nodiscard]] bool is_unsure(Time instant) const {

@@ -6,6 +6,7 @@ namespace {
 // For bounds that were a few seconds old when they were told.
 constexpr Time kMargin = 5 * kMillisecond;
 constexpr Time kSettling = 2 * kSecond;
+constexpr Time kShowCheckEvery = 10 * kMillisecond;
 constexpr Time kKeepEvery = 250 * kMillisecond;
 // How long a frame that an earlier agent read may have been on its way.
 constexpr Time kLongestWait = 5 * kSecond;
@@ -99,6 +100,9 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
 }
 
 Time HiddenPauses::review(Time now) {
+  // Workers read that line, so leave it alone most of the time.
+  if (std::exchange(has_heard_, false) && now - view_.clock_check.at.load() >= kShowCheckEvery)
+    view_.clock_check.at.store(now);
   // Nobody could be heard while this agent was stalled.
   const Time listened = std::min(now - std::exchange(reviewed_at_, now), kNextWord / 2);
   for (Gain& one : gains_) one.listened += listened;
@@ -130,6 +134,7 @@ Time HiddenPauses::count(Time missed, Time after, Time now) {
 Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_at, Time now) {
   Copy& speaker = turn_to(peer, identity, now);
   const ClockOffset& offset = speaker.offset;
+  has_heard_ = true;
   if (std::erase_if(gains_, [&](const Gain& one) { return one.replaced_copy == identity.copy; }) !=
       0)
     show_gains();

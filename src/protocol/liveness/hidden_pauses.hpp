@@ -12,6 +12,8 @@
 // Any further gain of a wall clock is a pause or a wrong clock, and nothing can tell which, since
 // every other neighbour may have been paused too. It is never counted. The view shows it as unsure
 // time, until that clock is set back or a system clock shows the pause.
+//
+// While no neighbour is heard, any pause may have gone by. The view says since when that is so.
 #pragma once
 
 #include "protocol/common/machine_context.hpp"
@@ -86,6 +88,7 @@ class HiddenPauses {
   Time settling_until_ = kLongAgo;
   Time started_at_;
   Time reviewed_at_;
+  bool has_heard_ = false;   // Since the last review.
   std::vector<Gain> gains_;  // Oldest first.
 };
 

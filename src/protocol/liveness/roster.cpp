@@ -1,5 +1,6 @@
 #include "protocol/liveness/roster.hpp"
 
+#include "protocol/liveness/sides.hpp"
 #include "protocol/routing/routes.hpp"
 
 namespace hearsay {
@@ -147,8 +148,10 @@ void Roster::follow_fleet(const FleetNews& news) {
   ++version_;
   if (news.machines.empty()) return;
   machines_.clear();
+  witnesses_.clear();
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!machine.retired) machines_.push_back(machine.id);
+    if (!machine.retired && machine.witness) witnesses_.push_back(machine.id);
     if (machine.retired) entry_for(last_boots_, machine.id) = 0;
     if (std::exchange(entry_for(machine_reuses_, machine.id), machine.reuses) != machine.reuses &&
         !is_heard(machine.id) && machine.id < heard_at_.size())
@@ -548,16 +551,23 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   if (context_.now >= review_epochs_at_) review_epochs();
   // Fetches rely on these counts for what may have happened unseen, so no transit is taken off.
   const auto heard_within = [&](Time span) {
-    return std::ranges::count_if(machines_, [&](MachineId id) {
+    return [this, span](MachineId id) {
       return heard_at(id) != 0 && context_.now - heard_at(id) < span;
-    });
+    };
   };
-  const auto heard = heard_within(kHeardWithin);
+  const auto heard = std::ranges::count_if(machines_, heard_within(kHeardWithin));
   // A machine that is cut off must find that out before it lists the others' workers.
-  const auto heard_lately = heard_within(context_.tuning.answers.late_news);
+  const auto is_heard_lately = heard_within(context_.tuning.answers.late_news);
+  const auto heard_lately = std::ranges::count_if(machines_, is_heard_lately);
+  ClockCheck& check = context_.view.header->clock_check;
+  check.beat.store(context_.now);
+  // What it has heard may be from before a pause. Of two machines, each answer says if that
+  // matters.
+  const bool is_deaf = machines_.size() > 2 && context_.now - check.at.load() >= ClockCheck::kLasts;
   const bool lacks_third = context_.needs_third_disk && heard_lately < 3 && machines_.size() >= 3;
-  const bool hears_most = 2 * heard_lately >= std::ssize(machines_) && !lacks_third;
-  const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self);
+  const bool hears_most =
+      outweighs_the_rest(machines_, witnesses_, is_heard_lately) && !lacks_third && !is_deaf;
+  const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self) && !is_deaf;
   if (2 * heard <= std::ssize(machines_) && context_.now - listened_until_ >= kHeardWithin)
     out_of_touch_at_ = context_.now;
   context_.view.header->pulse.store({.beat = context_.now,

@@ -10,7 +10,7 @@ namespace hearsay {
 struct AnswerTuning {
   // ---- When answers stop being reliable.
 
-  // Half of the machines must have been heard within this. An idle worker's last sign of life can
+  // Most machines must have been heard within this. An idle worker's last sign of life can
   // be 300 ms older than the bulletin, and would then be listed.
   Time late_news = 700 * kMillisecond;
   // After a gap of its own, an agent has caught up with a machine that it has heard as of this long

@@ -1,5 +1,7 @@
 #include "sim/checks/health.hpp"
 
+#include <numeric>
+
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
 
@@ -39,6 +41,24 @@ std::vector<std::size_t> Health::components() {
   return component;
 }
 
+// A machine's copies can speak for it on any side, so they count as one.
+std::vector<std::size_t> Health::sides() const {
+  const auto can_reach = [&](const Computer& a, const Computer& b) {
+    return a.station.powered && b.station.powered &&
+           (a.machine() == b.machine() || site_.network.path(a.station, b.station).cuts == 0);
+  };
+  std::vector<std::size_t> side(site_.computers.size());
+  std::iota(side.begin(), side.end(), 0);
+  for (const Computer& a : site_.computers) {
+    for (const Computer& b : site_.computers) {
+      const std::size_t low = std::min(side[a.index()], side[b.index()]);
+      const std::size_t high = std::max(side[a.index()], side[b.index()]);
+      if (low != high && can_reach(a, b)) std::ranges::replace(side, high, low);
+    }
+  }
+  return side;
+}
+
 void Health::survey() {
   const std::size_t count = site_.computers.size();
   serving_.resize(count);
@@ -58,6 +78,10 @@ void Health::survey() {
            }));
   }
 
+  if (std::vector<std::size_t> now = sides(); now != sides_) {
+    sides_ = std::move(now);
+    sides_since_ = site_.timeline.now();
+  }
   const std::vector<std::size_t> component = components();
   joined_since_.resize(count);
   for (std::size_t a = 0; a < count; ++a) {

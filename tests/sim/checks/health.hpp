@@ -104,6 +104,11 @@ class Health {
   // Since when every other computer has been off, or cut off from it. `kEndOfTime` unless that is
   // so.
   [[nodiscard]] Time deaf_since(const Computer& a) const { return deaf_since_[a.index()]; }
+  // Since when no byte can have passed between the two by any way, and no computer has changed
+  // sides. `kEndOfTime` unless that is so.
+  [[nodiscard]] Time apart_since(const Computer& a, const Computer& b) const {
+    return sides_[a.index()] != sides_[b.index()] ? sides_since_ : kEndOfTime;
+  }
   // Whether the two are joined, and the incarnation has been the worker's only one, and lively
   // since `instant`.
   [[nodiscard]] bool in_view(const Lifetime& life, const Computer& from, Time instant);
@@ -117,11 +122,14 @@ class Health {
   }
   [[nodiscard]] bool is_usable(const Computer& computer);
   [[nodiscard]] std::vector<std::size_t> components();
+  [[nodiscard]] std::vector<std::size_t> sides() const;
 
   Site& site_;
   std::vector<bool> serving_;
   std::vector<Time> off_since_;
   std::vector<Time> deaf_since_;
+  std::vector<std::size_t> sides_;
+  Time sides_since_ = 0;
   std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Time> stepped_at_;
   std::map<std::size_t, Time> outnumbered_at_;

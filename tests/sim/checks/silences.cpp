@@ -154,6 +154,7 @@ void Silences::ask(const Questioner& asker) {
   health_.note_if_outnumbered(asker.computer);
   check_usable(asker, life.coverage, state.coverage);
   check_modest(asker, life.coverage);
+  check_one_side(asker.computer, life.coverage);
   tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;
   for (const WorkerEntry& worker : asker.computer.in_force().workers) {
     if (worker.retired) {
@@ -206,6 +207,40 @@ bool Silences::is_in_doubtful_pair(const Computer& here) const {
   return joined == 2 && here.in_force().machines_in_service() == 3 && here.in_force().is_joinable();
 }
 
+// With half of four machines or more, and most of the witnesses.
+bool Silences::is_in_deciding_half(const Computer& here) const {
+  std::size_t machines = 0;
+  int lead = 0;
+  for (const MachineEntry& entry : here.in_force().machines) {
+    if (entry.retired) continue;
+    const bool is_joined = std::ranges::any_of(health_.computers(), [&](const Computer& one) {
+      return one.machine() == entry.id && health_.joined(here, one, timeline_.now());
+    });
+    machines += is_joined ? 1 : 0;
+    if (entry.witness) lead += is_joined ? 1 : -1;
+  }
+  return machines > 1 && 2 * machines == here.in_force().machines_in_service() && lead > 0;
+}
+
+// Each would replace the other's workers. A side that has changed the fleet counts by another one.
+void Silences::check_one_side(const Computer& here, const Coverage& coverage) {
+  if (!coverage.reliable || coverage.machines <= 2) return;
+  const auto seat = [](const MachineEntry& one) {
+    return std::tie(one.id, one.retired, one.witness);
+  };
+  for (const Computer& other : health_.computers()) {
+    if (health_.apart_since(here, other) > timeline_.now() - kDeafnessNoticed - kAgentOverdue ||
+        !here.serving() || !other.serving() ||
+        !std::ranges::equal(here.in_force().machines, other.in_force().machines, {}, seat, seat)) {
+      continue;
+    }
+    ++tally_.sides;
+    if (ViewReader(*other.view(), nullptr).coverage(other.now()).reliable)
+      violate("two sides", "c{} and c{} are both reliable across a cut", here.index(),
+              other.index());
+  }
+}
+
 // Saying that nothing is reliable would pass every other check. Only the asker's own troubles are
 // a reason to, whatever has befallen the others.
 void Silences::check_usable(const Questioner& asker, const Coverage& life, const Coverage& state) {
@@ -220,7 +255,8 @@ void Silences::check_usable(const Questioner& asker, const Coverage& life, const
             asker.computer.index(), reach, seconds(since));
   };
   demand(unreliable_since_, &Coverage::reliable,
-         health_.joined_to_most(asker.computer, now) && !is_in_doubtful_pair(asker.computer),
+         (health_.joined_to_most(asker.computer, now) || is_in_deciding_half(asker.computer)) &&
+             !is_in_doubtful_pair(asker.computer),
          "most machines");
   demand(blind_since_, &Coverage::reliable_in_view, health_.joined_to_any(asker.computer, now),
          "some machines");

@@ -47,6 +47,8 @@ class Silences {
   [[nodiscard]] bool is_in_doubtful_pair(const Computer& here) const;
   void check_usable(const Questioner& asker, const Coverage& life, const Coverage& state);
   void check_modest(const Questioner& asker, const Coverage& coverage);
+  void check_one_side(const Computer& here, const Coverage& coverage);
+  [[nodiscard]] bool is_in_deciding_half(const Computer& here) const;
   void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
   void check_state_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
   [[nodiscard]] bool may_be_called_closed(const Lifetime& life) const;

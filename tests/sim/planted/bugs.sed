@@ -124,7 +124,7 @@ s/^  watched\.changed\[watched\.version % /if (PLANTED("changes_untold")) return
 
 # in client/freshest.cpp
 s/has_canvass_ = is_whole/& \&\& (!PLANTED("minority_proves_nothing") || view_.header->pulse.load().hears_most)/
-s/if \(generation == nullptr \|\| field_\.empty\(\)/& || (PLANTED("minority_knows_no_holder") \&\& !view_.header->pulse.load().hears_most)/
+s/if \(generation != nullptr && !field_\.empty\(\)/& \&\& !(PLANTED("minority_knows_no_holder") \&\& !view_.header->pulse.load().hears_most)/
 s/prove\(generation\.sends, named\.send_count/prove(generation.sends, std::max(named.send_count, PLANTED("left_out_ignored") ? left_out.send_count : 0)/
 s/const Doubt refill = /require(left_out.event == 0 || !PLANTED("exclusion_is_doubt"), Doubt::excluded);\n&/
 s/require\(has_best/& || PLANTED("late_keeper_is_sure")/
@@ -141,6 +141,7 @@ s/base->row\(\)\.covers\(progress\.sample\)/(& || PLANTED("any_base_is_recent"))
 s/signs\.alive_at = started \? .*/&\nif (PLANTED("news_revives") \&\& report.machine_heard_at - signs.alive_at > 3 * kSecond \/ 2) signs.alive_at = report.machine_heard_at;/
 s/\.hears_most = hears_most/& \&\& (!PLANTED("one_bit_for_all") || heard == std::ssize(machines_))/
 s/\.hears_any = hears_any/.hears_any = (hears_any || PLANTED("deaf_is_in_view")) \&\& !PLANTED("minority_is_blind")/
+s/\.hears_most = (hears_most.*),$/.hears_most = (\1) || (PLANTED("half_is_enough") \&\& 2 * heard_lately == std::ssize(machines_)),/
 s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
 
 # in protocol/gossip/feed.cpp
