@@ -230,7 +230,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The agent's process at {{ $labels.instance }} is over its memory bound"
+          summary: "The agent at {{ $labels.instance }} is over its memory bound"
 
       - alert: HearsayResyncing
         expr: rate(hearsay_resyncs_total[2m]) > 1

@@ -79,6 +79,7 @@ class FileWatcher {
   const std::shared_ptr<LoopQueue> loop_;
   FileEvents& events_;
   std::atomic<std::uint64_t> resident_bytes_;
+  unsigned looks_ = 0;
   CpuMeter cpu_meter_;
 
   std::mutex mutex_;

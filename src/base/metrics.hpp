@@ -58,7 +58,7 @@
   X(sync_microseconds, true, "Time spent on those syncs")                                          \
   X(stalls, true, "Times that the agent ran over 20 ms late")                                      \
   X(frame_cycle_microseconds, false, "Time between a busy link's frames; 0 while sent at once")    \
-  X(resident_bytes, false, "The resident memory of the agent's process")                           \
+  X(resident_bytes, false, "The memory of the agent's process and of its run folder")              \
   X(memory_bound_bytes, false, "The agent's configured memory bound")                              \
   X(messages_repeated, true, "Messages that arrived a second time, and were dropped")              \
   X(segments_rerouted, true,                                                                       \

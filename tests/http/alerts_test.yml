@@ -187,7 +187,7 @@ tests:
         alertname: HearsayMemoryOverBound
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The agent's process at a is over its memory bound"}
+            exp_annotations: {summary: "The agent at a is over its memory bound"}
 
   - interval: 1m
     input_series:
