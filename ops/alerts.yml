@@ -133,6 +133,16 @@ groups:
         annotations:
           summary: "Messages to {{ $labels.instance }} are slow, waiting for: {{ $labels.holdup }}"
 
+      # A wire may be long by design.
+      - alert: HearsayMessagesHeldUp
+        expr: >-
+          rate(hearsay_message_stage_seconds_total{stage!~"wire|reader|queue"}[5m])
+          > ignoring (stage) group_left rate(hearsay_message_wait_seconds_count[5m]) * 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Messages to {{ $labels.instance }} average over 25 ms in: {{ $labels.stage }}"
+
       - alert: HearsaySendsRefused
         expr: rate(hearsay_send_refusals_total[2m]) > 0
         for: 10m

@@ -1,5 +1,7 @@
 #include "agent/metrics_port.hpp"
 
+#include "ipc/wait_board.hpp"
+
 namespace hearsay::agent {
 
 Result<> MetricsPort::serve_on(const std::string& address, bool must_leave) {
@@ -45,7 +47,8 @@ Result<> MetricsPort::start(const std::string& address) {
           return observer_->directory().machine_name(id);
         });
       },
-      [this] { return is_stopping_.load(); });
+      [this] { return is_stopping_.load(); },
+      [this] { return waits_read_here(observer_->mapped().view()); });
   if (!server) return fail(server.error());
   server_ = std::move(*server);
   address_ = address;

@@ -11,6 +11,12 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
   // With a `groups_limit`, no more of the view's columns than that is resident at a time.
   explicit ViewObserver(const LocalAgent& agent, std::size_t groups_limit = 0)
       : Answering(agent.view, std::make_unique<Directory>(agent)), groups_limit_(groups_limit) {}
+  // The view that it now reads.
+  MappedView mapped() {
+    const std::lock_guard lock(mutex_);
+    follow_view(os::now());
+    return view_;
+  }
 
  private:
   friend Answering;

@@ -108,6 +108,20 @@ void add_waits(Exposition& out, const Status& status) {
   }
 }
 
+void add_stages(Exposition& out, const WaitTable& table) {
+  const auto add = [&](std::string_view name, std::string_view help, std::size_t first_band) {
+    for (std::size_t stage = 0; stage < kWaitStages; ++stage) {
+      double sum = 0;
+      for (const auto& band : std::span(table.bands).subspan(first_band))
+        sum += band.seconds[stage];
+      out.counter(name, help, sum, {{"stage", std::string(kStageNames[stage].name)}});
+    }
+  };
+  add("message_stage_seconds", "The waits of messages read here, by stage", 0);
+  add("late_message_stage_seconds", "The same for those that waited over 50 ms",
+      band_of(50 * kMillisecond) + 1);
+}
+
 void add_agent_figures(Exposition& out, const Status& status) {
   constexpr std::string_view kMicroseconds = "microseconds";
   for (const Metric& metric : status.metrics) {
@@ -250,17 +264,16 @@ void add_stuck_channels(Exposition& out, const Status& status) {
 
 }  // namespace
 
-Result<std::unique_ptr<MetricsServer>> MetricsServer::start(std::string_view address,
-                                                            StatusSource status, WorkerNames names,
-                                                            WorkerSource workers,
-                                                            MachineSource machines,
-                                                            IsStopping is_stopping) {
+Result<std::unique_ptr<MetricsServer>> MetricsServer::start(
+    std::string_view address, StatusSource status, WorkerNames names, WorkerSource workers,
+    MachineSource machines, IsStopping is_stopping, WaitSource waits) {
   std::unique_ptr<MetricsServer> metrics(new MetricsServer);
   metrics->status_ = std::move(status);
   metrics->names_ = std::move(names);
   metrics->workers_ = std::move(workers);
   metrics->machines_ = std::move(machines);
   metrics->is_stopping_ = std::move(is_stopping);
+  metrics->waits_ = std::move(waits);
   auto server = Server::start(address, std::bind_front(&MetricsServer::answer, metrics.get()));
   if (!server) return fail(server.error());
   metrics->server_ = std::move(*server);
@@ -294,6 +307,7 @@ Reply MetricsServer::answer(const Request& request) {
   add_queues(out, status, names_);
   add_stuck_channels(out, status);
   add_waits(out, status);
+  add_stages(out, waits_ ? waits_() : WaitTable());
   add_agent_figures(out, status);
   return {200, out.text(), "text/plain; version=0.0.4; charset=utf-8",
           workers_ ? worker_lines(workers_(status)) : nullptr};

@@ -5,6 +5,7 @@
 
 #include "http/server.hpp"
 #include "http/worker_figures.hpp"
+#include "ipc/wait_table.hpp"
 
 namespace hearsay::http {
 
@@ -17,12 +18,14 @@ class MetricsServer {
   using WorkerSource = std::function<FigurePages(const Status&)>;
   using MachineSource = std::function<MachineFigures(const Status&)>;
   using IsStopping = std::function<bool()>;
+  using WaitSource = std::function<WaitTable()>;
 
   // `address` is host:port or [v6]:port. Without `names`, queues are labelled by id alone.
   // Fails with `bad_config` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> start(
       std::string_view address, StatusSource status, WorkerNames names = {},
-      WorkerSource workers = {}, MachineSource machines = {}, IsStopping is_stopping = {});
+      WorkerSource workers = {}, MachineSource machines = {}, IsStopping is_stopping = {},
+      WaitSource waits = {});
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
 
@@ -37,6 +40,7 @@ class MetricsServer {
   WorkerSource workers_;
   MachineSource machines_;
   IsStopping is_stopping_;
+  WaitSource waits_;
   std::unique_ptr<Server> server_;  // Last, so that its thread ends first.
 };
 

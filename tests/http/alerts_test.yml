@@ -328,6 +328,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'hearsay_message_wait_seconds_count{instance="a"}', values: 0+10000x40}
+      - {series: 'hearsay_message_stage_seconds_total{instance="a",stage="reader"}', values: 0+5000x40}
+      - {series: 'hearsay_message_stage_seconds_total{instance="a",stage="slot"}', values: 0+60x40}
+      - {series: 'hearsay_message_stage_seconds_total{instance="a",stage="arrivals"}', values: 0x5 9000x13 9000+500x20}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: HearsayMessagesHeldUp}
+      - eval_time: 35m
+        alertname: HearsayMessagesHeldUp
+        exp_alerts:
+          - exp_labels: {instance: a, stage: arrivals, severity: warning}
+            exp_annotations: {summary: "Messages to a average over 25 ms in: arrivals"}
+
+  - interval: 1m
+    input_series:
       - {series: 'hearsay_copies_lacking{instance="a"}', values: 0x5 3 0 0 0 2x10}
       - {series: 'hearsay_copy_disk_failures_total{instance="a"}', values: 0x10 7x10}
       - {series: 'hearsay_copies_damaged_total{instance="a"}', values: 0x21}

@@ -45,9 +45,16 @@ httplib::Response get(const Status& status, const char* path) {
     };
   };
   const auto machines = [](const Status&) { return MachineFigures{.unheard = {"m2"}}; };
-  const auto server = MetricsServer::start(
-                          "127.0.0.1:0", [&] { return status; }, names, workers, machines)
-                          .value();
+  const auto waits = [] {
+    WaitTable table;
+    table.note({0, 0, 0, 5 * kMillisecond, 45 * kMillisecond}, 100);
+    table.note({0, 0, 0, 250 * kMillisecond}, 2);
+    return table;
+  };
+  const auto server =
+      MetricsServer::start(
+          "127.0.0.1:0", [&] { return status; }, names, workers, machines, {}, waits)
+          .value();
   const auto result = httplib::Client("127.0.0.1", server->port()).Get(path);
   return result ? *result : httplib::Response();
 }
@@ -161,6 +168,15 @@ TEST(Metrics, NameEveryLostMachineButTheWorkersOfOnlyTheNearest) {
   EXPECT_EQ(exported_machines(status).size(), 1000U);
   EXPECT_THAT(machines_in_detail(status),
               testing::ElementsAre(5, 991, 992, 993, 994, 995, 996, 997, 998, 999));
+}
+
+TEST(Metrics, HaveTheWaitByStage) {
+  const std::string text = get(busy_agent(), "/metrics").body;
+  for (const char* line : {"\nhearsay_message_stage_seconds_total{stage=\"slot\"} 1\n",
+                           "\nhearsay_message_stage_seconds_total{stage=\"wire\"} 4.5\n",
+                           "\nhearsay_late_message_stage_seconds_total{stage=\"slot\"} 0.5\n",
+                           "\nhearsay_late_message_stage_seconds_total{stage=\"wire\"} 0\n"})
+    EXPECT_THAT(text, HasSubstr(line));
 }
 
 TEST(Metrics, PassPromtool) {
