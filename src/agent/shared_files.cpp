@@ -111,7 +111,7 @@ Result<> SharedFiles::open_doors(const Fleet& fleet) {
   if (!ask_doors_) {
     auto doors = os::AskDoors::watch(folder_.ask_doors());
     if (!doors) return fail(doors.error());
-    for (const AskId ask : {kAskedAboutHolders, kAskedAboutAllEarlier}) {
+    for (const AskId ask : {kAskedAboutHolders, kAskedAboutAllEarlier, kAskedAboutWaits}) {
       if (Result<> added = doors->add(ask, ask + 1); !added) return added;
     }
     ask_doors_.emplace(std::move(*doors));

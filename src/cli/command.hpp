@@ -24,6 +24,7 @@ void add_state(CLI::App& app);
 void add_snapshot(CLI::App& app);
 void add_restore(CLI::App& app);
 void add_health(CLI::App& app);
+void add_slow(CLI::App& app);
 void add_request(CLI::App& app);
 void add_purge(CLI::App& app);
 void add_why(CLI::App& app);

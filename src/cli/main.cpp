@@ -32,6 +32,7 @@ void add_commands(CLI::App& app) {
   add_snapshot(app);
   add_restore(app);
   add_health(app);
+  add_slow(app);
   add_why(app);
   add_fleet(app);
   add_key(app);

@@ -15,5 +15,7 @@ inline constexpr AskId kAskIds = 4 * kAsksOfAKind;
 // The first two, for every worker at once.
 inline constexpr AskId kAskedAboutHolders = kAskedAboutSubject - 1;
 inline constexpr AskId kAskedAboutAllEarlier = kAskedAboutEarlier - 1;
+// For a survey of waits, at the doors: see `ask_for_survey`.
+inline constexpr AskId kAskedAboutWaits = kAskIds - 1;
 
 }  // namespace hearsay

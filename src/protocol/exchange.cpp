@@ -127,6 +127,7 @@ void Exchange::report_life(Resident& resident) {
 void Exchange::take_interests() {
   std::array<AskId, 1024> asked;
   for (const AskId id : std::span(asked).first(context_.host.take_asked_rows(asked))) {
+    if (wait_survey_.take_ask(id)) continue;
     if (id >= kAsksOfAKind) {
       holders.note_ask(id);
       continue;
@@ -257,6 +258,7 @@ void Exchange::tick(unsigned phase) {
   roster.review_gap(network_.routes);
   wait_sampler_.tick();
   wait_meter.tick();
+  wait_survey_.tick();
   gossip.tick(phase);
   if (++ticks_ % context_.policy.messages.factor != 0) return;
   reviewed_at_ = now;
@@ -363,6 +365,9 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
       return inbound.on_run(session, lane, in);
     case Record::trace:
       return wait_meter.on_trace(session, lane, in);
+    case Record::wait_question:
+    case Record::wait_answer:
+      return wait_survey_.on_record(session.peer, type, in);
     case Record::statuses:
       return outbound.on_statuses(session.peer, in);
     case Record::tally:

@@ -10,6 +10,7 @@
 #include "protocol/health/health_reports.hpp"
 #include "protocol/health/wait_meter.hpp"
 #include "protocol/health/wait_sampler.hpp"
+#include "protocol/health/wait_survey.hpp"
 #include "protocol/holders/holders.hpp"
 #include "protocol/liveness/signs_of_life.hpp"
 #include "protocol/network.hpp"
@@ -104,6 +105,7 @@ class Exchange final : SessionUser {
   Network& network_;
   ListenerRepairs listener_repairs_{context_, network_.listening, requests, repairs, holders};
   WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
+  WaitSurvey wait_survey_{context_, roster, requests, wait_meter.recent};
   std::uint64_t stays_version_ = 0;
   std::uint64_t roster_version_ = 0;
   CloneDoubt clone_doubt_;

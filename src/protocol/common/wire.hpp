@@ -67,6 +67,8 @@ enum class Record : std::uint8_t {
   canvass_answer = 82,
   wishes = 83,
   standings = 84,
+  wait_question = 110,
+  wait_answer = 111,
 };
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;

@@ -1,7 +1,5 @@
 #include "protocol/health/wait_meter.hpp"
 
-#include "ipc/wait_board.hpp"
-
 namespace hearsay {
 namespace {
 
@@ -62,6 +60,8 @@ void WaitMeter::add_way(WaitSample& sample, const Waybill& waybill, const Lane& 
   sample.add((waybill.piece_flags & Waybill::kResent) != 0 ? repair : window,
              waybill.left_at - written_at);
   for (const WaitStage stage : Waybill::kStages) sample.add(stage, waybill.time_in(stage));
+  sample.longest_between = waybill.longest;
+  sample.stage_between = waybill.longest_stage;
   // If another piece has come since, this one had to wait for that.
   sample.add(lane.in.timestamp() == waybill.timestamp ? arrivals : repair,
              context_.now - waybill.queued_at);
@@ -150,10 +150,42 @@ void WaitMeter::count(const WaitSample& sample) {
     metrics.*kSlowCounters[static_cast<std::size_t>(longest_holdup(sample.stages))] +=
         sample.weight;
   slow_.note(sample, wait);
+  recent.note(sample.stages, static_cast<double>(sample.weight));
+  place_delays(sample);
   if (WaitBoard* board = wait_board(context_.view)) {
     board->read_here.edit(
         [&](WaitTable& table) { table.note(sample.stages, static_cast<double>(sample.weight)); });
   }
+}
+
+void WaitMeter::place_delays(const WaitSample& sample) {
+  using enum WaitStage;
+  using Kind = WaitPlace::Kind;
+  const auto messages = static_cast<double>(sample.weight);
+  const auto note = [&](WaitPlace place, std::initializer_list<WaitStage> stages) {
+    const auto time_in = [&](WaitStage stage) { return sample.stages[stage]; };
+    Time delay = 0;
+    for (const WaitStage stage : stages) delay += time_in(stage);
+    recent.note_delay(place, std::ranges::max(stages, {}, time_in), delay, messages);
+  };
+  note({sample.peer}, {buffer, slot});
+  if (const auto [microseconds, machine, to] = sample.longest_between; microseconds == 0) {
+    note({sample.peer, context_.self, Kind::way}, {window, repair, wire});
+  } else {
+    const bool is_link = sample.stage_between == wire || sample.stage_between == repair;
+    recent.note_delay(is_link ? WaitPlace{std::min(machine, to), std::max(machine, to), Kind::link}
+                              : WaitPlace{machine},
+                      sample.stage_between, microseconds * kMicrosecond, messages);
+    note({sample.peer, context_.self, Kind::way}, {window, repair});
+  }
+  // A reader that stood still together with its agent was a victim of their machine.
+  const Time unread = sample.stages[reader] + sample.stages[queue];
+  if (context_.policy.starved ||
+      2 * context_.attention.stalled_since(sample.looked_at - unread) > unread + kLeastDelay)
+    return note({context_.self}, {arrivals, room, reader, queue});
+  note({context_.self}, {arrivals});
+  note({context_.view.id_at(sample.name.receiver, sample.reader), 0, Kind::worker},
+       {room, reader, queue});
 }
 
 void WaitMeter::tick() {

@@ -2,6 +2,7 @@
 // counts it once it is read.
 #pragma once
 
+#include "protocol/health/recent_waits.hpp"
 #include "protocol/health/slow_messages.hpp"
 #include "protocol/liveness/origin_clocks.hpp"
 #include "protocol/routing/routes.hpp"
@@ -14,7 +15,11 @@ class WaitMeter {
  public:
   WaitMeter(Context& context, const Residents& residents, const Routes& routes,
             const OriginClocks& clocks)
-      : context_(context), residents_(residents), routes_(routes), clocks_(clocks) {}
+      : recent(context),
+        context_(context),
+        residents_(residents),
+        routes_(routes),
+        clocks_(clocks) {}
 
   void on_waybill(MachineId source, const Waybill& waybill) {
     arrived_[arrivals_++ % arrived_.size()] = {waybill, source};
@@ -25,6 +30,8 @@ class WaitMeter {
     unread_.follow(context_.now, [this](WaitSample& sample) { return look_at(sample); });
   }
   void tick();
+
+  RecentWaits recent;
 
  private:
   struct Arrived {
@@ -42,6 +49,7 @@ class WaitMeter {
   // Returns whether the sample is over.
   bool look_at(WaitSample& sample);
   void count(const WaitSample& sample);
+  void place_delays(const WaitSample& sample);
 
   Context& context_;
   const Residents& residents_;

@@ -5,9 +5,9 @@
 #include <hearsay/health.hpp>
 
 #include "base/assert.hpp"
-#include "ipc/wait_table.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/common/machine_context.hpp"
+#include "protocol/routing/waybill.hpp"
 
 namespace hearsay {
 
@@ -36,6 +36,8 @@ struct WaitSample {
   Time looked_at = 0;         // `stages` add up to its wait until then.
   Time followed_since = looked_at;
   ByStage<Time> stages{};
+  Waybill::Delay longest_between = {};  // These two are as in its waybill.
+  WaitStage stage_between = WaitStage::wire;
 };
 
 // The samples under way, the newest last.

@@ -14,7 +14,8 @@ void Waybill::add(WaitStage stage, Time time, MachineId machine, MachineId to) {
   const auto more =
       static_cast<std::uint32_t>(std::clamp<Time>(time / kMicrosecond, 0, UINT32_MAX - sum));
   sum += more;
-  if (more <= longest.microseconds) return;
+  if (stage == WaitStage::slot || stage == WaitStage::arrivals || more <= longest.microseconds)
+    return;
   longest = {more, machine, to};
   longest_stage = stage;
 }
@@ -34,7 +35,7 @@ void Waybill::note_arrival(const MachineContext& context, const Link& link, Mach
   // A starved agent loses its core between reading the clock and writing a frame.
   ((hop_flags & kWasStarved) != 0 ? there : wire) += extra - unread;
   if (next != context.self) {  // That link did not answer, and it was sent another way.
-    add(WaitStage::repair, held, next);
+    add(WaitStage::repair, held, link.peer, next);
   } else if ((hop_flags & kLinkWasFull) != 0) {
     // A link is also full while its reader does not run.
     const Time stalled = context.attention.stalled_since(now - extra - held) - unread;

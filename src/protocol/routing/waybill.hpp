@@ -9,7 +9,7 @@
 namespace hearsay {
 
 struct Waybill {
-  // A machine, or for a `wire` the link from one to another.
+  // At a relay, or for a `wire` or a `repair` on the link from one machine to another.
   struct Delay {
     std::uint32_t microseconds = 0;
     MachineId machine = 0;
@@ -46,7 +46,7 @@ struct Waybill {
 
   // ---- Of its way so far.
   std::array<std::uint32_t, kStages.size()> microseconds{};
-  Delay longest;
+  Delay longest;  // Between the machines at its ends.
   WaitStage longest_stage = WaitStage::wire;
   std::array<std::uint8_t, 7> spare{};
 
