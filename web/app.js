@@ -7,21 +7,25 @@ import { drawLists } from "./lists.js";
 import { refreshMatrix } from "./matrix.js";
 import { isTrusted, model, refreshModel, unheardShare } from "./model.js";
 import { drawSearch } from "./search.js";
+import { drawWaits } from "./waits.js";
 import { drawWorker, refreshWorker, revealWorker } from "./worker.js";
 
-const POLL_MS = 1000;
+// With the second of silence before it, a frozen worker shows within two.
+const POLL_MS = 700;
 const OVERDUE_MS = 5000;
 const MOST_INCIDENTS = 2048;
 const MOST_NAMED = 3;
 let answeredAt = Date.now();
 
 function lostMachines() {
-  const names = [...model.unheardMachines.values()].map(({ name }) => name);
-  // The count of machines that are heard is a moment newer than their list.
-  if (names.length === 0) return "";
-  const rest = names.length - MOST_NAMED;
-  const named = names.slice(0, MOST_NAMED).join(", ") + (rest > 0 ? ` and ${count(rest)} more, listed under Silent` : "");
-  return ` Down or cut off, and perhaps still running: ${named}.`;
+  const list = (words, isStopped) => {
+    const names = [...model.unheardMachines.values()].filter(({ id }) => model.stopping.has(id) === isStopped).map(({ name }) => name);
+    // The count of machines that are heard is a moment newer than their list.
+    if (names.length === 0) return "";
+    const rest = names.length - MOST_NAMED;
+    return ` ${words}: ${names.slice(0, MOST_NAMED).join(", ")}${rest > 0 ? ` and ${count(rest)} more, listed under Silent` : ""}.`;
+  };
+  return list("Down or cut off, and perhaps still running", false) + list("Their agents were stopped cleanly", true);
 }
 
 function warningFor(view) {
@@ -51,7 +55,7 @@ function drawBanner(quality, warning) {
 
 function drawTotals() {
   const { workers, silent, neverStarted, unheard, view } = model;
-  const expected = workers.length - model.excused.size;
+  const expected = workers.length - model.excused.size - model.joining.size;
   const machines = view.machines - view.machines_excused;
   const show = (id, text, flagged, isKnown = isTrusted()) =>
     Object.assign(byId(id), { textContent: isKnown ? text : "?", className: isKnown && flagged ? "flagged" : "" });
@@ -75,7 +79,7 @@ function verdict(quality) {
     [model.unheard.size, "state unheard", "states unheard"]]
     .filter(([number]) => number > 0).map((words) => plural(...words));
   if (model.unheardMachines.size > 0) troubles.unshift(`${unheardShare()} unheard`);
-  if (model.slow.length > 0) troubles.push("slow messages");
+  if (model.slow.length > 0 || model.causes.length > 0) troubles.push("slow messages");
   if (model.saving.length > 0) troubles.push("saves held up");
   if (model.neverStarted > 0) troubles.push(`${count(model.neverStarted)} never started`);
   if (troubles.length > 0) return troubles.join(", ");
@@ -94,6 +98,7 @@ function drawModel() {
   drawFleet();
   drawLists();
   drawHealth();
+  drawWaits();
   drawSearch();
 }
 

@@ -75,6 +75,7 @@ export const STATES = {
   excused: { label: "optional, not running", meaning: "It has closed or not started, and need not run." },
   not_restarted: { label: "not restarted", meaning: "It ran before its machine booted, and has not opened since." },
   never_started: { label: "never started", meaning: "It has not opened since its machine booted." },
+  joining: { label: "joining", meaning: "It has just been added, and has yet to open." },
   unknown: { label: "not known", meaning: "This machine's view cannot be trusted now." },
 };
 

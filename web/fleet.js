@@ -1,7 +1,7 @@
 // The machines as tiles. They are built once for each fleet file; a refresh only changes classes and order.
-import { STATES, badge, byId, element, rankOf, selectedName, workerHash } from "./common.js";
+import { STATES, badge, byId, count, element, rankOf, selectedName, workerHash } from "./common.js";
 import { shorten } from "./labels.js";
-import { describeWorker, model, selectedMachine, selectedWorker, stateOf } from "./model.js";
+import { causesOn, describeWorker, model, selectedMachine, selectedWorker, stateOf } from "./model.js";
 
 const MOST_NAMED = 80;
 const LONGEST_LABEL = 12;
@@ -45,11 +45,17 @@ export function drawFleet() {
   }
   for (const [id, tile] of tiles) {
     const isLost = model.unheardMachines.has(id);
-    const states = [isLost ? "machine_unheard" : "none", ...model.machines.get(id).workers.map((worker) => stateOf(worker.id))];
+    const isBlamed = causesOn(model.machines.get(id)).length > 0;
+    const states = [isLost ? "machine_unheard" : isBlamed ? "held_up" : "none", ...model.machines.get(id).workers.map((worker) => stateOf(worker.id))];
     tile.style.setProperty("--rank", Math.min(...states.map(rankOf)));
     tile.classList.toggle("lost", isLost);
+    tile.classList.toggle("stopped", model.stopping.has(id));
+    tile.classList.toggle("blamed", isBlamed);
     tile.classList.toggle("picked", id === selectedWorker()?.machine);
   }
+  const { versions = [], started_lately: started = [] } = model.waits;
+  byId("versions").textContent = [...versions.map(({ version, machines }) => `${count(machines.length)} on ${version}`),
+    ...(started.length > 0 ? [`${count(started.length)} started in the last 10 min`] : [])].join(", ");
   const selected = selectedName();
   for (const [worker, square] of squares) {
     const title = describeWorker(worker);

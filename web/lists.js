@@ -23,8 +23,8 @@ export function drawList(id, headings, entries, toRow, footnote) {
 
 // An unheard machine is one line, so that a partition does not bury the single failures.
 function silentEntries(silent) {
-  const lostMachines = [...model.unheardMachines.values()].map(({ name, unheard_for_ms }) =>
-    ({ machine: name, cause: "machine_unheard", silent_for_ms: unheard_for_ms }));
+  const lostMachines = [...model.unheardMachines.values()].map(({ id, name, unheard_for_ms }) =>
+    ({ machine: name, isStopped: model.stopping.has(id), cause: "machine_unheard", silent_for_ms: unheard_for_ms }));
   const workers = silent.filter(({ id, cause }) =>
     cause !== "machine_unheard" || !model.unheardMachines.has(model.byId.get(id).machine));
   const rank = (entry) => rankOf(causeOf(entry));
@@ -32,7 +32,8 @@ function silentEntries(silent) {
 }
 
 function silentRow(entry) {
-  const verdict = [badge(causeOf(entry)), duration(entry.silent_for_ms)];
+  const cause = entry.isStopped ? element("span", { className: "badge stopped" }, "stopped cleanly") : badge(causeOf(entry));
+  const verdict = [cause, duration(entry.silent_for_ms)];
   const worker = model.byId.get(entry.id);
   const saved = entry.copies > 0 ? `, state kept on ${plural(entry.copies, "machine")}` : "";
   if (!worker) return [element("span", {}, "machine ", machineLink(entry.machine)), ...verdict, "–"];

@@ -22,14 +22,18 @@ export const model = {
   excused: new Set(),
   silentIsReliable: true,
   unheardIsReliable: true,
+  joining: new Set(), // They have never started, and are too new for that to be trouble.
   unheardMachines: new Map(),
+  stopping: new Set(), // Machines that had been told to stop when they were last heard.
+  waits: { error: "connecting", history: [] },
+  causes: [], // Of slow messages.
   backlogs: new Map(),
   crashLoops: new Map(),
   slow: [],
   saving: [],
   stuck: [],
   stuckChannels: 0, // `stuck` names only some of them.
-  heldUp: new Set(), // The workers of those three.
+  heldUp: new Set(), // The workers of those three, and of `causes`.
   history: [], // The newest first.
   historyIsCut: false,
 };
@@ -74,7 +78,7 @@ export const causeOf = ({ cause, incarnation }) => (cause === "never_started" &&
 
 export async function refreshModel(thresholds) {
   const askedAt = Date.now();
-  const fleet = await ask("fleet", thresholds);
+  const [fleet, waits] = await Promise.all([ask("fleet", thresholds), ask("waits")]);
   if (fleet.members_version !== model.version) setMembers(await ask("members"));
   polledAt = askedAt;
   // The fleet file may have changed between the two answers. Until an agent that waits for witnesses
@@ -83,15 +87,21 @@ export async function refreshModel(thresholds) {
   const isKnown = ({ id }) => hasListened && model.byId.has(id);
   model.view = fleet.view;
   model.excused = new Set(fleet.excused.filter((id) => isKnown({ id })));
-  model.silent = indexed(fleet.flagged.filter(isKnown));
+  const isJoining = (entry) => causeOf(entry) === "never_started" && isNewer(model.byId.get(entry.id), MACHINE_GRACE_MS);
+  const isFlagged = (entry) => isKnown(entry) && !isJoining(entry);
+  model.joining = new Set(fleet.flagged.filter(isJoining).map(({ id }) => id));
+  model.silent = indexed(fleet.flagged.filter(isFlagged));
   model.neverStarted = [...model.silent.values()].filter((entry) => causeOf(entry) === "never_started").length;
   model.silentIsReliable = fleet.silent_reliable_in_view;
   model.unheardIsReliable = fleet.unheard_reliable_in_view;
   const isOnlyUnheard = ({ id }) => model.unheardIsReliable && isKnown({ id }) && !model.silent.has(id) &&
     !isNewer(model.byId.get(id), STATE_GRACE_MS);
   model.unheard = new Set(fleet.flagged_unheard.filter((id) => isOnlyUnheard({ id })));
-  model.listed = { silent: fleet.silent.filter(isKnown), unheard: fleet.unheard.filter(isOnlyUnheard) };
+  model.listed = { silent: fleet.silent.filter(isFlagged), unheard: fleet.unheard.filter(isOnlyUnheard) };
   model.unheardMachines = indexed(hasListened ? excuseJoiners(fleet) : []);
+  model.stopping = new Set(fleet.stopping);
+  model.waits = waits;
+  model.causes = waits.causes ?? [];
   model.backlogs = indexed(fleet.backlogs.filter(isKnown));
   model.crashLoops = indexed(fleet.crash_loops.filter(isKnown));
   model.slow = fleet.slow.filter(isKnown).sort((a, b) => b.wait_ms - a.wait_ms);
@@ -100,6 +110,7 @@ export async function refreshModel(thresholds) {
   model.stuckChannels = fleet.stuck_channels;
   model.heldUp = new Set([
     ...[...model.slow, ...model.saving].map(({ id }) => id),
+    ...model.causes.map(({ worker }) => model.byName.get(worker)?.id),
     ...model.stuck.flatMap(({ sender, receiver }) => [sender, receiver]),
   ].filter((id) => isKnown({ id }) && !model.silent.has(id)));
   model.history = fleet.history;
@@ -120,6 +131,7 @@ export const allClear = (words) => (isTrusted() ? words : CANNOT_TELL);
 export function stateOf(id) {
   if (model.silent.has(id)) return causeOf(model.silent.get(id));
   if (model.excused.has(id)) return "excused";
+  if (model.joining.has(id)) return "joining";
   if (!isTrusted()) return "unknown";
   if (model.crashLoops.has(id)) return "crash_loop";
   if (model.backlogs.has(id)) return "backlog";
@@ -135,6 +147,8 @@ export const unreadOf = ({ id, unread }) => model.backlogs.get(id)?.unread ?? un
 
 // A worker that has been retired has no panel to link to.
 export const linkTo = (id, name = `worker ${id}`) => (model.byId.has(id) ? workerLink(model.byId.get(id)) : formerName(name));
+
+export const causesOn = ({ name }) => model.causes.filter(({ machines }) => machines?.includes(name));
 
 export const selectedWorker = () => model.byName.get(selectedName());
 export const selectedMachine = () => model.machinesByName.get(selectedMachineName());

@@ -8,6 +8,8 @@
 #include "cli/command.hpp"
 #include "cli/signals.hpp"
 #include "cli/view.hpp"
+#include "client/observer.hpp"
+#include "client/surveying.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -20,7 +22,7 @@ struct Options {
 
 Exit run(const Options& options) {
   Names names(options.fleet, options.machine);
-  const auto observer = observe(names);
+  ViewObserver observer(names.agent());
   std::mutex names_mutex;
   const auto machine_name = [&](MachineId id) {
     const std::scoped_lock lock(names_mutex);
@@ -37,8 +39,9 @@ Exit run(const Options& options) {
     names.reload();
     return names.has_moved_since(presence);
   };
-  auto started = http::Dashboard::start(*observer, options.listen,
-                                        {machine_name, worker_name, has_moved_since});
+  auto started =
+      http::Dashboard::start(observer, options.listen, {machine_name, worker_name, has_moved_since},
+                             [&] { return take_survey(observer.mapped()); });
   if (!started && started.error().code == Errc::bad_config) {
     throw Failure(Exit::usage, "--listen: " + started.error().message());
   }

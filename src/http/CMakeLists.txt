@@ -25,7 +25,8 @@ foreach(path IN LISTS web_files)
 endforeach()
 file(CONFIGURE OUTPUT web_files.inc CONTENT "@entries@" @ONLY)
 
-add_library(hearsay_http_dashboard STATIC api.cpp api_objects.cpp dashboard.cpp stamp_history.cpp)
+add_library(hearsay_http_dashboard STATIC
+  agent_watch.cpp api.cpp api_objects.cpp dashboard.cpp stamp_history.cpp)
 target_include_directories(hearsay_http_dashboard PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(hearsay_http_dashboard PUBLIC hearsay_http)
 

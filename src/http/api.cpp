@@ -8,6 +8,7 @@
 #include "http/api_objects.hpp"
 #include "http/excused_machines.hpp"
 #include "http/explanation.hpp"
+#include "http/survey_json.hpp"
 
 namespace hearsay::http {
 namespace {
@@ -54,6 +55,10 @@ std::string_view quality_of(const Status& status, std::size_t excused) {
 }
 
 Json view_json(const Status& status, std::size_t excused, const FleetNames& names) {
+  // One that joins is counted a moment before it is listed, or heard.
+  const Coverage& coverage = status.coverage;
+  const std::size_t known = std::max(status.machines.size(), coverage.machines_heard + excused);
+  if (!status.machines.empty() && coverage.machines > known) excused += coverage.machines - known;
   return {{"quality", quality_of(status, excused)},
           {"reliable", status.coverage.reliable},
           {"reliable_in_view", status.coverage.reliable_in_view},
@@ -104,7 +109,7 @@ Json members_answer(Queries& queries, const Status& status, const FleetNames& na
 }
 
 Json fleet_answer(const Request& request, Queries& queries, const Status& status,
-                  const Published& published, const FleetNames& names) {
+                  const Published& published, const Agents& agents, const FleetNames& names) {
   const milliseconds silent(number(request, "silent_ms", 1000, 1, kMaxThresholdMs));
   const milliseconds unheard(number(request, "unheard_ms", kUnheardMs, 1, kMaxThresholdMs));
   Json machines = Json::array();
@@ -147,6 +152,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"unheard_reliable_in_view",
            unheard_state.coverage.reliable_in_view && flagged_state.coverage.reliable_in_view},
           {"unheard_machines", std::move(machines)},
+          {"stopping", agents.stopping},
           {"backlogs",
            array_of(health.backlogs, [&](auto& each) { return backlog_json(each, names); })},
           {"stuck", stuck_json(status.stuck, names)},
@@ -186,6 +192,40 @@ Json worker_answer(const Request& request, Queries& queries, const Status& statu
           {"feeds", array_of(found.feeds, feeding_json)},
           {"history", history_json(health.history, kIncidentsOfAWorker, status.machine, names)},
           {"history_is_cut", health.history.size() > kIncidentsOfAWorker}};
+}
+
+Json versions_json(const FleetWaits& survey, const Status& status) {
+  Json all = Json::array();
+  for (const auto& letters : survey.versions.span()) {
+    all.push_back({{"version", std::string(letters.span().begin(), letters.span().end())},
+                   {"machines", Json::array()}});
+  }
+  for (const MachineStatus& one : status.machines) {
+    if (const unsigned place = survey.answer_of(one.machine); place != 0 && place <= all.size())
+      all[place - 1]["machines"].push_back(one.machine);
+  }
+  return all;
+}
+
+Json waits_answer(const Request& request, const Status& status, const Agents& agents,
+                  const FleetNames& names) {
+  const auto over_ms = static_cast<Time>(number(request, "over_ms", kUsuallySlowOver / kMillisecond,
+                                                1, kLongestSlowOver / kMillisecond));
+  Json answer{{"error", agents.trouble}};
+  if (const auto& survey = agents.survey) {
+    answer = survey_json(*survey, over_ms * kMillisecond, status, names.worker, names.machine);
+    answer["versions"] = versions_json(*survey, status);
+    answer["started_lately"] = Json::array();
+    for (const MachineStatus& one : status.machines) {
+      if (survey->has_started_lately(one.machine)) answer["started_lately"].push_back(one.machine);
+    }
+  }
+  answer["history"] = array_of(agents.history, [now = Clock::now()](const Agents::Waits& one) {
+    return object_of({{"age_ms", in_ms(now - one.at)},
+                      {"p50_ms", rounded_ms(one.p50)},
+                      {"p99_ms", rounded_ms(one.p99)}});
+  });
+  return answer;
 }
 
 // The workers that stand for one side of a viewport: the middle one of each equal slice.
@@ -229,13 +269,17 @@ Json matrix_answer(const Request& request, Queries& queries, const StampHistory&
 }
 
 Json route(const Request& request, Queries& queries, const StampHistory& history,
-           const Published& published, const Status& status, const FleetNames& names) {
+           const Published& published, const Agents& agents, const Status& status,
+           const FleetNames& names) {
   if (request.path == "/api/members") return members_answer(queries, status, names);
-  if (request.path == "/api/fleet") return fleet_answer(request, queries, status, published, names);
+  if (request.path == "/api/fleet")
+    return fleet_answer(request, queries, status, published, agents, names);
+  if (request.path == "/api/waits") return waits_answer(request, status, agents, names);
   if (request.path == "/api/worker")
     return worker_answer(request, queries, status, published, names);
   if (request.path == "/api/matrix") return matrix_answer(request, queries, history);
-  throw Refusal{404, "the API has /api/members, /api/fleet, /api/worker and /api/matrix"};
+  throw Refusal{404,
+                "the API has /api/members, /api/fleet, /api/waits, /api/worker and /api/matrix"};
 }
 
 Reply json_reply(int status, const Json& body) {
@@ -246,10 +290,10 @@ Reply json_reply(int status, const Json& body) {
 }  // namespace
 
 Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
-                 const Published& published, const FleetNames& names) {
+                 const Published& published, const Agents& agents, const FleetNames& names) {
   try {
     const Status status = queries.status();
-    Json answer = route(request, queries, history, published, status, names);
+    Json answer = route(request, queries, history, published, agents, status, names);
     answer["view"] = view_json(status, excused_machines(queries, status).size(), names);
     return json_reply(200, answer);
   } catch (const Refusal& refusal) {

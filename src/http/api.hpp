@@ -3,6 +3,7 @@
 
 #include <hearsay/observer.hpp>
 
+#include "http/agent_watch.hpp"
 #include "http/published.hpp"
 #include "http/server.hpp"
 #include "http/stamp_history.hpp"
@@ -20,6 +21,6 @@ struct FleetNames {
 
 // Answers a request for a path under /api/.
 Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
-                 const Published& published, const FleetNames& names);
+                 const Published& published, const Agents& agents, const FleetNames& names);
 
 }  // namespace hearsay::http

@@ -28,8 +28,10 @@ bool names_loopback(std::string_view header, std::string_view own) {
 }  // namespace
 
 Result<std::unique_ptr<Dashboard>> Dashboard::start(Queries& queries, std::string_view address,
-                                                    FleetNames names) {
-  std::unique_ptr<Dashboard> dashboard(new Dashboard(queries, std::move(names)));
+                                                    FleetNames names,
+                                                    AgentWatch::Surveyor surveyor) {
+  std::unique_ptr<Dashboard> dashboard(
+      new Dashboard(queries, std::move(names), std::move(surveyor)));
   auto server = Server::start(address, std::bind_front(&Dashboard::answer, dashboard.get()));
   if (!server) return fail(server.error());
   dashboard->server_ = std::move(*server);
@@ -46,7 +48,7 @@ Reply Dashboard::answer(const Request& request) const {
     return {403, "this dashboard is on loopback: open it as localhost, 127.0.0.1 or [::1]\n"};
   }
   if (request.path.starts_with("/api/"))
-    return answer_api(request, queries_, history_, *published_.latest(), names_);
+    return answer_api(request, queries_, history_, *published_.latest(), agents_.latest(), names_);
   const std::string path = request.path == "/" ? "/index.html" : request.path;
   for (const WebFile& file : kWebFiles) {
     if (file.path == path) return {200, std::string(file.content), std::string(file.content_type)};

@@ -16,14 +16,16 @@ class Dashboard {
   // one. Fails with `bad_config` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<Dashboard>> start(Queries& queries,
                                                                 std::string_view address,
-                                                                FleetNames names);
+                                                                FleetNames names,
+                                                                AgentWatch::Surveyor surveyor = {});
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
   [[nodiscard]] std::string url() const;
   [[nodiscard]] bool on_loopback() const { return server_->on_loopback(); }
 
  private:
-  Dashboard(Queries& queries, FleetNames names) : queries_(queries), names_(std::move(names)) {}
+  Dashboard(Queries& queries, FleetNames names, AgentWatch::Surveyor surveyor)
+      : queries_(queries), names_(std::move(names)), agents_(queries, std::move(surveyor)) {}
   [[nodiscard]] Reply answer(const Request& request) const;
   void keep_history(const std::stop_token& stop);
 
@@ -32,6 +34,7 @@ class Dashboard {
   StampHistory history_;
   // Last, so that their threads end first.
   PublishedWatch published_{queries_};
+  AgentWatch agents_;
   std::jthread historian_;
   std::unique_ptr<Server> server_;
 };

@@ -83,7 +83,8 @@ struct SlowCauses {
         std::accumulate(suspect.messages.begin() + first_band_, suspect.messages.end(), 0.0);
     std::size_t band = first_band_;
     for (double sum = 0; band + 1 < kWaitBands; ++band) {
-      if ((sum += suspect.messages[band]) >= messages / 2) break;
+      sum += suspect.messages[band];
+      if (sum >= messages / 2) break;
     }
     const Time delay = (band_start(band) + band_start(std::min(band + 1, kWaitBands - 1))) / 2;
     return {suspect.place, suspect.stage, messages / std::max(all, messages), delay};

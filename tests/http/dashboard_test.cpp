@@ -41,6 +41,18 @@ TEST_F(DashboardTest, PassesOnADoubtAboutWhoIsSilent) {
   EXPECT_EQ(answer.value("silent_reliable_in_view", true), false);
 }
 
+TEST_F(DashboardTest, AMachineThatIsCountedBeforeItIsListedMakesNoViewPartial) {
+  fleet.unlisted = 1;
+  EXPECT_EQ(get("/api/fleet")["view"]["quality"], "whole");
+  fleet.cut(499);
+  EXPECT_EQ(get("/api/fleet")["view"]["quality"], "partial");
+}
+
+TEST_F(DashboardTest, SaysWhyItHasNoWaits) {
+  EXPECT_EQ(get("/api/waits")["error"], "the first survey is under way");
+  EXPECT_THAT(get("/api/waits?over_ms=0", 400)["error"], HasSubstr("from 1 to 10000"));
+}
+
 TEST_F(DashboardTest, AnswersOnlyToLoopbackNames) {
   for (const char* host : {"localhost", "LOCALHOST:9000", "127.0.0.1:1", "[::1]:8470"}) {
     EXPECT_EQ(client.Get("/", {{"Host", host}})->status, 200) << host;

@@ -3,17 +3,39 @@
 // It prints its address, then obeys lines of standard input: "cut <first lost machine>", "scale-in
 // <first machine>", "retire <workers>", "crash <worker>", "excuse <worker>", "incidents <old
 // ones>", "never-start <workers>", "agent <0, 1 or 2 for waiting>", and "slow", "stuck", "pause",
-// "doubt", "twins", "move", "gap" or "listen" with 0 or 1.
+// "doubt", "twins", "move", "gap", "listen" or "starve" with 0 or 1.
 #include <iostream>
 
 #include "fake_fleet.hpp"
 #include "http/dashboard.hpp"
 
+namespace {
+
+// Every tenth machine is ahead of the others in an upgrade.
+hearsay::FleetWaits survey_of(hearsay::MachineId machines, bool is_starved) {
+  using namespace hearsay;
+  FleetWaits survey{.began_at = 1};
+  for (const char last : {'0', '1'}) survey.versions.push({5, {'1', '.', '0', '.', last}});
+  for (MachineId id = 0; id < machines; ++id) survey.note_answer(id, id % 10 == 9 ? 2 : 1, id == 9);
+  survey.table.note({kMillisecond, 0, 0, 5 * kMillisecond, 2 * kMillisecond}, 9000);
+  if (!is_starved) return survey;
+  survey.table.note({230 * kMillisecond, 0, 0, 3 * kMillisecond, 2 * kMillisecond}, 1000);
+  Suspect starved{{9}, WaitStage::buffer, static_cast<std::uint8_t>(band_of(230 * kMillisecond))};
+  starved.messages[starved.lasting_band] = 1000;
+  survey.suspects.push(starved);
+  return survey;
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   using namespace hearsay;
   http::FakeFleet::long_names = argc > 1;
   http::FakeFleet fleet(argc > 1 ? std::stoi(argv[1]) : 500);
-  const auto dashboard = http::Dashboard::start(fleet, "127.0.0.1:0", fleet.names()).value();
+  std::atomic<bool> is_starved = false;
+  const auto survey = [&] { return survey_of(fleet.machines, is_starved); };
+  const auto dashboard =
+      http::Dashboard::start(fleet, "127.0.0.1:0", fleet.names(), survey).value();
   std::cout << dashboard->url() << std::endl;
   std::string order;
   unsigned value = 0;
@@ -21,6 +43,7 @@ int main(int argc, char** argv) {
     if (order == "scale-in") fleet.scaled_in = true;
     if (order == "cut" || order == "scale-in") fleet.cut(value);
     if (order == "slow") fleet.is_slow = value != 0;
+    if (order == "starve") is_starved = value != 0;
     if (order == "incidents") fleet.old_incidents = value;
     if (order == "crash") fleet.also_crashed = value;
     if (order == "excuse") fleet.excused = value;

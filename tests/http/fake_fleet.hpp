@@ -54,6 +54,7 @@ class FakeFleet final : public Queries {
   std::atomic<unsigned> also_crashed = kCrashed;
   std::atomic<unsigned> excused = 0xffff;
   std::atomic<bool> scaled_in = false;  // The machines that are cut off.
+  std::atomic<unsigned> unlisted = 0;   // Machines that join, and so far are only counted.
   std::atomic<bool> is_slow = false;
   std::atomic<bool> is_far = false;
   std::atomic<unsigned> old_incidents = 0;
@@ -175,7 +176,7 @@ class FakeFleet final : public Queries {
   Coverage coverage() override {
     const bool runs = state == AgentState::running;
     return {reachable_,
-            machines,
+            machines + unlisted,
             {},
             runs && 2 * reachable_ >= machines,
             (runs || is_listening) && reachable_ > 1};

@@ -102,6 +102,21 @@ def test_joins_moves_and_reuse_keep_names_and_raise_no_false_alarm(page, fleet):
     assert [title for title in page.execute_script("return titles") if "unheard" in title] == []
 
 
+def test_a_clean_stop_is_told_from_a_failure_and_waits_are_shown(page, fleet):
+    page.shows("#stages", "on links")
+    page.shows("#versions", "3 started in the last 10 min")
+    fleet.agents[1].terminate()
+    page.shows("#banner", "stopped cleanly: m1.")
+    assert "Down or cut off" not in page.one("#banner").text
+    page.shows("#causes", "This lacks what was read on 1 machine")
+    fleet.agents[1].wait()
+    again = fleet.start_agent("m1")
+    page.shows("#total-machines", "3 / 3")
+    page.has("#fleet .stopped", 0)
+    again.kill()
+    page.shows("#banner", "Down or cut off, and perhaps still running: m1.")
+
+
 def test_a_machine_that_has_left_says_so(page, fleet):
     folder = fleet.file.parent
     seed = tomllib.loads(fleet.file.read_text())["machines"]["m0"]["address"]

@@ -34,6 +34,47 @@ def test_an_agent_that_listens_while_it_waits_has_its_answers_shown(page, server
     page.shows("#silent", "worker-17 host-17 crashed")
 
 
+def test_waits_are_plotted_and_the_machine_that_is_to_blame_stands_out(page, server):
+    page.shows("#wait-now", "p99 9 ms")
+    page.shows("#stages", "for the sender's frame 5 ms")
+    page.shows("#causes", "Nothing keeps holding messages up for over 20 ms")
+    assert page.count("#fleet .blamed") == 0
+    server.order("starve 1")
+    page.shows("#causes", "machine host-9\nin the send buffer\n10% 225 ms")
+    page.shows("#wait-now", "p99 247 ms")
+    assert "slow messages" in page.title
+    assert page.one("#fleet .blamed").get_attribute("title") == "host-9"
+    assert page.is_in_view("#fleet .blamed")
+    line = page.one("#wait-plot .p99").get_attribute("d")
+    heights = [float(height) for height in re.findall(r" ([\d.]+)h0", line)]
+    assert heights[-1] < heights[0]
+    page.one("#causes a").click()
+    page.shows("#worker", "in the send buffer")
+
+
+def test_a_worker_that_joins_has_a_moment_to_start(page, server):
+    def is_seen_joining():
+        server.order("retire 1")
+        page.has("#fleet a", 3999)
+        server.order("retire 0")
+        page.has("#fleet a", 4000)
+        return page.count("#fleet .joining") == 1
+
+    server.order("never-start 4000")
+    page.until(is_seen_joining, "a newcomer that is not yet flagged")
+    page.shows("#total-unstarted", "3,999")
+
+
+def test_on_a_phone_a_backlog_shows_who_fills_it(phone, server):
+    phone.shows("#backlogs", "worker-2 (600)")
+
+
+def test_an_upgrade_can_be_followed(page, server):
+    page.shows("#versions", "450 on 1.0.0, 50 on 1.0.1, 1 started in the last 10 min")
+    page.get(server.url + "#machine=host-9")
+    page.shows("#worker", "running, started in the last 10 min\nVersion\n1.0.1")
+
+
 def test_the_title_tells_of_unheard_state(page, server):
     server.order("retire 3970")
     server.order("excuse 17")

@@ -125,7 +125,8 @@ void WaitSurvey::end() {
   for (const auto& [place, evidence] : draft_->places) {
     std::uint8_t band = kWaitBands - 1;
     for (unsigned seconds = 0; band > 0; --band) {
-      if (std::popcount(seconds |= evidence.seconds[band]) >= kLeastSeconds) break;
+      seconds |= evidence.seconds[band];
+      if (std::popcount(seconds) >= kLeastSeconds) break;
     }
     const auto stage = std::ranges::max_element(evidence.weights) - evidence.weights.begin();
     if (band > 0)
