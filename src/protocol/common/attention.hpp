@@ -26,7 +26,10 @@ class Attention {
     // if all its input has paused at once, and then from before any came that would have woken it.
     const Time gap = now - std::exchange(woke_at_, now);
     const bool was_looking = listens_ && now - due_ < kLeastLateness && gap < 4 * usual_gap_;
-    away_since_ = was_looking ? now : now - gap;
+    const Time since = was_looking ? now : now - gap;
+    // The signal that ends a stop also ends the wait, with no input. That comes at the next waking.
+    const bool was_stalled = !was_looking && (listens_ || now - due_ >= kLeastStall);
+    away_since_ = std::min(since, std::exchange(stalled_at_, was_stalled ? since : kEndOfTime));
     usual_gap_ += (std::min(gap, kSecond) - usual_gap_) / 16;
   }
 
@@ -48,6 +51,7 @@ class Attention {
   Time woke_at_ = 0;
   Time usual_gap_ = 0;  // From one waking to the next.
   Time away_since_ = 0;
+  Time stalled_at_ = kEndOfTime;  // If the last waking ended a stall.
   bool listens_ = false;
   bool is_waiting_ = false;
   std::size_t stall_count_ = 0;
