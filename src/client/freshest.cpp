@@ -98,7 +98,7 @@ class Judge {
   [[nodiscard]] MachineId machine_of(std::size_t p) const { return view_.vitals(p).machine.load(); }
   [[nodiscard]] bool names_any_elsewhere(const Freshest& out) const {
     const auto is_far = [&](const Holder& one) {
-      return machine_of(one.worker) != view_.header->machine;
+      return machine_of(column_of(one.worker)) != view_.header->machine;
     };
     return std::ranges::any_of(out.holders, is_far) || std::ranges::any_of(out.readers, is_far) ||
            std::ranges::any_of(out.keepers, is_far);
