@@ -875,6 +875,34 @@ TEST_F(Freshness, AWorkerIsHeardOnlyWhenItsWaitingMessageIsAccepted) {
   EXPECT_EQ(is_missed(), 1);
 }
 
+TEST_F(Freshness, AWorkerIsHeardWhenAFullQueueTakesItsWaitingMessage) {
+  nth<Opening>(a2).time = at(8900);
+  // C is paused from 3.5 s to 5 s.
+  std::erase_if(c, [](const Entry& entry) {
+    const auto* alive = std::get_if<Alive>(&entry);
+    return alive != nullptr && alive->time > at(3500) && alive->time < at(5000);
+  });
+  const auto is_missed_at = [&](Micros ms) {
+    c.emplace_back(Unheard{at(ms), at(ms), kA, 0});
+    const auto violated = judge(lives(), circumstances).violated();
+    c.pop_back();
+    return std::ranges::count(violated, Rule::old_state_is_listed) != 0;
+  };
+  circumstances.queues_fill = true;
+  const auto read_after = [&](std::size_t alives, Word number) {
+    c.insert(c.begin() + 2 + static_cast<std::ptrdiff_t>(alives),
+             Received{kA, {10, number}, number, 1});
+  };
+  read_after(20, 1);
+  EXPECT_TRUE(is_missed_at(5500)) << "no message of it had waited";
+  read_after(40, 2);
+  EXPECT_FALSE(is_missed_at(5500));
+  EXPECT_TRUE(is_missed_at(4900));
+  EXPECT_TRUE(is_missed_at(7500));
+  circumstances.queues_fill = false;
+  EXPECT_TRUE(is_missed_at(5500));
+}
+
 TEST_F(Freshness, AWorkerIsListedThoughANewEventWasLearnt) {
   c.emplace_back(Unheard{at(1900), at(1900), kA, 1800 * kMillisecond});
   expect_violations({});

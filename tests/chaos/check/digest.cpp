@@ -132,6 +132,7 @@ void Digester::on(const Received& entry) {
   }
   runs.back().last = entry.position.number;
   runs.back().send_count = entry.send_count;
+  runs.back().read_after = now_;
 }
 
 void Digester::on(const Carried& entry) {

@@ -264,8 +264,9 @@ class FreshnessCheck {
                      asker.summary.worker, answer.subject, answer.answered, seen.rbegin()->second);
   }
 
-  // Whether a life that began within the span read its messages. Those had waited for that start,
-  // and to accept one is to hear of its sender, which may only be paused.
+  // Whether a life that began within the span read its messages, or one that then went back to a
+  // full queue. Those had waited for that start or that room, and to accept one is to hear of its
+  // sender, which may only be paused.
   bool has_late_reader(const Life& subject, Span span) const {
     const auto is_from_it = [&](const ReadRun& run) {
       return run.sender == subject.summary.worker && run.incarnation == subject.summary.incarnation;
@@ -276,6 +277,15 @@ class FreshnessCheck {
         const Span began{convert(reader->summary.opening_at, *reader, subject).from,
                          convert(reader->active.front().from, *reader, subject).to};
         if (began.to > span.from && began.from < span.to) return true;
+        const auto made_room = [&](const Span& reading) {
+          const auto [earliest, latest] = convert(reading.from, *reader, subject);
+          return latest > span.from && earliest < span.to &&
+                 std::ranges::any_of(reader->read, [&](const ReadRun& run) {
+                   return is_from_it(run) && run.read_after >= reading.from;
+                 });
+        };
+        if (history_.circumstances().queues_fill && std::ranges::any_of(reader->reading, made_room))
+          return true;
       }
     }
     return false;

@@ -20,6 +20,8 @@ struct Circumstances {
   Micros delivery_timeout = 0;
   // The memory bounds have no room for every worker's row, so by promise 5 rows may lag.
   bool rows_overflow = false;
+  // The `spill_quota` is so low that a paused reader's queue fills.
+  bool queues_fill = false;
   // Machines whose early journals are gone.
   std::set<Word> lost_machines;
   // Workers that were added, moved or retired, or that a test drives by hand. The rules on calm,

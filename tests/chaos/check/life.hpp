@@ -75,7 +75,8 @@ struct ReadRun {
   Word first;
   Word last;
   Word confirmed;
-  Word send_count;  // Of the last.
+  Word send_count;    // Of the last.
+  Micros read_after;  // Likewise.
 };
 
 // The most that a purged message may have waited, and that a purge may outlive the worker by.

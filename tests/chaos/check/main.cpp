@@ -29,6 +29,7 @@ int main(int argc, char** argv) try {
   app.add_option("--exempt-workers", circumstances.exempt_workers,
                  "Ids of workers that were added, moved or retired")
       ->delimiter(',');
+  app.add_flag("--queues-fill", circumstances.queues_fill, "The fleet's spill_quota was lowered");
   app.add_option("--digest", digest, "Judge nothing; write the record to this .digest file");
   app.add_option("--channels-one-in", sample.one_in, "Keep one channel in this many of a journal")
       ->check(CLI::PositiveNumber);

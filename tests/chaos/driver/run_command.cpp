@@ -198,6 +198,7 @@ bool run(const RunOptions& options) {
       .sound = wall_now() - sound_from,
       .delivery_timeout = static_cast<Micros>(fleet.fleet().settings.delivery_timeout / 1us),
       .rows_overflow = options.rows_overflow,
+      .queues_fill = fleet.fleet().settings.spill_quota < Settings().spill_quota,
       .exempt_workers = faults.changed_workers(),
       .retired_at = faults.retired_at(),
       .replaced = faults.replaced()};
