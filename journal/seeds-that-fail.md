@@ -148,3 +148,14 @@ Of 8,000 fresh seeds and 2,250 with `--churn`, 13 failed. All but one are traced
 | 91002670 | `stale freshest` | [The check's](bugs/unknown-age-beside-a-wall-gain.md) |
 | 91003638, 92000024, 92002131 | `watch`, `false flag` | The checks', as above |
 | 91003057 | `clock` | Not traced. A machine doubts its ages just as its links are reset, and the check knows of no gain |
+
+## An excluded answer in a calm fleet
+
+Seed 830012058 fails as `unreliable` on 5e80dff8 with [a trial](trials/readers-teach-their-senders.patch) that does nothing at its resolution of 0. It passes on 3cb2bf44, where it takes another course. It is not traced.
+With three of five workers left out, a question seems to fall through to the subject's third incarnation, and has the doubt `excluded`. No answer is wrong.
+
+## The chaos run `stuck`, with seed 20121
+
+It failed `old_state_is_listed` on 3cb2bf44, and the check was wrong. Worker 9 was paused for 6.2 s, with a `spill_quota` of 1 MiB, and worker 10 died 2.1 s into that. The five answers that were printed came 0.12 to 0.25 s after worker 9 went on, and took the messages of worker 10 that had waited. The manual counts an accepted message as heard.
+
+The check already excused a reader's start. It now excuses the end of a reader's pause for as long, but only with a lowered quota, and only if that reader then read a message of the dead worker. On the same record 65 of the 76 answers are still judged, and hold. With the default quota nothing changes.

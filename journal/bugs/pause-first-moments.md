@@ -44,4 +44,6 @@ The readers decide, from one word of the view, so that holds without an agent to
 
 Making the lone one of two machines unreliable would have been one rule for all sizes. But such a fleet could then never report a loss.
 
+**A slip.** The first version looked a holder's machine up by its public id, and so crashed once a column had been reused. Only `--churn` showed it, and that had not been swept.
+
 **What is left.** The ages that the lone one of two machines gives go by its own clock: an unknown age would excuse an optional worker, and blank every outage's length. So do all judgements of a machine's own workers, which were paused with it. Machines that are paused together check each other's clocks in vain.
