@@ -32,6 +32,8 @@ All that follows them was a choice, with rank 1, and is now closed: **a neighbou
 | Answers, of two | Reliable for good | Reliable only if no pause could change who is listed or named. So the survivor still reports a lost machine, once the threshold has passed |
 | Another machine's request or expiring message | Handed over | Waits at the head of its queue, until a neighbour is heard, its life ends, or nobody has been heard for `delivery_timeout` |
 
+On real processes, with the network back 1 s late, both ended 0.30 s after waking, where they had lasted 0.63 s and 1 s. In a fleet of two with 5 s, they also ended after 0.30 s. Each is one run of the script that 13633252 removed, which still fails for those moments.
+
 The readers decide, from one word of the view, so that holds without an agent too. A second word shows whether an earlier release's agent has taken over, which would leave the first as it was.
 
 **Why 300 ms.** Idle neighbours send every 100 ms, and TCP repeats a lost packet after 200. A shorter check would lapse at each loss on a small fleet's link. To get near a round trip, every idle link would need a frame each round trip.
