@@ -33,7 +33,7 @@ void require(const Result<>& result) {
 
 struct NoNetwork final : NetworkUser {
   void expect_segment(Reader /*in*/) override {}
-  void on_segment(Reader /*in*/) override {}
+  void on_segment(Reader /*in*/, bool /*has_queued*/) override {}
   void on_gossip(Link& /*link*/, Record /*type*/, Reader& /*in*/) override {}
   void on_frame(Link& /*link*/) override {}
   void on_clock(MachineId /*machine*/, const SegmentDate& /*date*/) override {}

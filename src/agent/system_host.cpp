@@ -126,6 +126,8 @@ void SystemHost::spill_discard(WorkerId worker, std::uint64_t offset, bool all) 
       [=, this] { all ? spills_.discard(worker) : spills_.discard_below(worker, offset); });
 }
 
+Time SystemHost::clock() { return os::now(); }
+
 Time SystemHost::wall_clock() { return os::wall_clock(); }
 
 void SystemHost::log(LogLevel level, std::string_view line) {

@@ -75,6 +75,7 @@ class SystemHost final : public Host, public LinkEvents {
   void spill_discard(WorkerId worker, std::uint64_t offset, bool all) override;
 
   [[nodiscard]] Time wall_clock() override;
+  [[nodiscard]] Time clock() override;
   void log(LogLevel level, std::string_view line) override;
 
  private:

@@ -104,7 +104,9 @@
   X(sets_unanchored, false, "Sets of the whole fleet whose members are all short-lived")           \
   X(files_refused, false, "Of the fleet file and the key file now in place, how many are refused") \
   X(fleet_level, false, "The level whose formats this agent writes")                               \
-  X(newest_level, false, "The highest level that this agent could write")
+  X(newest_level, false, "The highest level that this agent could write")                          \
+  X(longest_turn_microseconds, false, "The longest that the agent has worked without a wait")      \
+  X(turns_cut_short, true, "Turns that left messages for the next, for lack of time")
 
 namespace hearsay {
 

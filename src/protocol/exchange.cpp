@@ -160,7 +160,6 @@ void Exchange::follow_stays() {
 }
 
 std::uint64_t Exchange::poll(bool look_for_deaths) {
-  std::uint64_t submitted = 0;
   // Each worker has written to these since the last turn.
   for (const auto& resident : residents) {
     prefetch_line(&resident->mailbox.header->request);
@@ -169,9 +168,8 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     prefetch_line(&resident->mailbox.port->drops.any);
     prefetch_to_write(&resident->mailbox.port->heard, 1);
   }
-  sessions.begin_turn();
   outbound.apply_statuses();
-  outbound.begin_polls();
+  submissions_.begin(network_.arrivals.delay());
   state.poll();
   clone_doubt_.review(context_, roster);
   const bool was_listening = std::exchange(is_listening_, false);
@@ -187,18 +185,12 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
       report_life(*resident);
       gossip.hurry();
     }
-    // First, so that the messages which it waits for are among those taken.
-    std::atomic<std::uint8_t>& flushes = resident->mailbox.header->flushes;
-    const bool is_flushing = flushes.load() != 0 && flushes.exchange(0) != 0;
-    for (Port* port : resident->ports_in_use()) {
-      const std::uint64_t taken = outbound.poll(*port);
-      if (is_flushing) outbound.flush(*port);
-      if (port->track() != Track::reply) wait_sampler_.note_taken(*port, taken);
-      submitted += taken;
-      inbound.poll(*port);
-    }
+    submissions_.note(*resident);
+    for (Port* port : resident->ports_in_use()) inbound.poll(*port);
   }
-  outbound.end_polls();
+  const std::uint64_t submitted = submissions_.take([&](Port& port, std::uint64_t count) {
+    if (port.track() != Track::reply) wait_sampler_.note_taken(port, count);
+  });
   inbound.answer_flushes();
   if (owes_word_of_awaiting()) tell_of_awaiting();
   return submitted;
@@ -275,6 +267,7 @@ void Exchange::serve() {
   }
   outbound.record_fates();
   state.serve();
+  context_.turn.begin_slice(Chore::writing, context_.turn.slice());
   sessions.serve();
   subscriptions.update();
   holders.update();

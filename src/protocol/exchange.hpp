@@ -3,8 +3,8 @@
 
 #include "protocol/bases/base_turns.hpp"
 #include "protocol/channels/inbound.hpp"
-#include "protocol/channels/outbound.hpp"
 #include "protocol/channels/owed_rows.hpp"
+#include "protocol/channels/submissions.hpp"
 #include "protocol/gossip/gossip.hpp"
 #include "protocol/gossip/listener_repairs.hpp"
 #include "protocol/health/health_reports.hpp"
@@ -103,6 +103,7 @@ class Exchange final : SessionUser {
 
   Context& context_;
   Network& network_;
+  Submissions submissions_{context_, outbound};
   ListenerRepairs listener_repairs_{context_, network_.listening, requests, repairs, holders};
   WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
   WaitSurvey wait_survey_{context_, roster, requests, wait_meter.recent};

@@ -102,6 +102,8 @@ class Host {
 
   // Nanoseconds since 1970. It may step either way.
   [[nodiscard]] virtual Time wall_clock() = 0;
+  // Any steady clock, read in the middle of a turn. It only ends slices. One that stands ends none.
+  [[nodiscard]] virtual Time clock() { return 0; }
   // A peer can cause a line again and again, so the host must limit a flood.
   virtual void log(LogLevel level, std::string_view line) = 0;
 };

@@ -21,7 +21,8 @@ Time median(const Links& links, Time (*time_of)(const Link&)) {
 }  // namespace
 
 Network::Network(Context& context, NetworkUser& user, Floors floors, consensus::StoredRecord stored)
-    : controller(context.tuning.network.cpu),
+    : arrivals(context, user),
+      controller(context.tuning.network.cpu),
       pacer(context, controller),
       links(context, *this),
       link_states(context, links),
@@ -105,14 +106,11 @@ void Network::on_segment(Link& link, Reader& in) {
   }
   if ((header.flags & SegmentHeader::kForListener) != 0) return listening.on_segment(Reader(whole));
   pacer.note_arrival();
-  if (pacer.batching() && arrivals_.hold(whole)) return;
-  release_arrivals();
-  user_.on_segment(Reader(whole));
-}
-
-void Network::release_arrivals() {
-  arrivals_.release([&](Reader in) { user_.expect_segment(in); },
-                    [&](Reader in) { user_.on_segment(in); });
+  // A few wait so that relayed ones can leave first.
+  if (pacer.batching() && arrivals.add_to_batch(whole)) return;
+  if (!arrivals.pass(whole) && !arrivals.add_to_batch(whole) &&
+      !arrivals.add_to_backlog(header.source, whole, context_.plan.arrival_bytes))
+    ++context_.metrics.segments_dropped;
 }
 
 // A listener may only ask.

@@ -13,12 +13,8 @@
 namespace hearsay {
 
 // The layers above the network.
-class NetworkUser {
+class NetworkUser : public Arrivals::User {
  public:
-  virtual ~NetworkUser() = default;
-  // A hint that `on_segment` will soon be called with this.
-  virtual void expect_segment(Reader in) = 0;
-  virtual void on_segment(Reader in) = 0;
   // A bulletin, a subscription, beats, or offers or asks of rolls.
   virtual void on_gossip(Link& link, Record type, Reader& in) = 0;
   // A frame is about to leave on the link.
@@ -53,9 +49,8 @@ class Network final : LinkListener {
   // Asks the fleet to route round this machine. Returns whether it has, and nothing is left to
   // send.
   bool withdraw();
-  // Hands over the segments for this machine that were held so that relayed ones could leave first.
-  void release_arrivals();
 
+  Arrivals arrivals;
   Controller controller;
   Pacer pacer;
   Links links;
@@ -88,7 +83,6 @@ class Network final : LinkListener {
 
   Context& context_;
   NetworkUser& user_;
-  Arrivals arrivals_;
   Time withdrawn_at_ = 0;
   bool is_listener_ = false;
 };

@@ -37,6 +37,11 @@ class Overload : public testing::Test {
     rig->computers[25].processor.message_weight = 300;
     const Load::Flow flow{{0, 104}, {0, 104}, 200, 100};
     EXPECT_EQ(load->run({flow}, span, 10 * kMillisecond).failed, 0);
+    // Six slices of the longest kind take 216 ms. Each may run over by one run or segment, and
+    // relaying is in none. With the least share here, one message alone takes 90 ms.
+    const Metrics& metrics = rig->computers[25].agent()->metrics();
+    EXPECT_GT(metrics.turns_cut_short, 0U);
+    EXPECT_LT(metrics.longest_turn_microseconds, 1'500'000U);
   }
 };
 
@@ -104,7 +109,7 @@ TEST_F(Overload, OneAgentThatFallsEverFurtherBehindFailsNothing) {
   expect_a_slow_agent_to_fail_nothing(100, 20 * kSecond);
 }
 
-// No limit is in force before a turn has been long, and this one's first outlasts the timeout.
+// Unless it is bounded, its first turn outlasts the timeout.
 TEST_F(Overload, AnAgentThatIsSwampedAllAtOnceFailsNothing) {
   expect_a_slow_agent_to_fail_nothing(10, 8 * kSecond);
 }
@@ -166,6 +171,9 @@ TEST_F(Overload, ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers) {
   load->run(flows, 2 * kSecond, 5 * kMillisecond);
   const Load::Result result = load->run(flows, 4 * kSecond, 5 * kMillisecond);
   EXPECT_LT(result.received, result.sent + result.refused);
+  const TurnTuning turn;
+  EXPECT_LT(rig->computers[0].agent()->metrics().longest_turn_microseconds * kMicrosecond,
+            6 * turn.longest_slice);
   expect_shared(result, {{0, 8 * kMachines}, {}}, 2);
 }
 

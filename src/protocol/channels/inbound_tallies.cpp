@@ -48,7 +48,12 @@ void Inbound::list_tallied(ArrivedRun run, MachineId machine, Reader& in) {
   const TransportTuning& tuning = context_.tuning.transport;
   const bool is_patient = context_.policy.pressure >= tuning.gathering_pressure &&
                           delay_for(machine) >= tuning.ack_delay;
-  run.set_due(context_.now + std::max(delay_for(machine), is_patient ? tuning.keep_up_time : 0));
+  // A reader is woken only as the turn ends, and `now` is as it began.
+  const Turn& turn = context_.turn;
+  const Time patience = turn.is_behind(context_.now) ? tuning.keep_up_time + 6 * turn.slice()
+                        : is_patient                 ? tuning.keep_up_time
+                                                     : 0;
+  run.set_due(context_.now + std::max(delay_for(machine), patience));
   runs.push_back(run);
   sessions_.wake_for_channels(machine, context_.now + delay_for(machine));
 }

@@ -32,8 +32,8 @@ class Outbound final : Requester {
   // Call these before and after a turn's polls.
   void begin_polls();
   void end_polls();
-  // Takes what the worker has submitted, and returns how many messages that was.
-  std::uint64_t poll(Port& sender);
+  // Takes so many of the messages that are due from the worker.
+  void poll(Port& sender, std::uint64_t count);
   // The worker waits for all of its outcomes, so the machines that owe any are told.
   void flush(Port& sender);
   // Returns whether anything was left for lack of room.

@@ -12,6 +12,7 @@
 #include "protocol/common/stays.hpp"
 #include "protocol/common/stores.hpp"
 #include "protocol/common/topology.hpp"
+#include "protocol/common/turn.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/control/cpu_sample.hpp"
 #include "protocol/control/policy.hpp"
@@ -72,6 +73,7 @@ struct MachineContext {
   Time clock_shift = 0;  // `now` plus this is the fleet's clock. Only speed depends on it.
   Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
   Policy policy;
+  Turn turn{host, tuning.network.turn};
   WorkBudgets budgets{tuning.network.cpu, policy};
   Metrics metrics;  // Only for reporting: no decision reads them.
   std::optional<Error> failure;

@@ -171,12 +171,13 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
   const std::size_t cache = std::min<std::size_t>(extra / 8, settings.agent_memory / 32);
   plan.store_bytes = costs.state().store_bytes() + cache;
   extra -= cache * 5 / 4;
-  plan.reference_bytes = costs.least_references(columns) -
-                         Costs::references_saved(plan.comforts, columns) + extra * 9 / 16;
+  plan.reference_bytes =
+      costs.least_references(columns) - Costs::references_saved(plan.comforts, columns) + extra / 2;
   plan.spare_base_bytes = extra / 4;
   plan.outcome_pages = costs.outcome_pages(extra / 16);
   plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
   plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
+  plan.arrival_bytes = extra / 16;
   plan.link_bytes = costs.least_buffer(columns) + extra / 16;
 }
 

@@ -76,6 +76,7 @@ struct MemoryPlan {
   std::size_t store_bytes = 0;    // The index and cache of published state.
   std::size_t outcome_pages = 0;  // For all tables of outcomes together.
   std::size_t link_bytes = 0;     // Segments waiting for a link.
+  std::size_t arrival_bytes = 0;  // Segments waiting for this agent, beyond the first few.
   Comforts comforts = {};
 };
 

@@ -89,6 +89,10 @@ class SendStream {
     return pace == 0 ? window_.bytes()
                      : std::min(window_.bytes(), std::max<std::size_t>(pace, kLeastPacedWindow));
   }
+  // What its receiver last let it have on the way. Never 0, so an empty stream takes a record.
+  [[nodiscard]] std::size_t allowance() const {
+    return std::max<std::size_t>(limit_ - acked_, kLeastPacedWindow);
+  }
   [[nodiscard]] std::size_t usual_window() const { return window_.usual(); }
   [[nodiscard]] Time round_trip() const { return round_trip_.smoothed(); }
   // How long an answer takes at present. It rises as soon as a queue forms, and falls slowly.

@@ -26,7 +26,9 @@ class alignas(kCacheLine) Session {
   // Whether another record may be appended. A lane holds little more than it can send, so that
   // those who share it take turns.
   [[nodiscard]] bool has_room(const Lane& lane) const {
-    return lane.kept() < std::min(memory_for(lane), 2 * lane.window());
+    const std::size_t sendable =
+        &lane == lanes_.data() ? std::min(lane.window(), lane.allowance()) : lane.window();
+    return lane.kept() < std::min(memory_for(lane), 2 * sendable);
   }
   // The same for a record of about this size, which must then be appended.
   [[nodiscard]] bool takes(Lane& lane, std::size_t bytes) {

@@ -9,7 +9,6 @@
 #include "protocol/sessions/reassembly.hpp"
 #include "protocol/sessions/resumption_pace.hpp"
 #include "protocol/sessions/stream_memory.hpp"
-#include "protocol/sessions/turn_limit.hpp"
 
 namespace hearsay {
 
@@ -54,10 +53,9 @@ class Sessions {
   void expect_early_fill(MachineId machine) const {
     if (Session* session = session_with(machine)) session->small().expect_sending();
   }
-  // Call once a turn, after its arrivals and before any message leaves.
-  void begin_turn();
-  // Whether this turn has time for more messages.
-  [[nodiscard]] bool may_send() const { return turn_limit_.may_send(departures()); }
+  // As in `Reassembly`.
+  void limit_lanes(std::size_t bytes) { reassembly_.limit_lanes(bytes); }
+  // Every session that is due gets a `fill`, even once the slice is over.
   void serve();
   [[nodiscard]] Time next_due() const { return next_due_; }
 
@@ -65,7 +63,7 @@ class Sessions {
   std::size_t take_looped_bytes() { return std::exchange(looped_bytes_, 0); }
   // Starts loading what `on_segment` will need.
   void expect_segment(Reader in) const;
-  void on_segment(Reader in);
+  void on_segment(Reader in, bool has_queued);
   void on_restart(MachineId machine);
   // Frees all that is held for a machine that has not been heard for a while.
   void abandon(MachineId machine);
@@ -133,9 +131,6 @@ class Sessions {
   [[nodiscard]] Session* session_with(MachineId machine) const {
     return machine < peers_.size() ? peers_[machine].session.get() : nullptr;
   }
-  [[nodiscard]] std::uint64_t departures() const {
-    return context_.metrics.messages_sent + context_.metrics.messages_resent;
-  }
   Session& open(MachineId machine);
   void reset(MachineId machine, std::uint64_t generation);
   void set_timer(Session& session, Time earliest = 0);
@@ -162,13 +157,13 @@ class Sessions {
   Reassembly reassembly_;
   PeerModes modes_{context_.tuning.transport};
   ResumptionPace pace_;
-  TurnLimit turn_limit_;
   Time last_agents_beat_ = context_.view.header->pulse.live().beat;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
   std::vector<MachineId> serving_;
   Time next_due_ = kEndOfTime;
   std::size_t turns_ = 0;
+  std::optional<MachineId> cut_at_;  // The one that was being served when the last slice ended.
   std::size_t next_to_trim_ = 0;
   std::size_t unfreed_ = 0;
   Time unfreed_until_ = 0;

@@ -151,7 +151,15 @@ struct RouteTuning {
   double heavy_bytes = 4 << 20;
 };
 
+struct TurnTuning {
+  // A turn has up to four slices between two looks at its links. After 200 ms without one, an agent
+  // takes itself to have been paused.
+  Time shortest_slice = 12 * kMillisecond;
+  Time longest_slice = 36 * kMillisecond;
+};
+
 struct NetworkTuning {
+  TurnTuning turn;
   CpuTuning cpu;
   PaceTuning pace;
   ShapeTuning shape;

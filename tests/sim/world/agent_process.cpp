@@ -384,6 +384,8 @@ void AgentProcess::spill_discard(WorkerId worker, std::uint64_t offset, bool all
   queue({all ? SpillJob::Kind::discard_all : SpillJob::Kind::discard, worker, offset});
 }
 
+Time AgentProcess::clock() { return computer_.processor.clock(metrics()); }
+
 Time AgentProcess::wall_clock() { return computer_.clocks.wall(timeline_.now()); }
 
 void AgentProcess::log(LogLevel /*level*/, std::string_view line) {

@@ -71,6 +71,7 @@ class AgentProcess final : public Host {
   void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) override;
   void spill_discard(WorkerId worker, std::uint64_t offset, bool all) override;
   [[nodiscard]] Time wall_clock() override;
+  Time clock() override;
   void log(LogLevel level, std::string_view line) override;
 
  private:

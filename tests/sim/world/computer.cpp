@@ -189,10 +189,9 @@ void Computer::step() {
     return on_exit(std::nullopt);
   }
   sample_cpu();
-  const Metrics before = agent_->metrics();
-  processor.begin_turn();
+  processor.begin_turn(agent_->metrics());
   const std::optional<Time> next = agent_->step();
-  processor.charge(before, agent_->metrics(), timeline.now());
+  processor.end_turn(agent_->metrics(), timeline.now());
   is_agent_dying = !next;
   on_step();
   require_within_bounds(*this);

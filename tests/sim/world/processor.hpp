@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <optional>
 
 #include "base/metrics.hpp"
 #include "base/time.hpp"
@@ -11,25 +12,21 @@ namespace hearsay::sim {
 
 class Processor {
  public:
-  void begin_turn() { began_at_ = measures ? real_time() : 0; }
-  // Charges a turn that took the agent's figures from `before` to `after`. The costs are roughly
-  // those of a real agent on a small virtual machine.
-  void charge(const Metrics& before, const Metrics& after, Time now) {
-    const auto rise = [&](std::uint64_t Metrics::*figure) {
-      return static_cast<Time>(after.*figure - before.*figure);
-    };
-    const Time messages = rise(&Metrics::messages_sent) + rise(&Metrics::messages_resent) +
-                          rise(&Metrics::messages_accepted) + rise(&Metrics::messages_repeated);
-    const Time system = 10 * kMicrosecond + 15 * kMicrosecond * rise(&Metrics::frames_sent) +
-                        10 * kMicrosecond * rise(&Metrics::frames_received) +
-                        2 * rise(&Metrics::bytes_sent);
-    const Time own = measures ? real_time() - began_at_
-                              : message_weight * (3 * kMicrosecond * messages +
-                                                  500 * rise(&Metrics::segments_relayed));
-    const Time work = (system + own) * slowness_percent / 100;
+  void begin_turn(const Metrics& before) {
+    before_ = before;
+    began_at_ = measures ? real_time() : 0;
+  }
+  // Runs only while the agent works. `so_far` has its figures at this point of the turn.
+  [[nodiscard]] Time clock(const Metrics& so_far) const {
+    return taken_ + (before_ && thousandths != 0 ? work_until(so_far) * 1000 / thousandths : 0);
+  }
+  void end_turn(const Metrics& after, Time now) {
+    const Time work = work_until(after);
+    before_.reset();
     used += work;
     if (thousandths == 0) return;
     const Time taken = work * 1000 / thousandths;
+    taken_ += taken;
     withheld += std::max<Time>(0, taken - work);
     busy_until_ = now + taken;
   }
@@ -49,13 +46,30 @@ class Processor {
   Time withheld = 0;        // How long they waited for the core.
 
  private:
+  // The costs are roughly those of a real agent on a small virtual machine.
+  [[nodiscard]] Time work_until(const Metrics& after) const {
+    const auto rise = [&](std::uint64_t Metrics::*figure) {
+      return before_ ? static_cast<Time>(after.*figure - (*before_).*figure) : 0;
+    };
+    const Time messages = rise(&Metrics::messages_sent) + rise(&Metrics::messages_resent) +
+                          rise(&Metrics::messages_accepted) + rise(&Metrics::messages_repeated);
+    const Time system = 10 * kMicrosecond + 15 * kMicrosecond * rise(&Metrics::frames_sent) +
+                        10 * kMicrosecond * rise(&Metrics::frames_received) +
+                        2 * rise(&Metrics::bytes_sent);
+    const Time own = measures ? real_time() - began_at_
+                              : message_weight * (3 * kMicrosecond * messages +
+                                                  500 * rise(&Metrics::segments_relayed));
+    return (system + own) * slowness_percent / 100;
+  }
   static Time real_time() {
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     return time.tv_sec * kSecond + time.tv_nsec;
   }
 
+  std::optional<Metrics> before_;  // Only during a turn.
   Time began_at_ = 0;
+  Time taken_ = 0;
   Time busy_until_ = 0;
 };
 

@@ -17,6 +17,8 @@ void vary(NetworkTuning& tuning, Random& random) {
   tuning.routes.direct_segments = random.pick({4, 20, 1'000'000});
   tuning.routes.last_hop_detour = random.pick({1, 7});
   tuning.routes.heavy_bytes = random.pick({16 << 10, 4 << 20});
+  // Each slice has time for one piece of work.
+  if (random.one_in(3)) tuning.turn = {0, 0};
 }
 
 }  // namespace hearsay::sim
