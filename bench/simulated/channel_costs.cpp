@@ -110,7 +110,7 @@ class Mirrored {
       session.room = 1 << 20;
       session.hops = 3;
     }
-    exchange_.inbound.status_delay.tick(true, true, kStatusDelay);
+    exchange_.messages.inbound.status_delay.tick(true, true, kStatusDelay);
   }
 
   void run(double seconds) {
@@ -163,7 +163,8 @@ class Mirrored {
       out.clear();
     }
     if (on_the_way_.size() > kSlotsOnTheWay) receive();
-    if (++steps_ % (kTick / kSlot) == 0) timed(3, [&] { exchange_.outbound.review(true); });
+    if (++steps_ % (kTick / kSlot) == 0)
+      timed(3, [&] { exchange_.messages.outbound.review(true); });
   }
 
   [[gnu::noinline]] void work() {
@@ -191,12 +192,12 @@ class Mirrored {
     for (const MachineId machine : serving_) {
       Session::expect(&sessions_[machine]);
       sessions_[machine].small().expect_sending();
-      exchange_.inbound.expect_fill(machine);
-      exchange_.outbound.expect_fill(machine);
+      exchange_.messages.inbound.expect_fill(machine);
+      exchange_.messages.outbound.expect_fill(machine);
     }
     for (const MachineId machine : serving_) {
-      exchange_.inbound.fill(sessions_[machine]);
-      exchange_.outbound.fill(sessions_[machine]);
+      exchange_.messages.inbound.fill(sessions_[machine]);
+      exchange_.messages.outbound.fill(sessions_[machine]);
     }
   }
 
@@ -223,17 +224,17 @@ class Mirrored {
     for (Written& one : frame) {
       Session::expect(&sessions_[one.machine]);
       for_each_record(one.bytes, [&](Record type, Bytes body) {
-        if (type == Record::run) exchange_.inbound.expect_run(one.machine, Reader(body));
-        if (type == Record::tally) exchange_.outbound.expect_fill(one.machine);
+        if (type == Record::run) exchange_.messages.inbound.expect_run(one.machine, Reader(body));
+        if (type == Record::tally) exchange_.messages.outbound.expect_fill(one.machine);
       });
     }
     for (Written& one : frame) {
       Session& session = sessions_[one.machine];
       for_each_record(one.bytes, [&](Record type, Bytes body) {
         Reader in(body);
-        if (type == Record::run) exchange_.inbound.on_run(session, session.small(), in);
-        if (type == Record::statuses) exchange_.outbound.on_statuses(one.machine, in);
-        if (type == Record::tally) exchange_.outbound.on_tally(one.machine, in);
+        if (type == Record::run) exchange_.messages.inbound.on_run(session, session.small(), in);
+        if (type == Record::statuses) exchange_.messages.outbound.on_statuses(one.machine, in);
+        if (type == Record::tally) exchange_.messages.outbound.on_tally(one.machine, in);
         if (!in.ok()) throw std::runtime_error("a record was malformed");
       });
     }

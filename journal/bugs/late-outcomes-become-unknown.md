@@ -15,7 +15,7 @@
 
 **Seen** All 200,000 live messages are received, so the old bug (a purge) has not come back. But about 157,000 of them end `unknown`: 3 of 3 runs. `CONTROL=1` (room on the disk) fails alike, so the disk plays no part. 0.4.0 gives no `unknown` (1 of 1). With a sender that reads outcomes meanwhile, all are exact (1 of 1).
 
-**Cause** (read) src/protocol/outcomes/gaps.hpp, `Gaps`: the table is now bounded, and the oldest gaps of a sender that has stopped learning are merged into one `unknown`.
+**Cause** (read) src/protocol/messages/outcomes/gaps.hpp, `Gaps`: the table is now bounded, and the oldest gaps of a sender that has stopped learning are merged into one `unknown`.
 
 **The finder's idea for a fix** None if the trade stands. Then the script should judge only that all are received and none is `not_delivered`. That makes it easier, so it was left failing.
 

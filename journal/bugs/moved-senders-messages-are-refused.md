@@ -15,7 +15,7 @@
 
 **Seen** 0 of 10 arrived, though their agent ran throughout and the successor sent nothing: 2 of 2. Control (restart in place): 10 of 10, 2 of 2.
 
-**Cause** (read) `Inbound::on_run` (src/protocol/channels/inbound.cpp) refuses a run of a stay that is over if `lacks_mark`, which is true of any reader that has had nothing from that sender yet.
+**Cause** (read) `Inbound::on_run` (src/protocol/messages/channels/inbound.cpp) refuses a run of a stay that is over if `lacks_mark`, which is true of any reader that has had nothing from that sender yet.
 
 **The finder's idea for a fix** Refuse only if the receiver may have run elsewhere since that stay: a binding that is older than the sender's move proves that nothing has overtaken.
 

@@ -15,7 +15,7 @@
 
 **Seen** Of 60,000 confirmed and 60,000 expired, about 49,000 were `unknown`, half of each kind: 2 of 2. Control (no cut): all exact, 2 of 2.
 
-**Cause** (read) `Gaps::advance` (src/protocol/outcomes/gaps.cpp) gives up a full table's oldest ranges after 2 s in which their sender learns of none, also if it is only out of reach.
+**Cause** (read) `Gaps::advance` (src/protocol/messages/outcomes/gaps.cpp) gives up a full table's oldest ranges after 2 s in which their sender learns of none, also if it is only out of reach.
 
 **The finder's idea for a fix** Wait `delivery_timeout` for a sender whose machine is unheard, unless other senders are held up. Or put the exception in the table's row.
 

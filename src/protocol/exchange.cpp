@@ -3,16 +3,6 @@
 #include "base/error.hpp"
 
 namespace hearsay {
-namespace {
-
-// Short cuts keep their sessions, and so cost no absolute rows.
-constexpr Time kAbandonAfter = 3 * kSecond;
-constexpr Time kLongestHandOver = 250 * kMillisecond;
-// A sender that hears of dropped messages then asks for their fates.
-constexpr Time kFatesAskedWithin = 50 * kMillisecond;
-constexpr Time kChannelReviewGap = 5 * kMillisecond;
-
-}  // namespace
 
 Exchange::Exchange(Context& context, Network& network)
     : residents(context),
@@ -31,14 +21,8 @@ Exchange::Exchange(Context& context, Network& network)
       state(context, network.routes, network.record, residents, roster, sessions, requests,
             repairs),
       gossip(context, network.links, subscriptions, roster, network.relay),
-      resolution(context),
-      base_turns(context, residents, network.bases, resolution),
-      departures(context, holders, piggyback, resolution),
-      fates(context, residents, sessions, requests),
-      outbound(context, residents, roster, sessions, requests, network.extra_links, departures,
-               fates),
-      inbound(context, residents, roster, holders, sessions, Expiry(context, sessions, clocks)),
-      owed_rows(context, residents, roster, requests, departures),
+      for_messages(roster, clocks, holders, piggyback),
+      messages(context, network, residents, sessions, requests, for_messages, for_messages),
       wait_meter(context, residents, network.routes, clocks),
       context_(context),
       network_(network) {
@@ -80,15 +64,14 @@ Result<> Exchange::follow_fleet(const FleetNews& news, bool has_new_plan) {
   // First, so that no asker sees a new member of which nothing is said.
   signs.follow_fleet(news);
   roster.follow_fleet(news);
-  resolution.follow_fleet();
-  news.machines.empty() ? size_streams(context_) : base_turns.follow_fleet();
+  messages.follow_fleet(news);
   if (Result<> followed = news.is_all_new ? state.follow_fleet() : Result<>(); !followed)
     return followed;
   for (const WorkerEntry& entry : news.workers) {
     if (entry.retired) matrix.forget(entry.id);
   }
   for (const auto& resident : residents) {
-    if (!resident->permit().hosted) inbound.tell_all(*resident);
+    if (!resident->permit().hosted) messages.inbound.tell_all(*resident);
   }
   return {};
 }
@@ -136,25 +119,6 @@ void Exchange::take_interests() {
   }
 }
 
-bool Exchange::owes_word_of_awaiting() const {
-  return context_.topology.dimensions() == 1 &&
-         context_.now - told_of_awaiting_at_ >= StatusDelay::kAwaitingGap &&
-         std::ranges::any_of(residents, [](const auto& one) {
-           return one->mailbox.header->awaits_outcomes.load() != 0;
-         });
-}
-
-// If the word is lost with its link, outcomes only come a little later.
-void Exchange::tell_of_awaiting() {
-  told_of_awaiting_at_ = context_.now;
-  for (const auto& resident : residents) resident->mailbox.header->awaits_outcomes.store(0);
-  for (Link* link : network_.links.neighbours()) {
-    if (!link->answers()) continue;
-    put_record(link->control, Record::awaiting, [] {});
-    link->send_by(context_.now);
-  }
-}
-
 void Exchange::follow_stays() {
   for (const auto& resident : residents) residents.follow_stay(*resident);
 }
@@ -168,54 +132,30 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     prefetch_line(&resident->mailbox.port->drops.any);
     prefetch_to_write(&resident->mailbox.port->heard, 1);
   }
-  outbound.apply_statuses();
-  submissions_.begin(network_.arrivals.delay());
+  messages.begin_polls(network_.arrivals.delay());
   state.poll();
   clone_doubt_.review(context_, roster);
   const bool was_listening = std::exchange(is_listening_, false);
   const bool has_any_moved =
       std::exchange(stays_version_, context_.stays.version()) != context_.stays.version();
   for (const auto& resident : residents) {
-    if (has_any_moved && residents.follow_stay(*resident)) inbound.tell_all(*resident);
+    if (has_any_moved && residents.follow_stay(*resident)) messages.inbound.tell_all(*resident);
     if (was_listening)
       resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
     if (has_any_moved && !resident->permit().hosted) report_life(*resident);
     if (resident->follow_life(look_for_deaths, clone_doubt_.covers(*resident, context_.now))) {
-      inbound.tell_all(*resident);
+      messages.inbound.tell_all(*resident);
       report_life(*resident);
       gossip.hurry();
     }
-    submissions_.note(*resident);
-    for (Port* port : resident->ports_in_use()) inbound.poll(*port);
+    messages.poll(*resident);
   }
-  const std::uint64_t submitted = submissions_.take([&](Port& port, std::uint64_t count) {
+  return messages.end_polls([&](Port& port, std::uint64_t count) {
     if (port.track() != Track::reply) wait_sampler_.note_taken(port, count);
   });
-  inbound.answer_flushes();
-  if (owes_word_of_awaiting()) tell_of_awaiting();
-  return submitted;
-}
-
-// A machine with no route holds nothing that others wait for.
-void Exchange::let_go_of_lost_machines(unsigned phase) {
-  const auto is_lost = [&](MachineId machine) { return !sessions.has_route(machine); };
-  bool any_lost = false;
-  for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {
-    const auto machine = static_cast<MachineId>(index);
-    if (!is_lost(machine)) continue;
-    any_lost = true;
-    outbound.drop_asks(machine);
-    fates.drop_asks(machine);
-    if (roster.heard_at(machine) >= context_.awake.ago(kAbandonAfter, context_.now)) continue;
-    sessions.abandon(machine);
-    // Statuses come to be owed even with no session. It asks for those if it comes back.
-    inbound.on_reset(machine);
-  }
-  if (any_lost) inbound.drop_grants(is_lost);
 }
 
 void Exchange::tick(unsigned phase) {
-  const Time now = context_.now;
   if (context_.is_outgrown()) grow_for_peer(context_.columns_wanted);
   for (const auto& resident : residents) {
     holders.absorb(*resident);
@@ -231,14 +171,12 @@ void Exchange::tick(unsigned phase) {
   });
   // Side tracks have taken back what the rows had borrowed.
   if (context_.plan.matrix_bytes < context_.view.header->matrix_limit.load()) matrix.grow();
-  inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
-                            sessions.timing().ack_delay(false));
+  messages.inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
+                                     sessions.timing().ack_delay(false));
 
-  let_go_of_lost_machines(phase);
+  messages.let_go_of_lost_machines(phase);
   sessions.tick();
-  resolution.tick();
-  base_turns.tick();
-  owed_rows.tick();
+  messages.tick();
   holders.tick();
   state.tick();
   take_interests();
@@ -252,20 +190,11 @@ void Exchange::tick(unsigned phase) {
   wait_meter.tick();
   wait_survey_.tick();
   gossip.tick(phase);
-  if (++ticks_ % context_.policy.messages.factor != 0) return;
-  reviewed_at_ = now;
-  outbound.review(true);
+  messages.review();
 }
 
 void Exchange::serve() {
-  // A receiver that has just started should not wait for the next tick.
-  if (roster_version_ != roster.version() &&
-      context_.now - reviewed_at_ >= context_.policy.claims.period(kChannelReviewGap)) {
-    roster_version_ = roster.version();
-    reviewed_at_ = context_.now;
-    outbound.review(false);
-  }
-  outbound.record_fates();
+  messages.serve();
   state.serve();
   context_.turn.begin_slice(Chore::writing, context_.turn.slice());
   sessions.serve();
@@ -281,28 +210,11 @@ bool Exchange::is_refilling() const {
 
 Time Exchange::next_due() const {
   if (is_refilling() || network_.record_carrier.is_due()) return context_.now;
-  const Time review = roster_version_ != roster.version()
-                          ? reviewed_at_ + context_.policy.claims.period(kChannelReviewGap)
-                          : kEndOfTime;
-  return std::min({sessions.next_due(), outbound.next_due(), gossip.next_due(), review});
+  return std::min({sessions.next_due(), messages.next_due(), gossip.next_due()});
 }
 
 bool Exchange::has_told_lives() const {
   return !gossip.is_hurried() && std::ranges::none_of(residents, &Resident::life_changed);
-}
-
-bool Exchange::hand_over_outcomes() {
-  const Time now = context_.now;
-  if (!stopping_since_) stopping_since_ = owed_at_ = now;
-  const bool owes_status = inbound.hurry();
-  if (sessions.hurry() || owes_status) {
-    owed_at_ = now;
-  } else if (now - owed_at_ >= kFatesAskedWithin || !residents.any_port([](const Port& one) {
-               return one.mailbox.port->drops.any.load() != 0;
-             })) {
-    return true;
-  }
-  return now - *stopping_since_ > kLongestHandOver;
 }
 
 bool Exchange::has_unread() const {
@@ -317,7 +229,7 @@ bool Exchange::listen(std::uint32_t reasons) {
     resident->mailbox.header->agent_waits_for.store(reasons, std::memory_order_relaxed);
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  return !state.is_behind() && !owes_word_of_awaiting() &&
+  return !state.is_behind() && !messages.owes_word_of_awaiting() &&
          std::ranges::none_of(residents,
                               [](const auto& one) {
                                 return one->life_changed() ||
@@ -330,13 +242,13 @@ bool Exchange::listen(std::uint32_t reasons) {
 }
 
 bool Exchange::fill_messages(Session& session) {
-  const bool some_left = outbound.fill(session);
+  const bool some_left = messages.outbound.fill(session);
   wait_sampler_.fill(session);
   return some_left;
 }
 
 bool Exchange::fill(Session& session, bool only_channels) {
-  const bool statuses_left = inbound.fill(session);
+  const bool statuses_left = messages.inbound.fill(session);
   if (only_channels) return fill_messages(session) || statuses_left;
   const bool record_left = network_.record_carrier.fill(session);
   const bool state_left = state.fill(session);
@@ -355,29 +267,20 @@ bool Exchange::fill(Session& session, bool only_channels) {
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {
   switch (type) {
     case Record::run:
-      return inbound.on_run(session, lane, in);
+    case Record::statuses:
+    case Record::tally:
+    case Record::flushing:
+    case Record::asks:
+    case Record::fate_asks:
+    case Record::fates:
+    case Record::owed_row:
+    case Record::row_taken:
+      return messages.on_record(session, lane, type, in);
     case Record::trace:
       return wait_meter.on_trace(session, lane, in);
     case Record::wait_question:
     case Record::wait_answer:
       return wait_survey_.on_record(session.peer, type, in);
-    case Record::statuses:
-      return outbound.on_statuses(session.peer, in);
-    case Record::tally:
-      return outbound.on_tally(session.peer, in);
-    case Record::flushing:
-      return inbound.on_flushing(session.peer);
-    case Record::asks:
-      return inbound.on_asks(session, in);
-    case Record::fate_asks:
-      return fates.on_asks(session, in);
-    case Record::fates:
-      outbound.apply_statuses();
-      return fates.on_fates(session.peer, in);
-    case Record::owed_row:
-      return inbound.on_owed_row(session, lane, in);
-    case Record::row_taken:
-      return owed_rows.on_taken(session.peer, in);
     case Record::record_word:
       return network_.record_carrier.on_word(session.peer, in);
     case Record::nomination:
@@ -398,15 +301,9 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
   }
 }
 
-void Exchange::expect_record(MachineId machine, Record type, Reader in) {
-  if (type == Record::run) inbound.expect_run(machine, in);
-  if (type == Record::tally) outbound.expect_fill(machine);
-}
-
 void Exchange::on_reset(MachineId machine) {
-  inbound.on_reset(machine);
   state.on_reset(machine);
-  outbound.on_reset(machine);
+  messages.on_reset(machine);
   requests.on_reset(machine);
   holders.on_reset(machine);
   piggyback.on_reset(machine);

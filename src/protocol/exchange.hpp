@@ -1,10 +1,6 @@
-// Everything between workers: their channels, and what is known of their lives and rows.
+// Everything between workers: their messages, and the services that answer questions about them.
 #pragma once
 
-#include "protocol/bases/base_turns.hpp"
-#include "protocol/channels/inbound.hpp"
-#include "protocol/channels/owed_rows.hpp"
-#include "protocol/channels/submissions.hpp"
 #include "protocol/gossip/gossip.hpp"
 #include "protocol/gossip/listener_repairs.hpp"
 #include "protocol/health/health_reports.hpp"
@@ -13,9 +9,11 @@
 #include "protocol/health/wait_survey.hpp"
 #include "protocol/holders/holders.hpp"
 #include "protocol/liveness/signs_of_life.hpp"
+#include "protocol/messages/messages.hpp"
 #include "protocol/network.hpp"
 #include "protocol/residents/clone_doubt.hpp"
 #include "protocol/rows/row_pulls.hpp"
+#include "protocol/services_for_messages.hpp"
 #include "protocol/state/state_service.hpp"
 
 namespace hearsay {
@@ -56,9 +54,6 @@ class Exchange final : SessionUser {
   [[nodiscard]] bool has_unread() const;
   // Whether a bulletin has told of every start and close here.
   [[nodiscard]] bool has_told_lives() const;
-  // For an agent that is stopping. Call it before each turn, until it says that senders have heard
-  // what became of their messages, or that there is no more time for that.
-  bool hand_over_outcomes();
 
   Residents residents;
   Roster roster;
@@ -76,46 +71,31 @@ class Exchange final : SessionUser {
   RowPulls pulls;
   StateService state;
   Gossip gossip;
-  Resolution resolution;
-  BaseTurns base_turns;
-  Departures departures;
-  Fates fates;
-  Outbound outbound;
-  Inbound inbound;
-  OwedRows owed_rows;
+  ServicesForMessages for_messages;
+  Messages messages;
   WaitMeter wait_meter;
 
  private:
   bool fill(Session& session, bool only_channels) override;
   void on_record(Session& session, Lane& lane, Record type, Reader& in) override;
   void on_reset(MachineId machine) override;
-  void expect_fill(MachineId machine) override {
-    inbound.expect_fill(machine);
-    outbound.expect_fill(machine);
+  void expect_fill(MachineId machine) override { messages.expect_fill(machine); }
+  void expect_record(MachineId machine, Record type, Reader in) override {
+    messages.expect_record(machine, type, in);
   }
-  void expect_record(MachineId machine, Record type, Reader in) override;
   bool fill_messages(Session& session);
-  void let_go_of_lost_machines(unsigned phase);
-  [[nodiscard]] bool owes_word_of_awaiting() const;
-  void tell_of_awaiting();
   void take_interests();
   void report_life(Resident& resident);
 
   Context& context_;
   Network& network_;
-  Submissions submissions_{context_, outbound};
   ListenerRepairs listener_repairs_{context_, network_.listening, requests, repairs, holders};
-  WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
+  WaitSampler wait_sampler_{context_,        residents, roster,
+                            network_.routes, sessions,  messages.departures};
   WaitSurvey wait_survey_{context_, roster, requests, wait_meter.recent};
   std::uint64_t stays_version_ = 0;
-  std::uint64_t roster_version_ = 0;
   CloneDoubt clone_doubt_;
   bool is_listening_ = true;  // The last agent may have been.
-  Time reviewed_at_ = 0;
-  Time told_of_awaiting_at_ = kLongAgo;
-  Time ticks_ = 0;
-  std::optional<Time> stopping_since_;
-  Time owed_at_ = 0;  // When it last had something to hand over.
   Time grow_again_at_ = 0;
   std::size_t held_back_from_ = 0;  // Until then, it does not try to hold this column.
 };

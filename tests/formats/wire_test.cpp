@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "formats/golden.hpp"
-#include "protocol/channels/tally.hpp"
 #include "protocol/links/greeting.hpp"
+#include "protocol/messages/channels/tally.hpp"
 
 namespace hearsay::test {
 namespace {

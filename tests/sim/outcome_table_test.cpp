@@ -1,5 +1,5 @@
 // The table of outcomes, beside a plain list of fates.
-#include "protocol/outcomes/outcome_table.hpp"
+#include "protocol/messages/outcomes/outcome_table.hpp"
 
 #include <gtest/gtest.h>
 

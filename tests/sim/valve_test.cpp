@@ -1,5 +1,5 @@
 // Which rows may go exactly, in a fleet of 4,096 whose workers are learning of each other.
-#include "protocol/channels/valve.hpp"
+#include "protocol/messages/channels/valve.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,9 +3,9 @@
 
 #include "bench/lone_agent/letters.hpp"
 #include "bench/lone_agent/script/scripted_claims.hpp"
-#include "protocol/channels/channel_wire.hpp"
-#include "protocol/channels/tally.hpp"
-#include "protocol/channels/valve.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
+#include "protocol/messages/channels/tally.hpp"
+#include "protocol/messages/channels/valve.hpp"
 
 namespace hearsay::lone {
 

@@ -1,9 +1,9 @@
 // The sending end of timing messages: picks about one a tick, and notes what keeps it from leaving.
 #pragma once
 
-#include "protocol/channels/departures.hpp"
 #include "protocol/health/wait_samples.hpp"
 #include "protocol/liveness/roster.hpp"
+#include "protocol/messages/channels/departures.hpp"
 #include "protocol/residents/residents.hpp"
 #include "protocol/sessions/sessions.hpp"
 

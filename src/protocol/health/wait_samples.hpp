@@ -5,8 +5,8 @@
 #include <hearsay/health.hpp>
 
 #include "base/assert.hpp"
-#include "protocol/channels/channel_wire.hpp"
 #include "protocol/common/machine_context.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
 #include "protocol/routing/waybill.hpp"
 
 namespace hearsay {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "protocol/liveness/testimony.hpp"
-#include "protocol/outcomes/outcome_table.hpp"
+#include "protocol/messages/outcomes/outcome_table.hpp"
 #include "protocol/residents/contacts.hpp"
 #include "protocol/residents/usable_blocks.hpp"
 

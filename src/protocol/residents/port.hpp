@@ -2,7 +2,7 @@
 // life and its row, and nothing else: so no message can wait behind one of another track.
 #pragma once
 
-#include "protocol/outcomes/gaps.hpp"
+#include "protocol/messages/outcomes/gaps.hpp"
 #include "protocol/residents/contacts.hpp"
 #include "protocol/residents/inbox.hpp"
 #include "protocol/residents/outbox.hpp"

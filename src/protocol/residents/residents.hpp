@@ -1,7 +1,7 @@
 // The machine's residents, including those that have left but still have messages under way.
 #pragma once
 
-#include "protocol/channels/channel_name.hpp"
+#include "protocol/messages/channels/channel_name.hpp"
 #include "protocol/residents/resident.hpp"
 #include "protocol/residents/send_limits.hpp"
 

@@ -16,7 +16,7 @@ s/timestamp_ = piece\.timestamp;/if (PLANTED("no_offset_check") \&\& held_.empty
 s/floors_\.saved_version\(\) >= proposal_version_/(& || PLANTED("number_before_sync"))/
 s/era_at\(context_\.host\.wall_clock\(\)\)/(PLANTED("no_clock_floor") ? 0 : &)/
 
-# in protocol/channels/inbound.cpp
+# in protocol/messages/channels/inbound.cpp
 s/\+\+context_\.metrics\.messages_repeated;/& if (PLANTED("repeat_teaches")) merge(receiver, run, row);/
 s/if \(letter\.flags\.has_entries\) receiver\.inbox\.stage/if (!PLANTED("never_staged")) &/
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
@@ -28,15 +28,15 @@ s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnati
 s/status\.confirmed = /&PLANTED("queued_is_delivered") ? status.accepted : /
 s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 
-# in protocol/channels/inbound_tallies.cpp
+# in protocol/messages/channels/inbound_tallies.cpp
 s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnation"))/
 s/contact\.confirmed\.load\(\) < last/(& \&\& !PLANTED("tally_of_queued"))/
 s/receiver\.mailbox\.port->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
 
-# in protocol/channels/outbound.cpp
+# in protocol/messages/channels/outbound.cpp
 s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
 
-# in protocol/channels/outbound_reviews.cpp
+# in protocol/messages/channels/outbound_reviews.cpp
 s/envelope\.mark <= before\.left/!PLANTED("timeout_is_not_delivered") \&\& &/
 
 # in client/failures.cpp
@@ -102,7 +102,7 @@ s/^  gains_\.push_back\(gain\);/if (PLANTED("wall_clock_counts")) gain.overlap =
 # in protocol/links/links.cpp
 s/^  tell_wall_lead\(\);/if (!PLANTED("stale_wall_clock")) &/
 
-# in protocol/channels/owed_rows.cpp
+# in protocol/messages/channels/owed_rows.cpp
 s/merge_unnamed\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored") \&\& !PLANTED("owed_row_unmerged")) &\nfor (const auto\& one : residents_) if (PLANTED("owed_row_teaches_all")) merge(one->ordinary, run, row);/
 
 # in client/view_reader.cpp
@@ -212,11 +212,11 @@ s/entry->written_off\) std::erase\(unheard_, machine\)/entry->written_off) PLANT
 # in protocol/state/fetches.cpp
 s/slot % kDeskPlaces, taken_\[slot\]\.request\)/PLANTED("replies_overlap") ? 0 : &/
 
-# in protocol/channels/named_news.cpp
+# in protocol/messages/channels/named_news.cpp
 s/worker != sender &&/(worker != sender || PLANTED("entries_of_sender")) \&\&/
 s/entries_\.push_back\(\{worker, before, after\}\)/entries_.push_back({worker, PLANTED("entries_from_nothing") ? Stamp{} : before, after})/
 
-# in protocol/channels/outbound.cpp
+# in protocol/messages/channels/outbound.cpp
 s/owner == ColumnOwner\(\) \|\|/& PLANTED("any_owner_will_do") ||/
 
 # in protocol/membership/column_owners.cpp

@@ -20,5 +20,5 @@ s/return plan_\.stream_bytes - std::max\(/if (PLANTED("scarce")) return largest(
 s/return std::max\(left_of\(plan_\.reassembly_bytes, spare_bytes/if (PLANTED("scarce")) return largest();\n&/
 
 # An agent is killed only where it calls its host. This lets it die between a merge and its letter.
-# in protocol/channels/inbound.cpp
+# in protocol/messages/channels/inbound.cpp
 s/if \(names_earlier_rises\) return;/if (PLANTED("scarce")) (void)context_.host.is_open(receiver.id);\n&/

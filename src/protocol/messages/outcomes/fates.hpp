@@ -8,7 +8,7 @@
 
 #include <deque>
 
-#include "protocol/channels/channel_wire.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
 #include "protocol/residents/residents.hpp"
 #include "protocol/sessions/requests.hpp"
 

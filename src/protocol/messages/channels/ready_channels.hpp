@@ -1,7 +1,7 @@
 // The channels that have messages to write for one machine, in the order of their turns.
 #pragma once
 
-#include "protocol/channels/channel_wire.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
 
 namespace hearsay {
 

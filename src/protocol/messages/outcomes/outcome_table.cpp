@@ -1,4 +1,4 @@
-#include "protocol/outcomes/outcome_table.hpp"
+#include "protocol/messages/outcomes/outcome_table.hpp"
 
 #include "base/assert.hpp"
 

@@ -1,6 +1,6 @@
-#include "protocol/channels/owed_rows.hpp"
+#include "protocol/messages/channels/owed_rows.hpp"
 
-#include "protocol/channels/inbound.hpp"
+#include "protocol/messages/channels/inbound.hpp"
 
 namespace hearsay {
 namespace {
@@ -22,10 +22,10 @@ void OwedRows::tick() {
 
 // A message that waits gets the first try, since it can also name what it teaches.
 void OwedRows::offer(Port& sender, Outbox::Debt& debt) {
-  const bool can_send = roster_.can_be_sent_to(debt.receiver);
+  const bool can_send = destinations_.can_be_sent_to(debt.receiver);
   const bool has_waited = std::exchange(debt.has_waited, can_send);
   if (!can_send || (sender.outbox.channel(debt.receiver).head != kNoMessage && !has_waited)) return;
-  const MachineId machine = roster_.life(debt.receiver).machine;
+  const MachineId machine = destinations_.life(debt.receiver).machine;
   if (!requests_.has_room(kind_, machine, kMostRowsOffered)) return;
   requests_.open(kind_, {machine, key_of(sender, debt.receiver)}, context_.now + kRowOfferedFor);
   debt.has_waited = false;
@@ -37,7 +37,7 @@ Requester::Written OwedRows::write(const Request& request, Session& session) {
   if (sender == nullptr || sender->outbox.state_of(name.receiver).owes_row == 0)
     return Written::finished;
   if (!session.has_room(session.small())) return Written::no_room;
-  departures_.send_row(session, *sender, name.receiver, roster_.life(name.receiver).binding);
+  departures_.send_row(session, *sender, name.receiver, destinations_.life(name.receiver).binding);
   return Written::awaits_answer;
 }
 
@@ -51,11 +51,11 @@ void Inbound::on_owed_row(Session& session, Lane& lane, Reader& in) {
   Port* receiver = residents_.receiver_of(run.name);
   if (receiver == nullptr || receiver->reception(run.binding) > Reception::stopping) return;
   ++context_.metrics.rows_without_message;
-  holders_.absorb(receiver->resident);
+  events_.absorb(receiver->resident);
   const Stamp before = receiver->row.row().get(run.name.sender);
   merge_unnamed(*receiver, run, row);
   const bool is_news = receiver->row.row().get(run.name.sender) > before;
-  if (is_news) holders_.note_learnt(receiver->resident, run.name.sender);
+  if (is_news) events_.note_learnt(receiver->resident, run.name.sender);
   if (!session.has_room(lane)) return;
   put_record(lane.out, Record::row_taken, [&] {
     run.name.put(lane.out);

@@ -1,4 +1,4 @@
-#include "protocol/channels/valve.hpp"
+#include "protocol/messages/channels/valve.hpp"
 
 namespace hearsay {
 namespace {

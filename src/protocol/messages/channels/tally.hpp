@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "base/assert.hpp"
-#include "protocol/channels/channel_wire.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
 
 namespace hearsay {
 

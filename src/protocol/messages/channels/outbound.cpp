@@ -1,8 +1,8 @@
-#include "protocol/channels/outbound.hpp"
+#include "protocol/messages/channels/outbound.hpp"
 
 #include <numeric>
 
-#include "protocol/channels/backlog_hints.hpp"
+#include "protocol/messages/channels/backlog_hints.hpp"
 
 namespace hearsay {
 namespace {
@@ -69,7 +69,7 @@ void apply_all(const Residents& residents, List& list, NameOf name_of, LastOf la
 }  // namespace
 
 MachineId Outbound::machine_of(const Channel& channel, WorkerId receiver) const {
-  return channel.bound() ? channel.state.machine : roster_.life(receiver).machine;
+  return channel.bound() ? channel.state.machine : destinations_.life(receiver).machine;
 }
 
 // Whether that binding is of another owner of the id than any waiting message was sent to.
@@ -86,8 +86,9 @@ bool Outbound::is_for_another(const Port& sender, const Channel& channel, Worker
 
 std::optional<Obstacle> Outbound::obstacle(const Port& sender, const Channel& channel,
                                            WorkerId receiver) const {
-  if (!roster_.is_reachable(machine_of(channel, receiver))) return Obstacle::receiver_unreachable;
-  const LifeRecord& life = roster_.life(receiver);
+  if (!destinations_.is_reachable(machine_of(channel, receiver)))
+    return Obstacle::receiver_unreachable;
+  const LifeRecord& life = destinations_.life(receiver);
   if (!life.takes_messages()) return Obstacle::receiver_not_running;
   if (is_for_another(sender, channel, receiver, life.binding))
     return Obstacle::receiver_not_running;
@@ -120,7 +121,7 @@ bool Outbound::becomes_ready(Port& sender, WorkerId receiver) {
   if (channel.cursor == kNoMessage) return false;
   const MachineId machine = machine_of(channel, receiver);
   if (channel.granted && !channel.bound() &&
-      roster_.life(receiver).binding > channel.state.binding) {
+      destinations_.life(receiver).binding > channel.state.binding) {
     channel.start_afresh();
   }
   if (!channel.requested && awaits_room(sender, channel)) channel.requested = ask(sender, receiver);
@@ -197,12 +198,12 @@ void Outbound::begin_polls() {
 
 void Outbound::expect_ends(const Outbox& outbox, WorkerId receiver) const {
   outbox.expect_places(receiver);
-  prefetch(&roster_.life(receiver));
+  prefetch(&destinations_.life(receiver));
 }
 
 void Outbound::expect_way(const Outbox& outbox, WorkerId receiver) const {
   outbox.expect_channel(receiver);
-  expect_fill(roster_.life(receiver).machine);
+  expect_fill(destinations_.life(receiver).machine);
 }
 
 void Outbound::poll(Port& sender, std::uint64_t count) {
@@ -259,7 +260,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
     return false;
   }
   if (!context_.turn.has_time()) return true;
-  const LifeRecord& life = roster_.life(name.receiver);
+  const LifeRecord& life = destinations_.life(name.receiver);
   if (life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
     channel.note_start();

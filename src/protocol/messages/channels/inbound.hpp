@@ -1,24 +1,24 @@
 // The receiving end of every channel: merges knowledge, queues payloads, and tells senders.
 #pragma once
 
-#include "protocol/channels/channel_wire.hpp"
-#include "protocol/channels/expiry.hpp"
-#include "protocol/channels/named_news.hpp"
-#include "protocol/channels/status_delay.hpp"
-#include "protocol/channels/tally.hpp"
-#include "protocol/holders/holders.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
+#include "protocol/messages/channels/expiry.hpp"
+#include "protocol/messages/channels/named_news.hpp"
+#include "protocol/messages/channels/status_delay.hpp"
+#include "protocol/messages/channels/tally.hpp"
+#include "protocol/messages/seam.hpp"
 #include "protocol/sessions/sessions.hpp"
 
 namespace hearsay {
 
 class Inbound {
  public:
-  Inbound(Context& context, const Residents& residents, Roster& roster, Holders& holders,
-          Sessions& sessions, const Expiry& expiry)
+  Inbound(Context& context, const Residents& residents, const Destinations& destinations,
+          MessageEvents& events, Sessions& sessions, const Expiry& expiry)
       : context_(context),
         residents_(residents),
-        roster_(roster),
-        holders_(holders),
+        destinations_(destinations),
+        events_(events),
         sessions_(sessions),
         expiry_(expiry) {}
 
@@ -102,8 +102,8 @@ class Inbound {
 
   Context& context_;
   const Residents& residents_;
-  Roster& roster_;
-  Holders& holders_;
+  const Destinations& destinations_;
+  MessageEvents& events_;
   Sessions& sessions_;
   Expiry expiry_;
   std::vector<Owed> owed_;  // For each machine.

@@ -1,7 +1,7 @@
 // Takes workers' messages out of their rings, as far as the turn has time.
 #pragma once
 
-#include "protocol/channels/outbound.hpp"
+#include "protocol/messages/channels/outbound.hpp"
 
 namespace hearsay {
 

@@ -1,4 +1,4 @@
-#include "protocol/channels/named_news.hpp"
+#include "protocol/messages/channels/named_news.hpp"
 
 namespace hearsay {
 namespace {

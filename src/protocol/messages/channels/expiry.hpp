@@ -3,7 +3,7 @@
 // makes it earlier.
 #pragma once
 
-#include "protocol/liveness/origin_clocks.hpp"
+#include "protocol/messages/seam.hpp"
 #include "protocol/sessions/sessions.hpp"
 
 namespace hearsay {
@@ -16,8 +16,8 @@ inline std::uint64_t expiry_on_the_wire(Time expires_at) {
 
 class Expiry {
  public:
-  Expiry(const Context& context, const Sessions& sessions, const OriginClocks& clocks)
-      : context_(context), sessions_(sessions), clocks_(clocks) {}
+  Expiry(const Context& context, const Sessions& sessions, const Destinations& destinations)
+      : context_(context), sessions_(sessions), destinations_(destinations) {}
 
   // False until the clock of this boot of the machine is known.
   [[nodiscard]] bool can_place(MachineId machine) const { return !is_unknown(here(machine, 0)); }
@@ -42,7 +42,7 @@ class Expiry {
 
   // The latest that its clock can show by now.
   [[nodiscard]] std::optional<Time> now_on(MachineId machine) const {
-    if (!can_place(machine) || clocks_.is_vague(machine)) return std::nullopt;
+    if (!can_place(machine) || destinations_.is_vague(machine)) return std::nullopt;
     const Time without_drift = context_.now - here(machine, 0);
     return without_drift + context_.now - here(machine, without_drift);
   }
@@ -50,12 +50,12 @@ class Expiry {
  private:
   [[nodiscard]] Time here(MachineId machine, Time there) const {
     if (machine == context_.self) return there;
-    return clocks_.here(machine, sessions_.epoch(machine), there);
+    return destinations_.here(machine, sessions_.epoch(machine), there);
   }
 
   const Context& context_;
   const Sessions& sessions_;
-  const OriginClocks& clocks_;
+  const Destinations& destinations_;
 };
 
 }  // namespace hearsay

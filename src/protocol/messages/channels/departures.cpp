@@ -1,6 +1,6 @@
-#include "protocol/channels/departures.hpp"
+#include "protocol/messages/channels/departures.hpp"
 
-#include "protocol/channels/expiry.hpp"
+#include "protocol/messages/channels/expiry.hpp"
 
 namespace hearsay {
 namespace {
@@ -103,7 +103,7 @@ std::size_t Departures::put_knowledge(Session& session, Lane& lane, Port& sender
 // comes back with the answer, which may be to any of several offers.
 void Departures::send_row(Session& session, Port& sender, WorkerId receiver, Binding binding) {
   Lane& lane = session.small();
-  holders_.absorb(sender.resident);
+  events_.absorb(sender.resident);
   const RunHeader run{.name = {sender.id, receiver, sender.track()},
                       .binding = binding,
                       .first = sender.outbox.newest(receiver),
@@ -127,8 +127,8 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   if (!session.takes(lane, message->envelope.length)) return false;
 
   // All that the sender knew when it submitted these messages was published before them.
-  holders_.absorb(sender.resident);
-  piggyback_.put_changed_rows(session, lane);
+  events_.absorb(sender.resident);
+  events_.before_run(session, lane);
   // It asks for room well before it has used up what it may send without.
   const bool asks =
       channel.granted || exceeds(outbox, channel, channel.bytes, ungranted_bytes(outbox) / 2);
@@ -207,7 +207,7 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
     context_.metrics.zone_exit_payload_bytes += payload_bytes;
   }
   if (receiver != sender.id && its_phase == Phase::running)
-    holders_.note_sent(sender, session, lane, *last);
+    events_.note_sent(sender, session, lane, *last);
   return true;
 }
 

@@ -6,7 +6,7 @@
 // So are those of any sender, once others' messages have waited `time_to_learn` for it in all.
 #pragma once
 
-#include "protocol/outcomes/outcome_table.hpp"
+#include "protocol/messages/outcomes/outcome_table.hpp"
 
 namespace hearsay {
 

@@ -5,18 +5,18 @@
 // of either agent. The receiver keeps nothing for it, and a repeat does no harm.
 #pragma once
 
-#include "protocol/channels/departures.hpp"
-#include "protocol/outcomes/fates.hpp"
+#include "protocol/messages/channels/departures.hpp"
+#include "protocol/messages/outcomes/fates.hpp"
 
 namespace hearsay {
 
 class OwedRows final : Requester {
  public:
-  OwedRows(const Context& context, const Residents& residents, const Roster& roster,
+  OwedRows(const Context& context, const Residents& residents, const Destinations& destinations,
            Requests& requests, Departures& departures)
       : context_(context),
         residents_(residents),
-        roster_(roster),
+        destinations_(destinations),
         requests_(requests),
         kind_(requests.enrol(*this)),
         departures_(departures) {}
@@ -30,7 +30,7 @@ class OwedRows final : Requester {
 
   const Context& context_;
   const Residents& residents_;
-  const Roster& roster_;
+  const Destinations& destinations_;
   Requests& requests_;
   Requests::Kind kind_;
   Departures& departures_;

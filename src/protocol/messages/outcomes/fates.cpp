@@ -1,4 +1,4 @@
-#include "protocol/outcomes/fates.hpp"
+#include "protocol/messages/outcomes/fates.hpp"
 
 namespace hearsay {
 namespace {

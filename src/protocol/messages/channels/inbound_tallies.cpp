@@ -1,5 +1,5 @@
 // The part of `Inbound` that answers by tallies.
-#include "protocol/channels/inbound.hpp"
+#include "protocol/messages/channels/inbound.hpp"
 
 namespace hearsay {
 namespace {

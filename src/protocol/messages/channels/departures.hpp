@@ -2,17 +2,16 @@
 #pragma once
 
 #include "protocol/bases/resolution.hpp"
-#include "protocol/channels/channel_wire.hpp"
-#include "protocol/channels/valve.hpp"
-#include "protocol/holders/holders.hpp"
-#include "protocol/rows/row_piggyback.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
+#include "protocol/messages/channels/valve.hpp"
+#include "protocol/messages/seam.hpp"
 
 namespace hearsay {
 
 class Departures {
  public:
-  Departures(Context& context, Holders& holders, RowPiggyback& piggyback, Resolution& resolution)
-      : context_(context), holders_(holders), piggyback_(piggyback), resolution_(resolution) {}
+  Departures(Context& context, MessageEvents& events, Resolution& resolution)
+      : context_(context), events_(events), resolution_(resolution) {}
 
   // Whether the receiver has room for the message at the channel's cursor.
   [[nodiscard]] bool has_room(const Outbox& outbox, const Channel& channel) const;
@@ -35,8 +34,7 @@ class Departures {
   std::size_t put_knowledge(Session& session, Lane& lane, Port& sender, const RunHeader& run);
 
   Context& context_;
-  Holders& holders_;
-  RowPiggyback& piggyback_;
+  MessageEvents& events_;
   Resolution& resolution_;
   Valve valve_{context_};
   std::vector<WorkerId> changed_;

@@ -1,4 +1,4 @@
-#include "protocol/outcomes/gaps.hpp"
+#include "protocol/messages/outcomes/gaps.hpp"
 
 namespace hearsay {
 namespace {

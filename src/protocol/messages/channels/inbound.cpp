@@ -1,4 +1,4 @@
-#include "protocol/channels/inbound.hpp"
+#include "protocol/messages/channels/inbound.hpp"
 
 namespace hearsay {
 namespace {
@@ -396,7 +396,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
     if (!context_.is_outgrown()) receiver.correspondent(sender).turned_away = true;
     return 0;
   }
-  holders_.absorb(receiver.resident);
+  events_.absorb(receiver.resident);
   named_.list(receiver, sender, row, cells_, context_.scratch_row);
   RoomGrants& grants = receiver.grants;
   // What comes again has had its turn, even if its grant has lapsed on the way.
@@ -457,7 +457,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
   }
   if (queued == 0) return 0;
   if (const auto sign = run.alive_at != 0 ? expiry_.past(session.peer, run.alive_at) : std::nullopt)
-    roster_.note_message(sender, run.first.incarnation, *sign);
+    events_.note_accepted(sender, run.first.incarnation, *sign);
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1}, queued);
   receiver.resident.wake_for(arrival_reasons(receiver.track()));
   // A sender that asks for room could fill the queue meanwhile.
@@ -519,17 +519,19 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
 
 Gaps::Senders Inbound::senders_to(Port& port) const {
   return {
-      .round_trip = [this](WorkerId id) { return 2 * roster_.transit(roster_.life(id).machine); },
+      .round_trip =
+          [this](WorkerId id) { return 2 * destinations_.transit(destinations_.life(id).machine); },
       // During a drain, the messages of others time out at their senders.
       .is_worth_waiting_for =
           [this, &port](WorkerId id) {
-            const LifeRecord& life = roster_.life(id);
+            const LifeRecord& life = destinations_.life(id);
             return life.phase <= Phase::running &&
                    port.resident.reception(port.permit().binding) == Reception::open &&
-                   context_.now - std::max(roster_.heard_at(life.machine), context_.started_at) <
+                   context_.now -
+                           std::max(destinations_.heard_at(life.machine), context_.started_at) <
                        context_.fleet.settings.delivery_timeout.count() +
                            context_.tuning.residents.time_to_learn +
-                           4 * roster_.transit(life.machine);
+                           4 * destinations_.transit(life.machine);
           },
       .is_held_up = [&port](WorkerId id) { return port.inbox.unread_from(id) != 0; }};
 }
@@ -544,7 +546,7 @@ void Inbound::poll(Port& port) {
   if (!senders_.empty()) port.inbox.follow_reader();
   for (const WorkerId sender : senders_) {
     heard_ = heard_in_turn_ = true;
-    if (port.track() == Track::ordinary) holders_.note_reading(port.resident, sender);
+    if (port.track() == Track::ordinary) events_.note_read(port.resident, sender);
     if (port.awaits_status[sender]) owe_status(port, sender);
   }
   senders_.clear();

@@ -2,21 +2,22 @@
 // what receivers say or by time.
 #pragma once
 
-#include "protocol/channels/departures.hpp"
-#include "protocol/channels/ready_channels.hpp"
-#include "protocol/channels/tally.hpp"
-#include "protocol/outcomes/fates.hpp"
+#include "protocol/messages/channels/departures.hpp"
+#include "protocol/messages/channels/ready_channels.hpp"
+#include "protocol/messages/channels/tally.hpp"
+#include "protocol/messages/outcomes/fates.hpp"
 #include "protocol/routing/extra_links.hpp"
 
 namespace hearsay {
 
 class Outbound final : Requester {
  public:
-  Outbound(Context& context, const Residents& residents, const Roster& roster, Sessions& sessions,
-           Requests& requests, ExtraLinks& extra_links, Departures& departures, Fates& fates)
+  Outbound(Context& context, const Residents& residents, const Destinations& destinations,
+           Sessions& sessions, Requests& requests, ExtraLinks& extra_links, Departures& departures,
+           Fates& fates)
       : context_(context),
         residents_(residents),
-        roster_(roster),
+        destinations_(destinations),
         sessions_(sessions),
         requests_(requests),
         asks_{requests.enrol(*this), requests.enrol(*this)},
@@ -116,7 +117,7 @@ class Outbound final : Requester {
 
   Context& context_;
   const Residents& residents_;
-  const Roster& roster_;
+  const Destinations& destinations_;
   Sessions& sessions_;
   Requests& requests_;
   std::array<Requests::Kind, 2> asks_;  // For each lane, so that a full one holds up only its own.

@@ -4,7 +4,7 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "protocol/channels/channel_name.hpp"
+#include "protocol/messages/channels/channel_name.hpp"
 #include "protocol/residents/reception.hpp"
 #include "protocol/residents/room_grants.hpp"
 

@@ -1,7 +1,7 @@
 // Decides how long a status may wait for a message that is going its way.
 #pragma once
 
-#include "protocol/channels/channel_wire.hpp"
+#include "protocol/messages/channels/channel_wire.hpp"
 
 namespace hearsay {
 

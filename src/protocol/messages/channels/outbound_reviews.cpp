@@ -1,5 +1,5 @@
 // The part of `Outbound` that looks over waiting channels, and fails messages by time.
-#include "protocol/channels/outbound.hpp"
+#include "protocol/messages/channels/outbound.hpp"
 
 namespace hearsay {
 namespace {
@@ -80,12 +80,12 @@ Time Outbound::watched_since(const Channel& channel, MachineId machine) const {
 bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
   const MachineId machine = channel.state.machine;
   if (!channel.bound() ||
-      first_incarnation_of(roster_.life(receiver).stay) <= channel.state.binding ||
-      roster_.is_reachable(machine) || sessions_.has_route(machine) ||
-      !roster_.can_be_sent_to(receiver)) {
+      first_incarnation_of(destinations_.life(receiver).stay) <= channel.state.binding ||
+      destinations_.is_reachable(machine) || sessions_.has_route(machine) ||
+      !destinations_.can_be_sent_to(receiver)) {
     return false;
   }
-  const Time lost_at = roster_.heard_at(machine) + kRanUnheard + kLastDial;
+  const Time lost_at = destinations_.heard_at(machine) + kRanUnheard + kLastDial;
   const MachineEntry* entry = context_.fleet.machine(machine);
   // Any other may only be paused, and its queue would then be read after the successor's.
   const bool is_gone = entry != nullptr && entry->written_off;
@@ -142,8 +142,8 @@ void Outbound::review(Port& sender, WorkerId receiver) {
     found = channel.withheld ? Obstacle::receiver_stopping : Obstacle::receiver_full;
   // A machine can be heard and still not answer, if the way there is broken.
   const Time unanswered = sessions_.unanswered_since(machine);
-  const Time heard = roster_.is_reachable(machine) ? now : roster_.heard_at(machine);
-  const bool mute = unanswered != 0 && heard - unanswered > roster_.unheard_timeout();
+  const Time heard = destinations_.is_reachable(machine) ? now : destinations_.heard_at(machine);
+  const bool mute = unanswered != 0 && heard - unanswered > destinations_.unheard_timeout();
   if (mute && (channel.bound() || !found)) found = Obstacle::receiver_unreachable;
 
   const bool unreachable = found == Obstacle::receiver_unreachable;
@@ -151,7 +151,7 @@ void Outbound::review(Port& sender, WorkerId receiver) {
   if (shut_out) found = Obstacle::receiver_unreachable;
   if (found == Obstacle::receiver_not_running) channel.note_end();
   if (!found) {
-    if (roster_.life(receiver).binding > channel.state.binding) channel.note_start();
+    if (destinations_.life(receiver).binding > channel.state.binding) channel.note_start();
     channel.note_no_obstacle();
   } else if (channel.stuck_since == 0 ||
              (channel.obstacle == Obstacle::receiver_full && *found != channel.obstacle)) {
@@ -159,12 +159,12 @@ void Outbound::review(Port& sender, WorkerId receiver) {
   }
   if (found) channel.obstacle = *found;
   if (found && *found != Obstacle::receiver_full) {
-    const Time last_dial = time_to_dial(roster_.transit(machine));
+    const Time last_dial = time_to_dial(destinations_.transit(machine));
     // A message sent to a receiver that had long been gone waits its full time all the same.
     const Time since =
         !unreachable ? channel.stuck_since
         : mute       ? unanswered + last_dial
-                     : std::max({roster_.heard_at(machine) + kRanUnheard + last_dial,
+                     : std::max({destinations_.heard_at(machine) + kRanUnheard + last_dial,
                                  watched_since(channel, machine), sessions_.excused_at(machine)});
     // Such a stop is not final, so what it has refused may yet reach a successor, and is `unknown`.
     const bool is_held_off = found == Obstacle::receiver_stopping && channel.withheld &&
@@ -178,10 +178,10 @@ void Outbound::review(Port& sender, WorkerId receiver) {
   }
   sender.outbox.note_stuck(receiver);
   // What a sender that is gone has left must not wait for ever to move on to a successor.
-  channel.gives_way = channel.record_full && channel.head != kNoMessage &&
-                      found == Obstacle::receiver_not_running && roster_.can_be_sent_to(receiver) &&
-                      sender.permit().phase != Phase::running &&
-                      channel.stuck_since <= timed_out_before();
+  channel.gives_way =
+      channel.record_full && channel.head != kNoMessage &&
+      found == Obstacle::receiver_not_running && destinations_.can_be_sent_to(receiver) &&
+      sender.permit().phase != Phase::running && channel.stuck_since <= timed_out_before();
   // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.
   // A worker with many channels open asks about no more than 250 a second.
   const Time ask_gap = context_.tuning.transport.ask_gap *
@@ -223,7 +223,8 @@ void Outbound::review(bool periodic) {
       const bool has_turn = periodic && ((receiver + reviews_) & (turns - 1)) == 0;
       if (outbox.is_held(receiver)) {
         any_held_ = true;
-        if (has_turn || count <= many || roster_.can_be_sent_to(receiver)) due_.push_back(receiver);
+        if (has_turn || count <= many || destinations_.can_be_sent_to(receiver))
+          due_.push_back(receiver);
       } else if (has_turn && outbox.has_aged(receiver)) {
         due_.push_back(receiver);
       }
