@@ -65,6 +65,7 @@ Where a later page has superseded all or part of one, the second column names it
 |---|---|
 | [A machine that falls behind, and stays there](falling-behind.md) | |
 | [Four loops that kept a slow agent slow](small-cures.md) | |
+| [A turn's work on messages takes bounded time](bounded-turns.md) | |
 | [Does overload fail messages?](does-overload-fail-messages.md) | |
 | [How much CPU to spend, and on what](spending-cpu.md) | |
 | [How workers and the agent wake each other](wake-ups.md) | |

@@ -4,7 +4,7 @@
 - State: given up
 - Found by: the project's own runs on real machines
 - Promises: messages wait under overload and do not fail; the age of rows
-- Test: `Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing` in tests/sim/overload_test.cpp, expected to fail
+- Test: `Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing` in tests/sim/overload_test.cpp, for the part that is fixed
 - Cost: none
 
 ## How it showed
@@ -32,4 +32,4 @@ These were seen on real machines with 0.3.0 or earlier, and have not been run th
 
 One cause that the simulator shows is [fixed](long-turns-fail-messages.md): turns that grew until an agent seemed paused. It is not shown that the real machines failed so, and none of those runs could be repeated.
 
-That limit begins only after a long turn. An agent that is at once given 18 times what it can do, or more, spends longer than `delivery_timeout` on its first, and messages still fail: 4,155 in 30 s. Starting the limit after 0.3 s and 8 messages changed nothing there. It would take a limit on every turn of every agent, or signs of life that are sent during one. Neither was built.
+That limit began only after a long turn, so an agent that was given 18 times what it could do still failed messages. [Every turn's work on messages is now bounded](../bounded-turns.md), which mends that. Other work is not, and the runs above have not been repeated.
