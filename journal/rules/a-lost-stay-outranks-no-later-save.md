@@ -24,7 +24,7 @@ Stamps rank by moves first. A recovery can lack a move, and a fleet that is foun
 
 To exit with 8, as a disk with another founding's record does, lost: a disk that only lacks both small files would need an operator, and so would every disk of a fleet that has lost only its records. A further file that names the founding lost too: no disk of an earlier release has it, and it can be lost with the record.
 
-It leaves two cases, which were read and not staged. A file `copies` that is put back alone, beside a later founding's record, is not vetted. And a copy that was kept for a worker which the fleet lacked can outrank that worker's saves if it is later added with fewer moves. That takes a founding from disks that have all lost their records, or a recovery that lacks the worker.
+It leaves [a record that is damaged partway](../bugs/lagging-record-buries-saves.md), and two cases that were read. A file `copies` that is put back alone, beside a later founding's record, is not vetted. And a copy that was kept for a worker which the fleet lacked can outrank that worker's saves if it is later added with fewer moves. That takes a founding from disks that have all lost their records, or a recovery that lacks the worker.
 
 ## Options that lost
 
