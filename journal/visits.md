@@ -10,3 +10,65 @@ One host cannot answer these:
 2. Do the small cures, and then slices, refuse fewer sends at four times the load, or cost anything at the job's?
 3. Does an upgrade by standbys still show in the waits or the polls?
 4. What do they do for 128 workers a machine?
+
+The builds are untrained, and ran in turn with `--whole-job --warmup 5 --seconds 10`, on three seeds. *Cures* is abced6fc, which also has the trace, the standby and the new wake-ups of threads. *Slices* is that with a first form of the bounded turn. The round trip was 1.6 ms. No run had a violation or a failed message.
+The limit, measured once, had a p50 of 7.4 ms and a p99 of 22. It imitates the frames of 499 machines, so it is no bound for 65, which beat it in several runs.
+
+| Load | | 3cb2bf44 | Cures | Slices |
+|---|---|---|---|---|
+| The job | p50, ms | 7.6, 6.5, 6.1 | 7.7, 7.8, 6.5 | 10.6, 7.1, 7.3 |
+| | p99 | 18.6, 16.8, 18.8 | 20.8, 32.5, 16.4 | 126, 24.9, 20.9 |
+| | Taken by hosts from the mean machine, ms a second | 60, 47, 20 | 60, 105, 26 | 129, 62, 49 |
+| | Agent, µs a message | 18.1, 16.8, 16.6 | 18.5, 17.9, 17.3 | 20.1, 17.4, 18.0 |
+| | Workers | 12.0, 11.8, 11.7 | 12.4, 12.3, 12.2 | 12.9, 12.2, 12.4 |
+| Four times the job | Thousands refused | 36, 82, 53 | 86, 0, 24 | **0, 0, 0** |
+| | p99, s | 10.1, 9.2, 8.4 | 10.1, 4.7, 8.2 | 8.6, 5.3, 6.9 |
+| An upgrade in ten batches, in 20 s | p99 of the worst 5 s, ms | 79, 55 | 37, 50 | |
+| | Usable polls, % | 99.66, 99.61 | 99.90, 99.75 | |
+| 128 workers at 125 a second | p99, s | 1.2, 0.7, 5.0 | | 0.35, 3.0, 7.6 |
+| | The start, s | 21, 11, 17 | | 8, 14, 16 |
+
+- **Slices refused nothing at four times the load, but the hot machines were still seconds behind.** They were offered more than they can take, so a longer run would have refused too.
+- **At the job's load nothing was gained, and both new builds cost 2 to 11% more CPU.** Their runs also lost more CPU to the hosts, which may explain their waits, but the first round of the cures lost no more and was still 2 to 4% dearer.
+- **Slices alone do nothing for dense machines.** The first pair looked like a threefold gain, and the next two reversed it.
+- Standbys help, but the worst 5 s still have 2 to 3 times the calm p99. This build lacked the quicker relinking.
+
+### Where the time goes
+
+By the benchmark's own table, in ms. The job is the cures' third run, and the others are runs of slices.
+
+| Stage | The job: typical | 90 to 99% | Four times: typical | Slowest 1% | Dense: typical | Slowest 1% |
+|---|---|---|---|---|---|---|
+| In the sender's buffer | 0.40 | 0.62 | 5.0 | 3,998 | 8.5 | 1,787 |
+| For room or a window | 0 | 0 | 0.1 | 2,001 | 0 | 7 |
+| For the first slot | 0.66 | 0.80 | 2.6 | 3 | 2.6 | 23 |
+| On wires | 2.18 | 3.61 | 5.0 | 8 | 6.3 | 188 |
+| Unread at relays | 0.59 | 1.21 | 11.4 | 24 | 20.1 | 96 |
+| For relays' slots | 0.50 | 2.41 | 6.9 | 11 | 8.6 | 35 |
+| For a resend or an earlier message | 0.09 | 0.29 | 1.9 | 1 | 0.5 | 1 |
+| Among arrivals | 0.57 | 1.03 | 12.4 | 995 | 21.7 | 540 |
+| Until the reader runs, and in its queue | 0.76 | 1.18 | 1.7 | 7 | 5.4 | 4 |
+| **Their sum, against the measured wait** | 95% | 95% | 97% | 100% | 95% | 99% |
+| The load's own lateness, besides | 0.50 | 0.72 | 1.9 | 3 | 3.2 | 9 |
+
+At the job's load the slowest 1% summed to only 40 to 47%. That table took in the workers that the benchmark pauses.
+
+| The job, by machines' own p99 | Fastest half | To 90% | To 99% | The last |
+|---|---|---|---|---|
+| That p99, at most | 14.6 | 17.5 | 21.7 | 26.1 |
+| Computing, ms a second of 2,000 | 287 | 309 | 399 | 401 |
+| Sending, waking and the tunnel | 481 | 493 | 582 | 459 |
+| Waiting for the disk | 2 | 2 | 3 | 2 |
+| Taken by the host | 9 | 37 | 31 | 307 |
+| Idle | 927 | 902 | 763 | 680 |
+| Workers that were ready, waiting for a core | 936 | 1,103 | 1,703 | 1,937 |
+
+The last lost 15% of its CPU, and the one before it received 2.6 times the usual messages.
+
+### What to follow
+
+- **Wires are only 38% of the typical wait.** The rest is six waits of about half a millisecond each, one at every hand-over. No single stage is worth more than a tenth, which speaks for one rhythm for the whole machine.
+- Relays' slots grow most in the tail: a message that misses one waits a whole cycle.
+- **Workers queue for a core for a second in each second, on machines that are half idle.** The likely cause is that they are woken together.
+- On dense and overloaded machines, half of the typical wait is input that lies unread, at relays and at the receiver. Agents wait for a core for 0.4 s in each second there.
+- The sampler did not record the longest turn.

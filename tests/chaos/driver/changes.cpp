@@ -82,7 +82,8 @@ void Faults::add_machine(Fleet& fleet) {
   const auto id = static_cast<MachineId>(fleet.machines.size());
   const std::string address = fleet_.reserve_address();
   log(fmt::format("add machine {}", id));
-  fleet.machines.push_back({id, fmt::format("added{}", id), address, address});
+  fleet.machines.push_back(
+      {.id = id, .name = fmt::format("added{}", id), .address = address, .listen = address});
   add_worker(fleet, id);
 }
 
