@@ -352,6 +352,32 @@ TEST_F(LostStay, OnceOvertakenIsNotHandedOverWithALaterStayOnItsMachine) {
   expect_sure(0, kJoiner, saved);
 }
 
+// The record on the disks of a worker's set may lag behind their copies.
+TEST_F(LostStay, ThatNoRecordHasStaysBelowLaterSaves) {
+  save_on(0, "first");
+  rig.run_for(kSecond);
+  const Machines all{0, 1, 2, 3, 4, 5};
+  std::vector<FileImage> records;
+  for (const Computer& computer : rig.computers)
+    records.push_back(computer.disk.record().fleet_record);
+  close(kJoiner);
+  const Stamp moved = save_on(2, "moved");
+  close(kJoiner);
+  power_off(all);
+  for (const std::size_t machine : all) {
+    Disk& disk = rig.computers[machine].disk;
+    disk.restore({disk.record().incarnations, records[machine]});
+  }
+  for (const std::size_t machine : survivors) boot(machine);
+  rig.run_for(3 * kSecond);
+  recover_on(0);
+  for (const std::size_t machine : lost) boot(machine);
+  rig.run_for(10 * kSecond);
+  expect_sure(1, kJoiner, moved);
+  const Stamp saved = save_on(0, "since");
+  expect_sure(1, kJoiner, saved);
+}
+
 using RecoveredFleet = JoinedAmong<5>;
 
 TEST_F(RecoveredFleet, KeepsWhatARunningWorkerPublishedBeforeAndConfirmsOnlyItsNext) {

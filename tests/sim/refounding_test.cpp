@@ -1,4 +1,5 @@
 // A machine of an earlier founding, in which w0 had moved to it, meets the present one.
+#include "protocol/record/record_file.hpp"
 #include "sim/changing_fixture.hpp"
 
 namespace hearsay::sim::refounding_test {
@@ -75,11 +76,20 @@ class OldDiskWithoutRecord : public MovedBeforeRefounding {
     rig.run_for(kSecond);
     power_off({kLast});
     incarnations = rig.computers[kLast].disk.record().incarnations;
+    record = rig.computers[kLast].disk.record().fleet_record;
     copies = rig.computers[kLast].disk.copies.synced();
     give(first_file(), {kLast});
   }
-  void boot_with_it() {
-    rig.computers[kLast].disk.restore({incarnations});
+  // As it is if its later frames are damaged.
+  FileImage record_before_the_move() {
+    for (std::size_t size = record.bytes().size();; --size) {
+      const Bytes part = record.bytes().first(size);
+      const auto stored = consensus::load_record_file(part, first_file().id).value();
+      if (stored.record.workers.find(0)->moves == 0) return FileImage(part);
+    }
+  }
+  void boot_with_it(const FileImage& rest_of_record = {}) {
+    rig.computers[kLast].disk.restore({incarnations, rest_of_record});
     rig.computers[kLast].disk.copies.replace(copies);
     boot(kLast);
   }
@@ -93,6 +103,7 @@ class OldDiskWithoutRecord : public MovedBeforeRefounding {
 
   Stamp old;
   FileImage incarnations;
+  FileImage record;
   CopyFile::Image copies;
 };
 
@@ -123,6 +134,41 @@ TEST_F(OldDiskWithoutRecord, BuriesNoSaveInThePlaceOfAMembersDisk) {
   power_off({kLast});
   boot_with_it();
   rig.run_for(5 * kSecond);
+  for (const std::size_t asker : {0, 5}) expect_sure(asker, 0, saved);
+}
+
+TEST_F(OldDiskWithoutRecord, BuriesNoSaveIfOnlyItsFirstFrameIsWhole) {
+  const Stamp saved = found_again(rest);
+  const auto& backups = rig.computers[kLast].disk.backups();
+  const auto has_file = [](const Disk::Record& one) { return !one.fleet_record.bytes().empty(); };
+  FileImage torn(std::ranges::find_if(backups, has_file)->fleet_record.bytes());
+  torn.append(as_bytes("a damaged frame"));
+  ASSERT_EQ(consensus::load_record_file(torn.bytes(), first_file().id).value().record.entry, 0U);
+  boot_with_it(torn);
+  move_back();
+  for (const std::size_t asker : {0, 5}) expect_sure(asker, 0, saved);
+}
+
+TEST_F(OldDiskWithoutRecord, BuriesNoSaveIfItsRecordLacksOnlyTheMove) {
+  const Stamp saved = found_again(rest);
+  boot_with_it(record_before_the_move());
+  rig.run_for(5 * kSecond);
+  const auto rival =
+      std::ranges::find_if(rest, [&](std::size_t one) { return metrics(one).record_rivals != 0; });
+  ASSERT_NE(rival, rest.end());
+  recover_on(*rival);
+  rig.run_for(10 * kSecond);
+  move_back();
+  for (const std::size_t asker : {0, 5}) expect_sure(asker, 0, saved);
+}
+
+TEST_F(OldDiskWithoutRecord, BuriesNoSaveIfItsCopiesArePutBackBesideTheNewRecord) {
+  const Stamp saved = found_again({0, 1, 2, 3, 4, kLast});
+  rig.run_for(kSecond);
+  replace_disk(kLast, copies);
+  boot(kLast);
+  rig.run_for(3 * kSecond);
+  move_back();
   for (const std::size_t asker : {0, 5}) expect_sure(asker, 0, saved);
 }
 

@@ -47,11 +47,15 @@ class Keeper final : public RecordService {
   [[nodiscard]] EntryNumber safe_entry() const override { return file_.safe_entry(); }
   [[nodiscard]] bool has_regressed() const override;
   [[nodiscard]] bool is_catching_up() const override;
+  [[nodiscard]] bool has_superseded() const override { return file_.first_superseded() != nullptr; }
   [[nodiscard]] bool has_past() const override {
-    return file_.first_superseded() != nullptr || file_.has_unvetted_copies();
+    return has_superseded() || file_.has_unvetted_copies() || !are_copies_vetted_;
   }
   [[nodiscard]] Provenance provenance() const override { return past_.provenance(); }
-  void note_copies_vetted() override { file_.note_copies_vetted(); }
+  void note_copies_vetted(bool are_all) override {
+    are_copies_vetted_ = are_all;
+    if (are_all) file_.note_copies_vetted();
+  }
   [[nodiscard]] std::span<const LostStays> overtaken_stays() const override {
     return past_.overtaken_stays();
   }
@@ -129,6 +133,7 @@ class Keeper final : public RecordService {
   Time updated_at_ = kLongAgo;
   Time seats_seen_at_ = kLongAgo;
   Question asked_if_lost_ = 0;
+  bool are_copies_vetted_ = true;
   bool has_chore_ = false;
   bool must_recover_ = false;
   bool is_new_fleet_ = false;  // By the operator's word.

@@ -109,7 +109,8 @@ Result<StoredRecord> load_record_file(Bytes file, std::uint64_t fleet_id) {
   for (std::uint64_t before = fleet_id; !in.empty();) {
     const auto checksum = in.fixed<std::uint64_t>();
     const Bytes body = in.take(in.fixed<std::uint32_t>());
-    if (!in.ok() || checksum != checksum_of(body, std::exchange(before, checksum))) break;
+    stored.is_torn = !in.ok() || checksum != checksum_of(body, std::exchange(before, checksum));
+    if (stored.is_torn) break;
     if (!take_frame(Reader(body), stored)) return damaged();
   }
   if (stored.disk == 0) return damaged();

@@ -29,9 +29,12 @@ struct StoredRecord {
   std::uint64_t writer = 0;  // Stands for the life that wrote last,
   std::uint64_t writes = 0;  // which had then written so often.
   bool has_strays = false;   // The state folder was in use before it had this file.
-  // It had copies then, and nothing has yet shown that they fit the history of `record`.
+  bool is_torn = false;      // A frame of the file is not whole.
+  // It had copies when its record was lost, and nothing has yet shown that they fit the history of
+  // `record`.
   bool has_unvetted_copies = false;
-  // Never stored. If there was no file: `Identity::copy` of the last boot from this disk, if known.
+  // Never stored. If the record was just lost: `Identity::copy` of the last boot from this disk, if
+  // known.
   std::optional<std::uint64_t> last_boot = {};
   // Those that it had before recoveries, and that `record` has yet to absorb.
   std::vector<FleetRecord> superseded = {};

@@ -51,9 +51,10 @@ class RecordService {
   // Whether it lacks an entry that a neighbour had when they met. With no record, also for a while
   // after one had any. It ends however busy the record is.
   [[nodiscard]] virtual bool is_catching_up() const = 0;
-  // Whether this disk has a record from before a recovery that is not yet absorbed, or has lost its
-  // record. Its copies may then be of workers and stays that `current` lacks, so it must not answer
-  // for a scattered set.
+  // Whether this disk has a record from before a recovery that is not yet absorbed.
+  [[nodiscard]] virtual bool has_superseded() const = 0;
+  // That, or copies that are not yet vetted. Its copies may then be of workers and stays that
+  // `current` lacks, so it must not answer for a scattered set.
   [[nodiscard]] virtual bool has_past() const = 0;
   // Those of that past whose workers have saved since the recovery. Stamps rank by moves, so this
   // disk's copies from them could pass for the later ones.
@@ -61,8 +62,8 @@ class RecordService {
   // Call while no such copy is on the disk. Until then it keeps its past.
   virtual void note_overtaken_gone() = 0;
   [[nodiscard]] virtual Provenance provenance() const = 0;
-  // Call once no copy on the disk could outrank a later save. The record then stands for them.
-  virtual void note_copies_vetted() = 0;
+  // Whether no copy on the disk could outrank a later save. Once so, the record stands for them.
+  virtual void note_copies_vetted(bool are_all) = 0;
   // Call once every copy on the disk is known, with the ids of those that have no owner.
   virtual void note_ownerless(std::vector<WorkerId> ids) = 0;
   // Until there is a record: whether most witnesses began with that worker on this machine.

@@ -37,7 +37,7 @@ void StateService::follow_record(const RecordNews& news) {
   if (!is_open_) return;
   if (news.is_all_new || !news.machines.empty()) placement_.follow_machines();
   store_.follow_owners(news);
-  strange_.review();
+  strange_.follow_record(news);
   drop_overtaken();
   publications_.follow_lineage();
   upkeep_.follow_record(news);

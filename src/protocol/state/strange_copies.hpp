@@ -1,6 +1,7 @@
-// The copies that a disk has after it has lost its record. They may be from another founding, or
-// from a stay that a recovery lacked. Stamps rank by moves, so such a copy could pass for newer
-// than a later save. See journal/rules/a-lost-stay-outranks-no-later-save.md.
+// The copies on a disk that its record does not account for, since that was lost or lags behind
+// them. They may be from another founding, or from a stay that a recovery lacked. Stamps rank by
+// moves, so such a copy could pass for newer than a later save.
+// See journal/rules/a-lost-stay-outranks-no-later-save.md.
 #pragma once
 
 #include "protocol/state/store.hpp"
@@ -12,17 +13,30 @@ class StrangeCopies {
   StrangeCopies(Context& context, RecordService& record, Store& store)
       : context_(context), record_(record), store_(store) {}
 
-  // Call after each change of the record or of the store, before any copy is used.
+  // Call these after each change of the record or of the store, before any copy is used.
+  void follow_record(const RecordNews& news);
   void review();
 
  private:
+  // The last record that a copy is known to have been beside.
+  struct Doubt {
+    std::uint64_t lineage = 0;
+    Origin origin;
+    RecordService::Question asked = 0;
+  };
+
+  void look_at(const auto& versions);
   // Returns whether that copy could still outrank a later save.
-  bool vet(Store::Key key);
+  bool vet(Store::Key key, Doubt& doubt);
   void raise_moves(const RecordedWorker& worker, Incarnation above);
 
   Context& context_;
   RecordService& record_;
   Store& store_;
+  std::map<Store::Key, Doubt> doubts_;
+  // The scan may end only after the record that lay beside the copies has been replaced.
+  std::optional<Doubt> before_scan_ = Doubt{record_.current().lineage, record_.current().origin};
+  bool has_seen_all_ = false;  // Of the file.
   std::set<WorkerId> raising_;
   Time raise_at_ = kLongAgo;
 };

@@ -1,0 +1,16 @@
+# After a fleet is founded again, an old file `copies` that is put back alone, or a joined machine's old disk with a damaged record, can bury later saves
+
+- Rank: 1
+- State: open
+- Found by: the author of [the fix for a record that lags](lagging-record-buries-saves.md) (a model)
+- Promises: S1, S2
+- Test: none
+- Cost: once a fleet has been founded again, empty the state folder of a machine from before
+
+## How it shows
+
+Both take the loss of every disk, and a worker that had moved before it. [The rule](../rules/a-lost-stay-outranks-no-later-save.md) has the exact conditions. The first was seen on the rig, and the second only read.
+
+## Cause
+
+A copy does not name its founding, so beside a later record it looks like one whose record lagged. No fix has been tried.
