@@ -23,6 +23,9 @@ class ServicesForMessages final : public Destinations, public MessageEvents {
   [[nodiscard]] bool is_reachable(MachineId machine) const override {
     return roster_.is_reachable(machine);
   }
+  [[nodiscard]] bool takes_messages(MachineId machine) const override {
+    return roster_.takes_messages(machine);
+  }
   [[nodiscard]] Time heard_at(MachineId machine) const override {
     return roster_.heard_at(machine);
   }

@@ -62,10 +62,21 @@ TEST_F(Modes, ALostRouteOrANewAgentStartsItAgain) {
   EXPECT_EQ(modes.mode(0), PeerMode::unreachable);
   EXPECT_LE(modes.reachable_at(0, now), lost_at);
   hops = 1;
-  EXPECT_EQ(run(kSecond), 1);
+  EXPECT_EQ(run(kTick), 1);
+  // Word of a returning machine's new agent may come after its route.
   modes.note_restart(0);
   EXPECT_EQ(run(kTick), 1);
   EXPECT_EQ(modes.mode(0), PeerMode::resuming);
+}
+
+TEST_F(Modes, AHandOverIsNotPaced) {
+  run(kSecond);
+  hops = 0;
+  run(100 * kMillisecond);
+  modes.note_restart(0);
+  hops = 2;
+  EXPECT_EQ(run(kSecond, true), 0);
+  EXPECT_EQ(modes.mode(0), PeerMode::open);
 }
 
 // Five come back, and a moment later ten more. Alone, the five would soon have had all of theirs.

@@ -59,7 +59,10 @@ Time doubted_for(Time dead_for, Time away_for) {
   EXPECT_TRUE(here.start_agent());
   const Time began = here.now();
   const ViewReader queries(*here.view(), nullptr);
-  EXPECT_TRUE(rig.run_until([&] { return queries.coverage(here.now()).reliable; }, 2 * kSecond));
+  const auto is_reliable_by_its_own_word = [&] {
+    return queries.coverage(here.now()).reliable && here.view()->header->pulse.load().beat >= began;
+  };
+  EXPECT_TRUE(rig.run_until(is_reliable_by_its_own_word, 2 * kSecond));
   return here.now() - began;
 }
 

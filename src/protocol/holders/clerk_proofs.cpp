@@ -1,5 +1,6 @@
 // The part of `Clerk` that keeps standings proven: by ceilings where it can, and else by canvasses.
 #include "protocol/holders/clerk.hpp"
+#include "protocol/liveness/own_pulse.hpp"
 
 namespace hearsay {
 namespace {
@@ -172,7 +173,7 @@ bool Clerk::begins_recall(WorkerId subject) {
 // Only other machines know what became of a worker before this one booted, or before it came here.
 void Clerk::recall() {
   const Time now = context_.now;
-  if (!context_.ready() || !context_.view.header->pulse.live().is_reliable_in_view(now)) return;
+  if (!context_.ready() || !own_pulse(context_).is_reliable_in_view(now)) return;
   for (const auto& resident : residents_) {
     if (resident->testimony.needs_recall() && !canvasses_.is_recalling(resident->id))
       to_recall_.insert(resident->id);

@@ -1,5 +1,6 @@
 #include "protocol/liveness/roster.hpp"
 
+#include "protocol/liveness/own_pulse.hpp"
 #include "protocol/liveness/sides.hpp"
 #include "protocol/routing/routes.hpp"
 
@@ -570,14 +571,20 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self) && !is_deaf;
   if (2 * heard <= std::ssize(machines_) && context_.now - listened_until_ >= kHeardWithin)
     out_of_touch_at_ = context_.now;
-  context_.view.header->pulse.store({.beat = context_.now,
-                                     .listened_until = listened_until_,
-                                     .machines_heard = static_cast<std::uint32_t>(heard),
-                                     .machines = static_cast<std::uint32_t>(machines_.size()),
-                                     .pid = pid,
-                                     .state = state,
-                                     .hears_most = hears_most,
-                                     .hears_any = hears_any});
+  Pulse pulse = context_.view.header->pulse.live();
+  // Until it is overdue, the last agent's pulse is as true as if that one had only stalled.
+  if (listened_until_ == 0 || !is_pulse_inherited(context_) ||
+      !pulse.is_reliable_in_view(context_.now)) {
+    pulse = {.beat = context_.now,
+             .listened_until = listened_until_,
+             .machines_heard = static_cast<std::uint32_t>(heard),
+             .machines = static_cast<std::uint32_t>(machines_.size()),
+             .pid = pid,
+             .hears_most = hears_most,
+             .hears_any = hears_any};
+  }
+  pulse.state = state;
+  context_.view.header->pulse.store(pulse);
   context_.view.header->beats[context_.self].store(context_.now, std::memory_order_release);
   judge_overdue();
   count_living();

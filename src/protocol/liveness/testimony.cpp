@@ -1,5 +1,7 @@
 #include "protocol/liveness/testimony.hpp"
 
+#include "protocol/liveness/own_pulse.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -40,7 +42,7 @@ void Testimony::await_recall() {
 
 bool Testimony::needs_recall() const {
   return recall_ == Recall::due ||
-         (recall_ == Recall::from_minority && context_.view.header->pulse.live().hears_most);
+         (recall_ == Recall::from_minority && own_pulse(context_).hears_most);
 }
 
 void Testimony::end_recall(Time asked_at) {
@@ -194,7 +196,7 @@ void Testimony::complete(Life& report, Stamp newest, bool is_hosted,
     await_recall();
   }
   // What was asked while this machine was out of touch has missed the others.
-  const Pulse pulse = context_.view.header->pulse.live();
+  const Pulse pulse = own_pulse(context_);
   if (!pulse.is_reliable_in_view(context_.now)) recall_from_ = context_.now + 1;
   if (!pulse.hears_most) in_minority_at_ = context_.now;
   follow_news(look);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/liveness/own_pulse.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -118,7 +120,7 @@ Time Janitor::heard_at(MachineId machine) const {
 
 // A machine that said that it may stay away is no sign of a fault, here or there.
 bool Janitor::is_outage_wide() const {
-  Pulse pulse = context_.view.header->pulse.load();
+  Pulse pulse = own_pulse(context_);
   if (pulse.machines - pulse.machines_heard > 1) {
     const auto excused = std::ranges::count_if(record_.current().machines, [&](const auto& one) {
       return one.may_stay_away && !one.retired && !roster_.is_heard(one.id);
@@ -279,7 +281,7 @@ void Janitor::tick() {
   if (unstarted_.advance(passed, settings.remove_after.count(), now) && record_.is_leader())
     retire_unstarted_machines();
   if (is_outage_wide()) {
-    if (context_.view.header->pulse.load().machines_heard <= 1) watching_since_ = now.time;
+    if (own_pulse(context_).machines_heard <= 1) watching_since_ = now.time;
     return;
   }
   retention_.advance(passed, settings.state_retention.value_or(Duration::max()).count(), now);

@@ -15,6 +15,8 @@ class Destinations {
   [[nodiscard]] virtual const LifeRecord& life(WorkerId worker) const = 0;
   [[nodiscard]] virtual bool can_be_sent_to(WorkerId worker) const = 0;
   [[nodiscard]] virtual bool is_reachable(MachineId machine) const = 0;
+  // The same, or this agent is new and the last would still have sent there.
+  [[nodiscard]] virtual bool takes_messages(MachineId machine) const = 0;
   [[nodiscard]] virtual Time heard_at(MachineId machine) const = 0;
   [[nodiscard]] virtual Time transit(MachineId machine) const = 0;
   [[nodiscard]] virtual Time unheard_timeout() const = 0;

@@ -36,6 +36,7 @@ class PeerModes {
  private:
   struct Peer {
     PeerMode mode = PeerMode::unreachable;
+    bool was_open = false;  // When it last had a route.
     Time routed_at = 0;
     Time resumed_at = 0;
     Time backlog_at = 0;

@@ -29,6 +29,17 @@ void Faults::stop_agent() {
   restart_after(computer, any_duration());
 }
 
+// To a standby. The old agent ends at any point of its withdrawal, and leaves its pulse running.
+void Faults::hand_over() {
+  Computer& computer = any_computer();
+  if (computer.agent() == nullptr || computer.station.paused) return;
+  computer.agent()->withdraw();
+  undo_after(random_.spread(kMillisecond, 100 * kMillisecond), [this, &computer] {
+    computer.kill_agent();
+    cluster_.start_agent(computer, random_.spread(kMillisecond, 200 * kMillisecond));
+  });
+}
+
 void Faults::freeze_agent(Computer& computer, Time duration) {
   timeline_.trace("c{} pauses for {:.3f}", computer.index(), seconds(duration));
   computer.pause_agent(true);

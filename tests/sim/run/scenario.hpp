@@ -29,6 +29,7 @@ namespace hearsay::sim {
   X(kill_agent, 3)           \
   X(doom_agent, 4)           \
   X(stop_agent, 2)           \
+  X(hand_over, 0)            \
   X(pause_agent, 2)          \
   X(stall_agent, 0)          \
   X(pause_machine, 1)        \

@@ -86,7 +86,7 @@ bool Outbound::is_for_another(const Port& sender, const Channel& channel, Worker
 
 std::optional<Obstacle> Outbound::obstacle(const Port& sender, const Channel& channel,
                                            WorkerId receiver) const {
-  if (!destinations_.is_reachable(machine_of(channel, receiver)))
+  if (!destinations_.takes_messages(machine_of(channel, receiver)))
     return Obstacle::receiver_unreachable;
   const LifeRecord& life = destinations_.life(receiver);
   if (!life.takes_messages()) return Obstacle::receiver_not_running;
