@@ -1,6 +1,7 @@
 #include "sim/churn/tenant.hpp"
 
 #include "client/public_ids.hpp"
+#include "sim/checks/single_fates.hpp"
 
 namespace hearsay::sim {
 
@@ -10,6 +11,7 @@ void Tenant::read_outcomes() {
   for (const Outcome& outcome : endpoint().ledger().outcomes()) {
     annals_.told(outcome);
     annals_.careers.told(endpoint(), outcome);
+    check_single_fates(endpoint(), {&outcome, 1});
     if (outcome.fate != Fate::delivered && stage_ == Stage::open)
       endpoint().ledger().failures().dismiss(outcome);
   }

@@ -1,5 +1,7 @@
 #include "sim/run/program.hpp"
 
+#include "sim/checks/single_fates.hpp"
+
 namespace hearsay::sim {
 namespace {
 
@@ -230,6 +232,7 @@ bool Program::take_outcomes() {
   if (++outcomes_calls_ == 2) dismiss_loss();
   const std::vector<Outcome>& outcomes = undismissed_ = endpoint().ledger().outcomes();
   judge_.messages.reported(*life_, outcomes);
+  check_single_fates(endpoint(), outcomes);
   for (const Outcome& outcome : outcomes) {
     const auto found = under_way_.find(outcome.last.receiver);
     if (found != under_way_.end() && found->second.track == outcome.last.track &&
@@ -427,6 +430,7 @@ void Program::try_to_finish_closing() {
   if (!random_.one_in(3)) {
     undismissed_ = ledger.outcomes();
     judge_.messages.reported(life, undismissed_);
+    check_single_fates(endpoint(), undismissed_);
     judge_.messages.require_all_reported(life);
   }
   if (!random_.one_in(3)) dismiss_failures();
