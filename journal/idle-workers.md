@@ -1,0 +1,71 @@
+# Idle workers, and what grows with workers times ids
+
+[Idle workers slow their machine](bugs/idle-workers-slow-their-machine.md), and on real machines an agent of 128 workers among 8,320 ids spent 650 ms a second with almost no messages. Neither is fixed.
+All figures are single runs on a shared 32-core virtual machine with a load of 80 to 120, of the agent's own CPU time or of `perf` samples.
+
+## Where an idle worker's cost goes
+
+With 1,000 workers that only wait in `receive`, and one pair that makes requests, in ms a second at 3cb2bf44:
+
+| Work | When | ms a second |
+|---|---|---|
+| `Exchange::poll`: `life_changed`, `begin_polls`, `Inbound::poll`, `Publications::poll` and `owes_word_of_awaiting` | Each turn | 430 |
+| `hand_over`, `record_fates`, `is_refilling`, `listen` and `any_spins` | Each turn | 110 |
+| `Exchange::tick`: `Residents::sweep` 42, of which `share_memory` 25; `report_life` 25; `StateService::tick` 20; `knows_of_clone` 17 | Each tick | 135 |
+| The `fcntl` that looks for each worker's death | Each tick | 45 |
+
+With no request at all the agent took 299 ms a second. We had expected the turn to be the whole fault, **and that was wrong**: ticks alone cost a request three times its own work at 1,000 a second.
+
+## The trial: workers rest
+
+[resting-workers.patch](trials/resting-workers.patch) keeps a list of active residents, and turns visit only those. One that has been quiet for a second rests, with its `agent_waits_for` left set, so that it rings for whatever it does next.
+The byte that it rings names it, among 255. A message for it stirs it where `Residents` looks up its port. Ticks still visit all, so whatever is overlooked waits 25 ms at most.
+
+| Idle workers | Agent | Library | µs a request at 1,000 a second, against none idle | Median in a row, µs |
+|---|---|---|---|---|
+| 1,000 | 3cb2bf44 | 3cb2bf44 | 2,727 against 91 | 1,441 against 36 |
+| 1,000 | The trial | The trial | 335 against 78 | 50 against 34 |
+| 250 | The trial | The trial | 143 against 92 | 44 against 35 |
+| 250 | The trial | 3cb2bf44 | 411 against 92 | 159 against 34 |
+
+An older library rings a zero, which turns the agent to all until the next tick: correct, and no cheaper than before. So do fetches and applications. Scanning the resting workers' words instead would serve those too, for a cache line each.
+
+Two things rest on a poll's having seen every worker. A fetch must find what was published before it was posted, so it turns the agent to all. The feed of keepers is dated only by polls of all.
+
+It passed 100 seeds from 551903377, and 25 with `--churn` from 88120455. It has no test or invariant of its own, the other tests were not run, and its cost to a busy machine's messages was not counted. It was left out because the turn was being rewritten in the same files.
+
+## What is next
+
+1. Port the patch. Have the simulator fail if a tick finds work at a resting resident whose word is still set.
+2. Take resting residents out of the tick, whose 256 ms a second must fall to about 30 for a request to cost 1.5 times as much. Housekeeping can take turns, and a sign of life changes only ten times a second. Deaths need an event instead of the `fcntl`, such as inotify's `IN_CLOSE_WRITE` on the mailbox.
+
+## 128 workers among 8,320 ids
+
+`hearsay-lone-agent --machines 65 --workers-each 128 --agent-mib 3000`, at 3cb2bf44. **The 650 ms did not reproduce with no messages.**
+
+| Further options | Phase | ms a second | The largest parts |
+|---|---|---|---|
+| `--rate 10` | After the load | 53 | Residents 14, the kernel 10, liveness 6 |
+| `--rate 125 --coordinators` | After the load | 126 | `Tables` 13, `Exchange::poll` 7, `Inbound::poll` 6, walks of `std::map` 4, `knows_of_clone` 4, `begin_polls` 4 |
+| The same | 16,000 messages a second | 540 | `Tables` 48, the polls 33, `TrackedRow::merge` 22 |
+| `--rate 10 --coordinators --churn 2` | 1,200 messages and 90 entries a second | 578 | The polls 64, `Tables` 44, `WorkerRow::publish` with `note_superseded` 27, `View::life` 17 |
+| `--rate 10 --coordinators --churn 0.7 --asks 1` | 35 entries a second | 875 | **`RowArena::load` 449**, under `Matrix::store_base` |
+
+The real machine's record grew by 30 entries a second in that time, it sent up to 1 MB a second of rows, and messages that were over 10 s old were still under way. The instrument stages no backlog and no published state. So the scans below that need those are suspects from reading, and not measured.
+
+| Scan | Grows with | When | Seen |
+|---|---|---|---|
+| `Matrix::store`, which unpacks a row cell by cell if a passed base does not cover it | Rows asked about x ids | Each pull, while workers restart | 577 ms a second |
+| `WorkerRow::publish` and `note_superseded`; `OwnClaims::note_superseded` also searches all residents for the row's owner | Workers x blocks with a new incarnation, and workers again for each cell | Each start anywhere | 27, and 40 at the agent's start |
+| `OwnClaims::answer`, which gathers from every resident | Workers x subjects canvassed | While a coordinator asks | 1 to 4 |
+| `Sweeper::count_void_letters` | Workers x ids | **Each tick**, for a queue with an expired or purged letter | No. It would be 43 million looks a second |
+| `FeederShares::count` | Workers x ids x 2 | Each health report, for a reader with a backlog | No |
+| `Outbound::review`, with `prune` | Workers x open channels | Each tick, and at each change of the roster while any is held | No |
+| `list_stuck_channels` and `list_fed_backlogs` | Workers x open channels, or x ids for a worker that is refused | Four times a second | No |
+| `Outbound::on_reset` | Workers x open channels | Each reset of a session | No |
+| `Contacts::take_back` | Workers x contacts | Each `contacts_look_gap`, where contacts are short | No |
+| `RowAnswers::pass_base`, which copies and compares rows | Workers x ids | While others ask about rows | No |
+| `WorkerRow::freeze`, `Resident::start`, a new agent's `Resident` and `Publications::poll`; `Inbound::tell_all` | Ids or contacts, for each worker | Once for each end or start, so all together in a deploy | No |
+
+A fifth of the idle time is the per-turn loops over residents, which the trial removes. The two scans of every id in a queue could go over its contacts instead, but in such a fleet a worker soon has one with most ids. They need running counts.
+The next measurement is `perf record -g` on a real dense machine after the load, or the instrument with readers that are behind.
