@@ -55,6 +55,9 @@ With two the p99 rose from 0.55 to 0.8 ms, and eight may be slower. Both need a 
 
 Callgrind counts 1,016 instructions for a send of 128 bytes on one thread, as before; 1,390 for a receive and its confirmation, against 1,401; and 219 for `knows`, against 228. The lock's new branch costs three, and at first ten, since it made the compiler stop inlining. Forcing that back paid for it.
 
+Those counts missed the wait itself. On 65 real machines, workers took 4% more CPU a message after this and one other change. With caches emptied, a wait that times out had gone from 2,068 instructions and 69 lines of data to 2,325 and 89,
+with no further system call or locked instruction. Most of the lines were stack, under a loop that was no longer inlined. Inlined again, and with nothing thread-local for a lone waiter, it takes 2,185 and 76. That was not timed on real machines.
+
 ## One message's outcome
 
 | Option | Verdict |

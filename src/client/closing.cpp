@@ -1,7 +1,7 @@
 // A worker's outcomes, flushing and closing.
 #include "client/applying.hpp"
 #include "client/interrupter.hpp"
-#include "client/seated_worker.hpp"
+#include "client/waiting.hpp"
 
 namespace hearsay {
 namespace {

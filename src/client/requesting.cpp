@@ -1,5 +1,5 @@
 // A worker's requests and replies.
-#include "client/seated_worker.hpp"
+#include "client/waiting.hpp"
 
 namespace hearsay {
 namespace {

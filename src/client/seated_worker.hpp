@@ -121,11 +121,11 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   std::invoke_result_t<Act, Call&> while_open(Act act);
   template <class Act>
   Result<> settle(Act act);
-  template <class Try>
-  Result<> wait_for(Call& call, const Wish& wish, Deadline deadline, Try attempt);
-  using Attempt = const std::function<bool()>&;
-  Result<> keep_waiting(Call& call, const Wish& wish, Deadline deadline, Attempt attempt);
-  bool look_out(Call& call, std::uint32_t reason, Time until, Attempt attempt);
+  // These are in waiting.hpp.
+  template <class Attempt>
+  Result<> wait_for(Call& call, const Wish& wish, Deadline deadline, Attempt attempt);
+  template <class Attempt>
+  bool look_out(Call& call, std::uint32_t reason, Time until, Attempt& attempt);
   [[nodiscard]] Time rounded(Time wake_at) const;
   Time start_spinning(Time now);
   bool look_for_quota(Call& call);
@@ -202,8 +202,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Time called_at_ = 0;
   os::KernelTick kernel_tick_;
   bool evicted_ = false;
-  Waiters waiters_{mutex_};
   bool are_waits_short_ = false;
+  Waiters waiters_{mutex_};
   Stats final_stats_;
   ClosedAsker closed_asker_;
   const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();
@@ -296,14 +296,6 @@ std::invoke_result_t<Act, SeatedWorker::Call&> SeatedWorker::while_open(Act act)
   Call call(*this);
   if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return act(call);
-}
-
-// Repeats `attempt` until it returns true, and sleeps in between. Unless the wish is for an
-// arrival, another thread may make an attempt in this one's stead.
-template <class Try>
-Result<> SeatedWorker::wait_for(Call& call, const Wish& wish, Deadline deadline, Try attempt) {
-  if (attempt()) return {};
-  return keep_waiting(call, wish, deadline, std::ref(attempt));
 }
 
 // The view for a question. Before that touches new columns, the send buffer makes room for them.

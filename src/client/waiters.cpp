@@ -1,26 +1,27 @@
 #include "client/waiters.hpp"
 
-#include <bit>
 #include <limits>
 
 namespace hearsay {
 namespace {
 
+// It goes unset in a wait that came alone, which is spared the cache misses.
 thread_local bool is_this_thread_waiting = false;
 
 }  // namespace
 
-Waiters::Waiter::Waiter(Waiters& all, const Wish& wish, Attempt attempt)
-    : all_(all),
-      wish_(wish),
-      attempt_(std::move(attempt)),
-      is_nested_(std::exchange(is_this_thread_waiting, true)) {
-  ++all_.count_;
+void Waiters::Waiter::join_others() {
+  has_joined_others_ = true;
+  was_thread_waiting_ = std::exchange(is_this_thread_waiting, true);
+  is_nested_ = was_thread_waiting_ || all_.came_alone_ == __builtin_thread_pointer();
 }
 
-Waiters::Waiter::~Waiter() {
-  is_this_thread_waiting = is_nested_;
-  --all_.count_;
+void Waiters::Waiter::leave_others() {
+  if (has_joined_others_) {
+    is_this_thread_waiting = was_thread_waiting_;
+  } else {
+    all_.came_alone_ = nullptr;
+  }
   if (is_linked()) all_.followers_.erase(all_.followers_.iterator_to(*this));
   Waiter*& lookout = all_.lookout_for(wish_.reason);
   if (lookout != this) return;
@@ -31,18 +32,10 @@ Waiters::Waiter::~Waiter() {
   all_.call(next);
 }
 
-bool Waiters::Waiter::must_look_out() {
-  if (is_nested_) return true;
-  Waiter*& lookout = all_.lookout_for(wish_.reason);
-  if (lookout == nullptr) lookout = this;
-  if (lookout == this) return true;
+void Waiters::Waiter::follow(Attempt attempt) {
+  attempt_ = std::move(attempt);
   berth_.reset();
   if (!is_linked()) all_.followers_.insert(*this);
-  return false;
-}
-
-Waiters::Waiter*& Waiters::lookout_for(std::uint32_t reason) {
-  return lookouts_[std::countr_zero(reason)];
 }
 
 Waiters::Followers::iterator Waiters::call(const Followers::iterator& follower) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <boost/intrusive/set.hpp>
 #include <compare>
 #include <functional>
@@ -31,12 +32,32 @@ class Waiters {
   // One wait. Not until its first sleep does it take a part.
   class Waiter : public boost::intrusive::set_base_hook<> {
    public:
-    Waiter(Waiters& all, const Wish& wish, Attempt attempt);
+    [[gnu::always_inline]] Waiter(Waiters& all, const Wish& wish) : all_(all), wish_(wish) {
+      if (all_.count_++ != 0) [[unlikely]] {
+        join_others();
+      } else {
+        all_.came_alone_ = __builtin_thread_pointer();
+      }
+    }
     Waiter(const Waiter&) = delete;
-    ~Waiter();
+    [[gnu::always_inline]] ~Waiter() {
+      if (has_joined_others_ || all_.count_ != 1) [[unlikely]] {
+        leave_others();
+      } else {
+        all_.came_alone_ = nullptr;
+        all_.lookout_for(wish_.reason) = nullptr;
+      }
+      --all_.count_;
+    }
 
-    // Before each sleep. If false, it must sleep in its berth.
-    [[nodiscard]] bool must_look_out();
+    // Before each sleep. If false, it must `follow`, and sleep in its berth.
+    [[nodiscard]] bool must_look_out() {
+      if (is_nested_) return true;
+      Waiter*& lookout = all_.lookout_for(wish_.reason);
+      if (lookout == nullptr) lookout = this;
+      return lookout == this;
+    }
+    void follow(Attempt attempt);
     [[nodiscard]] const os::Berth& berth() const { return berth_; }
     // A lookout has made its attempt for it, with success.
     [[nodiscard]] bool is_served() const { return is_served_; }
@@ -44,11 +65,16 @@ class Waiters {
    private:
     friend Waiters;
 
+    void join_others();
+    void leave_others();
+
     Waiters& all_;
     const Wish wish_;
-    const Attempt attempt_;
+    Attempt attempt_;
+    bool has_joined_others_ = false;
+    bool was_thread_waiting_ = false;
     // A signal handler makes this wait within another, which could not look out for it.
-    const bool is_nested_;
+    bool is_nested_ = false;
     bool is_served_ = false;
     os::Berth berth_;
   };
@@ -70,13 +96,14 @@ class Waiters {
   };
   using Followers = boost::intrusive::multiset<Waiter, boost::intrusive::key_of_value<WishOf>>;
 
-  Waiter*& lookout_for(std::uint32_t reason);
+  Waiter*& lookout_for(std::uint32_t reason) { return lookouts_[std::countr_zero(reason)]; }
   Followers::iterator call(const Followers::iterator& follower);
 
-  CallLock& lock_;
   unsigned count_ = 0;
+  void* came_alone_ = nullptr;  // The thread whose wait began when there was no other.
   std::array<Waiter*, 16> lookouts_{};
   Followers followers_;
+  CallLock& lock_;
 };
 
 }  // namespace hearsay

@@ -1,7 +1,7 @@
 // A worker's opening, and its calls other than those on outcomes and closing.
 #include <unistd.h>
 
-#include "client/seated_worker.hpp"
+#include "client/waiting.hpp"
 #include "os/cancellation.hpp"
 
 namespace hearsay {

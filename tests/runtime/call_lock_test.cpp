@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "client/waiters.hpp"
 #include "watched_thread.hpp"
 
 namespace hearsay::test {
@@ -60,6 +61,24 @@ TEST(CallLock, HasOneHolderThroughShortAndLongCalls) {
   }
   threads.clear();
   EXPECT_EQ(calls, kThreads * kCalls);
+}
+
+// As in a signal handler, during which the outer wait could not look out for it.
+TEST(Waiters, OneWithinAnotherOfItsThreadLooksOutForItself) {
+  CallLock lock;
+  Waiters all(lock);
+  const auto nest = [&](bool is_first) {
+    Waiters::Waiter outer(all, {kReplies});
+    EXPECT_EQ(outer.must_look_out(), is_first);
+    EXPECT_TRUE(Waiters::Waiter(all, {kReplies}).must_look_out());
+  };
+  nest(true);
+  Waiters::Waiter lookout(all, {kReplies});
+  EXPECT_TRUE(lookout.must_look_out());
+  std::jthread([&] {
+    nest(false);
+    nest(false);
+  }).join();
 }
 
 }  // namespace
