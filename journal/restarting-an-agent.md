@@ -37,7 +37,7 @@ So the gap is about 430 ms, and no part is more than a third of it.
 This is a model. A batch of a tenth touches 19% of the messages. With a gap of G, and a backlog that goes at r times the live rate, those sent during (G − w) r / (r − 1) wait longer than w. For w to be the p99 of 5 s, that stretch can be 263 ms.
 The restart above has r = 1.8, so G can be w + 117 ms. That is about 250 ms for twice the calm p99 of 68, and 190 for twice 35. The network itself needs only some five round trips, or 15 ms.
 
-A successor that loads and parses while its predecessor serves would save 110 ms, and skipping `fallocate` 45. That leaves 275, so the mailboxes or the links must be prepared too. None of this is built.
+A successor that loads and parses while its predecessor serves would save 110 ms, and skipping `fallocate` 45. That leaves 275, so the mailboxes or the links must be prepared too. [A standby](standby.md) was built later.
 
 ### What else churn costs
 

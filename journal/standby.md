@@ -22,3 +22,59 @@ The first is a stop and a start, which the simulator already checks. It shares o
 - **It does not undo an end.** If the machine has left or was superseded, the standby exits too.
 - **It tries the lock every millisecond.** Only a signal could call off a wait in the kernel, and the library owns none.
 - **Its heap counts against `agent_memory`**, by a look at the old agent's resident size before it is ready. To reserve it in the plan would refuse files that run today. So this is a check at one moment, not a bound by construction.
+- **The old agent unlocks before it unmaps**, and does not mark the view as stopped while a standby waits.
+
+## Answers through the gap
+
+A new agent used to publish at once that it was catching up, so every poll was unusable until it had heard the whole fleet.
+It now leaves the last agent's pulse and status standing until it has caught up, or the pulse is overdue, 250 ms after its beat. Clients then see what a stall or a kill would show them. The agent's own logic goes by `own_pulse`, which has heard nobody.
+So answers stay usable only if the gap and the catching up fit into 250 ms. An agent of 3cb2bf44 marks the view as stopped, so the first upgrade from it still has unusable polls.
+
+Our first form did not store the pulse at all. A new agent then seemed to serve before its first turn, which `Saved.DamagedCopiesAreFoundAndMadeAgain` caught, and its empty status could meet the old pulse.
+
+## Relinking
+
+A new agent sends to the machines that its predecessor heard, and tells of its first links after 5 ms, not 50. A session wakes when its route comes, and is not paced after a gap under 500 ms.
+The trial paced no machine whose route was recent. But word of a returning machine's new agent may come after its route, and that would have ended the pacing of a zone's return. So only a session that was open before the gap stays open.
+
+## Measurements
+
+One agent among 1,000 scripted machines of 8 workers, **before the relinking and the inherited pulse**. These are ms from its predecessor's last turn, as medians of three restarts in one run each. The host had a load of 43 on 32 cores, and one thread plays all the other machines, so the later rows are mostly noise.
+
+| Done by then | Stop and start | Standby |
+|---|---|---|
+| The files are read, and the lock is free | 80 | 7 |
+| The record is read | 90 | 20 |
+| Mailboxes are taken over | 113 | 56 |
+| The first turn | 138 | 82 |
+| The first link | 205 | 163 |
+| Messages flow | 325 | 336 |
+| Answers are reliable | 346 | 412 |
+
+**So a gap under 100 ms at 8,000 ids is not shown.** The trial that this began from reached 70 ms on a quieter host, but it put `fallocate` off. The landed relinking has not been timed, nor has the mapping of pages alone.
+[The instruments](trials/standby-instruments.patch) were made for commit 5aa4dffa, and need their hunks in `node.cpp` placed by hand. `COLD=1` leaves the mapped pages out.
+
+```sh
+HEARSAY_TRACE=trace LONE_RESTARTS=3 BENCH_STANDBY=1 hearsay-lone-agent --machines 1000 --warmup 6 --churn 0.3
+bench/restart_timeline.py trace
+```
+
+## Supervisors
+
+| | How | Tested by | Not tested |
+|---|---|---|---|
+| systemd | A reload starts the standby as an orphan, names it the main process, and stops the old one | systemd 252 in QEMU: from 3cb2bf44, twice in a row, a bad file, a stopped agent, a kill of the successor. That [found the unit broken](bugs/unit-cannot-start-agent.md) | The installed package, other versions, and anything in CI |
+| Kubernetes | `maxSurge`, no declared ports, and a probe that reads the pod's own output | A real API server and DaemonSet controller, and the pods in namespaces | A real kubelet or scheduler, and a rollout from the old chart |
+| `hearsay up` | SIGUSR2 | Real processes | |
+
+The unit keeps `Type=exec`: only the reload needs to notify.
+A surging DaemonSet counts a standby as ready, so a release that fails only after it has taken over does not halt the rollout, as it did before. The probe asks `--safe-to-stop`, which should slow that, and is no cure.
+The agents' request stays at half a core, since two whole ones never fit on a node of two.
+
+## What comes next
+
+1. Time the hand-over on a quiet host, and each change alone.
+2. A take-over still calls `fallocate` for what is allocated. To put that off risks SIGBUS in a full folder. Note in the view what is allocated, and skip those calls in `Residents`, `Contacts` and `SendLimits`.
+3. The rehearsal parses the record and the names, and the start does so again: 19 ms above. Keep them if the files have not changed.
+4. A joined machine's standby with changed options writes its fleet file before it is ready, and the old agent follows that.
+5. A new machine still waits for `kLeastListening`.
