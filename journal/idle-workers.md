@@ -33,10 +33,11 @@ An older library rings a zero, which turns the agent to all until the next tick:
 Two things rest on a poll's having seen every worker. A fetch must find what was published before it was posted, so it turns the agent to all. The feed of keepers is dated only by polls of all.
 
 It passed 100 seeds from 551903377, and 25 with `--churn` from 88120455. It has no test or invariant of its own, the other tests were not run, and its cost to a busy machine's messages was not counted. It was left out because the turn was being rewritten in the same files.
+All of that was on 4fa396ff, and commit e42bdc55 has the patch as it was tested. The present one was merged with the bounded turn, **and has not been compiled since**. That turn may stop before it has visited everyone, which `let_rest` must allow for.
 
 ## What is next
 
-1. Port the patch. Have the simulator fail if a tick finds work at a resting resident whose word is still set.
+1. Build the patch, and look for new loops over residents in each turn. Have the simulator fail if a tick finds work at a resting resident whose word is still set.
 2. Take resting residents out of the tick, whose 256 ms a second must fall to about 30 for a request to cost 1.5 times as much. Housekeeping can take turns, and a sign of life changes only ten times a second. Deaths need an event instead of the `fcntl`, such as inotify's `IN_CLOSE_WRITE` on the mailbox.
 
 ## 128 workers among 8,320 ids
