@@ -22,6 +22,9 @@ The simulated case is `ChannelsWithinAMachineGetAsMuchOfItsAgentAsOthers`: 64 se
 | Sources take turns in it | 0.44 | 48 | 70 | 10.4 | 100 | 1,848 | 3 |
 | The same with eight times the memory | 0.42 | 0 | 69 | | | | |
 | The allowance | 0.63 | 0 | 54 | 10.5 | 100 | 438 | 3 |
+| As landed, while the host's other cores were all building | | | | 6.6 | 99 | 410 | 4 |
+
+A message costs 19,738 instructions with this, the seam and the tracing, for 19,043 at 3cb2bf44.
 
 **Two guesses were wrong.** Marking late arrivals as a queueing link was to be enough, but it acts once a round trip, and that was then over a second. Shares followed whichever windows had grown first. Drops then looked like the cause, and more memory showed that they were not: the queue was too long.
 
@@ -49,6 +52,8 @@ Untrained builds ran in turn, three times each, on noisy hosts.
 - The allowance is the same for every source, and at least 4 KiB. Large records and the bulk lane are written without regard to it.
 - A reader that is short of CPU does not yet set its senders' pace, and no other limiter has been deleted.
 - The simulator asserts the longest turn in three tests, and not in every seed. A sixth of its seeds give each slice time for one piece of work.
+
+Next, in order: settle the job's load on real machines with more runs; profile an agent of 128 workers, and give the services slices; then a credit for each source that urgent runs pass. The allowance may be enough for that, with no new field.
 
 Trials that came before this, with a credit of its own on the wire, are `trials/overload-*.patch`.
 
