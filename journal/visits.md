@@ -72,3 +72,8 @@ The last lost 15% of its CPU, and the one before it received 2.6 times the usual
 - **Workers queue for a core for a second in each second, on machines that are half idle.** The likely cause is that they are woken together.
 - On dense and overloaded machines, half of the typical wait is input that lies unread, at relays and at the receiver. Agents wait for a core for 0.4 s in each second there.
 - The sampler did not record the longest turn.
+
+## The bounded turn as it landed
+
+1. The new builds lost at the job's load, but always ran second and third, and on hosts that took more. Is that loss real? Six runs each, in every order.
+2. With the quicker relinking, does an upgrade still show?
