@@ -111,7 +111,8 @@ Where a later page has superseded all or part of one, the second column names it
 | [What names a published version](naming-versions.md) | |
 | [Keeping state](kept-state.md) | [copies-on-disk](copies-on-disk.md) |
 | [What saved state still cannot do](saved-state-limits.md) | |
-| [Large saved state as a log](logs.md) | |
+| [Fail-over on a guess](fail-over.md) | |
+| [Large saved state as a log](logs.md) | [log-clients](log-clients.md) |
 
 ## The fleet
 
