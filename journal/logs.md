@@ -20,7 +20,7 @@ Instead a worker appends records to a log of pages that never change, and a comm
 | 2. Files, real and simulated | In the patch |
 | 3. The gate, removal, the scan and the scrub | In the patch, with three invariants and four planted bugs |
 | 4. Pulls and pacing | In the patch. Pages are written last in each session's fill, but **the bounded turn does not count them** |
-| 5. The worker's ring, readers' desks and the C++ calls | In [a second patch](log-clients.md), with which logs have been through real agents and `hearsay-sim --failover` |
+| 5. The worker's ring, readers' desks and the C++ calls | In `trials/log-clients.patch`, on top of this one: see `log-clients.md`. They plug into `LogStore::write`, `LogStore::open_runs` and `PagePulls::get` |
 | 6. When sets change | In the patch, but for a member that catches up beforehand |
 | 7. Backups | Not begun. A fetch gives a log as state that is out of reach, so `snapshot` should fail; that is not tested |
 | 8. C, Go, Python and the example | Not begun |
