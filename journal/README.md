@@ -141,6 +141,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [The pipeline as a test of the API](pipeline.md) | |
 | [Health reports](health-reports.md) | |
 | [Why messages are slow](why-messages-are-slow.md) | |
+| [Every stage of a wait](every-stage-of-a-wait.md) | |
 | [The dashboard and the metrics server](dashboard.md) | |
 | [How the chart lays a fleet out](kubernetes.md) | |
 | [Other users, and other systems](other-users-and-systems.md) | |
