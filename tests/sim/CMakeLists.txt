@@ -63,7 +63,7 @@ target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 set(longest "SplitFleets.*:TroubledFleet.*:Incident.*:UnlearntGaps.*:MostLost.*")
 gtest_discover_tests(sim_test TEST_FILTER ${longest} PROPERTIES COST 100)
 # See stamp-overtakes-move.md and close-after-agents-stop-is-untold.md in journal/bugs.
-set(open_bugs EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive
+string(CONCAT open_bugs EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive
   :OptionalWorkers.AreExcusedIfTheyCloseOnceTheirAgentHasStopped)
 # And closed-optional-listed-after-cut-and-reboot.md.
 string(APPEND open_bugs :UnseenRun.OfAnOptionalWorkerThatClosedLeavesItExcused)
