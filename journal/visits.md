@@ -77,3 +77,21 @@ The last lost 15% of its CPU, and the one before it received 2.6 times the usual
 
 1. The new builds lost at the job's load, but always ran second and third, and on hosts that took more. Is that loss real? Six runs each, in every order.
 2. With the quicker relinking, does an upgrade still show?
+
+*The turn* is a1340f76. These were other machines, whose hosts took more. The builds are untrained. No run refused or failed a message, or had a violation.
+
+| Load | | 3cb2bf44 | Cures | The turn |
+|---|---|---|---|---|
+| The job | p50, ms | 8.2, 8.4, 8.2, 7.6, 7.7, 8.7 | 7.5, 8.0, 7.9, 7.4, 8.2, 8.1 | 8.7, 8.6, 7.8, 8.2, 7.7, 8.4 |
+| | p99 | 38, 43, 73, 62, 26, 36 | 27, 25, 88, 34, 57, 42 | 58, 76, 57, 35, 26, 53 |
+| | Its median | 41 | 38 | 55 |
+| | Agent, µs a message: median and range | 15.2; 14.9 to 15.4 | 15.1; 14.8 to 15.2 | 15.4; 15.3 to 15.6 |
+| | Workers, likewise | 10.7; 10.6 to 10.9 | 10.9; 10.8 to 11.0 | 10.8; 10.8 to 10.9 |
+| Three times the job | p99, ms | 76, 187, 41 | | 627, 38, 114 |
+| An upgrade in ten batches, in 20 s | p99 of the worst 5 s, ms | 67, 66, 507 | | **47, 42, 47** |
+| | Usable polls, % | 99.66, 99.75, 99.80 | | **100, 100, 100** |
+
+- **Upgrades no longer show here.** Their worst 5 s are within the range of calm runs, and no poll was lost.
+- **The turn's p99 cannot be told from the others'.** Its median is a third higher, but it beat 3cb2bf44 in three of six pairs, and each build varies threefold. Over both visits it lost six pairs of nine, so a small loss is not ruled out.
+- **It costs the agent about 2%, and workers about 1%.** The cures and the trace cost the agent nothing that shows, so the first visit's 2 to 6% was mostly its hosts.
+- Neither visit says anything of 500 machines, where the starved ones make the tail.
