@@ -156,7 +156,8 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  const Time early = last.on_its_way.value_or(kQuerySlack);
+  const Time early = std::max(last.on_its_way.value_or(kQuerySlack),
+                              last.at - std::min(last.heard_after, last.at));
   const Computer& here = observer.computer;
   const auto hops = static_cast<Time>(
       Topology(here.fleet, here.machine(), here.tuning.network.shape).dimensions());

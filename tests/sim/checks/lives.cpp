@@ -68,8 +68,17 @@ void Lives::notice_backlog(Lifetime& life) {
   const std::size_t columns = life.computer->view()->column_count();
   for (const WorkerId q : ids_) {
     if (q >= columns) break;
-    note_traffic(life, mailbox, q);
+    const std::optional<Track> accepted_on = note_traffic(life, mailbox, q);
+    if (accepted_on && mailbox.row_cell(q) > kept_news_[q].stamp)
+      kept_news_[q] = {mailbox.row_cell(q), timeline_.now() - time_on_way(life, q, *accepted_on)};
   }
+}
+
+// Of the last message that it has accepted from `q` on that track, which was just now.
+Time Lives::time_on_way(const Lifetime& life, WorkerId q, Track track) {
+  const std::map<Mark, Time>& left = departures_[{q, life.worker, track}];
+  const auto run = left.lower_bound(life.accepted.at(q)[index_of(track)]);
+  return run != left.end() ? timeline_.now() - run->second : 0;
 }
 
 void Lives::begin(Computer& computer, const Permit& permit) {
@@ -201,11 +210,13 @@ void Lives::refresh(Lifetime& life) {
     hearings_[q].last_spread_at = timeline_.now();
     if (stamp <= learnings_[q].stamp) continue;
     learnings_[q] = {stamp, timeline_.now(), &life};
-    if (!accepted_on) continue;
-    note_news(q, *life.computer);
-    const std::map<Mark, Time>& left = departures_[{q, life.worker, *accepted_on}];
-    const auto run = left.lower_bound(life.accepted.at(q)[index_of(*accepted_on)]);
-    learnings_[q].on_its_way = run != left.end() ? timeline_.now() - run->second : 0;
+    if (accepted_on) {
+      note_news(q, *life.computer);
+      learnings_[q].on_its_way = time_on_way(life, q, *accepted_on);
+    } else if (const KeptNews& kept = kept_news_[q]; stamp <= kept.stamp) {
+      // A kept queue counts as its worker, so the event was heard when that took it.
+      learnings_[q].heard_after = kept.left_at;
+    }
   }
 }
 

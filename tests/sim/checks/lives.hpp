@@ -92,6 +92,7 @@ struct Learning {
   Time at = 0;
   const Lifetime* by = nullptr;
   std::optional<Time> on_its_way;  // For how long the message that brought it was, if one did.
+  Time heard_after = kEndOfTime;   // If a kept queue had it before: when its message left.
 };
 
 // When a worker's state reached anyone else.
@@ -160,6 +161,13 @@ class Lives {
   std::function<bool(const Computer&, const Lifetime& higher)> outranked;
 
  private:
+  // The newest event that a message has brought to a queue with no reader.
+  struct KeptNews {
+    Stamp stamp;
+    Time left_at = 0;
+  };
+
+  Time time_on_way(const Lifetime& life, WorkerId q, Track track);
   void begin(Computer& computer, const Permit& permit);
   void notice_save(Lifetime& life);
   void notice_backlog(Lifetime& life);
@@ -177,6 +185,7 @@ class Lives {
   std::vector<std::vector<Lifetime*>> ranked_;
   std::vector<PlainRow> best_rows_;
   std::vector<Learning> learnings_;
+  std::map<WorkerId, KeptNews> kept_news_;
   // For each channel, when the messages up to each mark had first left, and were known to be
   // accepted.
   std::map<Ends, std::map<Mark, Time>> departures_;
