@@ -130,7 +130,7 @@ Arrival Courier::take(const Message& message) {
   recorder_.received(id.sender, intended);
   if (header.timed) {
     recorder_.waited(id.sender, intended, now_ - intended);
-    recorder_.split(now_, now_ - intended, Lateness::of(header.lateness));
+    recorder_.split(id.sender, now_, now_ - intended, Lateness::of(header.lateness));
   }
   if (recorder_.faulted(id.sender)) {
     diary_.read(message, intended, now_);

@@ -23,10 +23,12 @@ class Recorder {
     count(peers_[sender].from, intended, &Tally::received);
   }
   void waited(WorkerId sender, RunTime intended, Duration wait);
-  // Like the agents' trace, this goes by when a message was read, and leaves none out.
-  void split(RunTime now, Duration wait, Time late) {
-    if (now >= std::chrono::seconds(stage_.plan.warmup) && now < stage_.board.end())
-      split_.note(wait.count(), late);
+  // Like the agents' trace, this goes by when a message was read, whoever sent it.
+  void split(WorkerId sender, RunTime now, Duration wait, Time late) {
+    if (!splits_ || now < std::chrono::seconds(stage_.plan.warmup) || now >= stage_.board.end())
+      return;
+    // A sender that was stopped on purpose is late for that.
+    faulted(sender) ? split_.note(wait.count() - late, 0) : split_.note(wait.count(), late);
   }
 
   void flush();
@@ -55,6 +57,7 @@ class Recorder {
   WorkerId self_;
   std::vector<Peer> peers_;
   std::array<std::array<Pending, kSecondsHeld>, 2> pending_;  // By path, up to `faulted`.
+  bool splits_ = stage_.roster.counts_in_stages[stage_.plan.machine_of[self_]];
   WaitSplit split_;
 };
 

@@ -153,6 +153,18 @@ std::vector<Replacement> choose_replacements(const Plan& plan, MachineId asking_
   return chosen;
 }
 
+std::vector<bool> machines_without_faults(const Plan& plan, const Roster& roster) {
+  std::vector<bool> has_none(plan.machines, true);
+  for (WorkerId worker = 0; worker < plan.founders(); ++worker) {
+    if (roster.faulted[worker]) has_none[plan.machine_of[worker]] = false;
+  }
+  for (const Fault& fault : roster.faults) {
+    if (fault.moves_to) has_none[*fault.moves_to] = false;
+  }
+  if (std::ranges::count(has_none, true) == 0) has_none.flip();
+  return has_none;
+}
+
 }  // namespace
 
 Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan)) {
@@ -185,6 +197,7 @@ Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan
   if (plan.queries) cast_for_queries(plan, active, *this);
   cast_for_churn(plan, active, *this);
   std::ranges::sort(faults, {}, &Fault::victim);
+  counts_in_stages = machines_without_faults(plan, *this);
 }
 
 std::optional<RunTime> Roster::upgrade_of(const Plan& plan, MachineId machine) const {

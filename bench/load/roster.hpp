@@ -53,6 +53,9 @@ struct Roster {
   std::vector<WorkerId> collectors;  // The receivers of `Plan::fan_in`.
   // Victims, and the workers of failing machines. Their messages are counted apart.
   std::vector<bool> faulted;
+  // By machine. An agent's trace is of all its workers, so the table of stages leaves out those
+  // that have or get one which is faulted, unless all do.
+  std::vector<bool> counts_in_stages;
 
   // The ends of the stream, the ping-pong and the backlog. A stream's further senders follow the
   // source, and its further receivers come before the sink.

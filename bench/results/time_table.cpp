@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/load/roster.hpp"
 #include "bench/results/stretch.hpp"
 
 namespace hearsay::bench {
@@ -212,8 +213,11 @@ double settling_seconds(std::span<const Second> timeline) {
 Summary time_figures(const Report& report) {
   const std::vector<Machine> machines = machines_by_p99(report);
   WaitTable traced;
-  for (const Machine& machine : machines) traced.add(machine.traced);
-  Summary out;
+  const std::vector<bool> counts = Roster(report.plan).counts_in_stages;
+  for (const Machine& machine : machines) {
+    if (counts[machine.id]) traced.add(machine.traced);
+  }
+  Summary out{{"machines_in_stages", std::ranges::count(counts, true)}};
   out["stages_ms"] = {
       {"typical",
        stages_between(traced, report.split, WaitTable::kTypicalFrom, WaitTable::kTypicalTo)},

@@ -82,6 +82,15 @@ TEST(TimeTable, SaysWhyTheLastWasLast) {
   EXPECT_EQ(why({reader}), "its workers were late");
 }
 
+TEST(TimeTable, LeavesOutOfItsStagesAMachineThatIsFailedOnPurpose) {
+  const Plan plan = sample_plan(3, 3, {.warmup = 0, .seconds = 10, .failing = {1}});
+  Report report = report_of(plan, 0, 0, {});
+  report.merge(report_of(plan, 1, kSecond, {reader}));
+  const Summary figures = time_figures(report);
+  EXPECT_EQ(figures["machines_in_stages"], 2);
+  EXPECT_EQ(figures["stages_ms"]["slowest_1%"]["reader"], 0);
+}
+
 TEST(TimeTable, ShowsWhatTheTraceMissed) {
   const Plan plan = sample_plan(2, 2, {.warmup = 0, .seconds = 10});
   Report report = report_of(plan, 0, 0, {});
