@@ -100,12 +100,18 @@ TEST_F(SlowFleet, WithNoTroubleNamesNobody) {
 
 TEST_F(SlowFleet, NamesAReaderThatPausesUntilItStops) {
   boot();
-  run(9, pausing_reader(13));
-  const SlowCauses found(survey(), kUsuallySlowOver);
-  ASSERT_EQ(found.causes.size(), 1U);
-  EXPECT_EQ(found.causes[0].place, (WaitPlace{13, 0, Kind::worker}));
-  EXPECT_EQ(found.causes[0].stage, WaitStage::reader);
-  EXPECT_NEAR(found.causes[0].share, 0.18 / kWorkers, 0.09 / kWorkers);
+  // One survey has about 16 of its slow messages, so only the mean of several can show a bias.
+  constexpr int kSurveys = 4;
+  double share = 0;
+  for (int count = 0; count < kSurveys; ++count) {
+    run(count == 0 ? 9 : 10, pausing_reader(13));
+    const SlowCauses found(survey(), kUsuallySlowOver);
+    ASSERT_EQ(found.causes.size(), 1U);
+    EXPECT_EQ(found.causes[0].place, (WaitPlace{13, 0, Kind::worker}));
+    EXPECT_EQ(found.causes[0].stage, WaitStage::reader);
+    share += found.causes[0].share / kSurveys;
+  }
+  EXPECT_NEAR(share, 0.18 / kWorkers, 0.09 / kWorkers);
   run(1);
   EXPECT_EQ(named(250 * kMillisecond), Places());
   run(8);
