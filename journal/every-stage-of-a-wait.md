@@ -62,6 +62,9 @@ A place is judged by the delay that it added itself, never by the waits of the m
 - Time for a window or a repair has no place. It names a whole way, and only if no machine or link is named.
 - A reader that stood still together with its agent counts against their machine.
 
+A cause's share is rough. For a reader that pauses among 36 workers, one survey has about 16 slow samples. Over 40 simulated loads it averaged 0.48% with a standard deviation of 0.11, against a true 0.47.
+The first test judged one survey, and failed at 0.24 after a change of timing. Its own load reads low under ten networks too: 0.33 in the first survey, and 0.40 over four, which it now judges.
+
 The ask uses the first id that no worker has. A fixed high id would have made the ask board 512 KB long, to be read each tick for ever after.
 
 ## How right it is
@@ -81,7 +84,7 @@ With real programs, sixty messages were each held up by a signal or a proxy. The
 The two misses are the idle agent's, as above. The tests in the suite plant 150 to 200 ms, so that no busy host can fail them. `room`, `window`, `repair` and the slots have not been planted between real programs.
 
 On 65 real machines the first table accounted for 96 to 97% of the typical wait, **but for 41% of the slowest 1%**. The likely cause is that it counts the workers that the benchmark pauses and kills, which get few samples, and whose samples end with them.
-[A patch](trials/stages-without-faults.patch) leaves out their machines, on both sides. With it, one run of 20 machines on an overloaded host accounted for 89%, 97% and 84% of the three columns. No real machine has run it, so **90% of the slowest 1% is not shown yet**, and nor is the table at full size.
+It now leaves out their machines, on both sides. Since then, one run of 20 machines on an overloaded host accounted for 89%, 97% and 84% of the three columns. No real machine has run that, so **90% of the slowest 1% is not shown yet**, and nor is the table at full size.
 
 ## What it costs
 
@@ -95,7 +98,7 @@ By Callgrind, on 18 simulated machines under the job's load: 29 of the 19,088 in
 | Millisecond in which a worker makes calls | One store. It is counted apart, at 9 instructions a message in that fleet |
 
 That store is to a cold line at each waking, which no count shows. On real machines agents took 2 to 6% more than at 3cb2bf44, and workers 4%, with the trace and two other changes together. Its own share has not been timed.
-[A second patch](trials/calls-only-while-timed.patch) has a worker note its calls only while a timed message waits for it. It passed the simulated tests of waits before the turn was bounded, and is untried since. Time it beside its parent, and take it if it gains.
+[A patch](trials/calls-only-while-timed.patch) has a worker note its calls only while a timed message waits for it. It passed the simulated tests of waits before the turn was bounded, and is untried since. Time it beside its parent, and take it if it gains.
 
 ## Open
 
