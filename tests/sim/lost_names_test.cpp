@@ -358,6 +358,7 @@ TEST_F(LostStay, ThatNoRecordHasStaysBelowLaterSaves) {
   rig.run_for(kSecond);
   const Machines all{0, 1, 2, 3, 4, 5};
   std::vector<FileImage> records;
+  records.reserve(all.size());
   for (const Computer& computer : rig.computers)
     records.push_back(computer.disk.record().fleet_record);
   close(kJoiner);

@@ -334,7 +334,7 @@ std::optional<RecordChange> Keeper::next_chore() {
     return ReportDisk{{self->id, self->admitted}, file_.disk()};
   if (!is_named() && self != nullptr && self->life <= life() && self->reuses <= reuses_)
     return AdmitLife{world_.self(), life(), file_.disk()};
-  if (is_named() && self->may_claim_seat && safe_entry() >= record.seated)
+  if (self != nullptr && is_named() && self->may_claim_seat && safe_entry() >= record.seated)
     return YieldSeat{{self->id, self->admitted}};
   if (acceptor_.is_left_waiting(phase_time())) return NoChange();
   if (world_.now() - seats_seen_at_ < kRetryGap && record.seated != record.entry) return {};
