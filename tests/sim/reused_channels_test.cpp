@@ -320,5 +320,28 @@ TEST_F(HeldUpMessages, OneForARetiredWorkerReachesNoStranger256OwnersLater) {
   EXPECT_TRUE(rig->run_until([&] { return receive(owner).has_value(); }, kSecond));
 }
 
+// A close that times out reports its messages, as a turn to the column's next owner does.
+class LeftByAClose : public HeldUpMessages, public testing::WithParamInterface<int> {};
+
+TEST_P(LeftByAClose, OneThatMustBeSentAgainHoldsUpNoSuccessor) {
+  for (int count = 0; count < GetParam(); ++count) come_and_go("owner-" + std::to_string(count));
+  rig->run_for(3 * kSecond);
+  const Guest owner = join("last", 2);
+  ASSERT_EQ(reuses_of(owner.id), GetParam());
+  computer(2).pause_agent(true);
+  send(0, owner.id);
+  rig->run_for(100 * kMillisecond);
+  stayer().begin_close();
+  stayer().finish_close();
+  restart_reader();
+  send(0, owner.id);
+  computer(2).kill_agent();
+  bring_back(2);
+  EXPECT_TRUE(receive(owner));
+  EXPECT_TRUE(receive(owner));
+}
+
+INSTANTIATE_TEST_SUITE_P(Reuses, LeftByAClose, testing::Values(1, 256));
+
 }  // namespace
 }  // namespace hearsay::sim::reused_channels_test

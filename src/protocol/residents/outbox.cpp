@@ -259,8 +259,14 @@ Mark Outbox::last_expired(const Channel& channel) const {
 int Outbox::reuses_addressed(std::uint32_t index) const {
   const Envelope& envelope = messages_[index].envelope;
   const std::uint16_t latest = mailbox_.addressed(envelope.receiver).load();
-  if (envelope.mark <= mailbox_.reported(envelope.receiver).load()) return -1;
-  return latest % 256U == envelope.reuses ? latest : envelope.reuses;
+  const bool is_reported = envelope.mark <= mailbox_.reported(envelope.receiver).load();
+  if (latest % 256U != envelope.reuses) return is_reported ? -1 : envelope.reuses;
+  if (!is_reported || latest < 256) return latest;
+  // A close that times out reports too. If the first message has left for the latest owner, none
+  // behind it is for an earlier one.
+  const Channel& channel = channels_[places_[envelope.receiver]];
+  const ColumnOwner owner = context_.view.owner(envelope.receiver);
+  return channel.bound() && owner.reuses_at(channel.state.binding) == latest ? latest : -1;
 }
 
 Mark Outbox::last_for_retired(WorkerId receiver) const {
