@@ -54,7 +54,7 @@ void OwnClaims::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
     block[subject % kBlockCells].edit([&](SupersededPlaces& stored) { stored = places; });
 }
 
-// `knower` is null for the queries that an agent takes in as it starts, before it lists workers.
+// `knower` is null if no listed worker has the row.
 void OwnClaims::remember(const Resident* knower, WorkerId subject, Stamp stamp,
                          SupersededPlaces& places) const {
   if (stamp.incarnation > places[0].of.incarnation) {

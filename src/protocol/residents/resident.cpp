@@ -22,7 +22,7 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch
   grow();
   if (fresh) return;
   if (permit_.phase != Phase::running) row.stay_frozen(permit_.incarnation);
-  for (std::size_t column = 0; column < context.columns; ++column) absorb_learnt(column);
+  has_earlier_queries_ = true;
   // The last agent may have told senders that this holds for good.
   stopping_ = mailbox.header->stopping.load() == permit_.incarnation;
   if (stopping_) mailbox.header->stop_seen.store(permit_.incarnation);
@@ -31,6 +31,11 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch
 void Resident::grow() {
   for (Port* each : ports()) each->grow();
   row.grow();
+}
+
+void Resident::absorb_earlier_queries() {
+  if (!std::exchange(has_earlier_queries_, false)) return;
+  for (std::size_t column = 0; column < context_.columns; ++column) absorb_learnt(column);
 }
 
 bool Resident::absorb_learnt(std::size_t column) {

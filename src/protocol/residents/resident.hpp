@@ -21,6 +21,9 @@ class Resident {
  public:
   Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch, bool fresh);
   void grow();
+  // Takes in what queries taught the worker under the last agent. Call once every worker is listed,
+  // since what that supersedes is remembered by who knew it.
+  void absorb_earlier_queries();
 
   // Takes in the worker's own events, and calls `on_raise(column)` for what its queries taught it.
   template <class OnRaise>
@@ -148,6 +151,7 @@ class Resident {
   std::array<Port*, kTracks.size()> ports_{};
   std::vector<std::unique_ptr<Port>> side_ports_;
   Stamp absorbed_;
+  bool has_earlier_queries_ = false;
   bool stopping_ = false;
   std::uint64_t request_seen_;
   Time alive_at_ = 0;
