@@ -28,12 +28,22 @@ void Changes::tell(WorkerId worker, const Life& life, Standing standing, Cause c
   // A retirement can overtake the word of a start, or of an end.
   const bool is_owed = view.is_retired(worker) &&
                        (life.incarnation != told.incarnation || told.standing == Standing::alive);
-  if (!(view.is_member(worker) || is_owed) || standing == Standing::pending) return;
+  if (!view.is_member(worker) && !is_owed) {
+    told.was_left_out = told.incarnation != 0;
+    return;
+  }
+  if (standing == Standing::pending) return;
   if (life.incarnation != told.incarnation) {
     const bool is_first =
         life.restarts == 0 && (told.incarnation == 0 ||
                                !view.is_of(view.id_at(worker, told.incarnation), life.incarnation));
-    told = {life.incarnation, Standing::alive, life.restarts};
+    // A file's worker is out of the fleet from a record that lacks it until one that has it. The
+    // roster has counted its starts meanwhile, but watches were told of none.
+    if (const WorkerId id = view.id_at(worker, told.incarnation);
+        told.was_left_out && life.restarts > told.restarts + 1 && view.is_of(id, life.incarnation))
+      miss(id);
+    told = {
+        .incarnation = life.incarnation, .standing = Standing::alive, .restarts = life.restarts};
     record(is_first ? Kind::started : Kind::restarted, worker, Cause::none);
   }
   const Standing before = std::exchange(told.standing, standing);

@@ -16,7 +16,7 @@ class Changes {
 
   // For an agent that takes the view over: what watches must have been told of a worker.
   void assume(WorkerId worker, Incarnation incarnation, Standing standing, std::uint32_t restarts) {
-    told_[worker] = {incarnation, standing, restarts};
+    told_[worker] = {.incarnation = incarnation, .standing = standing, .restarts = restarts};
   }
   // Then the same by the ring, for the workers that it still names, which are returned.
   std::vector<WorkerId> resume();
@@ -39,6 +39,7 @@ class Changes {
   struct Told {
     Incarnation incarnation = 0;
     Standing standing = Standing::pending;
+    bool was_left_out = false;  // Of the fleet in force, at some time since that start.
     std::uint32_t restarts = 0;
   };
 
