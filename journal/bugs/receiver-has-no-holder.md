@@ -24,7 +24,7 @@ It is off at an `event_resolution` of 0, where rows must be a textbook clock's. 
 
 ## Where it stands
 
-Its five tests pass. Of about 90 seeds, two failed as `taught`, by the check's own bookkeeping, and pass since that was mended. One failed [where the trial is off](../seeds-that-fail.md#an-excluded-answer-in-a-calm-fleet). 40 seeds with `--churn` pass. Of 533 nearby tests of `sim_test`, these four fail with it. They were not run on the same commit without it.
+It was built and tested on 5e80dff8, and has since been merged with later commits, but not compiled. There its five tests pass. Of about 90 seeds, two failed as `taught`, by the check's own bookkeeping, and pass since that was mended. One failed [where the trial is off](../seeds-that-fail.md#an-excluded-answer-in-a-calm-fleet). 40 seeds with `--churn` pass. Of 533 nearby tests of `sim_test`, these four fail with it. They were not run on the same commit without it.
 
 | Test | Saw | Likely |
 |---|---|---|
