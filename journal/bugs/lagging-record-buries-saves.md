@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the author of [the fix for a disk with no record](old-disk-without-record-buries-saves.md) (a model), by reading it
 - Promises: S1, S2
-- Test: three of `OldDiskWithoutRecord` and `LostStay.ThatNoRecordHasStaysBelowLaterSaves`
+- Test: two of `OldDiskWithoutRecord` and `LostStay.ThatNoRecordHasStaysBelowLaterSaves`
 - Cost: none
 
 ## How it shows

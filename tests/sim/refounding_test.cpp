@@ -215,6 +215,47 @@ TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopies) {
   expect_sure(2, 0, saved);
 }
 
+TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopiesThoughItBootsTwiceUnheard) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  const Machines members = keeping();
+  const Machines all{0, 1, 2, 3, 4, 5, 6, 7, 8};
+  rig.run_for(kSecond);
+  power_off(all);
+  for (const std::size_t machine : members) {
+    Disk& disk = rig.computers[machine].disk;
+    disk.restore({disk.record().incarnations});
+    boot(machine);
+  }
+  rig.run_for(3 * kSecond);
+  power_off(members);
+  for (const std::size_t machine : all) boot(machine);
+  rig.run_for(10 * kSecond);
+  expect_sure(2, 0, saved);
+}
+
+TEST_F(MovedAmongNine, RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt) {
+  publish_and_wait(0, "first");
+  rig.run_for(kSecond);
+  std::map<std::size_t, FileImage> records;
+  for (const Computer& computer : rig.computers)
+    records[computer.index()] = computer.disk.record().fleet_record;
+  const Fleet before = rig.computers[0].fleet;
+  rig.workers[0].reset();
+  give(with_move(rig.computers[0].in_force(), 0, 1), {0});
+  ASSERT_TRUE(opens_on(0, 1, 15 * kSecond));
+  const Stamp saved = publish_and_wait(0, "last");
+  rig.run_for(kSecond);
+  power_off({0, 1, 2, 3, 4, 5, 6, 7, 8});
+  give(before, {0});
+  for (const auto& [machine, record] : records) {
+    Disk& disk = rig.computers[machine].disk;
+    disk.restore({disk.record().incarnations, record});
+    boot(machine);
+  }
+  rig.run_for(10 * kSecond);
+  expect_sure(2, 0, saved);
+}
+
 class RunFolderOfOldFounding : public RefoundedAmong<7> {
  protected:
   Stamp saved;

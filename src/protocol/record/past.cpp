@@ -12,8 +12,7 @@ void Past::note_ownerless(std::vector<WorkerId> ids) {
 }
 
 Provenance Past::provenance() const {
-  if (!file_.has_unvetted_copies()) return Provenance::record;
-  return had_last_boot_.value_or(false) ? Provenance::life : Provenance::none;
+  return file_.has_unvetted_copies() ? Provenance::none : Provenance::record;
 }
 
 void Past::follow_record() {
@@ -21,6 +20,8 @@ void Past::follow_record() {
     const RecordedMachine* self = record.machines.find(world_.self());
     had_last_boot_ =
         self != nullptr && self->life.epoch != 0 && self->life.copy == file_.last_boot();
+    // This record stands for the copies at once: it forgets that boot when it admits this one.
+    if (*had_last_boot_) file_.note_copies_vetted();
   }
   overtaken_.clear();
   for (const FleetRecord& old : file_.superseded())

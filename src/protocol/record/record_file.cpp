@@ -21,7 +21,7 @@ constexpr std::size_t kFrameHeadBytes = 12;
 constexpr unsigned kHasStrays = 1;
 constexpr unsigned kHasUnvettedCopies = 2;
 
-enum class Item : std::uint8_t { snapshot, entry, pledge, superseded };
+enum class Item : std::uint8_t { snapshot, entry, pledge, superseded, last_boot };
 
 void put_item(Buffer& out, Item kind, Bytes bytes) {
   out.fixed(kind);
@@ -53,6 +53,10 @@ bool take_item(Item kind, Bytes bytes, StoredRecord& stored) {
   if (kind == Item::snapshot) return assign(stored.record, decode_record(bytes));
   if (kind == Item::superseded)
     return assign(stored.superseded.emplace_back(), decode_record(bytes));
+  if (kind == Item::last_boot) {
+    stored.last_boot = Reader(bytes).fixed<std::uint64_t>();
+    return bytes.size() == sizeof(std::uint64_t);
+  }
   if (kind == Item::pledge) return assign(stored.pledge, unpack<Pledge>(bytes));
   const std::optional<RecordEntry> entry = decode_entry(bytes);
   if (kind != Item::entry || !entry || !is_next(stored.record, entry->number, entry->follows))
@@ -245,6 +249,12 @@ void RecordFile::write() {
     if (is_whole) put_item(out, Item::superseded, encode(old));
   }
   if (pledge_.entry > record_.entry) put_item(out, Item::pledge, pack(pledge_));
+  // The next boot overwrites it in the incarnation record, and only a record can tell its meaning.
+  if (has_unvetted_copies_ && last_boot_ && record_.entry == 0) {
+    Buffer number;
+    number.fixed(*last_boot_);
+    put_item(out, Item::last_boot, number.bytes());
+  }
 
   const Bytes body = out.bytes().subspan(frame + kFrameHeadBytes);
   out.patch(frame, checksum_ = checksum_of(body, checksum_));

@@ -72,7 +72,9 @@ bool StrangeCopies::vet(Store::Key key, Doubt& doubt) {
   const RecordService::Question asked = record_.ask_if_latest(context_.now + kSecond);
   if (doubt.asked == 0) doubt.asked = asked;
   if (!record_.is_confirmed(doubt.asked)) return true;
-  if (has_saved_in_lineage) return drop();
+  // Without a recovery, the witnesses may all have lost the move, and those saves be from before
+  // it.
+  if (has_saved_in_lineage && short_count_of_recoveries(record.entry) != 0) return drop();
   // It may be the latest, so every later start must be above it.
   raise_moves(*worker, incarnation);
   return true;
