@@ -24,6 +24,7 @@ struct SentMessage {
   std::shared_ptr<const PlainRow> row;  // What the sender knew of others when it sent.
 
   Label label = {};
+  Time made_up_when_sent = 0;  // For pauses, by its sender's machine. Set with the label.
   std::vector<const SentMessage*> replies = {};
 
   std::optional<NewsBounds> news;

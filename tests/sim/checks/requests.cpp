@@ -2,10 +2,19 @@
 #include "sim/checks/messages.hpp"
 
 namespace hearsay::sim {
+namespace {
+
+Time made_up_time(const Lifetime& worker) {
+  const auto view = worker.computer->view();
+  return view ? view->header->hidden_time.load() : 0;
+}
+
+}  // namespace
 
 void Messages::labelled(const MessageId& id, const Label& label) {
   SentMessage& message = *find(id);
   message.label = label;
+  message.made_up_when_sent = made_up_time(*message.sender);
   if (id.track != Track::reply) return;
   const auto [asker, number] = label.answers;
   find({id.receiver, id.sender, asker, number, Track::urgent})->replies.push_back(&message);
@@ -28,10 +37,9 @@ void Messages::answered(Lifetime& asker, const MessageId& id, const Result<Reply
     request.outcome = code == Errc::undelivered ? Fate::not_delivered : Fate::unknown;
     return check_failure(request, *request.outcome);
   }
-  Time early = (request.expires_at - request.sent_at) / 500 + kMicrosecond;
   // A clone can look like a pause, which moves the clock on. `Pauses` checks by how much.
-  if (health_.standing(*asker.computer).since() >= request.sent_at)
-    early += asker.computer->view()->header->hidden_time.load();
+  const Time made_up = std::max<Time>(made_up_time(asker) - request.made_up_when_sent, 0);
+  const Time early = (request.expires_at - request.sent_at) / 500 + kMicrosecond + made_up;
   if (code != Errc::timed_out || timeline_.now() < request.expires_at - early)
     violate("reply", "{} ended as {} before its deadline", label(id), name(code));
   for (const SentMessage* reply : request.replies) {
