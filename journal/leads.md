@@ -114,3 +114,8 @@ Nobody has followed these.
 | Paused machines | Where four of five machines were paused by turns, and the pauses overlapped, the ages of one machine's earlier holds stayed 0.13 s short, also for its own askers. A second run showed it too. Promise A4 excepts stopped clocks, but the manual says that a neighbour which ran on ends that. The cause is not traced, and the tester's stand-in for stopped clocks is not ruled out |
 | Run folders | A mailbox or `state` file that was cut short stayed so until its agent restarted, with no log line |
 | Long ways | In the simulator, at a round trip of 1.4 s or more, a cut of 4.8 s failed its message as `unknown` in 15 of 16 seeds. A dial that began during the cut is waited out. Four more one-way delays mostly mended a like staging, but pass the stated time by which a real cut fails messages. It was not tried on real processes |
+
+## Since 3cb2bf44
+
+- An independent tester's record on a1340f76 (seed 80471) had 2 of 2,021 rows older than their stated bound, 3 s after packet loss. 3cb2bf44 passed that seed, and two further seeds passed. The host was very busy. It is not traced.
+- By reading, a dropped copy whose block could not be read, or was taken over by an unsynced write, may be found again by a later scan. [The logs' patch](logs.md#what-failed) closes both. Neither has been staged.
