@@ -36,3 +36,5 @@ there: on loopback a send also does the receiver's work, and waking an idle virt
 Each link came to take ten minutes, and the client library's over 25, in one partition. We first linked with `-fno-lto`, to get on. A debugger on the compiler then named `Endpoint::accept`. It was marked `gnu::flatten`, which across files inlined the whole ledger many times over, into 591 kB of code, where the next largest function had 25 kB. The mark is gone. The profile still inlines its hot calls.
 
 Both builds now compile eight files as one, as the others do. Such a batch cannot be given a dependency on the counts, so their date is in its command.
+
+The same came back with a `gnu::flatten` on `SeatedWorker::glance`, whose slow path reaches the whole ledger: three partitions of every link ran for over five minutes. That mark is gone too. Flatten only a function whose callees are all small.

@@ -347,7 +347,7 @@ auto SeatedWorker::survey(std::size_t size, Question question) {
 // So what every call owes is done only by the first since the kernel's last tick, unless
 // the program polls `fd`, which every call must bring up to date.
 template <class Question>
-[[gnu::flatten]] auto SeatedWorker::glance(Question question) {
+auto SeatedWorker::glance(Question question) {
   if (const std::lock_guard lock(mutex_); stage_ != Stage::closed && !seat_.readiness.in_use()) {
     if (!kernel_tick_.has_passed()) {
       return question(ViewReader(bounded_view(), &endpoint_),
