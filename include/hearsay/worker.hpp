@@ -133,10 +133,9 @@ struct SendOptions {
   static constexpr Duration kLongestLife = std::chrono::days(30);
 
   /// The message is never handed over after this, but ends as `not_delivered`. The exception is a
-  /// machine whose clocks stood still, until it hears a neighbour or for 0.3 s at most. On another
-  /// machine it may expire early, by the way's delay, a few milliseconds and a thousandth of its
-  /// life, or once that has heard nobody for `delivery_timeout`. A time beyond `kLongestLife` from
-  /// now is refused with `invalid_argument`.
+  /// machine whose clocks stood still, until it hears a neighbour. On another machine it may expire
+  /// early, by the way's delay, a few milliseconds and a thousandth of its life. A time beyond
+  /// `kLongestLife` from now is refused with `invalid_argument`.
   Deadline expires = kNever;
   /// Any value, such as a trace's id, which the receiver sees. 0 takes no room.
   std::uint64_t tag = 0;

@@ -1,11 +1,11 @@
-# On waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong, until a neighbour is heard or for 0.3 s
+# On waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong, for up to 0.3 s until a neighbour is heard
 
 - Rank: 2
 - State: impossible
 - Found by: an independent tester (a model), known bugs
 - Promises: see below
 - Test: `UncheckedClock`, for all but those first moments
-- Cost: a machine that hears nobody holds back other machines' expiring messages, and drops them after `delivery_timeout`
+- Cost: a machine that hears nobody holds back other machines' expiring messages, and those behind them, for up to 1.2 s
 
 ## How it showed, and its likely cause
 
@@ -24,13 +24,13 @@ The first moments cannot be closed. Take two histories of one machine, alike up 
 
 To be right in the second, each `receive` of a message that expires and each answer would have to wait for a round trip that began after the call. A pause can come just after that too. So no rule closes the window.
 
-All that follows them was a choice, with rank 1, and is now closed: **a neighbour's frame checks the clock for 300 ms, and an unchecked clock vouches for nothing of another machine.**
+All that follows them was a choice, with rank 1. It is now closed but for [expiry in a long silence](pause-and-long-cut-hand-over-expired.md): **a neighbour's frame checks the clock for 300 ms, and an unchecked clock is not trusted for what concerns another machine.**
 
 | While it is unchecked | Before | Now |
 |---|---|---|
 | Answers, among three machines or more | Reliable for 0.7 s | Not reliable |
 | Answers, of two | Reliable for good | Reliable only if no pause could change who is listed or named. So the survivor still reports a lost machine, once the threshold has passed |
-| Another machine's request or expiring message | Handed over | Waits at the head of its queue, until a neighbour is heard, its life ends, or nobody has been heard for `delivery_timeout` |
+| Another machine's request or expiring message | Handed over | Waits at the head of its queue, until a neighbour is heard, its life ends, or nobody has been heard for 1.5 s |
 
 On real processes, with the network back 1 s late, both ended 0.30 s after waking, where they had lasted 0.63 s and 1 s. In a fleet of two with 5 s, they also ended after 0.30 s. Each is one run of the script that 13633252 removed, which still fails for those moments.
 
@@ -42,7 +42,8 @@ The readers decide, from one word of the view, so that holds without an agent to
 |---|---|
 | Set `may_have_expired`, and hand it over | The program must know to look |
 | Drop it at once | A stall of the agent would cost messages, against promise 7 |
-| Hold it for all its life | The survivor of two machines would stop its reader for up to 30 days. By `delivery_timeout` the sender has been told `unknown` anyway |
+| Hold it for all its life | The survivor of two machines would stop its reader for up to 30 days. |
+| Hold it, and drop it after `delivery_timeout` | This was built first. An independent tester (a model) showed that it weakened promise 4: with only the sender's agent down, a running reader lost messages that had an hour to live. It also dropped them in an upgrade, where the last check looked ages old |
 
 Making the lone one of two machines unreliable would have been one rule for all sizes. But such a fleet could then never report a loss.
 

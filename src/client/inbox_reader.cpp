@@ -58,20 +58,18 @@ inline Letterhead InboxReader::next_letterhead() const {
   return letter;
 }
 
-// Whether its life may have ended in a pause that nothing has shown yet. A sender on this machine
-// was paused too, and so was its deadline.
-bool InboxReader::may_outlast_pause(const Letterhead& letter, Time now) const {
-  if (letter.lifetime == 0 || view_.unchecked_for(now) == 0) return false;
+// The next letter's life may have ended in a pause that nothing has shown yet, so it waits for a
+// neighbour's word. Not for long: it holds up the whole queue, and most likely no pause has been.
+[[gnu::noinline]] bool InboxReader::awaits_clock_check(Time now) const {
+  constexpr Time kLongestAwaited = 1500 * kMillisecond;
+  const Time unchecked = view_.unchecked_for(now);
+  if (unchecked == 0 || unchecked >= kLongestAwaited) return false;
+  const Letterhead letter = next_letterhead();
+  if (now >= letter.expires_at()) return false;
   if (letter.sender >= view_.column_count()) return true;
+  // A sender on this machine was paused too, and so was its deadline.
   const Home home = view_.within(tenancy_.page_budget).column(letter.sender).homes[0].load();
   return home.machine != view_.header->machine || home.since() > letter.arrived_at;
-}
-
-// Such a letter waits for a neighbour's word. It is dropped once its sender has given it up.
-[[gnu::noinline]] bool InboxReader::awaits_clock_check(Time now) const {
-  const Letterhead letter = next_letterhead();
-  return may_outlast_pause(letter, now) && now < letter.expires_at() &&
-         view_.unchecked_for(now) < view_.header->delivery_timeout.load();
 }
 
 void InboxReader::end_last_payload() {
@@ -187,9 +185,8 @@ const std::byte* InboxReader::take_live_letter(Letterhead& letter, Time& now) {
   while (const std::byte* const place = take_letter(now)) {
     std::memcpy(&letter, place, sizeof letter);
     if (!may_be_dropped(mailbox_, letter)) return place;
-    const bool is_given_up = may_outlast_pause(letter, now);
     now = tenancy_.exact(now);
-    if (!skip_if_dropped(mailbox_, letter, place, is_given_up ? kEndOfTime : now)) {
+    if (!skip_if_dropped(mailbox_, letter, place, now)) {
       if (is_gap_log_full(mailbox_)) tenancy_.ring_reasons |= kRingForSends;
       return place;
     }

@@ -46,7 +46,6 @@ class InboxReader {
   void note_heard(WorkerId sender) { tenancy_.note_heard(mailbox_.port->heard, sender); }
   [[nodiscard]] bool has_message(Time now);
   [[nodiscard]] Letterhead next_letterhead() const;
-  [[nodiscard]] bool may_outlast_pause(const Letterhead& letter, Time now) const;
   [[nodiscard]] bool awaits_clock_check(Time now) const;
   bool is_next_for_successor();
   void free_inbox();

@@ -91,7 +91,7 @@ TEST_P(UncheckedClock, WhatExpiredMeanwhileIsNotHandedOver) {
   queue(far, kEndOfTime);
   pause(6 * kSecond);
   rig.run_for(kDoubtedAfter);
-  EXPECT_EQ(next_sender(kSecond), std::nullopt);
+  EXPECT_EQ(next_sender(500 * kMillisecond), std::nullopt);
   isolate(false);
   EXPECT_EQ(next_sender(3 * kSecond), far);
 }
@@ -101,7 +101,7 @@ TEST_P(UncheckedClock, NorWithoutAnAgent) {
   pause(6 * kSecond);
   guest.kill_agent();
   rig.run_for(kDoubtedAfter);
-  EXPECT_EQ(next_sender(5 * kSecond), std::nullopt);
+  EXPECT_EQ(next_sender(kSecond), std::nullopt);
 }
 
 TEST_P(UncheckedClock, AShortCutOnlyDelaysWhatMayExpire) {
@@ -109,7 +109,7 @@ TEST_P(UncheckedClock, AShortCutOnlyDelaysWhatMayExpire) {
   queue(local, 60 * kSecond);
   queue(0, 60 * kSecond);
   isolate(true);
-  rig.run_for(2 * kSecond);
+  rig.run_for(kSecond);
   EXPECT_EQ(next_sender(kMillisecond), far);
   EXPECT_EQ(next_sender(kMillisecond), local);
   EXPECT_EQ(rig.endpoint(1).ready(kMessages), 0U) << "a reader that waits would spin";
@@ -117,20 +117,27 @@ TEST_P(UncheckedClock, AShortCutOnlyDelaysWhatMayExpire) {
   EXPECT_EQ(next_sender(3 * kSecond), 0U);
 }
 
-TEST_P(UncheckedClock, NothingIsHeldUpBeyondTheTimeoutOrTheLife) {
-  const Time timeout = guest.fleet.settings.delivery_timeout.count();
-  for (const Time lifetime : {2 * kSecond, 3600 * kSecond}) {
-    queue(0, lifetime);
-    queue(local, kEndOfTime);
-    isolate(true);
-    rig.run_for(kDoubtedAfter);
-    EXPECT_EQ(next_sender(std::min(lifetime, timeout) - kDoubtedAfter + 20 * kMillisecond), local);
-    isolate(false);
-    EXPECT_EQ(next_sender(3 * kSecond), std::nullopt);
-    const std::vector<Outcome> outcomes = rig.endpoint(0).ledger().outcomes();
-    ASSERT_EQ(outcomes.size(), 1U);
-    EXPECT_NE(outcomes[0].fate, Fate::delivered);
-  }
+TEST_P(UncheckedClock, ALongCutDropsNothingAndHoldsNothingUpForLong) {
+  queue(0, 3600 * kSecond);
+  queue(local, kEndOfTime);
+  queue(far, 3600 * kSecond);
+  isolate(true);
+  rig.run_for(kDoubtedAfter);
+  EXPECT_EQ(next_sender(1200 * kMillisecond), 0U);
+  EXPECT_EQ(next_sender(kMillisecond), local);
+  rig.run_for(2 * guest.fleet.settings.delivery_timeout.count());
+  EXPECT_EQ(next_sender(kMillisecond), far);
+}
+
+TEST_P(UncheckedClock, AnAgentThatFollowsAnEarlierReleasesDropsNothing) {
+  queue(0, 3600 * kSecond);
+  isolate(true);
+  rig.run_for(100 * kMillisecond);
+  guest.kill_agent();
+  guest.view()->header->clock_check.at.store(0);
+  ASSERT_TRUE(guest.start_agent());
+  rig.run_for(100 * kMillisecond);
+  EXPECT_EQ(next_sender(kMillisecond), 0U);
 }
 
 // It beats, but leaves the spare words as they were.
