@@ -162,7 +162,10 @@ def test_a_healthy_fleet_names_nobody_and_one_that_lacks_a_machine_says_so(shell
     talk = Talk(shell)
 
     def counts_many():
-        talk.send()
+        # It counts the last ten seconds, in which a slow host may run only a few commands.
+        for _ in range(10):
+            talk.send()
+            time.sleep(0.05)
         return shell.json("slow --over 2s", None).get("messages", 0) >= 20
 
     eventually(counts_many)
