@@ -1,6 +1,6 @@
 # A turn's work on messages takes bounded time
 
-Nobody hears an agent during a turn, and a turn took all the work that had come. [A limit](bugs/long-turns-fail-messages.md) began only after one had lasted 0.6 s. So an agent that was swamped at once failed messages, and the limit itself could [keep one slow](small-cures.md).
+Nobody hears an agent during a turn, and a turn took all the work that had come. [A limit](bugs/fixed/long-turns-fail-messages.md) began only after one had lasted 0.6 s. So an agent that was swamped at once failed messages, and the limit itself could [keep one slow](small-cures.md).
 
 **Arrivals, writing and taking each get a slice of every turn, by the clock. What has no time waits where it is.** `common/turn.hpp` has the priorities. `TurnLimit` and the trimming of pieces are gone, and nothing changes on the wire.
 

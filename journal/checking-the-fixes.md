@@ -5,7 +5,7 @@
 Some work on top of 0127566e had never passed CI. Its fixes, tests and manual were kept, as 124ef0a4. Python's `Agent.join` and [the earlier ration of wake-ups](rationing-sooner.md) were left out, as a feature and as speed work.
 [Late stays](late-stays.md), [catching up](falling-behind.md) and [the memory plan](fitting-forty-thousand.md) stayed, since each also fixes a bug.
 
-Keeping it had a price that we did not foresee. It had [changed the record without raising its format](bugs/upgrade-discards-record.md), and its fix for a lone founder makes [small fleets wait](bugs/shrunk-fleet-stays-down-after-power-loss.md).
+Keeping it had a price that we did not foresee. It had [changed the record without raising its format](bugs/fixed/upgrade-discards-record.md), and its fix for a lone founder makes [small fleets wait](bugs/shrunk-fleet-stays-down-after-power-loss.md).
 
 ## What the testers ran
 

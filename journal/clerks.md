@@ -35,9 +35,9 @@ The last column is of a machine that itself asks about all 8,000 workers. One ru
 | | Before | Now |
 |---|---|---|
 | A first answer, above 256 ids or 32 machines | Up to 0.8 s old, and reliable | `awaited` for about a round trip, and perhaps empty |
-| A late read of a dead subject's message shows after | Under 75 ms on average | At first the next canvass, and [now as before](bugs/late-reads-wait-for-a-canvass.md) |
+| A late read of a dead subject's message shows after | Under 75 ms on average | At first the next canvass, and [now as before](bugs/fixed/late-reads-wait-for-a-canvass.md) |
 | `feed_age` of a busy subject's holders | Under 250 ms | The same up to 100 machines, and about 500 from 250 |
-| A subject 2.3 s away, one way | Reliable, with that age | At first `awaited`, and [now as before](bugs/very-far-subject-is-awaited.md) |
+| A subject 2.3 s away, one way | Reliable, with that age | At first `awaited`, and [now as before](bugs/fixed/very-far-subject-is-awaited.md) |
 | Doubt after the best holder is lost | At least a second | Until a canvass from after its last sign of life. A tester saw 76 ms |
 | Excluding the only worker that knows a dropped incarnation | Reliable | `forgotten` |
 | A boot | A repair from each machine | One canvass |

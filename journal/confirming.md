@@ -7,8 +7,8 @@ This is the library's side, for C++ and C. [Python's](python-settling.md) has it
 Up to 0.4.0 the default mode took the next `receive`, or an orderly `close`, as word that a message's work was done. The next call of `outcomes` likewise meant that a failure had been acted on.
 To tell an orderly close, the library walked the stack, read unwind tables and a private field of glibc, and kept track of which thread had been given what.
 
-Each round of testing found another ending that it misjudged: [a cancelled thread](bugs/cancelled-thread-close-confirms.md), [an `exit` on another thread](bugs/exit-in-thread-close-confirms.md),
-[code without unwind tables](bugs/close-without-unwind-tables-confirms.md), [a second C++ runtime](bugs/private-runtime-library-confirms.md). One case could not be mended at all, since a loop that catches an error and carries on
+Each round of testing found another ending that it misjudged: [a cancelled thread](bugs/fixed/cancelled-thread-close-confirms.md), [an `exit` on another thread](bugs/fixed/exit-in-thread-close-confirms.md),
+[code without unwind tables](bugs/fixed/close-without-unwind-tables-confirms.md), [a second C++ runtime](bugs/fixed/private-runtime-library-confirms.md). One case could not be mended at all, since a loop that catches an error and carries on
 makes the same calls as one that succeeds.
 
 What was missing was a way to say that work had failed. Outcomes come in order, so a message that was left unconfirmed held back all later ones. The mode therefore had to count a caught error as success.

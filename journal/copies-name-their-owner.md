@@ -2,7 +2,7 @@
 
 ## The problem
 
-A recovery starts from the latest record in reach, which may lack a worker. Its id is then free, while disks that are away have copies under it. [A fetch gave those as the next owner's state](bugs/recovery-gives-an-id-away.md).
+A recovery starts from the latest record in reach, which may lack a worker. Its id is then free, while disks that are away have copies under it. [A fetch gave those as the next owner's state](bugs/fixed/recovery-gives-an-id-away.md).
 
 ## Options
 

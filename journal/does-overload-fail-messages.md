@@ -21,7 +21,7 @@ Each is one run of the whole job on a busy host, pinned to the cores named. "Lon
 
 So the only failures that could be reproduced are the benchmark's own. That fits the real run with 8,000 workers, where one machine's median wait was 15 s. The real runs cannot be sorted afterwards, and the next ones will say.
 
-One real way for overload to fail messages is fixed: [a restart at the workers' priority](bugs/busy-restart-fails-messages.md).
+One real way for overload to fail messages is fixed: [a restart at the workers' priority](bugs/fixed/busy-restart-fails-messages.md).
 
 ## `unknown` amid faults
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The first entry takes every witness, since two empty disks and a witness that never started could otherwise found a second record. Messages have always needed only a majority. In between, each agent went by its own file, and [a worker could be open on two machines](bugs/moves-before-the-record.md).
+The first entry takes every witness, since two empty disks and a witness that never started could otherwise found a second record. Messages have always needed only a majority. In between, each agent went by its own file, and [a worker could be open on two machines](bugs/fixed/moves-before-the-record.md).
 
 An agent that boots cannot tell whether its file has been edited. `moves = 1` may be a year old, or a second.
 

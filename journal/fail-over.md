@@ -22,7 +22,7 @@ The price is that the old worker can still read, send and act until it hears. On
 
 - **The first scenario could not fail.** With cuts, pauses and crashes alone, 100 seeds had 321 resumes beside a live predecessor, but only 2 saves beside a successor. Word of the move reaches the old machine by the record, by gossip and in a link's greeting, and nearly always ahead of any receipt. Withholding the record alone did not help either. With gossip withheld too, 300 seeds have 666 such saves, and members that ignore their seal are caught in 19 of 60.
 - Removing only the seal that a question sets is still not caught, in 60 seeds: the new machine's change of set seals as well, within milliseconds. A directed test covers it.
-- **One bug**, found by reading and not by any seed: [restarted-heir-does-not-fence](bugs/restarted-heir-does-not-fence.md).
+- **One bug**, found by reading and not by any seed: [restarted-heir-does-not-fence](bugs/fixed/restarted-heir-does-not-fence.md).
 - With its fix, 300 fresh seeds from 771230000 pass: 3,847 resumes, 756 of them beside a live predecessor, and 729,859 messages delivered. So do 700 from 5512340000, and 100 from 912340000 with `--late-stays`.
 
 `tests/chaos/failover` does the same on five real agents in network namespaces, with a Python counter. In 24 take-overs, 20,453 messages were delivered, no resume lacked any, and every old worker ended with `Evicted`. With `CONTROL=1` the counter confirms before it saves, and four rounds lose a message.

@@ -1,6 +1,6 @@
 # The fleet file proposes, and the record decides
 
-In 0.4.0 every process believed its own copy of the fleet file. That gave [misnamed workers](bugs/refused-file-misnames-workers.md), [rival moves](bugs/rival-moves-bury-saved-state.md), [a worker on two machines](bugs/moved-receiver-reads-out-of-order.md) and [a split fleet](bugs/living-witnesses-given-up.md).
+In 0.4.0 every process believed its own copy of the fleet file. That gave [misnamed workers](bugs/fixed/refused-file-misnames-workers.md), [rival moves](bugs/fixed/rival-moves-bury-saved-state.md), [a worker on two machines](bugs/fixed/moved-receiver-reads-out-of-order.md) and [a split fleet](bugs/fixed/living-witnesses-given-up.md).
 The options that lost below were argued, not built.
 
 ## Clients
@@ -35,6 +35,6 @@ A file's changes are first tried on a copy of the record, so one that contradict
 The simulator found that a number could fall. A forced move was decided and the worker started, and then all lost power with the votes synced but not the record. The old home booted and started it under the earlier count.
 Asking the witnesses at each boot would stop restarts while the record cannot change. Instead a worker starts under a new count only once one more entry is decided, since witnesses sync each entry before they vote on the next.
 
-A first version ignored the moves in the greeting of any agent without a record. Numbers then fell [before the first entry](bugs/moves-before-the-record.md), since the new home had opened the worker by its file. Now [it cannot](drafts-of-the-first-entry.md), so they are ignored again.
+A first version ignored the moves in the greeting of any agent without a record. Numbers then fell [before the first entry](bugs/fixed/moves-before-the-record.md), since the new home had opened the worker by its file. Now [it cannot](drafts-of-the-first-entry.md), so they are ignored again.
 
 Sending all names on every link at each change cost 7.5 MB a second for each agent, at 8,000 workers and 4.7 moves a second. An agent that has a record now sends them only in a greeting.

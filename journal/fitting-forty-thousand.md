@@ -5,7 +5,7 @@
 An agent of 8 workers among 5,000 machines should fit the default 256 MiB. `fleet check` asked for 371. **It now asks for 356, so this aim is missed.** The default holds 23,000 ids, where it held 21,000. A worker fits its 32 MiB.
 
 The first guess was that the plan is mostly margin, since a calm agent has 227 MiB resident. That was wrong twice over. Another 55 MiB of the run folder are allocated and not yet touched, and the bound covers those.
-And the margin for rows hid 39 MiB that the plan had no term for, which [another shape of fleet showed](bugs/machines-outside-memory-plan.md).
+And the margin for rows hid 39 MiB that the plan had no term for, which [another shape of fleet showed](bugs/fixed/machines-outside-memory-plan.md).
 
 ## By part
 

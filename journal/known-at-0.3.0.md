@@ -7,18 +7,18 @@ An independent reader (a model) gathered these from the journal, the history, an
 |---|---|
 | 3, 4, 7, 8, 9, 17 | Fixed. [The index](bugs/README.md) has each |
 | 5 | The answer is not reliable until the claims have come |
-| 1, 14, 15 | One likely cause is [fixed](bugs/reader-never-catches-up.md). Not shown to be mended: the recorded run has been repeated only on one host, with up to 18 machines |
-| 2 | Its first moments [cannot be closed](bugs/pause-first-moments.md). A pause across reboots is [counted in most cases](bugs/pause-outlives-neighbours.md) |
+| 1, 14, 15 | One likely cause is [fixed](bugs/fixed/reader-never-catches-up.md). Not shown to be mended: the recorded run has been repeated only on one host, with up to 18 machines |
+| 2 | Its first moments [cannot be closed](bugs/pause-first-moments.md). A pause across reboots is [counted in most cases](bugs/fixed/pause-outlives-neighbours.md) |
 | 6, 16 | Open, with tests in tests/bugs |
-| 11, 20, 21, 23 | Partly fixed. Gaps now [outlast a kill](bugs/full-run-dir-forgets-gaps.md). A full disk can still purge a channel. A hung disk still holds up spilled messages, as promise 4 says |
+| 11, 20, 21, 23 | Partly fixed. Gaps now [outlast a kill](bugs/fixed/full-run-dir-forgets-gaps.md). A full disk can still purge a channel. A hung disk still holds up spilled messages, as promise 4 says |
 | 10, 12, 13, 22 | Checked again. One more case was found and fixed. [Each of the rest](saved-state-limits.md) is proved, a choice, or (13) not reproduced |
 | 24 | The excuse of a single copy is gone. [The others](saved-state-limits.md#the-simulator) now allow only what promise 8 does |
 | 25 | The check now allows only what the promise does: the message's time on its way, or 0.8 s after a query. It had allowed 0.4 s more than a quick message took, and any event interval |
 | 27 | The scorer no longer excuses blame of a failing machine's workers unless an outage has ended them. Its other excuses are the promise's: `machine_unheard`, a worker that was not run, and `report_age` |
 | 28 | As strict as the promise: where rows do not fit, that is a turn for each, and an unknown age in between. Not changed |
-| 29 | Two are tightened: a row may be missing only after the fleet grows, and a watch is excused by when its agent really ran, and not by what the view says. The wait for messages in flight, the purge and the unknown age are promised. The rest excuse no promised answer, but for the bound on `news` in an agent's last step, which stays. [`missed` is now checked](bugs/watch-skips-first-start-of-boot.md) too |
-| 18 | Two causes of a needless `behind` are fixed: [a gap during a recount](bugs/recount-holds-up-a-gap.md), and [a recount that waits](bugs/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
-| 19 | One cause is [fixed](bugs/repair-never-gains-on-log.md). The other seed cannot be replayed on today's code |
+| 29 | Two are tightened: a row may be missing only after the fleet grows, and a watch is excused by when its agent really ran, and not by what the view says. The wait for messages in flight, the purge and the unknown age are promised. The rest excuse no promised answer, but for the bound on `news` in an agent's last step, which stays. [`missed` is now checked](bugs/fixed/watch-skips-first-start-of-boot.md) too |
+| 18 | Two causes of a needless `behind` are fixed: [a gap during a recount](bugs/fixed/recount-holds-up-a-gap.md), and [a recount that waits](bugs/fixed/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
+| 19 | One cause is [fixed](bugs/fixed/repair-never-gains-on-log.md). The other seed cannot be replayed on today's code |
 | 26 | Narrowed, as said below. The cap of 40 s stays |
 | 30 | Open: these variants still need their cores, and none is in CI. `grid-changes` [was traced](chaos.md#slow-restarts-on-a-loaded-host) to restarts of over a second, and true answers. `one` passed its seed again, at a load of 70. `valve` was not run again |
 | 31 | The script is at fault: it counts refusals, which promise 7 allows after any wait for a core. At a load of 67, 3% and 8% were refused, and nothing was lost. `Lanes.OneThatIsBoundByMemoryIsAcknowledgedAtOnce` guards the same fix in simulated time, and fails without it |
@@ -31,13 +31,13 @@ Leads about messages, from reading the fixes:
 
 | Lead | Verdict |
 |---|---|
-| A passing EIO or ESTALE discards a spill | [Fixed](bugs/read-error-discards-spill.md). Its test has ELOOP stand for them |
-| The fate log is freed only when all channels have drained | Reproduced and [fixed](bugs/fate-log-fills-with-read-entries.md) |
-| A slow link gets a copy twice | Reproduced and [fixed](bugs/slow-link-gets-copy-twice.md) |
+| A passing EIO or ESTALE discards a spill | [Fixed](bugs/fixed/read-error-discards-spill.md). Its test has ELOOP stand for them |
+| The fate log is freed only when all channels have drained | Reproduced and [fixed](bugs/fixed/fate-log-fills-with-read-entries.md) |
+| A slow link gets a copy twice | Reproduced and [fixed](bugs/fixed/slow-link-gets-copy-twice.md) |
 | Link and TLS buffers are counted by size, not capacity | True, but no bound was passed. At the least bounds, with floods among 16 and 36 real agents that were paused in turn, the peak was 36 of 49 MiB. A simulated relay for 15 machines took 45 of 49 (`ARelayStaysWithinTheBound`) |
-| Contacts beyond the plan are not capped | True by reading, and not staged. There is at most one for each id, of about 830 bytes, and the plan gives up send blocks for them. At the least bounds it has none to give. A cap is what made [messages hang](bugs/replaced-workers-message-hangs.md) |
+| Contacts beyond the plan are not capped | True by reading, and not staged. There is at most one for each id, of about 830 bytes, and the plan gives up send blocks for them. At the least bounds it has none to give. A cap is what made [messages hang](bugs/fixed/replaced-workers-message-hangs.md) |
 | The index of a queue's gaps is outside the memory plan | True by reading, and neither staged nor fixed. It takes about 100 bytes for each 2,000 gaps on disk. That is 100 KB when senders are held back, and up to 3 MB if every other letter of a full 8 GiB queue has expired. The gaps in memory add 32 KB, or 256 KB on a full disk. All are for each worker |
-| Gaps may take the disk's last 64 MiB | [Fixed](bugs/gaps-take-last-disk-room.md): they leave 1 MiB |
+| Gaps may take the disk's last 64 MiB | [Fixed](bugs/fixed/gaps-take-last-disk-room.md): they leave 1 MiB |
 | A full disk can still purge a channel | Not tried again. Promise 4 states it |
 | Two tests were never seen to fail | Both do. The one of read errors fails if every error is a loss, and `ThatNobodyWantsDoNotCloseTheirChannel` if a sender with no room does not ask for fates |
 | Seed 100401920 on 05039e0: `held up` behind a message to a machine that had lost power | From its trace, the links to that machine were down only after 2.7 s, as promise 7 allows after stalls. The earlier message timed out that much later. The check does not allow for that, and was left as it is |
@@ -56,11 +56,11 @@ Leads about the operator's tools, from reading the fixes:
 
 | Lead | Verdict |
 |---|---|
-| `restore` trusts the clock of the snapshot's host | Reproduced both ways, and [fixed](bugs/restore-trusts-snapshot-clock.md) |
-| A second `restore` with one of three machines down says `failed` | Reproduced, and left. It changes nothing, and says `kept` once the machine is back. Two copies in reach look the same as [a version that was never saved](bugs/restore-again-says-kept.md), and the manual says so |
-| A scrape is not in the memory plan | Reproduced, and [fixed](bugs/scrape-passes-memory-plan.md) |
-| `send --from` and `publish --as` fail that worker's waiting messages | Reproduced, and [fixed](bugs/borrowed-name-fails-waiting-messages.md) |
-| `Names::reload` never retries | Reproduced, and [fixed](bugs/up-never-rereads-fleet-file.md) |
+| `restore` trusts the clock of the snapshot's host | Reproduced both ways, and [fixed](bugs/fixed/restore-trusts-snapshot-clock.md) |
+| A second `restore` with one of three machines down says `failed` | Reproduced, and left. It changes nothing, and says `kept` once the machine is back. Two copies in reach look the same as [a version that was never saved](bugs/fixed/restore-again-says-kept.md), and the manual says so |
+| A scrape is not in the memory plan | Reproduced, and [fixed](bugs/fixed/scrape-passes-memory-plan.md) |
+| `send --from` and `publish --as` fail that worker's waiting messages | Reproduced, and [fixed](bugs/fixed/borrowed-name-fails-waiting-messages.md) |
+| `Names::reload` never retries | Reproduced, and [fixed](bugs/fixed/up-never-rereads-fleet-file.md) |
 | The test of HTTP fields may be unable to fail | Refuted: it fails without the limit |
 
 The leads about saved state [have their findings](saved-state-limits.md#leads): the retry with no journal was reproduced and fixed, and stalled pledges were refuted.

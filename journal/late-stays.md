@@ -1,6 +1,6 @@
 # Moves that do not run out
 
-A worker's moves were the top ten bits of its incarnations. A tester moved one name until [the 1,024th move failed](bugs/moves-run-out.md). A reuse of a column counts as a move, and a column was given up after 511. So by computation, five new names or moves a second used up 800 columns a day, and the default memory in two weeks.
+A worker's moves were the top ten bits of its incarnations. A tester moved one name until [the 1,024th move failed](bugs/fixed/moves-run-out.md). A reuse of a column counts as a move, and a column was given up after 511. So by computation, five new names or moves a second used up 800 columns a day, and the default memory in two weeks.
 
 | Option | Verdict |
 |---|---|

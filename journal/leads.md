@@ -8,29 +8,29 @@ The numbers are those of [the record](known-at-0.3.0.md). "By the record" means 
 
 | No. | Subject | State |
 |---|---|---|
-| 1 | Stalls on 1,000 machines | Partly. One likely cause is [fixed](bugs/reader-never-catches-up.md). The run [held on one host](chaos.md#after-the-fixes-for-040). **Not tried** at that size |
-| 2 | A hypervisor's pause | Partly. [Fixed](bugs/pause-outlives-neighbours.md) where neighbours reboot during it. Impossible for [its first moments](bugs/pause-first-moments.md), and [where only a wall clock shows it](bugs/wall-clock-alone-hides-pause.md) |
-| 3 | A clone gets workers called `crashed` | Partly. The blame is [fixed](bugs/clone-blames-running-worker.md). Messages that had left still end `unknown` at once, as after a reboot |
-| 4 | The only living reader is omitted | [Fixed](bugs/last-reader-turned-away.md) |
+| 1 | Stalls on 1,000 machines | Partly. One likely cause is [fixed](bugs/fixed/reader-never-catches-up.md). The run [held on one host](chaos.md#after-the-fixes-for-040). **Not tried** at that size |
+| 2 | A hypervisor's pause | Partly. [Fixed](bugs/fixed/pause-outlives-neighbours.md) where neighbours reboot during it. Impossible for [its first moments](bugs/pause-first-moments.md), and [where only a wall clock shows it](bugs/fixed/wall-clock-alone-hides-pause.md) |
+| 3 | A clone gets workers called `crashed` | Partly. The blame is [fixed](bugs/fixed/clone-blames-running-worker.md). Messages that had left still end `unknown` at once, as after a reboot |
+| 4 | The only living reader is omitted | [Fixed](bugs/fixed/last-reader-turned-away.md) |
 | 5 | A starved machine names a reader late | Partly. By the record, the answer is not reliable meanwhile. The delay itself: **not tried** |
-| 6 | `silent` lists starved senders | Partly. [Fixed](bugs/silent-lists-senders.md) where the asker's machine took the message. [Impossible](bugs/starved-machine-looks-dead.md) where it was read elsewhere |
-| 7 | Resets hide an unheard worker | [Fixed](bugs/resets-hide-unheard-worker.md) |
-| 8 | `unheard_for` is too long | Partly. [Fixed](bugs/accepted-message-not-heard.md) after a wait for room. After a reset it can still be too long by the message's time on its way |
-| 9 | A worker crashes its agent | [Fixed](bugs/scribble-crashes-agent.md). The workers' group can [still fill the run folder](contradictions.md) |
-| 10 | State is lost with fewer disks | Partly. One more case is [fixed](bugs/clone-and-new-file-split-fleet.md). The clone and the small fleet are [impossible](saved-state-limits.md). A `--safe-to-stop` that reserves: **not tried** |
-| 11 | The upgrade from 0.2 | Partly. [Cut snapshots](bugs/old-snapshot-cut-short.md) and [old fleet files](bugs/old-fleet-file-refused.md) are fixed. State lost before the upgrade is [impossible](bugs/upgrade-loses-state.md) to get back. That 0.2 cannot read newer records: **not tried** |
-| 12 | Saving waits for an operator | Partly. The waits after a joint power loss and after a boot are [impossible](saved-state-limits.md) to end. The wait for shunned machines is [open](bugs/shunned-majority-saves-nothing.md). Two machines added at once: **not tried** |
+| 6 | `silent` lists starved senders | Partly. [Fixed](bugs/fixed/silent-lists-senders.md) where the asker's machine took the message. [Impossible](bugs/fixed/starved-machine-looks-dead.md) where it was read elsewhere |
+| 7 | Resets hide an unheard worker | [Fixed](bugs/fixed/resets-hide-unheard-worker.md) |
+| 8 | `unheard_for` is too long | Partly. [Fixed](bugs/fixed/accepted-message-not-heard.md) after a wait for room. After a reset it can still be too long by the message's time on its way |
+| 9 | A worker crashes its agent | [Fixed](bugs/fixed/scribble-crashes-agent.md). The workers' group can [still fill the run folder](contradictions.md) |
+| 10 | State is lost with fewer disks | Partly. One more case is [fixed](bugs/fixed/clone-and-new-file-split-fleet.md). The clone and the small fleet are [impossible](saved-state-limits.md). A `--safe-to-stop` that reserves: **not tried** |
+| 11 | The upgrade from 0.2 | Partly. [Cut snapshots](bugs/fixed/old-snapshot-cut-short.md) and [old fleet files](bugs/fixed/old-fleet-file-refused.md) are fixed. State lost before the upgrade is [impossible](bugs/fixed/upgrade-loses-state.md) to get back. That 0.2 cannot read newer records: **not tried** |
+| 12 | Saving waits for an operator | Partly. The waits after a joint power loss and after a boot are [impossible](saved-state-limits.md) to end. The wait for shunned machines is [open](bugs/fixed/shunned-majority-saves-nothing.md). Two machines added at once: **not tried** |
 | 13 | Fetches failed on 500 machines | **Not tried** at that size. It [may be a true answer](saved-state-limits.md) |
-| 14 | One receiver falls behind | Partly. One likely cause is [fixed](bugs/reader-never-catches-up.md). By the record, it did not show at 125 machines. **Not tried** at 500 |
+| 14 | One receiver falls behind | Partly. One likely cause is [fixed](bugs/fixed/reader-never-catches-up.md). By the record, it did not show at 125 machines. **Not tried** at 500 |
 | 15 | A scattered one-way cut | **Not tried** at 1,000 machines. By the record, it did not show at 125 |
 | 16 | Asked rows go stale | [Open](bugs/asked-rows-go-stale.md) for starved machines. The cases with no fault, and the seed: **not tried** |
 | 17 | A seventh keeper stays missing | [Fixed](rules/whoever-drops-a-claim-asks-again.md) |
-| 18 | Keepers are `behind` after a cut | Partly. Two like causes are fixed: [one](bugs/recount-holds-up-a-gap.md), [two](bugs/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
-| 19 | Unreliable too long after a start | Partly. The traced seed's cause is [fixed](bugs/repair-never-gains-on-log.md). The other seed: **not tried** |
-| 20 | Senders far behind on gaps | Partly. Fixed for [a restart](bugs/many-gaps-turn-unknown.md), [a kill](bugs/full-run-dir-forgets-gaps.md), [the early purge](bugs/full-disk-purges-live-messages.md) and [the stalled reader](bugs/full-disk-gaps-stop-reader.md). A full disk can still purge, and a damaged one [can give `unknown`](rules/fates-are-kept-until-read.md). Sixteen full pages that hold up reads: **not tried** |
-| 21 | Waits without limit | Partly. The stop is [fixed](bugs/hung-disk-blocks-stop.md). A hung disk still holds up spilled messages. Sessions that never answer: **not tried** |
+| 18 | Keepers are `behind` after a cut | Partly. Two like causes are fixed: [one](bugs/fixed/recount-holds-up-a-gap.md), [two](bugs/fixed/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
+| 19 | Unreliable too long after a start | Partly. The traced seed's cause is [fixed](bugs/fixed/repair-never-gains-on-log.md). The other seed: **not tried** |
+| 20 | Senders far behind on gaps | Partly. Fixed for [a restart](bugs/fixed/many-gaps-turn-unknown.md), [a kill](bugs/fixed/full-run-dir-forgets-gaps.md), [the early purge](bugs/fixed/full-disk-purges-live-messages.md) and [the stalled reader](bugs/fixed/full-disk-gaps-stop-reader.md). A full disk can still purge, and a damaged one [can give `unknown`](rules/fates-are-kept-until-read.md). Sixteen full pages that hold up reads: **not tried** |
+| 21 | Waits without limit | Partly. The stop is [fixed](bugs/fixed/hung-disk-blocks-stop.md). A hung disk still holds up spilled messages. Sessions that never answer: **not tried** |
 | 22 | Numbers fall or repeat | Partly. The three cases are [impossible](saved-state-limits.md) to close. That page also has the fix for two changes of witness, and its limit |
-| 23 | Five small wrong answers | Partly. Fixed: [`hold`](bugs/hold-refuses-second-hand-version.md), [the lasting `machine_unheard`](bugs/missed-incarnation-stays-unheard.md) (staged with an asker that was down) and [the wrong `crashed`](bugs/reboot-leaves-wrong-cause.md). The late timeout and seed 30000269: **not tried** |
+| 23 | Five small wrong answers | Partly. Fixed: [`hold`](bugs/fixed/hold-refuses-second-hand-version.md), [the lasting `machine_unheard`](bugs/fixed/missed-incarnation-stays-unheard.md) (staged with an asker that was down) and [the wrong `crashed`](bugs/fixed/reboot-leaves-wrong-cause.md). The late timeout and seed 30000269: **not tried** |
 | 24 | The check of copies | [Fixed](saved-state-limits.md#the-simulator). Its excuses are now the promise's |
 | 25 | The check of `unheard_for` | Fixed, by the record. It allows only the promised bound, which is still the widened one |
 | 26 | The deadline for outcomes | Partly. By the record, a backlog excuses a channel only while it moves. The cap of 40 s stays |
@@ -47,31 +47,31 @@ These are [the record's leads](known-at-0.3.0.md#d-leads), one to a row, and the
 
 | Lead | State |
 |---|---|
-| Messages expire early beside a starved or paused agent | Partly. The suspected cause is [fixed](bugs/stalled-direction-expires-the-other.md). Those runs again: **not tried** |
-| A message that expires unsent teaches nothing | Partly. [Fixed](bugs/expired-unsent-teaches-nothing.md), unless its sender is lost first. [Open](bugs/full-queue-withholds-expired-knowledge.md) behind a full queue |
-| A subject is listed as unheard after its reboot | [Fixed](bugs/rebooted-subject-listed-unheard.md) |
-| The holder on a third machine is missing for 0.2 s | Partly. By the record, a test did not show it. A lasting case is [fixed](bugs/lost-outsider-not-replaced.md). While the subject is busy: [**not tried**](contradictions.md) |
+| Messages expire early beside a starved or paused agent | Partly. The suspected cause is [fixed](bugs/fixed/stalled-direction-expires-the-other.md). Those runs again: **not tried** |
+| A message that expires unsent teaches nothing | Partly. [Fixed](bugs/fixed/expired-unsent-teaches-nothing.md), unless its sender is lost first. [Open](bugs/fixed/full-queue-withholds-expired-knowledge.md) behind a full queue |
+| A subject is listed as unheard after its reboot | [Fixed](bugs/fixed/rebooted-subject-listed-unheard.md) |
+| The holder on a third machine is missing for 0.2 s | Partly. By the record, a test did not show it. A lasting case is [fixed](bugs/fixed/lost-outsider-not-replaced.md). While the subject is busy: [**not tried**](contradictions.md) |
 | Asked rows wait 6 to 9 s at 8 MiB | By the record, a test did not show it |
 | Interest in rows lapses after an agent restarts | **Not tried** |
 | A retired worker on a written-off machine opens and sends | Reproduced, and left. By the record, no promise forbids it |
-| A retired sender's unconfirmed message keeps its contact | Partly. It [keeps nobody out](bugs/unconfirmed-retired-senders-block-new.md) now. Its memory at the least bound is [open](bugs/least-bound-has-no-room-for-backlogs.md) |
-| `restore` ignores `newer` | [Fixed](bugs/partial-backup-restores-silently.md) |
+| A retired sender's unconfirmed message keeps its contact | Partly. It [keeps nobody out](bugs/fixed/unconfirmed-retired-senders-block-new.md) now. Its memory at the least bound is [open](bugs/fixed/least-bound-has-no-room-for-backlogs.md) |
+| `restore` ignores `newer` | [Fixed](bugs/fixed/partial-backup-restores-silently.md) |
 | The upgrade's snapshot may precede the close | Fixed in words: the steps in [the changelog](../CHANGELOG.md#from-02) close the workers first |
-| `Failures::take` loses failures without memory | [Fixed](bugs/outcomes-throw-loses-failures.md) |
-| Failures go by thread, not by task | Fixed for [`outcomes`](bugs/python-task-erases-failures.md) and [`close`](bugs/python-task-close-erases-failures.md) |
-| A retry on a file system with no journal | [Fixed](bugs/retry-without-journal-loses-state.md) |
+| `Failures::take` loses failures without memory | [Fixed](bugs/fixed/outcomes-throw-loses-failures.md) |
+| Failures go by thread, not by task | Fixed for [`outcomes`](bugs/fixed/python-task-erases-failures.md) and [`close`](bugs/fixed/python-task-close-erases-failures.md) |
+| A retry on a file system with no journal | [Fixed](bugs/fixed/retry-without-journal-loses-state.md) |
 | A keeper with a full disk stalls pledges | [Refuted by a test](saved-state-limits.md#leads) |
-| A damaged spill needs a new number | [Fixed](bugs/spill-damage-forgets-read-messages.md): it needs none. The long cut was not staged |
-| Dead senders block small messages at a small `spill_quota` | Partly. Dead senders [lose their turns](bugs/dead-senders-keep-their-turns.md). The small quota: **not tried** |
+| A damaged spill needs a new number | [Fixed](bugs/fixed/spill-damage-forgets-read-messages.md): it needs none. The long cut was not staged |
+| Dead senders block small messages at a small `spill_quota` | Partly. Dead senders [lose their turns](bugs/fixed/dead-senders-keep-their-turns.md). The small quota: **not tried** |
 | Outcomes come at 3,500 gaps a second | **Not tried** |
 | `is_refilling` causes wake-ups in a batching agent | **Not tried** |
 | One observer's flood crowds out others' asks | **Not tried** |
-| A thread for each host name passes the address limit | Partly. Their stacks [are smaller](bugs/metrics-pass-address-limit.md). Many names under the limit: **not tried** |
-| `await_permit` holds off Ctrl-C and gevent | Fixed for [Ctrl-C](bugs/python-open-holds-off-ctrl-c.md) and [gevent](bugs/gevent-open-freezes-hub.md) |
-| Review 1: C++ `close` confirms the message of a thread that threw | [Fixed](bugs/close-confirms-ended-threads-message.md) |
-| Review 2: with a full run folder, a first message to a new receiver holds up all of its sender's later ones | Reproduced, and [open](bugs/full-run-dir-stops-sender.md) |
-| Review 3: a `close` in a `finally`, or another task's `outcomes`, erases a failure | [Fixed](bugs/python-task-erases-failures.md) |
-| Review 4: tasks that await `to_thread(worker.receive)` confirm each other's messages | Left as it is. It [needs `INDIVIDUAL`](bugs/python-anext-in-task-confirms.md), as the manual now says |
+| A thread for each host name passes the address limit | Partly. Their stacks [are smaller](bugs/fixed/metrics-pass-address-limit.md). Many names under the limit: **not tried** |
+| `await_permit` holds off Ctrl-C and gevent | Fixed for [Ctrl-C](bugs/fixed/python-open-holds-off-ctrl-c.md) and [gevent](bugs/fixed/gevent-open-freezes-hub.md) |
+| Review 1: C++ `close` confirms the message of a thread that threw | [Fixed](bugs/fixed/close-confirms-ended-threads-message.md) |
+| Review 2: with a full run folder, a first message to a new receiver holds up all of its sender's later ones | Reproduced, and [open](bugs/fixed/full-run-dir-stops-sender.md) |
+| Review 3: a `close` in a `finally`, or another task's `outcomes`, erases a failure | [Fixed](bugs/fixed/python-task-erases-failures.md) |
+| Review 4: tasks that await `to_thread(worker.receive)` confirm each other's messages | Left as it is. It [needs `INDIVIDUAL`](bugs/fixed/python-anext-in-task-confirms.md), as the manual now says |
 | Review 5: large messages to slow machines hold all stream memory | [Fixed](rules/a-lost-machine-holds-nothing.md): `SharedPools.LargeMessagesToSlowMachinesHoldUpNoOthers` |
 
 ## Later leads
@@ -80,17 +80,17 @@ Independent testers (models) raised these while they tried the fixes. "Seen" is 
 
 | Lead | State |
 |---|---|
-| `may_lack` in src/ipc/state.hpp compares stamps alone. A seventh keeper with a later message under the same stamp may be missed | Reproduced, and [fixed](bugs/left-out-keeper-loses-tie.md) |
+| `may_lack` in src/ipc/state.hpp compares stamps alone. A seventh keeper with a later message under the same stamp may be missed | Reproduced, and [fixed](bugs/fixed/left-out-keeper-loses-tie.md) |
 | After `close`, a worker's `knows(q)` can fall | **Not tried** |
 | 256 unanswered owed rows may starve later ones | **Not tried** |
-| Near the least memory bound, `gap_bytes` may keep an added worker waiting | **Not tried**. [The fix that counts gaps](bugs/gaps-outside-memory-plan.md) names such a wait as its cost |
+| Near the least memory bound, `gap_bytes` may keep an added worker waiting | **Not tried**. [The fix that counts gaps](bugs/fixed/gaps-outside-memory-plan.md) names such a wait as its cost |
 | Prompt senders may be held back on a hung disk | **Not tried** |
-| A retirement between a yes of `--safe-to-stop` and the stop may void a pledge | **Not tried**. A retirement [does end pledges](bugs/retired-word-revives-pledge.md), which are then made again |
+| A retirement between a yes of `--safe-to-stop` and the stop may void a pledge | **Not tried**. A retirement [does end pledges](bugs/fixed/retired-word-revives-pledge.md), which are then made again |
 | A watch may miss `came_back` after the silence threshold is raised | **Not tried** |
 | An async generator stepped by `ensure_future(anext(g))` confirmed a message after its reader was cancelled | Reproduced, only where the same generator is stepped again as a task. The manual says that the next step confirms |
 | At a round trip of 2.3 s, a reliable `silent(1s)` listed running workers as `machine_unheard` | Reproduced in 7 of 7 runs, and left. The far machine's word really stopped for over a second, mostly under BBR, and the manual says that this looks like death |
-| At a one-way delay of 2.4 s, a reliable `freshest` passed its 2 s bound by 0.4 s | [Reproduced](bugs/far-holder-passes-bound.md) |
-| A handle that read a fleet file which was then withdrawn stayed unreliable for `silent` and `health` | Seen, and left. It is [a fix's cost](bugs/middle-file-gives-all-clear.md): open the handle again |
+| At a one-way delay of 2.4 s, a reliable `freshest` passed its 2 s bound by 0.4 s | [Reproduced](bugs/fixed/far-holder-passes-bound.md) |
+| A handle that read a fleet file which was then withdrawn stayed unreliable for `silent` and `health` | Seen, and left. It is [a fix's cost](bugs/fixed/middle-file-gives-all-clear.md): open the handle again |
 | A retired worker on a written-off machine opened and sent, with true outcomes | Seen, and left. By the record, no promise forbids it |
 | On a link with a round trip of 2.3 s, an agent once logged that large packets were lost, though none was dropped | **Not tried** |
 | `wins_ties` may be wrong if a silent keeper's place goes to a worse claim with the same stamp | **Not tried** |

@@ -56,7 +56,7 @@ Seven real agents saved 60 KB a worker each second, and the link to the first wi
 
 The second row first looked like a full fix. But the slow machine's own four workers had taken all four of a neighbour's pulls.
 
-When both other members are late, the writer rehearses with one more machine, and passes them over only if that is quick. [A writer that is itself slow](bugs/slow-writer-blames-others.md) took more.
+When both other members are late, the writer rehearses with one more machine, and passes them over only if that is quick. [A writer that is itself slow](bugs/fixed/slow-writer-blames-others.md) took more.
 
 ## Anchors
 

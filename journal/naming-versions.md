@@ -47,7 +47,7 @@ So each version now says whether it was an event.
 | The same, only once the resolution has been above 0 | Not built. It accepts invented stamps, and no agent knows the fleet's whole history |
 | **Also what this handle has fetched since** | Chosen. The fetch is proof. It takes 16 bytes an id, only in a handle that meets such a version |
 
-One that came at second hand was still refused, so [the second was built too](bugs/hold-refuses-second-hand-version.md), once agents could tell one another of that history.
+One that came at second hand was still refused, so [the second was built too](bugs/fixed/hold-refuses-second-hand-version.md), once agents could tell one another of that history.
 
 ## Vetting a stamp
 

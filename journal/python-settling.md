@@ -3,7 +3,7 @@
 ## The problem
 
 Up to 0.4.0 the package inferred that a message's work was done, from frames and bytecode ([the rule](rules/python-proof-of-return.md)). A function that swallows an error looks like one that succeeds, so
-[one false `delivered`](bugs/python-callee-catches-ctrl-c.md) could not be mended. Then CPython 3.14 changed its instructions, which gave [another](bugs/python-314-confirms-interrupted-work.md), and [left finished work `unknown`](bugs/python-314-finished-work-unknown.md).
+[one false `delivered`](bugs/fixed/python-callee-catches-ctrl-c.md) could not be mended. Then CPython 3.14 changed its instructions, which gave [another](bugs/fixed/python-314-confirms-interrupted-work.md), and [left finished work `unknown`](bugs/fixed/python-314-finished-work-unknown.md).
 
 Now the program says it: `confirm`, `reject`, `with message:` and `dismiss`. The library keeps the three modes, and the package passes them on. Its Python went from 4,218 lines to 2,192, and its tests lost 2,000.
 

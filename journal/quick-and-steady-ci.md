@@ -78,7 +78,7 @@ It failed once on CI's host, and the log was lost, so no cause is proven. It pas
 
 | Race | Found by | Now |
 |---|---|---|
-| [A joiner took a new port at each try](bugs/joiner-changes-port-at-each-try.md) | Those runs | Fixed in the product |
+| [A joiner took a new port at each try](bugs/fixed/joiner-changes-port-at-each-try.md) | Those runs | Fixed in the product |
 | A machine came back at another address just after it was killed. A member hears it for 1 s more, or up to 2.75 s when short of CPU, and a joiner gives up after 1.5 s | Reading | The test waits until it has been unheard for 3 s |
 | The status of an agent that was killed under a second ago passed for its successor's, which was then killed before it had moved the spill back | Reading | The test waits for the successor to listen |
 | A sleep of 1 s stood for an entry on every disk | Reading | The test waits for that |

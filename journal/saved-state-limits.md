@@ -6,7 +6,7 @@ Each of these was checked by a second model with the fixes of 0.4.0. "Proof" giv
 |---|---|---|
 | 10 | A running clone counts as a lost disk | Proof. To the fleet, an original that is cut off and one that is destroyed are the same, and a replacement must be able to catch up. Its copies are then out of the count |
 | 10 | A clone's original, cut off with two others, saves versions that the clone's higher numbers bury | Proof. Those three see the same as with no clone, and the clone the same as if they were dead. Promise 8 holds, since the clone's version is a later one by its stamp. Only a majority for each save would end it, and three machines that are cut off could then not save |
-| 10 | A clone and a change of machines behind a cut | Missed before, and [fixed](bugs/clone-and-new-file-split-fleet.md) |
+| 10 | A clone and a change of machines behind a cut | Missed before, and [fixed](bugs/fixed/clone-and-new-file-split-fleet.md) |
 | 10 | A fleet of three that retires one machine has two disks. One that is written off is a lost disk | Arithmetic, and promise 8 says both |
 | 10 | `--safe-to-stop` reserves nothing | Choice, not tried. Two operators who stop two machines at once make two losses, which promise 8 covers. A lease from the witnesses could order them, but a question would then change the fleet |
 | 12 | After three machines lose power together and one stays away, fetches are `out_of_reach` | Proof. The two cannot tell their disks from backups that lack a version which only the third has, and promise 8 covers two such disks. Only hardware that shows a rollback would end it |
@@ -15,12 +15,12 @@ Each of these was checked by a second model with the fixes of 0.4.0. "Proof" giv
 | 13 | Fetches failed on 500 machines, while a fifth or a third had lost power | Neither shown nor refuted, for want of the machines. With a third down, one version in 27 has no copy in reach, and `out_of_reach` is then the only true answer |
 | 22 | Numbers fall with a lost disk, a clock set back and a witness's lost disk together | Proof. All that answers the new boot is as if the last had never been. To wait for every witness would end it, and one dead witness would then stop all boots |
 | 22 | Two copies with no common witness draw the same number by chance, and a clone of memory repeats numbers | Proof. Neither hears of the other, so only their random draws differ, and in a clone of memory those are made already |
-| 22 | Two changes of witness behind one cut split the fleet | [Fixed](bugs/minority-of-witnesses-splits-fleet.md) for saved state, unless [a majority is given up](bugs/living-witnesses-given-up.md). Promise 8 says that |
+| 22 | Two changes of witness behind one cut split the fleet | [Fixed](bugs/fixed/minority-of-witnesses-splits-fleet.md) for saved state, unless [a majority is given up](bugs/fixed/living-witnesses-given-up.md). Promise 8 says that |
 
 ## The words of promises 3 and 8
 
 Since 0.3.0, promise 3 has one more limit: a moved worker's old machine that knows of no move. That is [proved](rules/moves-is-a-fence.md): it sees the same as with no move, where it must restart the worker, and the new home the same as if it were dead.
-Promise 8 has two. The need for most witnesses is [a fix's cost](rules/witnesses-join-files.md), and [cannot be had for less](bugs/grown-fleet-unsure-with-two-down.md). The other is the last row above.
+Promise 8 has two. The need for most witnesses is [a fix's cost](rules/witnesses-join-files.md), and [cannot be had for less](bugs/fixed/grown-fleet-unsure-with-two-down.md). The other is the last row above.
 
 ## The simulator
 
@@ -44,5 +44,5 @@ It still cannot tear the read of a mailbox, so a test with two threads covers th
 | A survey compares files only in an answer's last part | It now does so in each. Read, not staged |
 | A busy publisher's other keepers never forward | The hold-down now runs from the oldest version that is lacking. Read, not staged |
 | A clone's original saves under a lower era | In the table above |
-| A retry on a file system with no journal | Reproduced, and [fixed](bugs/retry-without-journal-loses-state.md) |
+| A retry on a file system with no journal | Reproduced, and [fixed](bugs/fixed/retry-without-journal-loses-state.md) |
 | A keeper with a full disk stalls pledges | Refuted on seven machines with two down, for each keeper in turn: `AKeeperWithAFullDiskHoldsUpNobodysPledge` |

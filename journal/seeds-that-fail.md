@@ -4,13 +4,13 @@ A seed gives the same run only on its own commit. Of 20,000 in a row on 05039e0,
 
 | Commit | Seed | Check | Cause |
 |---|---|---|---|
-| 05039e0 | 100515249 | `order` | [Fixed](bugs/stale-mark-admits-moved-sender.md) |
-| 05039e0 | 100513788, 100518659 | `feed age` | [Fixed](bugs/recount-puts-off-missed-change.md) |
-| 05039e0 | 100519087 | `stale freshest` | [Fixed](bugs/expired-message-dated-as-query.md) |
-| 05039e0 | 100519430 | `stale freshest` | [Fixed](bugs/lost-outsider-not-replaced.md) |
-| 58b5d21 | 114000369, 114003815 | `unreliable` | [Fixed](bugs/new-worker-doubted-too-long.md) |
-| 58b5d21 | 114006286 | `clock` | [Fixed](bugs/late-frame-makes-up-pause.md) |
-| 05039e0 | 100507445 | `false state flag` | [A clone's wall clock passed for a pause](bugs/wall-clock-ahead-looks-like-pause.md). Such a machine now counts as having been suspended |
+| 05039e0 | 100515249 | `order` | [Fixed](bugs/fixed/stale-mark-admits-moved-sender.md) |
+| 05039e0 | 100513788, 100518659 | `feed age` | [Fixed](bugs/fixed/recount-puts-off-missed-change.md) |
+| 05039e0 | 100519087 | `stale freshest` | [Fixed](bugs/fixed/expired-message-dated-as-query.md) |
+| 05039e0 | 100519430 | `stale freshest` | [Fixed](bugs/fixed/lost-outsider-not-replaced.md) |
+| 58b5d21 | 114000369, 114003815 | `unreliable` | [Fixed](bugs/fixed/new-worker-doubted-too-long.md) |
+| 58b5d21 | 114006286 | `clock` | [Fixed](bugs/fixed/late-frame-makes-up-pause.md) |
+| 05039e0 | 100507445 | `false state flag` | [A clone's wall clock passed for a pause](bugs/fixed/wall-clock-ahead-looks-like-pause.md). Such a machine now counts as having been suspended |
 | 05039e0 | 100511842 | `stale freshest` | The check was wrong. It allowed an age 50 ms, where the promise is a round trip for each hop, and this way had four of up to 19 ms. It now allows the greater |
 | 41a954f | 103002659 | `unreliable` | The check was wrong. With three left out it demanded a reliable first answer, where the manual allows a second for rows that nobody had asked about. It now allows that second, once for each row in 10 s |
 
@@ -22,11 +22,11 @@ It ran 25,750 seeds, and three failed. None showed lost state or a false outcome
 
 | Commit | First seed | Seeds | Failed |
 |---|---|---|---|
-| 701f55d | 120000001 | 5,750 | 120003141, `unreliable` with three left out: [fixed](bugs/late-objection-lasts-too-long.md) |
+| 701f55d | 120000001 | 5,750 | 120003141, `unreliable` with three left out: [fixed](bugs/fixed/late-objection-lasts-too-long.md) |
 | 701f55d | 123000001 | 5,000 | None |
-| 6356b1c | 121000001 | 5,000 | 121001974, `freshest`: [fixed](bugs/dead-holder-comes-back.md) |
+| 6356b1c | 121000001 | 5,000 | 121001974, `freshest`: [fixed](bugs/fixed/dead-holder-comes-back.md) |
 | 9b7f2dd | 122000001 | 6,000 | None |
-| bbfd2f1 | 124000001 | 4,000 | 124001375, `held up` for 3.1 s: [fixed](bugs/sweep-starves-spilled-reader.md) |
+| bbfd2f1 | 124000001 | 4,000 | 124001375, `held up` for 3.1 s: [fixed](bugs/fixed/sweep-starves-spilled-reader.md) |
 
 Seeds 110001195, 110001209, 111001023, 112000815 and 114100160 failed on commits in between, all but the first as `unreliable`. They were not traced.
 
@@ -36,9 +36,9 @@ Six commits ran 14,538 fresh seeds while much else was changing, and 26 failed. 
 
 | Check | Cause |
 |---|---|
-| `missed state` | [A backup from a fleet of one](bugs/outgrown-backup-decides-alone.md) |
-| `stale freshest`, and by its signs one `copies` | [A listener's link](bugs/listeners-link-outlasts-its-boot.md) |
-| `unsaved state` | [No file led the founding](bugs/no-file-leads-the-founding.md) |
+| `missed state` | [A backup from a fleet of one](bugs/fixed/outgrown-backup-decides-alone.md) |
+| `stale freshest`, and by its signs one `copies` | [A listener's link](bugs/fixed/listeners-link-outlasts-its-boot.md) |
+| `unsaved state` | [No file led the founding](bugs/fixed/no-file-leads-the-founding.md) |
 | `unsaved state`, three times | Most witnesses had empty disks, and a machine that had not booted gave no such reason. It does now |
 | `copies`, with chosen faults | A worker published just after its move, and no writer spread that version. Its old machine now does |
 | `order`, twice | An original's kept queue was read after its clone had read on. It cannot know, so the manual's exception grew |
@@ -59,9 +59,9 @@ On `9ecfb1d3`, four of nearly 1,500 fresh seeds failed.
 
 | Seed | Check |
 |---|---|
-| 880000249 | `feed age`: claims were called a second behind without need. [Fixed](bugs/recount-overflows-its-tail.md) |
-| 880000303 | `waited`: a message took 6.8 s, and said 0.4 ms. [It was dated by a clone's clock](bugs/message-dated-by-clones-clock.md) |
-| 880000964 | `stale freshest`: an answer lacked what a holder had known for 3 s. [Fixed](bugs/deaf-clerk-keeps-its-subjects.md) |
+| 880000249 | `feed age`: claims were called a second behind without need. [Fixed](bugs/fixed/recount-overflows-its-tail.md) |
+| 880000303 | `waited`: a message took 6.8 s, and said 0.4 ms. [It was dated by a clone's clock](bugs/fixed/message-dated-by-clones-clock.md) |
+| 880000964 | `stale freshest`: an answer lacked what a holder had known for 3 s. [Fixed](bugs/fixed/deaf-clerk-keeps-its-subjects.md) |
 | 880001297 | `held up`: a message took 1.7 s. Its 64 KB were sent again from the start, after its session was reset and had waited 0.5 s for memory. A trace confirms that `SlowShare` gave up two sessions after 0.2 s each, for machines that it had not yet timed. But sparing a resuming session from another that resumes made it 1.9 s: the pool holds two such records, and each takes 0.2 s or more at a start. Not mended |
 
 One run of the lone agent among 5,000 scripted machines, on an overloaded host and an earlier commit, had 63,000 messages missing and 27,000 damaged or out of order. [The script was at fault](one-agent-among-scripted-machines.md#a-loss-that-was-the-scripts).
@@ -72,15 +72,15 @@ Of 12,000 from 930000001 and 4,000 from 900000001, 14 failed. No sweep of 20,000
 
 | Seeds | Check |
 |---|---|
-| 930007280 | `missed state`: [fixed](bugs/small-fleet-grows-past-its-file.md) |
+| 930007280 | `missed state`: [fixed](bugs/fixed/small-fleet-grows-past-its-file.md) |
 | 900002458 | `wrong holder`: a subscriber's floor was below a holder that it did not list |
-| 930002928, 930011250 | `copies` and `no progress`: [fixed](bugs/lost-history-is-awaited.md) |
+| 930002928, 930011250 | `copies` and `no progress`: [fixed](bugs/fixed/lost-history-is-awaited.md) |
 | 930009216 | `no progress`: 38 machines were still taking up a backlog of files 5 s after the heal, at 0.2 s an entry. Not traced further |
 | 930003424, 930008597 | `stale freshest`: a deaf clerk still beats, and so gets no deputy |
-| 900003784 | `stale freshest`: `unheard_for` was 0.33 s too long after messages that expired. [Fixed](bugs/given-up-message-is-not-dated.md) |
-| 930000897, 930009240 | `stale row`: whole rows arrived, and the asker's copy stayed old. [Fixed](bugs/rows-name-dropped-bases.md) |
+| 900003784 | `stale freshest`: `unheard_for` was 0.33 s too long after messages that expired. [Fixed](bugs/fixed/given-up-message-is-not-dated.md) |
+| 930000897, 930009240 | `stale row`: whole rows arrived, and the asker's copy stayed old. [Fixed](bugs/fixed/rows-name-dropped-bases.md) |
 | 930004551, 930009374 | `feed age` |
-| 930001134, 930008469 | `unreliable` in a calm fleet. Fixed: [a stalled session](bugs/old-round-trip-hides-a-loss.md), and [a way of 16 hops](bugs/probation-never-ends.md) |
+| 930001134, 930008469 | `unreliable` in a calm fleet. Fixed: [a stalled session](bugs/fixed/old-round-trip-hides-a-loss.md), and [a way of 16 hops](bugs/fixed/probation-never-ends.md) |
 
 A seed takes 1.5 s of CPU. About a quarter of that is the checks' reading of mailboxes, and the rest of the profile is flat.
 
@@ -88,9 +88,9 @@ A seed takes 1.5 s of CPU. About a quarter of that is the checks' reading of mai
 
 `9889764f` and `501a6463` mend the `feed age` and `wrong holder` seeds above and the deaf clerk, and `289df5d2` the `missed state`. With them, three tests had failed:
 
-- `OldFleets.StartAtTheLeastBoundsOfTheSecondRelease`, [since the view grew](bugs/returned-holder-is-missed.md).
+- `OldFleets.StartAtTheLeastBoundsOfTheSecondRelease`, [since the view grew](bugs/fixed/returned-holder-is-missed.md).
 - `SavedOnTwo.AddedMachinesDenyNothingThatTheFirstTwoSaved`, which grew a fleet in a way that `289df5d2` forbade.
-- Seed 93 of `scarce`, as `wrong reader`. That was [an older bug](bugs/exact-answer-rests-on-old-proof.md).
+- Seed 93 of `scarce`, as `wrong reader`. That was [an older bug](bugs/fixed/exact-answer-rests-on-old-proof.md).
 
 Seeds 73100114 (`feed age`, on `2d91180c`) and 947000079 (`clock`) are not traced.
 
@@ -100,7 +100,7 @@ Of 1,500 from 990000001, three failed, and one of 400 with `--churn` from 991000
 
 | Seed | Check |
 |---|---|
-| 990000282 | `waited`: a message took 0.2 s and said 10.2. [Fixed](bugs/waited-is-seconds-too-long.md) |
+| 990000282 | `waited`: a message took 0.2 s and said 10.2. [Fixed](bugs/fixed/waited-is-seconds-too-long.md) |
 | 990000253 | `stuck record`, with more disks lost than it survives. An agent advised a recovery, in words that the simulator's operator may not know |
 | 990001250 | `unsaved state`, also past that limit. Among three machines, one was called slow again and again |
 | 991000143, `--churn` | `agent failed`: it stopped for a later copy of its machine |
@@ -116,9 +116,9 @@ Seed 925 then failed as `cause`, and that check was wrong too. A machine that ha
 ## Two later replays
 
 Seed 880001524 fails on `879dc418` as `reused`, and is no case of the manual's exception, as we had guessed. Machine 0 came back with an old disk, whose record lacked two moves. A print in `check_names` shows that machine 1, which had no record, told it of both, as counts that were only in its file. Machine 0 dropped those because it had a record, and started both workers under their first numbers.
-That is [a bug](bugs/old-disks-undo-a-move.md) that `3db1f542` mended an hour later. `MovedAmongTwo.ItsOldHomeWithAnOldDiskGoesByTheFileOfAPeerThatHasNoRecord` now stages this form of it.
+That is [a bug](bugs/fixed/old-disks-undo-a-move.md) that `3db1f542` mended an hour later. `MovedAmongTwo.ItsOldHomeWithAnOldDiskGoesByTheFileOfAPeerThatHasNoRecord` now stages this form of it.
 
-Seed 53000004 failed as `stale freshest`. It is [fixed](bugs/mute-machine-lacks-its-own-holder.md).
+Seed 53000004 failed as `stale freshest`. It is [fixed](bugs/fixed/mute-machine-lacks-its-own-holder.md).
 
 ## Three more
 
@@ -132,7 +132,7 @@ Seed 92002131 fails on `ed01f921` as `false flag`: 1.55 s after a start of 35 ma
 
 With those changes of the checks alone, all four seeds pass on `ed01f921`.
 
-Of the 600 fresh seeds from 770001, 770110 and 770474 fail with `no progress`: a change of the fleet is not complete. They ran on the product of `c483e142`. The first was [the simulator's](bugs/starved-turn-outlasts-the-heal.md), and the second [a stall](bugs/growing-pair-misses-that-third-is-level.md).
+Of the 600 fresh seeds from 770001, 770110 and 770474 fail with `no progress`: a change of the fleet is not complete. They ran on the product of `c483e142`. The first was [the simulator's](bugs/fixed/starved-turn-outlasts-the-heal.md), and the second [a stall](bugs/fixed/growing-pair-misses-that-third-is-level.md).
 
 ## A sweep of ed01f921
 
@@ -140,12 +140,12 @@ Of 8,000 fresh seeds and 2,250 with `--churn`, 13 failed. All but one are traced
 
 | Seeds | Failed as | Were |
 |---|---|---|
-| 91000303, 91002962, with `--churn` | `removed` | [A cut in a fleet of two](bugs/cut-pair-removes-running-workers.md) |
-| 91000335, with `--churn` | `removed` | [A link that stayed estranged](bugs/caught-up-machine-stays-estranged.md) |
-| 92000160 | `copies` | [A giver that died](bugs/dead-giver-leaves-two-copies.md) |
-| 91001045 | `no progress` | [A seat that was not yielded](bugs/retired-third-is-safe-to-stop-too-soon.md) |
-| 91001350, 91003735, 92002274 | `watch` | [A booted watcher](bugs/booted-watcher-misses-start-after-move.md) |
-| 91002670 | `stale freshest` | [The check's](bugs/unknown-age-beside-a-wall-gain.md) |
+| 91000303, 91002962, with `--churn` | `removed` | [A cut in a fleet of two](bugs/fixed/cut-pair-removes-running-workers.md) |
+| 91000335, with `--churn` | `removed` | [A link that stayed estranged](bugs/fixed/caught-up-machine-stays-estranged.md) |
+| 92000160 | `copies` | [A giver that died](bugs/fixed/dead-giver-leaves-two-copies.md) |
+| 91001045 | `no progress` | [A seat that was not yielded](bugs/fixed/retired-third-is-safe-to-stop-too-soon.md) |
+| 91001350, 91003735, 92002274 | `watch` | [A booted watcher](bugs/fixed/booted-watcher-misses-start-after-move.md) |
+| 91002670 | `stale freshest` | [The check's](bugs/fixed/unknown-age-beside-a-wall-gain.md) |
 | 91003638, 92000024, 92002131 | `watch`, `false flag` | The checks', as above |
 | 91003057 | `clock` | Not traced. A machine doubts its ages just as its links are reset, and the check knows of no gain |
 

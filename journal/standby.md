@@ -63,7 +63,7 @@ bench/restart_timeline.py trace
 
 | | How | Tested by | Not tested |
 |---|---|---|---|
-| systemd | A reload starts the standby as an orphan, names it the main process, and stops the old one | systemd 252 in QEMU: from 3cb2bf44, twice in a row, a bad file, a stopped agent, a kill of the successor. That [found the unit broken](bugs/unit-cannot-start-agent.md) | The installed package, other versions, and anything in CI |
+| systemd | A reload starts the standby as an orphan, names it the main process, and stops the old one | systemd 252 in QEMU: from 3cb2bf44, twice in a row, a bad file, a stopped agent, a kill of the successor. That [found the unit broken](bugs/fixed/unit-cannot-start-agent.md) | The installed package, other versions, and anything in CI |
 | Kubernetes | `maxSurge`, no declared ports, and a probe that reads the pod's own output | A real API server and DaemonSet controller, and the pods in namespaces | A real kubelet or scheduler, and a rollout from the old chart |
 | `hearsay up` | SIGUSR2 | Real processes | |
 

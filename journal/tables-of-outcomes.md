@@ -2,8 +2,8 @@
 
 The problem: a fate could lie in seven stores, and three of them (the gap archive, its notes and its spill stream) were a small
 database of 718 lines. They kept about two million unread expiries exact, and had two open bugs by design: their memory
-[came on top of the least bound](bugs/least-bound-has-no-room-for-backlogs.md), and a full archive
-[stopped its channel](bugs/one-unconfirmed-stops-channel.md). `reject` needed a fourth, since the archive coded gaps as steps in
+[came on top of the least bound](bugs/fixed/least-bound-has-no-room-for-backlogs.md), and a full archive
+[stopped its channel](bugs/fixed/one-unconfirmed-stops-channel.md). `reject` needed a fourth, since the archive coded gaps as steps in
 the order of reading, and rejections come in any order.
 
 ## What it is now

@@ -1,6 +1,6 @@
 # Many threads on one worker
 
-Every waiting thread slept on the mailbox's futex, and the lock had no queue. So [a reply woke them all](bugs/waiting-threads-burn-cpu.md), and [a busy thread starved the rest](bugs/busy-thread-starves-its-handle.md).
+Every waiting thread slept on the mailbox's futex, and the lock had no queue. So [a reply woke them all](bugs/fixed/waiting-threads-burn-cpu.md), and [a busy thread starved the rest](bugs/fixed/busy-thread-starves-its-handle.md).
 
 ## Who is woken
 

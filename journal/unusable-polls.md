@@ -18,7 +18,7 @@ At each beat a machine's roll is true, and it has all that have started there. S
 | The entry of a new worker, also in a reused column | It is `never_started`, for as long as that machine beats | It has never moved. Otherwise it may be running where it came from |
 | A stamp of a successor | It showed life after the last report on its predecessor | Its number is the very next, and that report is from the boot that ran the predecessor. Any other may be a clone's, or have died with a boot |
 
-A worker that starts in a new range of numbers can thus still be `machine_unheard` until its roll comes, for an asker that has its stamp sooner. That is [still open](bugs/stamp-overtakes-move.md). One that moves, or starts after a reboot, [no longer is](bugs/moved-worker-unheard-for-a-moment.md).
+A worker that starts in a new range of numbers can thus still be `machine_unheard` until its roll comes, for an asker that has its stamp sooner. That is [still open](bugs/stamp-overtakes-move.md). One that moves, or starts after a reboot, [no longer is](bugs/fixed/moved-worker-unheard-for-a-moment.md).
 
 We did not build three other ways. A grace for new names would be a guess, and would leave out a worker whose machine is dead. Each worker's home in the view would change the layout, and raise the least memory. Clearing a reused column's life would lower an incarnation that channels go by.
 
@@ -26,7 +26,7 @@ Our first version failed in small fleets. There a roll is restated at every beat
 
 ## A restart of the asker's agent
 
-We took these polls for the time that the agent is down. But they were as many with 240 workers as with 8,000. Most were [a wait for a machine that had died earlier](bugs/dead-machine-prolongs-restart.md). While it is down, no answer can be reliable.
+We took these polls for the time that the agent is down. But they were as many with 240 workers as with 8,000. Most were [a wait for a machine that had died earlier](bugs/fixed/dead-machine-prolongs-restart.md). While it is down, no answer can be reliable.
 
 ## On one host
 

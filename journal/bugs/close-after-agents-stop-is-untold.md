@@ -2,7 +2,7 @@
 
 - Rank: 3
 - State: given up
-- Found by: reading [the fix for a joint stop](joint-stop-leaves-workers-silent.md)
+- Found by: reading [the fix for a joint stop](fixed/joint-stop-leaves-workers-silent.md)
 - Promises: A18
 - Test: `OptionalWorkers.AreExcusedIfTheyCloseOnceTheirAgentHasStopped`, which is expected to fail
 - Cost: none

@@ -2,7 +2,7 @@
 
 - Rank: 3
 - State: open
-- Found by: an independent tester (a model), who tried [the fix for `presence`](previous-is-presences-current.md)
+- Found by: an independent tester (a model), who tried [the fix for `presence`](fixed/previous-is-presences-current.md)
 - Promises: A18
 - Test: `UnseenRun.OfAnOptionalWorkerThatClosedLeavesItExcused`, which is expected to fail
 - Cost: none

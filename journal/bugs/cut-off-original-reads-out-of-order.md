@@ -2,7 +2,7 @@
 
 - Rank: 1
 - State: impossible
-- Found by: the author of [the fix for a paused original](clone-and-original-read-out-of-order.md), and then staged
+- Found by: the author of [the fix for a paused original](fixed/clone-and-original-read-out-of-order.md), and then staged
 - Promises: B4
 - Test: tests/bugs/cut-off-original-reads-out-of-order.sh, expected to fail
 - Cost: switch a machine off before you start its clone

@@ -9,7 +9,7 @@
 
 ## How it shows
 
-A sure fetch then says that nothing was saved. That is past the two lost disks of promise 8, but 3cb2bf44 kept the version. It came with [the fix for an old disk without its record](old-disk-without-record-buries-saves.md).
+A sure fetch then says that nothing was saved. That is past the two lost disks of promise 8, but 3cb2bf44 kept the version. It came with [the fix for an old disk without its record](fixed/old-disk-without-record-buries-saves.md).
 By reading, the same follows in a fleet that has ever been recovered, if every witness's record loses a move.
 
 ## Cause

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-It was a known cost of [the fix for split fleets](minority-of-witnesses-splits-fleet.md), and was staged on the simulator's rig. Five of seven machines booted together, and no boot became known.
+It was a known cost of [the fix for split fleets](fixed/minority-of-witnesses-splits-fleet.md), and was staged on the simulator's rig. Five of seven machines booted together, and no boot became known.
 
 ## Cause
 

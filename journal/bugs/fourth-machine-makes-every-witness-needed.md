@@ -21,4 +21,4 @@
 
 Suppose that m0, m1 and m3 go on without m2, and save. Then m0 and m1 boot from backups beside m2, while m3 is away. They see just what they would after a power loss before m3's first start. So either the fourth cannot stand in, or that power loss must wait for it. The test stages both halves.
 
-The second choice was built: a file's fourth machine was seated at once, and sidelined until it started. This script held. But an independent tester (a model) showed within minutes that [three healthy machines then stopped after a power loss](unstarted-fourth-stops-fleet-after-boot.md), and that [a swap stopped the record](swap-of-dead-machine-stops-record.md). Those are worse, since this wait follows a death, and ends with the write-off that a dead machine of three needs anyway. It was undone.
+The second choice was built: a file's fourth machine was seated at once, and sidelined until it started. This script held. But an independent tester (a model) showed within minutes that [three healthy machines then stopped after a power loss](fixed/unstarted-fourth-stops-fleet-after-boot.md), and that [a swap stopped the record](fixed/swap-of-dead-machine-stops-record.md). Those are worse, since this wait follows a death, and ends with the write-off that a dead machine of three needs anyway. It was undone.

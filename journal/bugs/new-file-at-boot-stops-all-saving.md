@@ -13,7 +13,7 @@ All machines were off, one was added or written off, and all but one witness boo
 
 ## Cause
 
-A circle that came with [the fix for split fleets](minority-of-witnesses-splits-fleet.md). With nobody proven, a boot needed the witnesses to have settled the file. And that needed every witness to answer, or most to be proven.
+A circle that came with [the fix for split fleets](fixed/minority-of-witnesses-splits-fleet.md). With nobody proven, a boot needed the witnesses to have settled the file. And that needed every witness to answer, or most to be proven.
 
 ## Fix
 

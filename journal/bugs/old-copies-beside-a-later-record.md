@@ -2,7 +2,7 @@
 
 - Rank: 1
 - State: open
-- Found by: the author of [the fix for a record that lags](lagging-record-buries-saves.md) (a model)
+- Found by: the author of [the fix for a record that lags](fixed/lagging-record-buries-saves.md) (a model)
 - Promises: S1, S2
 - Test: `OldDiskWithoutRecord.BuriesNoSaveIfItsCopiesArePutBackBesideTheNewRecord`, which is expected to fail
 - Cost: once a fleet has been founded again, empty the state folder of a machine from before
@@ -13,4 +13,4 @@ Both take the loss of every disk, and a worker that had moved before it. [The ru
 
 ## Cause
 
-A copy does not name its founding, so beside a later record it looks like one whose record lagged. Freeing it [deleted real saves](vetting-deletes-whole-copies.md). From level 8 a copy could name its founding, which would settle both.
+A copy does not name its founding, so beside a later record it looks like one whose record lagged. Freeing it [deleted real saves](fixed/vetting-deletes-whole-copies.md). From level 8 a copy could name its founding, which would settle both.

@@ -30,6 +30,6 @@ These were seen on real machines with 0.3.0 or earlier, and have not been run th
 
 ## What was mended, and what was not
 
-One cause that the simulator shows is [fixed](long-turns-fail-messages.md): turns that grew until an agent seemed paused. It is not shown that the real machines failed so, and none of those runs could be repeated.
+One cause that the simulator shows is [fixed](fixed/long-turns-fail-messages.md): turns that grew until an agent seemed paused. It is not shown that the real machines failed so, and none of those runs could be repeated.
 
 That limit began only after a long turn, so an agent that was given 18 times what it could do still failed messages. [Every turn's work on messages is now bounded](../bounded-turns.md), which mends that. Other work is not, and the runs above have not been repeated.

@@ -2,7 +2,7 @@
 
 - Rank: 1
 - State: impossible
-- Found by: the model that fixed [the same for larger fleets](living-witnesses-given-up.md)
+- Found by: the model that fixed [the same for larger fleets](fixed/living-witnesses-given-up.md)
 - Promises: S4
 - Test: tests/bugs/replaced-pair-runs-on.sh, expected to fail
 - Cost: switch a machine off before you start another under its name

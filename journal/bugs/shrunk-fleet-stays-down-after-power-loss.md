@@ -19,4 +19,4 @@
 
 ## Fix
 
-None while the files are joinable. These machines have the files, disks and silence of [backups from that time](backup-from-scale-in-denies-saved-state.md) in a fleet that has grown since, which must not answer. Opening workers with only the fetches unsure was [a bug too](founder-in-doubt-opens-workers.md). The agent's log now also says that `joinable = false` ends the wait for good.
+None while the files are joinable. These machines have the files, disks and silence of [backups from that time](fixed/backup-from-scale-in-denies-saved-state.md) in a fleet that has grown since, which must not answer. Opening workers with only the fetches unsure was [a bug too](fixed/founder-in-doubt-opens-workers.md). The agent's log now also says that `joinable = false` ends the wait for good.

@@ -2,7 +2,7 @@
 
 - Rank: 1
 - State: impossible
-- Found by: the author of the fix of [a lone founder](lone-founder-behind-a-cut.md) (a model)
+- Found by: the author of the fix of [a lone founder](fixed/lone-founder-behind-a-cut.md) (a model)
 - Promises: none: it is S2's exception
 - Test: `test_a_small_file_and_an_empty_disk_found_a_fleet_only_by_the_operators_word` for the fixed half, and `ExpectedToFail_IsNotSureWithItsBackupsAndAFileThatIsNotJoinable`
 - Cost: a fleet of one or two saves nothing until one `fleet recover`, if its first machine starts with an empty disk elsewhere than `init` ran

@@ -2,7 +2,7 @@
 
 - Rank: 3
 - State: given up
-- Found by: reading [the fix for the usual case](moved-worker-unheard-for-a-moment.md)
+- Found by: reading [the fix for the usual case](fixed/moved-worker-unheard-for-a-moment.md)
 - Promises: the causes of silence
 - Test: `EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive`, which is expected to fail
 - Cost: none

@@ -13,7 +13,7 @@ One of three machines died. Another was added and made a witness, and the dead o
 
 ## Cause
 
-The added machine put the other two in doubt, as in [any growth with a machine down](growth-with-one-down-unsure.md). The retirement used to end that, but since [the agreed machines count](half-retires-one-denies-clone.md) it gains no majority.
+The added machine put the other two in doubt, as in [any growth with a machine down](fixed/growth-with-one-down-unsure.md). The retirement used to end that, but since [the agreed machines count](fixed/half-retires-one-denies-clone.md) it gains no majority.
 
 ## Fix
 
@@ -21,4 +21,4 @@ That doubt no longer begins. The test failed before.
 
 ## Why it cannot stay fixed
 
-A swap without a write-off is just [the history that gives an old version as sure](swapped-out-machine-with-old-files.md). The dead machine's disk and two lost ones look like a fleet that never changed, which must answer. So the new machine now waits for the write-off, and the log says so. The two that are left save and answer surely meanwhile, which the test checks. A new machine under the old name needs no write-off.
+A swap without a write-off is just [the history that gives an old version as sure](fixed/swapped-out-machine-with-old-files.md). The dead machine's disk and two lost ones look like a fleet that never changed, which must answer. So the new machine now waits for the write-off, and the log says so. The two that are left save and answer surely meanwhile, which the test checks. A new machine under the old name needs no write-off.

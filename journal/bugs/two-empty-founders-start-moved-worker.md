@@ -2,7 +2,7 @@
 
 - Rank: 1
 - State: impossible
-- Found by: an independent tester (a model). It is what [the fix of their answers](two-lost-disks-forget-a-move.md) left
+- Found by: an independent tester (a model). It is what [the fix of their answers](fixed/two-lost-disks-forget-a-move.md) left
 - Promises: N1
 - Test: tests/bugs/two-empty-founders-start-moved-worker.sh, expected to fail
 - Cost: list five founders, which rules it out for any two disks

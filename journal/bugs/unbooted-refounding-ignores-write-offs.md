@@ -2,7 +2,7 @@
 
 - Rank: 2
 - State: open
-- Found by: an independent tester (a model), who tried [the fix for run folders](emptied-old-machine-buries-saves-from-run-folder.md)
+- Found by: an independent tester (a model), who tried [the fix for run folders](fixed/emptied-old-machine-buries-saves-from-run-folder.md)
 - Promises: W8, R1
 - Test: tests/bugs/unbooted-refounding-ignores-write-offs.sh, expected to fail
 - Cost: the manual's restore asks for a reboot in this case

@@ -8,7 +8,7 @@ A model that wrote none of the code read the docs, headers and checks of questio
 | Promise 2 excepts a reused column | [The argument](../bugs/knows-falls-when-column-is-reused.md) holds |
 | `Holder::age` counts from when the event was made | Longer, so still never short |
 | `minority` also for two booted machines of a joinable three | Wider than A2's words. It is the cost of a fix for saved state, and the manual has it. The simulator's `unreliable` [now allows just that](../seeds-that-fail.md#three-more) |
-| The simulator's `watch`: one untold life excused every later `missed` | Too wide. [Narrowed](../bugs/watch-skips-start-before-move.md#the-simulator) |
+| The simulator's `watch`: one untold life excused every later `missed` | Too wide. [Narrowed](../bugs/fixed/watch-skips-start-before-move.md#the-simulator) |
 | Its `watch` allows `missed` at a retirement or a new count that was out of touch | Right: the agent cannot know more |
 | Its `unreliable` leaves out 400 ms after a clone that looks like a pause | Right. The check's own model finds the clone |
 | Its `unreliable` for `freshest` | Stricter: three may be left out of any answer, and only `forgotten` and `excluded` are excused. It still passes over a subject with an unchecked keeper |

@@ -9,7 +9,7 @@ A model that wrote none of these changes read the promises, worker.hpp and the c
 | `Unconfirmed.PastItsBoundARepeatConfirmsNoOtherMessage` | The same checks, on ten times the messages |
 | Chaos: failures beside rejections | Stricter. A rejection no longer excuses the rest of its range |
 | The simulator's `order` | Its excuse for clones is narrower |
-| The test of [a bystander out of reach](../bugs/unreachable-bystander-waits-for-timeout.md) and [a stalled drain](../bugs/full-table-stalls-drain-past-timeout.md) | Each of the three rules was taken out in turn, and its own case failed |
+| The test of [a bystander out of reach](../bugs/fixed/unreachable-bystander-waits-for-timeout.md) and [a stalled drain](../bugs/fixed/full-table-stalls-drain-past-timeout.md) | Each of the three rules was taken out in turn, and its own case failed |
 | `manual` covers one track | Weaker than M17, and [safer](../bugs/manual-confirm-skips-other-track.md). The manual's table still had the old words, and now agrees with the header |
 | `waited` after a pause | Weaker than M24, and [it must be](../bugs/send-after-pause-counts-it-as-wait.md) |
 | `waited` is unknown once a newer clone is heard | Weaker than M24. Left: it says that it does not know |

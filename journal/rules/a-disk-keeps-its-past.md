@@ -24,4 +24,4 @@ Retirements that a recovery lacked are not made again, unless the name or the id
 
 ## Why the simulator missed it
 
-Its operator recovers once, on the machine that is furthest ahead, so nothing was ever lost. tests/record/stale_recoveries_test.cpp recovers from records that are behind, with joins, moves and crashes during the return. It found [three more](../bugs/recovery-confuses-namesakes.md). It runs the keepers alone, so it follows owners and moves, not bytes.
+Its operator recovers once, on the machine that is furthest ahead, so nothing was ever lost. tests/record/stale_recoveries_test.cpp recovers from records that are behind, with joins, moves and crashes during the return. It found [three more](../bugs/fixed/recovery-confuses-namesakes.md). It runs the keepers alone, so it follows owners and moves, not bytes.

@@ -3,7 +3,7 @@
 The example's leaver used to mark its table as empty, send it, and retire whatever came of that. Between those steps a series counted twice or not at all, and a crash made that last.
 
 **Rule.** A new owner keeps what it is given apart, as a gift, which counts only while its giver is no member. A query names the members, so all who answer agree. The leaver keeps its table, and retires only once every gift is `delivered`. So the retirement, which is one entry of the record, makes the whole change.
-Each try begins with a roll of the members, which voids gifts of those who are still there, and makes the others' gifts part of their rows. A roll counts only if its sender, when asked, [still has its turn](../bugs/pipeline-late-roll-voids-gifts.md).
+Each try begins with a roll of the members, which voids gifts of those who are still there, and makes the others' gifts part of their rows. A roll counts only if its sender, when asked, [still has its turn](../bugs/fixed/pipeline-late-roll-voids-gifts.md).
 
 | Option that lost | Why |
 |---|---|

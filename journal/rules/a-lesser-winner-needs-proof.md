@@ -15,7 +15,7 @@ The client took whatever was left after the asker, `exclude` and the lost were r
 | The winner is below the best because | It is reliable |
 |---|---|
 | A holder or reader was lost | A second after the agent noticed, and once every heard machine's claims are from 0.7 s after that |
-| The caller left better ones out | If it is in a place that was not saved. Else if the rows of all who could beat it, or [excerpts](../bugs/large-fleet-exclude-never-reliable.md) from their machines, are under 2 s old. Else if its subject runs and its event is under 2 s old, which `feed_age` then shows |
+| The caller left better ones out | If it is in a place that was not saved. Else if the rows of all who could beat it, or [excerpts](../bugs/fixed/large-fleet-exclude-never-reliable.md) from their machines, are under 2 s old. Else if its subject runs and its event is under 2 s old, which `feed_age` then shows |
 | All four readers are left out | Never: rows have no send counts |
 | Its incarnation is no longer kept, or a read was torn | Never |
 

@@ -9,7 +9,7 @@
 | Memory for reassembly | The same | The same share |
 | Link queues, relay queues | Unchanged: each queue gets at most what is left | |
 
-A machine counts as quick until one of its records takes over 200 ms, and [over a quarter](../bugs/once-slow-waits-behind-narrow.md) of what the slowest take (`SlowShare`). If it turns slow while it holds the room that is kept for
+A machine counts as quick until one of its records takes over 200 ms, and [over a quarter](../bugs/fixed/once-slow-waits-behind-narrow.md) of what the slowest take (`SlowShare`). If it turns slow while it holds the room that is kept for
 quick ones, and one of those waits, its session starts again. That loses 200 ms of its transfer, or twice what its last record took. Taking unknown machines for
 slow instead would put a near machine's first record behind all the far ones.
 

@@ -8,7 +8,7 @@ Stamps rank by moves first. A recovery can lack a move, and a fleet that is foun
 
 - After a recovery, a set has no writer until its worker publishes anew. The record notes after how many recoveries each worker last had one.
 - Each version carries the count of recoveries that its machine knew of when it was published. So no agent has to guess which are new.
-- [One from before](../bugs/open-workers-unsaved-version-deletes-later-saves.md) is kept by a change of set that its machine makes, and that names no writer. Against a lost stay it ranks by its stamp, so [it is never confirmed](../bugs/save-confirmed-after-recovery-loses-to-lost-stay.md). Its publisher is told to publish again.
+- [One from before](../bugs/fixed/open-workers-unsaved-version-deletes-later-saves.md) is kept by a change of set that its machine makes, and that names no writer. Against a lost stay it ranks by its stamp, so [it is never confirmed](../bugs/fixed/save-confirmed-after-recovery-loses-to-lost-stay.md). Its publisher is told to publish again.
 - That change tells the record the version's count. So after two recoveries, a version from between them overtakes the stays that the first lost, and not those that the second did.
 - A returning disk frees its copies from a lost stay if that worker has had a writer since, and only raises its `moves`. Otherwise the move is made again, as before. The superseded record stays until the copies are off the disk, and the disk answers for no scattered set until the record is off it too: after a restart it would take new copies for lost ones.
 - If the worker has had no writer since, and its set was named without this disk, the set is scattered and read again.
@@ -16,7 +16,7 @@ Stamps rank by moves first. A recovery can lack a move, and a fleet that is foun
 
 ## A disk without its record
 
-[Such a disk](../bugs/old-disk-without-record-buries-saves.md) cannot say which history its copies are from. Its new record's file notes that until they are vetted, and meanwhile it answers for no scattered set. Only copies from a stay after the first can do harm.
+[Such a disk](../bugs/fixed/old-disk-without-record-buries-saves.md) cannot say which history its copies are from. Its new record's file notes that until they are vetted, and meanwhile it answers for no scattered set. Only copies from a stay after the first can do harm.
 
 - If the fleet's record has the last boot from this disk, as its incarnation record names that, the copies are of this history, and all are kept. That is the usual damage, and may strike a whole set at once.
 - Otherwise the disk counts as lost. A copy that could outrank another is freed if its worker may have saved in this history. So is one whose worker the fleet lacks, unless the founding or a recovery has asked for this disk's copies.
@@ -28,7 +28,7 @@ The first version looked only at disks with no record at all. But damage further
 
 It leaves these cases:
 
-- A file `copies` is put back alone beside a later founding's record. That looks just like a record that lagged, and freeing such copies [deleted real saves](../bugs/vetting-deletes-whole-copies.md).
+- A file `copies` is put back alone beside a later founding's record. That looks just like a record that lagged, and freeing such copies [deleted real saves](../bugs/fixed/vetting-deletes-whole-copies.md).
 - A machine that had joined comes back with a record that is cut short of a move, to a fleet that was founded again and then recovered. It is handed the new record before it starts, so its copy counts as the latest unless the worker has saved since that recovery. That was read, not seen.
 
 ## Options that lost

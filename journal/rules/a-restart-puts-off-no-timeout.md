@@ -2,7 +2,7 @@
 
 ## The problem
 
-[`delivery_timeout`](../bugs/agent-restarts-put-off-timeouts.md) and [a queue's grace](../bugs/agent-restart-renews-queue-grace.md) began again with each agent, so a crash loop put them off for good.
+[`delivery_timeout`](../bugs/fixed/agent-restarts-put-off-timeouts.md) and [a queue's grace](../bugs/fixed/agent-restart-renews-queue-grace.md) began again with each agent, so a crash loop put them off for good.
 
 ## The rule
 

@@ -12,4 +12,4 @@ Ids only rise, so the **agreed machines** are those below a limit, less those wh
 
 After a power loss no machine is proven, so no earlier set of witnesses can be outvoted. But vouching takes most of the agreed machines under any file. So a boot is also known once most witnesses have it, and the rest are too few to vouch even with the originals of two takers. A taker with another file counts among the rest, and one that is not agreed on counts for neither.
 
-Among seven with two down, the rest would be four. So a machine that hears only four of seven does not vouch, unless one of the three is written off. Among five that would not help: three would still have a conclusive survey. So [five machines that lose power](../bugs/minority-of-witnesses-splits-fleet.md) need all to be back before they save, and six need five.
+Among seven with two down, the rest would be four. So a machine that hears only four of seven does not vouch, unless one of the three is written off. Among five that would not help: three would still have a conclusive survey. So [five machines that lose power](../bugs/fixed/minority-of-witnesses-splits-fleet.md) need all to be back before they save, and six need five.

@@ -18,7 +18,7 @@ Each hop now adds its link's **transit** to a bulletin: how old the link's promp
 | The least age of the last seconds' bulletins | Not built. That includes each relay's wait for its turn, and a starved agent's for its core |
 | **The sum over the links, each for the last second or two** | Chosen. With 8 of 24 agents on 2% of a core, all 260 answers stayed reliable |
 
-After a cut or a pause, a link's first frames are old. So a link's transit rises only after a second in which frames kept coming, or [a backlog would pass for distance](../bugs/dead-holder-comes-back.md) and bring dead workers back.
+After a cut or a pause, a link's first frames are old. So a link's transit rises only after a second in which frames kept coming, or [a backlog would pass for distance](../bugs/fixed/dead-holder-comes-back.md) and bring dead workers back.
 
 ## Cost
 

@@ -8,7 +8,7 @@ A fleet that is founded again counts moves afresh, and stamps rank by moves firs
 
 A greeting names the origin of its sender's record, and so does each later word of its position. A link between two origins is estranged: it carries the record and nothing else. One that was open when an end took its record is closed before another record is read from it. No route leads to such a machine, so nothing of it is relayed either.
 
-The names are still compared first, so the old founding's `moves` [go on fencing](../bugs/old-disk-leaves-worker-unable-to-open.md).
+The names are still compared first, so the old founding's `moves` [go on fencing](../bugs/fixed/old-disk-leaves-worker-unable-to-open.md).
 
 ## What it costs
 

@@ -16,7 +16,7 @@ Order the leavers as they joined. Of any three, the last pledged against the oth
 
 | Way | Why the survey sees it |
 |---|---|
-| A machine ends the pledge | One that vouches has then not let the maker join, or has marked it as back. A later leaver shuns the maker, and now ends no pledge of a machine that it shuns; what it knew before it left is in its own pledge. The maker ignores an earlier leaver, and now a retired machine. One that is retired later [ends the set](../bugs/retired-word-revives-pledge.md). A leaver that is back reports it. A clone's word counts for nothing until most know of its boot |
+| A machine ends the pledge | One that vouches has then not let the maker join, or has marked it as back. A later leaver shuns the maker, and now ends no pledge of a machine that it shuns; what it knew before it left is in its own pledge. The maker ignores an earlier leaver, and now a retired machine. One that is retired later [ends the set](../bugs/fixed/retired-word-revives-pledge.md). A leaver that is back reports it. A clone's word counts for nothing until most know of its boot |
 | A machine drops its copy on their word | It has dealt with each, so all three are back, and must answer. At most one has lost anything |
 | The maker boots, and is bound no more | Half of the witnesses meet the majority that recorded it. It must then answer, and has met none of the missing. Nobody can answer for a boot in between, so a second strikes it off |
 | A machine that knew of one of those forgets | An agent's restart keeps the bits, and drops them if its record has a boot that they do not. A machine that boots vouches only once it has the set from a survey, in which it was a leaver itself |
@@ -58,4 +58,4 @@ Only catching up uses the proof. A fetch that needs a survey is still `out_of_re
 2.5 KB of shared memory, three lists in each answer to a survey for debts, and two small records between a machine that comes back and each other.
 With two or more leavers, `--safe-to-stop` says no everywhere while one of them is back and catching up, since a stop then would leave it waiting.
 
-[The set proves nothing](../bugs/no-leavers-after-three-go-together.md) once a third machine is away that did not join: it went together with another, or while one was catching up, or it came back and went or booted again before it had caught up. Pledges alone then work as before, until that machine is back or at most two are unaccounted for.
+[The set proves nothing](../bugs/fixed/no-leavers-after-three-go-together.md) once a third machine is away that did not join: it went together with another, or while one was catching up, or it came back and went or booted again before it had caught up. Pledges alone then work as before, until that machine is back or at most two are unaccounted for.

@@ -2,7 +2,7 @@
 
 A survey leaves out machines that never started, or one bad host would keep a new fleet from ever being sure. It took three answers with no memory of a machine for proof. But a blank disk remembers nothing, and nor does a machine that was added later.
 
-- A start is on a majority of the witnesses, less two lost disks. So a majority of them must have caught up, or all of four or more must have answered. Their answers [name the machines that have started](../bugs/late-floor-passes-for-never-started.md).
+- A start is on a majority of the witnesses, less two lost disks. So a majority of them must have caught up, or all of four or more must have answered. Their answers [name the machines that have started](../bugs/fixed/late-floor-passes-for-never-started.md).
 - A retired machine is never left out on that ground. Nor is one whose id is below every witness's, which may have run before they were added.
 - An incarnation record of format 1 accounts for no retired machine. Only 0.2's own run folder shows which were retired before they could have copies.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An entry is decided once most witnesses have synced their votes. It reaches their disks as an entry up to 200 ms later. After a power loss of all, a vote comes back into force only with every witness. So nothing was lost for good, but with one witness away a [retired worker opened](../bugs/power-loss-undoes-retirement.md), and [a joined one did not](../bugs/power-loss-undoes-join.md).
+An entry is decided once most witnesses have synced their votes. It reaches their disks as an entry up to 200 ms later. After a power loss of all, a vote comes back into force only with every witness. So nothing was lost for good, but with one witness away a [retired worker opened](../bugs/fixed/power-loss-undoes-retirement.md), and [a joined one did not](../bugs/fixed/power-loss-undoes-join.md).
 
 ## The rule
 

@@ -13,7 +13,7 @@ the signal handlers that were installed. Where it saw none, it confirmed. Each w
   been cancelled since the receive.
 - The handler's own `close` confirms only if no new exception is being handled, each of those frames is still running or has
   returned, and no frame that is new since is a signal handler's. This is settled at the call, not in the coroutine.
-- Its own next receive confirms, unless an exception was caught by [a library](../bugs/python-other-pools-confirm.md) (a pool's job), or
+- Its own next receive confirms, unless an exception was caught by [a library](../bugs/fixed/python-other-pools-confirm.md) (a pool's job), or
   cancelled its task, or is still on its way, or was not an `Exception` and left the loop or is being handled, or the receive is in a signal
   handler. An error that the program catches
   itself must confirm: outcomes come in order, so the channel would otherwise get no more of them.
@@ -21,7 +21,7 @@ the signal handlers that were installed. Where it saw none, it confirmed. Each w
   finds `try: for m in worker: ... except KeyboardInterrupt: pass`, where no frame ends.
 - A function that catches an exception itself keeps no trace of it. So its frame must stand where no way through an
   `except`, or through a `with` that may swallow, leads from the receive: see
-  [python-catch-without-trace](../bugs/python-catch-without-trace.md).
+  [python-catch-without-trace](../bugs/fixed/python-catch-without-trace.md).
 - Word of a failure goes by the same tests, under a name for each handler (`Worker::call_as`).
 
 A signal handler is known by its argument, which is its own caller's frame: the language promises that. If it has

@@ -33,4 +33,4 @@ The fourth row limits every design of the record. Two members are clones, and th
 
 ## A wrong guess
 
-*The rule for growth only has to cover a third machine that was dead when it was retired.* One that voted for its own retirement and for its successor, and then died, left [the same hole](../bugs/retired-third-misses-its-successor.md).
+*The rule for growth only has to cover a third machine that was dead when it was retired.* One that voted for its own retirement and for its successor, and then died, left [the same hole](../bugs/fixed/retired-third-misses-its-successor.md).
