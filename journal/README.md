@@ -57,6 +57,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [Mending a route before the fleet has heard](repairing-routes.md) | |
 | [Starts, outages and growth of the grid](starts-and-outages.md) | |
 | [What a restart of an agent costs](restarting-an-agent.md) | |
+| [A successor that stands by](standby.md) | |
 | [Many starts at once](many-starts-at-once.md) | |
 
 ## CPU and overload
@@ -157,6 +158,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [The stand-in: 8,000 workers on 125 real machines](stand-in.md) | [where-the-time-goes](where-the-time-goes.md) |
 | [A thousand one-core machines](thousand-machines.md) | |
 | [500 agents on one host](one-swamped-host.md) | |
+| [Trials on 65 real machines](visits.md) | |
 | [Figures of 0.3.0, and of the builds before 3cb2bf44](earlier-figures.md) | [where-the-time-goes](where-the-time-goes.md) |
 | [What the fixes of 0.4.0 cost in speed](cost-of-the-fixes.md) | |
 
