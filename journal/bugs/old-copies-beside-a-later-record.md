@@ -1,4 +1,4 @@
-# After a fleet is founded again, an old file `copies` that is put back alone, or a joined machine's old disk with a damaged record, can bury later saves
+# Old copies of a moved worker can bury later saves, once the fleet has been founded again or every witness's record has lost that move
 
 - Rank: 1
 - State: open
@@ -10,6 +10,8 @@
 ## How it shows
 
 Both take the loss of every disk, and a worker that had moved before it. [The rule](../rules/a-lost-stay-outranks-no-later-save.md) has the exact conditions. The first was seen on the rig, and the second only read.
+
+A second reader (a model) found a third, by reading. Every record loses a move, the worker saves at its old home, and only then does a disk with a copy from the lost stay return. All three are as at 3cb2bf44.
 
 ## Cause
 

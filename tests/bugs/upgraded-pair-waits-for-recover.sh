@@ -4,7 +4,7 @@
 . "$(dirname "$(realpath "$0")")/common.sh"
 PYTHONDONTWRITEBYTECODE=1 PREFIX=$PREFIX R=$R PYTHONPATH=$HERE python3 -u - <<'EOF'
 from operator_lab import *
-need(os.environ.get('PREV_PREFIX'), 'PREV_PREFIX is not set')
+if not os.environ.get('PREV_PREFIX'): end(77, 'PREV_PREFIX is not set')
 f = Lab(1, 1, program=os.environ['PREV_PREFIX'] + '/bin/hearsay'); f.start('m0'); f.ready('m0'); f.join('j0', 'm0'); f.ready('j0'); sleep(2)
 f.must('m0', 'publish', '--as', 'w0', 'before'); f.power_off('m0', 'j0', sig=signal.SIGTERM)
 if not CONTROL: f.H = NEW
