@@ -132,7 +132,8 @@ def test_a_starved_end(shell, machine, stage):
 
 def test_a_starved_relay(shell):
     """In a square, either corner can relay. One is gone."""
-    shell.options["env"]["HEARSAY_TUNING"] = "largest_mesh=2"
+    # If the relay counted as late, its neighbours would dial round it, and miss the planted delay.
+    shell.options["env"]["HEARSAY_TUNING"] = "largest_mesh=2,answer_within=1s"
     shell.boot("--machines 4 --workers 4")
     shell.agents["m2"].terminate()
     eventually(lambda: "through m1" in shell.run("status -m m0 --route m3", None))
