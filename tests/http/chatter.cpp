@@ -18,7 +18,9 @@ int main(int argc, char** argv) {
     options.join = name.starts_with('x');
     workers.push_back(test::must(Worker::open(options)));
   }
-  const std::vector<Member> members = workers.at(0)->members();
+  std::vector<Member> members = workers.at(0)->members();
+  // A joiner that is killed must leave no message unread, or its machine could not leave.
+  std::erase_if(members, [](const Member& member) { return member.name.starts_with('x'); });
   std::minstd_rand random(workers[0]->id() + 1);
   for (pollfd input{.fd = 0, .events = POLLIN}; ::poll(&input, 1, round_ms) <= 0;) {
     for (const auto& worker : workers) {

@@ -75,6 +75,21 @@ def w1(open_worker):
     return open_worker("w1")
 
 
+@pytest.fixture
+def parent(fleet_file):
+    """w0, in a process that can fork: its agents are programs, not threads.
+
+    A child would wait for good for any lock of the sanitizer that a thread held at the fork.
+    """
+    with contextlib.ExitStack() as stack:
+        for machine in ("m0", "m1"):
+            command = [os.environ["HEARSAY_PROGRAM"], "agent", "-f", fleet_file, "-m", machine]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        worker = hearsay.Worker(fleet_file, "w0", timeout=PATIENCE)
+        stack.callback(worker.abandon)
+        yield worker
+
+
 def eventually(condition):
     deadline = time.monotonic() + PATIENCE
     while not (result := condition()):

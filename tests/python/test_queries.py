@@ -138,8 +138,8 @@ def test_every_code_of_the_c_api_has_an_exception():
         assert getattr(hearsay, name.title().replace("_", "")).code == name.lower()
 
 
-def test_a_watch_in_a_forked_child_says_whose_it_is(w0):
-    watch = w0.watch()
+def test_a_watch_in_a_forked_child_says_whose_it_is(parent):
+    watch = parent.watch()
     if (child := os.fork()) == 0:
         try:
             watch.next(0)

@@ -12,10 +12,10 @@ from conftest import PATIENCE, eventually, take
 import hearsay
 
 
-def test_a_forked_child_knows_of_no_life(w0):
+def test_a_forked_child_knows_of_no_life(parent):
     if (child := os.fork()) == 0:
         try:
-            seen = w0.presence(1)
+            seen = parent.presence(1)
             os._exit(0 if seen.is_silent and seen.silent_for == seen.unheard_for == math.inf else 1)
         finally:
             os._exit(2)

@@ -184,16 +184,16 @@ def test_opening_says_what_is_wrong(fleet_file):
     assert isinstance(raised.value, hearsay.Retryable)
 
 
-def test_a_forked_child_cannot_use_its_parents_worker(w0):
+def test_a_forked_child_cannot_use_its_parents_worker(parent):
     child = os.fork()
     if child == 0:
         try:
-            w0.send(w0.id, b"")
+            parent.send(parent.id, b"")
         except hearsay.Forked:
-            w0.abandon()
+            parent.abandon()
             os._exit(0)
         finally:
             os._exit(1)
     assert os.waitpid(child, 0)[1] == 0
-    w0.send(w0.id, b"parent")
-    assert w0.receive(PATIENCE).payload == b"parent"
+    parent.send(parent.id, b"parent")
+    assert parent.receive(PATIENCE).payload == b"parent"
