@@ -45,6 +45,7 @@ struct Recovery {
   // What `freshest` said as this round began.
   bool is_ranking_reliable = false;
   bool has_lost_reader = false;
+  bool may_lack_keeper = false;  // One that was silent then, and may be back before the answer.
 };
 
 // Between two lives of a worker that were seen, others may have passed.
@@ -121,7 +122,7 @@ class Coordinator {
              std::to_string(note.state) + " from " + name_of(keeper) +
                  (is_newest ? doubt_about(found->first) : kMayBeStale));
       }
-      if (is_newest || (is_best && !may_have_silent_keeper(note.subject))) recoveries_.erase(found);
+      if (is_newest || (is_best && !recovery.may_lack_keeper)) recoveries_.erase(found);
     } else if (note.kind == "none") {
       std::erase(recovery.unanswered, keeper);
       recovery.without.push_back(keeper);
@@ -139,8 +140,8 @@ class Coordinator {
       auto& [life, recovery] = *entry;
       // When this machine is the one cut off, everyone looks dead and nobody can be asked.
       if (!worker_.coverage().reliable_in_view) recovery = {};
-      const bool is_over = Clock::now() >= recovery.next_attempt && attempt(life, recovery);
-      entry = is_over ? recoveries_.erase(entry) : std::next(entry);
+      const bool is_done = Clock::now() >= recovery.next_attempt && attempt(life, recovery);
+      entry = is_done ? recoveries_.erase(entry) : std::next(entry);
     }
   }
 
@@ -217,10 +218,13 @@ class Coordinator {
     });
   }
 
-  std::string doubt_about(const Life& life) {
+  bool is_over(const Life& life) {
     const Seen& seen = seen_[life.first];
-    const bool is_over = seen.incarnation != life.second || has_ended(seen.cause);
-    return is_over ? "" : ", but it may still be running";
+    return seen.incarnation != life.second || has_ended(seen.cause);
+  }
+
+  std::string doubt_about(const Life& life) {
+    return is_over(life) ? "" : ", but it may still be running";
   }
 
   // Naming the incarnation keeps a successor's first state from passing for the dead one's last.
@@ -256,6 +260,10 @@ class Coordinator {
     if (recovery.unanswered.empty()) {
       recovery.is_ranking_reliable = found.coverage.reliable;
       recovery.has_lost_reader = found.lost_reader.incarnation != 0;
+      recovery.may_lack_keeper =
+          may_have_silent_keeper(subject) ||
+          (recovery.has_lost_reader &&
+           !is_over({found.lost_reader.worker, found.lost_reader.incarnation}));
     }
     // A worker holds one state of each subject. So once it has the successor's, it is named only as
     // a reader of this life's messages.

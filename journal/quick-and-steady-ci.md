@@ -88,3 +88,12 @@ It failed once on CI's host, and the log was lost, so no cause is proven. It pas
 CI had no figure for speed, since its host is shared. `perf stat` has no counters on these virtual machines, so `tests/cost/run` takes Callgrind's count of a simulated fleet, less the simulator's own functions. It takes 42 s of CPU.
 With 144 workers every send is an event, and differences led the profile, at 26,202 instructions a message. That is not the job's profile, so the fleet has 288 workers: 19,043 at 3cb2bf44, led by `send_run`, copies and `Inbound::queue`.
 It sees no cache miss, system call or cipher, which are over half of a real message's time.
+
+## Races that a slow disk or a late answer opens
+
+Running a test again seldom brings its failure back. Widening the window does: these were found with each `fsync` delayed by a preloaded library, or by stopping one process at the right moment.
+
+| Test | Cause | Brought back | Now |
+|---|---|---|---|
+| `test_a_lone_founder_that_meets_another_history...` | The test's. The restored founder is sure a moment before its first own entry is on disk. If the others return in between, it has no other history, and rightly follows them | 0 of 24 plain runs; 4 of 8 with syncs of 150 ms | The test waits for that entry |
+| `test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent` | The example's. It looked for silent keepers when the answer came, not when it chose whom to ask. So if the best came back in between, it ended with the runner-up's older state | 4 of 4, with the runner-up stopped meanwhile, as the test now does | It judges by the time of the question |

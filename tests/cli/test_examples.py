@@ -276,5 +276,13 @@ def test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent(shel
     eventually(lambda: coordinator.text().count("asking") >= 4)
     states = [int(state) for state in re.findall(r"w1 at state (\d+)", coordinator.text())]
     assert states == sorted(states)
+    # The best comes back between a question to the runner-up and its answer.
+    runner_up = keepers[re.findall(r"at state \d+ from (w\d)", coordinator.text())[-1]]
+    runner_up.send_signal(signal.SIGSTOP)
+    asked = coordinator.text().count("asking")
+    eventually(lambda: coordinator.text().count("asking") > asked)
     keepers[best["worker"]].send_signal(signal.SIGCONT)
+    eventually(lambda: shell.cause(best["worker"]) == "none")
+    time.sleep(0.15)  # A turn of the coordinator's loop.
+    runner_up.send_signal(signal.SIGCONT)
     coordinator.wait_for(f"recovered w1 at state {best['send_count']} from {best['worker']}\n")

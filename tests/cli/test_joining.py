@@ -335,6 +335,8 @@ def test_a_lone_founder_that_meets_another_history_is_no_longer_sure(shell, has_
     if not has_backup:
         shell.until("fleet recover -m m0")
     first_sure_fetch(shell, "fetch w0 -m m0")
+    # Until it has made an entry of its own, it has no other history, and just follows the fleet.
+    eventually(lambda: metric(shell, "m0", "record_life_admitted"))
     for name in "abcd":
         shell.agents[name].send_signal(signal.SIGCONT)
     shell.agents["m0"].wait_for("another history")
