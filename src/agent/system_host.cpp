@@ -24,6 +24,7 @@ Result<> SystemHost::start_node(NodeOptions options) {
   std::error_code error;
   options.has_copies = std::filesystem::file_size(folders_.copy_file(), error) != 0 &&
                        error != std::errc::no_such_file_or_directory;
+  logs_.emplace(LogFiles::folder_of(folders_.state, options.fleet.id), loop_);
   auto node = Node::start(*this, std::move(options), os::now());
   if (!node) return fail(node.error());
   node_ = std::move(*node);
@@ -49,7 +50,7 @@ void SystemHost::keep_verdicts(std::string text) {
 }
 
 bool SystemHost::wind_down() {
-  bool is_done = true;
+  bool is_done = !logs_ || logs_->wind_down();
   for (TaskThread* thread : {&record_thread_, &copies_thread_, &spill_thread_})
     is_done &= thread->wind_down();
   return is_done;

@@ -3,6 +3,7 @@
 
 #include "agent/connections.hpp"
 #include "agent/copy_file.hpp"
+#include "agent/log_files.hpp"
 #include "agent/machine_folders.hpp"
 #include "agent/record_disk.hpp"
 #include "agent/shared_files.hpp"
@@ -69,6 +70,7 @@ class SystemHost final : public Host, public LinkEvents {
 
   void store(const StoreJob& job) override;
   void work_on_copies(const CopyJob& job) override;
+  LogDisk* log_disk() override { return &*logs_; }
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
   void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) override;
@@ -100,7 +102,8 @@ class SystemHost final : public Host, public LinkEvents {
   CopyFile copies_;         // For `copies_thread_`.
   std::unique_ptr<Node> node_;
   // Declared last, so that they are joined before the memory that they use is unmapped. There are
-  // three, so that no kind of work on the disk waits behind another.
+  // four, so that no kind of work on the disk waits behind another.
+  std::optional<ThreadedLogDisk> logs_;
   TaskThread record_thread_{"hearsay-record"};
   TaskThread copies_thread_{"hearsay-copies"};
   TaskThread spill_thread_{"hearsay-spill"};

@@ -260,8 +260,9 @@ bool Exchange::fill(Session& session, bool only_channels) {
   bool versions_left = versions_first && state.fill_versions(session);
   const bool messages_left = fill_messages(session);
   if (!versions_first) versions_left = state.fill_versions(session);
-  return record_left || requests_left || holders_left || statuses_left || state_left ||
-         messages_left || versions_left;
+  const bool pages_left = state.fill_pages(session);
+  return pages_left || record_left || requests_left || holders_left || statuses_left ||
+         state_left || messages_left || versions_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {

@@ -10,6 +10,8 @@
 
 namespace hearsay {
 
+class LogDisk;
+
 // Names one connection, and is never reused. Never 0.
 using LinkId = std::uint64_t;
 
@@ -87,6 +89,8 @@ class Host {
   virtual void store(const StoreJob& job) = 0;
   // Ends in `on_copies_done`, until which the job's memory stays valid. One at a time.
   virtual void work_on_copies(const CopyJob& job) = 0;
+  // It lasts as long as the host. Without one, no log is ever saved here.
+  virtual LogDisk* log_disk() { return nullptr; }
   // Each worker's spill is one stream, addressed by offset, of which only a window is kept. It
   // needs no sync, but must survive the agent. A worker has at most one write and one read under
   // way, and the memory stays valid until they end in `on_spill_written` or `on_spill_read`.

@@ -62,6 +62,8 @@ enum class Record : std::uint8_t {
   state_question = 50,
   state_answer = 51,
   offer = 52,
+  page_ask = 53,
+  pages = 54,
   claim = 80,
   canvass = 81,
   canvass_answer = 82,

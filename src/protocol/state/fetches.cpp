@@ -3,6 +3,19 @@
 #include "base/assert.hpp"
 
 namespace hearsay {
+namespace {
+
+// A fetch that gave a log's head would pass it off as the state, and one that gave nothing would
+// have its caller start empty.
+Found without_head(const Found& found) {
+  if (!found.kind.is_head) return found;
+  return {.stamp = {},
+          .newer = std::max(found.stamp, found.newer),
+          .impasse = found.impasse ? found.impasse : Impasse{StateObstacle::set_out_of_reach},
+          .incarnations = found.incarnations};
+}
+
+}  // namespace
 
 Result<> Fetches::open() {
   const StateGeometry& geometry = context_.plan.geometry.state;
@@ -71,7 +84,8 @@ void Fetches::on_bytes(std::uint64_t number, Bytes bytes) {
   copy_bytes(bytes, room(slot).data());
 }
 
-void Fetches::on_found(std::uint64_t number, const Found& found) {
+void Fetches::on_found(std::uint64_t number, const Found& version) {
+  const Found found = without_head(version);
   const std::size_t slot = number % taken_.size();
   Taken& taken = taken_[slot];
   if (taken.lookup != number) return;
@@ -89,7 +103,7 @@ void Fetches::on_found(std::uint64_t number, const Found& found) {
                   .length = found.length,
                   .source = found.source,
                   .copies = static_cast<std::uint8_t>(found.copies.count),
-                  .is_event = found.is_event,
+                  .is_event = found.kind.is_event,
                   .incarnations = found.incarnations,
                   .impasse = found.impasse};
   static_assert(sizeof found.copies.items <= sizeof posted.reply.kept_on);

@@ -19,7 +19,7 @@ class Fetches final : public LookupUser {
   void tick();
 
   void on_bytes(std::uint64_t number, Bytes bytes) override;
-  void on_found(std::uint64_t number, const Found& found) override;
+  void on_found(std::uint64_t number, const Found& version) override;
 
  private:
   // What was last taken from one place of one desk.

@@ -23,17 +23,32 @@ void Intake::on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
                        const StateAnswer* answer) {
   const Source source{{subject, goal.stamp.incarnation}, goal.machine};
   questions_.end(pulls_.extract(source).mapped().question);
-  if (answer == nullptr || answer->stamp < goal.stamp ||
-      store_.put(subject, answer->stamp, answer->is_event, answer->bytes, Store::Source::peer) !=
-          Store::Verdict::kept) {
-    failed_at_[source] = context_.now;
-  } else if (store_.marks().is_promised_beyond(subject, placement_.marked_term(subject)) ||
-             placement_.set_of(subject).term != term) {
+  bool is_taken = false;
+  if (answer != nullptr && answer->stamp >= goal.stamp) {
+    const auto admit = std::bind_front(&Intake::put, this, subject, term,
+                                       Sighting{answer->stamp, 0, goal.machine}, answer->kind);
+    if (!answer->kind.is_head) {
+      is_taken = admit(answer->bytes) == Store::Verdict::kept;
+    } else if (SharedHead head = share_head(answer->bytes)) {
+      is_taken = gate_.hold(subject, answer->stamp, std::move(head), goal.machine, admit);
+    }
+  }
+  if (!is_taken) failed_at_[source] = context_.now;
+  on_progress_();
+}
+
+Store::Verdict Intake::put(WorkerId subject, EntryNumber term, const Sighting& pulled,
+                           VersionKind kind, Bytes bytes) {
+  const Store::Verdict verdict =
+      store_.put(subject, pulled.stamp, kind, bytes, Store::Source::peer);
+  if (verdict != Store::Verdict::kept) return verdict;
+  if (store_.marks().is_promised_beyond(subject, placement_.marked_term(subject)) ||
+      placement_.set_of(subject).term != term) {
     late_pulls_[subject] = term;
   } else {
-    note_stray(subject, goal.machine);
+    note_stray(subject, pulled.machine);
   }
-  on_progress_();
+  return verdict;
 }
 
 void Intake::note_stray(WorkerId subject, MachineId source) {
@@ -53,6 +68,9 @@ std::optional<Compliance> Intake::pursue(WorkerId subject, const Sighting& goal,
   if (version != nullptr && version->stamp > goal.stamp &&
       !(version->stand_in.known() && version->stand_in <= goal.stamp))
     return Compliance::done;
+  if (gate_.failure(key) == LogGate::Failure::unable) return Compliance::unable;
+  if (gate_.is_busy(key))
+    return gate_.failure(key) ? std::optional(Compliance::outdated) : std::nullopt;
   const auto failure = failed_at_.find({key, goal.machine});
   if ((failure != failed_at_.end() && failure->second >= came_at) ||
       !placement_.may_answer(goal.machine, context_.now)) {

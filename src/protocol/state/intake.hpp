@@ -1,6 +1,7 @@
 // Gets the versions that this machine must have before it joins a set, from those that have them.
 #pragma once
 
+#include "protocol/state/log_gate.hpp"
 #include "protocol/state/questions.hpp"
 #include "protocol/state/store.hpp"
 
@@ -11,11 +12,12 @@ class Intake {
   // `on_progress` is called when it is worth calling `pursue` again, as it is after the store's
   // work.
   Intake(Context& context, RecordService& record, const Placement& placement, Store& store,
-         StateQuestions& questions, std::function<void()> on_progress)
+         LogGate& gate, StateQuestions& questions, std::function<void()> on_progress)
       : context_(context),
         record_(record),
         placement_(placement),
         store_(store),
+        gate_(gate),
         questions_(questions),
         on_progress_(std::move(on_progress)) {}
 
@@ -38,6 +40,8 @@ class Intake {
   void pull(WorkerId subject, const Sighting& goal);
   void on_pulled(WorkerId subject, EntryNumber term, const Sighting& goal,
                  const StateAnswer* answer);
+  Store::Verdict put(WorkerId subject, EntryNumber term, const Sighting& pulled, VersionKind kind,
+                     Bytes bytes);
   [[nodiscard]] std::vector<Store::Key> unsaved_and_missing(const StateQuestion& question) const;
 
   using Source = std::pair<Store::Key, MachineId>;
@@ -60,6 +64,7 @@ class Intake {
   RecordService& record_;
   const Placement& placement_;
   Store& store_;
+  LogGate& gate_;
   StateQuestions& questions_;
   std::function<void()> on_progress_;
   std::map<Source, Pull> pulls_;

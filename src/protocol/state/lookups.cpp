@@ -89,7 +89,7 @@ void Lookups::take_answer(Lookup& lookup, MachineId machine, const StateAnswer& 
   found.stamp = answer.stamp;
   found.source = machine;
   found.length = answer.length;
-  found.is_event = answer.is_event;
+  found.kind = answer.kind;
   if (fits) lookup.user->on_bytes(lookup.number, answer.bytes);
 }
 

@@ -15,7 +15,7 @@ struct Found {
   Stamp last = {};  // The last event or version of the incarnation wanted, if its machine has said.
   MachineId source = 0;
   std::uint32_t length = 0;
-  bool is_event = false;         // Of `stamp`.
+  VersionKind kind = {};         // Of `stamp`.
   Placement::Machines copies{};  // The machines in reach that have it synced.
   Impasse impasse = {};          // Why a saved version later than `stamp` may exist out of reach.
   IncarnationList incarnations = {};

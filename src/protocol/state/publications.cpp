@@ -64,7 +64,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   const std::uint64_t sequence = publication.sequence.load(std::memory_order_acquire);
   const Stamp stamp = publication.stamp;
   const std::uint64_t length = publication.length;
-  const bool is_event = publication.is_event != 0;
+  const VersionKind kind = VersionKind::of(publication.is_event);
   const std::uint16_t recoveries = publication.recoveries;
   const std::uint64_t checksum = publication.checksum;
   const auto is_torn = [&] {
@@ -92,10 +92,40 @@ void Publications::take(Resident& resident, std::size_t index) {
     taken = stamp;
     return;
   }
-  store_.put(resident.id, stamp, is_event, scratch_, Store::Source::mailbox);
+  if (kind.is_head) return hold_head(resident, index, stamp, kind);
+  put(resident, index, stamp, kind, scratch_);
+}
+
+Store::Verdict Publications::put(Resident& resident, std::size_t index, Stamp stamp,
+                                 VersionKind kind, Bytes bytes) {
+  const Store::Verdict verdict =
+      store_.put(resident.id, stamp, kind, bytes, Store::Source::mailbox);
+  if (verdict != Store::Verdict::kept) return verdict;
+  SeenState& seen = resident.seen;
   if (stamp > std::ranges::max(seen.taken)) ++context_.metrics.states_published;
-  taken = stamp;
+  seen.taken[index] = std::max(seen.taken[index], stamp);
   saving_.on_published({resident.id, stamp.incarnation});
+  return verdict;
+}
+
+// It stays untaken meanwhile. Its pages may never come, so once it has failed it holds up no
+// successor and no move: nobody has been told that it is saved.
+void Publications::hold_head(Resident& resident, std::size_t index, Stamp stamp, VersionKind kind) {
+  SharedHead head = context_.level >= kLevel8 ? share_head(scratch_) : nullptr;
+  const Permit& permit = resident.permit();
+  const bool is_in_the_way = resident.mailbox.header->request.load() != permit.request ||
+                             stamp.incarnation != permit.incarnation || !permit.hosted;
+  if (!head || (is_in_the_way && gate_.failure({resident.id, stamp.incarnation}))) {
+    resident.seen.taken[index] = stamp;
+    return;
+  }
+  gate_.hold(resident.id, stamp, std::move(head), context_.self,
+             [=, this, id = resident.id](Bytes passed) {
+               Resident* const publisher = residents_.find(id);
+               if (publisher == nullptr || may_be_of_lost_stay(*publisher, stamp))
+                 return Store::Verdict::kept;
+               return put(*publisher, index, stamp, kind, passed);
+             });
 }
 
 // Both may be new, and of two incarnations. Of one incarnation's, the older matters only if the

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/state/keeper_feed.hpp"
+#include "protocol/state/log_gate.hpp"
 #include "protocol/state/saving.hpp"
 
 namespace hearsay {
@@ -9,11 +10,12 @@ namespace hearsay {
 class Publications {
  public:
   Publications(Context& context, const RecordService& record, const Residents& residents,
-               Store& store, Saving& saving, KeeperFeed& claims)
+               Store& store, LogGate& gate, Saving& saving, KeeperFeed& claims)
       : context_(context),
         record_(record),
         residents_(residents),
         store_(store),
+        gate_(gate),
         saving_(saving),
         claims_(claims) {}
 
@@ -28,8 +30,8 @@ class Publications {
   // Call after each change of the record.
   void follow_lineage();
 
-  // The subject's newest version that the store lacks, if any: it waits for room, or was
-  // overwritten while it was being read.
+  // The subject's newest version that the store lacks, if any: it waits for room or for its
+  // pages, or was overwritten while it was being read.
   [[nodiscard]] Stamp untaken(WorkerId subject) const {
     const Resident* resident = residents_.find(subject);
     return resident != nullptr ? resident->seen.untaken : Stamp{};
@@ -43,12 +45,16 @@ class Publications {
  private:
   [[nodiscard]] bool may_be_of_lost_stay(const Resident& resident, Stamp stamp) const;
   void take(Resident& resident, std::size_t index);
+  Store::Verdict put(Resident& resident, std::size_t index, Stamp stamp, VersionKind kind,
+                     Bytes bytes);
+  void hold_head(Resident& resident, std::size_t index, Stamp stamp, VersionKind kind);
   void take_versions(Resident& resident);
 
   Context& context_;
   const RecordService& record_;
   const Residents& residents_;
   Store& store_;
+  LogGate& gate_;
   Saving& saving_;
   KeeperFeed& claims_;
   std::uint64_t losses_ = 0;

@@ -2,22 +2,39 @@
 
 namespace hearsay {
 
+bool Receipts::takes_copies_of(const Offer& offer) const {
+  return store_.knows_owner(offer.subject, offer.term) &&
+         store_.marks().is_open(offer.subject, offer.term);
+}
+
+Store::Verdict Receipts::hold_head(MachineId machine, const Offer& offer, VersionKind kind,
+                                   SharedHead head) {
+  using enum Store::Verdict;
+  const auto admit = [=, this](Bytes passed) {
+    if (store_.is_failing()) return full;
+    if (!takes_copies_of(offer)) return kept;
+    return store_.put(offer.subject, offer.stamp, kind, passed, Store::Source::peer);
+  };
+  return gate_.hold(offer.subject, offer.stamp, std::move(head), machine, admit) ? kept : full;
+}
+
 void Receipts::on_record(MachineId machine, Record type, Reader& in) {
   Owed owed{.offer = Offer::take(in)};
   const Offer& offer = owed.offer;
-  const bool is_event = type == Record::copy && in.byte() != 0;
+  const VersionKind kind = VersionKind::of(type == Record::copy ? in.byte() : 0);
   const Bytes bytes = in.take(in.rest().size());
+  SharedHead head = kind.is_head ? share_head(bytes) : nullptr;
   owed.length = bytes.size();
-  if (!in.ok() || !offer.stamp.known() ||
+  if (!in.ok() || !offer.stamp.known() || (kind.is_head && !head) ||
       bytes.size() > context_.plan.geometry.state.max_state_bytes) {
     return in.fail();
   }
   // What a failing disk cannot take would only fill the memory.
   if (store_.is_failing() || store_.is_full_for({offer.subject, offer.stamp.incarnation})) {
     owed.verdict = Store::Verdict::full;
-  } else if (type == Record::copy && store_.knows_owner(offer.subject, offer.term) &&
-             store_.marks().is_open(offer.subject, offer.term)) {
-    owed.verdict = store_.put(offer.subject, offer.stamp, is_event, bytes, Store::Source::peer);
+  } else if (type == Record::copy && takes_copies_of(offer)) {
+    owed.verdict = head ? hold_head(machine, offer, kind, std::move(head))
+                        : store_.put(offer.subject, offer.stamp, kind, bytes, Store::Source::peer);
   }
   context_.metrics.copies_refused += owed.verdict == Store::Verdict::full ? 1 : 0;
   if (owed_.add(machine, owed) && answer(owed)) sessions_.wake(machine, context_.now);
@@ -39,13 +56,16 @@ std::optional<Receipt> Receipts::answer(const Owed& owed) const {
   const Store::Version* version = store_.find(subject, stamp.incarnation);
   Stamp synced = version != nullptr ? version->synced() : Stamp{};
   if (store_.is_obsolete({subject, stamp.incarnation})) synced = stamp;
-  if (synced < stamp && (owed.verdict == Store::Verdict::full || store_.is_failing())) {
+  if (synced < stamp && (owed.verdict == Store::Verdict::full || store_.is_failing() ||
+                         gate_.failure({subject, stamp.incarnation}) == LogGate::Failure::unable)) {
     receipt.compliance = Compliance::unable;
   } else if (synced < stamp) {
     const bool awaits_room =
         owed.verdict == Store::Verdict::busy &&
         store_.ask_room(subject, stamp, owed.length, Store::Source::peer) == Store::Verdict::busy;
-    if (awaits_room || (version != nullptr && version->is_pending())) return std::nullopt;
+    if (awaits_room || gate_.is_busy({subject, stamp.incarnation}) ||
+        (version != nullptr && version->is_pending()))
+      return std::nullopt;
   }
   receipt.offer.stamp.event = synced.event;
   receipt.has_any = synced.known();

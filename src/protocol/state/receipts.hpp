@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/record/record_service.hpp"
+#include "protocol/state/log_gate.hpp"
 #include "protocol/state/owed_answers.hpp"
 #include "protocol/state/state_wire.hpp"
 #include "protocol/state/store.hpp"
@@ -10,8 +11,9 @@ namespace hearsay {
 
 class Receipts {
  public:
-  Receipts(Context& context, Sessions& sessions, const RecordService& record, Store& store)
-      : context_(context), sessions_(sessions), record_(record), store_(store) {}
+  Receipts(Context& context, Sessions& sessions, const RecordService& record, Store& store,
+           LogGate& gate)
+      : context_(context), sessions_(sessions), record_(record), store_(store), gate_(gate) {}
 
   // Call when the store or the record has changed, and each tick.
   void wake_askers() { owed_.wake_askers(sessions_, context_.now); }
@@ -28,12 +30,16 @@ class Receipts {
     std::size_t length = 0;  // Of a copy.
   };
 
+  [[nodiscard]] bool takes_copies_of(const Offer& offer) const;
+  Store::Verdict hold_head(MachineId machine, const Offer& offer, VersionKind kind,
+                           SharedHead head);
   [[nodiscard]] std::optional<Receipt> answer(const Owed& owed) const;
 
   Context& context_;
   Sessions& sessions_;
   const RecordService& record_;
   Store& store_;
+  LogGate& gate_;
   OwedAnswers<Owed> owed_;
 };
 

@@ -67,7 +67,7 @@ std::optional<StateAnswer> StateAnswers::read(Owed& owed) {
   }
   result.stamp = stamp;
   result.length = version->length;
-  result.is_event = version->is_event;
+  result.kind = version->kind();
   result.bytes = *bytes;
   return result;
 }

@@ -9,6 +9,7 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       record_(record),
       store_(context, record),
       placement_(context, roster, routes, record),
+      logs_(context, sessions, placement_, store_),
       questions_(context, requests, placement_),
       lookups_(context, record, placement_, questions_),
       fetches_(context, lookups_),
@@ -17,9 +18,10 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       claims_(context, residents, roster, repairs, tables_, vetting_),
       saving_(context, residents, sessions, store_, placement_,
               [this](WorkerId subject) { upkeep_.look_at(subject); }),
-      receipts_(context, sessions, record, store_),
-      publications_(context, record, residents, store_, saving_, claims_),
-      intake_(context, record, placement_, store_, questions_, [this] { answers_.wake_askers(); }),
+      receipts_(context, sessions, record, store_, logs_.gate),
+      publications_(context, record, residents, store_, logs_.gate, saving_, claims_),
+      intake_(context, record, placement_, store_, logs_.gate, questions_,
+              [this] { answers_.wake_askers(); }),
       answers_(context, sessions, record, store_, publications_, intake_),
       upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
       dropping_(context, record, placement_, store_, saving_, intake_),
@@ -119,7 +121,16 @@ void StateService::follow_leads() {
   if (context_.may_versions_lead && !shown) shown.store(true);
 }
 
+void StateService::serve_logs() {
+  while (logs_.serve()) {
+    publications_.retry();
+    receipts_.wake_askers();
+    answers_.wake_askers();
+  }
+}
+
 void StateService::serve() {
+  serve_logs();
   follow_store();
   context_.metrics.copies_kept = store_.versions().size();
   follow_leads();
@@ -132,6 +143,7 @@ void StateService::serve() {
 void StateService::tick() {
   strange_.review();
   publications_.tick();
+  logs_.tick();
   questions_.tick();
   saving_.tick();
   upkeep_.tick();
@@ -177,6 +189,10 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
       return answers_.on_question(session.peer, in);
     case Record::state_answer:
       return questions_.on_answer(session.peer, in);
+    case Record::page_ask:
+      return logs_.answers.on_ask(session.peer, in);
+    case Record::pages:
+      return logs_.pulls.on_pages(session.peer, in);
     default:  // A later version's.
       return;
   }
@@ -187,6 +203,7 @@ void StateService::on_reset(MachineId machine) {
   receipts_.on_reset(machine);
   answers_.on_reset(machine);
   questions_.on_reset(machine);
+  logs_.on_reset(machine);
 }
 
 }  // namespace hearsay

@@ -3,6 +3,7 @@
 
 #include "protocol/state/dropping.hpp"
 #include "protocol/state/fetches.hpp"
+#include "protocol/state/logs.hpp"
 #include "protocol/state/receipts.hpp"
 #include "protocol/state/retirements.hpp"
 #include "protocol/state/set_upkeep.hpp"
@@ -37,14 +38,20 @@ class StateService {
   bool hand_over();
 
   // As in `SessionUser`. The first writes small records, and the second those that carry state.
-  bool fill(Session& session) { return receipts_.fill(session); }
+  bool fill(Session& session) {
+    const bool receipts_left = receipts_.fill(session);
+    return logs_.pulls.fill(session) || receipts_left;
+  }
   bool fill_versions(Session& session);
+  // The pages of logs, which take only the room that all else has left.
+  bool fill_pages(Session& session) { return logs_.answers.fill(session); }
   void on_record(Session& session, Record type, Reader& in);
   void on_reset(MachineId machine);
 
  private:
   void follow_record(const RecordNews& news);
   void follow_store();
+  void serve_logs();
   void drop_overtaken();
   void follow_leads();
 
@@ -57,6 +64,7 @@ class StateService {
   Store store_;
   StrangeCopies strange_{context_, record_, store_};
   Placement placement_;
+  Logs logs_;
   StateQuestions questions_;
   Lookups lookups_;
   Fetches fetches_;

@@ -130,7 +130,7 @@ void StateAnswer::put(Buffer& out) const {
   put_stamp(out, newer);
   put_stamp(out, last);
   out.varint(length);
-  out.byte(is_event ? 1 : 0);
+  out.byte(kind.bits());
   out.append(bytes);
 }
 
@@ -142,7 +142,7 @@ StateAnswer StateAnswer::take(Reader& in, const StateGeometry& geometry) {
           .newer = take_stamp(in),
           .last = take_stamp(in),
           .length = take_length(in, geometry),
-          .is_event = in.byte() != 0,
+          .kind = VersionKind::of(in.byte()),
           .bytes = in.take(in.rest().size())};
 }
 

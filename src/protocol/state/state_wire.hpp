@@ -2,6 +2,7 @@
 // bytes.
 #pragma once
 
+#include "ipc/log_format.hpp"
 #include "ipc/view.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/record/fleet_record.hpp"
@@ -118,7 +119,7 @@ struct StateAnswer {
   Stamp newer = {};  // A later one that cannot.
   Stamp last = {};   // The last event or version of that incarnation, if its mailbox is here.
   std::uint32_t length = 0;
-  bool is_event = false;
+  VersionKind kind = {};
   Bytes bytes = {};  // Empty if `length` is over what was asked for.
 
   void put(Buffer& out) const;

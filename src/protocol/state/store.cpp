@@ -1,9 +1,20 @@
-// The store's index and cache. Its work on the disk is in store_disk.cpp and store_scan.cpp.
+// The store's index and cache. Its work on the disk is in store_disk.cpp and store_scan.cpp,
+// and its part in logs in store_heads.cpp.
 #include "protocol/state/store.hpp"
 
 #include "protocol/common/state_plan.hpp"
 
 namespace hearsay {
+namespace {
+
+std::size_t bytes_of_heads(const Store::Version& version) {
+  const auto bytes_of = [](const SharedHead& head) {
+    return head ? 96 + LogHead::bytes_for(head->runs.size()) : 0;
+  };
+  return bytes_of(version.head) + bytes_of(version.written_head);
+}
+
+}  // namespace
 
 const Store::Version* Store::find(WorkerId subject, Incarnation incarnation) const {
   for (const auto& [key, version] : versions_of(subject) | std::views::reverse) {
@@ -19,11 +30,13 @@ std::vector<Store::Key> Store::keys_of(WorkerId subject) const {
 
 // One that was let go is synced elsewhere. One that cannot be read may be nowhere.
 bool Store::is_outlived(Key key) const {
-  const auto later = std::ranges::count_if(versions_of(key.first), [&](const auto& entry) {
-    const Version& one = entry.second;
-    return entry.first > key && !one.is_unreadable && (one.synced().known() || one.is_missing());
-  });
-  return std::cmp_greater_equal(later, kKeptIncarnations);
+  std::size_t later = 0;
+  for (const auto& [other, one] : versions_of(key.first)) {
+    if (other <= key || one.is_spoilt()) continue;
+    if (one.written_head && one.written_head->outlives_earlier) return true;
+    later += one.synced().known() || one.is_missing() ? 1 : 0;
+  }
+  return later >= kKeptIncarnations;
 }
 
 bool Store::has(WorkerId subject, Stamp stamp) const {
@@ -49,7 +62,7 @@ std::size_t Store::index_bytes() const {
   const std::size_t own = std::min<std::size_t>(
       versions_.size(), kKeptIncarnations * context_.view.header->residents.load());
   return (versions_.size() + own) * version_index_bytes(geometry) / 2 +
-         unclaimed_.size() * unclaimed;
+         unclaimed_.size() * unclaimed + head_bytes_;
 }
 
 void Store::change(Key key, const std::function<void(Version&)>& edit) {
@@ -58,7 +71,15 @@ void Store::change(Key key, const std::function<void(Version&)>& edit) {
   const bool was_evictable = version.cached && !was_pending;
   cached_bytes_ -= version.cached ? version.length : 0;
   pending_bytes_[static_cast<std::size_t>(version.source)] -= was_pending ? version.length : 0;
+  head_bytes_ -= bytes_of_heads(version);
+  const bool lacked_pages = version.lacks_pages;
   edit(version);
+  head_bytes_ += bytes_of_heads(version);
+  if (version.lacks_pages) {
+    lacking_pages_.insert(key);
+  } else if (lacked_pages) {
+    lacking_pages_.erase(key);
+  }
   if (!version.is_missing()) version.stand_in = {};
   const bool is_pending = version.is_pending();
   cached_bytes_ += version.cached ? version.length : 0;
@@ -75,7 +96,7 @@ void Store::change(Key key, const std::function<void(Version&)>& edit) {
 void Store::trim_cache(std::size_t room) {
   auto next = evictable_.begin();
   while (next != evictable_.end() &&
-         index_bytes() + cached_bytes_ + room > context_.plan.store_bytes) {
+         index_bytes() + lent_bytes() + cached_bytes_ + room > context_.plan.store_bytes) {
     const Key key = *next;
     if (key == last_read_) {
       ++next;
@@ -114,12 +135,12 @@ Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes,
   const auto share = static_cast<std::size_t>(source);
   const bool replaces = old != nullptr && old->is_pending() && old->source == source;
   const std::size_t taken = pending_bytes_[share] - (replaces ? old->length : 0);
-  const std::size_t limit = (memory - std::min(memory, index_bytes())) / 2;
+  const std::size_t limit = (memory - std::min(memory, index_bytes() + lent_bytes())) / 2;
   return rooms_[share].has_turn(key, bytes, taken, limit, context_.now) ? Verdict::kept
                                                                         : Verdict::busy;
 }
 
-Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes,
+Store::Verdict Store::put(WorkerId subject, Stamp stamp, VersionKind kind, Bytes bytes,
                           Source source) {
   const Key key{subject, stamp.incarnation};
   if (!wants(subject, stamp)) return Verdict::kept;
@@ -128,12 +149,15 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes by
     return verdict;
   }
   rooms_[static_cast<std::size_t>(source)].leave(key);
+  SharedHead head = kind.is_head ? share_head(bytes) : nullptr;
+  HEARSAY_ASSERT(!kind.is_head || (head && pages_.has_all(owner_of_id(subject), *head)));
   trim_cache(bytes.size());
   change(key, [&](Version& version) {
     version.owner = owner_of_id(subject);
     version.stamp = stamp;
     version.length = static_cast<std::uint32_t>(bytes.size());
-    version.is_event = is_event;
+    version.is_event = kind.is_event;
+    version.head = std::move(head);
     version.source = source;
     version.stored_at = context_.now;
     version.cached.emplace(bytes.size());
@@ -173,7 +197,7 @@ void Store::admit_stand_in(Key key, Stamp saved) {
 
 void Store::forget_missing(Key key) {
   if (!versions_.at(key).synced().known()) return drop(key, Grounds::unsaved);
-  change(key, [](Version& version) { version.take_label(version.written); });
+  change(key, [](Version& version) { version.take_label(version.written, version.written_head); });
   changed_.push_back(key);
 }
 

@@ -5,7 +5,8 @@
 // the version before are free only after that sync, so a power loss at any moment leaves one whole.
 //
 // A block that the disk cannot read is neither a copy nor free. Such errors pass, and may strike
-// every copy of a version at once, so only a wrong checksum shows that one is gone.
+// every copy of a version at once, so only a wrong checksum shows that one is gone. A log's head
+// whose pages are not all here is treated the same: other disks may lack other pages.
 #pragma once
 
 #include <deque>
@@ -16,6 +17,7 @@
 #include "protocol/common/context.hpp"
 #include "protocol/record/record_service.hpp"
 #include "protocol/state/copy_job.hpp"
+#include "protocol/state/log_pages.hpp"
 #include "protocol/state/marks.hpp"
 #include "protocol/state/store_room.hpp"
 
@@ -34,21 +36,27 @@ class Store {
     std::uint32_t length = 0;
     bool is_event = false;
     bool is_unreadable = false;  // The last read of `blocks` failed.
+    bool lacks_pages = false;    // That `written_head` names.
     Source source = Source::peer;
     Time stored_at = kLongAgo;
     Stamp stand_in;     // While it is missing: the earliest that may take its place, if any may.
     CopyLabel written;  // It, or an earlier one, or none: what was synced to `blocks`.
     BlockList blocks;
     std::optional<std::vector<std::byte>> cached;
+    SharedHead head;
+    SharedHead written_head;
 
-    void take_label(const CopyLabel& label) {
+    void take_label(const CopyLabel& label, SharedHead its_head) {
+      head = std::move(its_head);
       owner = label.owner;
       stamp = label.stamp;
       length = label.length;
       is_event = label.is_event;
     }
+    [[nodiscard]] VersionKind kind() const { return {is_event, head != nullptr}; }
+    [[nodiscard]] bool is_spoilt() const { return is_unreadable || lacks_pages; }
     // Only this counts as a copy.
-    [[nodiscard]] Stamp synced() const { return is_unreadable ? Stamp{} : written.stamp; }
+    [[nodiscard]] Stamp synced() const { return is_spoilt() ? Stamp{} : written.stamp; }
     [[nodiscard]] bool is_synced() const { return synced() == stamp; }
     // It is in memory, and waits for the disk.
     [[nodiscard]] bool is_pending() const { return cached && !is_synced(); }
@@ -63,9 +71,9 @@ class Store {
 
   // What shows that a copy may go. Knowing of no use for one is never among them.
   enum class Grounds : std::uint8_t {
-    outlived,      // `kKeptIncarnations` later ones have been synced.
+    outlived,      // `kKeptIncarnations` later ones have been synced, or one trimmed log.
     unsaved,       // It cannot be read, and all that its sealed set had saved is synced here.
-    damaged,       // Its checksum is wrong, or its file is gone.
+    damaged,       // Its checksum is wrong, its file is gone, or a page of it cannot be got again.
     not_a_member,  // The record names a set without this machine, which has promised no later one.
     retired,       // Its very owner is.
     overtaken,     // It is from a stay that a recovery lost, and its worker has saved since.
@@ -73,14 +81,20 @@ class Store {
     discarded,     // No worker has its id, and an operator has said that none will.
   };
 
+  // What the keeping of logs holds of the store's memory.
+  enum class Loan : std::uint8_t { pages, heads };
+  using HeadVisitor = std::function<void(Owner, const LogHead&)>;
+
   Store(Context& context, const RecordService& record)
       : context_(context),
         record_(record),
         tuning_(context.tuning.state),
         closed_at_(context.now) {}
 
-  // Replaces the incarnation's earlier version.
-  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source);
+  // Replaces the incarnation's earlier version. A head must have passed the `LogGate`.
+  Verdict put(WorkerId subject, Stamp stamp, VersionKind kind, Bytes bytes, Source source);
+  // Otherwise `put` would change nothing.
+  [[nodiscard]] bool wants(WorkerId subject, Stamp stamp) const;
   // What `put` would say of so many bytes. Unless that is `full`, it keeps a place in the line.
   Verdict ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source);
   // A successor waits for that version to leave its mailbox.
@@ -169,7 +183,7 @@ class Store {
     return unsynced_.empty() && job_ != Job::write && !is_blanking_due_;
   }
   // Whether a scan could still find a copy that was freed.
-  [[nodiscard]] bool is_blanking() const { return is_blanking_due_ || !blanks_.empty(); }
+  [[nodiscard]] bool is_blanking() const { return is_blanking_due_ || does_write_blank_; }
   // Rises whenever a synced version turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
@@ -180,6 +194,23 @@ class Store {
   }
   [[nodiscard]] std::size_t file_bytes() const { return is_used_.size() * kCopyBlockBytes; }
 
+  // ---- For the keeping of logs.
+
+  [[nodiscard]] LogPages& pages() { return pages_; }
+  // Call at once when pages that heads may name have stopped counting, or begun to.
+  void follow_lost_pages();
+  void follow_gained_pages();
+  [[nodiscard]] const std::set<Key>& keys_lacking_pages() const { return lacking_pages_; }
+  // Whether one of those names that page.
+  [[nodiscard]] bool misses_page(RunKey run, PageNumber page) const;
+  // Whether pending, being written, written or unclaimed.
+  void for_each_head(const HeadVisitor& visit) const;
+  // Once `is_blanking` is false again, a scan would find no version that has been replaced by now.
+  void blank_replaced() { is_blanking_due_ = true; }
+  // The part of the index's half that the index does not need.
+  [[nodiscard]] std::size_t lendable_bytes() const;
+  void lend(Loan loan, std::size_t bytes);
+
  private:
   using Copy = CopyScan::Copy;
   enum class Job : std::uint8_t { none, open, scan, read, write };
@@ -187,8 +218,9 @@ class Store {
   static constexpr std::size_t kScanBlocks = 32;
 
   static Key key_of(const CopyLabel& label) { return {label.subject, label.stamp.incarnation}; }
-  [[nodiscard]] bool wants(WorkerId subject, Stamp stamp) const;
   [[nodiscard]] std::size_t index_bytes() const;
+  [[nodiscard]] std::size_t lent_bytes() const { return loans_[0] + loans_[1]; }
+  void review_pages(Key key);
   // Every change to a version's stamp, cache or copy goes through this, which keeps the sums.
   void change(Key key, const std::function<void(Version&)>& edit);
   void trim_cache(std::size_t room);
@@ -232,7 +264,9 @@ class Store {
   const RecordService& record_;
   const StateTuning& tuning_;
   Marks marks_{context_};
+  LogPages pages_{context_.tuning.logs.file_pages};
   std::map<Key, Version> versions_;
+  std::set<Key> lacking_pages_;
   std::multimap<Owner, Copy> unclaimed_;  // Their owners have no id.
   std::set<WorkerId> lingering_;          // Ids without a worker, whose versions await the disk.
   std::deque<Key> unsynced_;              // In the order in which they are to be written.
@@ -241,6 +275,8 @@ class Store {
   Key last_read_;  // Not evictable, or it could go before its reader comes back for it.
   std::vector<Key> changed_;
   std::size_t cached_bytes_ = 0;
+  std::size_t head_bytes_ = 0;
+  std::array<std::size_t, 2> loans_{};
   std::array<std::size_t, 2> pending_bytes_{};  // By source. Part of `cached_bytes_`.
   std::array<StoreRoom, 2> rooms_;              // By source.
   std::uint64_t lineage_ = 0;  // Of the record by which the index was last sorted out.
@@ -257,6 +293,7 @@ class Store {
   std::vector<bool> is_used_;         // By block.
   std::vector<bool> begins_version_;  // By block, even a free one: a scan would find it.
   bool is_blanking_due_ = false;      // Of those that are free.
+  bool does_write_blank_ = false;     // That under way: by zeros, or by taking their blocks.
   std::optional<CopyScan> scan_;
   std::deque<std::uint32_t> unread_;  // What the scan has yet to read, after an error.
   BlockList frozen_;                  // Those, and the pieces that they might make whole.

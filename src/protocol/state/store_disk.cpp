@@ -42,8 +42,9 @@ void Store::release(Version& version) {
   // Where blocks share a bit, the next scan could take what is left here for a kept version.
   is_blanking_due_ |= is_used_.size() > Inventory::kBlocks;
   version.written = {};
+  version.written_head = nullptr;
   version.blocks = {};
-  version.is_unreadable = false;
+  version.is_unreadable = version.lacks_pages = false;
 }
 
 // Takes in a version that is synced in blocks that are marked as used.
@@ -55,14 +56,16 @@ void Store::adopt(Copy copy) {
   change(key, [&](Version& version) {
     if (version.stamp < copy.label.stamp) {
       version.cached.reset();
-      version.take_label(copy.label);
+      version.take_label(copy.label, copy.head);
     }
     // The next scan would prefer the version that a stand-in replaces.
     is_blanking_due_ |= version.written.stamp > copy.label.stamp;
     release(version);
     version.blocks = std::move(copy.blocks);
     version.written = copy.label;
+    version.written_head = std::move(copy.head);
   });
+  review_pages(key);
   changed_.push_back(key);
   drop_outlived(key.first);
 }
@@ -144,6 +147,7 @@ void Store::on_job_done(const CopyJobEnd& end) {
     }
     end_scan(end.unread);
   }
+  does_write_blank_ = false;
   job_blocks_.clear();
   job_bytes_.clear();
   job_bytes_.trim(4 * kCopyBlockBytes);
@@ -156,6 +160,8 @@ void Store::begin_write() {
     Copy& copy = group_.emplace_back();
     copy.label = CopyLabel::of(unsynced_.front().first, version.stamp, version.is_event,
                                *version.cached, version.owner);
+    copy.label.is_head = version.head != nullptr;
+    copy.head = version.head;
     job_bytes_.prepare(copy_blocks_for(version.length) * kCopyBlockBytes);
     put_copy(job_bytes_, context_.fleet.id, copy.label, *version.cached);
     copy.blocks = allocate(copy_blocks_for(version.length));
@@ -167,6 +173,7 @@ void Store::begin_write() {
   std::size_t length = is_used_.size();
   while (length != 0 && !is_used_[length - 1]) --length;
   if (has_failed_ || 2 * length + kScanBlocks < is_used_.size()) resize(length);
+  does_write_blank_ = is_blanking_due_;
   add_blanks();
   begin(Job::write);
 }
@@ -242,7 +249,8 @@ void Store::end_read(bool has_failed) {
     context_.warn("a copy of published state on this disk is damaged, and is made again");
     return lose(key);
   }
-  const bool is_wanted = !version->cached && version->stamp == reading_.stamp;
+  const bool is_wanted =
+      !version->cached && !version->lacks_pages && version->stamp == reading_.stamp;
   if (!is_wanted && !version->is_unreadable) return;
   if (is_wanted) {
     last_read_ = key;
@@ -267,7 +275,11 @@ void Store::on_failure(const CopyJobEnd& end) {
   }
   retry_at_ = context_.now + tuning_.disk_retry_gap;
   if (!group_.empty()) failed_blocks_ = group_.front().blocks.size();
-  is_blanking_due_ |= !blanks_.empty();
+  is_blanking_due_ |= does_write_blank_ || !blanks_.empty();
+  // Any block that was to be written may still begin what it did.
+  if (last_job_wrote_) {
+    for (const std::uint32_t block : job_blocks_) begins_version_[block] = true;
+  }
   mark(std::exchange(blanks_, {}), false);
   for (const Copy& copy : std::exchange(group_, {})) {
     mark(copy.blocks, false);

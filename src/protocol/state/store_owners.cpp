@@ -105,7 +105,7 @@ void Store::follow_owner(WorkerId subject) {
   for (const Key& key : keys_of(subject)) {
     const Version& version = versions_.at(key);
     if (belongs_to(version.owner, subject)) continue;
-    Copy copy{version.written, version.blocks};
+    Copy copy{version.written, version.blocks, version.written_head};
     if (has_column_outlived(copy.label, true)) {
       drop(key, Grounds::retired);
       continue;

@@ -56,6 +56,7 @@ void Store::end_scan(const BlockList& unread) {
 
 void Store::adopt_scanned(std::vector<Copy> copies) {
   for (Copy& copy : copies | std::views::reverse) {
+    if (copy.head) pages_.add_named(copy.label.owner, *copy.head);
     if (belongs_to(copy.label.owner, copy.label.subject)) {
       claim(std::move(copy));
     } else if (has_column_outlived(copy.label, false)) {
@@ -76,6 +77,7 @@ void Store::adopt_scanned(std::vector<Copy> copies) {
 void Store::give_up_unread() {
   if (!is_open_ || unread_.empty() || job_ == Job::scan) return;
   mark(std::exchange(frozen_, {}), false);
+  for (const std::uint32_t block : unread_) begins_version_[block] = true;
   unread_.clear();
   scan_.reset();
 }

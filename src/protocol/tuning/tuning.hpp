@@ -6,6 +6,7 @@
 #include "protocol/tuning/answers.hpp"
 #include "protocol/tuning/bases.hpp"
 #include "protocol/tuning/epochs.hpp"
+#include "protocol/tuning/logs.hpp"
 #include "protocol/tuning/network.hpp"
 #include "protocol/tuning/record.hpp"
 #include "protocol/tuning/residents.hpp"
@@ -20,6 +21,7 @@ struct Tuning {
   ResidentTuning residents;
   AnswerTuning answers;
   StateTuning state;
+  LogTuning logs;
   EpochTuning epochs;
   BaseTuning bases;
   RecordTuning record;

@@ -1,7 +1,7 @@
 # hearsay-sim-planted is the simulator with rewritten copies of some sources, which the linker
 # takes in place of the libraries' own.
 set(scripts ${CMAKE_CURRENT_SOURCE_DIR}/bugs.sed ${CMAKE_CURRENT_SOURCE_DIR}/scarce.sed
-  ${CMAKE_CURRENT_SOURCE_DIR}/record.sed)
+  ${CMAKE_CURRENT_SOURCE_DIR}/record.sed ${CMAKE_CURRENT_SOURCE_DIR}/logs.sed)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
 list(TRANSFORM scripts PREPEND --file= OUTPUT_VARIABLE script_options)
 foreach(script IN LISTS scripts)
@@ -14,7 +14,7 @@ list(REMOVE_DUPLICATES sources)
 # The linker can replace only whole objects, and one may hold several files. So each layer is built
 # again whole.
 add_library(hearsay_planted INTERFACE)
-foreach(layer protocol knowledge client)
+foreach(layer protocol knowledge client ipc)
   set(target hearsay_planted_${layer})
   add_library(${target} OBJECT)
   get_property(files TARGET hearsay_${layer} PROPERTY SOURCES)
@@ -42,7 +42,7 @@ endif()
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
 add_executable(planted_test ../moved_workers_test.cpp ../named_sets_test.cpp ../owed_rows_test.cpp
-  ../canvasses_test.cpp ../failover_test.cpp ../../knowledge/tracked_row_test.cpp)
+  ../logs_at_random_test.cpp ../canvasses_test.cpp ../failover_test.cpp ../../knowledge/tracked_row_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 
@@ -209,6 +209,16 @@ hearsay_expect_test_fails(unstaged_entries scarce,never_staged NamedNews.EachRis
 add_test(NAME NamedNews.Scarce COMMAND planted_test --gtest_filter=NamedNews.EachRise*)
 set_tests_properties(NamedNews.Scarce PROPERTIES ENVIRONMENT HEARSAY_PLANT=scarce)
 hearsay_expect_test_fails(fuzzed_spill no_spill_checksum *SeededInputs/4 "is wrong or out of order")
+
+# It stops at the first seed that fails.
+function(hearsay_expect_logs_catch bug check)
+  hearsay_expect_test_fails(${bug} ${bug} LogsAtRandom.* ${check})
+  set_property(TEST Planted.${bug} APPEND PROPERTY ENVIRONMENT HEARSAY_LOGS=1,500)
+endfunction()
+hearsay_expect_logs_catch(start_trusts_all "unsynced pages")
+hearsay_expect_logs_catch(replaced_heads_stay "named pages")
+hearsay_expect_logs_catch(removes_while_blind "named pages")
+hearsay_expect_logs_catch(no_page_sum "garbled log")
 
 foreach(bug disks_are_trusted all_but_one life_outlasts_disk)
   hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.*

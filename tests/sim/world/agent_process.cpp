@@ -4,6 +4,7 @@
 #include "protocol/common/machine_context.hpp"
 #include "protocol/links/greeting.hpp"
 #include "protocol/record/record_service.hpp"
+#include "sim/world/log_rules.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -93,6 +94,7 @@ std::optional<Time> AgentProcess::step() {
   Time next = timeline_.now() + std::min(wait_.until - now, 3600 * kSecond);
   if (!storing_.empty()) next = std::min(next, storing_.front().due);
   if (copy_job_) next = std::min(next, std::max(copy_job_due_, computer_.disk.hung_until));
+  if (log_job_) next = std::min(next, std::max(log_job_due_, computer_.disk.hung_until));
   if (!spill_jobs_.empty()) next = std::min(next, spill_jobs_.front().due);
   return std::max(next, timeline_.now());
 }
@@ -178,6 +180,8 @@ void AgentProcess::finish_disk_work(Time now) {
     const CopyJobEnd end = computer_.disk.perform(*std::exchange(copy_job_, std::nullopt));
     in_node([&] { node_->on_copies_done(end, now); });
   }
+  if (log_job_ && std::max(log_job_due_, computer_.disk.hung_until) <= timeline_.now())
+    log_job_end_ = computer_.disk.perform(*std::exchange(log_job_, std::nullopt));
   while (!spill_jobs_.empty() && spill_jobs_.front().due <= timeline_.now()) {
     const SpillJob job = spill_jobs_.front();
     spill_jobs_.pop_front();
@@ -218,6 +222,7 @@ void AgentProcess::interrupt_disk() {
     computer_.disk.store_without_sync(storing_.front().job());
   if (copy_job_ && copy_job_->kind == CopyJob::Kind::write)
     computer_.disk.copies.write_without_sync(*copy_job_);
+  if (log_job_) computer_.disk.logs.interrupt(*log_job_);
   if (spill_jobs_.empty() || timeline_.random.one_in(2)) return;
   SpillJob& job = spill_jobs_.front();
   job.from = job.from.first(timeline_.random.below(job.from.size() + 1));
@@ -356,9 +361,28 @@ void AgentProcess::store(const StoreJob& job) {
 void AgentProcess::work_on_copies(const CopyJob& job) {
   const Charge call = enter();
   if (copy_job_) violate("host", "two jobs on the copies were begun at once");
+  require_pages_first(computer_, job);
   copy_job_ = job;
   const Time latency = computer_.disk.next_latency();
   copy_job_due_ = timeline_.now() + (job.kind == CopyJob::Kind::read ? latency / 8 : latency);
+}
+
+void AgentProcess::begin(const LogJob& job) {
+  const Charge call = enter();
+  if (log_job_ || log_job_end_) violate("host", "two jobs on the logs were begun at once");
+  require_named_pages_stay(computer_, job);
+  ++computer_.disk.logs.jobs;
+  log_job_ = job;
+  const Time latency = computer_.disk.next_latency();
+  log_job_due_ = timeline_.now() + (job.kind == LogJob::Kind::write ? latency : latency / 8);
+}
+
+std::optional<LogJobEnd> AgentProcess::take_end() {
+  // A copy, since the node frees it.
+  std::optional<LogJobEnd> end = log_job_end_;
+  const Charge call = enter();
+  log_job_end_.reset();
+  return end;
 }
 
 void AgentProcess::queue(SpillJob job) {

@@ -7,7 +7,7 @@
 
 namespace hearsay::sim {
 
-class AgentProcess final : public Host {
+class AgentProcess final : public Host, LogDisk {
  public:
   explicit AgentProcess(Computer& computer);
   ~AgentProcess() override;
@@ -66,6 +66,7 @@ class AgentProcess final : public Host {
   void wake_desks() override { const Charge call = enter(); }
   void store(const StoreJob& job) override;
   void work_on_copies(const CopyJob& job) override;
+  LogDisk* log_disk() override { return this; }
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
   void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) override;
@@ -99,6 +100,9 @@ class AgentProcess final : public Host {
   [[nodiscard]] Charge enter();
   template <class Call>
   auto in_node(Call call);
+  LogJobEnd list_at_start() override { return computer_.disk.perform(LogJob()); }
+  void begin(const LogJob& job) override;
+  std::optional<LogJobEnd> take_end() override;
   void queue(SpillJob job);
   bool perform(const SpillJob& job);
   void finish_disk_work(Time now);
@@ -121,6 +125,9 @@ class AgentProcess final : public Host {
   std::deque<Storing> storing_;
   std::optional<CopyJob> copy_job_;
   Time copy_job_due_ = 0;
+  std::optional<LogJob> log_job_;
+  Time log_job_due_ = 0;
+  std::optional<LogJobEnd> log_job_end_;
   std::deque<SpillJob> spill_jobs_;
   std::unique_ptr<Node> node_;
 };

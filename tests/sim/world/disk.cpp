@@ -15,6 +15,7 @@ bool Disk::store(const StoreJob& job) {
 void Disk::lose_power() {
   lose_unsynced();
   copies.lose_power();
+  logs.lose_power();
   damage_spills();
 }
 

@@ -1,17 +1,18 @@
-// One computer's disk: its two records, the copies of state and the spilled queues.
+// One computer's disk: its two records, the copies of state, logs and the spilled queues.
 #pragma once
 
 #include <map>
 
 #include "base/bytes.hpp"
-#include "sim/world/copy_file.hpp"
+#include "sim/world/log_files.hpp"
 #include "sim/world/record_files.hpp"
 
 namespace hearsay::sim {
 
 class Disk : public RecordFiles {
  public:
-  explicit Disk(Random& random) : RecordFiles(random), copies(random), random_(random) {}
+  explicit Disk(Random& random)
+      : RecordFiles(random), copies(random), logs(random), random_(random) {}
 
   [[nodiscard]] Time next_latency() {
     return random_.spread(latency / 8, latency) + std::exchange(next_hang, 0);
@@ -21,6 +22,7 @@ class Disk : public RecordFiles {
   void lose_power();
 
   CopyJobEnd perform(const CopyJob& job) { return copies.perform(job, full != 0, failing != 0); }
+  LogJobEnd perform(const LogJob& job) { return logs.perform(job, full != 0, failing != 0); }
 
   bool write_spill(WorkerId worker, std::uint64_t offset, Bytes bytes);
   bool read_spill(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const;
@@ -37,7 +39,8 @@ class Disk : public RecordFiles {
   bool damage_spills();
 
   CopyFile copies;
-  Time hung_until = 0;  // No job on the copies ends before this true time.
+  LogFiles logs;
+  Time hung_until = 0;  // No job on the copies or logs ends before this true time.
   Time next_hang = 0;   // The next job takes so much longer, and holds up those behind it.
   Time latency = 2 * kMillisecond;
   int full = 0;                        // While not 0, every write fails.

@@ -1,0 +1,59 @@
+// The files of logs' pages, on a real disk.
+#pragma once
+
+#include <filesystem>
+
+#include "agent/tasks.hpp"
+#include "protocol/state/log_disk.hpp"
+
+namespace hearsay::agent {
+
+// Every call waits for the disk. No descriptor outlives one.
+class LogFiles {
+ public:
+  // So that `copies` and the fleet record still work when logs have filled the disk.
+  static constexpr std::uint64_t kLeftFreeBytes = 256 << 20;
+
+  // Each fleet has its own, so it stays in place when another fleet uses the state folder.
+  static std::filesystem::path folder_of(const std::filesystem::path& state,
+                                         std::uint64_t fleet_id);
+
+  // The folder is made by the first write.
+  explicit LogFiles(std::filesystem::path folder, std::uint64_t left_free = kLeftFreeBytes)
+      : folder_(std::move(folder)), left_free_(left_free) {}
+
+  [[nodiscard]] LogJobEnd perform(const LogJob& job) const;
+  [[nodiscard]] std::filesystem::path path_of(const LogFile& file) const;
+
+ private:
+  [[nodiscard]] Result<std::uint64_t> free_pages() const;
+  [[nodiscard]] LogJobEnd list() const;
+  [[nodiscard]] Result<> read(const LogJob& job) const;
+  Result<> write(const LogJob& job, LogJobEnd& end) const;
+  [[nodiscard]] Result<> sync_names() const;
+
+  std::filesystem::path folder_;
+  std::uint64_t left_free_;
+};
+
+// Does those jobs on a thread of their own, which the first job starts. For the loop's thread.
+class ThreadedLogDisk final : public LogDisk {
+ public:
+  ThreadedLogDisk(std::filesystem::path folder, LoopQueue& loop)
+      : files_(std::move(folder)), loop_(loop) {}
+
+  LogJobEnd list_at_start() override { return files_.perform({}); }
+  void begin(const LogJob& job) override;
+  std::optional<LogJobEnd> take_end() override { return std::exchange(end_, std::nullopt); }
+  // As in `TaskThread`.
+  bool wind_down();
+
+ private:
+  LogFiles files_;
+  LoopQueue& loop_;
+  std::optional<LogJobEnd> end_;
+  bool is_winding_down_ = false;
+  std::optional<TaskThread> thread_;
+};
+
+}  // namespace hearsay::agent

@@ -1,0 +1,74 @@
+// The files in which a machine keeps the pages of logs, as the host offers them.
+#pragma once
+
+#include <compare>
+
+#include "ipc/log_format.hpp"
+#include "protocol/record/owner.hpp"
+
+namespace hearsay {
+
+struct RunKey {
+  Owner owner = kAnyOwner;
+  RunId run = 0;
+
+  friend auto operator<=>(const RunKey&, const RunKey&) = default;
+};
+
+// It has the run's pages from `index * LogTuning::file_pages` on, each in its place, or holes.
+struct LogFile {
+  RunKey run;
+  std::uint64_t index = 0;
+
+  friend auto operator<=>(const LogFile&, const LogFile&) = default;
+};
+
+struct LogJob {
+  enum class Kind : std::uint8_t {
+    list,
+    // What the file lacks comes as zeros, as does what cannot be read. The rest need not be synced.
+    read,
+    // The same, from the disk itself, since the system's cache would hide damage.
+    scrub,
+    // Writes the pages and syncs them. After a failure they may hold anything that they have held
+    // or were given, whatever a read or a later sync says. Fails with `no_room` for a full disk.
+    write,
+    // The file may come back after a power loss.
+    remove,
+  };
+
+  Kind kind = Kind::list;
+  LogFile file = {};
+  std::uint32_t first = 0;  // Pages from the file's start.
+  std::span<std::byte> bytes = {};
+  // For a write: synced pages reach so far, so a shorter file is not theirs. Only if this is 0 may
+  // the file be made, and then its name is synced too.
+  std::uint32_t kept_pages = 0;
+};
+
+struct LogJobEnd {
+  struct Listed {
+    LogFile file;
+    std::uint32_t pages = 0;  // Its length.
+  };
+
+  Result<> outcome = {};
+  bool is_file_gone = false;  // A write failed because the file was removed or cut short.
+  // After a list or a write: how many more pages fit, beside the room that other files need.
+  std::uint64_t free_pages = 0;
+  std::vector<Listed> files = {};
+};
+
+// No call calls back.
+class LogDisk {
+ public:
+  virtual ~LogDisk() = default;
+
+  // The end of a `list`. It alone waits for the disk, so call it only while the agent starts.
+  virtual LogJobEnd list_at_start() = 0;
+  // One at a time. Its memory stays valid until its end is taken. The host runs a turn for that.
+  virtual void begin(const LogJob& job) = 0;
+  virtual std::optional<LogJobEnd> take_end() = 0;
+};
+
+}  // namespace hearsay

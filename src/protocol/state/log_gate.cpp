@@ -1,0 +1,208 @@
+#include "protocol/state/log_gate.hpp"
+
+namespace hearsay {
+namespace {
+
+std::size_t heap_for(const LogHead& head) { return 1024 + LogHead::bytes_for(head.runs.size()); }
+
+}  // namespace
+
+bool LogGate::hold(WorkerId subject, Stamp stamp, SharedHead head, MachineId source, Admit admit) {
+  const Store::Key key{subject, stamp.incarnation};
+  if (is_busy(key)) return true;
+  if (held_bytes_ > context_.plan.store_bytes / 8) return false;
+  store_.lend(Store::Loan::heads, held_bytes_ += heap_for(*head));
+  held_[key] = {++serials_,
+                placement_.owner_of(subject),
+                placement_.record().lineage,
+                stamp,
+                std::move(head),
+                source,
+                std::move(admit)};
+  return true;
+}
+
+void LogGate::for_each_head(const Store::HeadVisitor& visit) const {
+  for (const auto& [key, held] : held_) visit(held.owner, *held.head);
+}
+
+LogGate::Held* LogGate::find(Store::Key key, std::uint64_t serial) {
+  const auto found = held_.find(key);
+  return found != held_.end() && found->second.serial == serial && !found->second.failure
+             ? &found->second
+             : nullptr;
+}
+
+void LogGate::give_up(Held& held, Failure failure) {
+  held.failure = failure;
+  held.failed_at = context_.now;
+  held.pieces.clear();
+  has_changed_ = true;
+}
+
+bool LogGate::is_named_here(WorkerId subject, const NamedPages& named) const {
+  const auto ends_alike = [&](const NamedPages& one) {
+    return one.run == named.run && one.end == named.end && one.last_sum == named.last_sum;
+  };
+  return std::ranges::any_of(store_.versions_of(subject), [&](const auto& entry) {
+    const Store::Version& version = entry.second;
+    return version.head && !version.is_missing() &&
+           std::ranges::any_of(version.head->runs, ends_alike);
+  });
+}
+
+// Two clones of one running worker go on with one run. Its last page's sum tells them apart.
+bool LogGate::prove(Store::Key key, Held& held) {
+  for (; !held.is_proving && held.proven < held.head->runs.size(); ++held.proven) {
+    const NamedPages named = held.head->runs[held.proven];
+    const RunKey run{held.owner, named.run};
+    if (store_.pages().last_sum(run, named.end) == named.last_sum ||
+        is_named_here(key.first, named))
+      continue;
+    const SharedStretch last =
+        logs_.take_stretch(LogStore::Use::getting, run, {named.end - 1, named.end});
+    if (!last) return false;
+    held.is_proving = true;
+    logs_.read(last, [this, key, serial = held.serial, last, named](const Result<>&) {
+      Held* const one = find(key, serial);
+      if (one == nullptr) return;
+      one->is_proving = false;
+      // Otherwise the page no longer counts, and is pulled again.
+      if (!last->is_full()) return;
+      if (last->page(named.end - 1)->sum != named.last_sum) return give_up(*one, Failure::unable);
+      ++one->proven;
+    });
+    return false;
+  }
+  return !held.is_proving;
+}
+
+bool LogGate::review(Store::Key key, Held& held) {
+  if (held.owner != placement_.owner_of(key.first) || held.lineage != placement_.record().lineage)
+    return true;
+  if (held.failure) return context_.now - held.failed_at >= context_.tuning.state.disk_retry_gap;
+  if (store_.wants(key.first, held.stamp)) {
+    // Until the scan has ended, it is not known which pages count.
+    if (logs_.is_hung() || (!store_.is_open() && !store_.is_scanning()))
+      give_up(held, Failure::unable);
+    if (held.failure || !store_.is_open() || !store_.pages().has_all(held.owner, *held.head) ||
+        !prove(key, held))
+      return false;
+  }
+  Buffer bytes;
+  held.head->put(bytes);
+  const Store::Verdict verdict = held.admit(bytes.bytes());
+  if (verdict == Store::Verdict::full) give_up(held, Failure::unable);
+  return verdict == Store::Verdict::kept;
+}
+
+// A damaged head that nobody could make whole would keep every fetch unsure. But one that every
+// member misses may have been saved, and stays: its worker must not start again without it.
+void LogGate::on_not_got(Store::Key key, Held& held, PagePulls::End end) {
+  give_up(held, end == PagePulls::End::out_of_reach ? Failure::out_of_reach : Failure::lacking);
+  const Store::Version* version = store_.find(key.first, key.second);
+  if (end != PagePulls::End::lacking || version == nullptr || version->written_head != held.head ||
+      !version->lacks_pages || !version->is_missing())
+    return;
+  store_.drop(key, Store::Grounds::damaged);
+  store_.blank_replaced();
+}
+
+// They are written in order, so that each is checked against the page before it.
+void LogGate::on_got(Store::Key key, Held& held, const Stretch* stretch) {
+  for (Piece& piece : held.pieces) piece.is_got |= piece.stretch.get() == stretch;
+  for (Piece& piece : held.pieces) {
+    if (!piece.is_got) return;
+    if (std::exchange(piece.is_writing, true)) continue;
+    logs_.write(piece.stretch, [this, key, serial = held.serial](const Result<>& outcome) {
+      if (Held* const one = find(key, serial))
+        outcome ? one->pieces.pop_front() : give_up(*one, Failure::unable);
+    });
+  }
+}
+
+void LogGate::pull(Store::Key key, Held& held, std::span<const LogStore::OpenRun> open) {
+  const std::vector<NamedPages>& runs = held.head->runs;
+  auto named = runs.begin();
+  PageNumber from = 0;
+  if (!held.pieces.empty()) {
+    const Stretch& last = *held.pieces.back().stretch;
+    named = std::ranges::find(runs, last.run().run, &NamedPages::run);
+    from = last.range().end;
+  }
+  while (named != runs.end() && held.pieces.size() < kMostPieces) {
+    const RunKey run{held.owner, named->run};
+    PageRange gap = store_.pages().first_gap(run, {std::max(from, named->first), named->end});
+    if (const auto one = std::ranges::find(open, run, &LogStore::OpenRun::run);
+        one != open.end() && gap.first < one->in_ring.end)
+      gap.end = std::min(gap.end, one->in_ring.first);
+    if (gap.empty()) {
+      ++named;
+      from = 0;
+      continue;
+    }
+    const SharedStretch stretch = logs_.take_stretch(LogStore::Use::getting, run, gap);
+    if (!stretch) return;
+    from = stretch->range().end;
+    held.pieces.push_back({stretch});
+    pulls_.get(key.first, stretch, held.source,
+               [this, key, serial = held.serial, got = stretch.get()](PagePulls::End end,
+                                                                      MachineId source) {
+                 Held* const one = find(key, serial);
+                 if (one == nullptr) return;
+                 if (end != PagePulls::End::got) return on_not_got(key, *one, end);
+                 one->source = source;
+                 on_got(key, *one, got);
+               });
+  }
+}
+
+// The one that lacks least goes first, and only one that lacks much. So commits pass a repair, and
+// each log of a repair is whole as soon as it can be. One worker's heads mostly share their pages.
+void LogGate::pull_for_all() {
+  std::vector<std::pair<std::uint64_t, Store::Key>> lacking;
+  for (const auto& [key, held] : held_) {
+    const std::uint64_t count =
+        held.failure ? 0 : store_.pages().count_lacking(held.owner, *held.head);
+    if (count != 0) lacking.emplace_back(count, key);
+  }
+  if (lacking.empty()) return;
+  std::ranges::sort(lacking);
+  const std::vector<LogStore::OpenRun> open = logs_.open_runs();
+  std::set<WorkerId> pulling;
+  for (const auto& [count, key] : lacking) {
+    if (pulling.contains(key.first)) continue;
+    Held& held = held_.at(key);
+    pull(key, held, open);
+    if (held.pieces.empty()) continue;
+    if (count > kMostPieces * logs_.stretch_pages()) return;
+    pulling.insert(key.first);
+  }
+}
+
+bool LogGate::serve() {
+  for (auto next = held_.begin(); next != held_.end();) {
+    if (!review(next->first, next->second)) {
+      ++next;
+      continue;
+    }
+    store_.lend(Store::Loan::heads, held_bytes_ -= heap_for(*next->second.head));
+    next = held_.erase(next);
+    has_changed_ = true;
+  }
+  if (!held_.empty() && store_.is_open()) pull_for_all();
+  return std::exchange(has_changed_, false);
+}
+
+// A moment apart, so that a later head gets its turn though this one cannot be mended.
+void LogGate::tick() {
+  if (context_.now < mend_at_) return;
+  mend_at_ = context_.now + 3 * context_.tuning.state.disk_retry_gap;
+  for (const Store::Key& key : store_.keys_lacking_pages()) {
+    const Store::Version& version = store_.versions().at(key);
+    hold(key.first, version.stamp, version.written_head, context_.self,
+         [](Bytes) { return Store::Verdict::kept; });
+  }
+}
+
+}  // namespace hearsay

@@ -1,0 +1,83 @@
+#include "protocol/state/page_answers.hpp"
+
+namespace hearsay {
+namespace {
+
+// So that others who share the lane get their turns, and any receiver has room for a record.
+constexpr PageNumber kMostPagesInARecord = 8;
+
+void put_given(Lane& lane, const PagesGiven& given) {
+  put_record(lane.out, Record::pages, [&] { given.put(lane.out); });
+  lane.expedite();
+}
+
+}  // namespace
+
+void PageAnswers::on_ask(MachineId machine, Reader& in) {
+  const PageAsk ask = PageAsk::take(in);
+  if (in.ok() && owed_.add(machine, {ask})) sessions_.wake(machine, context_.now);
+}
+
+PagesGiven::Sequel PageAnswers::end_at(RunKey run, PageNumber next, bool is_read) const {
+  using enum PagesGiven::Sequel;
+  if (!is_read || store_.is_blind()) return unable;
+  return store_.misses_page(run, next) ? lost : none;
+}
+
+bool PageAnswers::give(Session& session, Owed& owed) {
+  const PageRange filled = owed.stretch->filled();
+  const bool is_large = filled.size() * kPageBytes > context_.tuning.state.largest_small_reply;
+  Lane& lane = is_large ? session.bulk() : session.small();
+  for (PageNumber& next = owed.ask.range.first; session.has_room(lane);) {
+    const PageRange part{next, std::min(filled.end, next + kMostPagesInARecord)};
+    next = part.end;
+    put_given(lane, {owed.ask.number,
+                     next == filled.end ? end_at(owed.ask.run, next, **owed.is_read)
+                                        : PagesGiven::Sequel::more,
+                     owed.stretch->bytes(part)});
+    if (next == filled.end) return true;
+  }
+  return false;
+}
+
+bool PageAnswers::answer(Session& session, Owed& owed, bool& lacks_room) {
+  const PageAsk& ask = owed.ask;
+  if (owed.stretch && owed.is_read->has_value()) {
+    const bool is_settled = give(session, owed);
+    lacks_room |= !is_settled;
+    return is_settled;
+  }
+  if (logs_.is_hung() || !store_.pages().may_have(ask.run, ask.range.first)) {
+    if (!session.has_room(session.small())) {
+      lacks_room = true;
+      return false;
+    }
+    put_given(session.small(), {ask.number, end_at(ask.run, ask.range.first, !logs_.is_hung())});
+    return true;
+  }
+  if (owed.stretch) return false;
+  owed.stretch = logs_.take_stretch(LogStore::Use::giving, ask.run, ask.range);
+  if (!owed.stretch) return false;
+  owed.is_read = std::make_shared<std::optional<bool>>();
+  logs_.read(owed.stretch,
+             [this, is_read = owed.is_read, asker = session.peer](const Result<>& outcome) {
+               *is_read = outcome.has_value();
+               sessions_.wake(asker, context_.now);
+             });
+  return false;
+}
+
+bool PageAnswers::fill(Session& session) {
+  bool lacks_room = false;
+  bool has_freed = false;
+  owed_.settle(session.peer, [&](Owed& owed) {
+    if (!answer(session, owed, lacks_room)) return false;
+    has_freed |= std::exchange(owed.stretch, nullptr) != nullptr;
+    return true;
+  });
+  // Others may be waiting for the memory.
+  if (has_freed) owed_.wake_askers(sessions_, context_.now);
+  return lacks_room;
+}
+
+}  // namespace hearsay

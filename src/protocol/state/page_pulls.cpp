@@ -1,0 +1,138 @@
+#include "protocol/state/page_pulls.hpp"
+
+namespace hearsay {
+namespace {
+
+using Sequel = PagesGiven::Sequel;
+
+constexpr std::size_t kLeastPagesAsked = 4;
+// A pace that has been idle, or at its least, for so long starts again: the way may have changed.
+constexpr Time kPaceStandsFor = 10 * kSecond;
+
+}  // namespace
+
+void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Done done) {
+  Get get{subject, std::move(stretch), std::move(done), {}};
+  const auto add = [&](MachineId machine) {
+    const RecordedMachine* entry = placement_.record().machines.find(machine);
+    const bool is_gone = machine != context_.self && entry != nullptr && entry->written_off;
+    if (!is_gone && std::ranges::count(get.sources, machine) == 0) get.sources.push_back(machine);
+  };
+  if (pages_.may_have(get.stretch->run(), get.stretch->unfilled().first)) add(context_.self);
+  add(hint);
+  const CopySet set = placement_.set_of(subject);
+  std::ranges::for_each(set.members(), add);
+  add(placement_.home_of(subject));
+  const Placement::Machines earlier = placement_.earlier_homes(subject);
+  std::ranges::for_each(earlier.span(), add);
+  add(context_.self);
+  ask(std::move(get));
+}
+
+// This disk is always among the sources, so no get ends in the call that began it.
+void PagePulls::ask(Get get) {
+  const std::uint64_t number = ++numbers_;
+  const MachineId source = get.sources.front();
+  get.is_sent = false;
+  get.asked_from = get.stretch->unfilled().first;
+  get.asked_at = context_.now;
+  const SharedStretch stretch = get.stretch;
+  gets_.emplace(number, std::move(get));
+  if (source == context_.self) {
+    return logs_.read(stretch, [=, this](const Result<>& outcome) {
+      end_ask(number, outcome ? Sequel::lost : Sequel::unable);
+    });
+  }
+  if (!placement_.may_answer(source, context_.now)) return end_ask(number, Sequel::unable);
+  sessions_.wake(source, context_.now);
+}
+
+void PagePulls::end_ask(std::uint64_t number, Sequel sequel) {
+  Get get = std::move(gets_.extract(number).mapped());
+  const MachineId source = get.sources.front();
+  if (get.stretch->is_full()) return get.done(End::got, source);
+  if (get.stretch->unfilled().first != get.asked_from) {
+    get.fruitless = 0;
+    get.end = End::lost;
+    return ask(std::move(get));
+  }
+  if (sequel == Sequel::unable) get.end = End::out_of_reach;
+  if (sequel == Sequel::none && get.end == End::lost &&
+      placement_.record().includes(placement_.set_of(get.subject), source))
+    get.end = End::lacking;
+  if (++get.fruitless == get.sources.size()) return get.done(get.end, source);
+  std::ranges::rotate(get.sources, get.sources.begin() + 1);
+  ask(std::move(get));
+}
+
+std::size_t PagePulls::pages_to_ask(const Session& session) {
+  const std::size_t most = std::max(kLeastPagesAsked, logs_.stretch_pages());
+  const Time round_trip = session.round_trip();
+  Pace& pace = paces_.try_emplace(session.peer, Pace{most}).first->second;
+  pace.active_at = context_.now;
+  if (round_trip == 0) return pace.pages;
+  const Time since_change = context_.now - pace.changed_at;
+  if (round_trip < pace.least_round_trip ||
+      (pace.pages == kLeastPagesAsked && since_change > kPaceStandsFor))
+    pace.least_round_trip = round_trip;
+  if (since_change < round_trip) return pace.pages;
+  const bool is_queueing =
+      round_trip > pace.least_round_trip + context_.tuning.logs.queueing_allowed;
+  const std::size_t pages = std::clamp(is_queueing ? pace.pages / 2 : pace.pages + kLeastPagesAsked,
+                                       kLeastPagesAsked, most);
+  if (std::exchange(pace.pages, pages) != pages) pace.changed_at = context_.now;
+  return pages;
+}
+
+bool PagePulls::fill(Session& session) {
+  Lane& lane = session.small();
+  for (auto& [number, get] : gets_) {
+    if (get.is_sent || get.sources.front() != session.peer || session.peer == context_.self)
+      continue;
+    if (!session.has_room(lane)) return true;
+    PageAsk ask{number, get.stretch->run(), get.stretch->unfilled()};
+    ask.range.end = std::min(ask.range.end, ask.range.first + pages_to_ask(session));
+    put_record(lane.out, Record::page_ask, [&] { ask.put(lane.out); });
+    lane.expedite();
+    get.is_sent = true;
+  }
+  return false;
+}
+
+// A source checks what it gives. So a page that does not follow the last is of another history,
+// which is no fault of the session's.
+void PagePulls::on_pages(MachineId machine, Reader& in) {
+  const PagesGiven given = PagesGiven::take(in);
+  if (!in.ok()) return;
+  const auto found = gets_.find(given.number);
+  if (found == gets_.end() || !found->second.is_sent || found->second.sources.front() != machine)
+    return;
+  if (!found->second.stretch->add(given.pages) || given.sequel != Sequel::more)
+    end_ask(given.number, given.sequel);
+}
+
+void PagePulls::on_reset(MachineId machine) {
+  for (auto& [number, get] : gets_) get.is_sent &= get.sources.front() != machine;
+}
+
+// Sessions report their losses, so an answer is late only over a slow link, or if an overloaded
+// source has dropped the ask.
+void PagePulls::tick() {
+  std::vector<std::uint64_t> unanswered;
+  for (const auto& [number, get] : gets_) {
+    const MachineId source = get.sources.front();
+    if (source == context_.self) continue;
+    if (!placement_.may_answer(source, get.asked_at) ||
+        context_.now - get.asked_at > 8 * context_.tuning.state.answer_timeout) {
+      unanswered.push_back(number);
+    } else if (!get.is_sent) {
+      sessions_.wake(source, context_.now);
+    }
+  }
+  for (const std::uint64_t number : unanswered) end_ask(number, Sequel::unable);
+  std::erase_if(paces_, [&](const auto& one) {
+    return context_.now - one.second.active_at > kPaceStandsFor;
+  });
+}
+
+}  // namespace hearsay

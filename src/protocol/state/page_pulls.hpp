@@ -1,0 +1,73 @@
+// Gets pages of a worker's log from wherever they are: this disk, or any machine that may have
+// them.
+#pragma once
+
+#include "protocol/sessions/sessions.hpp"
+#include "protocol/state/log_store.hpp"
+#include "protocol/state/log_wire.hpp"
+#include "protocol/state/placement.hpp"
+
+namespace hearsay {
+
+class PagePulls {
+ public:
+  enum class End : std::uint8_t {
+    got,
+    // Every machine that was asked has said that it lacks the next page. Some other member of the
+    // set has no head that names it, so it was never saved or has been trimmed.
+    lacking,
+    lost,  // The same, but no member has said that.
+    out_of_reach,
+  };
+  // `source` gave the last page, and is the best hint for the next ones.
+  using Done = std::function<void(End, MachineId source)>;
+
+  PagePulls(const Context& context, Sessions& sessions, const Placement& placement,
+            const LogPages& pages, LogStore& logs)
+      : context_(context), sessions_(sessions), placement_(placement), pages_(pages), logs_(logs) {}
+
+  // Fills the stretch, and ends in one later call of `done`. It tries this disk, then `hint`, and
+  // then the subject's set and homes. Each may give a part.
+  void get(WorkerId subject, SharedStretch stretch, MachineId hint, Done done);
+  void tick();
+
+  // As in `SessionUser`.
+  bool fill(Session& session);
+  void on_pages(MachineId machine, Reader& in);
+  void on_reset(MachineId machine);
+
+ private:
+  struct Get {
+    WorkerId subject = 0;
+    SharedStretch stretch;
+    Done done;
+    std::vector<MachineId> sources;  // The first is being asked.
+    std::size_t fruitless = 0;       // Asks in a row.
+    End end = End::lost;             // By those.
+    bool is_sent = false;
+    PageNumber asked_from = 0;
+    Time asked_at = 0;
+  };
+  // Sessions yield only to queues of tens of milliseconds, which messages would wait in too.
+  struct Pace {
+    std::size_t pages = 0;  // In one ask.
+    Time least_round_trip = kEndOfTime;
+    Time changed_at = kLongAgo;
+    Time active_at = 0;
+  };
+
+  void ask(Get get);
+  void end_ask(std::uint64_t number, PagesGiven::Sequel sequel);
+  std::size_t pages_to_ask(const Session& session);
+
+  const Context& context_;
+  Sessions& sessions_;
+  const Placement& placement_;
+  const LogPages& pages_;
+  LogStore& logs_;
+  std::map<std::uint64_t, Get> gets_;  // By the number of the present ask.
+  std::uint64_t numbers_ = 0;
+  std::map<MachineId, Pace> paces_;
+};
+
+}  // namespace hearsay

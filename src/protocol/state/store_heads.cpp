@@ -1,0 +1,67 @@
+// The store's part in logs: a head is a copy only while every page that it names counts.
+#include "protocol/state/store.hpp"
+
+namespace hearsay {
+
+// A head that is only in memory is forgotten, as it would be by a restart. One on the disk is still
+// told of, and keeps its other pages, since they may be the last.
+void Store::review_pages(Key key) {
+  const Version& version = versions_.at(key);
+  const bool lacks_pages =
+      version.written_head && !pages_.has_all(version.written.owner, *version.written_head);
+  const bool loses_cached =
+      version.cached && version.head && !pages_.has_all(version.owner, *version.head);
+  if (!loses_cached && lacks_pages == version.lacks_pages) return;
+  // The mailbox may still have it.
+  losses_ += loses_cached && version.stamp != version.written.stamp ? 1 : 0;
+  if (loses_cached && version.blocks.empty()) return unlist(key);
+  change(key, [&](Version& one) {
+    one.lacks_pages = lacks_pages;
+    if (!loses_cached) return;
+    one.cached.reset();
+    one.take_label(one.written, one.written_head);
+  });
+  changed_.push_back(key);
+}
+
+void Store::follow_lost_pages() {
+  for (auto next = versions_.begin(); next != versions_.end();) review_pages((next++)->first);
+}
+
+void Store::follow_gained_pages() {
+  for (auto next = lacking_pages_.begin(); next != lacking_pages_.end();) review_pages(*next++);
+}
+
+bool Store::misses_page(RunKey run, PageNumber page) const {
+  const auto names_it = [&](const NamedPages& named) {
+    return named.run == run.run && named.first <= page && page < named.end;
+  };
+  return std::ranges::any_of(lacking_pages_, [&](const Key& key) {
+    const Version& version = versions_.at(key);
+    return version.written.owner == run.owner &&
+           std::ranges::any_of(version.written_head->runs, names_it);
+  });
+}
+
+void Store::for_each_head(const HeadVisitor& visit) const {
+  const auto visit_any = [&](Owner owner, const SharedHead& head) {
+    if (head) visit(owner, *head);
+  };
+  for (const auto& [key, version] : versions_) {
+    visit_any(version.owner, version.head);
+    visit_any(version.written.owner, version.written_head);
+  }
+  for (const Copy& copy : group_) visit_any(copy.label.owner, copy.head);
+  for (const auto& [owner, copy] : unclaimed_) visit_any(owner, copy.head);
+}
+
+std::size_t Store::lendable_bytes() const {
+  const std::size_t half = context_.plan.store_bytes / 2;
+  return half - std::min(half, index_bytes());
+}
+
+void Store::lend(Loan loan, std::size_t bytes) {
+  if (std::exchange(loans_[static_cast<std::size_t>(loan)], bytes) < bytes) trim_cache(0);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,27 @@
+// The values that tune the keeping of logs' pages. journal/logs.md has the reasons.
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.hpp"
+
+namespace hearsay {
+
+struct LogTuning {
+  // This is part of the disk's format, and the same on every machine. Only tests have another.
+  std::uint32_t file_pages = 4096;
+  // The most that one job reads or syncs. A longer sync would hold up those of small commits.
+  std::size_t most_stretch_pages = 256;
+  // A file that no head names stays so long, for slow readers and for sets that move back. But
+  // together they take no more pages than this, or than are still free.
+  Time linger = 600 * kSecond;
+  std::uint64_t most_lingering_pages = 1 << 20;
+  // How often one stretch is read back, and the files are looked over for any that may go.
+  Time review_gap = kSecond;
+  // How often the folder is listed, which shows files that have been removed or cut short.
+  Time list_gap = 10 * kSecond;
+  // A puller halves its requests while a source's round trip is this much over its least.
+  Time queueing_allowed = 2 * kMillisecond;
+};
+
+}  // namespace hearsay
