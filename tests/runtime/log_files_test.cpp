@@ -18,7 +18,7 @@ constexpr LogFile kFile{{0xfedc'ba98'7654'3211, 0x2a}, 17};
 
 class RealLogs : public testing::Test {
  protected:
-  ~RealLogs() override { std::filesystem::remove_all(parent); }
+  void TearDown() override { std::filesystem::remove_all(parent); }
 
   static std::filesystem::path make_parent() {
     std::string name = testing::TempDir() + "hearsay-logs.XXXXXX";

@@ -380,6 +380,37 @@ TEST_F(Logs, ARollingRestartCopiesNoLogTwiceToOneDisk) {
   for (const Computer& computer : rig.computers) EXPECT_LE(computer.disk.logs.pages_written, 205);
 }
 
+// Unpaced, the typical wait is 26 ms.
+TEST(PagePulls, LeaveLittleQueueForMessagesOnANarrowLink) {
+  constexpr std::int64_t kBytesPerSecond = 12'500'000;
+  constexpr std::size_t kPages = 6000;
+  Fleet fleet = make_fleet(2, 4);
+  fleet.settings = {};
+  Rig rig(fleet);
+  rig.network.divide([](const Station& station) { return station.index == 0; },
+                     Bottleneck(kBytesPerSecond, 100 * kMillisecond));
+  ASSERT_TRUE(rig.boot(30 * kSecond));
+  rig.run_for(4 * kSecond);
+  LogAuthor log(*rig.workers[0], owner_of(fleet.workers[0]), 1);
+  for (std::size_t page = 0; page < kPages; ++page)
+    log.append(std::string(kPagePayloadBytes - 4, 'x'));
+  const Stamp stamp = log.commit().stamp;
+  ASSERT_TRUE(
+      rig.run_until([&] { return rig.computers[1].disk.logs.pages_written != 0; }, 10 * kSecond));
+  const Time end = rig.timeline.now() + 2 * kSecond * kPages * kPageBytes / kBytesPerSecond;
+  std::vector<Time> waits;
+  while (!rig.endpoint(0).state().is_copied(stamp)) {
+    const Time sent_at = rig.timeline.now();
+    ASSERT_LT(sent_at, end);
+    ASSERT_TRUE(rig.send(2, 1, as_bytes("message")));
+    ASSERT_TRUE(rig.run_until([&] { return rig.receive(1).has_value(); }, kSecond));
+    waits.push_back(rig.timeline.now() - sent_at);
+    rig.run_for(5 * kMillisecond);
+  }
+  std::ranges::sort(waits);
+  EXPECT_LT(waits.at(waits.size() / 2), 10 * kMillisecond);
+}
+
 TEST(LogPages, AgreeWithASetOfSinglePages) {
   Random random(1);
   LogPages pages(8);

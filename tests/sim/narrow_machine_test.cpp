@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "protocol/links/greeting.hpp"
+#include "protocol/record/record_service.hpp"
+#include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
 namespace hearsay::sim::narrow_machine_test {

@@ -64,6 +64,7 @@ enum class Record : std::uint8_t {
   offer = 52,
   page_ask = 53,
   pages = 54,
+  pulling = 55,
   claim = 80,
   canvass = 81,
   canvass_answer = 82,

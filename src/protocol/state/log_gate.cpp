@@ -18,12 +18,21 @@ bool LogGate::hold(WorkerId subject, Stamp stamp, SharedHead head, MachineId sou
                 stamp,
                 std::move(head),
                 source,
-                std::move(admit)};
+                std::move(admit),
+                context_.now};
   return true;
 }
 
 void LogGate::for_each_head(const Store::HeadVisitor& visit) const {
   for (const auto& [key, held] : held_) visit(held.owner, *held.head);
+}
+
+std::vector<WorkerId> LogGate::subjects_held_since(Time time) const {
+  std::vector<WorkerId> subjects;
+  for (const auto& [key, held] : held_) {
+    if (!held.failure && held.held_at <= time) subjects.push_back(key.first);
+  }
+  return subjects;
 }
 
 LogGate::Held* LogGate::find(Store::Key key, std::uint64_t serial) {
@@ -115,8 +124,11 @@ void LogGate::on_got(Store::Key key, Held& held, const Stretch* stretch) {
     if (!piece.is_got) return;
     if (std::exchange(piece.is_writing, true)) continue;
     logs_.write(piece.stretch, [this, key, serial = held.serial](const Result<>& outcome) {
-      if (Held* const one = find(key, serial))
-        outcome ? one->pieces.pop_front() : give_up(*one, Failure::unable);
+      Held* const one = find(key, serial);
+      if (one == nullptr) return;
+      if (!outcome) return give_up(*one, Failure::unable);
+      pages_synced_ += one->pieces.front().stretch->range().size();
+      one->pieces.pop_front();
     });
   }
 }

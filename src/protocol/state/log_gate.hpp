@@ -35,6 +35,10 @@ class LogGate {
     return found != held_.end() ? found->second.failure : std::nullopt;
   }
   void for_each_head(const Store::HeadVisitor& visit) const;
+  // Those with a head that has waited since then, or longer, and has not failed.
+  [[nodiscard]] std::vector<WorkerId> subjects_held_since(Time time) const;
+  // How many it has pulled and synced so far.
+  [[nodiscard]] std::uint64_t pages_synced() const { return pages_synced_; }
 
   // Call each turn. Returns whether any head has passed or failed, or any failure is forgotten.
   bool serve();
@@ -58,6 +62,7 @@ class LogGate {
     SharedHead head;
     MachineId source = 0;
     Admit admit;
+    Time held_at = 0;
     std::deque<Piece> pieces = {};  // In the head's order.
     std::size_t proven = 0;         // So many of its runs end in the very page that it names.
     bool is_proving = false;
@@ -84,6 +89,7 @@ class LogGate {
   PagePulls& pulls_;
   std::map<Store::Key, Held> held_;
   std::uint64_t serials_ = 0;
+  std::uint64_t pages_synced_ = 0;
   std::size_t held_bytes_ = 0;
   bool has_changed_ = false;
   Time mend_at_ = 0;

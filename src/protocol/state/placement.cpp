@@ -153,6 +153,23 @@ bool Placement::can_keep(MachineId machine) const {
          !context_.failing_disks[machine];
 }
 
+bool Placement::may_be_restarting(MachineId machine) const {
+  const RecordedMachine* entry = record().machines.find(machine);
+  const Time heard_at = std::max(roster_.heard_at(machine), context_.awake_since);
+  return entry != nullptr && !entry->retired && !(is_present(machine) && has_route(machine)) &&
+         context_.now - heard_at < context_.tuning.logs.member_grace;
+}
+
+void Placement::note_pulling(MachineId machine, WorkerId subject) {
+  const Time kept_for = context_.tuning.state.slow_rest.second;
+  if (context_.now - pulling_pruned_at_ > kept_for) {
+    pulling_pruned_at_ = context_.now;
+    std::erase_if(pulling_at_,
+                  [&](const auto& one) { return context_.now - one.second > kept_for; });
+  }
+  pulling_at_[{machine, subject}] = context_.now;
+}
+
 // A refusal comes at once, so asking again costs little. Slowness shows only by holding up a save.
 void Placement::pass_over(MachineId machine, WorkerId subject, Fault fault) {
   const StateTuning& tuning = context_.tuning.state;

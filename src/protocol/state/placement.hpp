@@ -77,6 +77,16 @@ class Placement {
   // How many that are heard have been resting for their slowness in the last few seconds.
   [[nodiscard]] std::size_t count_lately_slow() const;
 
+  // The machine is getting pages, and has a head of that worker waiting for them.
+  void note_pulling(MachineId machine, WorkerId subject);
+  // `kLongAgo` unless that was lately.
+  [[nodiscard]] Time pulling_at(MachineId machine, WorkerId subject) const {
+    const auto found = pulling_at_.find({machine, subject});
+    return found != pulling_at_.end() ? found->second : kLongAgo;
+  }
+  // Whether a machine in service has lost its route so lately that it may only be restarting.
+  [[nodiscard]] bool may_be_restarting(MachineId machine) const;
+
   // ---- Reaching.
 
   // Whether the machine is heard, or this agent has not listened for long enough to say.
@@ -126,6 +136,8 @@ class Placement {
   std::size_t zones_ = 0;
   bool has_short_lived_ = false;
   std::map<MachineId, PassedOver> passed_over_;
+  std::map<std::pair<MachineId, WorkerId>, Time> pulling_at_;
+  Time pulling_pruned_at_ = 0;
 };
 
 }  // namespace hearsay

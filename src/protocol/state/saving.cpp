@@ -45,6 +45,7 @@ Stamp Saving::send_what_is_due(Store::Key key, Term& term) {
     // An absence says nothing of speed.
     if (transfer.lacks_since == kEndOfTime || !placement_.has_route(member))
       transfer.lacks_since = context_.now;
+    transfer.lacks_since = std::max(transfer.lacks_since, placement_.pulling_at(member, key.first));
     note_wait(member, transfer, false);
     const Send next = std::max(transfer.queued, next_for(transfer));
     if (next == Send::nothing) continue;

@@ -10,6 +10,11 @@ void SetChanges::begin(const Plan& plan) {
   read(change);
 }
 
+void SetChanges::cancel_rehearsal(WorkerId subject) {
+  Change& change = changes_.at(subject);
+  if (change.plan.rehearses && !change.plan.is_trial) end(change, End::superseded);
+}
+
 void SetChanges::end(Change& change, End how) {
   questions_.end(change.question);
   const auto ended = changes_.extract(change.plan.subject);
@@ -72,6 +77,7 @@ void SetChanges::on_read(Change& change, MachineId machine, const StateAnswer* a
   }
   if (change.reading.can_be_copied()) {
     change.goals = change.reading.available();
+    if (change.reading.has_log()) change.plan.members = change.plan.members_for_log;
     copy(change);
   } else if (!questions_.awaits_any(change.question, [](MachineId) { return true; })) {
     end(change, End::unreadable);
@@ -92,7 +98,7 @@ void SetChanges::copy(Change& change) {
 // good as a trial. Only a first attempt goes by it, since there may be no other machine.
 bool SetChanges::has_outrun_a_member(const Change& change) const {
   const Time slow_after = context_.tuning.state.slow_after;
-  if (change.plan.rehearses || change.plan.patience > slow_after ||
+  if (change.plan.rehearses || change.reading.has_log() || change.plan.patience > slow_after ||
       change.ready.size() + 1 != change.plan.members.count ||
       context_.now - change.step_began_at > slow_after / 16)
     return false;
@@ -167,6 +173,16 @@ void SetChanges::end_trial(Change& change) {
   end(change, End::outrun);
 }
 
+Time SetChanges::last_progress(const Change& change) const {
+  Time last = change.step_began_at;
+  for (const MachineId member : change.plan.members.span()) {
+    if (change.step == Step::copying &&
+        std::ranges::count(change.ready, member, &AdmittedMachine::id) == 0)
+      last = std::max(last, placement_.pulling_at(member, change.plan.subject));
+  }
+  return last;
+}
+
 void SetChanges::time_out(Change& change) {
   if (change.plan.is_trial) return end(change, End::no_quicker);
   // If saves are slow too, and no other machine has finished, the slow link may be this one's.
@@ -199,7 +215,7 @@ void SetChanges::review() {
     } else if (change.step == Step::confirming) {
       if (context_.now > change.give_up_at) end(change, End::undecided);
     } else if (change.step != Step::proposing) {
-      const Time waited = context_.now - change.step_began_at;
+      const Time waited = context_.now - last_progress(change);
       if (context_.now > change.give_up_at ||
           (waited > change.plan.patience &&
            (change.plan.is_trial || waited > saving_.patience(change.plan.subject))))

@@ -18,6 +18,8 @@ class SetChanges {
   struct Plan {
     WorkerId subject = 0;
     Placement::Machines members{};
+    // Instead, if the reading shows a log. A new home does not know that before.
+    Placement::Machines members_for_log = members;
     // The set still saves, so the copying is first tried without a seal.
     bool rehearses = false;
     // It may save again as it is, so the witnesses must answer first: only they can end a seal.
@@ -56,6 +58,8 @@ class SetChanges {
   [[nodiscard]] bool is_idle() const { return changes_.empty(); }
   // Ends in one later call of `on_end`.
   void begin(const Plan& plan);
+  // Ends a change that has sealed nothing so far, and is no trial.
+  void cancel_rehearsal(WorkerId subject);
   // Call when the record has changed, and each tick.
   void review();
   // Call each turn.
@@ -88,6 +92,7 @@ class SetChanges {
   [[nodiscard]] bool has_outrun_a_member(const Change& change) const;
   void on_copied(Change& change, MachineId machine, const StateAnswer* answer);
   void end_trial(Change& change);
+  [[nodiscard]] Time last_progress(const Change& change) const;
   void time_out(Change& change);
   void end(Change& change, End how);
 

@@ -8,6 +8,7 @@ void SetReading::note(const FleetRecord& record, MachineId machine, const Stock&
   Sightings held;
   for (const Stock::Version& version : stock.versions.span()) {
     const Sighting sighting{version.stamp, version.length, machine};
+    has_log_ |= version.is_head;
     held.add(sighting);
     known_.add(sighting);
     if (is_member) of_members_.add(sighting);

@@ -30,6 +30,7 @@ class SetReading {
   // Then no later term existed before the first question, since it takes a seal.
   [[nodiscard]] bool are_all_open() const { return set_.size != 0 && open_ == set_.size; }
   [[nodiscard]] bool awaits_scan() const { return awaits_scan_; }
+  [[nodiscard]] bool has_log() const { return has_log_; }
   [[nodiscard]] const Sightings& known() const { return known_; }
   [[nodiscard]] const Sightings& available() const { return available_; }
   // The members that have not told all that their disks hold.
@@ -44,6 +45,7 @@ class SetReading {
   std::optional<Sightings> named_;  // What one named member has.
   std::uint8_t open_ = 0;
   bool awaits_scan_ = false;
+  bool has_log_ = false;
 };
 
 }  // namespace hearsay

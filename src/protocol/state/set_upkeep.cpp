@@ -67,6 +67,11 @@ bool SetUpkeep::leads(const RecordedWorker& worker) const {
 
 bool SetUpkeep::is_usable(const RecordedWorker& worker, MachineId machine,
                           bool even_if_slow) const {
+  if (store_.has_log(worker.id) && is_among(worker.set.members(), machine) &&
+      (machine == context_.self
+           ? store_.is_closing() && !store_.is_failing() && placement_.can_keep(machine)
+           : placement_.may_be_restarting(machine)))
+    return true;
   if (!placement_.can_keep(machine) || (machine == context_.self && !store_.takes_copies()))
     return false;
   const std::optional<Placement::Fault> fault = placement_.fault_of(machine, worker.id);
@@ -86,6 +91,20 @@ Placement::Machines SetUpkeep::choose(const RecordedWorker& worker) const {
     if (best.count == placement_.wanted()) break;
   }
   return best;
+}
+
+// Saves wait during a repair, so it copies no more than it must. The set moves later, while they go
+// on.
+Placement::Machines SetUpkeep::keep_usable_members(const RecordedWorker& worker,
+                                                   const Placement::Machines& best) const {
+  Placement::Machines members{};
+  for (const MachineId member : worker.set.members()) {
+    if (members.count < best.count && is_usable(worker, member, false)) members.push(member);
+  }
+  for (const MachineId machine : best.span()) {
+    if (members.count < best.count && !is_among(members.span(), machine)) members.push(machine);
+  }
+  return members;
 }
 
 bool SetUpkeep::has_lost_some(const RecordedWorker& worker) const {
@@ -206,14 +225,21 @@ void SetUpkeep::review(WorkerId subject) {
   }
   Care& care = cares_[subject];
   if (care.term != worker->set.term) care = {worker->set.term};
-  if (changes_.is_changing(subject)) return;
+  const bool has_log = store_.has_log(subject);
+  if (changes_.is_changing(subject)) {
+    // The member has come back.
+    if (has_log && care.need == Need::repair && need_of(*worker, choose(*worker)) == Need::none)
+      changes_.cancel_rehearsal(subject);
+    return;
+  }
   const Placement::Machines best = choose(*worker);
   if (const Need need = need_of(*worker, best); std::exchange(care.need, need) != need) {
     care.need_since = context_.now;
     care.hold_down = context_.jitter(tuning_.change_hold_down);
   }
   care.impasse = care.need != Need::none ? impasse_of(*worker, best) : Impasse{};
-  if (care.need != Need::repair && context_.now >= trial_at_ && saving_.is_overdue(subject))
+  if (care.need != Need::repair && !has_log && context_.now >= trial_at_ &&
+      saving_.is_overdue(subject))
     return try_others(*worker);
   if (care.need == Need::none || care.impasse || context_.now < care.retry_at ||
       !is_turn(*worker, care) || !changes_.has_room_for(worker->set) || record_.has_regressed()) {
@@ -222,7 +248,8 @@ void SetUpkeep::review(WorkerId subject) {
   changes_.begin(
       {.subject = subject,
        .members = best,
-       .rehearses = care.need == Need::improvement,
+       .members_for_log = care.need == Need::repair ? keep_usable_members(*worker, best) : best,
+       .rehearses = care.need == Need::improvement || (has_log && !is_term_spent(*worker)),
        .asks_witnesses = !is_term_spent(*worker),
        .has_writer = needs_writer(*worker),
        .published_after = needs_carrying(*worker) ? published_after(*worker) : std::uint16_t{0},

@@ -55,6 +55,8 @@ class SetUpkeep {
   [[nodiscard]] bool is_usable(const RecordedWorker& worker, MachineId machine,
                                bool even_if_slow) const;
   [[nodiscard]] Placement::Machines choose(const RecordedWorker& worker) const;
+  [[nodiscard]] Placement::Machines keep_usable_members(const RecordedWorker& worker,
+                                                        const Placement::Machines& best) const;
   [[nodiscard]] bool has_lost_some(const RecordedWorker& worker) const;
   [[nodiscard]] bool has_surplus(const RecordedWorker& worker) const;
   [[nodiscard]] const Store::Version* unsaved_version(const RecordedWorker& worker) const;

@@ -35,7 +35,8 @@ Stock StateAnswers::stock(const StateQuestion& question) const {
                        .synced_event = version.synced().event,
                        .length = version.length,
                        .has_synced = version.synced().known(),
-                       .is_available = store_.is_available(version)});
+                       .is_available = store_.is_available(version),
+                       .is_head = version.kind().is_head});
   }
   return all;
 }

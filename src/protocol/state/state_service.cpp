@@ -193,6 +193,8 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
       return logs_.answers.on_ask(session.peer, in);
     case Record::pages:
       return logs_.pulls.on_pages(session.peer, in);
+    case Record::pulling:
+      return logs_.progress.on_record(session.peer, in);
     default:  // A later version's.
       return;
   }

@@ -40,7 +40,8 @@ class StateService {
   // As in `SessionUser`. The first writes small records, and the second those that carry state.
   bool fill(Session& session) {
     const bool receipts_left = receipts_.fill(session);
-    return logs_.pulls.fill(session) || receipts_left;
+    const bool progress_left = logs_.progress.fill(session);
+    return logs_.pulls.fill(session) || receipts_left || progress_left;
   }
   bool fill_versions(Session& session);
   // The pages of logs, which take only the room that all else has left.

@@ -22,7 +22,8 @@ void put_stock(Buffer& out, const Stock& stock) {
     put_stamp(out, version.stamp);
     out.varint(version.synced_event);
     out.varint(version.length);
-    out.byte((version.has_synced ? 1U : 0U) | (version.is_available ? 2U : 0U));
+    out.byte((version.has_synced ? 1U : 0U) | (version.is_available ? 2U : 0U) |
+             (version.is_head ? 4U : 0U));
   }
 }
 
@@ -33,6 +34,7 @@ Stock take_stock(Reader& in, const StateGeometry& geometry) {
     const unsigned bits = in.byte();
     version.has_synced = (bits & 1) != 0;
     version.is_available = (bits & 2) != 0;
+    version.is_head = (bits & 4) != 0;
     if (!version.stamp.known()) in.fail();
     stock.versions.push(version);
   }

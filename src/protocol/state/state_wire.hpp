@@ -104,6 +104,7 @@ struct Stock {
     std::uint32_t length = 0;
     bool has_synced = false;
     bool is_available = false;
+    bool is_head = false;
   };
 
   MachineLife life = {};

@@ -163,6 +163,11 @@ class Store {
   [[nodiscard]] bool misses_any(WorkerId subject) const {
     return std::ranges::any_of(versions_of(subject) | std::views::values, &Version::is_missing);
   }
+  [[nodiscard]] bool has_log(WorkerId subject) const {
+    return head_bytes_ != 0 && std::ranges::any_of(versions_of(subject), [](const auto& one) {
+             return one.second.head != nullptr;
+           });
+  }
   // Whether the file has been scanned, so that it can be written.
   [[nodiscard]] bool is_open() const { return is_open_; }
   // Whether the file may hold versions that the index lacks.

@@ -20,6 +20,9 @@ struct LogTuning {
   Time review_gap = kSecond;
   // How often the folder is listed, which shows files that have been removed or cut short.
   Time list_gap = 10 * kSecond;
+  // A member of a log's set keeps its place for so long after it was last heard, and saves wait.
+  // Otherwise each restart of an agent would copy all its logs to other machines, and back.
+  Time member_grace = 3 * kSecond;
   // A puller halves its requests while a source's round trip is this much over its least.
   Time queueing_allowed = 2 * kMillisecond;
 };

@@ -1,0 +1,45 @@
+#include "protocol/state/log_progress.hpp"
+
+namespace hearsay {
+
+// The gate pulls one log at a time, so progress with any counts for all that wait their turn.
+void LogProgress::tick() {
+  if (context_.now < tell_at_) return;
+  const Time gap = context_.tuning.state.slow_after / 4;
+  tell_at_ = context_.now + gap;
+  untold_.clear();
+  if (std::exchange(pages_told_of_, gate_.pages_synced()) == gate_.pages_synced()) return;
+  for (const WorkerId subject : gate_.subjects_held_since(context_.now - gap / 2)) {
+    // Whoever saves it or changes its set is among these.
+    const auto tell = [&](MachineId machine) {
+      untold_[machine].insert(subject);
+      sessions_.wake(machine, context_.now);
+    };
+    const CopySet set = placement_.set_of(subject);
+    const Placement::Machines earlier = placement_.earlier_homes(subject);
+    std::ranges::for_each(set.members(), tell);
+    std::ranges::for_each(earlier.span(), tell);
+    tell(placement_.home_of(subject));
+  }
+}
+
+bool LogProgress::fill(Session& session) {
+  const auto subjects = untold_.find(session.peer);
+  if (subjects == untold_.end()) return false;
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return true;
+  put_record(lane.out, Record::pulling, [&] {
+    for (const WorkerId subject : subjects->second) lane.out.varint(subject);
+  });
+  untold_.erase(subjects);
+  return false;
+}
+
+void LogProgress::on_record(MachineId machine, Reader& in) {
+  while (!in.empty()) {
+    const WorkerId subject = take_worker(in);
+    if (in.ok() && subject < context_.columns) placement_.note_pulling(machine, subject);
+  }
+}
+
+}  // namespace hearsay
