@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "ipc/desks.hpp"
+#include "ipc/log_room.hpp"
 #include "ipc/reserves.hpp"
 #include "os/futex.hpp"
 #include "protocol/common/memory_plan.hpp"
@@ -50,6 +51,13 @@ Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
   return sharing_.apply(folder_, folder_.state()).map([&] { return *memory; });
 }
 
+Result<std::byte*> SharedFiles::map_log_room(std::size_t bytes) {
+  const auto memory = map_once(warm_, log_room_, folder_.log_room(), bytes, LogRoom::kMostBytes);
+  if (!memory) return fail(memory.error());
+  if (!log_room_guard_) log_room_guard_.emplace(*log_room_);
+  return sharing_.apply(folder_, folder_.log_room()).map([&] { return *memory; });
+}
+
 Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) {
   auto memory = map_file(warm_, folder_.mailbox(worker),
                          agents_mailbox_reserve(View(view_->data()).header->geometry));
@@ -81,6 +89,7 @@ const os::Mapping& SharedFiles::mapping_of(std::span<std::byte> part) const {
     if (resident.memory.contains(part.data())) return resident.memory;
   }
   if (state_ && state_->contains(part.data())) return *state_;
+  if (log_room_ && log_room_->contains(part.data())) return *log_room_;
   HEARSAY_ASSERT(view_ && view_->contains(part.data()));
   return *view_;
 }
@@ -155,6 +164,9 @@ std::shared_ptr<void> SharedFiles::remove_all() {
   unlink(folder_.state().c_str());
   state_guard_.reset();
   state_.reset();
+  unlink(folder_.log_room().c_str());
+  log_room_guard_.reset();
+  log_room_.reset();
   os::remove_entries(folder_.path, [](const std::filesystem::path& file) {
     return file.extension() == os::RunFolder::kMailboxExtension;
   });

@@ -29,6 +29,7 @@ class SharedFiles {
   Result<std::byte*> map_view(std::size_t bytes);
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes);
   Result<std::byte*> map_state(std::size_t bytes);
+  Result<std::byte*> map_log_room(std::size_t bytes);
   // The mapping that a part of shared memory is in.
   [[nodiscard]] const os::Mapping& mapping_of(std::span<std::byte> part) const;
   // A part of the arena is released only once no client can be about to read it: see `ArenaHold`.
@@ -81,6 +82,8 @@ class SharedFiles {
   std::optional<os::Mapping> view_;
   std::optional<os::Mapping> state_;
   std::optional<CutGuard> state_guard_;  // Workers may write it, as they may mailboxes.
+  std::optional<os::Mapping> log_room_;
+  std::optional<CutGuard> log_room_guard_;
   std::optional<os::AskBoard> ask_board_;
   std::optional<os::AskDoors> ask_doors_;  // Only for a fleet that has an observer group.
   std::size_t doors_ = 0;

@@ -42,6 +42,7 @@ class SystemHost final : public Host, public LinkEvents {
 
   Result<std::byte*> map_view(std::size_t bytes) override { return files_.map_view(bytes); }
   Result<std::byte*> map_state(std::size_t bytes) override { return files_.map_state(bytes); }
+  Result<std::byte*> map_log_room(std::size_t bytes) override { return files_.map_log_room(bytes); }
   std::size_t take_asked_rows(std::span<AskId> into) override {
     return files_.take_asked_rows(into);
   }

@@ -157,7 +157,15 @@ Result<> Endpoint::hold(WorkerId subject, Stamp stamp, Time now) {
   return {};
 }
 
-Result<Stamp> Endpoint::publish(Bytes state, Time now) {
+// A second log would go on from an earlier commit, and its saves would vouch for the first one's.
+Result<> Endpoint::begin_log() {
+  if (state_.begin_log()) return {};
+  return fail(Errc::invalid_argument, "this incarnation has published, or has opened its log");
+}
+
+Result<Stamp> Endpoint::publish(Bytes state, Time now, bool is_head) {
+  if (is_head != state_.has_log())
+    return fail(Errc::invalid_argument, "this incarnation keeps its state in a log");
   if (const std::size_t limit = mailbox_.geometry.state.max_state_bytes; state.size() > limit) {
     return fail(Errc::too_large,
                 "the state is over max_state_bytes, which is " + std::to_string(limit));

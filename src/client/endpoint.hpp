@@ -122,7 +122,8 @@ class Endpoint final : public Asker {
   [[nodiscard]] bool has_unsettled(From from = From::any) const;
   Stamp tick(Time now);
   Result<> hold(WorkerId subject, Stamp stamp, Time now);
-  Result<Stamp> publish(Bytes state, Time now);
+  Result<Stamp> publish(Bytes state, Time now, bool is_head = false);
+  Result<> begin_log();
   [[nodiscard]] const StateWriter& state() const { return state_; }
   // Whether the last version is from before a recovery, after which only a later one is confirmed.
   [[nodiscard]] bool must_publish_again() const {

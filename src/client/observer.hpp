@@ -20,6 +20,7 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
 
  private:
   friend Answering;
+  friend struct LogOwner;
 
   template <class Question>
   auto consult(Question question) {

@@ -93,6 +93,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
 
  private:
   friend Answering;
+  friend struct LogOwner;
   friend Result<LocalAgent> agent_of(Worker& worker);
 
   enum class Stage : std::uint8_t {

@@ -1,6 +1,7 @@
 #include "client/state_writer.hpp"
 
 #include "base/bytes.hpp"
+#include "ipc/log_format.hpp"
 
 namespace hearsay {
 
@@ -38,7 +39,7 @@ void StateWriter::publish(Stamp stamp, bool is_event, std::uint16_t recoveries, 
   std::atomic_thread_fence(std::memory_order_release);
   publication.stamp = stamp;
   publication.length = static_cast<std::uint32_t>(state.size());
-  publication.is_event = is_event ? 1 : 0;
+  publication.is_event = static_cast<std::uint16_t>(VersionKind{is_event, has_log_}.bits());
   publication.recoveries = recoveries;
   publication.checksum = publication_checksum(state);
   copy_bytes(state, mailbox_.published(index));

@@ -13,6 +13,9 @@ class StateWriter {
   // An unknown stamp lets go.
   void hold(WorkerId q, Stamp stamp, Time now);
   [[nodiscard]] bool can_publish() const { return mailbox_.header->state.has_buffers.load(); }
+  // From now on its versions are the heads of one log. False if it has published, or has one.
+  bool begin_log() { return !published_.known() && !std::exchange(has_log_, true); }
+  [[nodiscard]] bool has_log() const { return has_log_; }
   // The state must fit.
   void publish(Stamp stamp, bool is_event, std::uint16_t recoveries, Bytes state);
   // This incarnation's last version.
@@ -29,6 +32,7 @@ class StateWriter {
   Incarnation incarnation_;
   Stamp published_;
   std::uint16_t recoveries_ = 0;
+  bool has_log_ = false;
 };
 
 }  // namespace hearsay

@@ -108,7 +108,8 @@ struct DesksHeader {
   DirtyAmong<4096> posted;  // Clients: desks with new requests.
   ApplicationBoard applications;
 
-  std::array<std::uint64_t, 32> spare;  // For later releases.
+  std::atomic<std::uint64_t> log_calls;  // Clients raise it after a change in the log room.
+  std::array<std::uint64_t, 31> spare;   // For later releases.
 };
 
 // Fixed when a machine's shared memory is first made.

@@ -29,6 +29,7 @@ struct RunFolder {
 
   [[nodiscard]] std::filesystem::path view() const { return path / "view"; }
   [[nodiscard]] std::filesystem::path state() const { return path / "state"; }
+  [[nodiscard]] std::filesystem::path log_room() const { return path / "log-room"; }
   [[nodiscard]] std::filesystem::path names(std::uint64_t digest) const {
     return path / std::to_string(digest).append(kNamesExtension);
   }

@@ -65,9 +65,14 @@ class Host {
   virtual std::optional<Fleet> published_names() { return std::nullopt; }
   // The desks, through which published state is fetched.
   virtual Result<std::byte*> map_state(std::size_t bytes) = 0;
+  // The rings and desks of logs.
+  virtual Result<std::byte*> map_log_room(std::size_t /*bytes*/) {
+    return tl::unexpected(Error{Errc::incompatible, "this host keeps no logs"});
+  }
   // Unmaps and unlinks the mailbox, and removes the worker's spill files.
   virtual void remove_mailbox(WorkerId worker) = 0;
-  // The same for the view, the state, and every mailbox and spill file, mapped or not.
+  // The same for the view, the state, the log room, and every mailbox and spill file, mapped or
+  // not.
   virtual void remove_all() = 0;
   // Whether a live process holds the worker's lock.
   [[nodiscard]] virtual bool is_open(WorkerId worker) = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "formats/golden.hpp"
+#include "ipc/log_room.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay::test {
@@ -145,13 +146,20 @@ std::string describe_state() {
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
   STRUCTURE(KeeperTable, AT(left_out), AT(left_out_earlier), AT(left_out_before), AT(ranked));
-  STRUCTURE(DesksHeader, AT(futex), AT(closed), AT(posted), AT(applications));
+  STRUCTURE(DesksHeader, AT(futex), AT(closed), AT(posted), AT(applications), AT(log_calls));
   STRUCTURE(ApplicationForm, AT(wish), AT(name), AT(incarnation), AT(group), AT(until));
   STRUCTURE(ApplicationPlace, AT(leased_until), AT(answered), AT(refusal), AT(reason));
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
   STRUCTURE(DeskReply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
             AT(kept_on), AT(is_event), AT(incarnations), AT(impasse));
+  STRUCTURE(LogRoomHeader, AT(area_pages), AT(desks), AT(rings));
+  STRUCTURE(LogRing, AT(claim), AT(written), AT(synced), AT(owner), AT(incarnation), AT(run),
+            AT(trouble));
+  STRUCTURE(LogDesk, AT(lease), AT(places));
+  STRUCTURE(LogAsk, AT(lease), AT(serial), AT(subject), AT(hint), AT(pages), AT(run), AT(first));
+  STRUCTURE(LogAnswer, AT(ask), AT(trouble), AT(kind), AT(source), AT(length), AT(stamp), AT(newer),
+            AT(impasse), AT(checksum));
   return text;
 }
 

@@ -11,7 +11,7 @@ gtest_discover_tests(runtime_parts_test TEST_PREFIX runtime.)
 # The public API, on real agents.
 add_executable(runtime_test changes_test.cpp deadlines_test.cpp descriptor_test.cpp
   messages_test.cpp opening_test.cpp outcomes_test.cpp send_to_all_test.cpp packet_size_test.cpp queries_test.cpp state_test.cpp
-  every_wait_test.cpp groups_test.cpp long_waits_test.cpp
+  every_wait_test.cpp groups_test.cpp log_test.cpp long_waits_test.cpp
   interruptions_test.cpp joining_test.cpp requests_test.cpp settling_test.cpp threads_test.cpp
   spinning_test.cpp fates_test.cpp
   waiting_for_room_test.cpp)

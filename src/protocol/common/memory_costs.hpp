@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "ipc/log_room.hpp"
 #include "ipc/reserves.hpp"
 #include "knowledge/difference.hpp"
 #include "protocol/common/memory_plan.hpp"
@@ -213,6 +214,7 @@ class Costs {
     contacts_ = commitments.contacts;
     side_growth_ = commitments.side_growth;
     most_side_growth_ = commitments.most_side_growth;
+    log_bytes_ = commitments.log_bytes;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
@@ -220,9 +222,10 @@ class Costs {
     const std::size_t most_blocks = std::max<std::size_t>(
         geometry.send_blocks, extents_.empty() ? 0 : std::ranges::max(extents_));
     const std::size_t running =
-        state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
-        mapped_view(geometry, columns) - untouched_ + columns * kWorkerColumnBytes +
-        most_blocks * kWorkerBlockBytes + most_side_growth_ * kContactBytes +
+        state_.worker_bytes() + (log_bytes_ != 0 ? kWorkerLogBytes : 0) +
+        mailbox(geometry, columns) - geometry.overflow_bytes + mapped_view(geometry, columns) -
+        untouched_ + columns * kWorkerColumnBytes + most_blocks * kWorkerBlockBytes +
+        most_side_growth_ * kContactBytes +
         side_tracks(columns, kWorkerSideColumnBytes, 0, kWorkerBlockBytes) +
         (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
@@ -252,7 +255,8 @@ class Costs {
             .fleet = name_bytes_ + columns * kAgentColumnBytes + further_tables(columns),
             .residents = residents_ * heap + windows * geometry.read_window_bytes() +
                          blocks_owed * kResidentBlockBytes + side_growth_ * kResidentContactBytes,
-            .state = state_.agent_bytes(columns),
+            .state = state_.agent_bytes(columns) + log_bytes_ +
+                     (log_bytes_ != 0 ? LogRoom::kHeaderBytes : 0),
             .references = least_references(columns),
             .buffers = 6 * least_buffer(columns)};
   }
@@ -409,6 +413,7 @@ class Costs {
   std::size_t side_marks_ = 0;
   std::size_t side_growth_ = 0;
   std::size_t most_side_growth_ = 0;
+  std::size_t log_bytes_ = 0;
   std::size_t row_columns_ = 0;
   std::size_t groups_limit_ = kLeastGroupsLimit;
   std::size_t added_to_arena_ = 0;

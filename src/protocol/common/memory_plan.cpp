@@ -369,6 +369,7 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   const auto fits_worker = [&] { return costs.worker(used, columns) <= workers_bound; };
   while (!(has_room() && fits_worker()) && used.send_blocks > least_blocks) used.send_blocks -= 64;
   plan.has_room = has_room();
+  plan.has_room_for_logs = has_room() && fits_worker();
   Geometry tightest = used;
   tightest.send_blocks = std::min(least_blocks, used.send_blocks);
   plan.most_contacts = costs.most_contacts(tightest, columns);

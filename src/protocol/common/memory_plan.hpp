@@ -30,6 +30,7 @@ struct Commitments {
   // The contacts by which those ports have grown: in all, and the most in one mailbox.
   std::size_t side_growth = 0;
   std::size_t most_side_growth = 0;
+  std::size_t log_bytes = 0;  // The areas of the log room that are in use.
 
   friend bool operator==(const Commitments&, const Commitments&) = default;
 };
@@ -62,7 +63,8 @@ struct MemoryPlan {
   std::uint32_t groups_limit = 0;       // As in `ViewHeader`.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
-  std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.
+  bool has_room_for_logs = true;  // That, and the same within `worker_memory`.
+  std::size_t max_columns = 0;    // How far the fleet can grow within the bounds.
   // Other machines' files can bring new worker ids while the run folder is full. So its files are
   // allocated for this many.
   std::size_t allocated_columns = 0;

@@ -20,6 +20,8 @@ class Residents {
   // Grows every mailbox, then the view, so that a worker never reaches past the end of either. The
   // memory plan follows.
   Result<> grow(std::size_t columns);
+  // The plan then counts so many bytes for the log room, whether they fit or not.
+  void plan_for_logs(std::size_t bytes);
   // Whether a sender could be told outcomes now, or needs none.
   using IsHeard = std::function<bool(WorkerId sender)>;
   // Removes the mailboxes that nothing needs any more, and shares out the memory that is free.
@@ -84,6 +86,7 @@ class Residents {
   std::vector<WorkerId> waiting_;  // The fleet file puts them here, but they have no mailbox yet.
   std::map<WorkerId, Time> owed_at_;  // When one that has left last owed another machine anything.
   Commitments planned_for_;
+  std::size_t log_bytes_ = 0;
   Time retry_at_ = 0;
   Time allocate_ahead_at_ = 0;
 };

@@ -118,8 +118,8 @@ void Fetches::poll() {
   });
 }
 
-void Fetches::wake_clients() {
-  if (!std::exchange(has_replied_, false)) return;
+void Fetches::wake_clients(bool has_other_news) {
+  if (!std::exchange(has_replied_, false) && !has_other_news) return;
   desks_.header().futex.fetch_add(1);
   context_.host.wake_desks();
 }

@@ -10,10 +10,11 @@ class Fetches final : public LookupUser {
   Fetches(Context& context, Lookups& lookups) : context_(context), lookups_(lookups) {}
   // Takes over the desks, with the requests that the last agent left open.
   Result<> open();
+  [[nodiscard]] DesksHeader& header() const { return desks_.header(); }
 
   // Call each turn: the first takes in new requests, and the second wakes their clients.
   void poll();
-  void wake_clients();
+  void wake_clients(bool has_other_news);
   // Ends the lookups whose requests have been withdrawn, and closes the desks that the memory plan
   // has no room for.
   void tick();

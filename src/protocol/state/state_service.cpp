@@ -25,7 +25,8 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       answers_(context, sessions, record, store_, publications_, intake_),
       upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
       dropping_(context, record, placement_, store_, saving_, intake_),
-      retirements_(context, record, placement_, questions_, store_) {
+      retirements_(context, record, placement_, questions_, store_),
+      log_clients_(context, residents, placement_, store_, publications_, lookups_, logs_) {
   context.stays.is_handing_over_state = [this](WorkerId worker) {
     return publications_.is_taking(worker) || upkeep_.is_handing_over(worker);
   };
@@ -53,6 +54,7 @@ Result<> StateService::follow_fleet() {
   if (is_open_) return {};
   if (Result<> opened = fetches_.open(); !opened) return opened;
   is_open_ = true;
+  log_clients_.open(fetches_.header());
   follow_record({.is_all_new = true});
   if (!context_.plan.geometry.state.has_buffers) {
     context_.warn(
@@ -67,6 +69,7 @@ Result<> StateService::follow_fleet() {
 void StateService::poll() {
   // In this order, so that a fetch finds whatever was published before it was posted.
   fetches_.poll();
+  log_clients_.poll();
   publications_.poll();
 }
 
@@ -122,7 +125,7 @@ void StateService::follow_leads() {
 }
 
 void StateService::serve_logs() {
-  while (logs_.serve()) {
+  for (log_clients_.serve(); logs_.serve(); log_clients_.serve()) {
     publications_.retry();
     receipts_.wake_askers();
     answers_.wake_askers();
@@ -144,6 +147,7 @@ void StateService::tick() {
   strange_.review();
   publications_.tick();
   logs_.tick();
+  log_clients_.tick();
   questions_.tick();
   saving_.tick();
   upkeep_.tick();

@@ -3,7 +3,7 @@
 
 #include "protocol/state/dropping.hpp"
 #include "protocol/state/fetches.hpp"
-#include "protocol/state/logs.hpp"
+#include "protocol/state/log_clients.hpp"
 #include "protocol/state/receipts.hpp"
 #include "protocol/state/retirements.hpp"
 #include "protocol/state/set_upkeep.hpp"
@@ -27,7 +27,7 @@ class StateService {
   void serve();
   void tick();
   void tick_as_listener() { claims_.tick(); }
-  void wake_clients() { fetches_.wake_clients(); }
+  void wake_clients() { fetches_.wake_clients(log_clients_.take_news()); }
   // Whether a worker has held or published something since `poll`.
   [[nodiscard]] bool is_behind() const { return publications_.is_behind(); }
   BulletinPart& bulletin_part() { return claims_; }
@@ -80,6 +80,7 @@ class StateService {
   SetUpkeep upkeep_;
   Dropping dropping_;
   Retirements retirements_;
+  LogClients log_clients_;
 };
 
 }  // namespace hearsay

@@ -10,6 +10,8 @@ namespace hearsay {
 struct LogTuning {
   // This is part of the disk's format, and the same on every machine. Only tests have another.
   std::uint32_t file_pages = 4096;
+  // Likewise of the log room: the size of a ring, and of a desk.
+  std::uint32_t area_pages = 256;
   // The most that one job reads or syncs. A longer sync would hold up those of small commits.
   std::size_t most_stretch_pages = 256;
   // A file that no head names stays so long, for slow readers and for sets that move back. But

@@ -13,7 +13,9 @@ const std::string& name_of(const Computer& computer) {
 
 }  // namespace
 
-Estate::Estate(std::uint64_t seed, bool late_stays, Tally& tally) : site(seed, {}), tally_(tally) {
+Estate::Estate(std::uint64_t seed, bool late_stays, Tally& tally, const LogTuning& logs)
+    : site(seed, {}), tally_(tally) {
+  tuning_.logs = logs;
   Random& random = site.timeline.random;
   tuning_.record.id_rest = random.spread(50, 2000) * kMillisecond;
   tuning_.record.witness_absence = 2 * kSecond;
@@ -92,6 +94,7 @@ void Estate::on_exit(Computer& computer, const std::optional<Error>& failure) {
     ++tally_.superseded;
     return has_twin(computer) ? scrap(computer) : start_agent(computer, 500 * kMillisecond);
   }
+  if (failure->code == Errc::io && has_bad_disks) return start_agent(computer, 200 * kMillisecond);
   if (failure->code != Errc::evicted)
     violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
   site.timeline.trace("c{} has been removed", computer.index());
@@ -161,6 +164,7 @@ void Estate::lose_disk(Computer& computer, Time downtime) {
   computer.disk.restore(backups[age]);
   disks_lost_at.push_back(site.timeline.now());
   computer.disk.copies.replace(age == 0 ? CopyFile::Image() : computer.disk.copies.any_backup());
+  if (age == 0) computer.disk.logs.replace({});
   tally_.witnesses_lost += record_.witnesses.count(computer.machine());
   site.timeline.after(downtime, [this, &computer] { restore_power(computer); });
 }

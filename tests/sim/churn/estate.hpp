@@ -8,7 +8,7 @@ namespace hearsay::sim {
 
 class Estate {
  public:
-  Estate(std::uint64_t seed, bool late_stays, Tally& tally);
+  Estate(std::uint64_t seed, bool late_stays, Tally& tally, const LogTuning& logs = {});
 
   // These three keep trying until they are done.
   void add_machine() { join(fmt::format("j{}", ++names_used_)); }
@@ -41,6 +41,7 @@ class Estate {
   Site site;
   const bool loses_disks = site.timeline.random.one_in(2);
   const std::size_t least_machines = loses_disks ? 5 : 1;
+  bool has_bad_disks = false;  // On which an agent may fail to start.
   Settings settings = small_settings();
   std::function<void(Computer&)> before_power_loss;
   std::function<void(const Computer&)> after_step;

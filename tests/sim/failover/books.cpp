@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ipc/state.hpp"
+
 namespace hearsay::sim {
 
 void Items::add(std::size_t item) {
@@ -22,9 +24,15 @@ std::optional<std::size_t> Items::lacked_of(const Items& others) const {
   return std::nullopt;
 }
 
-Bytes Items::padded_to(std::size_t bytes) {
-  bits_.resize(std::max(bits_.size(), bytes));
-  return bits_;
+void Items::merge(std::size_t offset, Bytes bits) {
+  while (!bits.empty() && bits.back() == std::byte{}) bits = bits.first(bits.size() - 1);
+  bits_.resize(std::max(bits_.size(), offset + bits.size()));
+  for (const std::byte one : bits) bits_[offset++] |= one;
+}
+
+void Digest::add(Bytes record) {
+  ++records;
+  sum = Random(sum + record.size()).next() ^ publication_checksum(record);
 }
 
 Books::Career& Books::opened(WorkerId worker, Incarnation incarnation) {
@@ -60,6 +68,24 @@ void Books::saved(Career& career, Items items) {
     require_carried(career, later);
     ++tally.saves_beside_new;
   }
+}
+
+Items Books::saved_of(WorkerId worker) {
+  Items all;
+  for (const auto& [incarnation, career] : careers_[worker]) all.merge(0, career.saved.bytes());
+  return all;
+}
+
+void Books::read(WorkerId worker, Stamp stamp, Digest digest, const Items& items,
+                 const Items& least) {
+  const auto commit = commits_.find({worker, stamp});
+  if (stamp.known() ? commit == commits_.end() || commit->second != digest : digest != Digest()) {
+    violate("garbled log", "a read of {:#x} gives {} records, which are not those of {:x}:{}",
+            worker, digest.records, stamp.incarnation, stamp.event);
+  }
+  if (const auto item = items.lacked_of(least))
+    violate("lost save", "a read of {:#x} lacks item {}, which was saved", worker, *item);
+  ++tally.log_reads;
 }
 
 void Books::received(WorkerId reader, std::size_t item) {

@@ -1,12 +1,10 @@
 #include "sim/failover/counter.hpp"
 
-#include "client/resuming.hpp"
-
 namespace hearsay::sim {
 
 Counter::~Counter() {
   if (career_ != nullptr) career_->is_open = false;
-  fetch_.reset();
+  memory_.reset();
   joiner_.end();
 }
 
@@ -15,24 +13,20 @@ void Counter::open() {
   timeline_.trace("{} opens on c{} as {:#x}/{:x}", name(), computer().index(), joiner_.opens_as(),
                   endpoint().incarnation());
   career_ = &books_.opened(joiner_.opens_as(), endpoint().incarnation());
+  if (keeps_log(name())) {
+    memory_ = std::make_unique<LoggedMemory>(*joiner_.process(), books_);
+  } else {
+    memory_ = std::make_unique<PublishedMemory>(*joiner_.process());
+  }
   if (random_.one_in(8)) paused_until = timeline_.now() + random_.spread(kMillisecond, 3 * kSecond);
   on_open(*this);
 }
 
-void Counter::resume() {
-  if (!fetch_) fetch_.emplace(computer(), std::array{WorkerId{column_of(career_->worker)}});
-  const std::optional<State> state = fetch_->poll();
-  if (!state) return;
-  fetch_.reset();
-  // A real fetch fails for a worker that has retired.
-  const View view = joiner_.process()->view();
-  if (!is_sure(*state) || !view.is_member(column_of(career_->worker)) ||
-      !view.is_of(career_->worker))
-    return;
-  timeline_.trace("{} on c{} resumes from {:x}:{}", name(), computer().index(),
-                  state->stamp.incarnation, state->stamp.event);
-  items_ = Items(state->bytes);
-  books_.resumed(*career_, items_);
+Result<> Counter::resume() {
+  return memory_->try_resume().map([&](const Items& items) {
+    timeline_.trace("{} on c{} resumes", name(), computer().index());
+    books_.resumed(*career_, items_ = items);
+  });
 }
 
 void Counter::confirm_saved() {
@@ -50,18 +44,17 @@ void Counter::confirm_saved() {
 }
 
 // With an item of its own, so that each version has news even if no message reaches it.
-void Counter::count() {
-  Unsaved batch{.published_at = timeline_.now()};
+Result<> Counter::count() {
+  std::vector news{books_.new_item(career_->worker)};
   while (const Result<Message> message = joiner_.process()->receive()) {
-    const auto item = Reader(message->payload).fixed<std::size_t>();
-    books_.received(career_->worker, item);
-    items_.add(item);
-    batch.messages.push_back(message->id);
+    news.push_back(Reader(message->payload).fixed<std::size_t>());
+    books_.received(career_->worker, news.back());
+    in_hand_.push_back(message->id);
   }
-  items_.add(books_.new_item(career_->worker));
-  batch.items = items_;
-  batch.version = endpoint().publish(Items(items_).padded_to(padding_), computer().now()).value();
-  unsaved_.push_back(std::move(batch));
+  for (const std::size_t item : news) items_.add(item);
+  return memory_->try_save(items_, news).map([&](Stamp version) {
+    unsaved_.push_back({version, timeline_.now(), items_, std::exchange(in_hand_, {})});
+  });
 }
 
 void Counter::send() {
@@ -87,11 +80,18 @@ bool Counter::step() {
     return false;
   }
   endpoint().show_life(computer().now());
-  if (!career_->resumed) resume();
-  if (career_->resumed) {
+  Result<> done = career_->resumed ? Result<>() : resume();
+  if (done) {
     confirm_saved();
-    if (unsaved_.size() < most_unsaved_) count();
+    if (unsaved_.size() < most_unsaved_) done = count();
     if (random_.one_in(2)) send();
+  }
+  if (!done && done.error().code != Errc::empty) {
+    timeline_.trace("{} on c{} fails: {}", name(), computer().index(), done.error().message());
+    // Until then it may rest on a commit that was never saved. From then on this disk has it all.
+    if (saved_from != kLongAgo) violate("lost pages", "{}: {}", name(), done.error().message());
+    ++books_.tally.log_failures;
+    return false;
   }
   joiner_.process()->ring_if_needed();
   return true;

@@ -3,10 +3,11 @@
 #pragma once
 
 #include "sim/churn/joiner.hpp"
-#include "sim/failover/books.hpp"
-#include "sim/world/fetch_process.hpp"
+#include "sim/failover/memories.hpp"
 
 namespace hearsay::sim {
+
+inline bool keeps_log(std::string_view name) { return name.starts_with("logger"); }
 
 class Counter {
  public:
@@ -24,6 +25,7 @@ class Counter {
 
   [[nodiscard]] const std::string& name() const { return joiner_.name; }
   [[nodiscard]] Computer& computer() const { return *joiner_.computer; }
+  [[nodiscard]] WorkerId id() const { return joiner_.opens_as(); }
   [[nodiscard]] bool is_open() const { return career_ != nullptr; }
 
   std::function<void(Counter&)> on_open = [](Counter&) {};
@@ -41,21 +43,20 @@ class Counter {
 
   [[nodiscard]] Endpoint& endpoint() const { return joiner_.process()->endpoint(); }
   void open();
-  void resume();
+  Result<> resume();
   void confirm_saved();
-  void count();
+  Result<> count();
   void send();
 
   Joiner joiner_;
   Books& books_;
   Timeline& timeline_ = computer().timeline;
   Random& random_ = timeline_.random;
-  // Large versions take another lane than questions do.
-  const std::size_t padding_ = random_.one_in(4) ? 40'000 : 0;
   const std::size_t most_unsaved_ = random_.pick<std::size_t>({1, 1, 8});
   Books::Career* career_ = nullptr;
-  std::optional<FetchProcess> fetch_;
+  std::unique_ptr<Memory> memory_;
   Items items_;
+  std::vector<MessageId> in_hand_;  // Those that no version has yet.
   std::deque<Unsaved> unsaved_;
 };
 

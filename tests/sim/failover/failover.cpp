@@ -7,14 +7,26 @@
 #include "sim/failover/counter.hpp"
 #include "sim/run/simulation.hpp"
 #include "sim/world/agent_process.hpp"
+#include "sim/world/log_process.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
 namespace {
 
+// Mostly tiny, so that short logs wrap their rings and fill many files.
+LogTuning log_tuning_for(std::uint64_t seed) {
+  Random random(~seed);
+  if (random.one_in(4)) return {};
+  return {.file_pages = random.pick<std::uint32_t>({4, 16, 64}),
+          .area_pages = random.pick<std::uint32_t>({4, 8, 32}),
+          .most_stretch_pages = random.pick<std::size_t>({2, 16}),
+          .linger = random.pick<Time>({0, 2, 600}) * kSecond};
+}
+
 class Failover {
  public:
-  Failover(std::uint64_t seed, bool late_stays) : estate_(seed, late_stays, books.tally) {}
+  Failover(std::uint64_t seed, bool late_stays)
+      : estate_(seed, late_stays, books.tally, log_tuning_for(seed)) {}
 
   void run();
 
@@ -25,6 +37,7 @@ class Failover {
   Computer& any_computer();
   void start(const std::string& name, Computer& computer, bool takes_over);
   void step_counters();
+  void step_readers();
   void cut(const Computer& from, const Computer& to, Time duration);
   void part(const std::function<bool(const Computer&)>& is_near, Time duration);
   void pause(Computer& computer, Time duration, bool with_workers);
@@ -42,7 +55,8 @@ class Failover {
   Random& random_ = site_.timeline.random;
   std::vector<std::string> names_;
   std::list<Counter> counters_;
-  Time healed_at_ = 0;  // When the last fault ends.
+  std::multimap<std::size_t, LogRead> readers_;  // By computer.
+  Time healed_at_ = 0;                           // When the last fault ends.
   bool is_striking_ = true;
 
  public:
@@ -66,7 +80,24 @@ void Failover::start(const std::string& name, Computer& computer, bool takes_ove
   };
 }
 
+// Observers, which may be more than a machine has desks, and may die in a read.
+void Failover::step_readers() {
+  for (auto next = readers_.begin(); next != readers_.end();) {
+    const Result<Items> read = next->second.poll();
+    const bool goes_on = !read && read.error().code == Errc::empty && !random_.one_in(200);
+    next = goes_on ? std::next(next) : readers_.erase(next);
+  }
+  if (counters_.empty() || !random_.one_in(100)) return;
+  const Counter& subject = random_.pick(counters_);
+  Computer& computer = any_computer();
+  if (!subject.is_open() || !keeps_log(subject.name()) || !computer.view()) return;
+  const std::optional<LogAccess> access = visit_log_room(computer);
+  for (int left = random_.one_in(5) ? 6 : 1; access && left > 0; --left)
+    readers_.emplace(computer.index(), LogRead(computer, subject.id(), *access, books));
+}
+
 void Failover::step_counters() {
+  step_readers();
   const auto has_ended = [&](Counter& one) {
     return !one.step() || (!one.is_open() && timeline.now() - one.started_at > 5 * kSecond);
   };
@@ -127,7 +158,7 @@ void Failover::withhold_news(Computer& computer, Time duration) {
 // Its workers run on through all of these.
 void Failover::strike(Computer& computer, Time duration) {
   if (!computer.station.powered) return;
-  const auto kind = random_.below(12);
+  const auto kind = random_.below(13);
   const std::uint64_t side = random_.next() | std::uint64_t{1} << computer.index() % 64;
   timeline.trace("c{} is struck by fault {} for {:.3f}", computer.index(), kind, seconds(duration));
   healed_at_ = std::max(healed_at_, timeline.now() + duration);
@@ -152,6 +183,12 @@ void Failover::strike(Computer& computer, Time duration) {
     case 8:
     case 9:
       return withhold_news(computer, duration);
+    case 10: {
+      int& fault = random_.one_in(2) ? computer.disk.full : computer.disk.failing;
+      ++fault;
+      estate_.has_bad_disks = true;
+      return timeline.after(duration, [&fault] { --fault; });
+    }
     default:
       return part([&](const Computer& one) { return &one == &computer; }, duration);
   }
@@ -218,13 +255,17 @@ Complaint Failover::unsaved_since(Time instant) const {
 void Failover::run() {
   estate_.before_power_loss = [this](const Computer& computer) {
     counters_.remove_if([&](const Counter& one) { return &one.computer() == &computer; });
+    readers_.erase(computer.index());
   };
   estate_.after_step = [](const Computer&) {};
   for (std::size_t count = site_.computers.size(); count < kSetSize; ++count) estate_.add_machine();
   timeline.run_until([&] { return !estate_.unsettled(); }, 10 * kSecond, 100 * kMillisecond);
   timeline.run_for(3 * kSecond);
-  for (auto left = random_.between(1, 3); left > 0; --left)
-    names_.push_back(fmt::format("counter{}", left));
+  const auto add_name = [&] {
+    const bool is_logger = estate_.record().level >= kLevel8 && random_.one_in(2);
+    names_.push_back(fmt::format("{}{}", is_logger ? "logger" : "counter", names_.size()));
+  };
+  for (auto left = random_.between(1, 3); left > 0; --left) add_name();
   step_counters();
   const Time gap = random_.pick<Time>({1, 3, 6}) * kSecond;
   for (const Time end = timeline.now() + 30 * kSecond; timeline.now() < end;) {

@@ -42,7 +42,8 @@ endif()
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
 add_executable(planted_test ../moved_workers_test.cpp ../named_sets_test.cpp ../owed_rows_test.cpp
-  ../logs_at_random_test.cpp ../canvasses_test.cpp ../failover_test.cpp ../../knowledge/tracked_row_test.cpp)
+  ../logs_at_random_test.cpp ../canvasses_test.cpp ../failover_test.cpp ../log_room_test.cpp
+  ../../knowledge/tracked_row_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
 
@@ -180,6 +181,8 @@ hearsay_expect_caught(churn,stall_unwatched blamed --churn)
 hearsay_expect_caught(churn,news_revives "missed flag" --churn)
 hearsay_expect_caught(churn,changes_untold "stale freshest" --churn)
 hearsay_expect_caught(seal_ignored "lost save" --failover)
+hearsay_expect_caught(unsure_head_is_read "lost save" --failover)
+hearsay_expect_caught(trim_passes_mark "garbled log" --failover)
 hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
 # The textbook comparison and the fuzz targets must be able to fail too.
@@ -197,6 +200,10 @@ hearsay_expect_test_fails(skip_from_any_base skip_from_any_base TrackedRows.* ra
 hearsay_expect_test_fails(old_home_goes_on old_home_goes_on MovedAmongTwo.* "its number falls")
 # In random runs the new machine's change of set seals first.
 hearsay_expect_test_fails(fetch_does_not_seal fetch_does_not_seal WrongGuess.* "the old worker saves")
+# In random runs a page is committed, and has left its ring, within milliseconds.
+foreach(bug ring_freed_early open_run_unwanted)
+  hearsay_expect_test_fails(${bug} ${bug} OpenRing.Keeps* "its pages are lost")
+endforeach()
 # Random runs seldom take a whole set away, and leave the witnesses.
 hearsay_expect_test_fails(no_seal no_seal *MissTheirReplacement* "is denied")
 hearsay_expect_test_fails(write_off_settles_all write_off_settles_all *ForOneMemberAlone "is denied")

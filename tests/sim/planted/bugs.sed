@@ -209,6 +209,16 @@ s/context_\.now \+ context_\.tuning\.state\.straggler_timeout/PLANTED("slow_sour
 s/if \((stock\.standing == Standing::doubtful \|\| .*life\))\)/if ((\1) \&\& !PLANTED("sure_at_once"))/
 s/entry->written_off\) std::erase\(unheard_, machine\)/entry->written_off) PLANTED("write_off_settles_all") ? unheard_.clear() : void(std::erase(unheard_, machine))/
 
+# in protocol/state/log_rings.cpp
+s/^  grant\.is_writing = true;/& if (PLANTED("ring_freed_early")) ring(index).synced.store(stretch->range().end);/
+s/\{grant\.wanted_from, in_ring\.end\}/PLANTED("open_run_unwanted") ? PageRange() : PageRange&/
+
+# in client/log_writer.cpp
+s/^  first_ = mark\.page;/  first_ = PLANTED("trim_passes_mark") ? pages_.end() : mark.page;/
+
+# in client/log_reader.cpp
+s/if \(impasse_\) return/if (impasse_ \&\& !PLANTED("unsure_head_is_read")) return/
+
 # in protocol/state/fetches.cpp
 s/slot % kDeskPlaces, taken_\[slot\]\.request\)/PLANTED("replies_overlap") ? 0 : &/
 

@@ -233,6 +233,7 @@ std::size_t AgentProcess::memory() const {
   std::size_t total = std::max<std::int64_t>(heap_, 0);
   for (const LinkId link : computer_.station.links) total += computer_.network.buffered(link);
   if (computer_.view_file) total += computer_.view_file->allocated();
+  if (computer_.log_room_file) total += computer_.log_room_file->allocated();
   if (computer_.state_file) total += computer_.state_file->allocated();
   for (const auto& [worker, file] : computer_.mailbox_files) total += file->allocated();
   return total;
@@ -291,7 +292,9 @@ Mapping& AgentProcess::mapping_of(std::span<std::byte> part) const {
   for (const auto& [worker, file] : computer_.mailbox_files) {
     if (file->contains(part)) return *file;
   }
-  if (computer_.state_file && computer_.state_file->contains(part)) return *computer_.state_file;
+  for (Mapping* file : {computer_.state_file.get(), computer_.log_room_file.get()}) {
+    if (file != nullptr && file->contains(part)) return *file;
+  }
   if (!computer_.view_file->contains(part)) violate("host", "that memory is in no mapping");
   return *computer_.view_file;
 }
@@ -301,6 +304,7 @@ Result<> AgentProcess::allocate(std::span<std::byte> part) {
   Mapping& file = mapping_of(part);
   const bool is_apart =
       &file != computer_.view_file.get() && &file != computer_.state_file.get() &&
+      &file != computer_.log_room_file.get() &&
       part.data() >= file.base() + Mailbox::bytes(computer_.view()->header->geometry, kMaxWorkers);
   return take_room(computer_, file, part).map([&] {
     is_apart ? file.allocate_apart(part) : file.allocate(part);
@@ -315,6 +319,11 @@ void AgentProcess::release(std::span<std::byte> part) {
 Result<std::byte*> AgentProcess::map_state(std::size_t bytes) {
   const Charge call = enter();
   return map(computer_, computer_.state_file, bytes);
+}
+
+Result<std::byte*> AgentProcess::map_log_room(std::size_t bytes) {
+  const Charge call = enter();
+  return map(computer_, computer_.log_room_file, bytes);
 }
 
 void AgentProcess::remove_mailbox(WorkerId worker) {
@@ -332,6 +341,7 @@ void AgentProcess::remove_all() {
   const Charge call = enter();
   computer_.view_file.reset();
   computer_.state_file.reset();
+  computer_.log_room_file.reset();
   computer_.mailbox_files.clear();
   computer_.disk.remove_spills();
 }

@@ -46,6 +46,7 @@ class AgentProcess final : public Host, LogDisk {
   Result<std::byte*> map_view(std::size_t bytes) override;
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) override;
   Result<std::byte*> map_state(std::size_t bytes) override;
+  Result<std::byte*> map_log_room(std::size_t bytes) override;
   Result<> allocate(std::span<std::byte> part) override;
   void release(std::span<std::byte> part) override;
   Result<> publish_names(const Fleet& fleet, std::uint64_t digest, const FleetNews& news) override;

@@ -110,6 +110,7 @@ void Computer::power_off() {
   kill_agent();
   view_file.reset();
   state_file.reset();
+  log_room_file.reset();
   mailbox_files.clear();
   disk.lose_power();
 }

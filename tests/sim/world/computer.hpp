@@ -74,6 +74,7 @@ class Computer {
   bool is_agent_dying = false;  // For `on_step`: it did not finish that step.
   std::shared_ptr<Mapping> view_file;
   std::shared_ptr<Mapping> state_file;
+  std::shared_ptr<Mapping> log_room_file;
   std::map<std::uint64_t, Fleet> name_files;  // By digest.
   mutable std::set<AskId> asked_rows;         // In the FIFO through which clients ask for rows.
   std::map<WorkerId, std::shared_ptr<Mapping>> mailbox_files;

@@ -1,0 +1,64 @@
+// Appends one incarnation's records to a log, and makes the heads that commit them. It never waits.
+#pragma once
+
+#include "client/log_access.hpp"
+
+namespace hearsay {
+
+// A place between two records. Only its own log can use it.
+struct LogMark {
+  RunId run = 0;
+  PageNumber page = 0;
+};
+
+struct LogLimits {
+  std::size_t most_runs = LogHead::kMostRuns;
+  std::uint64_t quota_pages = (std::uint64_t{2} << 30) / kPageBytes;
+  std::uint64_t least_rewritten_pages = 256;  // A shorter log is not worth rewriting.
+
+  // Its head must fit where a published state would.
+  static LogLimits within(std::size_t max_state_bytes);
+};
+
+// The incarnation's ring. Fails with `empty` until the agent has granted one, or with `no_room` or
+// `incompatible`, which may pass too.
+Result<std::size_t> claim_ring(const LogAccess& access, RingClaim claim);
+
+class LogWriter {
+ public:
+  // It goes on from `resumed`. No other writer may have had that ring.
+  LogWriter(LogAccess access, std::size_t ring, LogHead resumed, LogLimits limits);
+
+  // Whole or not at all. Fails with `no_room`, which passes, or else with `too_large` or `io`.
+  Result<> try_append(Bytes record);
+  // The head that names all that has been appended, less what has been trimmed. Valid until the
+  // next call. Fails with `too_large` or `io`.
+  Result<Bytes> head_to_commit();
+
+  Result<LogMark> mark();
+  // From the next commit on, the log begins at the mark. Fails with `invalid_argument`.
+  Result<> trim(LogMark mark);
+  [[nodiscard]] bool wants_rewrite() const;
+
+  [[nodiscard]] std::size_t max_record_bytes() const;
+
+ private:
+  [[nodiscard]] LogRing& ring() const { return access_.room.header().rings[ring_]; }
+  [[nodiscard]] std::uint64_t pages() const { return earlier_pages_ + pages_.end() - first_; }
+  [[nodiscard]] Result<> check_ring() const;
+  [[nodiscard]] PageWriter::Emit into_ring() const;
+
+  LogAccess access_;
+  std::size_t ring_;
+  LogLimits limits_;
+  PageWriter pages_;
+  LogHead earlier_;  // What is left of the head that it resumed from.
+  std::uint64_t earlier_pages_;
+  PageNumber first_ = 0;              // Of its own run.
+  std::optional<PageNumber> marked_;  // The last mark, until the log is trimmed to it.
+  std::uint64_t pages_when_tidy_;     // At its start or its last trim.
+  PageNumber called_at_ = 0;
+  Buffer head_;
+};
+
+}  // namespace hearsay

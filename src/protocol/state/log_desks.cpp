@@ -1,0 +1,123 @@
+#include "protocol/state/log_desks.hpp"
+
+namespace hearsay {
+namespace {
+
+// The numbers of the other users of `Lookups` never have this bit.
+constexpr std::uint64_t kOwnNumbers = std::uint64_t{1} << 62;
+
+}  // namespace
+
+void LogDesks::open() {
+  taken_.resize(kSlots);
+  for (std::size_t desk = 0; desk < kLogDesks; ++desk)
+    context_.host.release(areas_.room.desk_area(desk));
+}
+
+LogDesks::Taken* LogDesks::find(std::uint64_t number) {
+  Taken& taken = taken_[number % kSlots];
+  return taken.number == number ? &taken : nullptr;
+}
+
+void LogDesks::answer(std::size_t slot, LogTrouble trouble) {
+  Taken& taken = taken_[slot];
+  taken.number = 0;
+  taken.answer.trouble = trouble;
+  place(slot).answer.store(taken.answer);
+  areas_.has_news = true;
+}
+
+void LogDesks::take(std::size_t slot, const LogAsk& ask) {
+  Taken& taken = taken_[slot];
+  if (taken.number != 0) lookups_.cancel(taken.number);
+  const bool knows_hint = placement_.record().machines.find(ask.hint) != nullptr;
+  taken = {{.ask = ask, .source = knows_hint ? ask.hint : context_.self}};
+  const std::size_t desk = slot / kLogDeskPlaces;
+  // The last agent may have answered it.
+  if (place(slot).answer.load().ask == ask || ask.serial == 0 ||
+      ask.lease != areas_.room.header().desks[desk].lease.load().number)
+    return;
+  if (ask.subject >= context_.columns || ask.pages > areas_.room.place_pages() ||
+      ask.first >= kPageLimit - ask.pages)
+    return answer(slot, LogTrouble::pages_lost);
+  if (!used_at_[desk] && !areas_.take(areas_.room.desk_area(desk)))
+    return answer(slot, LogTrouble::no_memory);
+  used_at_[desk] = context_.now;
+  taken.number = kOwnNumbers + ++asks_ * kSlots + slot;
+  if (ask.pages == 0)
+    lookups_.begin(*this, taken.number, ask.subject, 0, LogHead::bytes_for(LogHead::kMostRuns));
+}
+
+void LogDesks::take_asks() {
+  for (std::size_t slot = 0; slot < kSlots; ++slot) {
+    if (const LogAsk ask = place(slot).ask.load(); ask != taken_[slot].answer.ask) take(slot, ask);
+  }
+}
+
+void LogDesks::on_bytes(std::uint64_t number, Bytes bytes) {
+  static_assert(LogHead::bytes_for(LogHead::kMostRuns) <= kPageBytes);
+  Taken* const taken = find(number);
+  if (taken == nullptr) return;
+  copy_bytes(bytes, area(number % kSlots).data());
+  taken->answer.checksum = publication_checksum(bytes);
+}
+
+void LogDesks::on_found(std::uint64_t number, const Found& found) {
+  Taken* const taken = find(number);
+  if (taken == nullptr) return;
+  LogAnswer& head = taken->answer;
+  head.kind = static_cast<std::uint8_t>(found.kind.bits());
+  head.source = found.source;
+  head.length = found.length;
+  head.stamp = found.stamp;
+  head.newer = found.newer;
+  head.impasse = found.impasse;
+  answer(number % kSlots, LogTrouble::none);
+}
+
+void LogDesks::pull(std::size_t slot) {
+  Taken& taken = taken_[slot];
+  const LogAsk& ask = taken.answer.ask;
+  const SharedStretch stretch =
+      logs_.store.take_stretch(LogStore::Use::getting, {placement_.owner_of(ask.subject), ask.run},
+                               {ask.first + taken.pages, ask.first + ask.pages});
+  if (!stretch) return;
+  taken.is_pulling = true;
+  const auto on_got = [=, this, number = taken.number](PagePulls::End end, MachineId source) {
+    Taken* const one = find(number);
+    if (one == nullptr) return;
+    one->is_pulling = false;
+    if (end == PagePulls::End::lacking) return answer(slot, LogTrouble::pages_lost);
+    if (end != PagePulls::End::got) return answer(slot, LogTrouble::out_of_reach);
+    copy_bytes(stretch->bytes(stretch->range()), &area(slot)[one->pages * kPageBytes]);
+    one->pages += static_cast<std::uint32_t>(stretch->range().size());
+    one->answer.source = source;
+    if (one->pages == one->answer.ask.pages) answer(slot, LogTrouble::none);
+  };
+  logs_.pulls.get(ask.subject, stretch, taken.answer.source, on_got);
+}
+
+// The oldest first, since its reader can use no later one before it.
+void LogDesks::pull() {
+  FixedList<std::uint64_t, kSlots> due{};
+  for (const Taken& taken : taken_) {
+    if (taken.number != 0 && taken.answer.ask.pages != 0 && !taken.is_pulling)
+      due.push(taken.number);
+  }
+  std::ranges::sort(std::span(due.items).first(due.count));
+  for (const std::uint64_t number : due.span()) pull(number % kSlots);
+}
+
+void LogDesks::tick() {
+  constexpr Time kKeptFor = 2 * kSecond;
+  for (std::size_t desk = 0; desk < kLogDesks; ++desk) {
+    if (!used_at_[desk]) continue;
+    const auto places = std::span(taken_).subspan(desk * kLogDeskPlaces, kLogDeskPlaces);
+    if (std::ranges::any_of(places, &Taken::number)) used_at_[desk] = context_.now;
+    if (context_.now - *used_at_[desk] < kKeptFor) continue;
+    used_at_[desk].reset();
+    areas_.give_back(areas_.room.desk_area(desk));
+  }
+}
+
+}  // namespace hearsay
