@@ -4,7 +4,7 @@
 
 ## Where it stands
 
-**It is not in the source.** It is [a patch](trials/logs-2-workers.patch), which applies on top of [that of the agents' side](trials/logs-1-agents.patch). With both, `open_log` and `read_log` work from end to end in C++, on real agents. They are in the private header `src/client/log.hpp`, and no library exports them.
+It is in the source. `open_log` and `read_log` work from end to end in C++, on real agents. They are in the private header `src/client/log.hpp`, and no library exports them.
 
 | With the agents' side, on | What was run |
 |---|---|

@@ -12,16 +12,16 @@ Instead a worker appends records to a log of pages that never change, and a comm
 
 ## Where it stands
 
-**Only the formats are in the source**, and nothing writes them. The rest of the agents' side is [a patch](trials/logs-1-agents.patch) against a1340f76. It was not merged, since its last whole build ended after the source had been closed for the release's checks. No test of it fails.
+The agents' side and [the worker's](log-clients.md) are in the source.
 
 | Step | State |
 |---|---|
 | 1. Pages and heads | In the source, with golden bytes and two fuzz targets, which have had only their seeded inputs |
-| 2. Files, real and simulated | In the patch |
-| 3. The gate, removal, the scan and the scrub | In the patch, with three invariants and four planted bugs |
-| 4. Pulls and pacing | In the patch. Pages are written last in each session's fill, but **the bounded turn does not count them** |
-| 5. The worker's ring, readers' desks and the C++ calls | In `trials/log-clients.patch`, on top of this one: see `log-clients.md`. They plug into `LogStore::write`, `LogStore::open_runs` and `PagePulls::get` |
-| 6. When sets change | In the patch, but for a member that catches up beforehand |
+| 2. Files, real and simulated | In the source |
+| 3. The gate, removal, the scan and the scrub | In the source, with three invariants and four planted bugs |
+| 4. Pulls and pacing | In the source. Pages are written last in each session's fill, but **the bounded turn does not count them** |
+| 5. The worker's ring, readers' desks and the C++ calls | In the source: see `log-clients.md`. They plug into `LogStore::write`, `LogStore::open_runs` and `PagePulls::get` |
+| 6. When sets change | In the source, but for a member that catches up beforehand |
 | 7. Backups | Not begun. A fetch gives a log as state that is out of reach, so `snapshot` should fail; that is not tested |
 | 8. C, Go, Python and the example | Not begun |
 
