@@ -107,9 +107,10 @@ void Network::on_segment(Link& link, Reader& in) {
   if ((header.flags & SegmentHeader::kForListener) != 0) return listening.on_segment(Reader(whole));
   pacer.note_arrival();
   // A few wait so that relayed ones can leave first.
-  if (pacer.batching() && arrivals.add_to_batch(whole)) return;
-  if (!arrivals.pass(whole) && !arrivals.add_to_batch(whole) &&
-      !arrivals.add_to_backlog(header.source, whole, context_.plan.arrival_bytes))
+  const std::size_t lane = (header.flags & SegmentHeader::kBulk) != 0 ? kBulkLane : kSmallLane;
+  if (pacer.batching() && arrivals.add_to_batch(lane, whole)) return;
+  if (!arrivals.pass(lane, whole) && !arrivals.add_to_batch(lane, whole) &&
+      !arrivals.add_to_backlog(header.source, lane, whole))
     ++context_.metrics.segments_dropped;
 }
 

@@ -4,67 +4,100 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kMostBatchBytes = 256 << 10;
-constexpr std::int64_t kBytesOfATurn = 4 << 10;
-// What the heap takes for a segment beside its bytes, if it is its source's only one.
-constexpr std::size_t kHeldOverhead = 192;
-// Segments that wait longer for this agent have met a queue, as they might on any link.
+constexpr std::size_t kAmpleBacklogBytes = 4 << 20;
+// Below level 8 there is no credit. Segments that wait longer for this agent have then met a queue,
+// as they might on any link.
 constexpr Time kArrivalsTarget = 100 * kMillisecond;
 
-constexpr std::size_t kTurnsAllowed = 3;
-constexpr std::size_t kLeastAllowance = 4 << 10;  // Less would be 0 on the wire.
+struct Batched {
+  explicit Batched(Reader& batch)
+      : arrived_at(batch.fixed<Time>()),
+        lane(batch.byte()),
+        segment(batch.take(batch.fixed<std::uint32_t>())) {}
 
-Reader next_in_batch(Reader& batch) {
-  batch.fixed<Time>();
-  return Reader(batch.take(batch.fixed<std::uint32_t>()));
-}
+  Time arrived_at;
+  std::size_t lane;
+  Reader segment;
+};
 
 }  // namespace
 
-bool Arrivals::pass(Bytes segment) {
+std::size_t Arrivals::borrowed_bytes(const MemoryPlan& plan) {
+  const std::size_t lacking = kAmpleBacklogBytes - std::min(kAmpleBacklogBytes, plan.arrival_bytes);
+  return std::min(plan.link_bytes / 4, lacking / 2);
+}
+
+// Bulk leaves room for the rest.
+std::size_t Arrivals::most_for(std::size_t lane) const {
+  const std::size_t all = context_.plan.arrival_bytes + 2 * borrowed_bytes(context_.plan);
+  return lane == kBulkLane ? all / 4 * 3 : all;
+}
+
+Credits Arrivals::credits() const {
+  Credits credits{};
+  for (std::size_t lane = 0; lane < kLanes && context_.level >= kLevel8; ++lane)
+    credits[lane] = kinds_[lane].backlog.credit();
+  return credits;
+}
+
+std::size_t Arrivals::backlog_bytes() const {
+  std::size_t bytes = 0;
+  for (const Kind& kind : kinds_) bytes += kind.backlog.bytes();
+  return bytes;
+}
+
+bool Arrivals::pass(std::size_t lane, Bytes segment) {
   release();
   if (!context_.turn.has_time()) return false;
-  hand_over(Reader(segment), context_.now);
+  hand_over(lane, Reader(segment), context_.now);
   return true;
 }
 
-bool Arrivals::add_to_batch(Bytes segment) {
-  if (!backlog_.empty() || batch_.size() + segment.size() > kMostBatchBytes) return false;
+bool Arrivals::add_to_batch(std::size_t lane, Bytes segment) {
+  if (is_behind_ || backlog_bytes() != 0 || batch_.size() + segment.size() > kMostBatchBytes)
+    return false;
   batch_.fixed(context_.now);
+  batch_.byte(lane);
   batch_.fixed(static_cast<std::uint32_t>(segment.size()));
   batch_.append(segment);
   return true;
 }
 
 // No source may have more than is left free, so there is always room for one that has little.
-bool Arrivals::add_to_backlog(MachineId source, Bytes segment, std::size_t most_bytes) {
-  const std::size_t bytes = segment.size() + kHeldOverhead;
-  const auto found = backlog_.find(source);
-  if (backlog_bytes_ + (found != backlog_.end() ? found->second.bytes : 0) + bytes > most_bytes)
-    return false;
-  Source& own = backlog_[source];
-  own.held.push_back({context_.now, {segment.begin(), segment.end()}});
-  own.bytes += bytes;
-  backlog_bytes_ += bytes;
+bool Arrivals::add_to_backlog(MachineId source, std::size_t lane, Bytes segment) {
+  Kind& kind = kinds_[lane];
+  const auto fits = [&] {
+    return backlog_bytes() + kind.backlog.bytes_of(source) + SegmentBacklog::bytes_for(segment) <=
+           most_for(lane);
+  };
+  // A burst can come before any credit is heard. One longer turn costs less than its second copies.
+  if (!fits() && !std::exchange(has_made_room_, true)) {
+    context_.turn.begin_slice(Chore::arrivals, 2 * context_.turn.slice());
+    if (pass(lane, segment)) return true;
+  }
+  if (!fits()) return false;
+  kind.served_until = std::max(kind.served_until, served_from_);
+  kind.backlog.add(source, segment, context_.now);
   return true;
 }
 
 void Arrivals::release() {
   release_batch();
-  release_backlog();
-  if (batch_.empty() && backlog_.empty()) delay_ = 0;
+  release_backlogs();
+  if (batch_.empty() && backlog_bytes() == 0) delay_ = 0;
 }
 
 void Arrivals::end_turn() {
-  const std::size_t intake = std::exchange(intake_, 0);
-  allowance_ = std::min(allowance_ + allowance_ / 4, kNoLimit);
-  if (backlog_.empty()) return;
-  allowance_ = std::clamp(kTurnsAllowed * intake / backlog_.size(), kLeastAllowance, allowance_);
+  has_made_room_ = false;
+  is_behind_ = !batch_.empty() || backlog_bytes() != 0;
+  for (std::size_t lane = 0; lane < kLanes; ++lane)
+    kinds_[lane].backlog.end_turn(most_for(lane), context_.now);
 }
 
-void Arrivals::hand_over(Reader segment, Time arrived_at) {
-  intake_ += segment.rest().size();
+void Arrivals::hand_over(std::size_t lane, Reader segment, Time arrived_at) {
+  kinds_[lane].backlog.note_intake(segment.rest().size());
   delay_ = context_.now - arrived_at;
-  user_.on_segment(segment, delay_ > kArrivalsTarget);
+  user_.on_segment(segment, delay_ > kArrivalsTarget && context_.level < kLevel8);
 }
 
 void Arrivals::release_batch() {
@@ -72,33 +105,26 @@ void Arrivals::release_batch() {
   Reader rest = ahead;
   for (std::size_t expected = 0; !rest.empty() && context_.turn.has_time(); --expected) {
     for (; expected < kMostExpected && !ahead.empty(); ++expected)
-      user_.expect_segment(next_in_batch(ahead));
-    const Time arrived_at = Reader(rest).fixed<Time>();
-    hand_over(next_in_batch(rest), arrived_at);
+      user_.expect_segment(Batched(ahead).segment);
+    const Batched next(rest);
+    hand_over(next.lane, next.segment, next.arrived_at);
   }
   batch_.drop_front(batch_.size() - rest.rest().size());
 }
 
-void Arrivals::release_backlog() {
-  while (!backlog_.empty()) {
-    auto place = backlog_.lower_bound(next_);
-    if (place == backlog_.end()) place = backlog_.begin();
-    next_ = place->first;
-    Source& source = place->second;
-    while (source.credit >= 0 && !source.held.empty()) {
-      if (!context_.turn.has_time()) return;
-      const Held& first = source.held.front();
-      user_.expect_segment(Reader(first.bytes));
-      hand_over(Reader(first.bytes), first.arrived_at);
-      const std::size_t bytes = first.bytes.size() + kHeldOverhead;
-      source.credit -= static_cast<std::int64_t>(bytes);
-      source.bytes -= bytes;
-      backlog_bytes_ -= bytes;
-      source.held.pop_front();
-    }
-    source.credit += kBytesOfATurn;
-    if (source.held.empty()) backlog_.erase(place);
-    ++next_;
+void Arrivals::release_backlogs() {
+  const auto due = [](const Kind& kind) {
+    return kind.backlog.empty() ? kEndOfTime : kind.served_until;
+  };
+  while (backlog_bytes() != 0 && context_.turn.has_time()) {
+    Kind& kind = *std::ranges::min_element(kinds_, {}, due);
+    const Time began = context_.host.clock();
+    const SegmentBacklog::Held held = kind.backlog.take();
+    user_.expect_segment(Reader(held.bytes));
+    hand_over(static_cast<std::size_t>(&kind - kinds_.data()), Reader(held.bytes), held.arrived_at);
+    served_from_ = kind.served_until;
+    // A segment during which the core was taken away is not charged for all of that.
+    kind.served_until += std::clamp(context_.host.clock() - began, Time{1}, context_.turn.slice());
   }
 }
 

@@ -1,14 +1,14 @@
 // Segments for this machine. They wait here, so that relayed ones and all that links carry for
 // themselves never wait for them.
 //
-// A few wait in one batch, in the order in which they came. The rest are a backlog, in which
-// sources take turns by bytes: so their shares do not depend on their windows, and one that sends
-// little never waits for another's queue. Each source's segments stay in order.
+// While the agent keeps up, a few wait in one batch, in the order in which they came. Otherwise
+// each kind of lane has a backlog. Those share the agent's time equally, since a byte of small
+// messages costs many of a large one.
 #pragma once
 
-#include <list>
-
-#include "protocol/common/machine_context.hpp"
+#include "protocol/common/context.hpp"
+#include "protocol/routing/segment_backlog.hpp"
+#include "protocol/sessions/segment.hpp"
 
 namespace hearsay {
 
@@ -23,50 +23,46 @@ class Arrivals {
     virtual void on_segment(Reader in, bool has_queued) = 0;
   };
 
-  Arrivals(MachineContext& context, User& user) : context_(context), user_(user) {}
+  Arrivals(Context& context, User& user) : context_(context), user_(user) {}
+
+  // Of the memory for links' queues, where the plan has too little for a backlog. Those may take
+  // twice what they hold, so it is worth twice as much here.
+  [[nodiscard]] static std::size_t borrowed_bytes(const MemoryPlan& plan);
 
   // Of the last that was handed over, or 0 if none waits.
   [[nodiscard]] Time delay() const { return delay_; }
-
-  // How many bytes each lane may have on its way here. It keeps the backlog to a few turns' work,
-  // and the rest waits at its senders.
-  [[nodiscard]] std::size_t allowance() const { return allowance_; }
+  // As in `SegmentBacklog`, for each lane.
+  [[nodiscard]] Credits credits() const;
 
   // Hands it over at once, if nothing waits and the turn has time.
-  bool pass(Bytes segment);
-  // These return false if there is no room for it.
-  bool add_to_batch(Bytes segment);
-  bool add_to_backlog(MachineId source, Bytes segment, std::size_t most_bytes);
+  bool pass(std::size_t lane, Bytes segment);
+  // These return false if there is no room for it. The second may hand others over to make some.
+  bool add_to_batch(std::size_t lane, Bytes segment);
+  bool add_to_backlog(MachineId source, std::size_t lane, Bytes segment);
   // Hands them over until the turn's slice ends.
   void release();
   void end_turn();
 
  private:
-  static constexpr std::size_t kNoLimit = std::size_t{1} << 30;
-
-  struct Held {
-    Time arrived_at = 0;
-    std::vector<std::byte> bytes;
-  };
-  struct Source {
-    std::list<Held> held;
-    std::size_t bytes = 0;
-    std::int64_t credit = 0;  // The bytes that are left of its turn.
+  struct Kind {
+    SegmentBacklog backlog;
+    Time served_until = 0;  // On a clock that counts only the time spent on it.
   };
 
+  [[nodiscard]] std::size_t backlog_bytes() const;
+  [[nodiscard]] std::size_t most_for(std::size_t lane) const;
   void release_batch();
-  void release_backlog();
-  void hand_over(Reader segment, Time arrived_at);
+  void release_backlogs();
+  void hand_over(std::size_t lane, Reader segment, Time arrived_at);
 
-  MachineContext& context_;
+  Context& context_;
   User& user_;
-  Buffer batch_;                         // Each has its time and its length first.
-  std::map<MachineId, Source> backlog_;  // Only those that have any.
-  std::size_t backlog_bytes_ = 0;
-  MachineId next_ = 0;  // Whose turn it is, or else the next one's.
+  Buffer batch_;  // Each has its time, its lane and its length first.
+  std::array<Kind, kLanes> kinds_;
+  Time served_from_ = 0;  // The `served_until` with which the last one's turn began.
   Time delay_ = 0;
-  std::size_t intake_ = 0;  // Bytes, in this turn.
-  std::size_t allowance_ = kNoLimit;
+  bool is_behind_ = false;      // The last turn left some.
+  bool has_made_room_ = false;  // In this turn.
 };
 
 }  // namespace hearsay

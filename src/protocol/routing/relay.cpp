@@ -1,5 +1,7 @@
 #include "protocol/routing/relay.hpp"
 
+#include "protocol/routing/arrivals.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -54,7 +56,7 @@ Bytes SegmentEnd::bytes_for(const Link& link, std::size_t segment_bytes,
 }
 
 void Relay::update() {
-  queued_bytes_ = 0;
+  queued_bytes_ = Arrivals::borrowed_bytes(context_.plan);
   for (Link* link : links_.neighbours()) {
     if (link->verdict != link->recalled_in && !link->answers()) recall(*link);
     link->recalled_in = link->verdict;

@@ -21,7 +21,7 @@ std::size_t Reassembly::spare(std::size_t lane) const {
 std::size_t Reassembly::allowance(const ReceiveStream& stream, std::size_t lane) const {
   const std::size_t share = spare(lane) / 2;
   if (stream.awaits_grant && stream.needed() > share) return 0;
-  return std::min(std::max(share, Segment::kAllowanceUnit), lane_limit_);
+  return std::max(share, Segment::kAllowanceUnit);
 }
 
 std::size_t Reassembly::for_grants() const {
@@ -52,9 +52,8 @@ bool Reassembly::try_grant(ReceiveStream& stream, MachineId machine, std::size_t
   const std::size_t needed = stream.needed();
   if (needed > std::min(free, share)) return false;
   const bool alone = queues_[lane].size() <= 1 && queues_[1 - lane].empty();
-  const std::size_t further = alone ? std::min({stream.wanted(), left_of(free, largest()), share,
-                                                left_of(lane_limit_, stream.granted())})
-                                    : 0;
+  const std::size_t further =
+      alone ? std::min({stream.wanted(), left_of(free, largest()), share}) : 0;
   stream.grant(std::max(needed, further), now);
   return true;
 }

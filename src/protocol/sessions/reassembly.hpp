@@ -33,9 +33,6 @@ class Reassembly {
   // What to tell the lane's sender.
   [[nodiscard]] std::size_t allowance(const ReceiveStream& stream, std::size_t lane) const;
 
-  // No lane may have more on its way than this, or the rest of its current record.
-  void limit_lanes(std::size_t bytes) { lane_limit_ = bytes; }
-
   // Call the one before a stream changes or ends, and the other after it has changed.
   void release(const ReceiveStream& stream) {
     HEARSAY_ASSERT(granted_ >= stream.granted() && ungranted_ >= stream.ungranted());
@@ -75,7 +72,6 @@ class Reassembly {
   Find find_;
   std::size_t granted_ = 0;
   std::size_t ungranted_ = 0;
-  std::size_t lane_limit_ = std::numeric_limits<std::size_t>::max();
   std::array<std::deque<MachineId>, 2> queues_;  // For each lane. Small records go first.
   SlowShare bulk_;
   Buffer idle_;

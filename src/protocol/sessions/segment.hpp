@@ -1,12 +1,20 @@
 // What a segment says to its destination, after the header that relays read.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 
 namespace hearsay {
+
+// A session's lanes, by their numbers.
+inline constexpr std::size_t kSmallLane = 0;
+inline constexpr std::size_t kBulkLane = 1;
+inline constexpr std::size_t kLanes = 2;
+
+using Credits = std::array<std::size_t, kLanes>;
 
 // How soon a piece is to be acknowledged.
 enum class Urgency : std::uint8_t { no_piece, lazy, soon, at_once };
@@ -34,6 +42,8 @@ struct Acknowledgement {
   std::optional<Echo> echo;
   // All else that has come: the lengths of gaps and ranges in turn, from `received` on.
   Bytes ranges = {};
+  // If not 0, the receiver is behind, and no more bytes of payloads should be on their way to it.
+  std::size_t credit = 0;
 };
 
 struct Segment {
@@ -50,7 +60,8 @@ struct Segment {
     out.varint(generation);
     out.byte(lane | static_cast<unsigned>(piece.urgency) << 1 | (ack.echo ? kEchoes : 0) |
              (ack.echo && ack.echo->met_queue ? kMetQueue : 0) | (reassembles ? kReassembles : 0) |
-             (piece.wanted != 0 ? kWants : 0));
+             (piece.wanted != 0 ? kWants : 0) | (ack.credit != 0 ? kCredits : 0));
+    if (ack.credit != 0) out.varint(ack.credit / kCreditUnit);
     out.varint(ack.received);
     out.varint(ack.allowance / kAllowanceUnit);
     if (ack.echo) {
@@ -73,6 +84,7 @@ struct Segment {
     const unsigned flags = in.byte();
     segment.lane = flags & 1;
     Acknowledgement& ack = segment.ack;
+    if ((flags & kCredits) != 0) ack.credit = in.below(kLengthLimit / kCreditUnit) * kCreditUnit;
     ack.received = ack.granted = in.below(kOffsetLimit);
     ack.allowance = in.below(kLengthLimit / kAllowanceUnit) * kAllowanceUnit;
     if ((flags & kEchoes) != 0)
@@ -96,12 +108,16 @@ struct Segment {
   static constexpr std::uint64_t kOffsetLimit = std::uint64_t{1} << 62;
   static constexpr std::uint64_t kLengthLimit = std::uint64_t{1} << 40;
   static constexpr std::size_t kAllowanceUnit = 4 << 10;
+  // With less, a segment's own cost would make each message dearer as queues grow.
+  static constexpr std::size_t kLeastCredit = 1 << 10;
 
  private:
   static constexpr unsigned kEchoes = 8;
   static constexpr unsigned kReassembles = 16;
   static constexpr unsigned kWants = 32;
   static constexpr unsigned kMetQueue = 64;
+  static constexpr unsigned kCredits = 128;
+  static constexpr std::size_t kCreditUnit = 256;
   static constexpr Time kHeldUnit = 16 * kMicrosecond;
 };
 

@@ -118,8 +118,8 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
     piece.data = rest.first(length);
   }
   if (end() > limit_) piece.wanted = asked_for_ = end();
-  const bool presses =
-      in_flight_ >= std::min({window_.bytes() / 2, std::size_t{memory} / 2, kAckAtOnce});
+  const bool presses = in_flight_ >= std::min({window_.bytes() / 2, std::size_t{memory} / 2,
+                                               std::size_t{credit_} / 2, kAckAtOnce});
   piece.urgency = probes || presses || piece.wanted != 0 || is_resend(piece) ? Urgency::at_once
                   : expedited_until_ > acked_                                ? Urgency::soon
                                                                              : Urgency::lazy;
@@ -177,7 +177,7 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
     window_.grow(sent_at, now, timing.tuning);
   }
   // A machine that is catching up answers slowly, which says nothing of the others.
-  if (pace == 0) timing.note_queueing(sample - round_trip_.least());
+  if (pace == 0 && credit_ == kAnyCredit) timing.note_queueing(sample - round_trip_.least());
   timeouts_ = 0;
 }
 
@@ -187,6 +187,9 @@ void SendStream::on_ack(const Acknowledgement& ack, Time now, SharedTiming& timi
   if (advanced) drop_before(ack.received);
   granted_ = std::max(granted_, ack.granted);
   limit_ = std::max(granted_, acked_ + ack.allowance);
+  credit_ = ack.credit == 0 ? kAnyCredit
+                            : static_cast<std::uint32_t>(std::clamp<std::size_t>(
+                                  ack.credit, Segment::kLeastCredit, kAnyCredit - 1));
   if (!ack.ranges.empty()) note_ranges(ack);
   if (ack.echo) note_echo(*ack.echo, now, timing);
   HEARSAY_ASSERT(acked_ <= sent_ && sent_ <= end() && in_flight_ + lost_ <= sent_ - acked_);
@@ -222,7 +225,9 @@ bool SendStream::update(Time now, const SharedTiming& timing) {
   timeouts_ = static_cast<std::uint8_t>(std::min(timeouts_ + 1, 8));
   timeout_at_ = now + timeout(timing);
   owes_probe_ = true;
-  if (in_flight_ <= (timeouts_ == 1 ? std::max(kAlwaysResent, window() / 8) : kAlwaysResent))
+  // A receiver that gives credit most likely has it in its backlog, so it is only asked.
+  if (credit_ == kAnyCredit &&
+      in_flight_ <= (timeouts_ == 1 ? std::max(kAlwaysResent, window() / 8) : kAlwaysResent))
     give_up_on([](MachineId) { return true; });
   return true;
 }

@@ -24,7 +24,7 @@ class SendStream {
   static constexpr std::size_t kIdleBytes = 8 << 10;
 
   SendStream(bool bulk, const TransportTuning& tuning)
-      : window_(bulk ? tuning.bulk_window : tuning.small_window) {}
+      : window_(bulk ? tuning.bulk_window : tuning.small_window), is_bulk_(bulk) {}
 
   // Records are appended here. The stream keeps them, here or elsewhere, until they are
   // acknowledged.
@@ -52,7 +52,7 @@ class SendStream {
 
   [[nodiscard]] bool has_piece() const {
     return owes_probe_ ||
-           (in_flight_ < window_.bytes() && !paused_ && next_offset() < std::min(end(), limit_));
+           (in_flight_ < most_in_flight() && !paused_ && next_offset() < std::min(end(), limit_));
   }
   // Whether the peer will hear from this stream even if the next piece is held back.
   [[nodiscard]] bool can_wait() const { return in_flight_ != 0 && !owes_probe_; }
@@ -86,13 +86,18 @@ class SendStream {
 
   // As far as its pace lets it use it.
   [[nodiscard]] std::size_t window() const {
-    return pace == 0 ? window_.bytes()
-                     : std::min(window_.bytes(), std::max<std::size_t>(pace, kLeastPacedWindow));
+    return pace == 0 ? most_in_flight()
+                     : std::min(most_in_flight(), std::max<std::size_t>(pace, kLeastPacedWindow));
   }
-  // What its receiver last let it have on the way. Never 0, so an empty stream takes a record.
-  [[nodiscard]] std::size_t allowance() const {
-    return std::max<std::size_t>(limit_ - acked_, kLeastPacedWindow);
+  // The bytes of runs that may be on their way.
+  [[nodiscard]] std::size_t credit() const { return std::min<std::size_t>(window(), credit_); }
+  // Whether another run may be appended. It then leaves at once, and meets only a short queue. So
+  // its base is still kept when it is read, and no other record waits long behind it. Those others
+  // cannot use up the credit.
+  [[nodiscard]] bool has_credit() const {
+    return runs_end_ < acked_ + credit() || end() - sent_ + in_flight_ + lost_ < credit();
   }
+  void note_run() { runs_end_ = end(); }
   [[nodiscard]] std::size_t usual_window() const { return window_.usual(); }
   [[nodiscard]] Time round_trip() const { return round_trip_.smoothed(); }
   // How long an answer takes at present. It rises as soon as a queue forms, and falls slowly.
@@ -111,6 +116,8 @@ class SendStream {
   // A slower pace sends pieces less often, since smaller ones would cost as much.
   static constexpr std::size_t kLeastPacedWindow = 2 << 10;
 
+  static constexpr std::uint32_t kAnyCredit = ~0U;
+
   // The entries of `flight_` are in order, and cover `acked_` to `sent_` without a gap.
   struct Sent {
     enum class State : std::uint8_t { flying, lost, arrived };
@@ -124,6 +131,10 @@ class SendStream {
   // A buffer grows by a half.
   [[nodiscard]] std::size_t spare_in_out() const {
     return out.capacity() - std::min(out.capacity(), out.size() + out.size() / 2 + kIdleBytes);
+  }
+  // A record of bulk can be far larger than the credit, which therefore bounds its sending.
+  [[nodiscard]] std::size_t most_in_flight() const {
+    return std::min<std::size_t>(window_.bytes(), is_bulk_ ? credit_ : kAnyCredit);
   }
   [[nodiscard]] std::size_t first_lost() const;
   [[nodiscard]] std::uint64_t next_offset() const {
@@ -148,6 +159,7 @@ class SendStream {
   std::uint64_t resent_until_ = 0;
   std::uint64_t expedited_until_ = 0;
   std::uint64_t machine_row_until_ = 0;
+  std::uint64_t runs_end_ = 0;
   std::vector<Sent> flight_;
   Time stamped_at_ = 0;  // The last piece's timestamp.
   Time timeout_at_ = kEndOfTime;
@@ -156,12 +168,14 @@ class SendStream {
   LaneWindow window_;
   std::uint32_t in_flight_ = 0;  // The bytes of the entries in each state.
   std::uint32_t lost_ = 0;
+  std::uint32_t credit_ = kAnyCredit;  // As its receiver last said.
   MachineId last_via_ = kMaxMachines;
   std::uint8_t timeouts_ = 0;  // Since the last answer.
   bool paused_ = false;        // Until `paced_until_`.
   bool was_lazy_ = false;      // The last piece, and so all that are in flight.
   bool overdue_ = false;
   bool owes_probe_ = false;
+  bool is_bulk_;
 };
 
 }  // namespace hearsay

@@ -26,11 +26,14 @@ class alignas(kCacheLine) Session {
   // Whether another record may be appended. A lane holds little more than it can send, so that
   // those who share it take turns.
   [[nodiscard]] bool has_room(const Lane& lane) const {
-    const std::size_t sendable =
-        &lane == lanes_.data() ? std::min(lane.window(), lane.allowance()) : lane.window();
-    return lane.kept() < std::min(memory_for(lane), 2 * sendable);
+    return lane.kept() < std::min(memory_for(lane), 2 * lane.window());
   }
-  // The same for a record of about this size, which must then be appended.
+  // The same for a run of ordinary messages. Those that it has no credit for wait with their
+  // senders, uncoded, where all else passes them.
+  [[nodiscard]] bool takes_runs() const {
+    return has_room(lanes_[kSmallLane]) && (hops == 0 || lanes_[kSmallLane].has_credit());
+  }
+  // As `has_room`, for a record of about this size, which must then be appended.
   [[nodiscard]] bool takes(Lane& lane, std::size_t bytes) {
     if (bytes <= largest_unasked_ || hops == 0) return has_room(lane);
     // Smaller records may have filled the lane while it waited for its turn.

@@ -53,8 +53,8 @@ class Sessions {
   void expect_early_fill(MachineId machine) const {
     if (Session* session = session_with(machine)) session->small().expect_sending();
   }
-  // As in `Reassembly`.
-  void limit_lanes(std::size_t bytes) { reassembly_.limit_lanes(bytes); }
+  // What every acknowledgement is to say from now on.
+  void give(const Credits& credits) { credits_ = credits; }
   // Every session that is due gets a `fill`, even once the slice is over.
   void serve();
   [[nodiscard]] Time next_due() const { return next_due_; }
@@ -155,6 +155,7 @@ class Sessions {
   SharedTiming timing_;
   StreamMemory memory_{context_.plan};
   Reassembly reassembly_;
+  Credits credits_{};
   PeerModes modes_{context_.tuning.transport};
   ResumptionPace pace_;
   Time last_agents_beat_ = context_.view.header->pulse.live().beat;

@@ -124,7 +124,9 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   const Waiting* message = &outbox.message(channel.cursor);
   if (!channel.in_flight()) channel.lane = is_large(*message) ? 1 : 0;
   Lane& lane = session.lane(channel.lane);
-  if (!session.takes(lane, message->envelope.length)) return false;
+  const bool needs_credit = sender.track() == Track::ordinary && channel.lane == kSmallLane;
+  if ((needs_credit && !session.takes_runs()) || !session.takes(lane, message->envelope.length))
+    return false;
 
   // All that the sender knew when it submitted these messages was published before them.
   events_.absorb(sender.resident);
@@ -166,7 +168,9 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
     knowledge_bytes = put_knowledge(session, lane, sender, run);
     std::uint32_t ahead = message->next;
     for (std::size_t step = 0; step < kMostExpected; ++step) ahead = outbox.expect_payload(ahead);
-    const std::size_t limit = lane.out.size() + std::clamp(session.room, kLeastRunBytes, kRunBytes);
+    const std::size_t limit =
+        lane.out.size() +
+        std::min(std::clamp(session.room, kLeastRunBytes, kRunBytes), lane.credit());
     MessageHead last_head = MessageHead::before(run);
     const Time lag = std::clamp<Time>(sender.mailbox.header->send_lag.load(), 0, kSecond);
     while (lane.out.size() < limit) {
@@ -195,6 +199,7 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   });
   channel.requested = asks && channel.cursor != kNoMessage;
   lane.expedite();
+  if (needs_credit) lane.note_run();
   exact ? valve_.note_exact(count) : lane.require_machine_row();
   // Giving up exactness is the last resort, so it counts as a cost that longer intervals may spare.
   if (session.hops != 0)

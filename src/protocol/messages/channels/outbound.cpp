@@ -309,7 +309,7 @@ bool Outbound::send_round(Session& session, Work& work) {
     bool sent = false;
     const bool stays = send_some(session, work, ready[visited], sent);
     // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
-    if (stays && !sent && (!session.has_room(session.small()) || context_.turn.is_over())) break;
+    if (stays && !sent && (!session.takes_runs() || context_.turn.is_over())) break;
     if (stays) ready[kept++] = ready[visited];
     if (sent) served = kept;
     wrote |= sent;
