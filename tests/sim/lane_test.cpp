@@ -119,6 +119,24 @@ class Lanes : public testing::Test {
   std::array<std::size_t, 3> bytes_via{};
 };
 
+// Nothing more is sent that could draw an answer, and the round trip that it knows is long.
+TEST_F(Lanes, ALossIsFoundSoonOnceALongQueueHasGoneEvenIfNothingFollowsIt) {
+  Time delay = 0;
+  fate = [&](std::size_t) { return std::vector{delay}; };
+  for (const int ms : {100, 200, 400, 800, 1600, 3200, 3200, 3200}) {
+    delay = ms * kMillisecond;
+    for (int count = 0; count < 4; ++count, run_for(100 * kMillisecond)) queue(1, 100);
+    finish();
+  }
+  run_for(delay);
+  ASSERT_GT(sender.round_trip(), 2 * kSecond);
+  fate = lost;
+  queue(1, 3000);
+  step();
+  fate = on_time;
+  EXPECT_LT(finish(), 1100 * kMillisecond);
+}
+
 TEST_F(Lanes, ALossIsFoundSoonOnceALongQueueHasGone) {
   Time delay = 0;
   fate = [&](std::size_t) { return std::vector{delay}; };

@@ -161,6 +161,8 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
       static_cast<std::uint32_t>(stamped_at_ / kMicrosecond) - echo.timestamp;
   const Time sent_at = stamped_at_ - Time{behind} * kMicrosecond;
   const Time sample = std::max(now - sent_at - echo.held, kMicrosecond);
+  // A lane that waits behind a loss gets few samples.
+  round_trip_.forget_far_above(sample);
   // A piece sent before this instant was given its time to come, and had not.
   const Time lost_before = std::min(sent_at, sent_at + echo.held - reorder_time(timing));
   for (Sent& sent : flight_) {
@@ -168,7 +170,6 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
     mark(sent, Sent::State::lost);
   }
   round_trip_.note(sample);
-  // A lane that waits behind a loss gets few samples.
   round_trip_.forget_far_above(sample);
   // Stalled hosts and dead relays also delay and lose segments, and sending less would not help.
   if (echo.met_queue) {
@@ -215,6 +216,7 @@ bool SendStream::update(Time now, const SharedTiming& timing) {
   if (paused_ && acked_ == sent_ && kept() != 0) timeout_at_ = paced_until_ + timeout(timing);
   // The receiver must hear that room is wanted, and again whenever it has granted all of that.
   if (next_offset() >= limit_ && end() > limit_ && asked_for_ <= limit_) owes_probe_ = true;
+  if (now >= probe_at()) owes_probe_ = true;
   if (now < timeout_at_) return false;
   // The answer may have come while this agent was not running, so it gets one more turn.
   if (!std::exchange(overdue_, true)) {

@@ -69,7 +69,7 @@ class SendStream {
   // answer is overdue.
   bool update(Time now, const SharedTiming& timing);
   [[nodiscard]] Time next_due() const {
-    return paused_ ? std::min(timeout_at_, paced_until_) : timeout_at_;
+    return std::min({timeout_at_, probe_at(), paused_ ? paced_until_ : kEndOfTime});
   }
   [[nodiscard]] bool is_paused() const { return paused_; }
 
@@ -116,6 +116,7 @@ class SendStream {
   // A slower pace sends pieces less often, since smaller ones would cost as much.
   static constexpr std::size_t kLeastPacedWindow = 2 << 10;
 
+  static constexpr Time kLongestQuiet = kSecond;
   static constexpr std::uint32_t kAnyCredit = ~0U;
 
   // The entries of `flight_` are in order, and cover `acked_` to `sent_` without a gap.
@@ -135,6 +136,11 @@ class SendStream {
   // A record of bulk can be far larger than the credit, which therefore bounds its sending.
   [[nodiscard]] std::size_t most_in_flight() const {
     return std::min<std::size_t>(window_.bytes(), is_bulk_ ? credit_ : kAnyCredit);
+  }
+  // A timeout follows the last round trips, which may be those of a fault that has ended. Only an
+  // answer can correct them.
+  [[nodiscard]] Time probe_at() const {
+    return acked_ != sent_ ? stamped_at_ + kLongestQuiet : kEndOfTime;
   }
   [[nodiscard]] std::size_t first_lost() const;
   [[nodiscard]] std::uint64_t next_offset() const {
