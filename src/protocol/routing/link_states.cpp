@@ -22,14 +22,20 @@ void LinkStates::State::put(Buffer& out, MachineId origin) const {
   });
 }
 
-void LinkStates::spread(MachineId origin, Link* from) {
+// An offer of mere lateness waits for the link's next frame, or every change anywhere would cost
+// each idle machine a frame on each link.
+void LinkStates::replace(MachineId origin, State state, Link* from) {
+  const Change change = state.change_from(entry_for(states_, origin));
+  states_[origin] = std::move(state);
+  if (origin != context_.self) change_ = std::max(change_, change);
   offers_.note_edition(origin, tag_of(states_[origin].identity, states_[origin].sequence));
   if (from != nullptr) offers_.note_shared(*from, origin);
   if (!context_.ready()) return;
   for (Link* link : links_.neighbours()) {
     if (link == from) continue;
-    if (from == nullptr || link->dimension < from->dimension) offers_.give(*link, origin);
-    link->send_by(context_.now + kSpreadWithin);
+    const bool gives = from == nullptr || link->dimension < from->dimension;
+    if (gives) offers_.give(*link, origin);
+    if (gives || change == Change::links) link->send_by(context_.now + kSpreadWithin);
   }
 }
 
@@ -43,7 +49,7 @@ std::optional<MachineId> LinkStates::on_link_state(Link& link, Reader& in) {
   if (origin == context_.self) {
     return identity.epoch > context_.identity.epoch ? std::optional(origin) : std::nullopt;
   }
-  State& state = entry_for(states_, origin);
+  const State& state = entry_for(states_, origin);
   const auto order = std::tie(identity, sequence) <=> std::tie(state.identity, state.sequence);
   if (order == 0) offers_.note_shared(link, origin);
   if (order <= 0) return std::nullopt;
@@ -57,17 +63,13 @@ std::optional<MachineId> LinkStates::on_link_state(Link& link, Reader& in) {
   std::ranges::sort(edges, {}, &Edge::to);
 
   const bool restarted = identity != state.identity;
-  state = {identity, sequence, std::move(edges), handicap};
-  changed_ = true;
-  spread(origin, &link);
+  replace(origin, {identity, sequence, std::move(edges), handicap}, &link);
   return restarted ? std::optional(origin) : std::nullopt;
 }
 
 void LinkStates::recall(MachineId machine, std::uint64_t epoch) {
   if (epoch <= identity(machine).epoch) return;
-  entry_for(states_, machine) = {{.epoch = epoch}, 1, {}};
-  changed_ = true;
-  spread(machine, nullptr);
+  replace(machine, {{.epoch = epoch}, 1, {}}, nullptr);
 }
 
 void LinkStates::put_owed(Link& link) {
@@ -83,11 +85,12 @@ void LinkStates::advertise(std::uint64_t usable, unsigned handicap) {
     edges.push_back({links_.neighbours()[place]->peer, links_.neighbours()[place]->cost});
   });
   std::ranges::sort(edges, {}, &Edge::to);
-  State& own = entry_for(states_, context_.self);
+  const State& own = entry_for(states_, context_.self);
   if (own.identity == context_.identity && own.edges == edges && own.handicap == handicap) return;
-  own = {context_.identity, own.sequence + 1, std::move(edges),
-         static_cast<std::uint8_t>(handicap)};
-  spread(context_.self, nullptr);
+  replace(
+      context_.self,
+      {context_.identity, own.sequence + 1, std::move(edges), static_cast<std::uint8_t>(handicap)},
+      nullptr);
 }
 
 }  // namespace hearsay

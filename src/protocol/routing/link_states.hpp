@@ -18,6 +18,10 @@ class LinkStates {
   // That of one that is about to stop, and relays nothing.
   static constexpr unsigned kWithdrawn = kCatchingUp + 1;
 
+  // Some machine of a large fleet is always becoming a little slower or quicker, and that was
+  // judged over a second. So it is less pressing than a link that comes or goes.
+  enum class Change : std::uint8_t { none, lateness, links };
+
   struct Edge {
     MachineId to = 0;
     std::uint8_t cost = 1;
@@ -32,6 +36,11 @@ class LinkStates {
     std::uint8_t handicap = 0;
 
     void put(Buffer& out, MachineId origin) const;
+    [[nodiscard]] Change change_from(const State& before) const {
+      return identity == before.identity && edges == before.edges && handicap <= kMostHandicap
+                 ? Change::lateness
+                 : Change::links;
+    }
   };
 
   LinkStates(MachineContext& context, const Links& links) : context_(context), links_(links) {}
@@ -53,8 +62,8 @@ class LinkStates {
     offers_.ask([](MachineId) { return true; });
   }
   void put_owed(Link& link);
-  // Whether another machine's state has changed since the last call.
-  bool take_changed() { return std::exchange(changed_, false); }
+  // The greatest in any other machine's state since the last call.
+  Change take_change() { return std::exchange(change_, Change::none); }
 
   [[nodiscard]] Identity identity(MachineId machine) const {
     return machine < states_.size() ? states_[machine].identity : Identity{};
@@ -73,13 +82,13 @@ class LinkStates {
   [[nodiscard]] std::size_t size() const { return states_.size(); }
 
  private:
-  void spread(MachineId origin, Link* from);
+  void replace(MachineId origin, State state, Link* from);
 
   MachineContext& context_;
   const Links& links_;
   Offers offers_{context_, links_, kStateOffers};
   std::vector<State> states_;
-  bool changed_ = false;
+  Change change_ = Change::none;
 };
 
 }  // namespace hearsay

@@ -87,6 +87,7 @@ class Routes {
   std::uint64_t neighbours_version_ = 0;
   std::uint64_t version_ = 0;
   bool graph_changed_ = false;
+  bool lateness_changed_ = false;
   bool own_links_changed_ = true;
   bool withdrawn_ = false;
   Time graded_at_ = 0;
