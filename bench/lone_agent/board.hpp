@@ -54,6 +54,7 @@ struct MessageCounts {
   Counter refused;
   Counter failed;  // With an outcome other than delivered.
   Counter delivered;
+  Counter waited_us;  // By those received, from their intended times.
 };
 
 struct ScriptCounts {

@@ -3,6 +3,7 @@
 
 #include "bench/load/payload.hpp"
 #include "bench/lone_agent/options.hpp"
+#include "os/clock.hpp"
 
 namespace hearsay::lone {
 
@@ -17,15 +18,16 @@ class Letters {
   }
 
   // Valid until the next call. `known` is what the sender knows of that third party.
-  Bytes write(const MessageId& id, Stamp known, Random& random) {
+  Bytes write(const MessageId& id, Stamp known, Random& random, Time intended) {
     const auto payload =
         std::span(bytes_).first(kShortest + random.below(kLongest - kShortest + 1));
     bench::write_stamp(payload, 0, known);
-    pool_.fill(
-        payload,
-        bench::Header{
-            .number = static_cast<std::uint32_t>(id.number), .sender = id.sender, .stamp_count = 1},
-        id.receiver);
+    pool_.fill(payload,
+               bench::Header{.intended_units = (intended - kBegan) / bench::Header::kUnit.count(),
+                             .number = static_cast<std::uint32_t>(id.number),
+                             .sender = id.sender,
+                             .stamp_count = 1},
+               id.receiver);
     return payload;
   }
 
@@ -35,7 +37,13 @@ class Letters {
            bench::read_stamp(payload, 0) <= known;
   }
 
+  [[nodiscard]] static std::uint64_t waited_us(Bytes payload, Time now) {
+    const auto header = bench::read_header(payload);
+    return header ? std::max<Time>(now - kBegan - header->intended().count(), 0) / kMicrosecond : 0;
+  }
+
  private:
+  static inline const Time kBegan = os::now();  // Before any process is forked.
   static constexpr std::uint32_t kShortest = 32;
   static constexpr std::uint32_t kLongest = 440;
 

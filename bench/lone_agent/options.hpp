@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "agent/tuning_overrides.hpp"
 #include "bench/load/failure.hpp"
 #include "bench/load/random.hpp"
 
@@ -12,6 +13,12 @@ namespace hearsay::lone {
 using bench::Failure;
 using bench::must;
 using bench::Random;
+
+// The script follows the same overrides as the agent.
+inline Tuning tuning_in_force() {
+  const char* overrides = secure_getenv(agent::kTuningVariable);
+  return must(agent::parse_tuning(overrides != nullptr ? overrides : ""));
+}
 
 // The machine of the real agent: the first that is no witness.
 inline constexpr MachineId kReal = 5;
@@ -56,6 +63,7 @@ struct Options {
   unsigned silence = 1;
   std::vector<unsigned> cores;  // The real machine's. Empty: any.
   std::uint64_t seed = 1;
+  bool skips_profile = false;
   Fault fault = Fault::none;
   std::vector<Role> paused;  // They take turns to be stopped, while the load is measured.
   unsigned pause_ms = 1000;

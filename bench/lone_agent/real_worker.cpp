@@ -23,12 +23,13 @@ class RealWorker {
         last_read_(options.workers()) {}
 
   // Returns the time until the next.
-  Duration send() {
+  Duration send(Deadline intended) {
     MessageId id{.sender = worker_.id(), .receiver = worker_.id()};
     while (options_.is_real(id.receiver))
       id.receiver = static_cast<WorkerId>(random_.below(options_.workers()));
     id.number = numbers_[id.receiver] + 1;
-    const Bytes payload = letters_.write(id, worker_.knows(letters_.quoted(id)), random_);
+    const Bytes payload =
+        letters_.write(id, worker_.knows(letters_.quoted(id)), random_, os::to_time(intended));
     if (random_.fraction() * options_.rate < options_.asks)
       std::ignore = worker_.knows(id.receiver, id.sender);
     if (worker_.try_send(id.receiver, payload)) {
@@ -52,6 +53,7 @@ class RealWorker {
         counts_.wrong += 1;
       must(worker_.confirm(id));
       counts_.received += 1;
+      counts_.waited_us += Letters::waited_us(message->payload, os::now());
     }
   }
 
@@ -86,7 +88,7 @@ void run_real_worker(const Options& options, const std::filesystem::path& file, 
   for (Deadline send_at = Clock::now(), outcomes_at = send_at;;) {
     const Deadline now = Clock::now();
     if (!board.is_loaded) send_at = now + 100ms;
-    while (send_at <= now) send_at += worker.send();
+    while (send_at <= now) send_at += worker.send(send_at);
     worker.receive_until(send_at);
     if (now < outcomes_at) continue;
     outcomes_at = now + 20ms;

@@ -2,6 +2,8 @@
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
 add_executable(wake_model EXCLUDE_FROM_ALL wake_model.cpp)
 target_link_libraries(wake_model PRIVATE hearsay_os)
+add_executable(bare_machine EXCLUDE_FROM_ALL bare_machine.cpp)
+target_link_libraries(bare_machine PRIVATE hearsay_os PkgConfig::openssl)
 add_executable(slot_model EXCLUDE_FROM_ALL slot_model.cpp)
 target_link_libraries(slot_model PRIVATE hearsay_os PkgConfig::liburing)
 

@@ -26,8 +26,8 @@ CpuTime cpu_time_of(pid_t process) {
   CpuTime sum;
   for (const auto& thread : threads_of(process)) {
     CpuTime one;
-    std::ifstream(thread.path() / "schedstat") >> one.running >> one.waiting;
-    sum = {sum.running + one.running, sum.waiting + one.waiting};
+    std::ifstream(thread.path() / "schedstat") >> one.running >> one.waiting >> one.runs;
+    sum = {sum.running + one.running, sum.waiting + one.waiting, sum.runs + one.runs};
   }
   return sum;
 }

@@ -16,11 +16,13 @@ namespace hearsay::lone {
 struct CpuTime {
   Time running = 0;
   Time waiting = 0;  // For a core.
+  std::int64_t runs = 0;
 };
 CpuTime cpu_time_of(pid_t process);
 
 class CpuProfile {
  public:
+  CpuProfile() = default;  // It samples nothing.
   // Samples the threads that it now has, if the system allows that.
   explicit CpuProfile(pid_t process);
 

@@ -11,7 +11,8 @@ Cast::Cast(const Options& the_options, const Fleet& fleet, Host& host, Board& th
       random(options.seed, kMaxWorkers),
       grid(fleet),
       context(host, fleet, kReal, must(plan_memory(fleet, kReal, nullptr)),
-              View(reinterpret_cast<std::byte*>(view_.get())), options.seed, os::now()),
+              View(reinterpret_cast<std::byte*>(view_.get())), options.seed, os::now(),
+              tuning_in_force()),
       machines(fleet.machines.size()),
       workers(fleet.workers.size()) {
   context.columns = blocks_for(workers.size()) * kBlockCells;

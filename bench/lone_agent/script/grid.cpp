@@ -7,17 +7,18 @@
 namespace hearsay::lone {
 
 Grid::Grid(const Fleet& fleet) : places_(fleet.machines.size()) {
+  const ShapeTuning shape = tuning_in_force().network.shape;
   constexpr std::uint8_t kWithinZone = 1;
   constexpr std::uint8_t kBetweenZones = 33;
   for (const MachineEntry& machine : fleet.machines) {
-    const Topology topology(fleet, machine.id);
+    const Topology topology(fleet, machine.id, shape);
     for (const MachineId other : topology.neighbours()) {
       places_[machine.id].edges.push_back(
           {other, fleet.machine(other)->zone == machine.zone ? kWithinZone : kBetweenZones});
     }
   }
   for (const LinkStates::Edge link : places_[kReal].edges)
-    add_neighbour(link, Topology(fleet, link.to));
+    add_neighbour(link, Topology(fleet, link.to, shape));
   lengths_.clear();
 }
 

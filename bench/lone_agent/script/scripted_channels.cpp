@@ -39,7 +39,7 @@ void ScriptedChannels::transmit(const Message& message, bool is_resent) {
   const MessageId id{sender, receiver, mark.incarnation, mark.number};
   Stamp quoted = row_.row().get(letters_.quoted(id));
   if (cast_.errs(Fault::overstate)) quoted.incarnation = ~Incarnation{0};
-  Bytes payload = letters_.write(id, quoted, cast_.random);
+  Bytes payload = letters_.write(id, quoted, cast_.random, context_.now);
   if (cast_.errs(Fault::garble)) payload = payload.subspan(1);
 
   answer(message.machine);
@@ -171,6 +171,7 @@ void ScriptedChannels::accept(const RunHeader& run, const Row& row, Reader& in) 
         !letters_.is_right(payload, id, known))
       cast_.counts.messages.wrong += 1;
     if (run.knowledge != Knowledge::machine_row) cast_.counts.exact_received += 1;
+    cast_.counts.messages.waited_us += Letters::waited_us(payload, context_.now);
     if (!cast_.errs(Fault::lose_out)) cast_.counts.messages.received += 1;
   }
   cast_.counts.count(Use::channels, left);
