@@ -95,3 +95,11 @@ The last lost 15% of its CPU, and the one before it received 2.6 times the usual
 - **The turn's p99 cannot be told from the others'.** Its median is a third higher, but it beat 3cb2bf44 in three of six pairs, and each build varies threefold. Over both visits it lost six pairs of nine, so a small loss is not ruled out.
 - **It costs the agent about 2%, and workers about 1%.** The cures and the trace cost the agent nothing that shows, so the first visit's 2 to 6% was mostly its hosts.
 - Neither visit says anything of 500 machines, where the starved ones make the tail.
+
+## The trace on 499 machines
+
+The tail is made by the few machines that lose CPU or are hot, and 65 machines have too few of those. Before credit and rounds are built on the bounded turn:
+
+1. In which stages do the typical message and the slowest 1% wait, with three hops?
+2. Do bounded turns alone end the refusals and the receivers that are seconds behind?
+3. What is refused when a zone returns, and where?
