@@ -1,4 +1,4 @@
-# Trials on 65 real machines
+# Trials on real machines
 
 Three earlier cures of overload worked on one host and failed on real machines. So each large step is tried on 65 two-core machines and a leader, in turn with 3cb2bf44, before more is built on it.
 
@@ -103,3 +103,37 @@ The tail is made by the few machines that lose CPU or are hot, and 65 machines h
 1. In which stages do the typical message and the slowest 1% wait, with three hops?
 2. Do bounded turns alone end the refusals and the receivers that are seconds behind?
 3. What is refused when a zone returns, and where?
+
+*The turn* is 65840bdf: slices for messages, with no credit. The builds are untrained, the round trip was 1.9 ms, and hosts took 0.2 core from the median machine and over 0.85 from a tenth, far more than in [the first table](where-the-time-goes.md). The rows are in the order of their runs. None had a violation.
+
+| Waits, ms | p50 | p99 | p99.9 | Refused | Failed | Bases missed | Usable polls, % |
+|---|---|---|---|---|---|---|---|
+| The turn, calm | 25.8 | 512 | 11,729 | 31,341 | 0 | 373 | 100 |
+| 3cb2bf44, calm | 23.8 | 323 | Infinite | 216,930 | 60 | 114,213 | 92 |
+| The floor | 14.0 | 100 | 220 | | | | |
+| The limit | 8.5 | 51 | 120 | | | | |
+| The turn, calm | 24.0 | 851 | 11,329 | 46,962 | 0 | 11 | 99 |
+| The turn, at twice the load | 59.5 | Infinite | Infinite | 3,595,607 | **625,888** | 3,929 | 100 |
+| The turn, a zone off for 9 s | 30.3 | 15,697 | Infinite | 545,359 | **29,592** | 5,025 | 99 |
+
+**Slices alone were worse at the p99, and failed messages under overload.** They did end the missed bases and most of the calm refusals, and kept every machine heard. 3cb2bf44 did not run the last two cases here; on better hosts it had failed nothing in them.
+
+| Stage, in the second calm run | Typical | 90 to 99% | Slowest 1% |
+|---|---|---|---|
+| In the sender's buffer | 1.6 | 25.1 | 242 |
+| For room or a window | 0 | 0.1 | 1 |
+| For the first slot | 2.6 | 9.6 | 11 |
+| On wires | 6.1 | 14.9 | 16 |
+| Unread at relays | 2.5 | 7.1 | 4 |
+| For relays' slots | 5.7 | 9.5 | 6 |
+| For a resend or an earlier message | 0.2 | 1.9 | 2 |
+| Among arrivals | 2.2 | 42.9 | 2,566 |
+| Until the reader runs, and in its queue | 1.2 | 3.3 | 3 |
+| Their sum, against the measured wait | 95% | 95% | 111% |
+
+- **The p99 is made by about 45 machines whose hosts take half of each core.** An agent has one thread, so it then gets under half a core, and runs or waits to run for 950 ms of each second. What matters is the cost of an agent that is already behind.
+- The last machine spent 350 to 400 ms a second with no messages at all. It accepted 20,000 to 30,000 a second of the 42,000 offered while its workers sent 14,000, and 60,000 to 75,000 once they had stopped. So a send cost it about 18 µs, and an arrival 6.
+- Machines between the 90th and 99th percentile dropped 278 segments a second each, where 3cb2bf44 dropped none, and had nine times its waits of over 250 ms. The backlog is too small for 498 sources' least allowance. A slice that a host's pause ends with no work done is a second suspect.
+- The load's first seconds cost up to 12 MB of differences a second, and build a backlog that such a machine never works off.
+
+The visit cost 195 core-hours, half of them while the machines started.
