@@ -106,7 +106,7 @@ The tail is made by the few machines that lose CPU or are hot, and 65 machines h
 
 *The turn* is 65840bdf: slices for messages, with no credit. The builds are untrained, the round trip was 1.9 ms, and hosts took 0.2 core from the median machine and over 0.85 from a tenth, far more than in [the first table](where-the-time-goes.md). The rows are in the order of their runs. None had a violation.
 
-| Waits, ms | p50 | p99 | p99.9 | Refused | Failed | Bases missed | Usable polls, % |
+| Waits, ms | p50 | p99 | p99.9 | Refused | No outcome by the end | Bases missed | Usable polls, % |
 |---|---|---|---|---|---|---|---|
 | The turn, calm | 25.8 | 512 | 11,729 | 31,341 | 0 | 373 | 100 |
 | 3cb2bf44, calm | 23.8 | 323 | Infinite | 216,930 | 60 | 114,213 | 92 |
@@ -116,7 +116,7 @@ The tail is made by the few machines that lose CPU or are hot, and 65 machines h
 | The turn, at twice the load | 59.5 | Infinite | Infinite | 3,595,607 | **625,888** | 3,929 | 100 |
 | The turn, a zone off for 9 s | 30.3 | 15,697 | Infinite | 545,359 | **29,592** | 5,025 | 99 |
 
-**Slices alone were worse at the p99, and failed messages under overload.** They did end the missed bases and most of the calm refusals, and kept every machine heard. 3cb2bf44 did not run the last two cases here; on better hosts it had failed nothing in them.
+**Slices alone were worse at the p99, and under overload left backlogs that had not drained when the run ended.** Those were first read as failed messages, but no agent reported one. They did end the missed bases and most of the calm refusals, and kept every machine heard. 3cb2bf44 did not run the last two cases here; on better hosts it had left none without an outcome.
 
 | Stage, in the second calm run | Typical | 90 to 99% | Slowest 1% |
 |---|---|---|---|
@@ -137,3 +137,8 @@ The tail is made by the few machines that lose CPU or are hot, and 65 machines h
 - The load's first seconds cost up to 12 MB of differences a second, and build a backlog that such a machine never works off.
 
 The visit cost 195 core-hours, half of them while the machines started.
+
+## Rounds, on 65 machines
+
+1. Do rounds and lazy route searches save the whole machine CPU, or shorten the wait, on the grid of 65 and on one shaped like that of 499?
+2. Which of their variants wins, at the job's load and on dense machines?
