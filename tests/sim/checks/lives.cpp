@@ -65,10 +65,11 @@ void Lives::notice_save(Lifetime& life) {
 // Its agent still sends what an incarnation has left behind, and its kept queue still accepts.
 void Lives::notice_backlog(Lifetime& life) {
   const Mailbox mailbox = life.mailbox();
+  const Ports ports = ports_of(mailbox);
   const std::size_t columns = life.computer->view()->column_count();
   for (const WorkerId q : ids_) {
     if (q >= columns) break;
-    const std::optional<Track> accepted_on = note_traffic(life, mailbox, q);
+    const std::optional<Track> accepted_on = note_traffic(life, ports, q);
     if (accepted_on && mailbox.row_cell(q) > kept_news_[q].stamp)
       kept_news_[q] = {mailbox.row_cell(q), timeline_.now() - time_on_way(life, q, *accepted_on)};
   }
@@ -142,22 +143,30 @@ void Lives::note_news(WorkerId q, const Computer& where) {
   while (now - hearing.recent.front().at > kSecond) hearing.recent.pop_front();
 }
 
+Lives::Ports Lives::ports_of(const Mailbox& mailbox) {
+  Ports ports;
+  for (const Track track : std::span(kTracks).first(mailbox.tracks_in_use()))
+    ports.push_back(mailbox.on(track));
+  return ports;
+}
+
 // Returns a track on which it has accepted a message from `q` since the last call.
-std::optional<Track> Lives::note_traffic(Lifetime& life, const Mailbox& mailbox, WorkerId q) {
+std::optional<Track> Lives::note_traffic(Lifetime& life, const Ports& ports, WorkerId q) {
   std::optional<Track> accepted_on;
-  for (const Track track : std::span(kTracks).first(mailbox.tracks_in_use())) {
-    const Mailbox port = mailbox.on(track);
-    if (note_acceptance(life, port, q)) accepted_on = track;
-    if (q != life.worker) note_flights(life, port, q);
+  if (q == life.worker) return accepted_on;
+  for (const Mailbox& port : ports) {
+    const Contact contact = port.contact(q);
+    if (note_acceptance(life, port.track, q, contact.accepted.load().mark))
+      accepted_on = port.track;
+    note_flights(life, port.track, q, contact.send.load());
   }
   return accepted_on;
 }
 
-void Lives::note_flights(Lifetime& life, const Mailbox& port, WorkerId q) {
-  const SendState sent = port.contact(q).send.load();
-  const Ends ends{life.worker, q, port.track};
+void Lives::note_flights(Lifetime& life, Track track, WorkerId q, const SendState& sent) {
+  const Ends ends{life.worker, q, track};
   const Time now = timeline_.now();
-  if (std::exchange(life.released[q][index_of(port.track)], sent.accepted) != sent.accepted)
+  if (std::exchange(life.released[q][index_of(track)], sent.accepted) != sent.accepted)
     releases_[ends].try_emplace(sent.accepted, now);
   if (sent.left <= sent.accepted) return;
   Hearing& hearing = hearings_[life.worker];
@@ -174,10 +183,9 @@ std::optional<Flight> Lives::flight_of(const MessageId& id) {
   return Flight{began->second, ended->second};
 }
 
-bool Lives::note_acceptance(Lifetime& life, const Mailbox& port, WorkerId q) {
-  const Mark accepted = port.contact(q).accepted.load().mark;
-  if (q == life.worker || accepted == Mark{}) return false;
-  if (std::exchange(life.accepted[q][index_of(port.track)], accepted) == accepted) return false;
+bool Lives::note_acceptance(Lifetime& life, Track track, WorkerId q, Mark accepted) {
+  if (accepted == Mark{}) return false;
+  if (std::exchange(life.accepted[q][index_of(track)], accepted) == accepted) return false;
   hearings_[q].last_spread_at = timeline_.now();
   return life.permitted_at != timeline_.now();
 }
@@ -186,13 +194,14 @@ bool Lives::note_acceptance(Lifetime& life, const Mailbox& port, WorkerId q) {
 // whatever its process is doing.
 void Lives::refresh(Lifetime& life) {
   const Mailbox mailbox = life.mailbox();
+  const Ports ports = ports_of(mailbox);
   PlainRow& best = best_rows_[life.worker];
   if (const std::optional<View> view = life.computer->view())
     longest_interval_ = std::max(longest_interval_, view->header->event_resolution.load());
   if (life.endpoint != nullptr) life.row[life.worker] = life.endpoint->knows(life.worker);
   for (const WorkerId q : ids_) {
     if (!life.has_column(q)) break;
-    const std::optional<Track> accepted_on = note_traffic(life, mailbox, q);
+    const std::optional<Track> accepted_on = note_traffic(life, ports, q);
     Stamp stamp = life.row[q];
     if (life.endpoint != nullptr) {
       stamp = life.endpoint->knows(q);

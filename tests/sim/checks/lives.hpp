@@ -167,14 +167,18 @@ class Lives {
     Time left_at = 0;
   };
 
+  // Those that are in use. Finding them costs more than reading a contact.
+  using Ports = boost::container::static_vector<Mailbox, kTracks.size()>;
+
+  static Ports ports_of(const Mailbox& mailbox);
   Time time_on_way(const Lifetime& life, WorkerId q, Track track);
   void begin(Computer& computer, const Permit& permit);
   void notice_save(Lifetime& life);
   void notice_backlog(Lifetime& life);
   void note_news(WorkerId q, const Computer& where);
-  std::optional<Track> note_traffic(Lifetime& life, const Mailbox& mailbox, WorkerId q);
-  void note_flights(Lifetime& life, const Mailbox& port, WorkerId q);
-  bool note_acceptance(Lifetime& life, const Mailbox& port, WorkerId q);
+  std::optional<Track> note_traffic(Lifetime& life, const Ports& ports, WorkerId q);
+  void note_flights(Lifetime& life, Track track, WorkerId q, const SendState& sent);
+  bool note_acceptance(Lifetime& life, Track track, WorkerId q, Mark accepted);
   void require_synced(const Computer& computer, const Lifetime& life) const;
 
   Timeline& timeline_;
