@@ -221,8 +221,10 @@ bool Network::withdraw() {
     withdrawn_at_ = context_.now;
     routes.withdraw();
   }
-  const bool sending = std::ranges::any_of(
-      links.neighbours(), [](const Link* link) { return link->answers() && link->queued() != 0; });
+  // Word of the withdrawal is only owed, and not queued, until the link's next frame is made.
+  const bool sending = std::ranges::any_of(links.neighbours(), [&](const Link* link) {
+    return link->answers() && (link->queued() != 0 || link->states.owed.has(context_.self));
+  });
   const bool relaying = context_.now - relay.relayed_at() < kQuietRelay + 2 * context_.policy.cycle;
   return (!sending && !relaying) || context_.now - withdrawn_at_ > kLongestWithdrawal;
 }
