@@ -142,3 +142,5 @@ The visit cost 195 core-hours, half of them while the machines started.
 
 1. Do rounds and lazy route searches save the whole machine CPU, or shorten the wait, on the grid of 65 and on one shaped like that of 499?
 2. Which of their variants wins, at the job's load and on dense machines?
+
+A second visit asks the same of rounds that begin only when CPU is short, of credit under overload, and of shares for the services on dense machines.
