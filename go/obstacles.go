@@ -15,6 +15,8 @@ const (
 	StateObstacleTooFewMachines    StateObstacle = C.HEARSAY_STATE_OBSTACLE_TOO_FEW_MACHINES
 	StateObstacleWorkerNotRecorded StateObstacle = C.HEARSAY_STATE_OBSTACLE_WORKER_NOT_RECORDED
 	StateObstacleSlowMachine       StateObstacle = C.HEARSAY_STATE_OBSTACLE_SLOW_MACHINE
+	StateObstacleLogDamaged        StateObstacle = C.HEARSAY_STATE_OBSTACLE_LOG_DAMAGED
+	StateObstacleKeptAsLog         StateObstacle = C.HEARSAY_STATE_OBSTACLE_KEPT_AS_LOG
 )
 
 func (o StateObstacle) String() string {

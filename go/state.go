@@ -109,6 +109,7 @@ func (w *Worker) WaitForCopies(ctx context.Context, version Stamp) error {
 
 // Fetch gives the newest state of the subject in reach, running or not. It fails with ErrEmpty if
 // no saved version exists, and with ErrOutOfReach if one may. The state then has the Obstacle.
+// It fails with ErrIncompatible if the state is a log.
 func (q *Queries) Fetch(ctx context.Context, subject WorkerID) (State, error) {
 	return q.FetchIncarnation(ctx, subject, 0)
 }
@@ -125,6 +126,8 @@ func (q *Queries) FetchIncarnation(ctx context.Context, subject WorkerID, incarn
 		return State{}, err
 	case state.Stamp.Known():
 		return state, nil
+	case state.Obstacle == StateObstacleKeptAsLog:
+		return State{}, &failure{ErrIncompatible, fmt.Sprintf("worker %d keeps its state in a log", subject)}
 	case state.OutOfReach:
 		return state, &failure{ErrOutOfReach, fmt.Sprintf("worker %d's state is out of reach: %v, awaiting machines %v", subject, state.Obstacle, state.Awaited)}
 	default:

@@ -16,14 +16,18 @@ enum class StateObstacle : std::uint8_t {
   too_few_machines,     ///< Fewer than three can take a copy.
   worker_not_recorded,  ///< This machine's copy of the record lacks the worker, or its move.
   slow_machine,         ///< One that should keep a copy takes seconds over it.
+  log_damaged,          ///< Every machine that keeps the worker's log lacks some of its pages.
+  kept_as_log,          ///< The newest version is a commit of a log, which has no `bytes`.
 };
 inline constexpr std::size_t kStateObstacles =
-    static_cast<std::size_t>(StateObstacle::slow_machine) + 1;
+    static_cast<std::size_t>(StateObstacle::kept_as_log) + 1;
 std::string_view name(StateObstacle obstacle);
 /// The reason and the cure, for a person.
 std::string_view explain(StateObstacle obstacle);
 
-/// One whole version of what a worker published.
+/// One whole version of what a worker published. In a snapshot, a log is `out_of_reach`, since it
+/// is `kept_as_log`, and its commit is `newer`. A snapshot without bytes describes that commit like
+/// any version, but with that `obstacle` and no `size`.
 struct State {
   WorkerId worker = 0;
   Stamp stamp;  ///< What `publish` returned. In a snapshot, not `known()` if none was found.
@@ -44,7 +48,8 @@ struct State {
 
 struct FetchOptions {
   /// The last version of this incarnation, instead of the newest of all. Agents keep one for each
-  /// of a worker's last four incarnations that published.
+  /// of a worker's last four incarnations that published, or that committed since its log was
+  /// rewritten.
   Incarnation incarnation = 0;
 };
 

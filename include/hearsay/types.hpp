@@ -79,7 +79,7 @@ enum class Errc : std::uint8_t {
   no_agent,         ///< This machine's agent is not running, or is waiting for witnesses.
   name_in_use,      ///< Another handle has this worker or this agent open.
   // The same call will fail again.
-  too_large,         ///< Over `max_message_bytes`, or a state over `max_state_bytes`.
+  too_large,         ///< Over `max_message_bytes`, `max_state_bytes` or a log's limits.
   unknown_worker,    ///< No such name or id in the fleet, or it is retired.
   invalid_argument,  ///< The detail says which.
   undelivered,       ///< A message failed: `outcomes` says which. Or a request was never received.
@@ -87,7 +87,7 @@ enum class Errc : std::uint8_t {
   forked,            ///< The handle belongs to the parent of this process.
   evicted,           ///< The worker was moved or retired, or its shared memory was removed.
   bad_config,        ///< The fleet file or key file is wrong; the detail has the line and cause.
-  incompatible,      ///< A file was written in a format that this version does not read.
+  incompatible,      ///< This version cannot read a file's format, or this call a state's kind.
   superseded,        ///< Another copy of this machine is running, or a recovery ended a save.
   io,                ///< The system refused; the detail has the path and cause.
   // This one may succeed later too.

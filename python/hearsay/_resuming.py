@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from ._errors import TimedOut
+from ._snapshot import refuse_log
 from ._values import State, StateObstacle
 from ._waiting import Deadline
 
@@ -23,6 +24,7 @@ class Resuming:
         """A version that is known as `newer` may be the saved one."""
         if not state.out_of_reach and not state.newer.known:
             return True
+        refuse_log(state)
         self._obstacle = state.obstacle if state.out_of_reach else StateObstacle.SET_OUT_OF_REACH
         if self.deadline.left() <= 0:
             raise TimedOut

@@ -9,8 +9,8 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Closed, Empty, Error, OutOfReach, TimedOut
-from ._values import State
+from ._errors import Closed, Empty, Error, Incompatible, OutOfReach, TimedOut
+from ._values import State, StateObstacle
 from ._waiting import SLICE, Deadline, QuickAnswers, pause, shares_its_thread, slices
 
 if TYPE_CHECKING:
@@ -102,10 +102,16 @@ class Snapshot:
                     yield state
 
 
+def refuse_log(state: State) -> None:
+    if state.obstacle == StateObstacle.KEPT_AS_LOG:
+        raise Incompatible("that worker keeps its state in a log")
+
+
 def require_version(state: State) -> State:
     """What `fetch` makes of its subject's entry."""
     if state.stamp.known:
         return state
+    refuse_log(state)
     if state.out_of_reach:
         raise OutOfReach("the machines that keep that state are out of reach")
     raise Empty("no published state is known")

@@ -95,6 +95,8 @@ class StateObstacle(StrEnum):
     TOO_FEW_MACHINES = auto()
     WORKER_NOT_RECORDED = auto()
     SLOW_MACHINE = auto()
+    LOG_DAMAGED = auto()
+    KEPT_AS_LOG = auto()
 
 
 class IncidentKind(StrEnum):

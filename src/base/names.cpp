@@ -94,8 +94,9 @@ std::string_view name(Obstacle obstacle) {
 }
 
 std::string_view name(StateObstacle obstacle) {
-  return pick(obstacle, {"none", "no_record", "too_few_witnesses", "set_out_of_reach",
-                         "too_few_machines", "worker_not_recorded", "slow_machine"});
+  return pick(obstacle,
+              {"none", "no_record", "too_few_witnesses", "set_out_of_reach", "too_few_machines",
+               "worker_not_recorded", "slow_machine", "log_damaged", "kept_as_log"});
 }
 
 std::string_view explain(StateObstacle obstacle) {
@@ -115,7 +116,10 @@ std::string_view explain(StateObstacle obstacle) {
        "too few machines can take a copy: start them or mend their disks, or retire those "
        "that are gone for good",
        "the fleet record does not have this worker on this machine: see the agent's log",
-       "a machine takes seconds over a copy: check its link and its disk"});
+       "a machine takes seconds over a copy: check its link and its disk",
+       "every machine that keeps its log lacks pages of it: unless they can mend each other, put "
+       "back on one of them the file that their agents' logs name, or restore it from a backup",
+       "the worker keeps its state in a log, which `open_log` and `read_log` read"});
 }
 
 std::uint64_t Status::metric(std::string_view name) const {

@@ -36,7 +36,7 @@ static_assert(same(Silence::state, HEARSAY_SILENCE_STATE));
 static_assert(same(Change::Kind::closed, HEARSAY_OPTIONAL_CLOSED));
 static_assert(same(Incident::Kind::machine_back, HEARSAY_INCIDENT_MACHINE_BACK));
 static_assert(same(AgentState::running, HEARSAY_AGENT_RUNNING));
-static_assert(same(StateObstacle::slow_machine, HEARSAY_STATE_OBSTACLE_SLOW_MACHINE));
+static_assert(same(StateObstacle::kept_as_log, HEARSAY_STATE_OBSTACLE_KEPT_AS_LOG));
 static_assert(same(Holdup::starved_machine, HEARSAY_HOLDUP_STARVED_MACHINE));
 static_assert(same(LinkState::suspect, HEARSAY_LINK_SUSPECT));
 static_assert(same(Obstacle::outcomes_unread, HEARSAY_OBSTACLE_OUTCOMES_UNREAD));

@@ -30,8 +30,10 @@ std::optional<std::string> describe_published(const Names& names, const Publishe
   if (found == published.states.end())
     return fmt::format("Its published state cannot be looked up: {}.", published.trouble);
   const State& state = found->second;
-  const std::string held = fmt::format("{} ({}), {}", describe(state.stamp), rough_size(state.size),
-                                       describe_copies(names, state));
+  const std::string size =
+      state.obstacle == StateObstacle::kept_as_log ? "a log" : rough_size(state.size);
+  const std::string held =
+      fmt::format("{} ({}), {}", describe(state.stamp), size, describe_copies(names, state));
   if (state.newer.known()) {
     return fmt::format("Its newest published state, {}, is out of reach.{}", describe(state.newer),
                        state.stamp.known() ? " The newest in reach is " + held + "." : "");

@@ -221,6 +221,8 @@ class Answering : public Interface {
   os::Origin origin_;
   MappedView view_;       // Guarded by the handle's lock.
   ArenaHold arena_hold_;  // Likewise.
+  const std::shared_ptr<const void> log_ticket_ =
+      std::make_shared<char>();  // Each open log has one.
 
  private:
   static constexpr std::size_t kEveryone = SIZE_MAX;

@@ -252,6 +252,7 @@ std::optional<State> Fetcher::read(Held& held) {
       ++states_by_units_[units];
       reached_ = std::max(event_behind(reply.stamp, reply.is_event != 0 ? 0 : kMostVersionLead),
                           event_behind(reply.newer, kMostVersionLead));
+      gave_log_ = reply.is_event == DeskReply::kSureHead;
       return state;
     }
     waiting_.push_front({state.worker, static_cast<std::uint8_t>(with_bytes_ ? units : 0)});
@@ -302,6 +303,8 @@ std::vector<WorkerId> Fetcher::unanswered() const {
 
 Result<State> require_version(State state) {
   if (state.stamp.known()) return state;
+  if (state.obstacle == StateObstacle::kept_as_log)
+    return fail(Errc::incompatible, "there is no published state");
   if (!state.out_of_reach) return fail(Errc::empty, "no published state is known");
   if (!state.newer.known()) return fail(Errc::out_of_reach, "a saved version may be out of reach");
   return fail(Errc::out_of_reach, fmt::format("version {}:{} exists, but is out of reach",

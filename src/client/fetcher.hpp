@@ -30,6 +30,8 @@ class Fetcher {
   std::optional<State> poll(Time now);
   // The newest event that the worker of the last state has certainly reached.
   [[nodiscard]] Stamp reached() const { return reached_; }
+  // Whether the last state stands for a log, as in `DeskReply::kSureHead`.
+  [[nodiscard]] bool gave_log() const { return gave_log_; }
   // Spares others the wait for its leases to run out.
   void give_back_desks();
   // Whether the calls since the last time need the agent's bell rung.
@@ -82,6 +84,7 @@ class Fetcher {
   Time patience_ = kLease;          // Long enough to reach its next poll.
   std::uint64_t served_at_ms_ = 0;  // When it began, or got its last state.
   Stamp reached_;
+  bool gave_log_ = false;
   PageBudget pages_;
   bool ring_ = false;
 };

@@ -18,7 +18,8 @@ Error error_of(LogTrouble trouble) {
     case LogTrouble::pages_lost:
       return {Errc::io,
               "no machine has some pages of this version of the log, so it was never saved or has "
-              "been replaced: open it again"};
+              "been replaced: read the log again, or if it is this worker's own, open the worker "
+              "again"};
     case LogTrouble::ring_spoilt:
       return {Errc::io,
               "the log's pages were overwritten before they reached the disk, so no later commit "

@@ -16,6 +16,8 @@ struct LogAccess {
   std::function<void(const std::byte* from, std::span<std::byte> into)> copy;
 };
 
+// Of a ring: no later commit of its run can be saved.
+inline bool is_for_good(LogTrouble trouble) { return trouble >= LogTrouble::pages_lost; }
 // What that means to a program.
 Error error_of(LogTrouble trouble);
 

@@ -6,7 +6,8 @@
 namespace hearsay {
 namespace {
 
-constexpr Time kAskAgainAfter = 25 * kMillisecond;
+// Longer than a reader that waits for a desk sleeps.
+constexpr Time kAskAgainAfter = 30 * kMillisecond;
 // The agent checks each page by itself, so only a freed area or another history of the run gives
 // one that does not follow. The first passes.
 constexpr unsigned kMostRefusals = 8;
@@ -23,8 +24,9 @@ void LogReader::forget_asks() {
   unfed_ = {};
 }
 
+// With no desk, or a few readers of logs that are out of reach would keep out all others.
 void LogReader::ask_again_later(Time now) {
-  forget_asks();
+  give_back_desk();
   ask_at_ = now + kAskAgainAfter;
 }
 
@@ -35,6 +37,7 @@ bool LogReader::keep_desk(Time now) {
   };
   if (desk_ && move_lease(lease_, lease_.number)) return true;
   forget_asks();
+  seated_at_ = now;
   for (desk_ = 0; *desk_ < usable_desks_; ++*desk_) {
     const DeskLease other = desk().lease.load();
     // One that ends too far ahead is from before a step of the clock.
@@ -43,7 +46,15 @@ bool LogReader::keep_desk(Time now) {
     if (!stands && move_lease(other, other.number + 1)) return true;
   }
   desk_.reset();
+  access_.room.header().desk_wanted_at.store(now);
   return false;
+}
+
+// Only once the turn has brought pages, so that readers get on however slow their source is.
+bool LogReader::is_turn_over(Time now) const {
+  if (taken_ == 0 || now - seated_at_ < kTurn) return false;
+  const Time wanted_at = access_.room.header().desk_wanted_at.load();
+  return wanted_at > now - kTurn && wanted_at < now + kTurn;
 }
 
 void LogReader::give_back_desk() {
@@ -57,7 +68,11 @@ void LogReader::post(LogAsk ask) {
   ask.serial = ++serials_;
   ask.subject = static_cast<std::uint16_t>(column_);
   ask.hint = source_;
-  desk().places[ask.serial % kLogDeskPlaces].ask.store(ask);
+  LogDesk::Place& place = desk().places[ask.serial % kLogDeskPlaces];
+  // Only a damaged lease repeats a number. An earlier reader's answer would be out of date.
+  while (place.ask.load() == ask || place.answer.load().ask == ask)
+    ask.serial = serials_ += kLogDeskPlaces;
+  place.ask.store(ask);
   asks_.push_back(ask);
   access_.call();
 }
@@ -82,16 +97,13 @@ const std::byte* LogReader::first_area() const {
 Result<> LogReader::meet_trouble(LogTrouble trouble, Time now) {
   trouble_ = trouble;
   ask_again_later(now);
-  if (trouble == LogTrouble::no_memory) {
-    give_back_desk();
-    usable_desks_ = 1;
-  }
+  if (trouble == LogTrouble::no_memory) usable_desks_ = 1;
   return trouble == LogTrouble::pages_lost ? fail(error_of(trouble)) : fail(Errc::empty);
 }
 
-Result<> LogReader::try_open(Time now) {
+Result<> LogReader::try_open(Time now, Stamp replaced) {
   if (now < ask_at_ || !keep_desk(now)) return fail(Errc::empty);
-  if (asks_.empty()) post({});
+  if (asks_.empty()) post({.run = incarnation_});
   const std::optional<LogAnswer> answer = first_answer();
   if (!answer) return fail(Errc::empty);
   std::vector<std::byte> bytes(std::min<std::size_t>(answer->length, kPageBytes));
@@ -102,15 +114,21 @@ Result<> LogReader::try_open(Time now) {
   impasse_ = answer->impasse || !answer->newer.known() ? answer->impasse
                                                        : Impasse{StateObstacle::set_out_of_reach};
   if (impasse_) return fail(Errc::empty);
-  if (answer->stamp.known()) {
-    if (!VersionKind::of(answer->kind).is_head)
-      return fail(Errc::incompatible, "the worker's state was published, and is no log");
+  if (replaced.known() && answer->stamp != replaced)
+    return fail(Errc::superseded, "the version to replace is not the worker's newest");
+  stamp_ = replaced.known() ? Stamp() : answer->stamp;
+  head_ = {};
+  if (stamp_.known()) {
+    if (!VersionKind::of(answer->kind).is_head) {
+      return fail(Errc::incompatible,
+                  "the worker's state was published, and is no log: `resume` and `fetch` read it");
+    }
     if (publication_checksum(bytes) != answer->checksum) return fail(Errc::empty);
     std::optional<LogHead> head = LogHead::take(bytes);
     if (!head) return fail(Errc::incompatible, "a later release wrote this log");
     head_ = std::move(*head);
   }
-  stamp_ = answer->stamp;
+  trouble_ = LogTrouble::none;
   source_ = answer->source;
   records_.emplace(head_);
   ask_at_ = kLongAgo;
@@ -133,6 +151,7 @@ void LogReader::post_page_asks() {
 }
 
 Result<> LogReader::copy_pages(Time now) {
+  if (is_turn_over(now)) ask_again_later(now);
   if (now < ask_at_ || !keep_desk(now)) return fail(Errc::empty);
   if (!asks_.empty() && taken_ == asks_.front().pages) {
     asks_.pop_front();

@@ -16,12 +16,18 @@ class LogReader {
   // A reader that has not polled for this long may lose its desk.
   static constexpr Time kLease = 500 * kMillisecond;
 
-  LogReader(LogAccess access, WorkerId column) : access_(std::move(access)), column_(column) {}
+  // One that has had its desk for this long leaves it to another that waits.
+  static constexpr Time kTurn = 200 * kMillisecond;
+
+  // `incarnation` is as in `FetchOptions`.
+  LogReader(LogAccess access, WorkerId column, Incarnation incarnation = 0)
+      : access_(std::move(access)), column_(column), incarnation_(incarnation) {}
 
   // These two fail with `empty` while they must wait. To sleep: read the futex of the desks, then
   // call. The first also fails with `incompatible`. The second is for after it, gives
   // nothing at the end, and fails with `io`. A record is valid until the next call.
-  Result<> try_open(Time now);
+  // If `replaced` is known, the log is empty, or `superseded` unless that is the newest version.
+  Result<> try_open(Time now, Stamp replaced = {});
   Result<std::optional<Bytes>> try_next(Time now);
   // Spares others the wait for its lease to run out.
   void give_back_desk();
@@ -38,6 +44,7 @@ class LogReader {
 
   [[nodiscard]] LogDesk& desk() const { return access_.room.header().desks[*desk_]; }
   bool keep_desk(Time now);
+  [[nodiscard]] bool is_turn_over(Time now) const;
   void post(LogAsk ask);
   void post_page_asks();
   [[nodiscard]] std::optional<LogAnswer> first_answer() const;
@@ -49,9 +56,11 @@ class LogReader {
 
   LogAccess access_;
   WorkerId column_;
+  Incarnation incarnation_;
   std::optional<std::size_t> desk_;
   std::size_t usable_desks_ = kLogDesks;
   DeskLease lease_;
+  Time seated_at_ = 0;
   std::uint32_t serials_ = 0;  // An ask's place is its serial modulo the places.
   std::deque<LogAsk> asks_;    // In the head's order.
   std::uint32_t taken_ = 0;    // Of the first one's pages.

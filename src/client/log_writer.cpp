@@ -48,10 +48,20 @@ std::size_t LogWriter::max_record_bytes() const {
   return std::min(kMostLogRecordBytes, (access_.room.area_pages - 2) * kPagePayloadBytes);
 }
 
+LogTrouble RingGauge::read() const {
+  const LogTrouble trouble = ring->trouble.load();
+  return ring->run.load() != run ? LogTrouble::ring_spoilt
+                                 : std::min(trouble, LogTrouble::ring_spoilt);
+}
+
+void LogWriter::follow_quota() {
+  const std::uint64_t posted = access_.room.header().quota_pages.load(std::memory_order_relaxed);
+  if (posted != 0) limits_.quota_pages = std::min(posted, kPageLimit / 4);
+}
+
 Result<> LogWriter::check_ring() const {
-  const LogTrouble trouble =
-      ring().run.load() != pages_.run() ? LogTrouble::ring_spoilt : ring().trouble.load();
-  if (trouble >= LogTrouble::pages_lost) return fail(error_of(trouble));
+  if (const LogTrouble trouble = gauge().read(); is_for_good(trouble))
+    return fail(error_of(trouble));
   return {};
 }
 
@@ -71,9 +81,10 @@ Result<> LogWriter::try_append(Bytes record) {
   // A rewrite has a quota of its own, also in a log that an unfinished one has doubled.
   const std::uint64_t counted = marked_ ? pages_.end() - *marked_ : pages();
   if (counted + needed > limits_.quota_pages || pages() + needed > 3 * limits_.quota_pages) {
-    return fail(Errc::too_large,
-                fmt::format("the log would pass its quota of {} bytes: mark, rewrite and trim it",
-                            limits_.quota_pages * kPageBytes));
+    return fail(
+        Errc::too_large,
+        fmt::format("the log would pass its {} bytes of log_quota: rewrite it, or raise that",
+                    limits_.quota_pages * kPageBytes));
   }
   const std::uint32_t room = access_.room.area_pages;
   const bool fits = pages_.end() + needed <= ring().synced.load() + room;
@@ -94,8 +105,8 @@ Result<Bytes> LogWriter::head_to_commit() {
     head.runs.push_back({pages_.run(), first_, pages_.end(), pages_.last_sum()});
   if (head.runs.size() > limits_.most_runs || head.pages() > 2 * limits_.quota_pages) {
     return fail(Errc::too_large,
-                "the log has grown too long or been resumed too often: only a commit that trims it "
-                "succeeds");
+                "the log has grown too long or been resumed too often: no commit succeeds until a "
+                "whole rewrite has ended, so do that in one go");
   }
   head_.drop_front(head_.size());
   head.put(head_);

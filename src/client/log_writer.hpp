@@ -24,6 +24,14 @@ struct LogLimits {
 // `incompatible`, which may pass too.
 Result<std::size_t> claim_ring(const LogAccess& access, RingClaim claim);
 
+// Tells how one run's ring fares, for as long as the room is mapped.
+struct RingGauge {
+  const LogRing* ring = nullptr;
+  RunId run = 0;
+
+  [[nodiscard]] LogTrouble read() const;
+};
+
 class LogWriter {
  public:
   // It goes on from `resumed`. No other writer may have had that ring.
@@ -40,6 +48,9 @@ class LogWriter {
   Result<> trim(LogMark mark);
   [[nodiscard]] bool wants_rewrite() const;
 
+  // Takes up the quota that the agent has posted.
+  void follow_quota();
+  [[nodiscard]] RingGauge gauge() const { return {&ring(), pages_.run()}; }
   [[nodiscard]] std::size_t max_record_bytes() const;
 
  private:

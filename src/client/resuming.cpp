@@ -17,6 +17,8 @@ Result<State> Worker::resume(Deadline deadline) {
         });
     if (!state) return fail(state.error());
     if (is_sure(**state)) return std::move(**state);
+    if ((*state)->obstacle == StateObstacle::kept_as_log)
+      return fail(Errc::incompatible, std::string(explain(StateObstacle::kept_as_log)));
     obstacle = (*state)->out_of_reach ? (*state)->obstacle : StateObstacle::set_out_of_reach;
     return fail(Errc::timed_out);
   };

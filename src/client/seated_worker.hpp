@@ -10,6 +10,7 @@
 #include "client/closed_asker.hpp"
 #include "client/conversation.hpp"
 #include "client/deadline_rounding.hpp"
+#include "client/log_access.hpp"
 #include "client/survey.hpp"
 #include "client/waiters.hpp"
 #include "os/clock.hpp"
@@ -205,6 +206,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   bool evicted_ = false;
   bool are_waits_short_ = false;
   Waiters waiters_{mutex_};
+  // What keeps the pages of this incarnation's log from the disk.
+  std::function<LogTrouble()> log_trouble_ = [] { return LogTrouble::none; };
   Stats final_stats_;
   ClosedAsker closed_asker_;
   const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();

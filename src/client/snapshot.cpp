@@ -123,6 +123,13 @@ Result<std::optional<State>> DeskSnapshot::make_public(State state, const Visit&
   if (column == kRecordSubject) return state;
   owner_.note_fetched(column, state.stamp, visit.fetcher.reached());
   const View view = visit.view.view();
+  if (visit.fetcher.gave_log() && view.is_of(asked_for(column), state.newer.incarnation) &&
+      !is_left_out(view, column)) {
+    state.obstacle = StateObstacle::kept_as_log;
+    // A caller that wants bytes must not take none for the state.
+    state.out_of_reach = with_bytes_;
+    if (!with_bytes_) state.stamp = std::exchange(state.newer, {});
+  }
   const WorkerId asked = asked_for(column);
   // The caller may have gone by its name, and the next of that name may have saved.
   if (is_fetch_ && !is_in_service(view, asked))

@@ -320,18 +320,24 @@ Result<> SeatedWorker::wait_for_copies(Stamp version, Deadline deadline) {
     if (version.incarnation != incarnation() || version > endpoint_.state().published())
       return fail(Errc::invalid_argument, "this incarnation has not published that version");
     bool is_copied = false;
+    LogTrouble trouble{};
     Result<> waited = wait_for(call, {kWakeCopies, 0, version.event}, deadline, [&] {
       is_copied = endpoint_.state().is_copied(version);
-      return is_copied || endpoint_.must_publish_again();
+      trouble = log_trouble_();
+      return is_copied || is_for_good(trouble) || endpoint_.must_publish_again();
     });
+    if (waited && !is_copied && is_for_good(trouble)) return fail(error_of(trouble));
     if (waited && !is_copied) {
       return fail(Errc::superseded,
                   "the fleet was recovered before this version was saved: publish it again");
     }
     if (waited || waited.error().code != Errc::timed_out) return waited;
     waited.error().detail = "the deadline passed before the state had all of its copies";
-    if (const Impasse impasse = endpoint_.state().impasse())
+    if (trouble != LogTrouble::none) {
+      waited.error().detail += ", since " + error_of(trouble).detail;
+    } else if (const Impasse impasse = endpoint_.state().impasse()) {
       waited.error().detail += ", since " + describe(impasse);
+    }
     return waited;
   });
 }

@@ -32,8 +32,9 @@ struct Settings {
   std::uint64_t spill_quota = std::uint64_t{8} << 30;  // For each queue.
   std::optional<unsigned> agent_cpu;                   // In percent of one core.
   Duration remove_after = std::chrono::minutes(10);
-  std::optional<Duration> state_retention;  // Unset: for ever.
-  std::optional<bool> joinable;             // Unset: as `Fleet::is_joinable` says.
+  std::optional<Duration> state_retention;           // Unset: for ever.
+  std::optional<bool> joinable;                      // Unset: as `Fleet::is_joinable` says.
+  std::uint64_t log_quota = std::uint64_t{2} << 30;  // For each worker.
 
   friend bool operator==(const Settings&, const Settings&) = default;
 };

@@ -110,6 +110,11 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.spill_quota, parse_size(text), 0, kMiB * kGiB);
      },
      get<&Settings::spill_quota>},
+    {"log_quota", "The longest that one worker's log may grow between rewrites", true,
+     [](Settings& settings, std::string_view text) {
+       return assign(settings.log_quota, parse_size(text), kMiB, kKiB * kGiB);
+     },
+     get<&Settings::log_quota>},
     {"remove_after", "How long a machine or worker that joined by itself may be away", true,
      [](Settings& settings, std::string_view text) {
        return assign(settings.remove_after, parse_duration(text), 5s, 87'600h);

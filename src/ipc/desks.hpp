@@ -69,6 +69,8 @@ struct IncarnationList {
 
 struct DeskReply {
   static constexpr std::size_t kMostMachines = 3;
+  // As `is_event`, with no `stamp`: `newer` is a log's head, and sure in spite of the `impasse`.
+  static constexpr std::uint8_t kSureHead = 2;
 
   Incarnation asked_for = 0;  // As the agent read it: a client that has lost its lease may write.
   Stamp stamp;

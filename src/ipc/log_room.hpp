@@ -63,7 +63,7 @@ struct LogAsk {
   std::uint16_t subject = 0;
   MachineId hint = 0;       // It most likely has the pages.
   std::uint32_t pages = 0;  // With none, the subject's newest head is wanted.
-  RunId run = 0;
+  RunId run = 0;            // For a head: the incarnation whose last is wanted instead, or 0.
   PageNumber first = 0;
 
   bool operator==(const LogAsk&) const = default;
@@ -95,7 +95,9 @@ struct alignas(64) LogDesk {
 struct LogRoomHeader {
   // Agent: a multiple of `kLogDeskPlaces`, or 0 until the file is ready.
   alignas(64) std::atomic<std::uint32_t> area_pages;
-  std::array<std::uint64_t, 31> spare;  // For later releases.
+  std::atomic<std::uint64_t> quota_pages;  // Agent: the setting `log_quota`.
+  std::atomic<Time> desk_wanted_at;        // Clients: when one last found no desk.
+  std::array<std::uint64_t, 29> spare;     // For later releases.
   std::array<LogDesk, kLogDesks> desks;
   std::array<LogRing, kLogRings> rings;
 };
@@ -136,8 +138,9 @@ struct LogRoom {
 static_assert(sizeof(LogRoomHeader) <= LogRoom::kHeaderBytes &&
               std::atomic<RingClaim>::is_always_lock_free);
 
-// What writing one log and reading one add to a worker's memory: its ring, the room's header, some
-// pages that it has copied, and a record in a buffer that doubles.
+// What logs add to a worker's memory: its ring, and for one reader the room's header, some pages
+// that it has copied, and a record in a buffer that doubles. The most readers that a handle may
+// have take no more, apart from their records, which count as the program's own.
 inline constexpr std::size_t kWorkerLogBytes =
     kMostAreaPages * kPageBytes + 2 * LogRoom::kHeaderBytes + 2 * kMostLogRecordBytes;
 

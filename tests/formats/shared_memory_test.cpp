@@ -153,7 +153,8 @@ std::string describe_state() {
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
   STRUCTURE(DeskReply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
             AT(kept_on), AT(is_event), AT(incarnations), AT(impasse));
-  STRUCTURE(LogRoomHeader, AT(area_pages), AT(desks), AT(rings));
+  STRUCTURE(LogRoomHeader, AT(area_pages), AT(quota_pages), AT(desk_wanted_at), AT(desks),
+            AT(rings));
   STRUCTURE(LogRing, AT(claim), AT(written), AT(synced), AT(owner), AT(incarnation), AT(run),
             AT(trouble));
   STRUCTURE(LogDesk, AT(lease), AT(places));

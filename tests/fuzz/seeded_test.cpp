@@ -46,7 +46,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Target{"tls_handshake", tls_handshake, 1000}, Target{"copies", copies, 300},
                     Target{"fleet_record", fleet_record, 3000}, Target{"listeners", listeners, 200},
                     Target{"changes", changes, 100}, Target{"enrolment", enrolment, 5000},
-                    Target{"log_head", log_head, 5000}, Target{"log_pages", log_pages, 3000}));
+                    Target{"log_head", log_head, 5000}, Target{"log_pages", log_pages, 3000},
+                    Target{"log_room", log_room, 200}));
 
 }  // namespace
 }  // namespace hearsay::fuzz

@@ -27,6 +27,9 @@ void copies(Bytes input);
 void log_head(Bytes input);
 // The input chooses a log's records, and edits its pages on their way to a reader.
 void log_pages(Bytes input);
+// The input says what a worker scribbles on the rings and desks of logs, and when its agent
+// restarts.
+void log_room(Bytes input);
 // The input edits the fleet record's entries, snapshots, words or file.
 void fleet_record(Bytes input);
 // The input edits a queue that has spilled to disk.

@@ -1,8 +1,11 @@
 // Logs, through real rings, desks and files.
 #include "client/log.hpp"
 
+#include <fstream>
+#include <future>
 #include <random>
 
+#include "ipc/log_room.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -27,7 +30,7 @@ class Logs : public testing::Test {
   // Of every size, from empty to the largest.
   void append(std::size_t bytes) {
     while (bytes != 0) {
-      const std::size_t size = std::min(bytes, kMostLogRecordBytes >> random() % 21);
+      const std::size_t size = std::min(bytes, StateLog::kMostRecordBytes >> random() % 21);
       std::string& record = records.emplace_back(size, '\0');
       std::ranges::generate(record, [&] { return static_cast<char>(random()); });
       must(log->append(as_bytes(record), patiently()));
@@ -51,7 +54,7 @@ class Logs : public testing::Test {
 
   RunningFleet fleet{{.machines = 4, .workers = 4, .settings = kPatient}};
   std::unique_ptr<Worker> worker;
-  std::unique_ptr<Log> log;
+  std::unique_ptr<StateLog> log;
   Records records;
   std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
@@ -74,19 +77,21 @@ TEST_F(Logs, AreTrimmedOnlyByTheNextCommit) {
   append(2 << 20);
   save();
   EXPECT_TRUE(log->wants_rewrite());
-  const LogMark mark = must(log->mark());
+  must(log->begin_rewrite());
   const auto dropped = std::ssize(records);
   append(10'000);
   save();
-  must(log->trim(mark));
+  must(log->end_rewrite());
   EXPECT_FALSE(log->wants_rewrite());
   EXPECT_TRUE(read_on(1) == records);
   save();
   records.erase(records.begin(), records.begin() + dropped);
   EXPECT_TRUE(read_on(1) == records);
   restart();
-  EXPECT_EQ(code_of(log->trim(mark)), Errc::invalid_argument);
+  EXPECT_EQ(code_of(log->end_rewrite()), Errc::invalid_argument);
+  EXPECT_EQ(code_of(log->begin_rewrite()), Errc::invalid_argument) << "it has not been read";
   EXPECT_TRUE(all_of(*log) == records);
+  must(log->begin_rewrite());
 }
 
 TEST_F(Logs, WaitInTheRingWhileTheAgentIsDown) {
@@ -127,10 +132,24 @@ TEST_F(Logs, AreTakenOverFromAWorkerThatRunsOn) {
 TEST_F(Logs, AndPublishedStateAreNeverTakenForEachOther) {
   EXPECT_EQ(code_of(worker->publish(as_bytes("state"))), Errc::invalid_argument);
   EXPECT_EQ(code_of(open_log(*worker, patiently())), Errc::invalid_argument);
-  EXPECT_EQ(code_of(log->append(std::vector<std::byte>(kMostLogRecordBytes + 1), patiently())),
-            Errc::too_large);
-  save();
-  EXPECT_EQ(code_of(worker->fetch(0, patiently())), Errc::out_of_reach);
+  EXPECT_EQ(
+      code_of(log->append(std::vector<std::byte>(StateLog::kMostRecordBytes + 1), patiently())),
+      Errc::too_large);
+  const Stamp version = save();
+  const Result<State> fetched = worker->fetch(0, patiently());
+  ASSERT_EQ(code_of(fetched), Errc::incompatible);
+  EXPECT_NE(fetched.error().detail.find("read_log"), std::string::npos);
+  EXPECT_EQ(code_of(worker->resume(patiently())), Errc::incompatible);
+  const auto entry = [&](bool with_bytes) {
+    const WorkerId self = 0;
+    return must(must(worker->snapshot(patiently(), {{&self, 1}, 0, with_bytes}))->next()).value();
+  };
+  const State lacking = entry(true);
+  EXPECT_TRUE(lacking.out_of_reach && !lacking.stamp.known() && lacking.newer == version);
+  const State described = entry(false);
+  EXPECT_TRUE(!described.out_of_reach && described.stamp == version && !described.newer.known());
+  EXPECT_NE(described.copies, 0U);
+  for (const State& one : {lacking, described}) EXPECT_EQ(one.obstacle, StateObstacle::kept_as_log);
 
   auto publisher = fleet.open(1);
   must(publisher->wait_for_copies(must(publisher->publish(as_bytes("state"))), patiently()));
@@ -138,6 +157,103 @@ TEST_F(Logs, AndPublishedStateAreNeverTakenForEachOther) {
   EXPECT_EQ(code_of(read_log(*worker, 9, patiently())), Errc::unknown_worker);
   publisher.reset();
   EXPECT_EQ(code_of(open_log(*fleet.open(1), patiently())), Errc::incompatible);
+}
+
+TEST_F(Logs, ChangeToPublishedStateAndBackWithNoLoss) {
+  append(1000);
+  save();
+  log.reset();
+  worker.reset();
+  worker = fleet.open(0);
+  EXPECT_TRUE(all_of(*must(read_log(*worker, 0, patiently()))) == records);
+  const Stamp published = must(worker->publish(as_bytes("state")));
+  must(worker->wait_for_copies(published, patiently()));
+  for (const bool commits : {false, true}) {
+    log.reset();
+    worker.reset();
+    worker = fleet.open(0);
+    const State state = must(worker->resume(patiently()));
+    ASSERT_EQ(state.stamp, published);
+    const Stamp other{published.incarnation, published.event + 1};
+    EXPECT_EQ(code_of(open_log(*worker, patiently(), other)), Errc::superseded);
+    log = must(open_log(*worker, patiently(), state.stamp));
+    EXPECT_TRUE(all_of(*log).empty());
+    must(log->append(state.bytes, patiently()));
+    if (commits) save();
+  }
+  restart();
+  EXPECT_EQ(all_of(*log), Records{"state"});
+}
+
+TEST_F(Logs, HaveOnlySoManyReadersOnAHandle) {
+  append(1 << 20);
+  save();
+  std::vector<std::unique_ptr<LogStream>> streams;
+  while (streams.size() + 1 < LogStream::kMostOpen)
+    streams.push_back(must(read_log(*worker, 0, patiently())));
+  EXPECT_EQ(code_of(read_log(*worker, 0, patiently())), Errc::no_room);
+  streams.pop_back();
+  streams.push_back(must(read_log(*worker, 0, patiently())));
+  for (const auto& stream : streams) EXPECT_TRUE(all_of(*stream) == records);
+}
+
+TEST_F(Logs, AreReadWhileSlowReadersHaveEveryDesk) {
+  constexpr std::size_t kRecords = 400;
+  const std::vector<std::byte> record(64 << 10);
+  for (std::size_t count = 0; count < kRecords; ++count) must(log->append(record, patiently()));
+  save();
+  const auto observer = fleet.observe(0);
+  std::vector<std::unique_ptr<LogStream>> slow;
+  while (slow.size() < kLogDesks) slow.push_back(must(read_log(*observer, 0, patiently())));
+  const auto read_on_slowly = [&] {
+    return std::ranges::all_of(slow,
+                               [](auto& one) { return must(one->next(patiently())).has_value(); });
+  };
+  ASSERT_TRUE(read_on_slowly());
+  auto late =
+      std::async(std::launch::async, [&] { return read_log(*worker, 0, patiently()).has_value(); });
+  while (late.wait_for(50ms) != std::future_status::ready)
+    ASSERT_TRUE(read_on_slowly()) << "it has waited for them to finish";
+  EXPECT_TRUE(late.get());
+}
+
+TEST_F(Logs, SayWhyACommitIsNotSaved) {
+  fleet.stop(0);
+  append(100);
+  const Stamp version = must(log->commit());
+  log.reset();
+  std::fstream room(fleet.run_folder(0) / "log-room", std::ios::in | std::ios::out);
+  // As the agent would, had it found its disk full.
+  room.seekp(offsetof(LogRoomHeader, rings) + offsetof(LogRing, trouble));
+  ASSERT_TRUE(room.put(static_cast<char>(LogTrouble::disk_full)).flush());
+  const Result<> late = worker->wait_for_copies(version, Clock::now());
+  ASSERT_EQ(code_of(late), Errc::timed_out);
+  EXPECT_NE(late.error().detail.find("disk is full"), std::string::npos);
+
+  const LogRoom parts{nullptr, kMostAreaPages};
+  room.seekp(static_cast<std::streamoff>(LogRoom::kHeaderBytes + kLogDesks * parts.area_bytes()));
+  ASSERT_TRUE(room << "scribble" << std::flush);
+  fleet.start(0);
+  const Result<> saved = worker->wait_for_copies(version, patiently());
+  ASSERT_EQ(code_of(saved), Errc::io);
+  EXPECT_NE(saved.error().detail.find("overwritten"), std::string::npos);
+}
+
+TEST(LogQuota, RefusesAppendsUntilARewrite) {
+  const RunningFleet fleet({.machines = 1, .workers = 1, .settings = {.log_quota = 1 << 20}});
+  const auto worker = fleet.open(0);
+  const auto log = must(open_log(*worker, patiently()));
+  const std::vector<std::byte> record(100'000);
+  for (int count = 0; count < 10; ++count) must(log->append(record, patiently()));
+  const Result<> refused = log->append(record, patiently());
+  ASSERT_EQ(code_of(refused), Errc::too_large);
+  EXPECT_NE(refused.error().detail.find("log_quota"), std::string::npos);
+  EXPECT_TRUE(log->wants_rewrite());
+  must(log->begin_rewrite());
+  must(log->append(record, patiently()));
+  must(log->end_rewrite());
+  must(log->append(record, patiently()));
+  must(worker->wait_for_copies(must(log->commit()), patiently()));
 }
 
 }  // namespace

@@ -11,6 +11,8 @@ Found without_head(const Found& found) {
   if (!found.kind.is_head) return found;
   return {.stamp = {},
           .newer = std::max(found.stamp, found.newer),
+          .source = found.source,
+          .copies = found.copies,
           .impasse = found.impasse ? found.impasse : Impasse{StateObstacle::set_out_of_reach},
           .incarnations = found.incarnations};
 }
@@ -106,6 +108,8 @@ void Fetches::on_found(std::uint64_t number, const Found& version) {
                   .is_event = found.kind.is_event,
                   .incarnations = found.incarnations,
                   .impasse = found.impasse};
+  if (version.kind.is_head && !version.impasse && !version.newer.known())
+    posted.reply.is_event = DeskReply::kSureHead;
   static_assert(sizeof found.copies.items <= sizeof posted.reply.kept_on);
   std::ranges::copy(found.copies.span(), posted.reply.kept_on.begin());
   posted.answered.store(taken.request, std::memory_order_release);

@@ -14,8 +14,15 @@ void LogClients::map_room() {
   areas_.room = {*memory, context_.tuning.logs.area_pages};
   rings_.open();
   desks_.open();
-  areas_.room.header().area_pages.store(areas_.room.area_pages);
+  post_terms();
   areas_.has_news = true;
+}
+
+// Again and again, since the setting may change, and any worker may write over them.
+void LogClients::post_terms() {
+  LogRoomHeader& header = areas_.room.header();
+  header.quota_pages.store(context_.fleet.settings.log_quota / kPageBytes);
+  header.area_pages.store(areas_.room.area_pages);
 }
 
 void LogClients::poll() {
@@ -35,6 +42,7 @@ void LogClients::serve() {
 
 void LogClients::tick() {
   if (!has_room()) return;
+  post_terms();
   rings_.review();
   desks_.tick();
 }

@@ -29,6 +29,7 @@ class LogClients {
  private:
   [[nodiscard]] bool has_room() const { return areas_.room.base != nullptr; }
   void map_room();
+  void post_terms();
 
   Context& context_;
   LogAreas areas_;

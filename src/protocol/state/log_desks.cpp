@@ -45,7 +45,8 @@ void LogDesks::take(std::size_t slot, const LogAsk& ask) {
   used_at_[desk] = context_.now;
   taken.number = kOwnNumbers + ++asks_ * kSlots + slot;
   if (ask.pages == 0)
-    lookups_.begin(*this, taken.number, ask.subject, 0, LogHead::bytes_for(LogHead::kMostRuns));
+    lookups_.begin(*this, taken.number, ask.subject, ask.run,
+                   LogHead::bytes_for(LogHead::kMostRuns));
 }
 
 void LogDesks::take_asks() {
