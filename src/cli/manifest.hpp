@@ -36,6 +36,7 @@ struct Manifest {
     std::string checksum;
 
     static Entry of(std::string_view state);
+    static Entry of(std::size_t bytes, std::uint64_t sum);
     friend bool operator==(const Entry&, const Entry&) = default;
   };
 
@@ -47,6 +48,8 @@ struct Manifest {
   std::set<std::string> unsure = {};  // Among both kinds.
   std::map<std::string, JoinedAs> joined = {};
   bool may_lack_workers = false;
+  // With any, the format is 3, so that no release restores the folder without them.
+  std::map<std::string, Entry> logs = {};
 
   void save(const std::filesystem::path& folder) const;
   // Nothing if the text is not a whole manifest of a known format.

@@ -1,7 +1,8 @@
 // `hearsay restore`.
 //
-// A state is restored by opening its worker and publishing it. While the worker is open here,
-// nothing else can publish as it, so what was fetched just before is still the newest.
+// A state is restored by opening its worker and publishing it, and a log by one commit. While the
+// worker is open here, nothing else can publish as it, so what was fetched just before is still the
+// newest.
 #include <fmt/format.h>
 
 #include <thread>
@@ -9,11 +10,14 @@
 #include "cli/command.hpp"
 #include "cli/confirmation.hpp"
 #include "cli/json.hpp"
+#include "cli/log_file.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/saved_states.hpp"
+#include "cli/saving.hpp"
 #include "cli/table.hpp"
 #include "cli/this_host.hpp"
 #include "client/applying.hpp"
+#include "client/log.hpp"
 #include "protocol/epochs/numbers.hpp"
 #include "protocol/record/fleet_record.hpp"
 
@@ -207,6 +211,27 @@ Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const S
   return {"failed", current.stamp, detail, Exit::no_view};
 }
 
+// Only a folder has logs, and so no stamps: the worker was found to have no version.
+Stamp commit_log(Worker& worker, const SavedLog& saved, const Options& options) {
+  const auto log =
+      must(OpenLog::found(OpenLog::to_write(worker, {}), deadline_after(options.timeout)));
+  if (log->stamp().known()) throw Failure(Exit::no_view, "it has just been found to have a log");
+  bool is_rewriting = false;
+  const Manifest::Entry found = read_log_file(saved.file, [&](Bytes record) {
+    Result<> appended = log->append(record, deadline_after(options.timeout));
+    // It may have been saved during a rewrite, which has a quota of its own.
+    if (!appended && appended.error().code == Errc::too_large &&
+        !std::exchange(is_rewriting, true)) {
+      must(log->begin_rewrite());
+      appended = log->append(record, deadline_after(options.timeout));
+    }
+    must(std::move(appended));
+  });
+  if (found != saved.entry)
+    throw Failure(Exit::usage, saved.file.string() + " has changed since it was checked");
+  return must(log->commit());
+}
+
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
   // Under a new stamp, an old state would pass for the newest.
@@ -229,8 +254,10 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
         saved.stamp = {};  // It may be another fleet's.
       }
       if (auto left = reason_to_leave(fleet, saved, current, options)) return *left;
-      const Stamp stamp = must(worker->publish(as_bytes(saved.bytes)));
-      must(worker->wait_for_copies(stamp, deadline_after(options.timeout)));
+      const Stamp stamp = saved.log ? commit_log(*worker, *saved.log, options)
+                                    : must(worker->publish(as_bytes(saved.bytes)));
+      const std::size_t bytes = saved.log ? saved.log->entry.bytes : 0;
+      must(worker->wait_for_copies(stamp, deadline_after(time_to_save(bytes, options.timeout))));
       return {"restored", stamp};
     };
     const LocalAgent agent = must(agent_of(*worker));
@@ -339,7 +366,7 @@ Exit restore(const Options& options) {
 
 void add_restore(CLI::App& app) {
   auto [command, options] =
-      add_command(app, "restore", "Publish again the states that `snapshot` saved", restore);
+      add_command(app, "restore", "Bring back the states and logs that `snapshot` saved", restore);
   command
       .add_option("saved", options.saved.path,
                   "The folder of `--out`, or a file of `--json`; - for standard input")

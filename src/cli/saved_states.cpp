@@ -9,7 +9,7 @@
 #include <iostream>
 
 #include "cli/json_values.hpp"
-#include "cli/manifest.hpp"
+#include "cli/log_file.hpp"
 #include "cli/table.hpp"
 #include "fleet/files.hpp"
 #include "fleet/text.hpp"
@@ -81,15 +81,15 @@ std::optional<Manifest> read_manifest(const fs::path& folder) {
 }
 
 // Takes the file off the list.
-void check_against(Manifest& manifest, const std::string& place, const std::string& name,
-                   std::string_view bytes) {
-  const auto listed = manifest.states.extract(name);
+void check_against(std::map<std::string, Manifest::Entry>& list, const std::string& place,
+                   const std::string& name, const Manifest::Entry& found) {
+  const auto listed = list.extract(name);
   if (!listed) refuse(place, fmt::format("this is not in {}", kManifestName));
-  if (listed.mapped().bytes != bytes.size()) {
+  if (listed.mapped().bytes != found.bytes) {
     refuse(place, fmt::format("this is cut short or damaged: it has {}, but {} were saved",
-                              counted(bytes.size(), "byte"), listed.mapped().bytes));
+                              counted(found.bytes, "byte"), listed.mapped().bytes));
   }
-  if (listed.mapped() != Manifest::Entry::of(bytes))
+  if (listed.mapped() != found)
     refuse(place, "this is damaged: its checksum is not the one that was saved");
 }
 
@@ -120,9 +120,15 @@ class SavedReader {
       if (fs::is_directory(file) && worker_named(name) == nullptr) continue;
       const std::string place = one_line(file.string());
       if (!fs::is_regular_file(file)) refuse(place, "this is not a file");
+      if (name.ends_with(kLogFileSuffix)) {
+        if (!manifest)
+          refuse(place, fmt::format("without {}, no log can be checked", kManifestName));
+        read_log(*manifest, place, file);
+        continue;
+      }
       check_size(place, fs::file_size(file));
       const std::string bytes = must_as_usage(read_config(file, Readers::anyone));
-      if (manifest) check_against(*manifest, place, name, bytes);
+      if (manifest) check_against(manifest->states, place, name, Manifest::Entry::of(bytes));
       add(place, name, bytes, {}, manifest && manifest->unsure.contains(name));
     }
     if (!manifest) {
@@ -130,8 +136,11 @@ class SavedReader {
       return require_unchecked(fmt::format(
           "it has no {}, so files that are damaged or missing cannot be seen", kManifestName));
     }
-    if (!manifest->states.empty())
-      refuse(one_line((folder / manifest->states.begin()->first).string()), "this file is missing");
+    const auto miss = [&](const std::string& name) {
+      refuse(one_line((folder / name).string()), "this file is missing");
+    };
+    for (const auto& [name, entry] : manifest->states) miss(name);
+    for (const auto& [name, entry] : manifest->logs) miss(name + std::string(kLogFileSuffix));
     for (const std::string& name : manifest->stateless)
       add(folder, name, std::nullopt, {}, manifest->unsure.contains(name));
     if (manifest->may_lack_workers) return doubt_the_list();
@@ -175,6 +184,19 @@ class SavedReader {
   SavedStates states;
 
  private:
+  void read_log(Manifest& manifest, const std::string& place, const fs::path& file) {
+    std::string name = file.filename();
+    name.resize(name.size() - kLogFileSuffix.size());
+    const SavedLog log{file, read_log_file(file, [](Bytes) {})};
+    check_against(manifest.logs, place, name, log.entry);
+    add(place, name, "", {}, false);
+    // It may have been left out, or be a departed worker's.
+    const WorkerEntry* worker = worker_named(name);
+    if (worker != nullptr && states.members.contains(worker->id))
+      states.members.at(worker->id).log = log;
+    if (states.departed.contains(name)) states.departed.at(name).log = log;
+  }
+
   void read_line(const std::string& place, const Json& line) try {
     const auto name = line.at("worker").get<std::string>();
     const State state = read_state(place, line);
@@ -192,6 +214,8 @@ class SavedReader {
     is_of_this_fleet_ = seal && seal->fleet == format_fleet_id(fleet_.id);
     add(place, name, state.stamp.known() ? std::optional(as_text(state.bytes)) : std::nullopt,
         seal && !is_of_this_fleet_ ? Stamp{} : newest, is_unsure(state));
+    if (line.value("obstacle", "") == hearsay::name(StateObstacle::kept_as_log))
+      warn(name + " keeps a log, which only `hearsay snapshot --out` saves");
   } catch (const Json::exception&) {
     refuse(place, kIsNoLine);
   }

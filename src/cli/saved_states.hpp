@@ -4,9 +4,15 @@
 #include <map>
 
 #include "base/time.hpp"
+#include "cli/manifest.hpp"
 #include "cli/view.hpp"
 
 namespace hearsay::cli {
+
+struct SavedLog {
+  std::filesystem::path file;
+  Manifest::Entry entry;
+};
 
 struct SavedState {
   // The newest version that the snapshot knew of. Not known in a folder, nor from another fleet
@@ -16,6 +22,7 @@ struct SavedState {
   // By the wall clock. If the snapshot does not say, when its file was last written.
   Time taken_at = 0;
   std::string bytes = {};
+  std::optional<SavedLog> log = {};  // Instead of those.
   // Why the worker may have had a later state than `bytes`. Empty if it had none.
   std::string doubt = {};
 };

@@ -4,9 +4,11 @@
 #include "cli/command.hpp"
 #include "cli/confirmation.hpp"
 #include "cli/json.hpp"
+#include "cli/log_file.hpp"
 #include "cli/manifest.hpp"
 #include "cli/published.hpp"
 #include "cli/table.hpp"
+#include "client/log.hpp"
 #include "client/mapped_view.hpp"
 #include "fleet/files.hpp"
 #include "os/clock.hpp"
@@ -69,23 +71,32 @@ class Writer {
   }
 
   void add(const std::string& worker, const State& state) {
-    std::optional<JoinedAs> joined;
-    if (const WorkerEntry* entry = names_.fleet().worker(state.worker);
-        entry != nullptr && entry->joined)
-      joined = manifest_.joined[worker] = {entry->id, format_fleet_id(list_.lineage)};
-    if (is_unsure(state)) manifest_.unsure.insert(worker);
     if (state.obstacle != StateObstacle::none) obstacles_.emplace(state.obstacle, state.awaited);
+    if (is_unsure(state)) manifest_.unsure.insert(worker);
     if (!state.stamp.known()) manifest_.stateless.insert(worker);
     if (options_.folder && state.stamp.known()) add_file(worker, as_text(state.bytes));
-    if (!options_.json) return add_row(worker, state);
-    Json line = state_json(names_, worker, state);
-    line["fleet"] = seal_.fleet;
-    line["taken_at_ms"] = seal_.taken_at_ms;
-    line["entries"] = seal_.entries;
-    if (seal_.may_lack_workers) line["may_lack_workers"] = true;
-    if (joined) line["joined"] = joined->to_json();
-    line["xxh3"] = seal_.checksum(worker, state, joined);
-    print_json(line);
+    add_entry(worker, state, row_of(worker, state));
+  }
+
+  // For a state that is `kept_as_log`.
+  void add_log(const std::string& worker, const State& state, Queries& queries) {
+    Row row{worker, "-", "-", "-", "-", "-", "its log is not saved"};
+    const Result<Stamp> commit = options_.folder ? add_log_file(worker, state, queries)
+                                 : options_.json ? fail(Errc::too_large, "only --out saves logs")
+                                                 : Result<Stamp>(state.newer);
+    if (commit) {
+      State shown = state;
+      shown.stamp = *commit;
+      row = row_of(worker, shown);
+      row[3] = options_.folder ? rough_size(manifest_.logs.at(worker).bytes) : "-";
+      row.back() = "a log";
+      if (options_.json) warn("the log of " + worker + " is only in the folder");
+    } else {
+      manifest_.unsure.insert(worker);
+      manifest_.stateless.insert(worker);
+      warn(fmt::format("this lacks the log of {}: {}", worker, commit.error().message()));
+    }
+    add_entry(worker, state, std::move(row));
   }
 
   Exit finish() {
@@ -102,27 +113,69 @@ class Writer {
   }
 
  private:
-  void add_file(const std::string& worker, std::string_view bytes) {
+  using Row = std::vector<std::string>;
+
+  void add_entry(const std::string& worker, const State& state, Row row) {
+    std::optional<JoinedAs> joined;
+    if (const WorkerEntry* entry = names_.fleet().worker(state.worker);
+        entry != nullptr && entry->joined)
+      joined = manifest_.joined[worker] = {entry->id, format_fleet_id(list_.lineage)};
+    if (!options_.json) {
+      rows_[state.worker] = std::move(row);
+      return;
+    }
+    Json line = state_json(names_, worker, state);
+    line["fleet"] = seal_.fleet;
+    line["taken_at_ms"] = seal_.taken_at_ms;
+    line["entries"] = seal_.entries;
+    if (seal_.may_lack_workers) line["may_lack_workers"] = true;
+    if (joined) line["joined"] = joined->to_json();
+    line["xxh3"] = seal_.checksum(worker, state, joined);
+    print_json(line);
+  }
+
+  std::filesystem::path new_file(const std::string& name) {
     const std::filesystem::path folder = options_.folder.value();
     // First, so that a folder that is left half written says so.
-    if (manifest_.states.empty()) manifest_.save(folder);
-    must(write_config(folder / worker, bytes, Readers::owner));
+    if (!std::exchange(has_files_, true)) manifest_.save(folder);
+    return folder / name;
+  }
+
+  void add_file(const std::string& worker, std::string_view bytes) {
+    must(write_config(new_file(worker), bytes, Readers::owner));
     manifest_.states[worker] = Manifest::Entry::of(bytes);
   }
 
-  void add_row(const std::string& worker, const State& state) {
+  // A rewrite may take a commit's pages away from under a slow reader. The next commit will do.
+  Result<Stamp> add_log_file(const std::string& worker, const State& state, Queries& queries) {
+    constexpr int kMostTries = 3;
+    for (int tries = 1;; ++tries) {
+      const auto log =
+          OpenLog::found(OpenLog::to_read(queries, state.worker), deadline_after(options_.timeout));
+      if (!log) return fail(log.error());
+      if (!(*log)->stamp().known()) return fail(Errc::io, "its last commit has just been lost");
+      const Result<Manifest::Entry> entry =
+          write_log_file(new_file(worker + std::string(kLogFileSuffix)), **log, options_.timeout);
+      if (entry) {
+        manifest_.logs[worker] = *entry;
+        return (*log)->stamp();
+      }
+      if (entry.error().code != Errc::io || tries == kMostTries) return fail(entry.error());
+    }
+  }
+
+  [[nodiscard]] Row row_of(const std::string& worker, const State& state) const {
     const std::string note = state.newer.known()  ? describe(state.newer) + " is out of reach"
                              : state.out_of_reach ? "its keepers are out of reach"
                                                   : "";
-    rows_[state.worker] = {worker, "-", "-", "-", "-", "-", note};
-    if (!state.stamp.known()) return;
-    rows_[state.worker] = {worker,
-                           std::to_string(state.stamp.incarnation),
-                           std::to_string(state.stamp.event),
-                           rough_size(state.bytes.size()),
-                           names_.machine(state.source),
-                           std::to_string(state.copies),
-                           note};
+    if (!state.stamp.known()) return {worker, "-", "-", "-", "-", "-", note};
+    return {worker,
+            std::to_string(state.stamp.incarnation),
+            std::to_string(state.stamp.event),
+            rough_size(state.bytes.size()),
+            names_.machine(state.source),
+            std::to_string(state.copies),
+            note};
   }
 
   const Options& options_;
@@ -130,7 +183,8 @@ class Writer {
   const Confirmation list_;
   const Seal seal_;
   Manifest manifest_;
-  std::map<WorkerId, std::vector<std::string>> rows_;
+  bool has_files_ = false;
+  std::map<WorkerId, Row> rows_;
   std::map<StateObstacle, std::vector<MachineId>> obstacles_;  // The first of each kind.
 };
 
@@ -163,14 +217,20 @@ Exit take_snapshot(const Options& options) {
   const std::map<WorkerId, std::string> missing = find_missing(names, options);
   const std::vector<WorkerId> ids = ids_in_service(names.fleet());
   Writer writer(options, names, std::move(list), ids.size() + missing.size());
+  std::vector<State> logs;  // They take long, so the other states come first.
   for (std::size_t left = ids.size(); left != 0; --left) {
     // Time that is spent on writing, as into a slow pipe, is no wait for the keepers.
     Result<std::optional<State>> next = stream->next(deadline_after(options.timeout));
     // The only worker has retired meanwhile.
     if (!next && next.error().code == Errc::unknown_worker) next = State{.worker = ids.front()};
     const State state = must(std::move(next)).value();
-    writer.add(names.worker(state.worker), state);
+    if (state.obstacle == StateObstacle::kept_as_log) {
+      logs.push_back(state);
+    } else {
+      writer.add(names.worker(state.worker), state);
+    }
   }
+  for (const State& state : logs) writer.add_log(names.worker(state.worker), state, *observer);
   for (const auto& [id, name] : missing) writer.add(name, {.worker = id, .out_of_reach = true});
   return writer.finish();
 }
@@ -179,14 +239,15 @@ Exit take_snapshot(const Options& options) {
 
 void add_snapshot(CLI::App& app) {
   auto [command, options] =
-      add_command(app, "snapshot", "Fetch every worker's newest published state", take_snapshot);
+      add_command(app, "snapshot", "Fetch every worker's newest saved state", take_snapshot);
   add_text_option(command, "--out", options.folder,
-                  "Save each state in this new folder, under its worker's name");
+                  "Save each state and log in this new folder, under its worker's name");
   add_duration_option(command, "--timeout", options.timeout,
                       "The longest wait for each state; by default 10s");
   add_view_options(command, options);
   command.footer(
-      "Exits with 4 if any worker's newest state may be out of reach, or a worker missing.");
+      "Exits with 4 if any worker's newest state may be out of reach, or a worker missing.\n"
+      "So does --json alone if any worker keeps a log, since no line can hold one.");
 }
 
 }  // namespace hearsay::cli

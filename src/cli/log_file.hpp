@@ -1,0 +1,24 @@
+// A log's records as one file of a snapshot. Neither side holds more than one of them.
+#pragma once
+
+#include <functional>
+#include <hearsay/log.hpp>
+
+#include "cli/manifest.hpp"
+
+namespace hearsay::cli {
+
+// After the worker's name. No name has its first character, so no release takes it for a state.
+inline constexpr std::string_view kLogFileSuffix = "+log";
+
+// Makes the file, and syncs it. If the log cannot be read to its end, it leaves none and says why.
+// Throws if the file cannot be written.
+Result<Manifest::Entry> write_log_file(const std::filesystem::path& file, LogStream& log,
+                                       std::optional<Duration> timeout);
+
+// Returns what a manifest would have of the file. The records are the log's only if it does.
+// Throws if the file cannot be read.
+Manifest::Entry read_log_file(const std::filesystem::path& file,
+                              const std::function<void(Bytes record)>& take);
+
+}  // namespace hearsay::cli
