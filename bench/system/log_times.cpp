@@ -2,7 +2,6 @@
 // Usage: log_times [MIB]
 #include <sys/resource.h>
 
-#include "client/log.hpp"
 #include "model.hpp"
 #include "support/temp_fleet.hpp"
 
@@ -45,7 +44,7 @@ void time_all(std::size_t bytes) {
   time_saves("a publish", *publisher, [&] { return must(publisher->publish(row)); });
 
   auto worker = must(Worker::open({fleet.file(), "w0"}));
-  auto log = must(open_log(*worker, kNever));
+  auto log = must(worker->open_log(kNever));
   const double seconds = seconds_of([&] {
     for (std::size_t count = 1; count <= bytes / row.size(); ++count) {
       must(log->append(row, kNever));
@@ -63,13 +62,13 @@ void time_all(std::size_t bytes) {
   time_read("a restart in place", [&] {
     worker.reset();
     worker = must(Worker::open({fleet.file(), "w0"}));
-    return must(open_log(*worker, kNever));
+    return must(worker->open_log(kNever));
   });
   // One of them has no copy.
   for (const MachineEntry& machine : fleet.fleet().machines) {
     const auto observer = must(Observer::open({fleet.file(), machine.name}));
     time_read(("a read on " + machine.name).c_str(),
-              [&] { return must(read_log(*observer, 0, kNever)); });
+              [&] { return must(observer->read_log(0, kNever)); });
   }
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);

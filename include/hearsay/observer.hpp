@@ -1,10 +1,11 @@
-// The queries. They read this machine's shared memory: only `freshest_exact`, `fetch` and
-// `snapshot` wait for the agent or the network.
+// The queries. They read this machine's shared memory: only `freshest_exact`, `fetch`, `snapshot`
+// and `read_log` wait for the agent or the network.
 #pragma once
 
 #include <filesystem>
 #include <hearsay/answers.hpp>
 #include <hearsay/health.hpp>
+#include <hearsay/log.hpp>
 #include <hearsay/state.hpp>
 #include <hearsay/status.hpp>
 #include <memory>
@@ -56,12 +57,18 @@ class Queries {
 
   /// The newest state of `q` in reach, running or not: one whole version from `Worker::publish`.
   /// Agents answer, so no backlog delays it. Fails with `empty` if no saved version exists,
-  /// `out_of_reach`, `timed_out`, `unknown_worker`, `no_agent`, `forked` or `io`.
+  /// `incompatible` if it is a log, `out_of_reach`, `timed_out`, `unknown_worker`, `no_agent`,
+  /// `forked` or `io`.
   [[nodiscard]] virtual Result<State> fetch(WorkerId q, Deadline deadline,
                                             const FetchOptions& options = {}) = 0;
   /// The same for every worker, as a stream. Fails with `unknown_worker` or `forked`.
   [[nodiscard]] virtual Result<std::unique_ptr<StateStream>> snapshot(
       Deadline deadline, const SnapshotOptions& options = {}) = 0;
+  /// The newest commit of `q`'s log, running or not. It waits until no saved commit can be later.
+  /// Fails with `incompatible` if that state was published, `no_room` past `LogStream::kMostOpen`,
+  /// `timed_out`, `unknown_worker`, `forked` or `io`.
+  [[nodiscard]] Result<std::unique_ptr<LogStream>> read_log(WorkerId q, Deadline deadline,
+                                                            const FetchOptions& options = {});
 
   /// The workers that have been silent for at least `threshold`, in order of id. By life, those
   /// that have ended or not started are listed at once. One that is `machine_unheard` may be

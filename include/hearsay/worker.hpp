@@ -266,8 +266,18 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<> hold(WorkerId q, Stamp stamp) = 0;
   /// This worker's state to go on from. It waits until no saved version can be later, and no
   /// earlier incarnation can save again, even one that still runs. The stamp is not `known()` if
-  /// there is none. Fails with `timed_out`, `unknown_worker`, `no_agent` or `io`.
+  /// there is none. Fails with `incompatible` if it is a log, `timed_out`, `unknown_worker`,
+  /// `no_agent` or `io`.
   [[nodiscard]] Result<State> resume(Deadline deadline);
+  /// The same for state that is kept as a log, which is empty at first. An incarnation opens it
+  /// once, and either commits or publishes: the other fails with `invalid_argument`.
+  ///
+  /// It fails with `incompatible` if the state was published. To change over, `resume` it and give
+  /// its stamp as `replaces`: the log is then empty, and its first commit replaces that version.
+  /// That fails with `superseded` if another is the newest. Also fails with `incompatible` before
+  /// the fleet is at level 8, `no_room` if this machine's memory bounds have none, `timed_out` or
+  /// `io`.
+  [[nodiscard]] Result<std::unique_ptr<StateLog>> open_log(Deadline deadline, Stamp replaces = {});
   /// "This is my state now." Never waits. The version's stamp is above this worker's earlier
   /// events and versions, and below its next `tick`; only at an `event_resolution` of 0 is it an
   /// event itself. Agents keep it on this machine and two others until a later one replaces it.
@@ -278,7 +288,8 @@ class Worker : public Queries {
   /// smaller fleet. It then survives the loss of all but one of those disks, and a power loss of
   /// every machine.
   /// Fails with `timed_out`; with `invalid_argument` if this incarnation has not published so far;
-  /// or with `superseded` if `hearsay fleet recover` came first, and you must publish again.
+  /// with `superseded` if `hearsay fleet recover` came first, and you must publish or commit again;
+  /// or with `io` as a `StateLog`'s writes do.
   [[nodiscard]] virtual Result<> wait_for_copies(Stamp version, Deadline deadline) = 0;
 
   static constexpr Duration kLongestBusy = std::chrono::hours(24);

@@ -199,13 +199,13 @@ Result<std::unique_ptr<OpenLog>> OpenLog::found(Result<std::unique_ptr<OpenLog>>
   return log;
 }
 
-Result<std::unique_ptr<StateLog>> open_log(Worker& worker, Deadline deadline, Stamp replaces) {
-  return OpenLog::found(OpenLog::to_write(worker, replaces), deadline);
+Result<std::unique_ptr<StateLog>> Worker::open_log(Deadline deadline, Stamp replaces) {
+  return OpenLog::found(OpenLog::to_write(*this, replaces), deadline);
 }
 
-Result<std::unique_ptr<LogStream>> read_log(Queries& handle, WorkerId q, Deadline deadline,
-                                            const FetchOptions& options) {
-  return OpenLog::found(OpenLog::to_read(handle, q, options), deadline);
+Result<std::unique_ptr<LogStream>> Queries::read_log(WorkerId q, Deadline deadline,
+                                                     const FetchOptions& options) {
+  return OpenLog::found(OpenLog::to_read(*this, q, options), deadline);
 }
 
 }  // namespace hearsay

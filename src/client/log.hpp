@@ -1,9 +1,8 @@
 // A log whose opening is taken apart, for callers that wait in slices.
 #pragma once
 
+#include <hearsay/log.hpp>
 #include <hearsay/worker.hpp>
-
-#include "client/state_log.hpp"
 
 namespace hearsay {
 
@@ -22,9 +21,5 @@ class OpenLog : public StateLog {
   // begin with it, and the other writes fail with `invalid_argument` until it has succeeded.
   [[nodiscard]] virtual Result<> find_commit(Deadline deadline) = 0;
 };
-
-Result<std::unique_ptr<StateLog>> open_log(Worker& worker, Deadline deadline, Stamp replaces = {});
-Result<std::unique_ptr<LogStream>> read_log(Queries& handle, WorkerId q, Deadline deadline,
-                                            const FetchOptions& options = {});
 
 }  // namespace hearsay

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "client/log_owner.hpp"
-#include "client/state_log.hpp"
 
 namespace hearsay {
 

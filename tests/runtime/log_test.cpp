@@ -1,6 +1,4 @@
 // Logs, through real rings, desks and files.
-#include "client/log.hpp"
-
 #include <fstream>
 #include <future>
 #include <random>
@@ -25,7 +23,7 @@ class Logs : public testing::Test {
     log.reset();
     worker.reset();
     worker = fleet.open(0);
-    log = must(open_log(*worker, patiently()));
+    log = must(worker->open_log(patiently()));
   }
   // Of every size, from empty to the largest.
   void append(std::size_t bytes) {
@@ -49,7 +47,7 @@ class Logs : public testing::Test {
   }
   Records read_on(MachineId machine) {
     const auto observer = fleet.observe(machine);
-    return all_of(*must(read_log(*observer, 0, patiently())));
+    return all_of(*must(observer->read_log(0, patiently())));
   }
 
   RunningFleet fleet{{.machines = 4, .workers = 4, .settings = kPatient}};
@@ -118,7 +116,7 @@ TEST_F(Logs, AreTakenOverFromAWorkerThatRunsOn) {
                                        .timeout = 60s,
                                        .take_over = true,
                                        .join = true}));
-  const auto its_log = must(open_log(*heir, patiently()));
+  const auto its_log = must(heir->open_log(patiently()));
   EXPECT_TRUE(all_of(*its_log) == records);
   must(its_log->append(as_bytes(records.emplace_back("later")), patiently()));
   must(heir->wait_for_copies(must(its_log->commit()), patiently()));
@@ -131,7 +129,7 @@ TEST_F(Logs, AreTakenOverFromAWorkerThatRunsOn) {
 
 TEST_F(Logs, AndPublishedStateAreNeverTakenForEachOther) {
   EXPECT_EQ(code_of(worker->publish(as_bytes("state"))), Errc::invalid_argument);
-  EXPECT_EQ(code_of(open_log(*worker, patiently())), Errc::invalid_argument);
+  EXPECT_EQ(code_of(worker->open_log(patiently())), Errc::invalid_argument);
   EXPECT_EQ(
       code_of(log->append(std::vector<std::byte>(StateLog::kMostRecordBytes + 1), patiently())),
       Errc::too_large);
@@ -153,10 +151,10 @@ TEST_F(Logs, AndPublishedStateAreNeverTakenForEachOther) {
 
   auto publisher = fleet.open(1);
   must(publisher->wait_for_copies(must(publisher->publish(as_bytes("state"))), patiently()));
-  EXPECT_EQ(code_of(read_log(*worker, 1, patiently())), Errc::incompatible);
-  EXPECT_EQ(code_of(read_log(*worker, 9, patiently())), Errc::unknown_worker);
+  EXPECT_EQ(code_of(worker->read_log(1, patiently())), Errc::incompatible);
+  EXPECT_EQ(code_of(worker->read_log(9, patiently())), Errc::unknown_worker);
   publisher.reset();
-  EXPECT_EQ(code_of(open_log(*fleet.open(1), patiently())), Errc::incompatible);
+  EXPECT_EQ(code_of(fleet.open(1)->open_log(patiently())), Errc::incompatible);
 }
 
 TEST_F(Logs, ChangeToPublishedStateAndBackWithNoLoss) {
@@ -165,7 +163,7 @@ TEST_F(Logs, ChangeToPublishedStateAndBackWithNoLoss) {
   log.reset();
   worker.reset();
   worker = fleet.open(0);
-  EXPECT_TRUE(all_of(*must(read_log(*worker, 0, patiently()))) == records);
+  EXPECT_TRUE(all_of(*must(worker->read_log(0, patiently()))) == records);
   const Stamp published = must(worker->publish(as_bytes("state")));
   must(worker->wait_for_copies(published, patiently()));
   for (const bool commits : {false, true}) {
@@ -175,8 +173,8 @@ TEST_F(Logs, ChangeToPublishedStateAndBackWithNoLoss) {
     const State state = must(worker->resume(patiently()));
     ASSERT_EQ(state.stamp, published);
     const Stamp other{published.incarnation, published.event + 1};
-    EXPECT_EQ(code_of(open_log(*worker, patiently(), other)), Errc::superseded);
-    log = must(open_log(*worker, patiently(), state.stamp));
+    EXPECT_EQ(code_of(worker->open_log(patiently(), other)), Errc::superseded);
+    log = must(worker->open_log(patiently(), state.stamp));
     EXPECT_TRUE(all_of(*log).empty());
     must(log->append(state.bytes, patiently()));
     if (commits) save();
@@ -190,10 +188,10 @@ TEST_F(Logs, HaveOnlySoManyReadersOnAHandle) {
   save();
   std::vector<std::unique_ptr<LogStream>> streams;
   while (streams.size() + 1 < LogStream::kMostOpen)
-    streams.push_back(must(read_log(*worker, 0, patiently())));
-  EXPECT_EQ(code_of(read_log(*worker, 0, patiently())), Errc::no_room);
+    streams.push_back(must(worker->read_log(0, patiently())));
+  EXPECT_EQ(code_of(worker->read_log(0, patiently())), Errc::no_room);
   streams.pop_back();
-  streams.push_back(must(read_log(*worker, 0, patiently())));
+  streams.push_back(must(worker->read_log(0, patiently())));
   for (const auto& stream : streams) EXPECT_TRUE(all_of(*stream) == records);
 }
 
@@ -204,14 +202,14 @@ TEST_F(Logs, AreReadWhileSlowReadersHaveEveryDesk) {
   save();
   const auto observer = fleet.observe(0);
   std::vector<std::unique_ptr<LogStream>> slow;
-  while (slow.size() < kLogDesks) slow.push_back(must(read_log(*observer, 0, patiently())));
+  while (slow.size() < kLogDesks) slow.push_back(must(observer->read_log(0, patiently())));
   const auto read_on_slowly = [&] {
     return std::ranges::all_of(slow,
                                [](auto& one) { return must(one->next(patiently())).has_value(); });
   };
   ASSERT_TRUE(read_on_slowly());
   auto late =
-      std::async(std::launch::async, [&] { return read_log(*worker, 0, patiently()).has_value(); });
+      std::async(std::launch::async, [&] { return worker->read_log(0, patiently()).has_value(); });
   while (late.wait_for(50ms) != std::future_status::ready)
     ASSERT_TRUE(read_on_slowly()) << "it has waited for them to finish";
   EXPECT_TRUE(late.get());
@@ -242,7 +240,7 @@ TEST_F(Logs, SayWhyACommitIsNotSaved) {
 TEST(LogQuota, RefusesAppendsUntilARewrite) {
   const RunningFleet fleet({.machines = 1, .workers = 1, .settings = {.log_quota = 1 << 20}});
   const auto worker = fleet.open(0);
-  const auto log = must(open_log(*worker, patiently()));
+  const auto log = must(worker->open_log(patiently()));
   const std::vector<std::byte> record(100'000);
   for (int count = 0; count < 10; ++count) must(log->append(record, patiently()));
   const Result<> refused = log->append(record, patiently());
