@@ -825,6 +825,34 @@ hearsay_code hearsay_snapshot_next(hearsay_snapshot* snapshot, int64_t timeout_n
                                    const hearsay_state** state);
 void hearsay_snapshot_destroy(hearsay_snapshot* snapshot);
 
+/* ---- State as a log (log.hpp) ---- */
+
+/* For one thread at a time. Once its worker or observer is gone, it may only be destroyed. */
+typedef struct hearsay_state_log hearsay_state_log;
+enum { HEARSAY_MOST_RECORD_BYTES = 512 << 10 };
+
+/* These two do not wait. The first `stamp`, `next` or `append` does, until the commit is sure, and
+ * fails as the C++ call would. After a timeout, the next goes on. `replaces` may be null, and
+ * `incarnation` is as for a fetch. */
+hearsay_code hearsay_worker_open_log(hearsay_worker* worker, const hearsay_stamp* replaces,
+                                     hearsay_state_log** log);
+hearsay_code hearsay_query_read_log(hearsay_queries* queries, hearsay_worker_id q,
+                                    uint64_t incarnation, hearsay_state_log** log);
+void hearsay_log_destroy(hearsay_state_log* log);
+/* Of the commit that it reads, or zeros if none was saved. `stamp` may be null. */
+hearsay_code hearsay_log_stamp(hearsay_state_log* log, int64_t timeout_ns, hearsay_stamp* stamp);
+/* The record is valid until the next call. Fails with HEARSAY_EMPTY after the last. */
+hearsay_code hearsay_log_next(hearsay_state_log* log, int64_t timeout_ns, const void** record,
+                              size_t* size);
+/* The rest are for a worker's own log, and otherwise fail with HEARSAY_INVALID_ARGUMENT. */
+hearsay_code hearsay_log_append(hearsay_state_log* log, const void* record, size_t size,
+                                int64_t timeout_ns);
+/* `stamp` may be null. */
+hearsay_code hearsay_log_commit(hearsay_state_log* log, hearsay_stamp* stamp);
+bool hearsay_log_wants_rewrite(const hearsay_state_log* log);
+hearsay_code hearsay_log_begin_rewrite(hearsay_state_log* log);
+hearsay_code hearsay_log_end_rewrite(hearsay_state_log* log);
+
 /* ---- An agent in this process (agent.hpp). Not in libhearsay-client. ---- */
 
 typedef enum hearsay_log_level {

@@ -501,5 +501,36 @@ TEST(CValues, AMissingFleetFileIsNamed) {
   EXPECT_TRUE(last_error_has("absent.toml")) << hearsay_last_error();
 }
 
+TEST_F(CApi, KeepsALog) {
+  hearsay_state_log* log = nullptr;
+  ASSERT_OK(hearsay_worker_open_log(w0, nullptr, &log));
+  EXPECT_EQ(hearsay_log_commit(log, nullptr), HEARSAY_INVALID_ARGUMENT) << "it has not been found";
+  ASSERT_OK(hearsay_log_append(log, "old", 3, kPatience));
+  EXPECT_FALSE(hearsay_log_wants_rewrite(log));
+  ASSERT_OK(hearsay_log_begin_rewrite(log));
+  ASSERT_OK(hearsay_log_append(log, "a\0b", 3, kPatience));
+  ASSERT_OK(hearsay_log_append(log, nullptr, 0, kPatience));
+  ASSERT_OK(hearsay_log_end_rewrite(log));
+  hearsay_stamp version{};
+  ASSERT_OK(hearsay_log_commit(log, &version));
+  hearsay_log_destroy(log);
+  ASSERT_OK(hearsay_worker_wait_for_copies(w0, version, kPatience));
+
+  ASSERT_OK(hearsay_query_read_log(hearsay_worker_queries(w1), 0, version.incarnation, &log));
+  hearsay_stamp read{};
+  ASSERT_TRUE(eventually([&] { return hearsay_log_stamp(log, 0, &read) == HEARSAY_OK; }));
+  EXPECT_EQ(hearsay_stamp_compare(read, version), 0);
+  const void* record = nullptr;
+  std::size_t size = 0;
+  for (const std::string_view expected : {std::string_view("a\0b", 3), std::string_view()}) {
+    ASSERT_OK(hearsay_log_next(log, kPatience, &record, &size));
+    EXPECT_EQ(std::string_view(static_cast<const char*>(record), size), expected);
+  }
+  EXPECT_EQ(hearsay_log_next(log, kPatience, &record, &size), HEARSAY_EMPTY);
+  EXPECT_EQ(hearsay_log_append(log, "x", 1, kPatience), HEARSAY_INVALID_ARGUMENT);
+  hearsay_worker_destroy(std::exchange(w1, nullptr));
+  hearsay_log_destroy(log);
+}
+
 }  // namespace
 }  // namespace hearsay::test
