@@ -21,6 +21,7 @@ void add_receive(CLI::App& app);
 void add_queries(CLI::App& app);
 void add_groups(CLI::App& app);
 void add_state(CLI::App& app);
+void add_log(CLI::App& app);
 void add_snapshot(CLI::App& app);
 void add_restore(CLI::App& app);
 void add_health(CLI::App& app);

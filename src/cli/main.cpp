@@ -29,6 +29,7 @@ void add_commands(CLI::App& app) {
   add_queries(app);
   add_groups(app);
   add_state(app);
+  add_log(app);
   add_snapshot(app);
   add_restore(app);
   add_health(app);

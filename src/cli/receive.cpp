@@ -4,9 +4,9 @@
 #include <hearsay/worker.hpp>
 #include <set>
 
-#include "cli/count_while.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
+#include "cli/payloads.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
 #include "fleet/text.hpp"
@@ -26,15 +26,6 @@ struct Options {
   bool raw = false;
   bool json = false;
 };
-
-bool is_utf8(std::string_view text) {
-  if (count_while(text, [](unsigned char byte) { return byte < 0x80; }) == text.size()) return true;
-  try {
-    return !Json(text).dump().empty();
-  } catch (const Json::type_error&) {
-    return false;
-  }
-}
 
 Json message_json(const Names& names, const Message& message) {
   constexpr std::array kVerdicts{"nothing_newer", "newer", "cannot_tell"};
@@ -71,8 +62,7 @@ void print_message(const Names& names, const Message& message, const Options& op
   } else if (options.raw) {
     fmt::print("{}", text);
   } else {
-    fmt::print("{}: {}\n", names.worker(message.sender),
-               is_utf8(text) ? one_line(text) : printable(text));
+    fmt::print("{}: {}\n", names.worker(message.sender), payload_line(text));
     for (const auto& [worker, before, after] : message.news.entries)
       fmt::print("  news of {}: {}, after {}\n", names.worker(worker), describe(after),
                  describe(before));

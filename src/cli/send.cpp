@@ -1,12 +1,10 @@
 // `hearsay send`.
 #include <fmt/format.h>
-#include <poll.h>
-#include <unistd.h>
 
 #include <hearsay/stepwise.hpp>
 
 #include "cli/command.hpp"
-#include "cli/count_while.hpp"
+#include "cli/input_lines.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/signals.hpp"
@@ -29,13 +27,6 @@ struct Options {
   bool json = false;
 };
 
-std::size_t find_line_end(std::string_view text, std::size_t from) {
-  const std::size_t end = from + count_while(text.substr(from), [](unsigned char byte) {
-                            return (byte != '\r') & (byte != '\n');
-                          });
-  return end < text.size() ? end : text.npos;
-}
-
 class Sender {
  public:
   Sender(const Options& options, WorkerId peer)
@@ -48,13 +39,15 @@ class Sender {
 
   void send_all() {
     if (options_.message) return send(*options_.message);
-    std::string pending;
-    while (read_more(pending)) {
-      if (!options_.whole) send_lines(pending);
-      check_size((options_.whole ? pending : text_in(pending)).size());
+    const auto meanwhile = [this] { follow_outcomes(); };
+    if (!options_.whole) {
+      return read_input_lines({[this](std::string_view line) { send(line); },
+                               [this](std::size_t bytes) { check_size(bytes); }, meanwhile,
+                               ", or send its bytes with --whole"});
     }
-    if (options_.whole) return send(pending);
-    if (const std::string_view last = text_in(pending); !last.empty()) send(last);
+    std::string all;
+    while (read_more_input(all, meanwhile)) check_size(all.size());
+    send(all);
   }
 
   // Waits for the outcomes, closes, and prints them.
@@ -96,41 +89,6 @@ class Sender {
       follow_outcomes();
     }
     ++sent_;
-  }
-
-  // What is left to send of input that is read as lines.
-  [[nodiscard]] std::string_view text_in(std::string_view pending) const {
-    if (sent_ != 0) return pending;
-    if (const auto cause = why_not_plain_text(pending))
-      throw Failure(Exit::usage, "standard input: " + *cause + ", or send its bytes with --whole");
-    return pending.substr(pending.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  }
-
-  // Leaves an unfinished last line in `pending`.
-  void send_lines(std::string& pending) {
-    std::string_view text = text_in(pending);
-    for (std::size_t end = 0; (end = find_line_end(text, std::exchange(searched_, 0))) != text.npos;
-         text.remove_prefix(end + 1)) {
-      const bool is_second_half = std::exchange(line_end_, text[end]) == '\r' && text[0] == '\n';
-      if (!is_second_half) send(text.substr(0, end));
-    }
-    pending.erase(0, pending.size() - text.size());
-    // The first bytes may yet turn out to be a byte order mark.
-    searched_ = text.size() - std::min(text.size(), kByteOrderMark.size());
-  }
-
-  // False at the end of input. Calls the library while it waits, so that the worker shows life.
-  bool read_more(std::string& pending) {
-    pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
-    do {
-      if (stop_requested()) throw Failure(Exit::no, "interrupted");
-      follow_outcomes();
-    } while (poll(&input, 1, kStopCheckInterval.count()) <= 0);
-    std::array<char, 65536> chunk{};
-    const ssize_t count = read(STDIN_FILENO, chunk.data(), chunk.size());
-    if (count < 0) throw_errno("read standard input");
-    pending.append(chunk.data(), count);
-    return count > 0;
   }
 
   // The input may never end, so the first failure cannot wait for the final report.
@@ -200,8 +158,6 @@ class Sender {
   WorkerId peer_;
   std::unique_ptr<Worker> worker_;
   std::uint64_t sent_ = 0;
-  std::size_t searched_ = 0;  // So much of the unfinished line has no end in it.
-  char line_end_ = 0;         // The last that was read.
   bool warned_ = false;
   std::vector<Outcome> outcomes_;  // Of this incarnation, with like neighbours joined.
 };

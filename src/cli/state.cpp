@@ -3,10 +3,10 @@
 #include <unistd.h>
 
 #include "cli/command.hpp"
-#include "cli/confirmation.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/published.hpp"
+#include "cli/saving.hpp"
 #include "cli/table.hpp"
 #include "client/applying.hpp"
 #include "os/clock.hpp"
@@ -19,6 +19,7 @@ struct PublishOptions {
   std::string worker;
   std::optional<std::string> text;
   std::optional<Duration> timeout = kStateTimeout;
+  bool replace = false;
   bool json = false;
 };
 
@@ -35,6 +36,14 @@ std::string read_input(std::size_t limit) {
   return input;
 }
 
+bool keeps_log(const Names& names, const std::string& name) {
+  const WorkerEntry* worker = names.fleet().worker(name);
+  if (worker == nullptr) return false;
+  const Published found = find_published(*observe(names), std::array{worker->id});
+  const State* version = found.version_of(worker->id);
+  return version != nullptr && version->obstacle == StateObstacle::kept_as_log;
+}
+
 Exit publish_state(const PublishOptions& options) {
   // Opening starts an incarnation, so bad input is refused first.
   const std::size_t limit =
@@ -43,6 +52,9 @@ Exit publish_state(const PublishOptions& options) {
   if (state.size() > limit) {
     throw Failure(Exit::usage, "the state is over max_state_bytes, which is " + rough_size(limit));
   }
+  if (!options.replace &&
+      keeps_log(names_for(options.fleet, options.worker, options.timeout), options.worker))
+    throw Failure(Exit::usage, options.worker + " keeps a log: to drop that, give --replace");
   const auto worker = open_worker({.fleet = options.fleet, .name = options.worker},
                                   Role::only_sends, options.timeout);
   const Stamp stamp = must(worker->publish(as_bytes(state)));
@@ -67,43 +79,26 @@ struct FetchQuery : ViewOptions {
   std::optional<Duration> timeout = kStateTimeout;
 };
 
-// A name that has retired may have joined again, unknown to the agent.
-Result<State> fetch_by_name(Names& names, const FetchQuery& options) {
-  for (const Deadline deadline = deadline_after(options.timeout);;) {
-    const WorkerEntry* worker = names.fleet().worker(options.worker);
-    if (worker != nullptr && !worker->retired) {
-      Result<State> state =
-          observe(names)->fetch(worker->id, deadline, {.incarnation = options.incarnation});
-      if (state || state.error().code != Errc::unknown_worker || Clock::now() >= deadline)
-        return state;
-    }
-    if (const std::string doubt = confirm(names, deadline).doubt; !doubt.empty())
-      return fail(Errc::out_of_reach, "no such worker is known here, but " + doubt);
-    active_worker(names.fleet(), options.worker);
-  }
-}
-
 Exit fetch_state(const FetchQuery& options) {
   Names names(options.fleet, options.machine);
-  const Result<State> state = fetch_by_name(names, options);
-  if (!state) {
-    const Error& error = state.error();
-    if (error.code != Errc::empty && error.code != Errc::out_of_reach) throw Failure(error);
-    throw Failure(error.code == Errc::empty ? Exit::no : Exit::no_view,
-                  options.worker + ": " + error.message());
-  }
+  const Deadline deadline = deadline_after(options.timeout);
+  Result<State> found = ask_by_name(names, options.worker, deadline, [&](WorkerId q) {
+    return observe(names)->fetch(q, deadline, {.incarnation = options.incarnation});
+  });
+  if (!found && found.error().code == Errc::incompatible)
+    throw Failure(Exit::usage, options.worker + " keeps a log: use `hearsay log read`");
+  const State state = must_find(options.worker, std::move(found));
   if (options.json) {
-    print_json(state_json(names, options.worker, *state));
+    print_json(state_json(names, options.worker, state));
   } else if (isatty(STDOUT_FILENO) != 0) {
-    fmt::print("{}\n", one_line(as_text(state->bytes)));
+    fmt::print("{}\n", one_line(as_text(state.bytes)));
   } else {
-    fmt::print("{}", as_text(state->bytes));
+    fmt::print("{}", as_text(state.bytes));
   }
-  if (!state->newer.known() && !state->out_of_reach) return Exit::ok;
-  warn(fmt::format(
-      "this is {}, but {} out of reach", describe(state->stamp),
-      state->newer.known() ? describe(state->newer) + " exists" : "a later one may be"));
-  if (state->out_of_reach) warn(describe(names, state->obstacle, state->awaited));
+  if (!state.newer.known() && !state.out_of_reach) return Exit::ok;
+  warn(fmt::format("this is {}, but {} out of reach", describe(state.stamp),
+                   state.newer.known() ? describe(state.newer) + " exists" : "a later one may be"));
+  if (state.out_of_reach) warn(describe(names, state.obstacle, state.awaited));
   return Exit::no_view;
 }
 
@@ -130,6 +125,7 @@ void add_state(CLI::App& app) {
                   "The state; by default, all of standard input");
   add_duration_option(publish.app, "--timeout", publish.options.timeout,
                       "The longest wait for the copies; by default 10s");
+  publish.app.add_flag("--replace", publish.options.replace, "Even if the worker keeps a log");
   add_json_flag(publish.app, publish.options.json);
   publish.app.footer("Example:\n  hearsay publish --as w0 \"42 jobs done\"");
 
