@@ -27,6 +27,7 @@ from ._errors import (
     UnknownWorker,
     Unsettled,
 )
+from ._log import AsyncStateLog, LogStream, StateLog
 from ._modes import Confirm
 from ._native import Message
 from ._queries import Observer, Queries, Watch
@@ -87,6 +88,7 @@ __version__ = _native.version
 __all__ = [
     "Agent",
     "AgentState",
+    "AsyncStateLog",
     "AsyncWorker",
     "Backlog",
     "BadConfig",
@@ -120,6 +122,7 @@ __all__ = [
     "KnownBy",
     "LinkState",
     "LinkStatus",
+    "LogStream",
     "MachineStatus",
     "Member",
     "Message",
@@ -148,6 +151,7 @@ __all__ = [
     "Snapshot",
     "Stamp",
     "State",
+    "StateLog",
     "StateObstacle",
     "Stats",
     "Status",

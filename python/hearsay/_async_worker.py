@@ -34,6 +34,7 @@ from ._base_worker import (
 from ._errors import Closed, Empty, Error, TimedOut, Undelivered
 from ._fanout import Fanout
 from ._lines import Lines, Ticket
+from ._log import AsyncStateLog, LogStream
 from ._modes import Confirm
 from ._native import Message
 from ._queries import Path
@@ -331,6 +332,24 @@ class AsyncWorker(BaseWorker):
                 if resuming.accepts(state):
                     return state
                 await asyncio.sleep(resuming.rest())
+
+    async def open_log(
+        self, timeout: float | None = None, *, replaces: Stamp | None = None
+    ) -> AsyncStateLog:
+        """`resume`, for state that is kept as a log. An incarnation opens it once.
+
+        Raises TimedOut, or Incompatible if the state was published. Given that version's stamp as
+        `replaces`, the log is empty, and its first commit replaces the version.
+        """
+        log = AsyncStateLog(self, _native.open_log(self._live, *(replaces or (0, 0))), timeout)
+        return await log._opened_in_task()
+
+    async def read_log(
+        self, q: int, timeout: float | None = None, *, incarnation: int = 0
+    ) -> LogStream:
+        """As in `Worker`."""
+        log = LogStream(self, _native.read_log(self._handle, q, incarnation), timeout)
+        return await log._opened_in_task()
 
     async def wait_for_outcome(self, id: MessageId, timeout: float | None = None) -> Fate:
         """As in `Worker`. Any number of tasks may wait at once."""

@@ -6,6 +6,7 @@ from typing import TypeVar, overload
 
 from . import _native
 from ._errors import Closed, Forked
+from ._log import LogStream
 from ._readable import Readable
 from ._snapshot import Snapshot, require_version
 from ._values import (
@@ -213,10 +214,17 @@ class BlockingQueries(Queries):
     def fetch(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> State:
         """The newest state of q in reach, or the last of that incarnation.
 
-        Raises Empty if no saved version exists, OutOfReach or TimedOut.
+        Raises Empty if no saved version exists, Incompatible for a log, OutOfReach or TimedOut.
         """
         (state,) = self.snapshot(timeout, workers=[q], incarnation=incarnation)
         return require_version(state)
+
+    def read_log(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> LogStream:
+        """The newest commit of q's log, or the last of that incarnation, once that is sure.
+
+        Raises TimedOut, or Incompatible if that state was published.
+        """
+        return LogStream(self, _native.read_log(self._handle, q, incarnation), timeout)._opened()
 
 
 class Observer(BlockingQueries):

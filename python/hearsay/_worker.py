@@ -21,6 +21,7 @@ from ._base_worker import (
 from ._errors import Closed, Empty, Error, Undelivered
 from ._fanout import Fanout
 from ._handlers import current_handler
+from ._log import StateLog
 from ._modes import Confirm
 from ._native import Message
 from ._queries import BlockingQueries, Path
@@ -267,6 +268,16 @@ class Worker(BaseWorker, BlockingQueries):
                 if resuming.accepts(state):
                     return state
                 pause(resuming.rest())
+
+    def open_log(self, timeout: float | None = None, *, replaces: Stamp | None = None) -> StateLog:
+        """`resume`, for state that is kept as a log. An incarnation opens it once.
+
+        Raises TimedOut, or Incompatible if the state was published. Given that version's stamp as
+        `replaces`, the log is empty, and its first commit replaces the version.
+        """
+        return StateLog(
+            self, _native.open_log(self._live, *(replaces or (0, 0))), timeout
+        )._opened()
 
     def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""

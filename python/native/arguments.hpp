@@ -21,6 +21,8 @@ inline constexpr const char* kKind<hearsay_watch> = "hearsay.watch";
 template <>
 inline constexpr const char* kKind<hearsay_snapshot> = "hearsay.snapshot";
 template <>
+inline constexpr const char* kKind<hearsay_state_log> = "hearsay.log";
+template <>
 inline constexpr const char* kKind<hearsay_agent> = "hearsay.agent";
 
 // From seconds, or None for "for ever". Negative seconds count as 0.

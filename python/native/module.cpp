@@ -10,34 +10,12 @@
 #include "arguments.hpp"
 #include "descriptor.hpp"
 #include "handover.hpp"
+#include "log.hpp"
 #include "message.hpp"
-#include "values.hpp"
+#include "results.hpp"
 
 namespace hearsay::python {
 namespace {
-
-template <class Value>
-PyObject* result(hearsay_code code, const Value& value) {
-  return code == HEARSAY_OK ? to_python(value) : raise(code);
-}
-
-PyObject* result(hearsay_code code) { return code == HEARSAY_OK ? none() : raise(code); }
-
-// An exception costs several times a whole send, so the usual "not yet" is None instead.
-template <class Value>
-PyObject* result_unless(hearsay_code not_yet, hearsay_code code, const Value& value) {
-  return code == not_yet ? none() : result(code, value);
-}
-
-template <auto Destroy, class Handle>
-PyObject* capsule(hearsay_code code, Handle* handle) {
-  if (code != HEARSAY_OK) return raise(code);
-  PyObject* made = PyCapsule_New(handle, kKind<Handle>, [](PyObject* self) {
-    Destroy(static_cast<Handle*>(PyCapsule_GetPointer(self, kKind<Handle>)));
-  });
-  if (made == nullptr) Destroy(handle);
-  return made;
-}
 
 // Exports a call of the C API that cannot fail or wait.
 template <auto Function>
@@ -469,6 +447,15 @@ PyMethodDef functions[] = {
     exported<wait_for_copies>("wait_for_copies"),
     exported<open_snapshot>("open_snapshot"),
     exported<next_state>("next_state"),
+    exported<open_log>("open_log"),
+    exported<read_log>("read_log"),
+    exported<log_stamp>("log_stamp"),
+    exported<read_records>("read_records"),
+    exported<append_record>("append_record"),
+    exported<commit_log>("commit_log"),
+    exported<kPlain<hearsay_log_wants_rewrite>>("wants_rewrite"),
+    exported<rewrite<hearsay_log_begin_rewrite>>("begin_rewrite"),
+    exported<rewrite<hearsay_log_end_rewrite>>("end_rewrite"),
     exported<start_agent>("start_agent"),
     exported<kPlain<hearsay_agent_stop>>("stop_agent"),
     exported<wait_for_agent>("wait_for_agent"),

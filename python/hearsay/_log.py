@@ -1,0 +1,179 @@
+"""State of any size, as a log of records that the agents keep.
+
+No native call here waits or gives up the GIL, so any thread, task or greenlet may make one.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import TYPE_CHECKING, Self, TypeVar
+
+from . import _native
+from ._errors import InvalidArgument, TimedOut
+from ._values import Stamp
+from ._waiting import Deadline, pause
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+    from ._queries import Queries
+
+T = TypeVar("T")
+
+# The agent's answers ring no descriptor. Most come within a millisecond.
+FIRST_REST = 0.0001
+LONGEST_REST = 0.02
+
+
+class Patience:
+    """The rests between the attempts of one call."""
+
+    def __init__(self, timeout: float | None) -> None:
+        self._deadline = Deadline(timeout)
+        self._rest = FIRST_REST
+
+    def rest(self) -> float | None:
+        """None once the deadline has passed."""
+        if self._deadline.left() <= 0:
+            return None
+        self._rest = min(self._rest * 1.25, LONGEST_REST)
+        return self._deadline.slice(self._rest)
+
+
+def wait(attempt: Callable[[], T], timeout: float | None) -> T:
+    """At the deadline it raises the library's TimedOut, which says what is in the way."""
+    patience = Patience(timeout)
+    while True:
+        try:
+            return attempt()
+        except TimedOut:
+            if (rest := patience.rest()) is None:
+                raise
+        pause(rest)
+
+
+async def wait_in_task(attempt: Callable[[], T], timeout: float | None) -> T:
+    patience = Patience(timeout)
+    while True:
+        try:
+            return attempt()
+        except TimedOut:
+            if (rest := patience.rest()) is None:
+                raise
+        await asyncio.sleep(rest)
+
+
+class LogStream:
+    """The records of one commit, oldest first. Read it with `for` or `async for`.
+
+    They are a whole state only once a loop has ended by itself. Each wait may take the timeout that
+    opened it, and then raises TimedOut. A later loop goes on where the last one stopped.
+    """
+
+    stamp: Stamp
+    """Of that commit. Not `known` if the worker has no saved state."""
+
+    def __init__(self, owner: Queries, log: object, timeout: float | None) -> None:
+        self._owner = owner
+        self._log = log
+        self._timeout = timeout
+        self._records: deque[bytes] = deque()
+
+    def _find(self) -> Self:
+        self.stamp = _native.log_stamp(self._owner._handle, self._log)
+        return self
+
+    def _opened(self) -> Self:
+        try:
+            return wait(self._find, self._timeout)
+        except BaseException:
+            self.close()  # The traceback would keep its place among the handle's open logs.
+            raise
+
+    async def _opened_in_task(self) -> Self:
+        try:
+            return await wait_in_task(self._find, self._timeout)
+        except BaseException:
+            self.close()
+            raise
+
+    def _read_more(self) -> bool:
+        # Straight into the queue, so that no signal handler's exception can come between and lose
+        # records.
+        return _native.read_records(self._owner._handle, self._log, self._records.append)
+
+    def __iter__(self) -> Iterator[bytes]:
+        records = self._records
+        while len(records) != 0 or wait(self._read_more, self._timeout):
+            while records:
+                yield records.popleft()
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        records = self._records
+        while len(records) != 0 or await wait_in_task(self._read_more, self._timeout):
+            while records:
+                yield records.popleft()
+            await asyncio.sleep(0)
+
+    def close(self) -> None:
+        """A worker or an observer has at most eight open. Dropping it does the same."""
+        self._log = None
+        self._records.clear()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self.close()
+
+
+class BaseStateLog(LogStream):
+    def commit(self) -> Stamp:
+        """Makes all that has been appended one version, for `wait_for_copies`. It never waits."""
+        return _native.commit_log(self._owner._handle, self._log)
+
+    @property
+    def wants_rewrite(self) -> bool:
+        """Whether the log has doubled since it was opened or rewritten, or is near a limit."""
+        return _native.wants_rewrite(self._log)
+
+    def begin_rewrite(self) -> None:
+        """Append the whole state again after this. Other appends and commits may come between."""
+        if self._records:
+            raise InvalidArgument("read the log to its end before you rewrite it")
+        _native.begin_rewrite(self._owner._handle, self._log)
+
+    def end_rewrite(self) -> None:
+        """The next commit drops every record from before the last `begin_rewrite`."""
+        _native.end_rewrite(self._owner._handle, self._log)
+
+
+class StateLog(BaseStateLog):
+    """A worker's own log. It reads as the commit that it goes on from.
+
+    Once a write has raised Io, open the worker again, and go on from what was saved.
+    """
+
+    def append(self, record: ReadableBuffer, timeout: float | None = None) -> None:
+        """Waits for room if the disk is behind. Raises TooLarge or TimedOut."""
+        try:
+            return _native.append_record(self._owner._handle, self._log, record)
+        except TimedOut:
+            pass
+        wait(lambda: _native.append_record(self._owner._handle, self._log, record), timeout)
+
+
+class AsyncStateLog(BaseStateLog):
+    """`StateLog`, for an `AsyncWorker`."""
+
+    async def append(self, record: ReadableBuffer, timeout: float | None = None) -> None:
+        """Waits for room if the disk is behind. Raises TooLarge or TimedOut."""
+        try:
+            return _native.append_record(self._owner._handle, self._log, record)
+        except TimedOut:
+            pass
+        await wait_in_task(
+            lambda: _native.append_record(self._owner._handle, self._log, record), timeout
+        )
