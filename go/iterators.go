@@ -22,6 +22,19 @@ func (w *Worker) MessagesFrom(ctx context.Context, from From) iter.Seq2[Message,
 // Changes yields each change, until the watch is closed. An error is yielded, and ends it too.
 func (w *Watch) Changes(ctx context.Context) iter.Seq2[Change, error] { return untilOver(ctx, w.Next) }
 
+// Records yields each record. Any error is yielded, and ends it, so a loop that meets none has had
+// the whole commit.
+func (l *LogStream) Records(ctx context.Context) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for {
+			record, err := l.Next(ctx)
+			if errors.Is(err, ErrEmpty) || !yield(record, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
 func untilOver[T any](ctx context.Context, next func(context.Context) (T, error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for {

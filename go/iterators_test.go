@@ -28,3 +28,24 @@ func TestALoopEndsWithItsContextOrOnceDrained(t *testing.T) {
 	}
 	f.equal(string(read), "ab")
 }
+
+func TestALoopOverRecordsIsToldOfAClose(t *testing.T) {
+	f := newFleet(t)
+	w0 := f.open("w0")
+	log := must(w0.OpenLog(f.ctx))
+	defer log.Close()
+	check(log.Append(f.ctx, []byte("a")))
+	check(log.Append(f.ctx, []byte("b")))
+	check(w0.WaitForCopies(f.ctx, must(log.Commit())))
+	for _, closes := range []bool{false, true} {
+		stream := must(w0.ReadLog(f.ctx, 0))
+		var read []bool
+		for _, err := range stream.Records(f.ctx) {
+			if read = append(read, err == nil); closes {
+				stream.Close()
+			}
+		}
+		f.equal(read, []bool{true, !closes})
+		stream.Close()
+	}
+}
