@@ -1,0 +1,192 @@
+// What a log costs over links with a round trip, beside plain TCP, and what its repair costs
+// others. It takes the ports from 7100 on, so run it under scripts/isolated. Usage: log_links MIB
+// ROUND_TRIP_MICROSECONDS MEGABYTES_PER_SECOND
+#include <sys/resource.h>
+
+#include <atomic>
+#include <csignal>
+#include <hearsay/agent.hpp>
+
+#include "long_link.hpp"
+#include "support/temp_fleet.hpp"
+
+namespace hearsay::model {
+namespace {
+
+using test::must;
+
+constexpr std::uint16_t kMachines = 4;
+// Each machine's relay, and after them that of plain TCP. What they lead to is 100 higher.
+constexpr std::uint16_t kFirstPort = 7100;
+constexpr std::array<std::byte, 100> kRow{};
+
+double seconds_of(const std::function<void()>& work) {
+  const Time start = os::now();
+  work();
+  return microseconds(os::now() - start) / 1e6;
+}
+
+void print_waits(const char* what, std::vector<Time> waits) {
+  fmt::print("{}: p50 {:.2f} ms, p99 {:.2f} ms, of {}\n", what, quantile_us(waits, 0.5) / 1e3,
+             quantile_us(waits, 0.99) / 1e3, waits.size());
+}
+
+void print_rate(const char* what, std::size_t bytes, const std::function<void()>& work) {
+  const double seconds = seconds_of(work);
+  fmt::print("{}: {:.3f} s, {:.0f} MB/s\n", what, seconds,
+             static_cast<double>(bytes) / 1e6 / seconds);
+}
+
+// In a process of their own, so that their memory does not count.
+void start_relays(LinkShape shape) {
+  std::vector<int> listeners;
+  for (std::uint16_t one = 0; one <= kMachines; ++one)
+    listeners.push_back(listen_at(kFirstPort + one));
+  if (fork() != 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  for (std::uint16_t one = 0; one <= kMachines; ++one)
+    std::thread(relay, listeners[one], kFirstPort + 100 + one, shape).detach();
+  for (;;) pause();
+}
+
+void time_plain_tcp(std::size_t bytes) {
+  const int listener = listen_at(kFirstPort + 100 + kMachines);
+  const std::jthread giver([&] {
+    const int socket = accept(listener, nullptr, nullptr);
+    const std::vector<char> chunk(256 << 10);
+    for (std::size_t sent = 0; sent < bytes; sent += chunk.size())
+      require(write(socket, chunk.data(), chunk.size()) == std::ssize(chunk), "write");
+    close(socket);
+  });
+  print_rate("plain TCP", bytes, [&] {
+    std::vector<char> chunk(256 << 10);
+    const int socket = dial(kFirstPort + kMachines);
+    while (read(socket, chunk.data(), chunk.size()) > 0) {
+    }
+  });
+}
+
+class Trial {
+ public:
+  explicit Trial(std::size_t bytes) : bytes_(bytes) {
+    fleet_.edit([](Fleet& fleet) {
+      for (MachineEntry& machine : fleet.machines) {
+        machine.address = fmt::format("127.0.0.1:{}", kFirstPort + machine.id);
+        machine.listen = fmt::format("127.0.0.1:{}", kFirstPort + 100 + machine.id);
+      }
+    });
+    for (const MachineEntry& machine : fleet_.fleet().machines)
+      agents_.push_back(must(Agent::start({fleet_.file(), machine.name, [](auto, auto) {}})));
+  }
+
+  void run() {
+    const auto publisher = open(kMachines);
+    print_waits("a publish is saved", waits_of([&] {
+                  must(publisher->wait_for_copies(must(publisher->publish(kRow)), kNever));
+                }));
+    auto worker = open(0);
+    auto log = must(worker->open_log(kNever));
+    const auto save_a_row = [&] {
+      must(log->append(kRow, kNever));
+      must(worker->wait_for_copies(must(log->commit()), kNever));
+    };
+    print_rate("rows are appended and saved", bytes_, [&] {
+      for (std::size_t count = 1; count <= bytes_ / kRow.size(); ++count) {
+        must(log->append(kRow, kNever));
+        if (count % 10'000 == 0) must(log->commit());
+      }
+      save_a_row();
+    });
+    print_waits("a commit of one row is saved", waits_of(save_a_row));
+    print_rate("a restart in place", bytes_, [&] {
+      log.reset();
+      worker.reset();
+      worker = open(0);
+      log = must(worker->open_log(kNever));
+      read_all(*log);
+    });
+
+    std::vector<MachineId> members;
+    MachineId outsider = 0;
+    for (MachineId one = 1; one < kMachines; ++one)
+      observe(one)->status().metric("log_bytes_synced") != 0 ? members.push_back(one)
+                                                             : void(outsider = one);
+    require(outsider != 0, "the set has changed");
+    print_bystanders("calm", outsider,
+                     [] { std::this_thread::sleep_for(std::chrono::seconds(3)); });
+    print_bystanders("during a read", outsider, [&] {
+      print_rate("a read on a machine with no copy", bytes_,
+                 [&] { read_all(*must(observe(outsider)->read_log(0, kNever))); });
+    });
+    const auto newcomer = observe(outsider);
+    const std::uint64_t pulled = newcomer->status().metric("log_bytes_pulled");
+    agents_[members.back()].reset();
+    std::jthread saver([&] { print_rate("a save waits for a repair", bytes_, save_a_row); });
+    while (newcomer->status().metric("log_bytes_pulled") == pulled)
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    print_bystanders("during a repair", outsider,
+                     [&] { print_rate("of which the copy", bytes_, [&] { saver.join(); }); });
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    fmt::print("the peak memory of all agents and workers: {} MiB\n", usage.ru_maxrss >> 10);
+  }
+
+ private:
+  std::unique_ptr<Worker> open(WorkerId id) {
+    return must(Worker::open({fleet_.file(), fmt::format("w{}", id)}));
+  }
+  std::unique_ptr<Observer> observe(MachineId id) {
+    return must(Observer::open({fleet_.file(), fmt::format("m{}", id)}));
+  }
+  static void read_all(auto& log) {
+    while (must(log.next(kNever))) {
+    }
+  }
+  static std::vector<Time> waits_of(const std::function<void()>& work) {
+    std::vector<Time> waits(500);
+    for (Time& wait : waits) wait = static_cast<Time>(1e9 * seconds_of(work));
+    return waits;
+  }
+  // A message each half millisecond, the way that the pages go.
+  void print_bystanders(const char* when, MachineId to, const std::function<void()>& work) {
+    const auto sender = open(2 * kMachines);
+    const auto receiver = open(to);
+    std::atomic<bool> is_over = false;
+    std::vector<Time> waits;
+    std::jthread sending([&] {
+      for (Time at = 0; at != kEndOfTime;) {
+        std::this_thread::sleep_for(std::chrono::microseconds(500));
+        at = is_over ? kEndOfTime : os::now();
+        must(sender->send(to, std::as_bytes(std::span(&at, 1)), kNever));
+      }
+    });
+    std::jthread receiving([&] {
+      for (Time at = 0; at != kEndOfTime;) {
+        const Message message = must(receiver->receive(kNever));
+        std::memcpy(&at, message.payload.data(), sizeof at);
+        if (at != kEndOfTime) waits.push_back(os::now() - at);
+        must(receiver->confirm(message.id));
+      }
+    });
+    work();
+    is_over = true;
+    receiving.join();
+    if (!waits.empty()) print_waits(fmt::format("a message, {}", when).c_str(), waits);
+  }
+
+  std::size_t bytes_;
+  test::TempFleet fleet_{{.machines = kMachines, .workers = 3 * kMachines}};
+  std::vector<std::unique_ptr<Agent>> agents_;
+};
+
+}  // namespace
+}  // namespace hearsay::model
+
+int main(int argc, char** argv) {
+  using namespace hearsay;
+  if (argc != 4) return 2;
+  const std::size_t bytes = std::stoul(argv[1]) << 20;
+  model::start_relays({std::stol(argv[2]) * kMicrosecond, std::stol(argv[3]) * 1'000'000});
+  model::time_plain_tcp(bytes);
+  model::Trial(bytes).run();
+}
