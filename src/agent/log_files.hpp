@@ -22,14 +22,22 @@ class LogFiles {
   explicit LogFiles(std::filesystem::path folder, std::uint64_t left_free = kLeftFreeBytes)
       : folder_(std::move(folder)), left_free_(left_free) {}
 
-  [[nodiscard]] LogJobEnd perform(const LogJob& job) const;
+  // As in `LogDisk::begin`.
+  [[nodiscard]] std::vector<LogJobEnd> perform_all(std::span<const LogJob> jobs) const;
+  [[nodiscard]] LogJobEnd perform(const LogJob& job) const { return perform_all({&job, 1})[0]; }
   [[nodiscard]] std::filesystem::path path_of(const LogFile& file) const;
 
  private:
+  struct Write {
+    os::Descriptor file;
+    off_t size_before = 0;
+  };
+
   [[nodiscard]] Result<std::uint64_t> free_pages() const;
   [[nodiscard]] LogJobEnd list() const;
   [[nodiscard]] Result<> read(const LogJob& job) const;
-  Result<> write(const LogJob& job, LogJobEnd& end) const;
+  Result<> put(const LogJob& job, Write& write, LogJobEnd& end) const;
+  [[nodiscard]] std::vector<LogJobEnd> write(std::span<const LogJob> jobs) const;
   [[nodiscard]] Result<> sync_names() const;
 
   std::filesystem::path folder_;
@@ -43,15 +51,15 @@ class ThreadedLogDisk final : public LogDisk {
       : files_(std::move(folder)), loop_(loop) {}
 
   LogJobEnd list_at_start() override { return files_.perform({}); }
-  void begin(const LogJob& job) override;
-  std::optional<LogJobEnd> take_end() override { return std::exchange(end_, std::nullopt); }
+  void begin(std::span<const LogJob> jobs) override;
+  std::vector<LogJobEnd> take_ends() override { return std::exchange(ends_, {}); }
   // As in `TaskThread`.
   bool wind_down();
 
  private:
   LogFiles files_;
   LoopQueue& loop_;
-  std::optional<LogJobEnd> end_;
+  std::vector<LogJobEnd> ends_;
   bool is_winding_down_ = false;
   std::optional<TaskThread> thread_;
 };

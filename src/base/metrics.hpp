@@ -106,7 +106,14 @@
   X(fleet_level, false, "The level whose formats this agent writes")                               \
   X(newest_level, false, "The highest level that this agent could write")                          \
   X(longest_turn_microseconds, false, "The longest that the agent has worked without a wait")      \
-  X(turns_cut_short, true, "Turns that left messages for the next, for lack of time")
+  X(turns_cut_short, true, "Turns that left messages for the next, for lack of time")              \
+  X(logs_open, false, "Workers of this machine that have a ring for their log")                    \
+  X(log_desks_used, false, "Desks through which logs are being read here")                         \
+  X(log_room_refusals, true, "Times that there was no memory for such a ring or desk")             \
+  X(log_file_bytes, false, "The length of the files that keep logs")                               \
+  X(log_bytes_synced, true, "Bytes of logs written to this disk and synced")                       \
+  X(log_bytes_pulled, true, "Bytes of logs got from other machines, to keep or for readers")       \
+  X(logs_damaged, false, "Commits on this disk that have lost pages, and are not yet mended")
 
 namespace hearsay {
 

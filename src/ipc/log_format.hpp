@@ -64,10 +64,13 @@ struct LogHead {
 struct VersionKind {
   bool is_event = false;  // Otherwise the stamp is ahead of the worker's events.
   bool is_head = false;   // Only from level 8 on.
+  bool is_live = false;   // Of a head in a `copy`: its sender took it from the worker's mailbox.
 
-  static constexpr VersionKind of(unsigned bits) { return {(bits & 1) != 0, (bits & 2) != 0}; }
+  static constexpr VersionKind of(unsigned bits) {
+    return {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0};
+  }
   [[nodiscard]] constexpr unsigned bits() const {
-    return (is_event ? 1U : 0U) | (is_head ? 2U : 0U);
+    return (is_event ? 1U : 0U) | (is_head ? 2U : 0U) | (is_live ? 4U : 0U);
   }
 };
 

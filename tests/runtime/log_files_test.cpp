@@ -79,6 +79,31 @@ TEST_F(RealLogs, AListHasItsOwnFilesAndNoOthers) {
   EXPECT_TRUE(files.perform({}).files.empty());
 }
 
+// They are long, for systems whose blocks are.
+TEST_F(RealLogs, AListHasTheHoles) {
+  ASSERT_TRUE(write(512, std::string(512, 'a')).outcome);
+  ASSERT_TRUE(write(1536, "b", 1024).outcome);
+  const std::vector<PageRange> holes = files.perform({}).files.at(0).holes;
+  ASSERT_EQ(holes.size(), 2);
+  EXPECT_EQ(std::pair(holes[0].first, holes[0].size()), std::pair(0UL, 512UL));
+  EXPECT_EQ(std::pair(holes[1].first, holes[1].size()), std::pair(1024UL, 512UL));
+  EXPECT_EQ(read(Kind::scrub, 1000, 40), std::string(24, 'a') + std::string(16, '.'));
+}
+
+TEST_F(RealLogs, WritesThatAreBegunTogetherEndEachByItself) {
+  std::vector page(kPageBytes, std::byte{'a'});
+  const LogFile gone{{2, 1}, 0};
+  const LogFile other{{3, 1}, 0};
+  const std::vector<LogJobEnd> ends = files.perform_all(
+      std::array{LogJob{Kind::write, other, 0, page}, LogJob{Kind::write, gone, 1, page, 1},
+                 LogJob{Kind::write, kFile, 1, page}});
+  ASSERT_EQ(ends.size(), 3);
+  EXPECT_TRUE(ends[0].outcome && ends[2].outcome);
+  EXPECT_TRUE(!ends[1].outcome && ends[1].is_file_gone);
+  EXPECT_EQ(read(Kind::scrub, 0, 2), ".a");
+  EXPECT_EQ(files.perform({}).files.size(), 2);
+}
+
 TEST_F(RealLogs, AFileThatHasLostSyncedPagesIsNotMadeLongAgain) {
   ASSERT_TRUE(write(0, "abc").outcome);
   std::filesystem::resize_file(files.path_of(kFile), 2 * kPageBytes);
@@ -120,14 +145,14 @@ TEST_F(RealLogs, AJobOnTheirThreadEndsOnTheLoop) {
   ThreadedLogDisk disk(folder, *loop);
   EXPECT_EQ(disk.list_at_start().files.size(), 1);
   std::vector<std::byte> page(kPageBytes);
-  disk.begin({Kind::read, kFile, 0, page});
-  EXPECT_FALSE(disk.take_end());
+  disk.begin(std::array{LogJob{Kind::read, kFile, 0, page}});
+  EXPECT_TRUE(disk.take_ends().empty());
   pollfd woken{loop->fd(), POLLIN, 0};
   ASSERT_EQ(poll(&woken, 1, 60'000), 1);
   loop->run();
-  EXPECT_TRUE(disk.take_end().value().outcome);
+  EXPECT_TRUE(disk.take_ends().at(0).outcome);
   EXPECT_EQ(page.back(), std::byte{'a'});
-  EXPECT_FALSE(disk.take_end());
+  EXPECT_TRUE(disk.take_ends().empty());
 }
 
 }  // namespace

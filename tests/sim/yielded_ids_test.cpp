@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "sim/joined_fixture.hpp"
+#include "sim/world/log_rules.hpp"
 
 namespace hearsay::sim::yielded_ids_test {
 namespace {
@@ -24,6 +25,11 @@ std::vector<std::uint64_t> recovery_seeds() {
 }
 
 bool has_on_disk(const Computer& computer, const std::string& text) {
+  const auto stands_for_it = [&](const CopyScan::Copy& copy) {
+    return as_text(*state_of(computer, *copy.head)) == text &&
+           has_synced_pages(computer, copy.label.owner, *copy.head);
+  };
+  if (std::ranges::any_of(synced_heads(computer), stands_for_it)) return true;
   return std::ranges::any_of(computer.disk.copies.synced(), [&](const CopyFile::Block& block) {
     return block && as_text(Bytes(*block).first(256)).find(text) != std::string_view::npos;
   });

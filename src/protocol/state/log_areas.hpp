@@ -17,6 +17,7 @@ class LogAreas {
     if ((is_planned || context_.plan.has_room_for_logs) && context_.host.allocate(area))
       return true;
     give_back(area);
+    ++context_.metrics.log_room_refusals;
     // Planning is too dear to try in every turn.
     refuses_until_ = context_.now + 100 * kMillisecond;
     return false;
@@ -42,6 +43,8 @@ class LogAreas {
   }
   // Rings leave room for one desk, or their workers could not read what they go on from.
   void replan() {
+    context_.metrics.logs_open = rings_;
+    context_.metrics.log_desks_used = desks_;
     const std::size_t desks = std::max<std::size_t>(desks_, rings_ != 0 ? 1 : 0);
     residents_.plan_for_logs((rings_ + desks) * room.area_bytes());
   }

@@ -72,15 +72,17 @@ void LogDesks::on_found(std::uint64_t number, const Found& found) {
   head.length = found.length;
   head.stamp = found.stamp;
   head.newer = found.newer;
-  head.impasse = found.impasse;
+  head.impasse = found.is_log_damaged ? Impasse{StateObstacle::log_damaged} : found.impasse;
   answer(number % kSlots, LogTrouble::none);
 }
 
 void LogDesks::pull(std::size_t slot) {
   Taken& taken = taken_[slot];
   const LogAsk& ask = taken.answer.ask;
+  // A disk that hangs may hold all that is for getting, and gives nothing.
+  const auto use = logs_.store.is_hung() ? LogStore::Use::giving : LogStore::Use::getting;
   const SharedStretch stretch =
-      logs_.store.take_stretch(LogStore::Use::getting, {placement_.owner_of(ask.subject), ask.run},
+      logs_.store.take_stretch(use, {placement_.owner_of(ask.subject), ask.run},
                                {ask.first + taken.pages, ask.first + ask.pages});
   if (!stretch) return;
   taken.is_pulling = true;
@@ -88,8 +90,8 @@ void LogDesks::pull(std::size_t slot) {
     Taken* const one = find(number);
     if (one == nullptr) return;
     one->is_pulling = false;
-    if (end == PagePulls::End::lacking) return answer(slot, LogTrouble::pages_lost);
-    if (end != PagePulls::End::got) return answer(slot, LogTrouble::out_of_reach);
+    if (end == PagePulls::End::out_of_reach) return answer(slot, LogTrouble::out_of_reach);
+    if (end != PagePulls::End::got) return answer(slot, LogTrouble::pages_lost);
     copy_bytes(stretch->bytes(stretch->range()), &area(slot)[one->pages * kPageBytes]);
     one->pages += static_cast<std::uint32_t>(stretch->range().size());
     one->answer.source = source;

@@ -8,6 +8,14 @@
 
 namespace hearsay {
 
+struct PageRange {
+  PageNumber first = 0;
+  PageNumber end = 0;
+
+  [[nodiscard]] bool empty() const { return first >= end; }
+  [[nodiscard]] std::uint64_t size() const { return empty() ? 0 : end - first; }
+};
+
 struct RunKey {
   Owner owner = kAnyOwner;
   RunId run = 0;
@@ -20,6 +28,7 @@ struct LogFile {
   RunKey run;
   std::uint64_t index = 0;
 
+  [[nodiscard]] std::string name() const;
   friend auto operator<=>(const LogFile&, const LogFile&) = default;
 };
 
@@ -49,7 +58,8 @@ struct LogJob {
 struct LogJobEnd {
   struct Listed {
     LogFile file;
-    std::uint32_t pages = 0;  // Its length.
+    std::uint32_t pages = 0;            // Its length.
+    std::vector<PageRange> holes = {};  // In order, from the file's start.
   };
 
   Result<> outcome = {};
@@ -66,9 +76,11 @@ class LogDisk {
 
   // The end of a `list`. It alone waits for the disk, so call it only while the agent starts.
   virtual LogJobEnd list_at_start() = 0;
-  // One at a time. Its memory stays valid until its end is taken. The host runs a turn for that.
-  virtual void begin(const LogJob& job) = 0;
-  virtual std::optional<LogJobEnd> take_end() = 0;
+  // One job, or writes to different files, which then share the disk's time. Their memory stays
+  // valid, and no others begin, until their ends are taken. The host runs a turn for that.
+  virtual void begin(std::span<const LogJob> jobs) = 0;
+  // In the jobs' order. Empty until all have ended.
+  virtual std::vector<LogJobEnd> take_ends() = 0;
 };
 
 }  // namespace hearsay

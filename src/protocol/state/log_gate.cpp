@@ -1,5 +1,7 @@
 #include "protocol/state/log_gate.hpp"
 
+#include <fmt/core.h>
+
 namespace hearsay {
 namespace {
 
@@ -107,14 +109,24 @@ bool LogGate::review(Store::Key key, Held& held) {
 
 // A damaged head that nobody could make whole would keep every fetch unsure. But one that every
 // member misses may have been saved, and stays: its worker must not start again without it.
-void LogGate::on_not_got(Store::Key key, Held& held, PagePulls::End end) {
+void LogGate::on_not_got(Store::Key key, Held& held, const Stretch& stretch, PagePulls::End end) {
+  const PageNumber page = stretch.unfilled().first;
+  const LogFile file = store_.pages().file_of(stretch.run(), page);
   give_up(held, end == PagePulls::End::out_of_reach ? Failure::out_of_reach : Failure::lacking);
   const Store::Version* version = store_.find(key.first, key.second);
-  if (end != PagePulls::End::lacking || version == nullptr || version->written_head != held.head ||
-      !version->lacks_pages || !version->is_missing())
+  if (version == nullptr || version->written_head != held.head || !version->lacks_pages ||
+      !version->is_missing())
     return;
-  store_.drop(key, Store::Grounds::damaged);
-  store_.blank_replaced();
+  if (end == PagePulls::End::lacking) return store_.drop(key, Store::Grounds::damaged);
+  const WorkerEntry* worker = context_.fleet.worker(key.first);
+  if (end != PagePulls::End::lost || worker == nullptr || context_.now < complain_at_) return;
+  complain_at_ = context_.now + 60 * kSecond;
+  context_.host.log(
+      LogLevel::error,
+      fmt::format("the log of {} cannot be read, since no machine has page {} of the file {}: put "
+                  "that file back from a backup of any machine's state folder, or remove the "
+                  "worker and restore its state",
+                  worker->name, page % context_.tuning.logs.file_pages, file.name()));
 }
 
 // They are written in order, so that each is checked against the page before it.
@@ -146,8 +158,10 @@ void LogGate::pull(Store::Key key, Held& held, std::span<const LogStore::OpenRun
     const RunKey run{held.owner, named->run};
     PageRange gap = store_.pages().first_gap(run, {std::max(from, named->first), named->end});
     if (const auto one = std::ranges::find(open, run, &LogStore::OpenRun::run);
-        one != open.end() && gap.first < one->in_ring.end)
+        one != open.end() && gap.first < one->in_ring.end) {
+      if (one->is_refused && one->in_ring.first < named->end) return give_up(held, Failure::unable);
       gap.end = std::min(gap.end, one->in_ring.first);
+    }
     if (gap.empty()) {
       ++named;
       from = 0;
@@ -162,7 +176,7 @@ void LogGate::pull(Store::Key key, Held& held, std::span<const LogStore::OpenRun
                                                                       MachineId source) {
                  Held* const one = find(key, serial);
                  if (one == nullptr) return;
-                 if (end != PagePulls::End::got) return on_not_got(key, *one, end);
+                 if (end != PagePulls::End::got) return on_not_got(key, *one, *got, end);
                  one->source = source;
                  on_got(key, *one, got);
                });

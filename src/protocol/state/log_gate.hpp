@@ -20,7 +20,7 @@ class LogGate {
   // store is busy, it is called again.
   using Admit = std::function<Store::Verdict(Bytes head)>;
 
-  LogGate(const Context& context, const Placement& placement, Store& store, LogStore& logs,
+  LogGate(Context& context, const Placement& placement, Store& store, LogStore& logs,
           PagePulls& pulls)
       : context_(context), placement_(placement), store_(store), logs_(logs), pulls_(pulls) {}
 
@@ -79,10 +79,10 @@ class LogGate {
   [[nodiscard]] bool is_named_here(WorkerId subject, const NamedPages& named) const;
   void pull_for_all();
   void pull(Store::Key key, Held& held, std::span<const LogStore::OpenRun> open);
-  void on_not_got(Store::Key key, Held& held, PagePulls::End end);
+  void on_not_got(Store::Key key, Held& held, const Stretch& stretch, PagePulls::End end);
   void on_got(Store::Key key, Held& held, const Stretch* stretch);
 
-  const Context& context_;
+  Context& context_;
   const Placement& placement_;
   Store& store_;
   LogStore& logs_;
@@ -93,6 +93,7 @@ class LogGate {
   std::size_t held_bytes_ = 0;
   bool has_changed_ = false;
   Time mend_at_ = 0;
+  Time complain_at_ = 0;
 };
 
 }  // namespace hearsay

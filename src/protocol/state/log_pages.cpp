@@ -1,6 +1,12 @@
 #include "protocol/state/log_pages.hpp"
 
+#include <fmt/core.h>
+
 namespace hearsay {
+
+std::string LogFile::name() const {
+  return fmt::format("{:016x}-{:016x}-{}", run.owner, run.run, index);
+}
 
 LogPages::Ranges::const_iterator LogPages::first_past(RunKey run, PageNumber page) const {
   const auto later = ranges_.upper_bound({run, page});
@@ -27,9 +33,13 @@ void LogPages::add_named(Owner owner, const LogHead& head) {
     const auto end = files.upper_bound(file_of(run, named.end - 1));
     for (auto file = files.lower_bound(file_of(run, named.first)); file != end; ++file) {
       const PageNumber start = range_of(file->first).first;
-      const PageRange there{std::max(named.first, start),
-                            std::min(named.end, start + file->second.pages)};
+      PageRange there{std::max(named.first, start),
+                      std::min(named.end, start + file->second.pages)};
       file->second.is_doomed = false;
+      for (const PageRange hole : file->second.holes) {
+        add(run, {there.first, std::min(there.end, start + hole.first)}, 0);
+        there.first = std::max(there.first, start + hole.end);
+      }
       add(run, there, there.end == named.end ? named.last_sum : 0);
     }
   }

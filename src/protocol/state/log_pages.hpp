@@ -12,20 +12,18 @@
 
 namespace hearsay {
 
-struct PageRange {
-  PageNumber first = 0;
-  PageNumber end = 0;
-
-  [[nodiscard]] bool empty() const { return first >= end; }
-  [[nodiscard]] std::uint64_t size() const { return empty() ? 0 : end - first; }
-};
-
 class LogPages {
  public:
   struct File {
-    std::uint32_t pages = 0;  // It is at least so long.
-    Time used_at = 0;         // When it was last written, or seen to be named.
-    bool is_doomed = false;   // None of its pages counts, and it is about to be removed.
+    std::uint32_t pages = 0;            // It is at least so long.
+    Time used_at = 0;                   // When it was last written, or seen to be named.
+    bool is_doomed = false;             // None of its pages counts, and it is about to be removed.
+    std::vector<PageRange> holes = {};  // As it was last listed.
+
+    void note_use(Time now) {
+      used_at = now;
+      is_doomed = false;
+    }
   };
 
   explicit LogPages(std::uint32_t file_pages) : file_pages_(file_pages) {}
@@ -34,7 +32,8 @@ class LogPages {
 
   // `last_sum` is 0 if it is not known.
   void add(RunKey run, PageRange range, std::uint64_t last_sum);
-  // For a head that was synced: counts what it names, as far as the files reach.
+  // For a head that was synced: counts what it names, as far as the files have it. One that was
+  // removed, and has been made again for later pages, is long enough but has holes.
   void add_named(Owner owner, const LogHead& head);
   // Returns whether any of them counted.
   bool remove(RunKey run, PageRange range);

@@ -32,7 +32,7 @@ void LogRemoval::tick() {
   std::vector<std::pair<Time, LogFile>> lingering;
   for (auto& [file, state] : pages.files) {
     if (may_be_named(file.run, pages.range_of(file))) {
-      state = {state.pages, context_.now};
+      state.note_use(context_.now);
     } else if (!state.is_doomed) {
       lingering.emplace_back(state.used_at, file);
     } else if (!store_.is_blanking()) {

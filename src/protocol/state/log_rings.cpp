@@ -28,7 +28,7 @@ std::vector<LogStore::OpenRun> LogRings::open_runs() const {
   runs.reserve(grants_.size());
   for (const auto& [index, grant] : grants_) {
     const PageRange in_ring = unsynced(index, grant);
-    runs.push_back({grant.run, {grant.wanted_from, in_ring.end}, in_ring});
+    runs.push_back({grant.run, {grant.wanted_from, in_ring.end}, in_ring, grant.is_refused});
   }
   return runs;
 }
@@ -75,8 +75,13 @@ void LogRings::grant(std::size_t index, const Resident& resident) {
 }
 
 void LogRings::follow_heads(std::size_t index, Grant& grant) {
-  if (logs_.gate.failure({grant.worker, grant.incarnation}) == LogGate::Failure::lacking)
-    tell(index, LogTrouble::pages_lost);
+  const Store::Key key{grant.worker, grant.incarnation};
+  const std::optional<LogGate::Failure> failure = logs_.gate.failure(key);
+  if (failure == LogGate::Failure::lacking) tell(index, LogTrouble::pages_lost);
+  // A new home may have room for the ring's pages, and none for the log that they go on from.
+  if (failure == LogGate::Failure::unable)
+    tell(index, logs_.store.is_full() ? LogTrouble::disk_full : LogTrouble::disk_fails);
+  if (!logs_.gate.is_busy(key) && unsynced(index, grant).empty()) tell(index, LogTrouble::none);
   const Store::Version* version = store_.find(grant.worker, grant.incarnation);
   if (version == nullptr || !version->written_head) return;
   const std::vector<NamedPages>& runs = version->written_head->runs;
@@ -128,6 +133,7 @@ void LogRings::write(std::size_t index, Grant& grant) {
   const PageNumber end = stretch->range().end;
   logs_.store.write(std::move(stretch), [this, index, &grant, end](const Result<>& outcome) {
     grant.is_writing = false;
+    grant.is_refused = !outcome;
     if (outcome) {
       ring(index).synced.store(grant.synced = end);
       areas_.has_news = true;

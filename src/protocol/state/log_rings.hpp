@@ -39,6 +39,7 @@ class LogRings {
     PageNumber synced = 0;
     PageNumber wanted_from = 0;  // No later head names the pages below.
     bool is_writing = false;
+    bool is_refused = false;  // Its last write.
     LogTrouble trouble{};
     Time retry_at = kLongAgo;
 

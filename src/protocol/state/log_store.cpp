@@ -11,6 +11,7 @@ namespace {
 // a small commit waits behind no repair.
 constexpr std::array<std::size_t, 3> kShares{3, 4, 5};
 constexpr std::size_t kAllShares = kShares[0] + kShares[1] + kShares[2];
+constexpr std::size_t kMostWritesAtOnce = 16;  // Each holds a descriptor.
 
 }  // namespace
 
@@ -38,8 +39,13 @@ SharedStretch LogStore::take_stretch(Use use, RunKey run, PageRange range) {
   range.end = std::min(
       {range.end, range.first + longest, pages_.range_of(pages_.file_of(run, range.first)).end});
   const auto index = static_cast<std::size_t>(use);
-  const std::size_t share = kShares[index] - (range.size() > (longest + 7) / 8 ? 1 : 0);
-  if (held_[index] / kPageBytes + range.size() > share * longest) return nullptr;
+  // All work on pages begins here. So while messages wait for time, each use moves one long stretch
+  // at a time, which a turn hardly notices, and still ends.
+  const bool is_long = range.size() > (longest + 7) / 8;
+  const std::size_t taken = held_[index] / kPageBytes;
+  if (is_long && context_.turn.is_cut_short() && taken > longest / 2) return nullptr;
+  const std::size_t share = kShares[index] - (is_long ? 1 : 0);
+  if (taken + range.size() > share * longest) return nullptr;
   auto stretch = std::make_shared<Stretch>(run, range, held_[index]);
   lend();
   return stretch;
@@ -47,81 +53,110 @@ SharedStretch LogStore::take_stretch(Use use, RunKey run, PageRange range) {
 
 void LogStore::write(SharedStretch stretch, Done done) {
   HEARSAY_ASSERT(stretch->is_full());
-  tasks_.push_back({LogJob::Kind::write, std::move(stretch), std::move(done)});
+  writes_.push_back({LogJob::Kind::write, std::move(stretch), std::move(done)});
 }
 
 // It may be asked for after this turn's `serve`.
 void LogStore::enqueue_read(LogJob::Kind kind, SharedStretch stretch, Done done) {
   HEARSAY_ASSERT(!stretch->is_full());
-  tasks_.push_back({kind, std::move(stretch), std::move(done)});
-  if (!job_ && tasks_.size() == 1 && removals_.empty() && context_.now < list_at_) begin_read();
+  const bool is_idle = jobs_.empty() && !has_work();
+  reads_.push_back({kind, std::move(stretch), std::move(done)});
+  if (is_idle) begin_read();
 }
 
-void LogStore::begin(const LogJob& job) {
-  job_ = job;
+bool LogStore::has_work() const {
+  return !reads_.empty() || !writes_.empty() || !removals_.empty() || context_.now >= list_at_;
+}
+
+void LogStore::begin(std::vector<LogJob> jobs) {
+  jobs_ = std::move(jobs);
   job_began_at_ = context_.now;
-  if (disk_ != nullptr) disk_->begin(job);
+  if (disk_ != nullptr) disk_->begin(jobs_);
 }
 
 void LogStore::begin_read() {
-  const Stretch& stretch = *tasks_.front().stretch;
-  job_range_ = stretch.unfilled();
-  begin({tasks_.front().kind, pages_.file_of(stretch.run(), job_range_.first),
-         static_cast<std::uint32_t>(job_range_.first % tuning_.file_pages),
-         stretch.bytes(job_range_)});
+  reads_due_ -= std::min<std::size_t>(reads_due_, 1);
+  Task& task = reads_.front();
+  const PageRange range = task.job_range = task.stretch->unfilled();
+  begin(
+      {{task.kind, pages_.file_of(task.stretch->run(), range.first),
+        static_cast<std::uint32_t>(range.first % tuning_.file_pages), task.stretch->bytes(range)}});
 }
 
-// Pages that count are never written again: a failed write could harm them.
-void LogStore::go_on_writing(const Stretch& stretch) {
-  job_range_ = pages_.first_gap(stretch.run(), stretch.range());
-  if (job_range_.empty()) return finish_task({});
-  const std::optional<std::uint64_t> before = pages_.last_sum(stretch.run(), job_range_.first);
-  if (before && *before != stretch.page(job_range_.first)->previous) {
-    return finish_task(fail(Errc::incompatible,
-                            "this disk has other pages of that log, as when a "
-                            "running worker has been cloned"));
+// The first of each owner. Pages that count are never written again: a failed write could harm
+// them.
+void LogStore::begin_writes() {
+  std::vector<LogJob> jobs;
+  writing_.clear();
+  for (auto task = writes_.begin(); task != writes_.end() && jobs.size() < kMostWritesAtOnce;
+       ++task) {
+    const Stretch& stretch = *task->stretch;
+    const RunKey run = stretch.run();
+    if (std::ranges::any_of(jobs,
+                            [&](const LogJob& one) { return one.file.run.owner == run.owner; }))
+      continue;
+    const PageRange range = task->job_range = pages_.first_gap(run, stretch.range());
+    if (range.empty()) return finish(writes_, task, {});
+    const std::optional<std::uint64_t> before = pages_.last_sum(run, range.first);
+    if (before && *before != stretch.page(range.first)->previous) {
+      return finish(writes_, task,
+                    fail(Errc::incompatible,
+                         "this disk has other pages of that log, as when a running worker has "
+                         "been cloned"));
+    }
+    const LogFile file = pages_.file_of(run, range.first);
+    jobs.push_back({LogJob::Kind::write, file,
+                    static_cast<std::uint32_t>(range.first % tuning_.file_pages),
+                    stretch.bytes(range), pages_.kept_pages(file)});
+    writing_.push_back(task);
   }
-  const LogFile file = pages_.file_of(stretch.run(), job_range_.first);
-  begin({LogJob::Kind::write, file,
-         static_cast<std::uint32_t>(job_range_.first % tuning_.file_pages),
-         stretch.bytes(job_range_), pages_.kept_pages(file)});
+  begin(std::move(jobs));
 }
 
 void LogStore::begin_next() {
-  if (context_.now >= list_at_) return begin({});
+  if (context_.now >= list_at_) return begin({LogJob()});
   // A trim can free hundreds of files at once, and commits must not wait for them all.
   const bool has_just_removed = std::exchange(has_just_removed_, false);
-  if (!removals_.empty() && (tasks_.empty() || !has_just_removed)) {
+  if (!removals_.empty() && ((reads_.empty() && writes_.empty()) || !has_just_removed)) {
     const auto file = pages_.files.find(removals_.extract(removals_.begin()).value());
     if (file == pages_.files.end() || !file->second.is_doomed) return;
     has_just_removed_ = true;
-    return begin({LogJob::Kind::remove, pages_.files.extract(file).key()});
+    return begin({{LogJob::Kind::remove, pages_.files.extract(file).key()}});
   }
-  const Task& task = tasks_.front();
-  task.kind == LogJob::Kind::write ? go_on_writing(*task.stretch) : begin_read();
+  writes_.empty() || (reads_due_ != 0 && !reads_.empty()) ? begin_read() : begin_writes();
 }
 
-void LogStore::finish_task(const Result<>& outcome) {
-  const Done done = std::move(tasks_.front().done);
-  tasks_.pop_front();
+void LogStore::finish(Tasks& tasks, Tasks::iterator task, const Result<>& outcome) {
+  const Done done = std::move(task->done);
+  tasks.erase(task);
   has_finished_any_ = true;
   done(outcome);
 }
 
 bool LogStore::serve() {
-  if (const std::optional<LogJobEnd> end =
-          job_ && disk_ != nullptr ? disk_->take_end() : std::nullopt) {
-    // `job_` stays set meanwhile, so that what a `done` asks for waits its turn.
-    if (job_->kind == LogJob::Kind::list) {
-      end_list(*end);
-    } else if (job_->kind == LogJob::Kind::write) {
-      end_write(*end);
-    } else if (job_->kind != LogJob::Kind::remove) {
-      end_read(*end);
+  if (const std::vector<LogJobEnd> ends =
+          !jobs_.empty() && disk_ != nullptr ? disk_->take_ends() : std::vector<LogJobEnd>();
+      !ends.empty()) {
+    // `jobs_` stay meanwhile, so that what a `done` asks for waits its turn.
+    const LogJob::Kind kind = jobs_.front().kind;
+    if (kind == LogJob::Kind::list) {
+      end_list(ends.front());
+    } else if (kind == LogJob::Kind::write) {
+      for (std::size_t one = 0; one < ends.size(); ++one)
+        end_write(jobs_[one], writing_[one], ends[one]);
+      reads_due_ = reads_.size();
+    } else if (kind != LogJob::Kind::remove) {
+      end_read(ends.front());
     }
-    job_.reset();
+    jobs_.clear();
   }
-  while (!job_ && (!tasks_.empty() || !removals_.empty() || context_.now >= list_at_)) begin_next();
+  const std::size_t begun =
+      !jobs_.empty() && jobs_[0].kind != LogJob::Kind::write && !jobs_[0].bytes.empty() ? 1 : 0;
+  for (std::size_t left = is_hung() ? reads_.size() - begun : 0; left != 0; --left) {
+    finish(reads_, std::next(reads_.begin(), static_cast<std::ptrdiff_t>(begun)),
+           fail(Errc::io, "the disk hangs"));
+  }
+  while (jobs_.empty() && has_work()) begin_next();
   return std::exchange(has_finished_any_, false);
 }
 
@@ -147,12 +182,13 @@ void LogStore::end_list(const LogJobEnd& end) {
   }
   free_pages_ = end.free_pages;
   std::map<LogFile, LogPages::File> before = std::exchange(pages_.files, {});
-  for (const auto& [file, pages] : end.files) {
+  for (const auto& [file, pages, holes] : end.files) {
     if (file.index >= kPageLimit / tuning_.file_pages) continue;
     const auto known = before.extract(file);
     LogPages::File& now = pages_.files[file] =
         known ? known.mapped() : LogPages::File{.used_at = context_.now};
     now.pages = std::min(pages, tuning_.file_pages);
+    now.holes = holes;
     forget(file, now.pages);
   }
   for (const auto& [file, gone] : before) forget(file, 0);
@@ -160,44 +196,64 @@ void LogStore::end_list(const LogJobEnd& end) {
 }
 
 void LogStore::end_read(const LogJobEnd& end) {
-  Stretch& stretch = *tasks_.front().stretch;
-  stretch.accept(job_range_.end);
-  for (PageNumber page = stretch.unfilled().first; page < job_range_.end; ++page) {
+  Stretch& stretch = *reads_.front().stretch;
+  const PageRange range = reads_.front().job_range;
+  stretch.accept(range.end);
+  for (PageNumber page = stretch.unfilled().first; page < range.end; ++page) {
     if (!stretch.page(page)) has_lost_ |= pages_.remove(stretch.run(), {page, page + 1});
   }
   context_.metrics.copy_disk_failures += end.outcome ? 0 : 1;
   note_loss(end.outcome ? "they are damaged" : end.outcome.error().detail);
-  finish_task(end.outcome);
+  finish(reads_, reads_.begin(), end.outcome);
 }
 
-void LogStore::end_write(const LogJobEnd& end) {
+void LogStore::end_write(const LogJob& job, Tasks::iterator task, const LogJobEnd& end) {
   free_pages_ = end.free_pages;
   list_at_ = std::min(list_at_, context_.now + tuning_.list_gap);
   if (!end.outcome) {
     ++context_.metrics.copy_disk_failures;
-    if (!std::exchange(has_failed_, true)) {
+    if (!std::exchange(write_failure_, end.outcome.error().code)) {
       context_.host.log(LogLevel::error,
                         "cannot keep logs on this disk: " + end.outcome.error().detail);
     }
-    if (end.is_file_gone) forget(job_->file, 0);
+    if (end.is_file_gone) forget(job.file, 0);
     note_loss(end.outcome.error().detail);
-    return finish_task(end.outcome);
+    return finish(writes_, task, end.outcome);
   }
-  if (std::exchange(has_failed_, false))
+  if (std::exchange(write_failure_, std::nullopt))
     context_.host.log(LogLevel::info, "the disk takes logs again");
-  LogPages::File& file = pages_.files[job_->file];
-  file = {std::max(file.pages, job_->first + static_cast<std::uint32_t>(job_range_.size())),
-          context_.now};
-  const Stretch& stretch = *tasks_.front().stretch;
-  pages_.add(stretch.run(), job_range_, stretch.page(job_range_.end - 1)->sum);
+  const PageRange range = task->job_range;
+  context_.metrics.log_bytes_synced += range.size() * kPageBytes;
+  LogPages::File& file = pages_.files[job.file];
+  file.pages = std::max(file.pages, job.first + static_cast<std::uint32_t>(range.size()));
+  file.note_use(context_.now);
+  // If it is doomed again, it must wait for the heads that name it by then to be blanked.
+  removals_.erase(job.file);
+  const Stretch& stretch = *task->stretch;
+  pages_.add(stretch.run(), range, stretch.page(range.end - 1)->sum);
   store_.follow_gained_pages();
-  if (pages_.first_gap(stretch.run(), stretch.range()).empty()) finish_task({});
+  if (pages_.first_gap(stretch.run(), stretch.range()).empty()) finish(writes_, task, {});
+}
+
+void LogStore::count_files() {
+  // With its node, its ranges, and its entry in a listing.
+  constexpr std::size_t kFileBytes = 320;
+  std::uint64_t pages = 0;
+  std::size_t memory = store_.unclaimed_head_bytes();
+  for (const auto& [name, file] : pages_.files) {
+    pages += file.pages;
+    memory += kFileBytes + 2 * file.holes.size() * sizeof(PageRange);
+  }
+  store_.lend(Store::Loan::index, memory);
+  context_.metrics.log_file_bytes = pages * kPageBytes;
+  context_.metrics.logs_damaged = store_.keys_lacking_pages().size();
 }
 
 void LogStore::tick() {
   if (context_.now < scrub_at_) return;
   scrub_at_ = context_.now + tuning_.review_gap;
   lend();
+  count_files();
   auto next = pages_.next(scrubbed_.first, scrubbed_.second);
   if (!next) next = pages_.next({}, 0);
   if (!next || is_hung()) return;

@@ -1,6 +1,7 @@
-// Reads and writes the pages of logs on this machine's disk, one job at a time, and keeps
-// `Store::pages` true.
+// Reads and writes the pages of logs on this machine's disk, and keeps `Store::pages` true.
 #pragma once
+
+#include <list>
 
 #include "protocol/state/log_stretch.hpp"
 #include "protocol/state/store.hpp"
@@ -17,6 +18,7 @@ class LogStore {
     RunKey run;
     PageRange wanted;   // A head that has yet to reach the gate may name these, so they stay.
     PageRange in_ring;  // The last of those. They are about to be written, so nobody is asked.
+    bool is_refused = false;  // By the disk, when it was last given them.
   };
 
   LogStore(Context& context, Store& store);
@@ -24,12 +26,12 @@ class LogStore {
   // Room for the first pages of the range, which must not be empty: as many as one job takes. Null
   // if there is no memory, until some stretch has been let go.
   SharedStretch take_stretch(Use use, RunKey run, PageRange range);
-  // Both end in one call of `done`, from `serve`, and in the order of asking.
+  // Both end in one call of `done`, from `serve`. One owner's writes end in the order of asking.
   // Syncs a full stretch, but for pages that count already. Fails with `no_room` or `io`, or with
   // `incompatible` if this disk has another history of that run.
   void write(SharedStretch stretch, Done done);
   // Fills the stretch as far as this disk can, even with pages that do not count. Fails if the
-  // disk may have more than it gave.
+  // disk may have more than it gave, or hangs before the read begins.
   void read(SharedStretch stretch, Done done) {
     enqueue_read(LogJob::Kind::read, std::move(stretch), std::move(done));
   }
@@ -43,9 +45,10 @@ class LogStore {
   void remove(const LogFile& file) { removals_.insert(file); }
 
   [[nodiscard]] bool is_hung() const {
-    return job_ && context_.now - job_began_at_ > context_.tuning.state.disk_timeout;
+    return !jobs_.empty() && context_.now - job_began_at_ > context_.tuning.state.disk_timeout;
   }
   [[nodiscard]] std::uint64_t free_pages() const { return free_pages_; }
+  [[nodiscard]] bool is_full() const { return write_failure_ == Errc::no_room; }
   [[nodiscard]] std::size_t stretch_pages() const;
 
   // For whoever drains the workers' rings to set. It is asked afresh each time.
@@ -56,20 +59,24 @@ class LogStore {
     LogJob::Kind kind = LogJob::Kind::read;
     SharedStretch stretch;
     Done done;
+    PageRange job_range = {};  // While it has a job.
   };
+  using Tasks = std::list<Task>;
 
-  void begin(const LogJob& job);
+  void begin(std::vector<LogJob> jobs);
+  [[nodiscard]] bool has_work() const;
   void begin_next();
   void begin_read();
-  void go_on_writing(const Stretch& stretch);
+  void begin_writes();
   void enqueue_read(LogJob::Kind kind, SharedStretch stretch, Done done);
-  void finish_task(const Result<>& outcome);
+  void finish(Tasks& tasks, Tasks::iterator task, const Result<>& outcome);
   void end_list(const LogJobEnd& end);
   void end_read(const LogJobEnd& end);
-  void end_write(const LogJobEnd& end);
+  void end_write(const LogJob& job, Tasks::iterator task, const LogJobEnd& end);
   void forget(const LogFile& file, std::uint32_t pages_left);
   void note_loss(const std::string& cause);
   void lend();
+  void count_files();
 
   Context& context_;
   const LogTuning& tuning_;
@@ -77,16 +84,18 @@ class LogStore {
   LogPages& pages_;
   LogDisk* disk_;                      // If the host has none, no job ever ends.
   std::array<std::size_t, 3> held_{};  // By use. Declared before all that holds a stretch.
-  std::deque<Task> tasks_;             // The first may be under way.
+  Tasks reads_;                        // The first may be under way.
+  Tasks writes_;
+  std::size_t reads_due_ = 0;  // Before the next writes.
   std::set<LogFile> removals_;
   bool has_just_removed_ = false;
-  std::optional<LogJob> job_;
-  PageRange job_range_;
+  std::vector<LogJob> jobs_;
+  std::vector<Tasks::iterator> writing_;  // Their tasks, if they are writes.
   Time job_began_at_ = 0;
   bool has_finished_any_ = false;
   bool has_lost_ = false;  // Since the store was told.
   Time list_at_ = kEndOfTime;
-  bool has_failed_ = false;  // The last write.
+  std::optional<Errc> write_failure_;  // Of the last.
   std::uint64_t free_pages_ = 0;
   std::pair<RunKey, PageNumber> scrubbed_;
   Time scrub_at_ = 0;

@@ -31,8 +31,8 @@ struct PageAsk {
 struct PagesGiven {
   enum class Sequel : std::uint8_t {
     more,
-    none,
-    lost,    // None, though a head on that disk names the next.
+    none,  // If the answer has no page at all: that disk has the owner's state whole without them.
+    lost,  // No page, and it has not.
     unable,  // None, though the disk may have them.
   };
 

@@ -18,10 +18,12 @@ void PageAnswers::on_ask(MachineId machine, Reader& in) {
   if (in.ok() && owed_.add(machine, {ask})) sessions_.wake(machine, context_.now);
 }
 
-PagesGiven::Sequel PageAnswers::end_at(RunKey run, PageNumber next, bool is_read) const {
+// The asker may drop a head on hearing `none`. A disk that is empty or damaged shows nothing, or
+// one drop would lead to the next, until a log that all had lost a page of passed for no state.
+PagesGiven::Sequel PageAnswers::why_not_given(Owner owner, bool is_read) const {
   using enum PagesGiven::Sequel;
   if (!is_read || store_.is_blind()) return unable;
-  return store_.misses_page(run, next) ? lost : none;
+  return store_.has_whole_copies_of(owner) ? none : lost;
 }
 
 bool PageAnswers::give(Session& session, Owed& owed) {
@@ -31,10 +33,10 @@ bool PageAnswers::give(Session& session, Owed& owed) {
   for (PageNumber& next = owed.ask.range.first; session.has_room(lane);) {
     const PageRange part{next, std::min(filled.end, next + kMostPagesInARecord)};
     next = part.end;
-    put_given(lane, {owed.ask.number,
-                     next == filled.end ? end_at(owed.ask.run, next, **owed.is_read)
-                                        : PagesGiven::Sequel::more,
-                     owed.stretch->bytes(part)});
+    const auto sequel = filled.empty()       ? why_not_given(owed.ask.run.owner, **owed.is_read)
+                        : next == filled.end ? PagesGiven::Sequel::none
+                                             : PagesGiven::Sequel::more;
+    put_given(lane, {owed.ask.number, sequel, owed.stretch->bytes(part)});
     if (next == filled.end) return true;
   }
   return false;
@@ -52,7 +54,7 @@ bool PageAnswers::answer(Session& session, Owed& owed, bool& lacks_room) {
       lacks_room = true;
       return false;
     }
-    put_given(session.small(), {ask.number, end_at(ask.run, ask.range.first, !logs_.is_hung())});
+    put_given(session.small(), {ask.number, why_not_given(ask.run.owner, !logs_.is_hung())});
     return true;
   }
   if (owed.stretch) return false;

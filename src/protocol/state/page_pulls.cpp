@@ -26,6 +26,8 @@ void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Don
   const Placement::Machines earlier = placement_.earlier_homes(subject);
   std::ranges::for_each(earlier.span(), add);
   add(context_.self);
+  if (logs_.is_hung())
+    std::ranges::stable_partition(get.sources, [&](MachineId one) { return one != context_.self; });
   ask(std::move(get));
 }
 
@@ -40,7 +42,7 @@ void PagePulls::ask(Get get) {
   gets_.emplace(number, std::move(get));
   if (source == context_.self) {
     return logs_.read(stretch, [=, this](const Result<>& outcome) {
-      end_ask(number, outcome ? Sequel::lost : Sequel::unable);
+      if (gets_.contains(number)) end_ask(number, outcome ? Sequel::lost : Sequel::unable);
     });
   }
   if (!placement_.may_answer(source, context_.now)) return end_ask(number, Sequel::unable);
@@ -52,15 +54,16 @@ void PagePulls::end_ask(std::uint64_t number, Sequel sequel) {
   const MachineId source = get.sources.front();
   if (get.stretch->is_full()) return get.done(End::got, source);
   if (get.stretch->unfilled().first != get.asked_from) {
-    get.fruitless = 0;
-    get.end = End::lost;
+    get.fruitless = {};
     return ask(std::move(get));
   }
-  if (sequel == Sequel::unable) get.end = End::out_of_reach;
-  if (sequel == Sequel::none && get.end == End::lost &&
-      placement_.record().includes(placement_.set_of(get.subject), source))
-    get.end = End::lacking;
-  if (++get.fruitless == get.sources.size()) return get.done(get.end, source);
+  Fruitless& shown = get.fruitless;
+  const bool is_gone = source != context_.self && !placement_.is_present(source) &&
+                       !placement_.may_be_restarting(source);
+  if (sequel == Sequel::unable) (is_gone ? shown.is_any_gone : shown.is_any_unable) = true;
+  shown.is_needless |= sequel == Sequel::none &&
+                       placement_.record().includes(placement_.set_of(get.subject), source);
+  if (++shown.asks == get.sources.size()) return get.done(shown.end(), source);
   std::ranges::rotate(get.sources, get.sources.begin() + 1);
   ask(std::move(get));
 }
@@ -107,6 +110,7 @@ void PagePulls::on_pages(MachineId machine, Reader& in) {
   const auto found = gets_.find(given.number);
   if (found == gets_.end() || !found->second.is_sent || found->second.sources.front() != machine)
     return;
+  context_.metrics.log_bytes_pulled += given.pages.size();
   if (!found->second.stretch->add(given.pages) || given.sequel != Sequel::more)
     end_ask(given.number, given.sequel);
 }
@@ -119,17 +123,22 @@ void PagePulls::on_reset(MachineId machine) {
 // source has dropped the ask.
 void PagePulls::tick() {
   std::vector<std::uint64_t> unanswered;
+  std::vector<std::uint64_t> stuck;
   for (const auto& [number, get] : gets_) {
     const MachineId source = get.sources.front();
-    if (source == context_.self) continue;
-    if (!placement_.may_answer(source, get.asked_at) ||
-        context_.now - get.asked_at > 8 * context_.tuning.state.answer_timeout) {
+    if (source == context_.self) {
+      if (logs_.is_hung()) stuck.push_back(number);
+    } else if (!placement_.may_answer(source, get.asked_at) ||
+               context_.now - get.asked_at > 8 * context_.tuning.state.answer_timeout) {
       unanswered.push_back(number);
     } else if (!get.is_sent) {
       sessions_.wake(source, context_.now);
     }
   }
   for (const std::uint64_t number : unanswered) end_ask(number, Sequel::unable);
+  // The disk may yet write to its stretch, so no other source can be given that.
+  for (const std::uint64_t number : stuck)
+    gets_.extract(number).mapped().done(End::out_of_reach, context_.self);
   std::erase_if(paces_, [&](const auto& one) {
     return context_.now - one.second.active_at > kPaceStandsFor;
   });

@@ -14,16 +14,17 @@ class PagePulls {
   enum class End : std::uint8_t {
     got,
     // Every machine that was asked has said that it lacks the next page. Some other member of the
-    // set has no head that names it, so it was never saved or has been trimmed.
+    // set has the worker's state whole without it, so it was never saved or has been trimmed.
     lacking,
-    lost,  // The same, but no member has said that.
+    lost,      // The same, but no member has said that.
+    forsaken,  // Like `lacking`, but a machine that has been gone for seconds may have the page.
     out_of_reach,
   };
   // `source` gave the last page, and is the best hint for the next ones.
   using Done = std::function<void(End, MachineId source)>;
 
-  PagePulls(const Context& context, Sessions& sessions, const Placement& placement,
-            const LogPages& pages, LogStore& logs)
+  PagePulls(Context& context, Sessions& sessions, const Placement& placement, const LogPages& pages,
+            LogStore& logs)
       : context_(context), sessions_(sessions), placement_(placement), pages_(pages), logs_(logs) {}
 
   // Fills the stretch, and ends in one later call of `done`. It tries this disk, then `hint`, and
@@ -37,13 +38,24 @@ class PagePulls {
   void on_reset(MachineId machine);
 
  private:
+  // What the asks since the last page have shown.
+  struct Fruitless {
+    std::size_t asks = 0;
+    bool is_needless = false;
+    bool is_any_unable = false;
+    bool is_any_gone = false;
+
+    [[nodiscard]] End end() const {
+      if (is_any_unable || (is_any_gone && !is_needless)) return End::out_of_reach;
+      return !is_needless ? End::lost : is_any_gone ? End::forsaken : End::lacking;
+    }
+  };
   struct Get {
     WorkerId subject = 0;
     SharedStretch stretch;
     Done done;
     std::vector<MachineId> sources;  // The first is being asked.
-    std::size_t fruitless = 0;       // Asks in a row.
-    End end = End::lost;             // By those.
+    Fruitless fruitless = {};
     bool is_sent = false;
     PageNumber asked_from = 0;
     Time asked_at = 0;
@@ -60,7 +72,7 @@ class PagePulls {
   void end_ask(std::uint64_t number, PagesGiven::Sequel sequel);
   std::size_t pages_to_ask(const Session& session);
 
-  const Context& context_;
+  Context& context_;
   Sessions& sessions_;
   const Placement& placement_;
   const LogPages& pages_;

@@ -111,14 +111,17 @@ Store::Verdict Publications::put(Resident& resident, std::size_t index, Stamp st
 // It stays untaken meanwhile. Its pages may never come, so once it has failed it holds up no
 // successor and no move: nobody has been told that it is saved.
 void Publications::hold_head(Resident& resident, std::size_t index, Stamp stamp, VersionKind kind) {
-  SharedHead head = context_.level >= kLevel8 ? share_head(scratch_) : nullptr;
+  SharedHead head = share_head(scratch_);
+  // After a restart, the record can lack the entry that raised the level.
+  const bool is_early = context_.level < kLevel8;
   const Permit& permit = resident.permit();
   const bool is_in_the_way = resident.mailbox.header->request.load() != permit.request ||
                              stamp.incarnation != permit.incarnation || !permit.hosted;
-  if (!head || (is_in_the_way && gate_.failure({resident.id, stamp.incarnation}))) {
+  if (!head || (is_in_the_way && (is_early || gate_.failure({resident.id, stamp.incarnation})))) {
     resident.seen.taken[index] = stamp;
     return;
   }
+  if (is_early) return;
   gate_.hold(resident.id, stamp, std::move(head), context_.self,
              [=, this, id = resident.id](Bytes passed) {
                Resident* const publisher = residents_.find(id);

@@ -36,6 +36,11 @@ class Publications {
     const Resident* resident = residents_.find(subject);
     return resident != nullptr ? resident->seen.untaken : Stamp{};
   }
+  // The same, unless its pages cannot be had or kept. It must then hide no saved one from readers.
+  [[nodiscard]] Stamp coming(WorkerId subject) const {
+    const Stamp stamp = untaken(subject);
+    return gate_.failure({subject, stamp.incarnation}) ? Stamp{} : stamp;
+  }
   [[nodiscard]] bool is_any_untaken() const;
   // Whether its mailbox may have a version that the store is about to take.
   [[nodiscard]] bool is_taking(WorkerId subject) const;

@@ -240,7 +240,9 @@ bool Saving::put_queued(Session& session, Store::Key key, Transfer& transfer) {
     const Store::Version& version = store_.versions().at(key);
     Offer{key.first, terms_.at(key.first).set.term, version.stamp, context_.now}.put(lane.out);
     if (!is_copy) return;
-    lane.out.byte(version.kind().bits());
+    VersionKind kind = version.kind();
+    kind.is_live = kind.is_head && version.is_live;
+    lane.out.byte(kind.bits());
     lane.out.append(*bytes);
   });
   context_.metrics.copies_sent += is_copy ? 1 : 0;

@@ -31,6 +31,12 @@ class SetReading {
   [[nodiscard]] bool are_all_open() const { return set_.size != 0 && open_ == set_.size; }
   [[nodiscard]] bool awaits_scan() const { return awaits_scan_; }
   [[nodiscard]] bool has_log() const { return has_log_; }
+  // Whether every member has been heard, and the newest version is a log of which each that has it
+  // lacks pages.
+  [[nodiscard]] bool is_log_damaged() const {
+    const Stamp newest = damaged_.of(0).stamp;
+    return unheard_.empty() && newest > available_.of(0).stamp && newest == known_.of(0).stamp;
+  }
   [[nodiscard]] const Sightings& known() const { return known_; }
   [[nodiscard]] const Sightings& available() const { return available_; }
   // The members that have not told all that their disks hold.
@@ -42,6 +48,7 @@ class SetReading {
   Sightings known_;
   Sightings available_;
   Sightings of_members_;
+  Sightings damaged_;
   std::optional<Sightings> named_;  // What one named member has.
   std::uint8_t open_ = 0;
   bool awaits_scan_ = false;

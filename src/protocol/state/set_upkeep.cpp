@@ -101,9 +101,15 @@ Placement::Machines SetUpkeep::keep_usable_members(const RecordedWorker& worker,
   for (const MachineId member : worker.set.members()) {
     if (members.count < best.count && is_usable(worker, member, false)) members.push(member);
   }
-  for (const MachineId machine : best.span()) {
+  const auto add = [&](MachineId machine) {
     if (members.count < best.count && !is_among(members.span(), machine)) members.push(machine);
-  }
+  };
+  const auto lasts = [&](MachineId one) {
+    return !record_.current().machines.find(one)->short_lived;
+  };
+  const auto anchor = std::ranges::find_if(best.span(), lasts);
+  if (anchor != best.span().end() && std::ranges::none_of(members.span(), lasts)) add(*anchor);
+  std::ranges::for_each(best.span(), add);
   return members;
 }
 

@@ -36,7 +36,8 @@ Stock StateAnswers::stock(const StateQuestion& question) const {
                        .length = version.length,
                        .has_synced = version.synced().known(),
                        .is_available = store_.is_available(version),
-                       .is_head = version.kind().is_head});
+                       .is_head = version.kind().is_head,
+                       .lacks_pages = version.lacks_pages && version.is_missing()});
   }
   return all;
 }
@@ -47,7 +48,7 @@ std::optional<StateAnswer> StateAnswers::read(Owed& owed) {
   const Incarnation incarnation = owed.question.incarnation;
   const Store::Version* version = store_.find(subject, incarnation);
   const Stamp stamp = version != nullptr ? version->stamp : Stamp{};
-  Stamp untaken = publications_.untaken(subject);
+  Stamp untaken = publications_.coming(subject);
   if (incarnation != 0 && untaken.incarnation != incarnation) untaken = {};
   // Later versions are not waited for, or a busy publisher could put the answer off for ever.
   owed.awaited = std::min(untaken, owed.awaited.value_or(untaken));

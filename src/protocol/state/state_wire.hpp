@@ -105,6 +105,7 @@ struct Stock {
     bool has_synced = false;
     bool is_available = false;
     bool is_head = false;
+    bool lacks_pages = false;
   };
 
   MachineLife life = {};

@@ -33,7 +33,7 @@ bool Store::is_outlived(Key key) const {
   std::size_t later = 0;
   for (const auto& [other, one] : versions_of(key.first)) {
     if (other <= key || one.is_spoilt()) continue;
-    if (one.written_head && one.written_head->outlives_earlier) return true;
+    if (one.is_live && one.written_head && one.written_head->outlives_earlier) return true;
     later += one.synced().known() || one.is_missing() ? 1 : 0;
   }
   return later >= kKeptIncarnations;
@@ -153,6 +153,8 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, VersionKind kind, Bytes
   HEARSAY_ASSERT(!kind.is_head || (head && pages_.has_all(owner_of_id(subject), *head)));
   trim_cache(bytes.size());
   change(key, [&](Version& version) {
+    losses_ += stamp < version.stamp ? 1 : 0;
+    version.is_live |= kind.is_head && (kind.is_live || source == Source::mailbox);
     version.owner = owner_of_id(subject);
     version.stamp = stamp;
     version.length = static_cast<std::uint32_t>(bytes.size());
@@ -186,7 +188,8 @@ void Store::drop(Key key, Grounds grounds) {
   if (grounds != Grounds::outlived && grounds != Grounds::unsaved)
     marks_.doubt(key.first, grounds == Grounds::not_a_member ? set.term : 0);
   // The next scan would find the others again.
-  is_blanking_due_ |= grounds != Grounds::outlived && grounds != Grounds::damaged;
+  is_blanking_due_ |= (grounds != Grounds::outlived && grounds != Grounds::damaged) ||
+                      versions_.at(key).written_head != nullptr;
   unlist(key);
 }
 
@@ -196,6 +199,7 @@ void Store::admit_stand_in(Key key, Stamp saved) {
 }
 
 void Store::forget_missing(Key key) {
+  ++losses_;
   if (!versions_.at(key).synced().known()) return drop(key, Grounds::unsaved);
   change(key, [](Version& version) { version.take_label(version.written, version.written_head); });
   changed_.push_back(key);

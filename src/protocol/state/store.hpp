@@ -37,6 +37,9 @@ class Store {
     bool is_event = false;
     bool is_unreadable = false;  // The last read of `blocks` failed.
     bool lacks_pages = false;    // That `written_head` names.
+    // Its incarnation has been seen to commit under the present record. A head that is only found
+    // on a disk may be of another history, whatever its number, and so outlives nothing.
+    bool is_live = false;
     Source source = Source::peer;
     Time stored_at = kLongAgo;
     Stamp stand_in;     // While it is missing: the earliest that may take its place, if any may.
@@ -71,7 +74,7 @@ class Store {
 
   // What shows that a copy may go. Knowing of no use for one is never among them.
   enum class Grounds : std::uint8_t {
-    outlived,      // `kKeptIncarnations` later ones have been synced, or one trimmed log.
+    outlived,      // `kKeptIncarnations` later ones have been synced, or a live trimmed log.
     unsaved,       // It cannot be read, and all that its sealed set had saved is synced here.
     damaged,       // Its checksum is wrong, its file is gone, or a page of it cannot be got again.
     not_a_member,  // The record names a set without this machine, which has promised no later one.
@@ -82,7 +85,7 @@ class Store {
   };
 
   // What the keeping of logs holds of the store's memory.
-  enum class Loan : std::uint8_t { pages, heads };
+  enum class Loan : std::uint8_t { pages, heads, index };
   using HeadVisitor = std::function<void(Owner, const LogHead&)>;
 
   Store(Context& context, const RecordService& record)
@@ -189,7 +192,7 @@ class Store {
   }
   // Whether a scan could still find a copy that was freed.
   [[nodiscard]] bool is_blanking() const { return is_blanking_due_ || does_write_blank_; }
-  // Rises whenever a synced version turns out to be gone.
+  // Rises whenever a version that a mailbox may still have turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
   // The columns of the copies that name no owner, in order.
@@ -206,8 +209,9 @@ class Store {
   void follow_lost_pages();
   void follow_gained_pages();
   [[nodiscard]] const std::set<Key>& keys_lacking_pages() const { return lacking_pages_; }
-  // Whether one of those names that page.
-  [[nodiscard]] bool misses_page(RunKey run, PageNumber page) const;
+  // Whether it has a copy of that owner's, and nothing of any that it has is spoilt.
+  [[nodiscard]] bool has_whole_copies_of(Owner owner) const;
+  [[nodiscard]] std::size_t unclaimed_head_bytes() const;
   // Whether pending, being written, written or unclaimed.
   void for_each_head(const HeadVisitor& visit) const;
   // Once `is_blanking` is false again, a scan would find no version that has been replaced by now.
@@ -224,7 +228,7 @@ class Store {
 
   static Key key_of(const CopyLabel& label) { return {label.subject, label.stamp.incarnation}; }
   [[nodiscard]] std::size_t index_bytes() const;
-  [[nodiscard]] std::size_t lent_bytes() const { return loans_[0] + loans_[1]; }
+  [[nodiscard]] std::size_t lent_bytes() const { return loans_[0] + loans_[1] + loans_[2]; }
   void review_pages(Key key);
   // Every change to a version's stamp, cache or copy goes through this, which keeps the sums.
   void change(Key key, const std::function<void(Version&)>& edit);
@@ -281,7 +285,7 @@ class Store {
   std::vector<Key> changed_;
   std::size_t cached_bytes_ = 0;
   std::size_t head_bytes_ = 0;
-  std::array<std::size_t, 2> loans_{};
+  std::array<std::size_t, 3> loans_{};
   std::array<std::size_t, 2> pending_bytes_{};  // By source. Part of `cached_bytes_`.
   std::array<StoreRoom, 2> rooms_;              // By source.
   std::uint64_t lineage_ = 0;  // Of the record by which the index was last sorted out.

@@ -32,15 +32,20 @@ void Store::follow_gained_pages() {
   for (auto next = lacking_pages_.begin(); next != lacking_pages_.end();) review_pages(*next++);
 }
 
-bool Store::misses_page(RunKey run, PageNumber page) const {
-  const auto names_it = [&](const NamedPages& named) {
-    return named.run == run.run && named.first <= page && page < named.end;
-  };
-  return std::ranges::any_of(lacking_pages_, [&](const Key& key) {
-    const Version& version = versions_.at(key);
-    return version.written.owner == run.owner &&
-           std::ranges::any_of(version.written_head->runs, names_it);
-  });
+bool Store::has_whole_copies_of(Owner owner) const {
+  bool has_any = false;
+  for (const auto& [key, version] : versions_) {
+    if (version.written.owner != owner) continue;
+    if (version.is_spoilt()) return false;
+    has_any = true;
+  }
+  return has_any;
+}
+
+std::size_t Store::unclaimed_head_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [owner, copy] : unclaimed_) bytes += copy.head ? copy.label.length : 0;
+  return bytes;
 }
 
 void Store::for_each_head(const HeadVisitor& visit) const {
@@ -57,7 +62,7 @@ void Store::for_each_head(const HeadVisitor& visit) const {
 
 std::size_t Store::lendable_bytes() const {
   const std::size_t half = context_.plan.store_bytes / 2;
-  return half - std::min(half, index_bytes());
+  return half - std::min(half, index_bytes() + loans_[static_cast<std::size_t>(Loan::index)]);
 }
 
 void Store::lend(Loan loan, std::size_t bytes) {

@@ -152,6 +152,7 @@ void Store::follow_owners(const RecordNews& news) {
     follow_owner(subject);
     next = versions_of(subject).end();
   }
+  for (auto& [key, version] : versions_) version.is_live &= lineage_ == record_.current().lineage;
   lineage_ = record_.current().lineage;
   if (unclaimed_.empty()) return;
   for (const RecordedWorker& worker : record_.current().workers) follow_owner(worker.id);

@@ -16,7 +16,7 @@
   X(fresh_keepers) X(fetched) X(out_of_reach) X(survivors) X(entries) X(flagged) X(not_flagged) \
   X(causes) X(changes) X(runners_up) X(unheard) X(fresh_holders) X(last_readers) X(fresh_cells) \
   X(resumes) X(resumes_beside_old) X(saves_beside_new) X(evictions) X(delivered) \
-  X(log_reads) X(log_trims) X(logs_too_large) X(log_failures) \
+  X(log_reads) X(log_trims) X(logs_too_large) X(log_failures) X(logs_harmed) \
   X(superseded) X(machines_joined) X(machines_left) X(workers_joined) X(ids_reused) \
   X(read_after_two_reuses) X(removals) X(joiners_fetched) X(witnesses_lost) X(exact_answers)
 // clang-format on

@@ -174,6 +174,7 @@ void Estate::clone(Computer& original, Time duration) {
   site.timeline.trace("c{} is a copy of c{}", copy.index(), original.index());
   copy.disk.restore(original.disk.record());
   copy.disk.copies.replace(original.disk.copies.synced());
+  copy.disk.logs.replace(original.disk.logs.files());
   copy.given_record = original.given_record;
   tally_.witnesses_lost += record_.witnesses.count(copy.machine());
   site.timeline.after(duration, [this, &original, &copy] {

@@ -89,7 +89,8 @@ bool Counter::step() {
   if (!done && done.error().code != Errc::empty) {
     timeline_.trace("{} on c{} fails: {}", name(), computer().index(), done.error().message());
     // Until then it may rest on a commit that was never saved. From then on this disk has it all.
-    if (saved_from != kLongAgo) violate("lost pages", "{}: {}", name(), done.error().message());
+    if (saved_from != kLongAgo && !may_lose_pages)
+      violate("lost pages", "{}: {}", name(), done.error().message());
     ++books_.tally.log_failures;
     return false;
   }

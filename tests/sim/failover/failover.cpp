@@ -47,6 +47,10 @@ class Failover {
   void force_move(const std::string& name, Computer& computer);
   void fail_over();
   void change_machines();
+  void trouble_logs(Computer& computer, Time duration);
+  void harm_pages();
+  void clone_machine();
+  void retire_worker();
   [[nodiscard]] Complaint open_twice() const;
   [[nodiscard]] Complaint unsaved_since(Time instant) const;
 
@@ -57,6 +61,9 @@ class Failover {
   std::list<Counter> counters_;
   std::multimap<std::size_t, LogRead> readers_;  // By computer.
   Time healed_at_ = 0;                           // When the last fault ends.
+  std::set<std::size_t> harmed_;                 // Computers, for good.
+  std::map<MachineId, Time> cloned_until_;       // The promise does not cover their workers.
+  std::set<WorkerId> retiring_;
   bool is_striking_ = true;
 
  public:
@@ -72,7 +79,9 @@ void Failover::start(const std::string& name, Computer& computer, bool takes_ove
   const auto is_there = [&](const Counter& one) {
     return one.name() == name && &one.computer() == &computer;
   };
-  if (!computer.station.powered || std::ranges::any_of(counters_, is_there)) return;
+  if (!computer.station.powered || std::ranges::any_of(counters_, is_there) ||
+      cloned_until_[computer.machine()] > timeline.now())
+    return;
   timeline.trace("{} starts on c{}{}", name, computer.index(), takes_over ? ", to take over" : "");
   // What a new home has only just learnt is the easiest to lose.
   counters_.emplace_back(name, computer, books, takes_over).on_open = [this](Counter& opened) {
@@ -99,6 +108,7 @@ void Failover::step_readers() {
 void Failover::step_counters() {
   step_readers();
   const auto has_ended = [&](Counter& one) {
+    one.may_lose_pages = harmed_.contains(one.computer().index()) || retiring_.contains(one.id());
     return !one.step() || (!one.is_open() && timeline.now() - one.started_at > 5 * kSecond);
   };
   for (auto next = counters_.begin(); next != counters_.end();)
@@ -158,7 +168,7 @@ void Failover::withhold_news(Computer& computer, Time duration) {
 // Its workers run on through all of these.
 void Failover::strike(Computer& computer, Time duration) {
   if (!computer.station.powered) return;
-  const auto kind = random_.below(13);
+  const auto kind = random_.below(14);
   const std::uint64_t side = random_.next() | std::uint64_t{1} << computer.index() % 64;
   timeline.trace("c{} is struck by fault {} for {:.3f}", computer.index(), kind, seconds(duration));
   healed_at_ = std::max(healed_at_, timeline.now() + duration);
@@ -189,6 +199,8 @@ void Failover::strike(Computer& computer, Time duration) {
       estate_.has_bad_disks = true;
       return timeline.after(duration, [&fault] { --fault; });
     }
+    case 11:
+      return trouble_logs(computer, duration);
     default:
       return part([&](const Computer& one) { return &one == &computer; }, duration);
   }
@@ -196,7 +208,7 @@ void Failover::strike(Computer& computer, Time duration) {
 
 // As `hearsay fleet move worker --force`, which asks nobody whether the old machine is heard.
 void Failover::force_move(const std::string& name, Computer& computer) {
-  if (!computer.serving()) return;
+  if (!computer.serving() || cloned_until_[computer.machine()] > timeline.now()) return;
   computer.agent()->use_record([&](RecordService& record) {
     const RecordedWorker* worker = record.current().workers.find(name);
     if (worker == nullptr || worker->retired || worker->machine == computer.machine()) return;
@@ -221,12 +233,76 @@ void Failover::fail_over() {
   }
 }
 
+void Failover::trouble_logs(Computer& computer, Time duration) {
+  LogFiles& logs = computer.disk.logs;
+  if (random_.one_in(4)) {
+    computer.disk.hung_until = timeline.now() + duration;
+    return;
+  }
+  int& fault = *random_.pick({&logs.full, &logs.failing, &logs.unreadable});
+  ++fault;
+  timeline.after(duration, [&fault] { --fault; });
+}
+
+// Such a disk counts as lost, and nothing shows when all of its damage has been found.
+void Failover::harm_pages() {
+  Computer& computer = any_computer();
+  LogFiles& logs = computer.disk.logs;
+  if (estate_.loses_disks || logs.files().empty() ||
+      (harmed_.size() == 2 && !harmed_.contains(computer.index())))
+    return;
+  harmed_.insert(computer.index());
+  ++books.tally.logs_harmed;
+  const auto& [name, file] = random_.pick(logs.files());
+  const auto place = static_cast<std::uint32_t>(random_.below(file.synced.size() + 1));
+  timeline.trace("c{} loses pages", computer.index());
+  if (random_.one_in(4)) return logs.remove_folder();
+  if (place == file.synced.size() || random_.one_in(3)) return logs.cut_short(name, place / 2);
+  logs.damage(name, place);
+}
+
+void Failover::clone_machine() {
+  Computer& computer = any_computer();
+  const auto is_its = [&](const RecordedWorker& one) {
+    return !one.retired && (one.machine == computer.machine() || one.held_by == computer.machine());
+  };
+  if (!estate_.loses_disks || !computer.station.powered ||
+      std::ranges::any_of(counters_,
+                          [&](const auto& one) { return &one.computer() == &computer; }) ||
+      std::ranges::any_of(estate_.record().workers, is_its) || !estate_.may_lose_disk_of(computer))
+    return;
+  const Time duration = any_duration();
+  cloned_until_[computer.machine()] = timeline.now() + duration + kMillisecond;
+  healed_at_ = std::max(healed_at_, timeline.now() + duration);
+  estate_.clone(computer, duration);
+}
+
+// While it runs. Its name joins again, with no state, and its column soon goes to another.
+void Failover::retire_worker() {
+  Computer& computer = any_computer();
+  if (!computer.serving()) return;
+  computer.agent()->use_record([&](RecordService& record) {
+    const RecordedWorker* worker = record.current().workers.find(random_.pick(names_));
+    if (worker == nullptr || worker->retired) return;
+    timeline.trace("{} is to retire", worker->name);
+    retiring_.insert(worker->public_id());
+    ++books.tally.removals;
+    record.propose(RetireWorker{worker->id, worker->revision, std::nullopt},
+                   computer.now() + kSecond, {});
+  });
+}
+
 void Failover::change_machines() {
   Computer& computer = any_computer();
   const Time downtime = any_duration();
   if (!computer.station.powered) return;
   healed_at_ = std::max(healed_at_, timeline.now() + downtime);
   if (random_.one_in(5)) return estate_.add_machine();
+  if (random_.one_in(4) && !estate_.unsettled() &&
+      estate_.staying().size() > std::max(kSetSize, estate_.least_machines)) {
+    timeline.trace("c{} is to leave", computer.index());
+    return estate_.order_to_leave(computer);
+  }
   if (estate_.loses_disks && estate_.may_lose_disk_of(computer))
     return estate_.lose_disk(computer, downtime);
   timeline.trace("c{} loses power for {:.3f}", computer.index(), seconds(downtime));
@@ -270,7 +346,10 @@ void Failover::run() {
   const Time gap = random_.pick<Time>({1, 3, 6}) * kSecond;
   for (const Time end = timeline.now() + 30 * kSecond; timeline.now() < end;) {
     timeline.run_for(random_.between(0, gap));
-    if (random_.one_in(8)) change_machines();
+    if (random_.one_in(6)) change_machines();
+    if (random_.one_in(4)) harm_pages();
+    if (random_.one_in(8)) clone_machine();
+    if (random_.one_in(12)) retire_worker();
     if (random_.one_in(4)) strike(any_computer(), any_duration());
     // A crash, and a restart in place, which an old machine can do unaware.
     if (random_.one_in(4) && !counters_.empty()) {

@@ -43,6 +43,8 @@ add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
 add_executable(planted_test ../moved_workers_test.cpp ../named_sets_test.cpp ../owed_rows_test.cpp
   ../logs_at_random_test.cpp ../canvasses_test.cpp ../failover_test.cpp ../log_room_test.cpp
+  ../log_sets_test.cpp ../log_troubles_test.cpp
+  ../lost_names_test.cpp ../refounding_test.cpp ../yielded_ids_test.cpp
   ../../knowledge/tracked_row_test.cpp)
 target_link_libraries(planted_test PRIVATE
   hearsay_planted hearsay_textbook_tests hearsay_fuzz_tests hearsay_record_tests)
@@ -182,6 +184,7 @@ hearsay_expect_caught(churn,news_revives "missed flag" --churn)
 hearsay_expect_caught(churn,changes_untold "stale freshest" --churn)
 hearsay_expect_caught(seal_ignored "lost save" --failover)
 hearsay_expect_caught(unsure_head_is_read "lost save" --failover)
+hearsay_expect_caught(ring_not_awaited "lost pages" --failover)
 hearsay_expect_caught(trim_passes_mark "garbled log" --failover)
 hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
@@ -226,6 +229,19 @@ hearsay_expect_logs_catch(start_trusts_all "unsynced pages")
 hearsay_expect_logs_catch(replaced_heads_stay "named pages")
 hearsay_expect_logs_catch(removes_while_blind "named pages")
 hearsay_expect_logs_catch(no_page_sum "garbled log")
+# Random runs lose no more than two disks, and take no note of waits that end.
+hearsay_expect_test_fails(empty_disk_is_proof empty_disk_is_proof *AreNoProof* "is denied")
+hearsay_expect_test_fails(any_head_outlives any_head_outlives *FreesNothing "a save is freed")
+hearsay_expect_test_fails(lost_commit_stays_taken lost_commit_stays_taken *CommitIsLost "never ends")
+hearsay_expect_test_fails(holes_count holes_count *TrustsNoHoles "before its pages are synced")
+hearsay_expect_test_fails(refused_ring_is_awaited refused_ring_is_awaited *HidesNoSavedOne
+  "cannot be read")
+hearsay_expect_test_fails(hung_disk_is_awaited hung_disk_is_awaited *HoldsUpNoRead* "cannot be read")
+hearsay_expect_test_fails(gone_source_is_awaited gone_source_is_awaited *OnlyMachineHasGone
+  "never ends")
+foreach(bug progress_is_ignored no_member_grace repair_moves_all rehearsal_goes_on)
+  hearsay_expect_test_fails(${bug} ${bug} LogSets.* "FAILED")
+endforeach()
 
 foreach(bug disks_are_trusted all_but_one life_outlasts_disk)
   hearsay_expect_test_fails(${bug} ${bug} RecordTurmoil.*

@@ -9,3 +9,33 @@ s/store_\.is_blind\(\) \|\| std::any_of/(store_.is_blind() \&\& !PLANTED("remove
 
 # in ipc/log_format.cpp
 s/taken\.sum != sum_of_page\(page\)/(& \&\& !PLANTED("no_page_sum"))/
+
+# in protocol/state/log_pages.cpp
+s/^      for \(const PageRange hole : file->second\.holes\) \{/& if (PLANTED("holes_count")) break;/
+
+# in protocol/state/log_gate.cpp
+s/^      gap\.end = std::min\(gap\.end, one->in_ring\.first\);/if (!PLANTED("ring_not_awaited")) &/
+s/one->is_refused \&\& /&!PLANTED("refused_ring_is_awaited") \&\& /
+
+# in protocol/state/store_heads.cpp
+s/^  bool has_any = false;/  bool has_any = PLANTED("empty_disk_is_proof");/
+
+# in protocol/state/page_pulls.cpp
+s/logs_\.is_hung\(\)/(& \&\& !PLANTED("hung_disk_is_awaited"))/
+s/const bool is_gone = source != context_\.self \&\& /&!PLANTED("gone_source_is_awaited") \&\& /
+
+# in protocol/state/placement.cpp
+s/^  pulling_at_\[/if (!PLANTED("progress_is_ignored")) &/
+s/context_\.now - heard_at < context_\.tuning\.logs\.member_grace/& \&\& !PLANTED("no_member_grace")/
+
+# in protocol/state/set_changes.cpp
+s/if \(change\.reading\.has_log\(\)\) change/if (change.reading.has_log() \&\& !PLANTED("repair_moves_all")) change/
+s/if \(change\.plan\.rehearses \&\& !change\.plan\.is_trial/& \&\& !PLANTED("rehearsal_goes_on")/
+
+# No bug: see world/as_logs.hpp.
+# in protocol/state/fetches.cpp
+s/if \(!found\.kind\.is_head/& || PLANTED("as_logs")/
+
+# in protocol/state/store.cpp
+s/one\.is_live \&\& /(one.is_live || PLANTED("any_head_outlives")) \&\& /
+s/^(    losses_ \+= stamp|  \+\+losses_;)/if (!PLANTED("lost_commit_stays_taken")) &/

@@ -155,6 +155,7 @@ void Faults::clone_machine() {
   timeline_.trace("c{} is a copy of c{}", copy.index(), original.index());
   copy.disk.restore(original.disk.record());
   copy.disk.copies.replace(original.disk.copies.synced());
+  copy.disk.logs.replace(original.disk.logs.files());
   copy.clocks.wall_origin +=
       original.clocks.wall(timeline_.now()) - copy.clocks.wall(timeline_.now());
   cluster_.excuse(original.machine(), Errc::superseded);

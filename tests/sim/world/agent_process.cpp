@@ -94,7 +94,7 @@ std::optional<Time> AgentProcess::step() {
   Time next = timeline_.now() + std::min(wait_.until - now, 3600 * kSecond);
   if (!storing_.empty()) next = std::min(next, storing_.front().due);
   if (copy_job_) next = std::min(next, std::max(copy_job_due_, computer_.disk.hung_until));
-  if (log_job_) next = std::min(next, std::max(log_job_due_, computer_.disk.hung_until));
+  if (!log_jobs_.empty()) next = std::min(next, std::max(log_job_due_, computer_.disk.hung_until));
   if (!spill_jobs_.empty()) next = std::min(next, spill_jobs_.front().due);
   return std::max(next, timeline_.now());
 }
@@ -180,8 +180,10 @@ void AgentProcess::finish_disk_work(Time now) {
     const CopyJobEnd end = computer_.disk.perform(*std::exchange(copy_job_, std::nullopt));
     in_node([&] { node_->on_copies_done(end, now); });
   }
-  if (log_job_ && std::max(log_job_due_, computer_.disk.hung_until) <= timeline_.now())
-    log_job_end_ = computer_.disk.perform(*std::exchange(log_job_, std::nullopt));
+  if (!log_jobs_.empty() && std::max(log_job_due_, computer_.disk.hung_until) <= timeline_.now()) {
+    for (const LogJob& job : std::exchange(log_jobs_, {}))
+      log_job_ends_.push_back(computer_.disk.perform(job));
+  }
   while (!spill_jobs_.empty() && spill_jobs_.front().due <= timeline_.now()) {
     const SpillJob job = spill_jobs_.front();
     spill_jobs_.pop_front();
@@ -222,7 +224,7 @@ void AgentProcess::interrupt_disk() {
     computer_.disk.store_without_sync(storing_.front().job());
   if (copy_job_ && copy_job_->kind == CopyJob::Kind::write)
     computer_.disk.copies.write_without_sync(*copy_job_);
-  if (log_job_) computer_.disk.logs.interrupt(*log_job_);
+  for (const LogJob& job : log_jobs_) computer_.disk.logs.interrupt(job);
   if (spill_jobs_.empty() || timeline_.random.one_in(2)) return;
   SpillJob& job = spill_jobs_.front();
   job.from = job.from.first(timeline_.random.below(job.from.size() + 1));
@@ -377,22 +379,29 @@ void AgentProcess::work_on_copies(const CopyJob& job) {
   copy_job_due_ = timeline_.now() + (job.kind == CopyJob::Kind::read ? latency / 8 : latency);
 }
 
-void AgentProcess::begin(const LogJob& job) {
+void AgentProcess::begin(std::span<const LogJob> jobs) {
   const Charge call = enter();
-  if (log_job_ || log_job_end_) violate("host", "two jobs on the logs were begun at once");
-  require_named_pages_stay(computer_, job);
+  if (!log_jobs_.empty() || !log_job_ends_.empty())
+    violate("host", "jobs on the logs were begun before the last had ended");
+  for (const LogJob& job : jobs) {
+    if (jobs.size() > 1 &&
+        (job.kind != LogJob::Kind::write || std::ranges::count(jobs, job.file, &LogJob::file) != 1))
+      violate("host", "only writes to different files can be begun together");
+    require_named_pages_stay(computer_, job);
+  }
   ++computer_.disk.logs.jobs;
-  log_job_ = job;
+  computer_.disk.logs.syncs += jobs[0].kind == LogJob::Kind::write ? 1 : 0;
+  log_jobs_.assign(jobs.begin(), jobs.end());
   const Time latency = computer_.disk.next_latency();
-  log_job_due_ = timeline_.now() + (job.kind == LogJob::Kind::write ? latency : latency / 8);
+  log_job_due_ = timeline_.now() + (jobs[0].kind == LogJob::Kind::write ? latency : latency / 8);
 }
 
-std::optional<LogJobEnd> AgentProcess::take_end() {
+std::vector<LogJobEnd> AgentProcess::take_ends() {
   // A copy, since the node frees it.
-  std::optional<LogJobEnd> end = log_job_end_;
+  std::vector<LogJobEnd> ends = log_job_ends_;
   const Charge call = enter();
-  log_job_end_.reset();
-  return end;
+  log_job_ends_.clear();
+  return ends;
 }
 
 void AgentProcess::queue(SpillJob job) {

@@ -102,8 +102,8 @@ class AgentProcess final : public Host, LogDisk {
   template <class Call>
   auto in_node(Call call);
   LogJobEnd list_at_start() override { return computer_.disk.perform(LogJob()); }
-  void begin(const LogJob& job) override;
-  std::optional<LogJobEnd> take_end() override;
+  void begin(std::span<const LogJob> jobs) override;
+  std::vector<LogJobEnd> take_ends() override;
   void queue(SpillJob job);
   bool perform(const SpillJob& job);
   void finish_disk_work(Time now);
@@ -126,9 +126,9 @@ class AgentProcess final : public Host, LogDisk {
   std::deque<Storing> storing_;
   std::optional<CopyJob> copy_job_;
   Time copy_job_due_ = 0;
-  std::optional<LogJob> log_job_;
+  std::vector<LogJob> log_jobs_;
   Time log_job_due_ = 0;
-  std::optional<LogJobEnd> log_job_end_;
+  std::vector<LogJobEnd> log_job_ends_;
   std::deque<SpillJob> spill_jobs_;
   std::unique_ptr<Node> node_;
 };

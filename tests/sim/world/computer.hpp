@@ -8,6 +8,7 @@
 #include "ipc/view.hpp"
 #include "protocol/node.hpp"
 #include "protocol/tuning/tuning.hpp"
+#include "sim/world/as_logs.hpp"
 #include "sim/world/disk.hpp"
 #include "sim/world/memory.hpp"
 #include "sim/world/network.hpp"
@@ -69,6 +70,7 @@ class Computer {
   std::optional<std::int64_t> spill_room;  // On its disk. What is discarded comes back.
   bool lacks_descriptors = false;          // So no spill can be opened.
   std::size_t spill_bytes_read = 0;
+  std::shared_ptr<StatesByHead> states_by_head;  // Only if all is kept as logs.
 
   std::uint64_t boot_id = 0;
   bool is_agent_dying = false;  // For `on_step`: it did not finish that step.

@@ -19,6 +19,7 @@ class FetchProcess {
   std::optional<State> poll() {
     std::optional<State> state = fetcher_.poll(computer_.now());
     if (fetcher_.take_ring() && !is_stranded()) computer_.wake_agent();
+    if (state && keeps_all_as_logs()) restore_state(computer_, *state);
     return state;
   }
   [[nodiscard]] bool is_done() const { return fetcher_.left() == 0; }

@@ -22,6 +22,16 @@ std::uint32_t LogFiles::File::pages() const {
                   cached.empty() ? 0 : cached.rbegin()->first + 1);
 }
 
+std::vector<PageRange> LogFiles::File::holes() const {
+  std::vector<PageRange> found;
+  for (std::uint32_t place = 0, end = pages(); place < end; ++place) {
+    if (page_at(synced, place) || cached.contains(place)) continue;
+    if (found.empty() || found.back().end != place) found.push_back({place, place});
+    ++found.back().end;
+  }
+  return found;
+}
+
 LogFiles::Page LogFiles::synced(const LogFile& file, std::uint32_t place) const {
   const auto found = files_.find(file);
   if (found == files_.end() || !found->second.is_name_synced) return nullptr;
@@ -110,7 +120,7 @@ LogJobEnd LogFiles::perform(const LogJob& job, bool is_full, bool do_syncs_fail)
   if (job.kind == LogJob::Kind::write) return write(job, is_full, do_syncs_fail || failing != 0);
   LogJobEnd end{.free_pages = is_full ? 0 : free_pages()};
   if (job.kind == LogJob::Kind::list) {
-    for (const auto& [name, file] : files_) end.files.push_back({name, file.pages()});
+    for (const auto& [name, file] : files_) end.files.push_back({name, file.pages(), file.holes()});
   } else if (job.kind != LogJob::Kind::remove) {
     end.outcome = read(job);
   } else if (auto file = files_.extract(job.file)) {

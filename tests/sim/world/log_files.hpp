@@ -17,6 +17,7 @@ class LogFiles {
     bool is_name_synced = false;
 
     [[nodiscard]] std::uint32_t pages() const;
+    [[nodiscard]] std::vector<PageRange> holes() const;
   };
   using Image = std::map<LogFile, File>;
 
@@ -48,6 +49,7 @@ class LogFiles {
   int unreadable = 0;                   // While not 0, every read fails, and nothing is harmed.
   std::uint64_t room_pages = 1U << 30;  // For all files together.
   std::uint64_t jobs = 0;
+  std::uint64_t syncs = 0;  // One for all the writes that are begun together.
   std::uint64_t pages_written = 0;
   std::uint64_t pages_read = 0;  // But for the scrub.
 

@@ -16,6 +16,14 @@ WorkerEntry make_worker(std::size_t id, std::size_t machine) {
           .machine = static_cast<MachineId>(machine)};
 }
 
+Computer& Site::add_computer(MachineId machine, const Fleet& fleet) {
+  Computer& computer = computers.emplace_back(timeline, network, machine, fleet);
+  if (!keeps_all_as_logs()) return computer;
+  computer.states_by_head =
+      computers.size() == 1 ? std::make_shared<StatesByHead>() : computers.front().states_by_head;
+  return computer;
+}
+
 Settings small_settings() {
   return {.max_message_bytes = 16 << 10,
           .worker_memory = 16 << 20,

@@ -18,9 +18,7 @@ Settings small_settings();
 struct Site {
   Site(std::uint64_t seed, NetworkShape shape) : timeline(seed), network(timeline, shape) {}
 
-  Computer& add_computer(MachineId machine, const Fleet& fleet) {
-    return computers.emplace_back(timeline, network, machine, fleet);
-  }
+  Computer& add_computer(MachineId machine, const Fleet& fleet);
 
   Timeline timeline;
   Network network;

@@ -45,6 +45,7 @@ class WorkerProcess {
   std::uint64_t request_ = 0;
   std::optional<Endpoint> endpoint_;
   std::optional<MessageId> working_on_;
+  LogInPlace log_;
 };
 
 }  // namespace hearsay::sim

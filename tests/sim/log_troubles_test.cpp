@@ -1,0 +1,289 @@
+// What readers and writers get while disks are full, hang or have lost pages.
+#include "client/log_reader.hpp"
+#include "client/log_writer.hpp"
+#include "protocol/state/log_store.hpp"
+#include "sim/log_fixture.hpp"
+#include "sim/world/log_process.hpp"
+
+namespace hearsay::sim::log_troubles_test {
+namespace {
+
+template <std::size_t MachineCount, std::size_t WorkerCount = 1>
+class TroubledAmong : public LogsAmong<MachineCount, WorkerCount> {
+ protected:
+  using LogsAmong<MachineCount, WorkerCount>::rig;
+
+  LogAccess room(std::size_t machine) {
+    std::optional<LogAccess> access;
+    rig.run_until([&] { return (access = visit_log_room(rig.computers[machine])).has_value(); },
+                  kSecond);
+    return access.value();
+  }
+  // Whether it gets a sure head.
+  bool opens_reader(std::size_t machine) {
+    reader.emplace(room(machine), 0);
+    return rig.run_until([&] { return reader->try_open(rig.timeline.now()).has_value(); },
+                         5 * kSecond);
+  }
+  // The count of its records. Fails with `empty` if it is still waiting.
+  Result<std::size_t> read_rest() {
+    Result<std::optional<Bytes>> record;
+    std::size_t count = 0;
+    const auto has_ended = [&] {
+      while ((record = reader->try_next(rig.timeline.now())) && *record) ++count;
+      return record || record.error().code != Errc::empty;
+    };
+    rig.run_until(has_ended, 10 * kSecond);
+    return record.map([&](const auto&) { return count; });
+  }
+  void expect_read(std::size_t machine, const Commit& made) {
+    ASSERT_TRUE(opens_reader(machine)) << "the log cannot be read";
+    EXPECT_EQ(reader->stamp(), made.stamp);
+    EXPECT_EQ(read_rest().value_or(0), made.records.size()) << "the log cannot be read";
+    reader->give_back_desk();
+  }
+  void expect_damaged(std::size_t machine) {
+    ASSERT_FALSE(opens_reader(machine)) << "a saved commit is denied";
+    EXPECT_EQ(name(reader->impasse().obstacle), "log_damaged");
+    reader->give_back_desk();
+  }
+  // With a real ring, and the last commit of the worker's log.
+  LogWriter writer_on(std::size_t machine, LogHead resumed = {}) {
+    const RingClaim claim = RingClaim::of(0, rig.endpoint(0).incarnation());
+    const LogAccess access = room(machine);
+    rig.run_until([&] { return claim_ring(access, claim).has_value(); }, kSecond);
+    ring = &access.room.header().rings[claim_ring(access, claim).value()];
+    EXPECT_TRUE(rig.endpoint(0).begin_log());
+    return {access, claim_ring(access, claim).value(), std::move(resumed), {}};
+  }
+  void commit_a_record(LogWriter& writer) {
+    ASSERT_TRUE(writer.try_append(as_bytes("record")));
+    ASSERT_TRUE(rig.endpoint(0).publish(writer.head_to_commit().value(),
+                                        rig.workers[0]->computer().now(), true));
+    rig.workers[0]->ring_if_needed();
+  }
+
+  std::optional<LogReader> reader;
+  const LogRing* ring = nullptr;
+};
+using TroubledLogs = TroubledAmong<3>;
+using TroubledLogsOfFive = TroubledAmong<5>;
+
+TEST_F(TroubledLogs, APageThatAllHaveLostIsNamedAndItsFileCanBePutBack) {
+  const Commit made = save(*author(), 50);
+  const LogFile file = file_of(made, 20);
+  const LogFiles::Page backup = files(2).synced(file, 4);
+  for (std::size_t machine = 0; machine < 3; ++machine) files(machine).damage(file, 4);
+  rig.run_for(5 * kSecond);
+  expect_damaged(1);
+  EXPECT_EQ(metrics(1).logs_damaged, 1);
+  EXPECT_NE(said.find("no machine has page 4 of the file " + file.name()), std::string::npos);
+
+  files(2).put_unsynced(file, 4, *backup);
+  EXPECT_TRUE(is_kept_thrice_within(made, 10 * kSecond));
+  expect_read(1, made);
+  rig.run_for(kSecond);
+  EXPECT_EQ(metrics(1).logs_damaged, 0);
+}
+
+TEST_F(TroubledLogs, AWorkerWhoseLogIsBeyondRepairCanBeRetired) {
+  const Commit made = save(*author(), 50);
+  for (std::size_t machine = 0; machine < 3; ++machine) files(machine).damage(file_of(made, 0), 0);
+  rig.run_for(5 * kSecond);
+  rig.workers[0].reset();
+  Fleet fleet = first_file();
+  fleet.workers[0].retired = true;
+  install(fleet);
+  rig.run_for(10 * kSecond);
+  for (std::size_t machine = 0; machine < 3; ++machine) {
+    EXPECT_EQ(metrics(machine).logs_damaged + metrics(machine).log_file_bytes, 0);
+    EXPECT_TRUE(is_safe_to_stop(machine));
+  }
+}
+
+TEST_F(TroubledLogs, EmptyDisksAreNoProofThatADamagedLogWasNeverSaved) {
+  const Commit made = save(*author(), 50);
+  power_off({0, 1, 2});
+  files(0).damage(file_of(made, 20), 4);
+  for (const std::size_t machine : {1, 2}) {
+    rig.computers[machine].disk.copies.replace({});
+    files(machine).replace({});
+  }
+  for (std::size_t machine = 0; machine < 3; ++machine) boot(machine);
+  rig.run_for(10 * kSecond);
+  expect_damaged(1);
+  EXPECT_EQ(files(0).files().size(), 7);
+}
+
+// The home's later commit was never saved. If it went for that, so would the others' for lack of
+// it.
+TEST_F(TroubledLogs, FoldersThatAreAllRemovedLeaveNoSureAnswer) {
+  const auto log = author();
+  save(*log, 20);
+  isolate(0);
+  commit(*log, 20);
+  rig.run_for(kSecond);
+  power_off({0, 1, 2});
+  for (const std::size_t other : {1, 2}) rig.mend(rig.computers[0], rig.computers[other]);
+  for (std::size_t machine = 0; machine < 3; ++machine) {
+    files(machine).remove_folder();
+    boot(machine);
+  }
+  rig.run_for(10 * kSecond);
+  expect_damaged(1);
+}
+
+// It could as well be of another founding, or of a stay that a recovery has lost.
+TEST_F(TroubledLogs, ATrimmedHeadThatIsOnlyFoundOnADiskFreesNothing) {
+  const Commit first = save(*author(), 5);
+  const CopyFile::Image copies = rig.computers[1].disk.copies.synced();
+  const LogFiles::Image pages = files(1).files();
+  ASSERT_TRUE(opens_on(0, 0));
+  auto log = author(first);
+  log->trim();
+  const Commit trimmed = save(*log, 1);
+  power_off({0, 1, 2});
+  rig.computers[1].disk.copies.replace(copies);
+  files(1).replace(pages);
+  for (std::size_t machine = 0; machine < 3; ++machine) boot(machine);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(metrics(1).copies_kept, 2) << "a save is freed";
+  ASSERT_TRUE(opens_on(0, 0));
+  log = author(trimmed);
+  log->trim();
+  save(*log, 1);
+  rig.run_for(kSecond);
+  for (std::size_t machine = 0; machine < 3; ++machine) EXPECT_EQ(metrics(machine).copies_kept, 1);
+}
+
+TEST_F(TroubledLogs, AWriterIsToldThatItsUnsavedCommitIsLost) {
+  LogWriter writer = writer_on(0);
+  commit_a_record(writer);
+  ASSERT_TRUE(is_copied_within(0, 5 * kSecond));
+  isolate(0);
+  commit_a_record(writer);
+  rig.run_for(kSecond);
+  rig.computers[0].kill_agent();
+  files(0).damage(files(0).files().begin()->first, 1);
+  for (const std::size_t other : {1, 2}) rig.mend(rig.computers[0], rig.computers[other]);
+  // As if the set's change came before the gate's next try.
+  rig.computers[0].tuning.state.disk_retry_gap = 5 * kSecond;
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  EXPECT_TRUE(
+      rig.run_until([&] { return ring->trouble.load() == LogTrouble::pages_lost; }, 10 * kSecond))
+      << "its wait never ends";
+}
+
+TEST_F(TroubledLogs, AStartTrustsNoHoles) {
+  const auto log = author();
+  const Commit made = save(*log, kFilePages);
+  power_off({1});
+  LogFiles::Image image = files(1).files();
+  image.at(file_of(made, 0)).synced[3] = nullptr;
+  files(1).replace(image);
+  // The scrub would find it too, in hours.
+  rig.computers[1].tuning.logs.review_gap = 600 * kSecond;
+  boot(1);
+  save(*log, 1);
+  EXPECT_EQ(keepers(made).size(), 3);
+}
+
+TEST_F(TroubledLogs, ACommitThatWaitsForAFullDiskHidesNoSavedOne) {
+  LogWriter writer = writer_on(0);
+  commit_a_record(writer);
+  ASSERT_TRUE(is_copied_within(0, 5 * kSecond));
+  const Commit saved{rig.endpoint(0).state().published(), {}, {0}};
+  files(0).full = 1;
+  commit_a_record(writer);
+  rig.run_for(kSecond);
+  expect_read(1, saved);
+  EXPECT_EQ(ring->trouble.load(), LogTrouble::disk_full);
+  files(0).full = 0;
+  EXPECT_TRUE(is_copied_within(0, 5 * kSecond));
+  rig.run_for(kSecond);
+  EXPECT_EQ(ring->trouble.load(), LogTrouble::none);
+}
+
+TEST_F(TroubledLogsOfFive, ANewHomeWithNoRoomForTheLogSaysSo) {
+  const Commit made = save(*author(), 50);
+  const std::size_t heir = a_machine_outside(keepers(made));
+  files(heir).room_pages = 10;
+  rig.workers[0].reset();
+  install(with_move(first_file(), 0, heir));
+  ASSERT_TRUE(opens_on(0, heir, 10 * kSecond));
+  LogWriter writer = writer_on(heir, made.head);
+  commit_a_record(writer);
+  EXPECT_FALSE(is_copied_within(0, 3 * kSecond));
+  EXPECT_EQ(ring->trouble.load(), LogTrouble::disk_full);
+  expect_read(heir, made);
+  files(heir).room_pages = 1000;
+  EXPECT_TRUE(is_copied_within(0, 10 * kSecond));
+}
+
+TEST_F(TroubledLogs, ADiskThatHangsHoldsUpNoReadOnItsMachine) {
+  const Commit made = save(*author(), 200);
+  ASSERT_TRUE(opens_reader(1));
+  rig.computers[1].disk.hung_until = rig.timeline.now() + 100 * kSecond;
+  EXPECT_EQ(read_rest().value_or(0), made.records.size()) << "the log cannot be read";
+}
+
+TEST_F(TroubledLogs, AReadOfAnUnsavedCommitEndsOnceItsOnlyMachineHasGone) {
+  const auto log = author();
+  const Commit saved = save(*log, 5);
+  files(1).full = files(2).full = 1;
+  const Commit unsaved = commit(*log, 20);
+  rig.run_for(kSecond);
+  ASSERT_TRUE(opens_reader(1));
+  ASSERT_EQ(reader->stamp(), unsaved.stamp);
+  cut_power(0);
+  // Their failed writes may have left some of its pages.
+  for (const std::size_t machine : {1, 2}) {
+    if (files(machine).files().contains(file_of(unsaved, 5)))
+      files(machine).cut_short(file_of(unsaved, 5), 5);
+  }
+  const Result<std::size_t> read = read_rest();
+  EXPECT_TRUE(!read && read.error().code == Errc::io) << "the read never ends";
+  reader->give_back_desk();
+  expect_read(1, saved);
+}
+
+using ManyLogs = TroubledAmong<1, 8>;
+
+TEST_F(ManyLogs, ShareTheirSyncs) {
+  rig.computers[0].disk.latency = 50 * kMillisecond;
+  rig.computers[0].tuning.logs.review_gap = 600 * kSecond;
+  rig.computers[0].tuning.logs.most_stretch_pages = 64;
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  await_serving(0);
+  std::vector<std::unique_ptr<LogAuthor>> logs;
+  for (WorkerId worker = 0; worker < 8; ++worker)
+    save(*logs.emplace_back(author({}, worker)), 1, worker);
+  const std::uint64_t before = files(0).syncs;
+  for (const auto& log : logs) commit(*log, 1);
+  for (WorkerId worker = 0; worker < 8; ++worker)
+    ASSERT_TRUE(is_copied_within(worker, 5 * kSecond));
+  EXPECT_LE(files(0).syncs - before, 5);
+}
+
+TEST_F(TroubledLogs, PagesGiveWayWhileMessagesLackTime) {
+  const Computer& computer = rig.computers[0];
+  Context context{*computer.agent(), computer.fleet, 0, {}, computer.view().value(), 1, kSecond};
+  context.plan.store_bytes = 8 << 20;
+  Store heads(context, computer.agent()->record());
+  LogStore logs(context, heads);
+  const auto count_given = [&](PageNumber pages) {
+    std::vector<SharedStretch> held{logs.take_stretch(LogStore::Use::giving, {}, {0, 1000})};
+    while (held.back()) held.push_back(logs.take_stretch(LogStore::Use::giving, {}, {0, pages}));
+    return held.size() - 1;
+  };
+  EXPECT_EQ(count_given(1000), 4);
+  context.turn.begin_slice(Chore::arrivals, 0);
+  ASSERT_TRUE(context.turn.has_time());
+  ASSERT_FALSE(context.turn.has_time());
+  EXPECT_EQ(count_given(1000), 1);
+  EXPECT_GT(count_given(1), 100) << "small commits wait";
+}
+
+}  // namespace
+}  // namespace hearsay::sim::log_troubles_test
