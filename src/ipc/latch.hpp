@@ -128,6 +128,14 @@ class DirtyAmong {
     return all != 0;
   }
 
+  // Starts loading what `drain` will change.
+  void expect_drain() const {
+    if (!any()) return;
+    for (std::size_t top = 0; top < summary_.size(); ++top) {
+      for_each_bit(summary_[top].load(std::memory_order_relaxed),
+                   [&](std::size_t middle) { expect((top * 64 + middle) * 64); });
+    }
+  }
   template <class Visit>
   void drain(Visit visit) {
     if (!any()) return;

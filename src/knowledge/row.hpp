@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "knowledge/interned.hpp"
 
 namespace hearsay {
@@ -137,6 +138,17 @@ class Row {
     if (block >= blocks()) return {};
     const Stamp& high = highs_[block]->cells[column % kBlockCells];
     return {high.incarnation, high.event | lows_[block].cells[column % kBlockCells]};
+  }
+  // These start loading what `get` needs. The second follows what the first has loaded.
+  void expect(std::size_t column) const {
+    const std::size_t block = column / kBlockCells;
+    if (block >= blocks()) return;
+    prefetch_line(&highs_[block]);
+    prefetch_line(&lows_[block].cells[column % kBlockCells]);
+  }
+  void expect_high(std::size_t column) const {
+    if (column / kBlockCells < blocks())
+      prefetch_line(&highs_[column / kBlockCells]->cells[column % kBlockCells]);
   }
   void set(std::size_t column, Stamp stamp);
   // Sets the cell if that raises it, and says whether it did.

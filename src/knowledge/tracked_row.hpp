@@ -24,6 +24,18 @@ class TrackedRow {
     merge_blocks(other, blocks, row_.blocks(), raised);
   }
 
+  // These start loading what `on_base` will read, and what a merge in that block would change.
+  void expect_coding() const {
+    prefetch_line(coded_.bytes().data());
+    if (!is_coded_ && !is_far_)
+      unlike_.for_each(row_.blocks(), [&](std::size_t block) { prefetch_line(&misses_[block]); });
+  }
+  void expect_merge(std::size_t block) const {
+    prefetch_line(&misses_[block]);
+    prefetch_line(&row_.highs(block));
+    prefetch(&row_.lows(block));
+  }
+
   bool covers(const Bases::Kept& kept);
 
   // The row against the current base. Empty if there is none, or it is too far from it.

@@ -127,11 +127,13 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   // Each worker has written to these since the last turn.
   for (const auto& resident : residents) {
     prefetch_line(&resident->mailbox.header->request);
-    prefetch_line(&resident->mailbox.header->stamp);
+    prefetch_line(&resident->mailbox.header->state.changes);
+    prefetch_line(&resident->mailbox.port->submitted);
     prefetch_line(&resident->mailbox.port->letters_settled);
     prefetch_line(&resident->mailbox.port->drops.any);
-    prefetch_to_write(&resident->mailbox.port->heard, 1);
+    prefetch_to_write(&resident->mailbox.port->heard, 2 * kCacheLine);
   }
+  for (const auto& resident : residents) resident->mailbox.port->heard.expect_drain();
   messages.begin_polls(network_.arrivals.delay());
   state.poll();
   clone_doubt_.review(context_, roster);

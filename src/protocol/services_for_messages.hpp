@@ -46,6 +46,10 @@ class ServicesForMessages final : public Destinations, public MessageEvents {
   void note_sent(Port& sender, Session& session, Lane& lane, const Envelope& last) override {
     holders_.note_sent(sender, session, lane, last);
   }
+  void expect_accepted(MachineId machine, WorkerId sender) const override {
+    clocks_.expect(machine);
+    roster_.expect_message(machine, sender);
+  }
   void note_accepted(WorkerId sender, Incarnation incarnation, Time alive_at) override {
     roster_.note_message(sender, incarnation, alive_at);
   }

@@ -40,6 +40,8 @@ class MessageEvents {
   virtual void before_run(Session& session, Lane& lane) = 0;
   // One has been, for another worker that is running.
   virtual void note_sent(Port& sender, Session& session, Lane& lane, const Envelope& last) = 0;
+  // A hint that a run from there will soon be placed in time, and accepted.
+  virtual void expect_accepted(MachineId /*machine*/, WorkerId /*sender*/) const {}
   // A run is about to be queued. It left after `alive_at`, when its sender showed life.
   virtual void note_accepted(WorkerId sender, Incarnation incarnation, Time alive_at) = 0;
   // A row that came with no message has raised that cell.

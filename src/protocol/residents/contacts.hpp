@@ -34,6 +34,13 @@ class Contacts {
     return slots_[worker] != kContactFolded ? slots_[worker] : 0;
   }
   void expect_slot(std::size_t worker) const { prefetch_line(&slots_[worker]); }
+  // The next hint, for what `add` would need. Returns the slot that the worker has, or may get.
+  [[nodiscard]] std::size_t expect_contact(WorkerId worker) const {
+    if (slot(worker) != 0) return slots_[worker];
+    prefetch_to_write(&shown(worker), 1);
+    if (slots_[worker] == kContactFolded) prefetch(&mailbox_.marks[worker]);
+    return free_.empty() ? owners_.size() : free_.back();
+  }
   // By slot. `kNobody` for one that is not in use.
   [[nodiscard]] const std::vector<StoredWorker>& owners() const { return owners_; }
   static constexpr WorkerId kNobody = 0xffff;

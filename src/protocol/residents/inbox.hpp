@@ -20,6 +20,8 @@ class Inbox {
     prefetch_to_write(mailbox_.inbox + state_.tail % mailbox_.geometry.inbox_bytes,
                       kSendBlockBytes);
     prefetch_to_write(&mailbox_.port->inbox, sizeof mailbox_.port->inbox);
+    prefetch_line(&mailbox_.port->inbox_head);
+    prefetch_line(&mailbox_.port->agent_redo);
   }
   // There must be room. Nobody sees the letter until `publish`.
   void append(const Letterhead& letter, Bytes payload);

@@ -134,10 +134,15 @@ class Outbox {
 
   // ---- Hints. In each chain, one follows what the one before has loaded.
   // For the message so many places after the last one taken.
-  void expect_submissions() const { prefetch_line(&mailbox_.submissions[next_place_]); }
+  void expect_submissions() const {
+    prefetch_line(&mailbox_.submissions[next_place_]);
+    prefetch_line(&mailbox_.port->send_extent);
+    prefetch_line(listed_.data() + listed_.size());
+    if (!free_places_.empty()) prefetch_line(&free_places_.back());
+  }
   void expect_envelope(std::size_t ahead) const {
     const std::uint32_t block = block_ahead(ahead);
-    prefetch_line(mailbox_.block(block));
+    prefetch_to_read(mailbox_.block(block), kSendBlockBytes);
     prefetch_line(&mailbox_.chain[block]);
     prefetch_line(messages_.data() + std::min<std::size_t>(block, messages_.size()));
   }
@@ -155,8 +160,9 @@ class Outbox {
     contacts_.expect_slot(receiver);
   }
   void expect_channel(WorkerId receiver) const {
-    prefetch(&channels_[places_[receiver]]);
-    prefetch_to_write(&mailbox_.sendings[contacts_.slot(receiver)], 1);
+    const std::size_t place = places_[receiver];
+    prefetch(&channels_[place != 0 || free_places_.empty() ? place : free_places_.back()]);
+    prefetch_to_write(&mailbox_.sendings[contacts_.expect_contact(receiver)], 1);
   }
   void expect_tail(WorkerId receiver) const {
     const Channel& channel = channels_[places_[receiver]];
@@ -164,6 +170,10 @@ class Outbox {
   }
   void expect_release(WorkerId receiver) const {
     mailbox_.port->settled.expect(receiver);
+    prefetch_line(&mailbox_.port->settled);
+    prefetch_to_write(&mailbox_.port->releases, 1);
+    prefetch(&mailbox_.port->agent_redo);
+    prefetch_line(free_places_.data() + free_places_.size());
     const std::uint32_t block = channels_[places_[receiver]].head;
     if (block != kNoMessage) expect_ticket(block);
   }

@@ -37,6 +37,11 @@ class Resident {
                     if (absorb_learnt(column)) on_raise(static_cast<WorkerId>(column));
                   });
   }
+  void expect_absorb() const {
+    prefetch_line(&mailbox.header->stamp);
+    prefetch_line(&mailbox.header->learnt);
+    row.latest().expect(id);
+  }
 
   // Call before a message raises the row.
   void freeze_row_if_ended() {

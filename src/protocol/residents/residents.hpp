@@ -34,6 +34,10 @@ class Residents {
   [[nodiscard]] Port* receiver_of(ChannelName name) const {
     return port(name.receiver, name.track);
   }
+  // Starts loading all of a resident. Among dozens, each message finds its own out of the cache.
+  void expect(std::size_t worker) const {
+    if (size() > kMostExpected) prefetch(find(worker));
+  }
   // These two go over the ports in use.
   template <class Visit>
   void for_each_port(Visit visit) const {

@@ -92,6 +92,26 @@ bool WorkerRow::raise(WorkerId column, Stamp stamp) {
   return true;
 }
 
+// News spreads in a few blocks at a time, so the last merge of any worker shows where it will be.
+std::span<const std::uint16_t> WorkerRow::likely_blocks() const {
+  const std::span blocks(context_.raised.blocks);
+  return blocks.first(std::min(blocks.size(), 2 * kMostExpected));
+}
+
+void WorkerRow::expect_publishing() const {
+  for (const std::size_t block : likely_blocks()) {
+    if (block < published_.size()) prefetch_line(published_[block].lows);
+  }
+}
+
+void WorkerRow::expect_merge() const {
+  for (const std::size_t block : likely_blocks()) {
+    if (block >= published_.size()) continue;
+    row_.expect_merge(block);
+    prefetch_line(&published_[block]);
+  }
+}
+
 const Raised& WorkerRow::merge(const CodedRow& other) {
   row_.merge(other, context_.raised);
   return publish_raised();

@@ -17,6 +17,9 @@ class WorkerRow {
   // Returns the cells that rose, which stay valid until any worker's next merge.
   const Raised& merge(const CodedRow& other);
   const Raised& merge_machine_row();
+  // Hints for a merge. The second follows what the first has loaded.
+  void expect_merge() const;
+  void expect_publishing() const;
   bool was_sent = false;  // Some change of it has left since the last tick.
 
   // What arrives after an incarnation has ended is for its successor, and nobody may be told that
@@ -51,6 +54,7 @@ class WorkerRow {
     Lows* lows = nullptr;
   };
 
+  [[nodiscard]] std::span<const std::uint16_t> likely_blocks() const;
   void note_superseded(std::size_t block) const;
   void publish(std::size_t block);
   const Raised& publish_raised();

@@ -25,6 +25,9 @@ class ExtraLinks {
     ++sent.segments;
     sent.bytes += bytes;
   }
+  void expect_sent(MachineId machine) const {
+    if (machine < sent_.size()) prefetch_line(&sent_[machine]);
+  }
 
  private:
   // Since traffic was last weighed.

@@ -30,6 +30,9 @@ class Routes {
   // Tells the fleet to route nothing more through this machine, which it can still reach.
   void withdraw();
 
+  void expect(MachineId machine) const {
+    if (machine < paths_.size()) prefetch_line(&paths_[machine]);
+  }
   [[nodiscard]] Ways ways_to(MachineId machine) const;
   // One of those ways, for show. Null if there is none.
   [[nodiscard]] Link* next_hop(MachineId machine) const;

@@ -87,7 +87,6 @@ ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding bindi
 
 void Inbound::expect(ChannelName name) {
   if (name.sender >= context_.columns || expected_.size() == kMostAhead) return;
-  expect_slot(name);
   expected_.push_back(name);
 }
 
@@ -106,7 +105,9 @@ void Inbound::expect_contact(ChannelName name, bool with_correspondent) const {
 
 void Inbound::expect_run(MachineId machine, Reader in) {
   if (machine < owed_.size()) prefetch(&owed_[machine]);
-  expect(ChannelName::take(in));
+  const ChannelName name = ChannelName::take(in);
+  if (name.sender < context_.columns) events_.expect_accepted(machine, name.sender);
+  expect(name);
 }
 
 void Inbound::expect_fill(MachineId machine) {
@@ -120,22 +121,32 @@ void Inbound::expect_fill(MachineId machine) {
 void Inbound::load_expected() {
   for (const MachineId machine : expected_fills_) {
     const Owed& owed = owed_[machine];
-    for (std::size_t index = 0; index < std::min(owed.tallied.size(), kMostExpected); ++index)
-      expect(owed.tallied[index].channel.name());
+    for (std::size_t index = 0; index < std::min(owed.tallied.size(), kMostExpected); ++index) {
+      if (needs_contact(owed.tallied[index])) expect(owed.tallied[index].channel.name());
+    }
     for (std::size_t index = 0; index < std::min(owed.statuses.size(), kMostExpected); ++index)
       expect(owed.statuses[index]);
   }
-  for (const ChannelName name : expected_) {
-    const Port* receiver = residents_.receiver_of(name);
-    if (receiver == nullptr) continue;
-    const auto* line = &receiver->mailbox.arrivals[receiver->contacts.slot(name.sender)];
-    if (!expected_fills_.empty()) {
-      prefetch_line(line);
-      continue;
+  const auto for_each_receiver = [&](auto step) {
+    for (const ChannelName name : expected_) {
+      if (const Port* receiver = residents_.receiver_of(name)) step(*receiver, name.sender);
     }
-    prefetch_to_write(line, 1);
-    prefetch_line(&receiver->mailbox.header->stamp);
-    receiver->inbox.expect_letter();
+  };
+  if (!expected_fills_.empty()) {
+    for (const ChannelName name : expected_) expect_slot(name);
+    for (const ChannelName name : expected_) expect_contact(name, false);
+  } else {
+    for (const ChannelName name : expected_) residents_.expect(name.receiver);
+    for_each_receiver([](const Port& receiver, WorkerId sender) {
+      receiver.contacts.expect_slot(sender);
+      receiver.resident.expect_absorb();
+      receiver.inbox.expect_letter();
+      receiver.row.expect_merge();
+    });
+    for_each_receiver([](const Port& receiver, WorkerId sender) {
+      prefetch_to_write(&receiver.mailbox.arrivals[receiver.contacts.expect_contact(sender)], 1);
+      receiver.row.expect_publishing();
+    });
   }
   expected_fills_.clear();
   expected_.clear();

@@ -78,6 +78,7 @@ class Inbound {
   void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
   void on_tallied_run(const RunHeader& run, const CodedRow* row, Session& session, Reader& in);
   void hand_over(Port& receiver, WorkerId sender, MachineId machine);
+  [[nodiscard]] bool needs_contact(const ArrivedRun& run) const;
   void put_tally(Session& session, Owed& owed);
   void follow(Port& receiver, WorkerId sender, MachineId machine, Binding binding);
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const CodedRow*& row);

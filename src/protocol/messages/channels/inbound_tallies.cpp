@@ -123,14 +123,17 @@ void Inbound::hand_over(Port& receiver, WorkerId sender, MachineId machine) {
     follow(receiver, sender, machine, binding);
 }
 
+bool Inbound::needs_contact(const ArrivedRun& run) const {
+  const Port* receiver = residents_.receiver_of(run.channel.name());
+  return receiver != nullptr && !receiver->inbox.has_confirmed(run.serial, run.letters);
+}
+
 // A run that is not confirmed holds up the later ones, but only until it is due.
 void Inbound::put_tally(Session& session, Owed& owed) {
   Tally tally;
   Lookahead ahead(owed.tallied.size(), [&](std::size_t index) {
     const ArrivedRun& run = owed.tallied[index];
-    const Port* receiver = residents_.receiver_of(run.channel.name());
-    if (receiver != nullptr && !receiver->inbox.has_confirmed(run.serial, run.letters))
-      expect_contact(run.channel.name(), false);
+    if (needs_contact(run)) expect_contact(run.channel.name(), false);
   });
   std::size_t done = 0;
   for (; done < owed.tallied.size(); ++done) {

@@ -178,17 +178,24 @@ void Outbound::end_polls() {
 void Outbound::begin_polls() {
   most_tallied_ = tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size());
   expected_.clear();
+  submitters_.clear();
   residents_.for_each_port([&](Port& sender) {
-    prefetch_line(&sender.mailbox.port->submitted);
-    sender.outbox.expect_submissions();
+    if (sender.outbox.untaken() != 0) submitters_.push_back(&sender);
   });
-  residents_.for_each_port([&](Port& sender) {
-    const std::uint64_t count = sender.outbox.untaken();
+  for (const Port* sender : submitters_) residents_.expect(sender->id);
+  for (Port* sender : submitters_) {
+    sender->outbox.expect_submissions();
+    sender->resident.expect_absorb();
+    sender->row.tracked().expect_coding();
+  }
+  for (Port* sender : submitters_) {
+    sender->row.row().expect_high(sender->id);
+    const std::uint64_t count = sender->outbox.untaken();
     for (std::uint32_t index = 0; count <= kMostExpected && index < count; ++index) {
-      sender.outbox.expect_envelope(index);
-      expected_.push_back({&sender.outbox, index});
+      sender->outbox.expect_envelope(index);
+      expected_.push_back({&sender->outbox, index});
     }
-  });
+  }
   for (Expected& one : expected_) {
     one.receiver = one.outbox->peek_receiver(one.ahead);
     expect_ends(*one.outbox, one.receiver);

@@ -130,6 +130,7 @@ class Outbound final : Requester {
   // Some channel has had a message that could not leave, since the last review.
   bool any_held_ = true;
   std::vector<WorkerId> due_;
+  std::vector<Port*> submitters_;
   std::vector<Expected> expected_;
   std::vector<Fresh> fresh_;  // Polls have made them ready, and they are on no list of work yet.
   std::vector<Noted> noted_;
