@@ -1,6 +1,8 @@
 // Lets the workers of a busy machine share their timers.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.hpp"
 
 namespace hearsay {
@@ -13,10 +15,12 @@ class DeadlineRounding {
  public:
   static constexpr Time kQuickSuccession = 2 * kMillisecond;
 
-  // When a sleep for `deadline` should end. Never before it.
-  [[nodiscard]] Time wake_at(Time deadline, Time grain) const {
-    if (grain <= 0 || deadline - timed_out_at_ >= kQuickSuccession) return deadline;
-    return next_multiple(deadline - 1, grain);
+  // When a sleep for `deadline` should end. Never before it. The multiples are those of a clock
+  // that is `lead` ahead.
+  [[nodiscard]] Time wake_at(Time deadline, Time grain, Time lead = 0) const {
+    if (grain <= 0 || deadline - timed_out_at_ >= std::max(kQuickSuccession, grain))
+      return deadline;
+    return next_multiple(deadline - 1, grain, lead % grain + grain);
   }
 
   void on_timeout(Time now) { timed_out_at_ = now; }

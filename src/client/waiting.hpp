@@ -27,8 +27,9 @@ inline bool SeatedWorker::look_for_quota(Call& call) {
 }
 
 inline Time SeatedWorker::rounded(Time wake_at) const {
-  return rounding_.wake_at(wake_at,
-                           view_.view().header->deadline_grain.load(std::memory_order_relaxed));
+  const ViewHeader& view = *view_.view().header;
+  return rounding_.wake_at(wake_at, view.deadline_grain.load(std::memory_order_relaxed),
+                           view.deadline_lead.load(std::memory_order_relaxed));
 }
 
 // Gives up the lock and sleeps, unless the last look finds the wait over.

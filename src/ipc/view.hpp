@@ -338,7 +338,8 @@ struct ViewHeader {
   // Rises after `matrix_limit` is stored, and before what lies past that is released.
   std::atomic<std::uint32_t> arena_round;
   std::atomic<std::uint32_t> reuses_ids;  // Otherwise every `ColumnOwner` is zero.
-  Time namespace_offset;  // What the agent's time namespace adds to the system's clock.
+  Time namespace_offset;            // What the agent's time namespace adds to the system's clock.
+  std::atomic<Time> deadline_lead;  // Those of `deadline_grain` are on a clock this far ahead.
 
   alignas(64) Latch<Pulse> pulse;
   std::atomic<std::uint64_t> changes_written;

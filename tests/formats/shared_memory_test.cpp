@@ -86,11 +86,12 @@ std::string describe_view() {
             AT(clock_shift), AT(silence_threshold), AT(delivery_timeout), AT(fleet_digest),
             AT(file_judged_at), AT(members), AT(optional), AT(retired), AT(left_out),
             AT(deadline_grain), AT(hidden_time), AT(unsure_time), AT(unsure_before),
-            AT(arena_round), AT(namespace_offset), AT(pulse), AT(changes_written), AT(residents),
-            AT(permits), AT(changes), AT(status), AT(machines_behind), AT(feeds_cut_short),
-            AT(covers_from), AT(returned_at), AT(exact_canvasses), AT(feeds), AT(beats),
-            AT(least_transits), AT(served), AT(dealings), AT(offsets), AT(record), AT(reuses_ids),
-            AT(superseded_blocks), AT(has_wait_board), AT(clock_check));
+            AT(arena_round), AT(namespace_offset), AT(deadline_lead), AT(pulse),
+            AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
+            AT(machines_behind), AT(feeds_cut_short), AT(covers_from), AT(returned_at),
+            AT(exact_canvasses), AT(feeds), AT(beats), AT(least_transits), AT(served), AT(dealings),
+            AT(offsets), AT(record), AT(reuses_ids), AT(superseded_blocks), AT(has_wait_board),
+            AT(clock_check));
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested), AT(founding), AT(has_founding));

@@ -22,6 +22,17 @@ TEST(DeadlineRounding, PutsOffOnlyThoseThatFollowATimeoutClosely) {
   EXPECT_EQ(rounding.wake_at(distant, kGrain), distant);
 }
 
+TEST(DeadlineRounding, FollowsTheLeadAndCoversAWholeGrain) {
+  constexpr Time kRound = 5 * kMillisecond;
+  DeadlineRounding rounding;
+  rounding.on_timeout(kSecond);
+  const Time deadline = kSecond + 3 * kMillisecond;
+  for (const Time lead :
+       {kMillisecond, kMillisecond - 1000 * kSecond, kMillisecond + 1000 * kSecond})
+    EXPECT_EQ(rounding.wake_at(deadline, kRound, lead), kSecond + 4 * kMillisecond);
+  EXPECT_EQ(rounding.wake_at(kSecond + kRound + 1, kRound), kSecond + kRound + 1);
+}
+
 // The test gives the grain itself, with the agent stopped.
 TEST(Deadlines, InQuickSuccessionEndOnTheGrainAndNeverEarly) {
   RunningFleet fleet({.machines = 1, .workers = 1});
@@ -36,6 +47,7 @@ TEST(Deadlines, InQuickSuccessionEndOnTheGrainAndNeverEarly) {
   const View view(view_file.data());
   const Mailbox mailbox(mailbox_file.data(), view.header->geometry);
   view.header->deadline_grain.store(kGrain);
+  view.header->deadline_lead.store(kGrain / 4);
 
   const auto time_out = [&] {
     const Deadline deadline = Clock::now() + std::chrono::microseconds(100);
@@ -46,7 +58,7 @@ TEST(Deadlines, InQuickSuccessionEndOnTheGrainAndNeverEarly) {
   EXPECT_TRUE(eventually([&] {
     time_out();
     const Time until = time_out();
-    return mailbox.header->sleeps_until.load() == next_multiple(until, kGrain);
+    return mailbox.header->sleeps_until.load() == next_multiple(until, kGrain, kGrain / 4);
   }));
 }
 

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/control/wake_ration.hpp"
+#include "protocol/control/rounds.hpp"
 #include "sim/world/lone_context.hpp"
 
 namespace hearsay::sim::pacer_test {
@@ -39,8 +39,8 @@ class Pacing : public testing::Test {
       waiting -= ready;
       for (int taken = 0; taken < ready; ++taken) {
         pacer.note_demand(1);
-        if (taken >= 4) continue;
-        pacer.note_frame(300);
+        if (taken >= links) continue;
+        pacer.note_frame(frame_bytes);
         ++frames;
       }
       pacer.end_turn();
@@ -51,7 +51,10 @@ class Pacing : public testing::Test {
   LoneContext context;
   Controller controller{{}};
   Pacer pacer{*context, controller};
+  Rounds rounds{*context};
   CpuSample last;
+  int links = 4;
+  std::size_t frame_bytes = 300;
   double cap = 0;
   double in_thread = 1;
   double stolen = 0;
@@ -64,7 +67,7 @@ class Pacing : public testing::Test {
 TEST_F(Pacing, ALightLoadIsSentAtOnceEvenByABusyMachine) {
   run(2 * kSecond, 300, 1, 1);
   EXPECT_EQ(slot(), 0);
-  EXPECT_EQ(pacer.deadline_grain(), 0);
+  EXPECT_EQ(rounds.grain(), 0);
 }
 
 TEST_F(Pacing, ABusyMachineKeepsTheFramesThatItsCoresAssure) {
@@ -141,6 +144,41 @@ TEST_F(Pacing, BurstsOfOtherWorkDoNotHalveAThrottledMachinesFrames) {
   EXPECT_EQ(slot(), 1600 * kMicrosecond);
 }
 
+TEST_F(Pacing, AMachineThatLosesTimeKeepsTheFleetsSlotsWhileItHasTimeIdle) {
+  stolen = 0.7;
+  stall = 30 * kMillisecond;
+  run(5 * kSecond, 40'000, 2, 0.6);
+  ASSERT_GT(context->policy.handicap, 1U);
+  EXPECT_EQ(slot(), 1600 * kMicrosecond);
+  EXPECT_EQ(rounds.length(), 0);
+  run(5 * kSecond, 40'000, 2, 1.1);
+  EXPECT_EQ(slot(), 3200 * kMicrosecond);
+  EXPECT_EQ(rounds.length(), slot());
+}
+
+TEST_F(Pacing, FullFramesEndSlotsOnlyIfTheyAreForFewLinks) {
+  run(2 * kSecond, 40'000, 2, 2);
+  frame_bytes = 64 << 10;
+  run(2 * kSecond, 40'000, 2, 2);
+  EXPECT_EQ(slot(), 1600 * kMicrosecond);
+  links = 1;
+  run(2 * kSecond, 40'000, 2, 2);
+  EXPECT_EQ(slot(), 0);
+}
+
+TEST_F(Pacing, AStarvedAgentTakesUpSlotsHoweverFullItsManyFrames) {
+  context->policy = {.starved = true, .affordable_frames = 200, .assured_frames = 200};
+  for (int turn = 0; turn < 50; ++turn) {
+    context->now += 20 * kMillisecond;
+    pacer.note_received(1 << 20);
+    pacer.begin_turn(0);
+    pacer.note_demand(1000);
+    for (int link = 0; link < 12; ++link) pacer.note_frame(100 << 10);
+    pacer.end_turn();
+  }
+  EXPECT_TRUE(pacer.batching());
+}
+
 TEST_F(Pacing, OneLinkMoreLengthensSlotsInProportion) {
   context->topology = Topology(make_fleet(150, 0), 0);
   ASSERT_EQ(context->topology.nominal_links(), 14);
@@ -157,39 +195,60 @@ TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
 
 TEST_F(Pacing, TheGrainOfDeadlinesFollowsTheSlot) {
   run(2 * kSecond, 40'000, 4, 4);
-  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
+  EXPECT_EQ(rounds.grain(), 800 * kMicrosecond);
   context->policy.saves_wake_ups = false;
-  EXPECT_EQ(pacer.deadline_grain(), 400 * kMicrosecond);
+  EXPECT_EQ(rounds.grain(), 400 * kMicrosecond);
   run(2 * kSecond, 40'000, 0.5, 0.5);
-  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
+  EXPECT_EQ(rounds.grain(), 800 * kMicrosecond);
 }
 
 TEST_F(Pacing, WorkersAreLeftAsleepForLongerOnlyWhereFewCoresAreIdle) {
+  const auto slack = [&] { return rounds.waking().ordinary_timer_by - context->now; };
   run(5 * kSecond, 40'000, 32, 29);
   EXPECT_FALSE(context->policy.has_spare_cpu);
-  EXPECT_EQ(pacer.wake_slack(), slot() / 2);
+  EXPECT_EQ(slack(), slot() / 2);
   run(5 * kSecond, 40'000, 32, 31);
-  EXPECT_EQ(pacer.wake_slack(), 2 * slot());
+  EXPECT_EQ(slack(), 2 * slot());
+  EXPECT_EQ(rounds.waking().timer_by - context->now, slot() / 2);
   run(5 * kSecond, 40'000, 2, 1.2);
-  EXPECT_EQ(pacer.wake_slack(), 2 * slot());
+  EXPECT_EQ(slack(), 2 * slot());
 }
 
-TEST_F(Pacing, WakeUpsAreRationedOnlyAmongManyBusyWorkersOfABusyMachine) {
-  const auto ration = [&](std::size_t workers, std::uint64_t per_second) {
-    WakeRation one(context->tuning.network.pace);
-    one.review(context->policy, 64, workers, per_second, kSecond);
-    return std::array{one.gap() / kMicrosecond, one.grain() / kMicrosecond};
+TEST_F(Pacing, RoundsOfSeveralSlotsComeOnlyAmongManyBusyWorkersOfABusyMachine) {
+  const auto slots_in_round = [&](std::size_t workers, std::uint64_t per_second) {
+    Rounds one(*context);
+    one.review(0, 0, 0);
+    context->now += kSecond;
+    one.review(64, workers, per_second);
+    return one.length() / slot();
   };
-  using Times = std::array<Time, 2>;
   run(5 * kSecond, 40'000, 2, 0.9);
-  EXPECT_EQ(ration(64, 40'000), (Times{0, 0}));
+  EXPECT_EQ(slots_in_round(64, 40'000), 0);
   run(10 * kSecond, 40'000, 2, 2);
-  EXPECT_EQ(ration(32, 40'000), (Times{6400, 3200}));
-  EXPECT_EQ(ration(1000, 40'000), (Times{12'800, 6400}));
-  EXPECT_EQ(ration(8, 40'000), (Times{0, 0}));
-  EXPECT_EQ(ration(64, 4000), (Times{0, 0}));
+  ASSERT_EQ(slot(), 1600 * kMicrosecond);
+  EXPECT_EQ(slots_in_round(40, 40'000), 4);
+  EXPECT_EQ(slots_in_round(1000, 40'000), 8);
+  EXPECT_EQ(slots_in_round(16, 40'000), 0);
+  EXPECT_EQ(slots_in_round(64, 4000), 0);
   context->policy.starved = true;
-  EXPECT_EQ(ration(0, 0), (Times{12'800, 6400}));
+  EXPECT_EQ(slots_in_round(0, 0), 8);
+}
+
+TEST_F(Pacing, RoundsThatEndAShortageSeldomChangeButEndWithTheLoad) {
+  run(10 * kSecond, 40'000, 2, 2);
+  int changes = 0;
+  std::uint64_t messages = 0;
+  for (const Time end = context->now + 30 * kSecond; context->now < end;) {
+    const Time before = rounds.length();
+    context->policy.time_per_wake_up = before == 0 ? 200 * kMicrosecond : 0;
+    context->now += kTick;
+    rounds.review(64, 64, messages += 10'000);
+    changes += rounds.length() != before ? 1 : 0;
+  }
+  EXPECT_LT(changes, 16);
+  ASSERT_GT(rounds.length(), slot());
+  rounds.review(64, 2, messages);
+  EXPECT_EQ(rounds.length(), 0);
 }
 
 TEST_F(Pacing, AnAgentAmongIdleCoresLeavesRoomInItsOwnThread) {

@@ -25,13 +25,17 @@ void Controller::publish(Policy& policy, Time now) {
             .affordable_frames = affordable_frames(),
             .assured_frames = assured_frames(),
             .has_spare_cpu = has_spare_ && slowdown_ == 1,
+            .is_short_of_cpu = is_short_of_cpu(),
             .saves_wake_ups = saves_wake_ups(),
             .time_per_wake_up = time_per_wake_up(),
-            .cycle = policy.cycle};
+            .cycle = policy.cycle,
+            .round = policy.round};
 }
 
+bool Controller::is_short_of_cpu() const { return slowdown_ != 1 || overload_.level() != 0; }
+
 bool Controller::saves_wake_ups() const {
-  if (slowdown_ != 1 || is_at_cap_) return true;
+  if (is_short_of_cpu() || is_at_cap_) return true;
   return !has_spare_ && cores_ - busy_ - stolen_ <= tuning_.idle_cores_for_wake_ups;
 }
 
@@ -43,10 +47,9 @@ Time Controller::time_per_wake_up() const {
 }
 
 double Controller::assured_frames() const {
-  // A slow relay delays everybody, so frames are saved only where stalls would delay them more.
-  const double cores = overload_.level() != 0  ? cores_ / 2
-                       : handicap_.level() > 1 ? std::max(cores_ - stolen_, cores_ / 2)
-                                               : cores_;
+  // A machine whose slots are longer than the fleet's is out of step with every way that it is on.
+  // So stolen time alone saves no frames: an agent that is late skips slots by itself.
+  const double cores = overload_.level() != 0 ? cores_ / 2 : cores_;
   const double usual = std::min(tuning_.frames_per_core * cores, tuning_.most_assured_frames);
   return std::min(usual / static_cast<double>(slowdown_), by_cap_.value_or(usual));
 }
@@ -74,7 +77,8 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   }
   // Halving the frames saves about a seventh of the busy time. It adds half to every wait, so one
   // busy sample is not reason enough.
-  const bool overloaded = now < throttled_until_ && busy_ > cores_ - tuning_.least_idle_cores;
+  const bool overloaded =
+      now < throttled_until_ && busy_ + stolen_ > cores_ - tuning_.least_idle_cores;
   overload_.follow(overloaded ? 1 : 0, now, tuning_);
   const double share = now < throttled_until_ ? tuning_.throttled_busy_share : tuning_.busy_share;
   const double limit = std::min(share * cores_, cores_ - 1) - share * sample.stolen;

@@ -30,6 +30,7 @@ class Controller {
   void note_lateness(Time late);
 
  private:
+  [[nodiscard]] bool is_short_of_cpu() const;
   [[nodiscard]] bool saves_wake_ups() const;
   [[nodiscard]] Time time_per_wake_up() const;
   [[nodiscard]] double assured_frames() const;

@@ -14,5 +14,8 @@ struct CpuSample {
 };
 
 constexpr double seconds_in(Time time) { return static_cast<double>(time) / kSecond; }
+constexpr Time share_of(Time time, double share) {
+  return static_cast<Time>(static_cast<double>(time) * share);
+}
 
 }  // namespace hearsay

@@ -37,6 +37,8 @@ struct Policy {
   // Those that it may send even if it cannot afford them.
   double assured_frames = 0;
   bool has_spare_cpu = false;
+  // It is starved, or throttled with hardly any time idle.
+  bool is_short_of_cpu = false;
   // A woken worker would take a core from another thread, or the agent is at its cap. A large
   // machine has no CPU to spare for frames long before that.
   bool saves_wake_ups = false;
@@ -45,6 +47,8 @@ struct Policy {
   // The time between two frames of a busy link, or 0 while frames are sent at once. The pacer sets
   // it from the above, as the load changes.
   Time cycle = 0;
+  // The time in which each worker runs once, or 0 if they run as they like. `Rounds` sets it.
+  Time round = 0;
 };
 
 // The bytes that one class may spend on work that could be left undone.

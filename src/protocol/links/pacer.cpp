@@ -66,7 +66,8 @@ Time Pacer::affordable_slot() const {
 }
 
 bool Pacer::gains_by_slots() const {
-  if (std::max(window_.sent_bytes, window_.received_bytes) > (window_.frames + 1) * kFullFrame)
+  if (!has_many_links_ &&
+      std::max(window_.sent_bytes, window_.received_bytes) > (window_.frames + 1) * kFullFrame)
     return false;
   const double departures = per_second(window_.departures.total);
   const double arrivals = per_second(window_.arrivals.total);
@@ -83,16 +84,29 @@ void Pacer::spend(double frames) {
   controller_.note_frames(frames);
 }
 
+void Pacer::credit(std::size_t bytes) {
+  if (!context_.policy.starved || !has_many_links_) tokens_ += frames_worth(bytes);
+}
+
 void Pacer::note_frame(std::size_t bytes) {
   ++window_.frames;
   window_.sent_bytes += bytes;
-  tokens_ += frames_worth(bytes);
+  if (std::exchange(sent_at_, context_.now) != context_.now) ++window_.sending_turns;
+  credit(bytes);
   spend(1);
 }
 
 void Pacer::note_received(std::size_t bytes) {
   window_.received_bytes += bytes;
-  tokens_ += frames_worth(bytes);
+  credit(bytes);
+}
+
+// Slots would hold back a stream, whose link has one full frame in each. But frames to many links
+// are full because the agent is late, and it could not fill more. Without slots it would fall
+// further behind: it would take each arrival alone, and its workers would wake for each message.
+void Pacer::count_links() {
+  has_many_links_ =
+      !context_.policy.has_spare_cpu && 2 * window_.frames > 5 * window_.sending_turns;
 }
 
 void Pacer::review_at_once() {
@@ -109,6 +123,7 @@ void Pacer::review_at_once() {
     next_slot_ = now;
     reviews_ = 0;
   }
+  if (reviews) count_links();
   if (batching() || reviews) window_ = {.began = now};
 }
 
@@ -116,6 +131,7 @@ void Pacer::review_slots() {
   const Time now = context_.now;
   // The first review comes early, for the sake of traffic that waits for its replies.
   if (now - window_.began < (reviews_ == 0 ? 12 * slot_ : std::max(32 * slot_, kReviewGap))) return;
+  count_links();
   if (gains_by_slots()) {
     slot_ = affordable_slot();
   } else {
@@ -129,6 +145,13 @@ void Pacer::review_slots() {
   window_ = {.began = now};
 }
 
+Time Pacer::read_after() const {
+  if (slot_ >= tuning_.rounds_from && context_.policy.round != 0)
+    return share_of(slot_, 1 - tuning_.worker_lead - tuning_.read_lead);
+  if (slot_ < tuning_.read_between_from || context_.policy.starved) return 0;
+  return std::min(share_of(slot_, tuning_.read_after), tuning_.latest_read);
+}
+
 void Pacer::open_slots() {
   // The margin keeps a small change of the fleet's clock from repeating a slot.
   const Time shift = context_.clock_shift + slot_ / 8;
@@ -139,9 +162,8 @@ void Pacer::open_slots() {
   for (Time slot = first; slot <= current; ++slot) open_ |= 1U << (slot % dimensions());
   leading_ = current % dimensions();
   next_slot_ = (current + 1) * slot_ - context_.clock_shift;
-  const bool reads_between = slot_ >= tuning_.read_between_from && !context_.policy.starved;
-  const auto after = static_cast<Time>(static_cast<double>(slot_) * tuning_.read_after);
-  read_at_ = reads_between ? next_slot_ - slot_ + std::min(after, tuning_.latest_read) : 0;
+  const Time after = read_after();
+  read_at_ = after != 0 ? next_slot_ - slot_ + after : 0;
 }
 
 void Pacer::begin_turn(std::size_t direct_links) {
@@ -175,24 +197,6 @@ Time Pacer::next_turn() const { return context_.now < read_at_ ? read_at_ : next
 bool Pacer::is_timing_links() const {
   const Time cycle = context_.fleet_time() / context_.policy.cycle;
   return (cycle + context_.self) % kCyclesPerTiming == 0 && !context_.policy.starved;
-}
-
-// A wake-up costs more than a message. Usually the slack is little beside the wait for a slot.
-// Where wake-ups are dear, the CPU that a longer one saves is worth the wait that it adds.
-Time Pacer::wake_slack() const {
-  if (!batching()) return 0;
-  const Policy& policy = context_.policy;
-  const Time usual =
-      std::min(std::max(slot_ / 2, tuning_.least_wake_slack), policy.claims.period(kMillisecond));
-  return policy.saves_wake_ups ? std::max(usual, std::min(2 * slot_, tuning_.most_wake_slack))
-                               : usual;
-}
-
-// Grains are slots too, so the workers of several agents on one host share their timers.
-Time Pacer::deadline_grain() const {
-  if (!batching()) return 0;
-  const Time wanted = context_.policy.saves_wake_ups ? slot_ : slot_ / 2;
-  return std::min(std::max(wanted, tuning_.finest_grain), tuning_.coarsest_grain);
 }
 
 }  // namespace hearsay

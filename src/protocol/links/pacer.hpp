@@ -39,10 +39,6 @@ class Pacer {
   // A frame that is read at the next slot seems to have taken until then, whatever the clocks say.
   // So in one cycle of many, frames are read as they come, and show how far apart the clocks are.
   [[nodiscard]] bool is_timing_links() const;
-  // How long a worker may be left asleep with a message, if its own timer will wake it by then.
-  [[nodiscard]] Time wake_slack() const;
-  // How far workers may put off their deadlines, so as to share timers.
-  [[nodiscard]] Time deadline_grain() const;
 
  private:
   struct Tally {
@@ -67,6 +63,7 @@ class Pacer {
     Tally arrivals;
     double spent = 0;  // Frames and wake-ups.
     std::uint64_t frames = 0;
+    std::uint64_t sending_turns = 0;
     std::uint64_t sent_bytes = 0;
     std::uint64_t received_bytes = 0;
   };
@@ -80,7 +77,11 @@ class Pacer {
   [[nodiscard]] Time shortest_slot() const;
   [[nodiscard]] Time affordable_slot() const;
   [[nodiscard]] bool gains_by_slots() const;
+  // When in a slot its links are read again, or 0.
+  [[nodiscard]] Time read_after() const;
   void spend(double frames);
+  void credit(std::size_t bytes);
+  void count_links();
   void review_at_once();
   void review_slots();
   void open_slots();
@@ -92,6 +93,8 @@ class Pacer {
   std::size_t direct_links_ = 0;
   unsigned open_ = ~0U;  // The dimensions that may send in this turn, as bits.
   unsigned leading_ = 0;
+  Time sent_at_ = 0;
+  bool has_many_links_ = false;  // With no CPU to spare, it sends on about three or more a turn.
 
   // Sending at once, from a token bucket.
   double burst_;

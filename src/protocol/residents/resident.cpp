@@ -281,24 +281,27 @@ Time Resident::busy_until() const {
   return std::min(until, context_.now + Worker::kLongestBusy.count());
 }
 
-bool Resident::wake(Time slack, Time gap) {
+void Resident::wake(const Waking& waking) {
   std::uint32_t reasons = std::exchange(wake_reasons_, 0);
   for (Port* each : ports_in_use()) reasons |= each->outbox.take_wake_reasons();
-  if (reasons == 0) return true;
+  if (reasons == 0) return;
   had_reasons_ = true;
+  const bool is_pressed = std::exchange(is_pressed_, false);
   MailboxHeader& header = *mailbox.header;
   const std::uint32_t either_way = reasons | reasons << kWakeByBell;
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const std::uint32_t wanted = header.worker_waits_for.load(std::memory_order_acquire) & either_way;
-  if (wanted == 0) return true;
-  const Time earliest = std::max(context_.now, woken_at_ + gap);
+  if (wanted == 0) return;
+  const bool is_ordinary =
+      !is_pressed && (wanted & ~(kWakeArrivals | kWakeArrivals << kWakeByBell)) == 0;
   if (const Time until = header.sleeps_until.load(std::memory_order_relaxed);
-      wanted >> kWakeByBell == 0 && until > context_.now && until < earliest + slack) {
-    return true;
+      wanted >> kWakeByBell == 0 && until > context_.now &&
+      until < (is_ordinary ? waking.ordinary_timer_by : waking.timer_by)) {
+    return;
   }
-  if (earliest > context_.now && (wanted & ~(kWakeArrivals | kWakeArrivals << kWakeByBell)) == 0) {
+  if (is_ordinary && woken_at_ >= waking.woken_since) {
     wake_reasons_ = reasons;
-    return false;
+    return;
   }
   woken_at_ = context_.now;
   const std::uint32_t taken = header.worker_waits_for.fetch_and(~either_way) & either_way;
@@ -308,7 +311,6 @@ bool Resident::wake(Time slack, Time gap) {
     context_.host.wake_futex(id, taken & kWakeAll);
   }
   if (taken >> kWakeByBell != 0) context_.host.ring_bell(id);
-  return true;
 }
 
 }  // namespace hearsay

@@ -1,6 +1,7 @@
 // A worker of this machine as its agent sees it, through all of its incarnations.
 #pragma once
 
+#include "protocol/control/rounds.hpp"
 #include "protocol/holders/trail.hpp"
 #include "protocol/residents/port.hpp"
 
@@ -110,14 +111,12 @@ class Resident {
   [[nodiscard]] Time oldest_age() const;
 
   void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
-  // Wakes the worker if it waits for anything that has happened, unless its own timer will within
-  // `slack`. Within `gap` of its last wake-up, one for messages is left to a later call, and
-  // only then is the result false.
-  bool wake(Time slack = 0, Time gap = 0);
+  // Wakes the worker if it waits for anything that has happened, and may not be left asleep.
+  void wake(const Waking& waking = {});
   // Whether anything has happened that it might wait for, since the last call.
   bool take_had_reasons() { return std::exchange(had_reasons_, false); }
-  // Its next wake-up need not wait for that gap.
-  void wake_soon() { woken_at_ = kLongAgo; }
+  // What has just come for it must not wait for a round.
+  void wake_soon() { is_pressed_ = true; }
 
   const WorkerId id;
   WorkerRow row;
@@ -163,6 +162,7 @@ class Resident {
   Time seen_at_ = 0;  // When its process was last known to exist.
   std::uint32_t wake_reasons_ = 0;
   bool had_reasons_ = false;
+  bool is_pressed_ = false;
   Time woken_at_ = kLongAgo;
 
  public:

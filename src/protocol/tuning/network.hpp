@@ -46,7 +46,7 @@ struct CpuTuning {
   double handicap_share = 0.08;
   // So it is if its typical link is this much slower than its best, as behind a busy tunnel.
   Time handicap_delay = 8 * kMillisecond;
-  // A throttled machine that leaves fewer cores idle than this gets half of its assured frames.
+  // A throttled machine with fewer cores idle than this has rounds, and half of its assured frames.
   double least_idle_cores = 0.45;
   // How long that and a handicap outlast their causes: at first, and if those keep coming back.
   Time shortest_hold = 250 * kMillisecond;
@@ -83,10 +83,16 @@ struct PaceTuning {
   Time coarsest_grain = 800 * kMicrosecond;
   // A worker whose own timer ends its sleep within half a slot, or this time, is not woken sooner.
   Time least_wake_slack = 50 * kMicrosecond;
-  // On a machine with hardly a core idle that is two slots, up to this.
+  // For ordinary messages on a machine with hardly a core idle, that is two slots, up to this.
   Time most_wake_slack = 3200 * kMicrosecond;
-  // However few wake-ups the machine can afford, a worker may have one in this time.
-  Time longest_wake_gap = 12800 * kMicrosecond;
+  // Rounds follow slots that are at least this long. Workers then run this share of a slot before
+  // the next, and links are read this share before that.
+  Time rounds_from = kMillisecond;
+  double worker_lead = 0.2;
+  double read_lead = 0.2;
+  // However few wake-ups the machine can afford, a worker may have one in this time. No deadline is
+  // put off for over half of it.
+  Time longest_round = 12800 * kMicrosecond;
   // So many busy workers may have all that they want.
   std::size_t few_workers = 16;
 };
