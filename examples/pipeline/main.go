@@ -3,12 +3,10 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
+	"fmt"
+	"hash/crc32"
 	"log"
-	"net"
-	"net/http"
-	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -16,86 +14,50 @@ import (
 	"hearsay"
 )
 
-// Each role is also the name of its workers' group.
-const (
-	ingests      = "ingest"
-	aggregators  = "aggregator"
-	queries      = "query"
-	coordinators = "coordinator"
-)
+// Each shard is a worker with a log of its own. A resent sample must reach the shard that it did
+// before, so change this only before the first write.
+const shards = 12
 
-// The longest wait for a reply, or for room to send.
-const patience = 2 * time.Second
+// How often a worker with nothing to do calls the library. One that does not counts as stalled.
+const pulse = 200 * time.Millisecond
 
-var (
-	fleet    = flag.String("fleet", "", "the fleet file, or a machine's run folder")
-	takeOver = flag.Bool("take-over", false, "state that the worker's old machine is off")
-	listen   = flag.String("http", "127.0.0.1:9200", "ingest, query: where to serve HTTP")
-)
+var fleet = flag.String("fleet", "", "the fleet file, or a machine's run folder")
 
 func main() {
 	flag.Parse()
 	log.SetFlags(log.Lmicroseconds)
-	role := map[string]func(context.Context, *hearsay.Worker){
-		ingests: ingest, aggregators: aggregate, queries: query, coordinators: coordinate,
-	}[flag.Arg(0)]
+	role := map[string]func(context.Context, *hearsay.Worker){"gateway": runGateway, aggregators: runAggregator}[flag.Arg(0)]
 	if role == nil || flag.NArg() != 2 {
-		log.Print("usage: pipeline [flags] ingest|aggregator|query|coordinator NAME")
-		os.Exit(2)
+		log.Fatal("usage: pipeline [flags] gateway|aggregator NAME")
 	}
 
 	running, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
-	role(running, must(hearsay.Open(running, hearsay.Options{
-		Fleet:    *fleet,
-		Name:     flag.Arg(1),
-		Group:    flag.Arg(0),
-		Join:     true,
-		TakeOver: *takeOver,
-		Confirm:  hearsay.Manual,
-	})))
+	w := must(open(running, flag.Arg(1), flag.Arg(0)))
+	role(running, w)
+	w.Close(running) // It waits for no outcome, since sources send again whatever is cut short.
 }
 
-// closeWorker does not wait for long, since what is queued at its receiver needs no sender.
-func closeWorker(w *hearsay.Worker) { closeWithin(w, patience) }
-
-func closeWithin(w *hearsay.Worker, span time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), span)
-	defer cancel()
-	err := w.Close(ctx)
-	if err != nil {
-		log.Print("close: ", err)
-	}
-	return err
+// open moves the worker here, even from a machine that is unheard. If that one runs on, it can save
+// nothing more, and so confirms nothing.
+func open(ctx context.Context, name, group string) (*hearsay.Worker, error) {
+	return hearsay.Open(ctx, hearsay.Options{
+		Fleet: *fleet, Name: name, Group: group, Join: true, TakeOver: true, Confirm: hearsay.Manual,
+	})
 }
 
-func patiently() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.Background(), patience)
-}
+func shardName(index int) string { return fmt.Sprint("shard-", index) }
 
-// rest sleeps, and reports whether the context is still alive.
-func rest(ctx context.Context, span time.Duration) bool {
+func shardOf(key string) int { return int(crc32.ChecksumIEEE([]byte(key)) % shards) }
+
+// rest sleeps for a pulse, and reports whether the context is still alive.
+func rest(ctx context.Context) bool {
 	select {
 	case <-ctx.Done():
 		return false
-	case <-time.After(span):
+	case <-time.After(pulse):
 		return true
 	}
-}
-
-func serveJSON(path string, answer func(*http.Request) any) {
-	http.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
-		if err := json.NewEncoder(w).Encode(answer(r)); err != nil {
-			log.Print(path, ": ", err)
-		}
-	})
-	log.Fatal(http.Serve(listenFor("HTTP", *listen), nil))
-}
-
-func listenFor(service, address string) net.Listener {
-	listener := must(net.Listen("tcp", address))
-	log.Print(service, " on ", listener.Addr())
-	return listener
 }
 
 func check(err error) {

@@ -1,103 +1,103 @@
 package main
 
 import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
 	"strings"
 	"sync"
 
 	"hearsay"
 )
 
-// A table has an aggregator's series, or a keeper's copy of them. It can be of any size.
+// A tally adds up samples.
+type tally struct {
+	Count uint64
+	Sum   float64 // Of counters' values.
+	Last  float64
+	Time  int64 // When the last value was counted, in nanoseconds since 1970.
+}
+
+func (t *tally) add(other tally) {
+	t.Count += other.Count
+	t.Sum += other.Sum
+	if other.Time >= t.Time {
+		t.Last, t.Time = other.Last, other.Time
+	}
+}
+
+// A row is a whole series, or one sample of it.
+type row struct {
+	key string
+	tally
+}
+
+// No sample's key has a colon.
+func sourceKey(source string) string { return ":" + source }
+
+func (r row) encode() (record []byte) {
+	for _, word := range [...]uint64{r.Count, math.Float64bits(r.Sum), math.Float64bits(r.Last), uint64(r.Time)} {
+		record = binary.LittleEndian.AppendUint64(record, word)
+	}
+	return append(record, r.key...)
+}
+
+func decodeRow(record []byte) row {
+	word := func(index int) uint64 { return binary.LittleEndian.Uint64(record[8*index:]) }
+	return row{string(record[32:]), tally{word(0), math.Float64frombits(word(1)), math.Float64frombits(word(2)), int64(word(3))}}
+}
+
+// A table has one shard's series. Only one goroutine changes it, which may read it with no lock.
 type table struct {
-	lock  sync.Mutex
-	rows  []row
-	index map[string]int
-	stamp hearsay.Stamp // It has every round up to this one, and perhaps part of the next.
-	log   changeLog     // Empty in a copy.
+	lock   sync.Mutex
+	rows   []row
+	places map[string]int
 }
 
-// place finds a key's row, or makes it.
-func (t *table) place(key string) int {
-	at, found := t.index[key]
+func loadTable(ctx context.Context, log *hearsay.LogStream) (*table, error) {
+	t := &table{places: map[string]int{}}
+	for {
+		record, err := log.Next(ctx)
+		if errors.Is(err, hearsay.ErrEmpty) {
+			return t, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		r := decodeRow(record)
+		place := t.add(r)
+		t.rows[place].tally = r.tally
+	}
+}
+
+// add gives the place of the sample's row, which it makes if need be.
+func (t *table) add(sample row) int {
+	t.lock.Lock()
+	defer t.lock.Unlock()
+	place, found := t.places[sample.key]
 	if !found {
-		if t.index == nil {
-			t.index = map[string]int{}
-		}
-		at = len(t.rows)
-		t.index[key], t.rows = at, append(t.rows, row{key: key})
+		key := strings.Clone(sample.key) // Or it would keep its whole batch in memory.
+		place = len(t.rows)
+		t.places[key], t.rows = place, append(t.rows, row{key: key})
 	}
-	return at
-}
-
-// add returns what the series was before.
-func (t *table) add(r row) (before row) {
-	t.lock.Lock()
-	defer t.lock.Unlock()
-	at := t.place(r.key)
-	before = t.rows[at]
-	t.rows[at].add(r)
-	t.log.note(at)
-	return before
-}
-
-func (t *table) endRound(stamp hearsay.Stamp) {
-	t.lock.Lock()
-	defer t.lock.Unlock()
-	t.stamp = stamp
-	t.log.endRound(stamp)
-}
-
-func (t *table) lastRound() hearsay.Stamp {
-	t.lock.Lock()
-	defer t.lock.Unlock()
-	return t.stamp
-}
-
-func (t *table) isEmpty() bool {
-	t.lock.Lock()
-	defer t.lock.Unlock()
-	return len(t.rows) == 0
-}
-
-func (t *table) cutLog(through hearsay.Stamp) {
-	t.lock.Lock()
-	defer t.lock.Unlock()
-	t.log.cut(through)
-}
-
-// settleGifts takes in those whose givers have retired, and drops the rest.
-func (t *table) settleGifts(members roll) {
-	t.lock.Lock()
-	defer t.lock.Unlock()
-	for at, r := range t.rows {
-		if !r.gift.isEmpty() {
-			t.rows[at] = row{key: r.key, own: r.among(members)}
-			t.log.note(at)
-		}
-	}
+	t.rows[place].add(sample.tally)
+	return place
 }
 
 // A summary answers a query.
 type summary struct {
 	tally
-	Rows   int
-	Logged int // Entries in the logs.
+	Rows int
 }
 
-func (s *summary) add(other summary) {
-	s.tally.add(other.tally)
-	s.Rows += other.Rows
-	s.Logged += other.Logged
-}
-
-func (t *table) summarise(prefix string, members roll) summary {
+func (t *table) summarise(prefix string) (sum summary) {
 	t.lock.Lock()
 	defer t.lock.Unlock()
-	sum := summary{Logged: len(t.log.entries)}
 	for _, r := range t.rows {
-		isAsked := strings.HasPrefix(r.key, prefix) && strings.HasPrefix(r.key, ownSeries) == strings.HasPrefix(prefix, ownSeries)
-		if counted := r.among(members); isAsked && !counted.isEmpty() {
-			sum.add(summary{tally: counted, Rows: 1})
+		if strings.HasPrefix(r.key, prefix) && !strings.HasPrefix(r.key, sourceKey("")) {
+			sum.add(r.tally)
+			sum.Rows++
 		}
 	}
 	return sum

@@ -1,26 +1,27 @@
-"""Runs examples/pipeline on a fleet, and plays the parts of its supervisor and its cloud.
+"""Runs examples/pipeline on a fleet, and plays the parts of its sources and its cloud.
 
 It is imported before it is loaded as a plugin, so: PYTEST_DONT_REWRITE
 """
 
 import contextlib
+import http.client
 import json
 import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import time
-import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import BIN, PATIENCE, eventually
+from conftest import BIN, PATIENCE
 
 TOP = Path(__file__).parents[2]
-INGESTS = ("ingest-0", "ingest-1")
+GATEWAYS = ("gateway-0", "gateway-1")
+SHARDS = 12
 
 
 @pytest.fixture(scope="module")
@@ -39,130 +40,117 @@ def rig(shell, program):
 
 
 class Rig:
-    """Each aggregator has a machine that joined. The other workers are on the founders."""
+    """The gateways are on the three founders, and each aggregator has a machine that joined."""
 
     def __init__(self, shell, program):
         self.shell, self.program = shell, program
-        self.workers, self.homes, self.sent, self.obeyed, self.flags = {}, {}, 0, 0, ""
+        self.workers, self.homes, self.batches, self.sent = {}, {}, {}, []
 
-    def start(self, flags="", first_aggregator="", settings="", aggregators=6):
-        self.flags = flags
-        self.shell.boot(f"--machines 5 --workers 1 {settings}")
+    def start(self, aggregators=3):
+        self.shell.boot("--machines 3 --workers 1")
         self.run_dir = self.shell.fleet()["run_dir"]
-        self.worker("coordinator", "m0", "-give-up 3s")
-        self.worker("query", "m1")
         for number in range(aggregators):
-            self.machine(f"n{number}", number)
-            self.worker(f"aggregator-{number}", f"n{number}", "" if number else first_aggregator)
-        for name, machine in zip(INGESTS, ("m2", "m3")):
+            self.machine(f"n{number}")
+            self.worker(f"aggregator-{number}", f"n{number}")
+        for name, machine in zip(GATEWAYS, ("m0", "m1")):
             self.worker(name, machine)
-        self.await_aggregators(aggregators)
 
-    def machine(self, name, zone):
+    def machine(self, name):
         os.mkdir(f"{self.run_dir}/{name}", 0o700)  # Its worker may start first.
         members = ",".join(one["address"] for one in self.shell.fleet()["machines"].values())
-        self.shell.agents[name] = self.shell.start(
-            f"agent --join {members} -m {name} --zone {'abc'[zone % 3]} --run-dir {self.run_dir}"
-        )
+        how = f"--join {members} --run-dir {self.run_dir}" if name.startswith("n") else ""
+        self.shell.agents[name] = self.shell.start(f"agent -m {name} {how}")
 
-    def worker(self, name, machine=None, flags=""):
+    def worker(self, name, machine=None):
         self.homes[name] = machine or self.homes[name]
         self.workers[name] = self.shell.start(
-            f"-fleet {self.run_dir}/{self.homes[name]} -http 127.0.0.1:0 -statsd 127.0.0.1:0"
-            f" {self.flags} {flags} {name.split('-')[0]} {name}",
+            f"-fleet {self.run_dir}/{self.homes[name]} -http 127.0.0.1:0 -grace 3s"
+            f" {name.split('-')[0]} {name}",
             self.program,
         )
-        return self.workers[name]
-
-    def await_aggregators(self, count):
-        eventually(lambda: all((one or {}).get("aggregators") == count for one in self.stats()))
-        eventually(lambda: not self.query()["Missing"])
-
-    def obey(self, order):
-        """Waits for the coordinator to give that order."""
-        eventually(lambda: order in self.workers["coordinator"].text().splitlines()[self.obeyed :])
-        self.obeyed = len(self.workers["coordinator"].text().splitlines())
 
     def stop(self, name, how=signal.SIGTERM):
+        self.workers[name].wait_for("running")
         self.workers[name].send_signal(how)
-        assert self.workers[name].wait(3 * PATIENCE) == (-how if how == signal.SIGKILL else 0)
+        assert self.workers[name].wait(PATIENCE) == (-how if how == signal.SIGKILL else 0)
 
-    def destroy_machine_of(self, name):
-        agent = self.shell.agents.pop(self.homes[name])
-        agent.kill()
-        agent.wait()
-        self.stop(name, signal.SIGKILL)
-        shutil.rmtree(f"{self.run_dir}/{self.homes[name]}")
-        shutil.rmtree(self.shell.folder / "fleet.state" / self.homes[name])
+    def switch_off(self, machine):
+        names = [name for name, home in self.homes.items() if home == machine]
+        for process in [self.shell.agents.pop(machine), *map(self.workers.get, names)]:
+            process.kill()
+            process.wait()
+        shutil.rmtree(f"{self.run_dir}/{machine}")
 
-    def port(self, name, service):
-        pattern = rf"{service} on 127.0.0.1:(\d+)\n"
-        return int(eventually(lambda: re.search(pattern, self.workers[name].err.read_text()))[1])
+    def shards_on(self, machine):
+        members = self.shell.json("members shard -m m0", None)["members"]
+        return sum(member["machine"] == machine for member in members)
 
-    def get(self, name, path):
-        address = f"http://127.0.0.1:{self.port(name, 'HTTP')}/{path}"
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(address, timeout=PATIENCE) as answer:
-            return json.load(answer)
+    def ask(self, gateway, path, body=None):
+        """The status and the text. A gateway that is not there counts as unavailable."""
+        port = re.search(r"HTTP on 127.0.0.1:(\d+)\n", self.workers[gateway].err.read_text())
+        if port is None:
+            return 503, "it has yet to listen"
+        link = http.client.HTTPConnection("127.0.0.1", int(port[1]), timeout=PATIENCE)
+        with contextlib.closing(link):
+            try:
+                link.request("GET" if body is None else "POST", path, body)
+                answer = link.getresponse()
+                return answer.status, answer.read().decode()
+            except (OSError, http.client.HTTPException) as error:
+                return 503, str(error)
 
-    def stats(self):
-        return [self.get(name, "stats") for name in INGESTS]
+    def insist(self, path, body=None):
+        """Asks the gateways in turn, until one has an answer."""
+        deadline = time.monotonic() + 3 * PATIENCE
+        while True:
+            for gateway in GATEWAYS:
+                status, text = self.ask(gateway, path, body)
+                if status != 503:
+                    return status, text
+            assert time.monotonic() < deadline, text
+            time.sleep(0.1)
 
     def query(self, prefix="api."):
-        return self.get("query", f"query?prefix={prefix}")
+        status, text = self.insist(f"/query?prefix={prefix}")
+        assert status == 200, text
+        return json.loads(text)
 
-    def unread(self, name):
-        status = self.shell.json(f"status -m {self.homes[name]}", None)
-        return sum(queue["unread"] for queue in status["queues"])
+    def write(self, source="source", first_key=0, count=1000):
+        number = self.batches.get(source, 0) + 1
+        body = b"".join(b"api.host%d:2|c\n" % (first_key + key) for key in range(count))
+        assert self.insist(f"/write?source={source}&batch={number}", body) == (200, "")
+        self.batches[source] = number
+        self.sent.append(count)
 
-    def feed(self, count, series=1000, rate=None, stop=None):
-        """Sends statsd lines, in blocks of 1,000, to the two ingests in turn."""
-        blocks = [
-            b"".join(b"api.requests.host%d:1|c\n" % key for key in range(first, first + 1000))
-            for first in range(0, series, 1000)
-        ]
-        with contextlib.ExitStack() as stack:
-            links = [
-                stack.enter_context(socket.create_connection(("127.0.0.1", port)))
-                for port in [self.port(name, "statsd") for name in INGESTS]
-            ]
-            began = time.monotonic()
-            for number in range(count // 1000):
-                if stop and stop.is_set():
-                    break
-                links[number % 2].sendall(blocks[number % len(blocks)])
-                self.sent += 1000
-                if rate:
-                    time.sleep(max(0, began + (number + 1) * 1000 / rate - time.monotonic()))
+    def await_writes(self):
+        """Until each source has had a batch acknowledged that it began after this call."""
+        before = dict(self.batches)
+        for source, number in before.items():
+            while self.batches[source] < number + 2:
+                assert not any(feed.done() and feed.result() is None for feed in self.feeds)
+                time.sleep(0.05)
 
     @contextlib.contextmanager
-    def feeding(self, rate):
+    def feeding(self):
         stop = threading.Event()
-        thread = threading.Thread(target=self.feed, args=(10**10, 1000, rate, stop), daemon=True)
-        thread.start()
-        try:
-            yield
-            assert thread.is_alive()
-        finally:
-            stop.set()
-        thread.join()
 
-    def tally(self):
-        """Waits until no count has moved for 10 s, or all are right. Each sample has two copies."""
-        counts, moved = None, time.monotonic()
-        while counts != [self.sent] * 2 and time.monotonic() < moved + 10:
-            time.sleep(0.2)
-            before, counts = counts, self.query()["Count"]
-            moved = moved if counts == before else time.monotonic()
-        assert max(counts) <= self.sent
-        fates = [one["fates"] for one in self.stats()]
-        found = {
-            "lost": 2 * self.sent - sum(counts),
-            "late": self.query("pipeline.late")["Count"][0],
-            **{
-                fate: sum(one.get(fate, 0) for one in fates)
-                for fate in ("not_delivered", "unknown", "refused")
-            },
-        }
-        print(f"figures: {self.sent} samples, {found}")
-        return {name: count for name, count in found.items() if count}
+        def feed(source):
+            while not stop.wait(0.05):
+                self.write(source)
+
+        for source in "ab":
+            self.write(source)
+        with ThreadPoolExecutor() as pool:
+            self.feeds = [pool.submit(feed, source) for source in "ab"]
+            try:
+                yield
+                self.await_writes()
+            finally:
+                stop.set()
+        for one in self.feeds:
+            one.result()
+
+    def assert_exact(self):
+        sent = sum(self.sent)
+        answer = self.query()
+        assert (answer["Count"], answer["Sum"]) == (sent, 2 * sent)

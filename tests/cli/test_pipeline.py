@@ -1,136 +1,114 @@
-"""The example pipeline loses and reorders nothing through what operators do to it.
+"""The example pipeline counts each sample exactly once, whatever is done to it under load."""
 
-PIPELINE_BACKLOG and PIPELINE_RATE set the sizes.
-"""
-
-import os
+import shutil
 import signal
-import socket
 
 from conftest import eventually
-from pipeline_rig import INGESTS
-
-BACKLOG = int(os.environ.get("PIPELINE_BACKLOG", 40_000))
-RATE = int(os.environ.get("PIPELINE_RATE", 4_000))  # Samples fed, and messages read by SLOW.
-SLOW = "aggregator-0"
+from pipeline_rig import GATEWAYS, SHARDS
 
 pytest_plugins = ["pipeline_rig"]
 
 
-def fall_behind(rig, flags=""):
-    rig.start(f"-batch 1 {flags}", f"-rate {RATE}")
-    while rig.unread(SLOW) < BACKLOG:
-        rig.feed(max(BACKLOG // 10, 20_000))
-        eventually(lambda: sum(one["accepted"] for one in rig.stats()) == rig.sent)
+def busiest(rig):
+    """An aggregator that has shards."""
+    names = [name for name in rig.workers if name not in GATEWAYS]
+    return max(names, key=lambda name: rig.shards_on(rig.homes[name]))
 
 
-def test_deploy_close(rig):
-    fall_behind(rig)
-    with rig.feeding(RATE):
-        rig.stop(SLOW)
-        assert rig.query()["FromKeepers"] == [SLOW]
-        rig.worker(SLOW).wait_for("running")
-    assert rig.tally() == {}
-
-
-def test_deploy_drain(rig):
-    fall_behind(rig, "-drain")
-    with rig.feeding(RATE):
-        rig.stop(SLOW)
-        rig.worker(SLOW).wait_for("running")
-    assert rig.tally() == {}
-
-
-def test_deploy_everything(rig):
-    fall_behind(rig)
-    for name in sorted(rig.workers, key=lambda name: name not in INGESTS):
-        rig.stop(name)
-        rig.worker(name).wait_for("running")
-    # An ingest that closes gives up hearing of what is still queued.
-    assert set(rig.tally()) <= {"unknown"}
-
-
-def test_oom(rig):
-    fall_behind(rig)
-    with rig.feeding(RATE):
-        rig.stop(SLOW, signal.SIGKILL)
-        rig.obey(f"start {SLOW}")
-        rig.worker(SLOW).wait_for("running")
-    found = rig.tally()
-    # It has at most four rounds in hand, and there are five a second.
-    assert found.pop("lost", 0) <= found.pop("unknown", 0) <= RATE * 4 / 5
-    assert found == {}
-
-
-def test_query_behind_backlog(rig):
-    fall_behind(rig)
-    answer = rig.query()
-    print(f"figures: {answer['Millis']} ms")
-    assert not answer["FromKeepers"] and not answer["Missing"]
-    assert 0 < sum(answer["Count"]) < 2 * rig.sent
-
-
-def test_autoscale(rig, shell):
+def test_deploys_and_crashes(rig):
     rig.start()
-    with rig.feeding(RATE):
-        for number in range(6, 12):
-            rig.machine(f"n{number}", number)
+    with rig.feeding():
+        for how in signal.SIGTERM, signal.SIGKILL:
+            for name in list(rig.workers):
+                rig.stop(name, how)
+                rig.worker(name)
+                rig.await_writes()
+    rig.assert_exact()
+
+
+def test_scaling_out_and_in(rig, shell):
+    rig.start(aggregators=1)
+    with rig.feeding():
+        for number in 1, 2, 3:
+            rig.machine(f"n{number}")
             rig.worker(f"aggregator-{number}", f"n{number}")
-        rig.await_aggregators(12)
-        eventually(lambda: rig.query("pipeline.batches")["Rows"] == 12 * len(INGESTS))
-        for number in range(6, 12):
+        eventually(lambda: rig.shards_on("n0") < SHARDS)
+        rig.await_writes()
+        for number in 0, 1, 2:
             rig.stop(f"aggregator-{number}", signal.SIGUSR1)
-            shell.run(f"leave -m n{number}")
-        rig.await_aggregators(6)
-    assert rig.tally() == {}
+        eventually(lambda: rig.shards_on("n3") == SHARDS)
+        shell.run("leave -m n0")
+    rig.assert_exact()
 
 
-def test_big_state(rig):
+def test_a_machine_dies_and_nobody_is_called(rig, shell):
     rig.start()
-    rig.feed(200_000, series=200_000)
-    assert rig.tally() == {}
-    eventually(lambda: rig.query()["Logged"] == 0)
-    for name in INGESTS:
-        rig.stop(name)
-        rig.worker(name)
-    rig.stop(SLOW, signal.SIGKILL)
-    rig.worker(SLOW).wait_for("pulling from")
-    rig.workers[SLOW].wait_for("running")
-    eventually(lambda: not rig.query()["FromKeepers"])
-    assert rig.tally() == {}
-    assert rig.query()["Rows"] == 2 * 200_000
+    with rig.feeding():
+        home = rig.homes[busiest(rig)]
+        rig.switch_off(home)
+        shutil.rmtree(shell.folder / "fleet.state" / home)
+    rig.assert_exact()
 
 
-def test_replace_machines(rig, shell):
-    """Half go with no warning. Only those may lose messages, and their senders are told."""
-    rig.start("-batch 1")
-    file = (shell.folder / "fleet.toml").read_bytes()
-    with rig.feeding(RATE):
-        for number in range(6):
-            name = f"aggregator-{number}"
-            rig.machine(f"second{number}", number)
-            rig.stop(name, signal.SIGUSR2)
-            rig.worker(name, f"second{number}").wait_for("running")
-            shell.run(f"leave -m n{number}")
-    assert rig.tally() == {}
-    with rig.feeding(RATE):
-        for number in range(6):
-            name = f"aggregator-{number}"
-            rig.destroy_machine_of(name)
-            rig.machine(f"third{number}", number)
-            rig.obey(f"take-over {name}")
-            rig.worker(name, f"third{number}", "-take-over").wait_for("running")
-    found = rig.tally()
-    assert "late" not in found
-    assert 0 < found.pop("lost") <= sum(found.values())
-    assert (shell.folder / "fleet.toml").read_bytes() == file
-
-
-def test_a_bad_line_is_named_and_costs_no_other(rig):
+def test_a_machine_that_was_only_paused_comes_back(rig, shell):
     rig.start()
-    with socket.create_connection(("127.0.0.1", rig.port(INGESTS[0], "statsd"))) as link:
-        link.sendall(b"api.a:1|c\r\napi.b:many|c\napi.c:NaN|g\napi.d:2.5|g\n")
-    rig.sent = 2
-    assert rig.tally() == {}
-    assert rig.query("api.d")["Last"] == 2.5
-    rig.workers[INGESTS[0]].wait_for("api.b:many")
+    with rig.feeding():
+        name = busiest(rig)
+        paused = shell.agents[rig.homes[name]], rig.workers[name]
+        for process in paused:
+            process.send_signal(signal.SIGSTOP)
+        rig.await_writes()
+        for process in paused:
+            process.send_signal(signal.SIGCONT)
+        eventually(lambda: rig.shards_on(rig.homes[name]) > 0)
+    rig.assert_exact()
+
+
+def test_every_machine_loses_power(rig, shell):
+    rig.start()
+    with rig.feeding():
+        machines = list(shell.agents)
+        for machine in machines:
+            shell.agents[machine].send_signal(signal.SIGSTOP)
+        for machine in machines:
+            rig.switch_off(machine)
+        for machine in machines:
+            rig.machine(machine)
+        for name in rig.workers:
+            rig.worker(name)
+    rig.assert_exact()
+
+
+def test_large_tables_are_rewritten_and_can_be_queried_with_no_aggregator(rig):
+    rig.start(aggregators=1)
+    series = 300_000  # Over 1 MiB for each shard.
+    for first_key in range(0, series, 20_000):
+        rig.write(first_key=first_key, count=20_000)
+    rig.stop("aggregator-0", signal.SIGKILL)
+    rig.assert_exact()
+    rig.worker("aggregator-0")
+    rig.write()
+    rig.assert_exact()
+    assert rig.query()["Rows"] == series
+
+
+def test_a_batch_counts_once_and_only_in_its_turn(rig):
+    rig.start(aggregators=1)
+    lines = b"\xef\xbb\xbfapi.a:5|c\r\napi.a:7|c\n\napi.b:2|c|@0.25\napi.\xff:9|g"
+    for _ in range(2):
+        assert rig.insist("/write?source=s&batch=1", lines)[0] == 200
+    assert rig.ask(GATEWAYS[0], "/write?source=s&batch=3", lines)[0] == 503
+    for path, body, words in [
+        ("source=s&batch=2", b"api.a:1|c\napi.b:many|c", "api.b:many"),
+        ("source=s&batch=2", b"api.c:NaN|g", "NaN"),
+        ("source=s&batch=2", b"api.d:1|c|@0", "@0"),
+        ("source=s&batch=2", b":s:1|c", "key"),
+        ("source=s&batch=2", b"api.a:1|c\n" * 53_000, "524288 bytes"),
+        ("source=s&batch=0", lines, "counts from 1"),
+        ("batch=2", lines, "source=NAME"),
+    ]:
+        status, text = rig.insist("/write?" + path, body)
+        assert status == 400 and words in text
+    answer = rig.query("")
+    assert (answer["Count"], answer["Sum"], answer["Rows"]) == (4, 20, 3)
+    assert rig.query("api.%FF")["Last"] == 9
