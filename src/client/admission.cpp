@@ -12,6 +12,10 @@
 namespace hearsay {
 namespace {
 
+// Before their deadline. They say exactly why they fail, which is dearer.
+constexpr Time kLastAttemptsWithin = 250 * kMillisecond;
+constexpr Time kFindAgentAfreshAfter = kSecond;
+
 struct Entrant {
   WorkerId id;
   WorkerId public_id;
@@ -191,8 +195,22 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Entrant& entrant
   });
 }
 
+// Watching its pulse costs a hundredth of finding it again, and hundreds of workers may be waiting.
+void await_serving(MappedView& mapped, Time deadline) {
+  const View view = mapped.view();
+  std::ignore = os::retry_until(
+      std::min(deadline, os::now() + kFindAgentAfreshAfter), Errc::no_agent, [&]() -> Result<> {
+        const Time now = os::now();
+        const bool is_starting = view.header->pulse.load().state == AgentState::waiting;
+        if (is_starting && !mapped.removed(now) && !has_caller_given_up())
+          return fail(Errc::no_agent);
+        return {};
+      });
+}
+
 Result<Admission> attempt(LocalAgent home, const Entrant& entrant, Time deadline) {
   MappedView& view = home.view;
+  await_serving(view, deadline);
   if (const auto able = check_agent(view.view(), entrant); !able) return fail(able.error());
   auto directory = std::make_unique<Directory>(home);
   auto seat = take_seat(view.view(), entrant, deadline);
@@ -270,9 +288,10 @@ Result<Admission> admit(const WorkerOptions& options, Role role) {
   if (!finder) return fail(finder.error());
   const Time deadline = os::time_after(options.timeout);
   return os::retry_until(deadline, Errc::no_agent, [&] {
-    const Result<LocalAgent> found = options.join
-                                         ? join(*finder, options, deadline)
-                                         : finder->home_of(options.name, options.news_about);
+    const Result<LocalAgent> found =
+        options.join ? join(*finder, options, deadline)
+                     : finder->home_of(options.name, options.news_about,
+                                       deadline - os::now() > kLastAttemptsWithin);
     return found.and_then([&](const LocalAgent& home) {
       return enter_group(home, options, deadline).and_then([&] {
         return attempt(home, identify(home, options, role), deadline);

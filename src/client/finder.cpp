@@ -216,8 +216,8 @@ Result<LocalAgent> Finder::home_for(const std::string& worker) const {
   return open(home);
 }
 
-Result<LocalAgent> Finder::home_of(const std::string& worker,
-                                   std::span<const std::string> others) const {
+Result<LocalAgent> Finder::home_of(const std::string& worker, std::span<const std::string> others,
+                                   bool will_retry) const {
   if (const auto allowed = check_permission(access_, Use::work); !allowed)
     return fail(allowed.error());
   // Any agent names the worker's machine, but one may be behind another, so only that machine's own
@@ -226,8 +226,10 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
   const std::string* asked = nullptr;
   std::optional<Error> obstacle;
   Moves moves = 0;
+  bool are_all_absent = true;
   for (const std::string& folder : here) {
     Result<LocalAgent> agent = open(folder);
+    are_all_absent &= !agent && agent.error().code == Errc::no_agent;
     if (!agent) continue;
     asked = &folder;
     const NameTable::Entry* entry = agent->names->worker(worker);
@@ -251,6 +253,9 @@ Result<LocalAgent> Finder::home_of(const std::string& worker,
       return agent;
     }
   }
+  // A large file takes a tenth of a second, and all of a machine's workers may be waiting.
+  if (will_retry && are_all_absent)
+    return fail(Errc::no_agent, "no agent of this fleet is running on this host");
   const WorkerEntry* listed = hints() ? hints()->worker(worker) : nullptr;
   if (obstacle && listed != nullptr && listed->moves > moves) {
     return fail(Errc::no_agent, fmt::format("the fleet has not yet taken up the move of worker {} "

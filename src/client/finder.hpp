@@ -22,9 +22,10 @@ class Finder {
   // If `machine` is empty, the one with the lowest id. May fail with `invalid_argument`.
   [[nodiscard]] Result<LocalAgent> agent(const std::string& machine) const;
   // The agent of that worker's machine, once it knows the `others` too, which may be retired. May
-  // fail with `unknown_worker`.
+  // fail with `unknown_worker`. A caller that `will_retry` is not told which agent is missing.
   [[nodiscard]] Result<LocalAgent> home_of(const std::string& worker,
-                                           std::span<const std::string> others = {}) const;
+                                           std::span<const std::string> others = {},
+                                           bool will_retry = false) const;
   // Where a worker that joins goes: to its own machine if that is on this host and in service, and
   // otherwise as for `agent`.
   [[nodiscard]] Result<LocalAgent> home_for(const std::string& worker) const;

@@ -88,7 +88,11 @@ inline void sleep_until(Time instant) {
 // acts between attempts.
 template <class Attempt>
 auto retry_until(Time deadline, Errc transient, Attempt attempt) {
-  for (Time pause = kMillisecond;; pause = std::min(2 * pause, 25 * kMillisecond)) {
+  // Hundreds of processes may be waiting for the one that their attempts take the CPU from.
+  const auto longest_pause = [began_at = now()] {
+    return std::clamp((now() - began_at) / 16, 25 * kMillisecond, 100 * kMillisecond);
+  };
+  for (Time pause = kMillisecond;; pause = std::min(2 * pause, longest_pause())) {
     auto result = attempt();
     if (result || result.error().code != transient || now() >= deadline) return result;
     sleep_until(std::min(now() + pause, deadline));

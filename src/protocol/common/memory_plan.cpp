@@ -378,7 +378,11 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   plan.most_side_contacts = costs.most_side_contacts(tightest, columns);
   plan.spare_side_contacts = costs.spare_side_contacts(tightest, columns);
   plan.send_blocks = used.send_blocks;
-  plan.reserved_send_blocks = std::min(reserved, used.send_blocks);
+  // A gigabyte takes a virtual machine seconds, and its start waits. Workers allocate the rest.
+  constexpr std::size_t kMostReservedBytes = 128 * kMiB;
+  const auto share = static_cast<std::uint32_t>(kMostReservedBytes / kSharedBlockBytes /
+                                                std::max<std::size_t>(workers, 1) / 64 * 64);
+  plan.reserved_send_blocks = std::min({reserved, used.send_blocks, std::max(share, least_blocks)});
   plan.groups_limit = mapping_limit(plan, settings, costs, used, columns);
   share_out_heap(plan, settings, costs, used, columns);
   return plan;

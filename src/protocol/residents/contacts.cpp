@@ -4,6 +4,8 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kStepBeyondPlan = 64;
+// For all of a machine's workers. A gigabyte takes a virtual machine seconds, and its start waits.
+constexpr std::size_t kMostAllocatedAhead = 128 << 20;
 // A channel that has found no place tries again well within this time.
 constexpr Time kPlaceAwaitedFor = 5 * kSecond;
 
@@ -37,7 +39,9 @@ Contacts::Contacts(Context& context, const Mailbox& mailbox)
 Result<> Contacts::reserve(std::size_t count, bool folds) {
   planned_ = std::min({count, context_.tuning.residents.most_contacts, places()});
   folds_ = folds || planned_ < count;
-  return allocate(planned_);
+  const std::size_t workers = std::max<std::size_t>(context_.census.own_workers, 1);
+  return allocate(can_grow() ? planned_
+                             : std::min(planned_, kMostAllocatedAhead / kContactBytes / workers));
 }
 
 std::size_t Contacts::most() const {
