@@ -113,7 +113,8 @@
   X(log_file_bytes, false, "The length of the files that keep logs")                               \
   X(log_bytes_synced, true, "Bytes of logs written to this disk and synced")                       \
   X(log_bytes_pulled, true, "Bytes of logs got from other machines, to keep or for readers")       \
-  X(logs_damaged, false, "Commits on this disk that have lost pages, and are not yet mended")
+  X(logs_damaged, false, "Commits on this disk that have lost pages, and are not yet mended")      \
+  X(service_looks, true, "Channels, contacts, claims and blocks of rows that housekeeping visited")
 
 namespace hearsay {
 

@@ -24,6 +24,7 @@ Exchange::Exchange(Context& context, Network& network)
       for_messages(roster, clocks, holders, piggyback),
       messages(context, network, residents, sessions, requests, for_messages, for_messages),
       wait_meter(context, residents, network.routes, clocks),
+      status(context, network, residents, roster),
       context_(context),
       network_(network) {
   gossip.carry(Topic::life, signs);
@@ -203,6 +204,9 @@ void Exchange::serve() {
   subscriptions.update();
   holders.update();
   gossip.update();
+  row_answers.serve();
+  health.serve();
+  status.serve();
 }
 
 bool Exchange::is_refilling() const {
@@ -212,7 +216,8 @@ bool Exchange::is_refilling() const {
 
 Time Exchange::next_due() const {
   if (is_refilling() || network_.record_carrier.is_due()) return context_.now;
-  return std::min({sessions.next_due(), messages.next_due(), gossip.next_due()});
+  return std::min({sessions.next_due(), messages.next_due(), gossip.next_due(),
+                   row_answers.next_due(), health.next_due(), status.next_due()});
 }
 
 bool Exchange::has_told_lives() const {

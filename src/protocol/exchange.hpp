@@ -15,6 +15,7 @@
 #include "protocol/rows/row_pulls.hpp"
 #include "protocol/services_for_messages.hpp"
 #include "protocol/state/state_service.hpp"
+#include "protocol/status_board.hpp"
 
 namespace hearsay {
 
@@ -74,6 +75,7 @@ class Exchange final : SessionUser {
   ServicesForMessages for_messages;
   Messages messages;
   WaitMeter wait_meter;
+  StatusWriter status;
 
  private:
   bool fill(Session& session, bool only_channels) override;

@@ -21,6 +21,7 @@ void Exchange::tick_as_listener(unsigned phase) {
 }
 
 void Exchange::serve_as_listener() {
+  status.serve();
   if (network_.links.neighbours().empty()) return;
   subscriptions.update();
   holders.update();

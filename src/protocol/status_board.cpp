@@ -55,20 +55,17 @@ bool can_name(WorkerId sender, WorkerId receiver) {
   return std::max(reuses_of(sender), reuses_of(receiver)) != ColumnOwner::kForgotten;
 }
 
-void list_stuck(StatusBoard& board, const StuckChannel& channel, const View& view) {
+void list_stuck(ChannelSurvey& board, const StuckChannel& channel) {
   if (can_name(channel.sender, channel.receiver)) board.stuck.push(channel);
-  StuckTotal& total = board.stuck_totals.items[static_cast<std::size_t>(channel.obstacle)];
+  StuckTotal& total = board.stuck_totals[static_cast<std::size_t>(channel.obstacle)];
   ++total.channels;
   total.longest = std::max(total.longest, channel.stuck_for);
-  const auto queues = std::span(board.queues.items).first(board.queues.count);
-  const auto queue =
-      std::ranges::lower_bound(queues, column_of(channel.sender), {}, &QueueStatus::worker);
-  if (queue != queues.end() && view.id_at(queue->worker) == channel.sender) ++queue->stuck_channels;
+  ++board.stuck_of_sender[channel.sender];
 }
 
 // Lists each once, whether the agent has trouble with it, the worker itself refuses sends on it,
 // or both.
-void list_stuck_channels(StatusBoard& board, Port& sender, const Context& context,
+void list_stuck_channels(ChannelSurvey& board, Port& sender, const Context& context,
                          const Roster& roster) {
   const Time refused_since =
       sender.permit().phase == Phase::running ? sender.mailbox.port->refused_since.load() : 0;
@@ -80,8 +77,7 @@ void list_stuck_channels(StatusBoard& board, Port& sender, const Context& contex
       from = context.view.id_at(sender.id, sender.permit().incarnation);
     list_stuck(board,
                {from, to, obstacle, Duration(context.now - std::clamp<Time>(since, 0, context.now)),
-                channel.count + (is_kept ? queued_and_unsettled(channel.state) : 0)},
-               context.view);
+                channel.count + (is_kept ? queued_and_unsettled(channel.state) : 0)});
   };
   for (std::size_t index = 0; refused_since != 0 && index < context.columns; ++index) {
     const auto receiver = static_cast<WorkerId>(index);
@@ -104,8 +100,9 @@ void list_stuck_channels(StatusBoard& board, Port& sender, const Context& contex
   }
 }
 
-void list_fed_backlogs(StatusBoard& board, Port& sender, const View& view) {
+void list_fed_backlogs(ChannelSurvey& board, Port& sender, const View& view) {
   for (const WorkerId receiver : sender.outbox.listed()) {
+    if (board.fed_backlogs.count == board.fed_backlogs.items.size()) return;
     // First, since each look at a channel is a miss.
     if (view.health(receiver).peek().backlog.senders == 0) continue;
     const SendState& state = sender.outbox.channel(receiver).state;
@@ -117,38 +114,63 @@ void list_fed_backlogs(StatusBoard& board, Port& sender, const View& view) {
 
 }  // namespace
 
-void publish_status(Context& context, const Network& network, const Exchange& exchange) {
-  context.view.header->status.edit([&](StatusBoard& board) {
-    board.metrics = context.metrics;
-    board.waiting_for.count = board.links.count = board.stuck.count = 0;
+bool StatusWriter::survey_some() {
+  const bool is_over = pass_.advance([&](Resident& resident) {
+    std::size_t looks = 0;
+    for (Port* port : resident.queues()) {
+      list_stuck_channels(next_, *port, context_, roster_);
+      looks += port->outbox.listed().size();
+    }
+    list_fed_backlogs(next_, resident.ordinary, context_.view);
+    return looks;
+  });
+  if (is_over) last_ = std::exchange(next_, {});
+  return is_over;
+}
+
+void StatusWriter::publish() {
+  pass_.begin();
+  survey_some();
+  write();
+}
+
+void StatusWriter::serve() {
+  if (survey_some()) write();
+}
+
+void StatusWriter::write() const {
+  context_.view.header->status.edit([&](StatusBoard& board) {
+    board.metrics = context_.metrics;
+    board.waiting_for.count = board.links.count = 0;
     board.queues.count = board.machines.count = 0;
-    for (const MachineId witness : network.reservation.waiting_for())
+    for (const MachineId witness : network_.reservation.waiting_for())
       board.waiting_for.push(witness);
-    list_machines(board, context, network, exchange.roster);
-    for (const auto& resident : exchange.residents) {
+    list_machines(board, context_, network_, roster_);
+    for (const auto& resident : residents_) {
       if (!resident->permit().hosted) continue;
       const Inbox& inbox = resident->ordinary.inbox;
       std::uint64_t held_bytes = 0;
       for (const Port* port : resident->ports_in_use()) held_bytes += port->outbox.bytes();
-      board.queues.push(
-          {.worker = resident->id,
-           .unread = resident->unread(),
-           .oldest_unread = Duration(resident->oldest_age()),
-           .spilled_bytes = inbox.spilled_bytes(),
-           .send_buffer_bytes = held_bytes,
-           .refusals = resident->mailbox.header->refusals.load(std::memory_order_relaxed),
-           .disk_wait = Duration(inbox.disk_is_hung() ? inbox.disk_wait() : 0)});
+      const auto stuck = last_.stuck_of_sender.find(context_.view.id_at(resident->id));
+      QueueStatus queue{
+          .worker = resident->id,
+          .unread = resident->unread(),
+          .oldest_unread = Duration(resident->oldest_age()),
+          .spilled_bytes = inbox.spilled_bytes(),
+          .send_buffer_bytes = held_bytes,
+          .refusals = resident->mailbox.header->refusals.load(std::memory_order_relaxed),
+          .disk_wait = Duration(inbox.disk_is_hung() ? inbox.disk_wait() : 0)};
+      if (stuck != last_.stuck_of_sender.end()) queue.stuck_channels = stuck->second;
+      board.queues.push(queue);
     }
-    board.stuck_totals.count = 0;
-    for (std::size_t obstacle = 0; obstacle < kObstacles; ++obstacle)
-      board.stuck_totals.push({.obstacle = static_cast<Obstacle>(obstacle)});
-    board.fed_backlogs.count = board.version.count = 0;
+    board.stuck = last_.stuck;
+    board.fed_backlogs = last_.fed_backlogs;
+    board.stuck_totals.count = board.version.count = 0;
+    for (StuckTotal total : last_.stuck_totals) {
+      total.obstacle = static_cast<Obstacle>(board.stuck_totals.count);
+      board.stuck_totals.push(total);
+    }
     for (const char letter : std::string_view(version())) board.version.push(letter);
-    for (const auto& resident : exchange.residents) {
-      for (Port* port : resident->queues())
-        list_stuck_channels(board, *port, context, exchange.roster);
-      list_fed_backlogs(board, resident->ordinary, context.view);
-    }
   });
 }
 

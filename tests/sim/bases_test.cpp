@@ -125,11 +125,14 @@ TEST(Bases, KeepEveryMessageExactWhereStreamsKeepNoRows) {
 
 TEST(Bases, ARunWhoseBaseIsGoneIsSentAgain) {
   Busy fleet({.kept = 1});
-  const Load::Result busy = fleet.run(kSecond);
-  const Load::Result rest = fleet.load.run({}, kSecond);
+  // Only about every other second of load has one.
+  for (int round = 0; round < 12 && fleet.load.total(&Metrics::bases_missed) == 0; ++round) {
+    const Load::Result busy = fleet.run(kSecond);
+    const Load::Result rest = fleet.load.run({}, kSecond);
+    EXPECT_EQ(busy.received + rest.received, busy.sent);
+    EXPECT_EQ(busy.failed + rest.failed + busy.refused, 0U);
+  }
   EXPECT_GT(fleet.load.total(&Metrics::bases_missed), 0U);
-  EXPECT_EQ(busy.received + rest.received, busy.sent);
-  EXPECT_EQ(busy.failed + rest.failed + busy.refused, 0U);
 }
 
 // The stall outlasts the four bases that writers count on, and bases pass the runs that wait.

@@ -73,9 +73,9 @@ struct MachineContext {
   Time clock_shift = 0;  // `now` plus this is the fleet's clock. Only speed depends on it.
   Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
   Policy policy;
-  Turn turn{host, tuning.network.turn};
-  WorkBudgets budgets{tuning.network.cpu, policy};
   Metrics metrics;  // Only for reporting: no decision reads them.
+  Turn turn{host, tuning.network.turn, metrics};
+  WorkBudgets budgets{tuning.network.cpu, policy};
   std::optional<Error> failure;
   Attention attention;
 

@@ -47,14 +47,18 @@ void FeederShares::divide(const Context& context, const Port& queue, WorkerId co
     next[{queue.track(), column, reuses}] = last.letters;
 }
 
-void FeederShares::count(const Context& context, const Resident& reader, BacklogRecord& backlog) {
+std::size_t FeederShares::count(const Context& context, const Resident& reader) {
+  std::vector<WorkerId> columns;
+  for (Port* queue : reader.queues()) queue->inbox.list_senders(columns);
   Ends next;
-  for (WorkerId column = 0; column < context.columns; ++column) {
+  counted_ = {};
+  for (const WorkerId column : columns) {
     shares_.clear();
     for (const Port* queue : reader.queues()) divide(context, *queue, column, next);
-    for (const Feeder& share : shares_) rank_feeder(share, backlog);
+    for (const Feeder& share : shares_) rank_feeder(share, counted_);
   }
   ends_ = std::move(next);
+  return columns.size();
 }
 
 }  // namespace hearsay

@@ -13,9 +13,14 @@ namespace hearsay {
 
 class FeederShares {
  public:
-  // Call one of these every second or so. The first fills in `senders`, `feeders` and `counts`.
-  void count(const Context& context, const Resident& reader, BacklogRecord& backlog);
-  void note_no_backlog() { ends_.clear(); }
+  // Call one of these every second or so. The first returns how many senders it looked at.
+  std::size_t count(const Context& context, const Resident& reader);
+  void note_no_backlog() {
+    ends_.clear();
+    counted_ = {};
+  }
+  // It has only `senders`, `feeders` and `counts`.
+  [[nodiscard]] const BacklogRecord& counted() const { return counted_; }
 
  private:
   // By track, column and its reuses: `Accepted::letters` after that sender's last message.
@@ -25,6 +30,7 @@ class FeederShares {
   void credit(WorkerId sender, std::uint64_t unread);
 
   Ends ends_;
+  BacklogRecord counted_;
   std::vector<Feeder> shares_;  // Of one column.
 };
 

@@ -115,16 +115,33 @@ std::int32_t HealthReports::growth_of(const Local& local) {
   return static_cast<std::int32_t>(std::lround(std::clamp(rate, -2e9, 2e9)));
 }
 
-BacklogRecord HealthReports::backlog_of(const Resident& resident, Local& local) const {
+// The report is on time whatever the count costs. It then names the feeders of the last count.
+BacklogRecord HealthReports::backlog_of(const Resident& resident, Local& local) {
   const Time age = resident.oldest_age();
+  local.awaits_count = false;
   if (Duration(age) < Backlog::kLeastAge || local.samples.back().unread == 0) {
     local.feeders.note_no_backlog();
     return {};
   }
-  BacklogRecord backlog{
-      .oldest_at = context_.now - age, .growth = growth_of(local), .exists = true};
-  local.feeders.count(context_, resident, backlog);
+  if (Turn::Share share = context_.turn.share(Service::health); share.has_time()) {
+    share.note_looks(local.feeders.count(context_, resident));
+  } else {
+    local.awaits_count = true;
+    late_counts_.begin();
+  }
+  BacklogRecord backlog = local.feeders.counted();
+  backlog.oldest_at = context_.now - age;
+  backlog.growth = growth_of(local);
+  backlog.exists = true;
   return backlog;
+}
+
+void HealthReports::serve() {
+  late_counts_.advance([&](const Resident& resident) -> std::size_t {
+    const auto found = locals_.find(resident.id);
+    if (found == locals_.end() || !std::exchange(found->second.awaits_count, false)) return 0;
+    return found->second.feeders.count(context_, resident);
+  });
 }
 
 // For a worker that has left, until its new machine speaks for it.

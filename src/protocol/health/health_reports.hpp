@@ -7,7 +7,7 @@
 #include "protocol/gossip/feed.hpp"
 #include "protocol/health/feeder_shares.hpp"
 #include "protocol/health/incident_log.hpp"
-#include "protocol/residents/residents.hpp"
+#include "protocol/residents/pass.hpp"
 
 namespace hearsay {
 
@@ -17,12 +17,16 @@ class HealthReports final : public Feed {
                 Repairs& repairs)
       : Feed(context, roster, repairs, {Topic::health}),
         residents_(residents),
-        incidents_(context, roster) {}
+        incidents_(context, roster),
+        late_counts_(context, residents, Service::health, {31, 4 * kSecond}) {}
 
   void tick() {
     incidents_.tick();
     repair();
   }
+  // Call each turn, and by `next_due`.
+  void serve();
+  [[nodiscard]] Time next_due() const { return late_counts_.next_due(); }
 
  private:
   struct Sample {
@@ -34,10 +38,11 @@ class HealthReports final : public Feed {
     FeederShares feeders;
     std::uint32_t crashes_told = 0;
     bool had_news = false;
+    bool awaits_count = false;
   };
 
   [[nodiscard]] static std::int32_t growth_of(const Local& local);
-  [[nodiscard]] BacklogRecord backlog_of(const Resident& resident, Local& local) const;
+  [[nodiscard]] BacklogRecord backlog_of(const Resident& resident, Local& local);
   void withdraw(const Resident& resident, Buffer& out);
   // Writes the reports that are due, and takes them in as any other machine will.
   void put_news(bool is_roll, Buffer& out) override;
@@ -48,6 +53,7 @@ class HealthReports final : public Feed {
 
   const Residents& residents_;
   IncidentLog incidents_;
+  Pass late_counts_;
   std::map<WorkerId, Local> locals_;
   Time sampled_at_ = 0;
 };

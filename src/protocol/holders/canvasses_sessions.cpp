@@ -7,6 +7,9 @@ namespace {
 // From all machines together. A canvass whose question finds no room fails, and is made again.
 constexpr std::size_t kMostOwedBytes = 128 << 10;
 constexpr std::size_t kMostOwed = 1024;
+// These cost about as much as another fill would. So every clerk is answered in every turn, however
+// many ask.
+constexpr std::size_t kLooksWithEachFill = 64;
 
 }  // namespace
 
@@ -28,11 +31,19 @@ void Canvasses::put_answer(const CanvassQuestion& question, Buffer& out) {
     extract_.put(context_.now, out);
 }
 
-// Returns whether the session had room for all that is left of `in`.
+// Returns whether the session had room, and the turn time, for all that is left of `in`.
 bool Canvasses::write_answers(Session& session, std::uint64_t number, Reader& in) {
   Buffer& out = session.small().out;
+  Turn::Share share = context_.turn.share(Service::holders);
+  std::size_t looks = 0;
+  const auto is_charged = [&] { return looks >= kLooksWithEachFill; };
+  const auto has_time = [&] { return !is_charged() || share.has_time(); };
   do {
     if (!session.has_room(session.small())) return false;
+    if (!has_time()) {
+      sessions_.wake(session.peer, context_.now);
+      return false;
+    }
     const std::size_t size = put_record(out, Record::canvass_answer, [&] {
       out.varint(number);
       const std::size_t flag = out.size();
@@ -43,7 +54,10 @@ bool Canvasses::write_answers(Session& session, std::uint64_t number, Reader& in
         if (!in.ok() || question.subject >= context_.columns) continue;
         on_asked(session.peer, question);
         put_answer(question, out);
-      } while (!in.empty() && out.size() - flag < context_.tuning.answers.repair_page_bytes);
+        if (is_charged()) share.note_looks(own_.looks_for_answer());
+        looks += own_.looks_for_answer();
+      } while (!in.empty() && out.size() - flag < context_.tuning.answers.repair_page_bytes &&
+               has_time());
       out.patch(flag, static_cast<std::uint8_t>(in.empty() && in.ok()));
     });
     context_.count_knowledge(&Metrics::bulletin_bytes, size * session.hops);

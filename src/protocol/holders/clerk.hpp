@@ -108,6 +108,7 @@ class Clerk {
   void vouch(Resident& resident);
   [[nodiscard]] std::uint32_t digest_losses(WorkerId subject, Standings& standings) const;
   [[nodiscard]] Need need_of(WorkerId subject, const Watched& watched, Time cycle);
+  [[nodiscard]] std::size_t most_canvassed() const;
   [[nodiscard]] Time cost_of(std::size_t machines, std::size_t subjects) const;
   void plan_canvasses();
   void plan_exact_canvass();
@@ -124,6 +125,7 @@ class Clerk {
   std::map<WorkerId, Watched> watched_;
   std::map<MachineId, Subscriber> subscribers_;
   std::size_t items_ = 0;
+  WorkerId last_weighed_ = 0;
   std::vector<WorkerId> exact_;
   Time paid_at_ = 0;  // When the budget will have paid for the canvasses so far.
   Time exact_paid_at_ = 0;

@@ -8,6 +8,7 @@ namespace {
 // A ceiling of these ages calls for a canvass: the winner's, and that of the last runner-up.
 constexpr Time kWinnerOverdue = kSecond;
 constexpr Time kRunnerUpOverdue = 1200 * kMillisecond;
+constexpr Time kBusyWithin = 300 * kMillisecond;
 // By then the receiver of a last message has claimed it, unless it is behind or lost.
 constexpr Time kLastClaimDue = 150 * kMillisecond;
 // The least time between a subject's canvasses: if urgent, while a client asks, and otherwise.
@@ -18,6 +19,11 @@ constexpr Time kCalmGap = 600 * kMillisecond;
 constexpr std::size_t kLookUpsPerAsk = 500;
 // An exact question has a client waiting for it, and may cost so many times as much.
 constexpr Time kExactAllowance = 8;
+
+// A canvass begins with a look at each of its subjects in each worker here.
+constexpr std::size_t kMostLooksToBegin = kMostCanvassed * 128;
+// A deputy for many machines has thousands, which then take turns.
+constexpr std::size_t kMostWeighed = 512;
 
 // Long enough for the next to come, after a burst has used up the budget.
 Time canvass_lasts(Time cycle) { return std::max(kCeilingLasts, kSecond + 3 * cycle); }
@@ -95,6 +101,11 @@ Clerk::Need Clerk::need_of(WorkerId subject, const Watched& watched, Time cycle)
                           : is_capped && is_deep ? Need::none
                                                  : Need::some);
   };
+  const Resident* resident = residents_.find(subject);
+  // A busy subject's runners-up may lag. They do when the fleet is short of CPU, and a canvass
+  // would then add to every machine's work.
+  const bool spares_canvass = resident != nullptr && now - resident->trail.left_at < kBusyWithin &&
+                              (context_.policy.claims.is_shed() || context_.turn.is_behind(now));
   const Generation& newest = standings.generations[0];
   weigh(newest.incarnation != 0 && standings.newest == newest.incarnation &&
             now - standings.newest_at < kWinnerOverdue,
@@ -111,20 +122,25 @@ Clerk::Need Clerk::need_of(WorkerId subject, const Watched& watched, Time cycle)
         weigh(false, false, false);
       if (context_.view.floor_of(*proof, standings.canvass) > std::max(proof->floor, ladder.at(0)))
         need = Need::urgent;
-      weigh(
-          proof->capped_at(ladder.at(0)) >
-              now - (runs && residents_.find(subject) != nullptr ? kWinnerOverdue : kLastClaimDue),
-          is_wide && proof->capped_at(ladder.at(Ranking::kCapacity - 1)) > now - kRunnerUpOverdue,
-          runs && proof->floor <= ladder.at(0));
+      weigh(proof->capped_at(ladder.at(0)) >
+                now - (runs && resident != nullptr ? kWinnerOverdue : kLastClaimDue),
+            (runs && spares_canvass) ||
+                (is_wide &&
+                 proof->capped_at(ladder.at(Ranking::kCapacity - 1)) > now - kRunnerUpOverdue),
+            runs && proof->floor <= ladder.at(0));
     }
     if (has_holder && !watched.wants_earlier) break;
   }
   return need;
 }
 
+std::size_t Clerk::most_canvassed() const {
+  return std::min(kMostCanvassed, kMostLooksToBegin / std::max<std::size_t>(residents_.size(), 1));
+}
+
 // The time in which the budget pays for such a canvass.
 Time Clerk::cost_of(std::size_t machines, std::size_t subjects) const {
-  const std::size_t rounds = (subjects + kMostCanvassed - 1) / kMostCanvassed;
+  const std::size_t rounds = (subjects + most_canvassed() - 1) / most_canvassed();
   return static_cast<Time>(rounds * machines + subjects * context_.columns / kLookUpsPerAsk) *
          context_.tuning.answers.canvass_time_per_ask;
 }
@@ -135,7 +151,11 @@ void Clerk::plan_canvasses() {
   const Time cycle = cost_of(context_.fleet.machines.size(), watched_.size());
   if (watched_.empty() || !canvasses_.has_room() || paid_at_ - now > 4 * cycle) return;
   std::vector<std::tuple<bool, Time, WorkerId>> due;
-  for (const auto& [subject, watched] : watched_) {
+  auto next = watched_.upper_bound(last_weighed_);
+  for (std::size_t left = std::min(watched_.size(), kMostWeighed); left != 0; --left, ++next) {
+    if (next == watched_.end()) next = watched_.begin();
+    const auto& [subject, watched] = *next;
+    last_weighed_ = subject;
     const Time since = now - watched.canvassed_at;
     if (since < kUrgentGap) continue;
     // While one machine holds up a canvass, another still finds what the rest have.
@@ -154,7 +174,7 @@ void Clerk::plan_canvasses() {
   std::ranges::sort(due);
   std::vector<Canvasses::Subject> subjects;
   for (const auto& [can_wait, last_at, subject] :
-       std::span(due).first(std::min(due.size(), kMostCanvassed))) {
+       std::span(due).first(std::min(due.size(), most_canvassed()))) {
     Standings& standings = tables_.load(subject);
     subjects.push_back({subject, begins_recall(subject) || !has_own_canvass(standings)});
     watched_[subject].canvassed_at = now;
@@ -181,15 +201,13 @@ void Clerk::recall() {
   if (to_recall_.empty() || now < recall_at_) return;
   std::vector<Canvasses::Subject> subjects;
   for (const WorkerId subject : std::set(to_recall_)) {
-    if (begins_recall(subject)) subjects.push_back({subject, true});
+    if (subjects.size() < most_canvassed() && begins_recall(subject))
+      subjects.push_back({subject, true});
   }
-  std::size_t asked = 0;
-  for (std::span rest(subjects); !rest.empty();) {
-    const std::size_t count = std::min(rest.size(), kMostCanvassed);
-    asked = canvasses_.begin(rest.first(count), canvass_lasts(0), false);
-    rest = rest.subspan(count);
-  }
-  recall_at_ = now + cost_of(asked, subjects.size());
+  if (subjects.empty()) return;
+  const std::size_t asked = canvasses_.begin(subjects, canvass_lasts(0), false);
+  // The rest follow at the next tick.
+  if (subjects.size() < most_canvassed()) recall_at_ = now + cost_of(asked, subjects.size());
 }
 
 void Clerk::canvass_soon(WorkerId subject) {

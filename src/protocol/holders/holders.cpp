@@ -15,7 +15,7 @@ Holders::Holders(Context& context, const Roster& roster, const Residents& reside
       clerk_(context, roster, residents, sessions, tables_, canvasses_, covers_),
       interests_(context, roster, sessions, clocks, tables_, covers_, clerk_) {
   canvasses_.on_asked = std::bind_front(&LateReads::take, &late_reads_);
-  interests_.on_deaf_clerk = std::bind_front(&Canvasses::take_own_claims, &canvasses_);
+  interests_.on_deaf_clerk = [this](WorkerId subject) { unclaimed_.insert(subject); };
   late_reads_.on_read = std::bind_front(&Nominations::claim_soon, &nominations_);
 }
 
@@ -33,12 +33,36 @@ void Holders::tick() {
   late_reads_.tick();
   interests_.tick();
   roster_version_ = ~roster_.version();
-  update();
+  review_covers();
   canvasses_.tick();
   clerk_.tick();
+  are_claims_due_ = !unclaimed_.empty();
+}
+
+// To an agent that is far behind, every clerk seems deaf. So these get only what answers leave of
+// one turn's share in each tick.
+void Holders::take_own_claims() {
+  constexpr std::size_t kLooksAtOnce = 64;
+  Turn::Share share = context_.turn.share(Service::holders);
+  while (!unclaimed_.empty() && share.has_time()) {
+    std::size_t looks = 0;
+    while (looks < kLooksAtOnce && !unclaimed_.empty()) {
+      const auto next = unclaimed_.upper_bound(last_claimed_);
+      last_claimed_ =
+          unclaimed_.extract(next != unclaimed_.end() ? next : unclaimed_.begin()).value();
+      canvasses_.take_own_claims(last_claimed_);
+      looks += own_.looks_for_answer();
+    }
+    share.note_looks(looks);
+  }
 }
 
 void Holders::update() {
+  if (std::exchange(are_claims_due_, false)) take_own_claims();
+  review_covers();
+}
+
+void Holders::review_covers() {
   if (std::exchange(roster_version_, roster_.version()) == roster_.version()) return;
   covers_.review(!interests_.is_idle() || !clerk_.is_idle() || !canvasses_.is_idle());
 }

@@ -46,6 +46,9 @@ class Holders {
   void take_answer(MachineId machine, Reader& in) { interests_.on_standings(machine, in); }
 
  private:
+  void take_own_claims();
+  void review_covers();
+
   Context& context_;
   const Roster& roster_;
   Covers covers_;
@@ -57,6 +60,9 @@ class Holders {
   Clerk clerk_;
   Interests interests_;
   std::uint64_t roster_version_ = 0;
+  std::set<WorkerId> unclaimed_;  // Their clerks may lack what the workers here hold.
+  WorkerId last_claimed_ = 0;
+  bool are_claims_due_ = false;
 };
 
 }  // namespace hearsay

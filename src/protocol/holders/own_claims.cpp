@@ -212,6 +212,14 @@ void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
   claims_.clear();
   lapses_.clear();
   superseded_ = superseded(subject);
+  // Each worker's memory is far from the others', so each step is taken for all before the next.
+  for (const auto& resident : residents_) {
+    resident->ordinary.contacts.expect_slot(subject);
+    if (const Row& row = resident->row.row(); subject / kBlockCells < row.blocks()) {
+      prefetch_line(&row.lows(subject / kBlockCells).cells[subject % kBlockCells]);
+      prefetch_line(&row.highs(subject / kBlockCells));
+    }
+  }
   for (const auto& resident : residents_) resident->mailbox.expect_readings(subject);
   for (const auto& resident : residents_) gather(*resident, subject);
   into.start(subject, Extract::Kind::answer);

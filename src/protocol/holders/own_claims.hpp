@@ -40,6 +40,7 @@ class OwnClaims {
   void claim(const Resident& resident, WorkerId subject, Extract& into);
   // The best few of all workers' claims that pass the bars, and how much the rest may have.
   void answer(const CanvassQuestion& question, Extract& into);
+  [[nodiscard]] std::size_t looks_for_answer() const { return residents_.size(); }
 
  private:
   struct OwnClaim {

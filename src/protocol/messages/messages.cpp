@@ -92,7 +92,6 @@ void Messages::tick() {
 }
 
 void Messages::review() {
-  if (++ticks_ % context_.policy.messages.factor != 0) return;
   reviewed_at_ = context_.now;
   outbound.review(true);
 }
@@ -105,6 +104,7 @@ void Messages::serve() {
     reviewed_at_ = context_.now;
     outbound.review(false);
   }
+  outbound.go_on_reviewing();
   outbound.record_fates();
 }
 

@@ -68,7 +68,6 @@ class Messages {
   Submissions submissions_{context_, outbound};
   std::uint64_t version_ = 0;  // Of the destinations, at the last review for their sake.
   Time reviewed_at_ = 0;
-  Time ticks_ = 0;
   Time told_of_awaiting_at_ = kLongAgo;
   std::optional<Time> stopping_since_;
   Time owed_at_ = 0;  // When it last had something to hand over.

@@ -70,6 +70,8 @@ class Inbox {
   [[nodiscard]] std::uint64_t letters_left() const;
   [[nodiscard]] std::uint64_t unread() const;
   [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
+  // Adds every sender for which that may not be 0, and leaves the list in order, without repeats.
+  void list_senders(std::vector<WorkerId>& senders);
   // Where the first letter starts that it has neither handed over nor skipped. It may have taken
   // it.
   [[nodiscard]] std::uint64_t undecided();

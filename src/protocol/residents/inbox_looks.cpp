@@ -1,6 +1,8 @@
 // The part of `Inbox` that looks at letters where they lie, for sweeps and reports.
 #include <xxhash.h>
 
+#include <numeric>
+
 #include "protocol/residents/inbox.hpp"
 
 namespace hearsay {
@@ -15,6 +17,24 @@ std::uint64_t Inbox::unread_from(WorkerId sender) const {
       {}, &Place::mark);
   return std::min<std::uint64_t>(static_cast<std::uint32_t>(accepted.letters - passed.ordinal),
                                  accepted.of_binding);
+}
+
+// By the letters or by the ids, whichever are fewer.
+void Inbox::list_senders(std::vector<WorkerId>& senders) {
+  const std::size_t most = senders.size() + context_.columns;
+  bool is_whole = spilled_bytes() == 0 && letters_left() < context_.columns;
+  Letterhead letter;
+  for (std::uint64_t at = undecided(); is_whole && at < state_.tail;) {
+    at = look_in_ring(at, letter);
+    is_whole = letter.sender < context_.columns && senders.size() < most;
+    if (is_whole) senders.push_back(letter.sender);
+  }
+  if (!is_whole) {
+    senders.resize(context_.columns);
+    return std::iota(senders.begin(), senders.end(), WorkerId{0});
+  }
+  std::ranges::sort(senders);
+  senders.erase(std::unique(senders.begin(), senders.end()), senders.end());
 }
 
 std::uint64_t Inbox::taken() {

@@ -55,6 +55,9 @@ class Residents {
   [[nodiscard]] std::size_t size() const { return all_.size(); }
   [[nodiscard]] auto begin() const { return all_.begin(); }
   [[nodiscard]] auto end() const { return all_.end(); }
+  [[nodiscard]] auto from(WorkerId worker) const {
+    return std::ranges::lower_bound(all_, worker, {}, [](const auto& one) { return one->id; });
+  }
 
  private:
   [[nodiscard]] Port* port(std::size_t worker, Track track) const {

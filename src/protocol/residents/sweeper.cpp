@@ -1,8 +1,13 @@
 #include "protocol/residents/sweeper.hpp"
 
 namespace hearsay {
+namespace {
 
-Sweeper::Sweeper(const Context& context, const Mailbox& mailbox, Inbox& inbox)
+constexpr Time kSendersCountedInATick = 512;
+
+}  // namespace
+
+Sweeper::Sweeper(Context& context, const Mailbox& mailbox, Inbox& inbox)
     : context_(context), mailbox_(mailbox), drops_(mailbox.port->drops), inbox_(inbox) {}
 
 void Sweeper::note_front(const Letterhead& letter, std::uint64_t position) {
@@ -184,14 +189,16 @@ bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
 }
 
 // The worker passes void letters without telling, so they are counted afresh.
-void Sweeper::count_void_letters() {
-  counted_at_ = context_.now;
+std::size_t Sweeper::count_void_letters() {
+  std::vector<WorkerId> senders;
+  inbox_.list_senders(senders);
+  count_at_ = context_.now + kTick * (1 + std::ssize(senders) / kSendersCountedInATick);
   // Read first, so that a message that is taken meanwhile cannot look void.
   std::uint64_t live = 0;
-  for (std::size_t sender = 0; sender < context_.columns; ++sender)
-    live += inbox_.unread_from(static_cast<WorkerId>(sender));
+  for (const WorkerId sender : senders) live += inbox_.unread_from(sender);
   const std::uint64_t left = inbox_.letters_left();
   drops_.void_letters.store(left - std::min(left, live));
+  return senders.size();
 }
 
 // The lost letters end as dropped ones do, so what the worker has read can still be confirmed.
@@ -237,8 +244,11 @@ void Sweeper::advance(std::vector<WorkerId>& voided) {
   if (!sweep_ && drops_.purges.load() == Purges::Orders{}) begin_at_due_fronts();
   if (!sweep_) begin_if_due();
   const bool is_over = sweep_ && sweep_some(*sweep_, voided);
-  if (drops_.void_letters.load() != 0 && (is_over || context_.now - counted_at_ >= kTick))
-    count_void_letters();
+  if (drops_.void_letters.load() != 0 && is_over) count_void_letters();
+  if (drops_.void_letters.load() != 0 && context_.now >= count_at_) {
+    if (Turn::Share share = context_.turn.share(Service::mailboxes); share.has_time())
+      share.note_looks(count_void_letters());
+  }
   if (is_over) end_sweep();
 }
 

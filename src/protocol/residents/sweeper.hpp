@@ -21,7 +21,7 @@ namespace hearsay {
 
 class Sweeper {
  public:
-  Sweeper(const Context& context, const Mailbox& mailbox, Inbox& inbox);
+  Sweeper(Context& context, const Mailbox& mailbox, Inbox& inbox);
 
   // Call for each letter with a lifetime, just before it is queued.
   void note_expiring(const Letterhead& letter);
@@ -74,9 +74,10 @@ class Sweeper {
   void look_past(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId>& voided);
   void count_open_channels(Sweep& sweep) const;
   bool sweep_some(Sweep& sweep, std::vector<WorkerId>& voided);
-  void count_void_letters();
+  // Returns how many senders it looked at.
+  std::size_t count_void_letters();
 
-  const Context& context_;
+  Context& context_;
   Mailbox mailbox_;
   Drops& drops_;
   Inbox& inbox_;
@@ -86,7 +87,7 @@ class Sweeper {
   std::map<WorkerId, Front> fronts_;  // Only while letters are spilled.
   std::map<WorkerId, GivenUp> given_up_;
   Time fronts_due_at_ = kEndOfTime;
-  Time counted_at_ = 0;
+  Time count_at_ = 0;
   std::uint64_t taken_seen_ = 0;  // At the start of the last sweep.
   bool can_advance_ = false;
 };

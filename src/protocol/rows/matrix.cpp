@@ -182,9 +182,11 @@ void Matrix::store_base(std::span<const RowOwner> owners, const Base& base) {
   }
   const Slot slot = hold_base(base.rank.id, row);
   if (slot == kNoSlot) return store(owners, &row);
+  ahead_.clear();
   for (const RowOwner& owner : owners) {
-    if (is_wanted(owner) && !raise_to(owner, slot) && !renew(owner)) store({&owner, 1}, &row);
+    if (is_wanted(owner) && !raise_to(owner, slot)) ahead_.push_back(owner);
   }
+  store(ahead_, &row);
   arena_.drop(slot);
 }
 
@@ -210,29 +212,36 @@ void Matrix::store(std::span<const RowOwner> owners, const Row* row) {
   // Rows come by different ways, so the stored one may be ahead in some cells or in all.
   crossed_.clear();
   Slot covered = kNoSlot;
+  Slot crossed = kNoSlot;
   std::erase_if(takers_, [&](const RowOwner& owner) {
     const Slot slot = slot_of(owner);
     if (slot == kNoSlot || slot == covered) return false;
-    if (arena_.covers(arena_.row(slot), arena_.staged())) {
+    if (slot != crossed && arena_.covers(arena_.row(slot), arena_.staged())) {
       if (owner.own_event > entries_[owner.worker].owner.own_event || owner.version != 0)
         assign(owner, slot);
-    } else if (arena_.covers(arena_.staged(), arena_.row(slot))) {
+    } else if (slot != crossed && arena_.covers(arena_.staged(), arena_.row(slot))) {
       covered = slot;
       return false;
     } else {
+      crossed = slot;
       crossed_.push_back(owner);
     }
     return true;
   });
   if (!takers_.empty()) place(takers_);
-  for (const RowOwner& owner : crossed_) {
+  // Hundreds of workers may have the same row, and a merge looks at every cell.
+  while (!crossed_.empty()) {
     // Making room for another may have taken its row.
-    if (const Slot slot = slot_of(owner); slot != kNoSlot)
+    const Slot slot = slot_of(crossed_.front());
+    const auto same = std::ranges::partition(
+        crossed_, [&](const RowOwner& owner) { return slot_of(owner) != slot; });
+    if (slot != kNoSlot)
       arena_.load(slot, merged_);
     else
       merged_ = *row;
     merged_.merge(*row, raised_);
-    arena_.stage(merged_) ? place({&owner, 1}) : note_coarsened(1);
+    arena_.stage(merged_) ? place(same) : note_coarsened(same.size());
+    crossed_.erase(same.begin(), same.end());
   }
 }
 

@@ -71,6 +71,7 @@ class Matrix {
   std::vector<Entry> entries_;
   std::uint64_t version_ = 0;
   Time full_until_ = 0;
+  std::vector<RowOwner> ahead_;  // Of a base, in some cell.
   std::vector<RowOwner> takers_;
   std::vector<RowOwner> crossed_;
   std::vector<bool> is_slot_pinned_;

@@ -59,12 +59,12 @@ void RowAnswers::pass_base(Resident& resident, Progress& progress) {
     if (context_.now - progress.sampled.at < kLongestPassing) return;
   }
   if (progress.passed.version == resident.row.version()) {
-    progress.passed.at = context_.now;
+    progress.passed.at = absorbed_at_;
     return;
   }
   progress.sample = resident.row.row();
   if (owner_of(resident).own_event != 0) progress.sample.set(resident.id, {});
-  progress.sampled = {resident.row.version(), context_.now};
+  progress.sampled = {resident.row.version(), absorbed_at_};
   if (!context_.bases.empty_row().covers(progress.sample)) return;
   progress.passed = progress.sampled;
   progress.base = 0;
@@ -78,7 +78,7 @@ void RowAnswers::tick() {
     return !has_row_here(resident) || resident->permit().incarnation != entry.second.incarnation;
   });
   const std::size_t base_bytes = context_.bases.bytes(blocks_for(context_.columns));
-  std::size_t turn = ++ticks_;
+  bool is_any_listed = false;
   for (const auto& resident : residents_) {
     if (!has_row_here(&*resident)) continue;
     Progress& progress =
@@ -89,10 +89,22 @@ void RowAnswers::tick() {
     // While many workers start, samples keep highs that no row has any more.
     if (context_.highs.bytes() + base_bytes > context_.plan.reference_bytes)
       progress.forget_samples();
-    if (++turn % kTicksPerPass == 0 && shares_rows(context_) &&
-        context_.now - progress.listed_at < tuning_.interest_lasts)
-      pass_base(*resident, progress);
+    is_any_listed |= context_.now - progress.listed_at < tuning_.interest_lasts;
   }
+  if (++ticks_ % kTicksPerPass == 0 && is_any_listed && shares_rows(context_)) passing_.begin();
+  serve();
+}
+
+void RowAnswers::serve() {
+  passing_.advance([&](Resident& resident) -> std::size_t {
+    const auto found = progress_.find(resident.id);
+    if (found == progress_.end() || !has_row_here(&resident) ||
+        resident.permit().incarnation != found->second.incarnation ||
+        context_.now - found->second.listed_at >= tuning_.interest_lasts)
+      return 0;
+    pass_base(resident, found->second);
+    return blocks_for(context_.columns);
+  });
 }
 
 bool RowAnswers::put_whole(Resident& resident, const RowOwner& owner, std::uint64_t flags,

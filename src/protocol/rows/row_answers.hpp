@@ -8,6 +8,7 @@
 #include <map>
 
 #include "protocol/gossip/repairs.hpp"
+#include "protocol/residents/pass.hpp"
 #include "protocol/rows/row_wire.hpp"
 
 namespace hearsay {
@@ -19,6 +20,9 @@ class RowAnswers {
 
   // Call after the residents have absorbed what their workers learnt.
   void tick();
+  // Call each turn, and by `next_due`.
+  void serve();
+  [[nodiscard]] Time next_due() const { return passing_.next_due(); }
   void put(const Ask& ask, Lane& lane);
 
   // The rows here have all that their workers knew at this time.
@@ -58,6 +62,7 @@ class RowAnswers {
   const Residents& residents_;
   const AnswerTuning& tuning_ = context_.tuning.answers;
   std::map<WorkerId, Progress> progress_;
+  Pass passing_{context_, residents_, Service::rows, {15, 8 * kTick}};
   Time absorbed_at_ = kLongAgo;
   std::size_t ticks_ = 0;
   Budget asked_budget_{tuning_.pull_bytes_per_second, tuning_.pull_bytes_per_second / 2};

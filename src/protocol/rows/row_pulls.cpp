@@ -167,7 +167,10 @@ bool RowPulls::are_many_asked_about() const {
 
 void RowPulls::list_those_asked_about() {
   due_.clear();
-  for (Origin& origin : origins_) origin.wanted = 0;
+  for (Origin& origin : origins_) {
+    origin.wanted = 0;
+    origin.is_due = false;
+  }
   for (const auto& [worker, interest] : interests_) {
     const MachineId machine = roster_.machine_of(worker);
     if (machine >= kMaxMachines) continue;
@@ -175,10 +178,10 @@ void RowPulls::list_those_asked_about() {
     origin.wanted |= bit_in_list(worker);
     const Time listed_at = origin.listed_at[kSomeRows];
     const Time gap = tuning_.least_pull_age * (interest.is_repeated ? 1 : 2);
-    if (context_.now - listed_at >= gap) due_.emplace_back(listed_at, machine);
+    if (context_.now - listed_at >= gap && !std::exchange(origin.is_due, true))
+      due_.emplace_back(listed_at, machine);
   }
   std::ranges::sort(due_);
-  due_.erase(std::unique(due_.begin(), due_.end()), due_.end());
   for (std::size_t turns = kListsInATick; const auto& [listed_at, index] : due_) {
     const auto machine = static_cast<MachineId>(index);
     if (list(machine, kSomeRows, origins_[machine].wanted) && --turns == 0) break;
@@ -230,11 +233,13 @@ void RowPulls::tick() {
     reserved_for_ = pull_one_missed();
     if (reserved_for_) reserved_until_ = context_.now + tuning_.ask_timeout;
   }
-  std::erase_if(interests_, [&](const auto& entry) {
+  const auto has_lapsed = [&](const auto& entry) {
     if (entry.second.until > context_.now) return false;
     matrix_.pin(entry.first, false);
     return true;
-  });
+  };
+  interests_.erase(std::remove_if(interests_.begin(), interests_.end(), has_lapsed),
+                   interests_.end());
   if (!interests_.empty()) note_who_is_heard();
   if (are_many_asked_about()) list_those_asked_about();
   pull_those_asked_about();

@@ -6,6 +6,7 @@
 // for every row keeps them all, with what is left.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <set>
 
 #include "protocol/rows/row_answers.hpp"
@@ -30,6 +31,7 @@ class RowPulls final : Repairable {
   struct Origin {
     Time heard_at = 0;  // As of the last tick that had rows to pull.
     bool is_just_heard = false;
+    bool is_due = false;  // For a list.
     std::uint64_t wanted = 0;
     std::array<Time, 2> listed_at{kLongAgo, kLongAgo};  // By the ask's key.
   };
@@ -59,7 +61,7 @@ class RowPulls final : Repairable {
   Repairs& repairs_;
   RowAnswers& answers_;
   const AnswerTuning& tuning_ = context_.tuning.answers;
-  std::map<WorkerId, Interest> interests_;
+  boost::container::flat_map<WorkerId, Interest> interests_;
   std::vector<Origin> origins_;
   std::vector<std::pair<Time, WorkerId>> due_;
   std::size_t last_listed_ = 0;

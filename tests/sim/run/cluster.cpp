@@ -59,6 +59,7 @@ Computer& Cluster::add_computer(MachineId machine) {
   Random& random = site.timeline.random;
   Computer& computer = site.add_computer(machine, fleet);
   computer.tuning = scenario.tuning;
+  computer.processor.check.slice = scenario.tuning.network.turn.longest_slice;
   computer.cores = random.pick({1, 2, 8});
   computer.busy_cores = random.pick({0U, computer.cores});
   computer.disk.latency = random.spread(200 * kMicrosecond, 20 * kMillisecond);

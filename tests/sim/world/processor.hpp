@@ -7,6 +7,7 @@
 
 #include "base/metrics.hpp"
 #include "base/time.hpp"
+#include "sim/world/turn_check.hpp"
 
 namespace hearsay::sim {
 
@@ -15,18 +16,24 @@ class Processor {
   void begin_turn(const Metrics& before) {
     before_ = before;
     began_at_ = measures ? real_time() : 0;
+    check.begin();
   }
   // Runs only while the agent works. `so_far` has its figures at this point of the turn.
-  [[nodiscard]] Time clock(const Metrics& so_far) const {
-    return taken_ + (before_ && thousandths != 0 ? work_until(so_far) * 1000 / thousandths : 0);
+  Time clock(const Metrics& so_far) {
+    if (!before_) return taken_;
+    const Time services = time_of_services(so_far);
+    const Time all = services + (thousandths != 0 ? work_until(so_far) * 1000 / thousandths : 0);
+    check.note_reading(all, services);
+    return taken_ + all;
   }
   void end_turn(const Metrics& after, Time now) {
     const Time work = work_until(after);
+    taken_ = clock(after);
     before_.reset();
+    if (!measures) check.end();
     used += work;
     if (thousandths == 0) return;
     const Time taken = work * 1000 / thousandths;
-    taken_ += taken;
     withheld += std::max<Time>(0, taken - work);
     busy_until_ = now + taken;
   }
@@ -40,12 +47,19 @@ class Processor {
   // shows. Runs then differ, so it is for experiments and never for tests. See
   // journal/one-verdict-for-a-link.md.
   bool measures = false;
+  TurnCheck check;
   Time slowness_percent = 100;
   Time message_weight = 1;  // How many messages each stands for.
+  Time look_time = 100;     // As in `Turn::Share::note_looks`.
   Time used = 0;            // By all turns so far.
   Time withheld = 0;        // How long they waited for the core.
 
  private:
+  // It ends their shares, but holds up no turn.
+  [[nodiscard]] Time time_of_services(const Metrics& after) const {
+    return measures ? 0
+                    : look_time * static_cast<Time>(after.service_looks - before_->service_looks);
+  }
   // The costs are roughly those of a real agent on a small virtual machine.
   [[nodiscard]] Time work_until(const Metrics& after) const {
     const auto rise = [&](std::uint64_t Metrics::*figure) {

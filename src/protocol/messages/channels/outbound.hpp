@@ -6,6 +6,7 @@
 #include "protocol/messages/channels/ready_channels.hpp"
 #include "protocol/messages/channels/tally.hpp"
 #include "protocol/messages/outcomes/fates.hpp"
+#include "protocol/residents/pass.hpp"
 #include "protocol/routing/extra_links.hpp"
 
 namespace hearsay {
@@ -47,12 +48,16 @@ class Outbound final : Requester {
   void on_reset(MachineId machine);
   // The machine has no route, so questions for it would only take the room of others.
   void drop_asks(MachineId machine);
-  // Tries the waiting channels again, and times messages out. Call it each tick, as `periodic`, and
-  // when the roster changes.
+  // Has the waiting channels tried again, and messages timed out. Call it each tick, as `periodic`,
+  // and when the roster changes.
   void review(bool periodic);
-  // Call each turn, and by `next_due`.
+  // Call these each turn, and by `next_due`.
+  void go_on_reviewing();
   void record_fates();
-  [[nodiscard]] Time next_due() const { return std::min(record_at_, fates_.next_due()); }
+  [[nodiscard]] Time next_due() const {
+    const Time review = wanted_ != Review::none ? pass_.rests_until() : pass_.next_due();
+    return std::min({record_at_, fates_.next_due(), std::max(review, context_.now)});
+  }
 
  private:
   struct alignas(kCacheLine) Work {
@@ -61,6 +66,8 @@ class Outbound final : Requester {
     bool is_flushed = false;  // The machine is to be told, once all that is ready has left.
   };
   static_assert(sizeof(Work) == 2 * kCacheLine);
+
+  enum class Review : std::uint8_t { none, of_held, periodic };
 
   struct Expected {
     Outbox* outbox = nullptr;
@@ -103,6 +110,7 @@ class Outbound final : Requester {
   void apply(const Delivered& delivered);
   void apply(const Noted& noted);
   void group_by_sender();
+  std::size_t review(Port& sender);
   void review(Port& sender, WorkerId receiver);
   bool fail_hopeless(Port& sender, WorkerId receiver);
   [[nodiscard]] Time judged_at() const;
@@ -124,6 +132,10 @@ class Outbound final : Requester {
   ExtraLinks& extra_links_;
   Departures& departures_;
   Fates& fates_;
+  Pass pass_{context_, residents_, Service::channels, {7, 4 * kTick}};
+  Review wanted_ = Review::none;
+  Review under_way_ = Review::none;
+  std::size_t reviewed_channels_ = 0;  // That were listed when it began.
   std::uint64_t reviews_ = 0;
   std::size_t most_tallied_ = 0;
   Time record_at_ = kEndOfTime;

@@ -203,39 +203,51 @@ void Outbound::review(Port& sender, WorkerId receiver) {
 // Each look at a channel is a cache miss or two. Most channels only wait for a tally, and rest
 // before their second turn. When a zone is down thousands wait for it, so the more there are, the
 // rarer their turns. Between turns only those that are held and may have come free are looked at.
-void Outbound::review(bool periodic) {
-  if (periodic) {
-    ++reviews_;
-    residents_.for_each_port([&](Port& sender) { any_held_ |= sender.outbox.retry_parked(); });
-  }
-  if (!std::exchange(any_held_, false) && !periodic) return;
-  std::size_t count = 0;
-  residents_.for_each_port([&](Port& sender) {
-    sender.outbox.prune();
-    count += sender.outbox.listed().size();
-  });
+std::size_t Outbound::review(Port& sender) {
+  const bool periodic = under_way_ == Review::periodic;
+  const std::size_t count = reviewed_channels_;
   const std::size_t many = context_.tuning.transport.many_channels;
   const std::size_t turns = count > 16 * many ? 16 : count > 8 * many ? 8 : 4;
-  residents_.for_each_port([&](Port& sender) {
-    Outbox& outbox = sender.outbox;
-    due_.clear();
-    for (const WorkerId receiver : outbox.listed()) {
-      const bool has_turn = periodic && ((receiver + reviews_) & (turns - 1)) == 0;
-      if (outbox.is_held(receiver)) {
-        any_held_ = true;
-        if (has_turn || count <= many || destinations_.can_be_sent_to(receiver))
-          due_.push_back(receiver);
-      } else if (has_turn && outbox.has_aged(receiver)) {
+  Outbox& outbox = sender.outbox;
+  if (periodic) outbox.retry_parked();
+  outbox.prune();
+  due_.clear();
+  for (const WorkerId receiver : outbox.listed()) {
+    const bool has_turn = periodic && ((receiver + reviews_) & (turns - 1)) == 0;
+    if (outbox.is_held(receiver)) {
+      any_held_ = true;
+      if (has_turn || count <= many || destinations_.can_be_sent_to(receiver))
         due_.push_back(receiver);
-      }
+    } else if (has_turn && outbox.has_aged(receiver)) {
+      due_.push_back(receiver);
     }
-    for (std::size_t index = 0; index < due_.size(); ++index) {
-      if (index + kMostExpected < due_.size())
-        prefetch(&outbox.channel(due_[index + kMostExpected]));
-      const WorkerId receiver = due_[index];
-      outbox.set_held(receiver, false);
-      outbox.channel(receiver).open() ? review(sender, receiver) : rest(sender, receiver);
-    }
+  }
+  for (std::size_t index = 0; index < due_.size(); ++index) {
+    if (index + kMostExpected < due_.size()) prefetch(&outbox.channel(due_[index + kMostExpected]));
+    const WorkerId receiver = due_[index];
+    outbox.set_held(receiver, false);
+    outbox.channel(receiver).open() ? review(sender, receiver) : rest(sender, receiver);
+  }
+  return due_.size() + outbox.listed().size() / 16;
+}
+
+void Outbound::review(bool periodic) {
+  if (periodic || any_held_ || pass_.is_under_way())
+    wanted_ = std::max(wanted_, periodic ? Review::periodic : Review::of_held);
+}
+
+void Outbound::go_on_reviewing() {
+  if (wanted_ != Review::none && pass_.begin()) {
+    under_way_ = std::exchange(wanted_, Review::none);
+    reviews_ += under_way_ == Review::periodic ? 1 : 0;
+    any_held_ = false;
+    reviewed_channels_ = 0;
+    residents_.for_each_port([&](Port& one) { reviewed_channels_ += one.outbox.listed().size(); });
+  }
+  pass_.advance([&](Resident& resident) {
+    std::size_t looks = 0;
+    for (Port* sender : resident.ports_in_use()) looks += review(*sender);
+    return looks;
   });
 }
 
