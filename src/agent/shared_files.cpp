@@ -200,13 +200,4 @@ void SharedFiles::wake_desks() const {
   if (state_) os::futex_wake_all(reinterpret_cast<const DesksHeader*>(state_->data())->futex);
 }
 
-bool SharedFiles::any_spins(Time now) const {
-  return std::ranges::any_of(residents_, [&](const auto& entry) {
-    const MailboxHeader* header = entry.second.header;
-    const Time until = header != nullptr ? header->spins_until.load(std::memory_order_relaxed) : 0;
-    // A worker that scribbles here must not keep the agent spinning.
-    return until > now && until < now + kMillisecond;
-  });
-}
-
 }  // namespace hearsay::agent

@@ -57,8 +57,6 @@ class SharedFiles {
   void ring_bell(WorkerId worker) const;
   void wake_desks() const;
   [[nodiscard]] std::size_t take_asked_rows(std::span<AskId> into);
-  // Whether a worker is spinning for a reply.
-  [[nodiscard]] bool any_spins(Time now) const;
   [[nodiscard]] std::size_t mailbox_count() const { return residents_.size(); }
 
  private:

@@ -21,6 +21,7 @@ class SystemHost final : public Host, public LinkEvents {
 
   Result<> start_node(NodeOptions options);
   void offer(WarmFiles warm) { files_.offer(std::move(warm)); }
+  void note_rings(const Rings& rings) { rings_ |= rings; }
   [[nodiscard]] Node& node() const { return *node_; }
   [[nodiscard]] Connections& connections() { return connections_; }
   [[nodiscard]] const SharedFiles& files() const { return files_; }
@@ -67,6 +68,7 @@ class SystemHost final : public Host, public LinkEvents {
   void wake_futex(WorkerId worker, std::uint32_t reasons) override {
     files_.wake_futex(worker, reasons);
   }
+  Rings take_rings() override { return std::exchange(rings_, {}); }
   void ring_bell(WorkerId worker) override { files_.ring_bell(worker); }
 
   void store(const StoreJob& job) override;
@@ -98,6 +100,7 @@ class SystemHost final : public Host, public LinkEvents {
   Log io_log_;
   Connections connections_;
   SharedFiles files_;
+  Rings rings_;
   RecordDisk record_disk_;  // For `record_thread_`.
   SpillFiles spills_;       // For `spill_thread_`.
   CopyFile copies_;         // For `copies_thread_`.

@@ -31,7 +31,7 @@ SeatedWorker::~SeatedWorker() {
   }
   if (stage_ == Stage::closed) return;
   seat_.lock.release();
-  seat_.agent_bell.ring();
+  seat_.agent_bell.ring(ring_of(id()));
 }
 
 std::vector<Outcome> SeatedWorker::outcomes() {
@@ -223,7 +223,7 @@ Result<> SeatedWorker::end_incarnation(Call& call, std::optional<Errc> obstacle,
   closed_asker_.copy(endpoint_, view_.view().column_count());
   endpoint_.finish_close();
   enter_stage(Stage::closed);
-  seat_.agent_bell.ring();
+  seat_.agent_bell.ring(ring_of(id()));
   return result;
 }
 

@@ -13,6 +13,7 @@
 #include "client/log_access.hpp"
 #include "client/survey.hpp"
 #include "client/waiters.hpp"
+#include "ipc/rings.hpp"
 #include "os/clock.hpp"
 
 namespace hearsay {
@@ -265,7 +266,7 @@ class SeatedWorker::Call {
     if (made_progress) worker_.mutex_.note_message();
     worker_.mutex_.unlock();
     // The agent may take this core when it wakes, so the lock goes first.
-    if (ring) worker_.seat_.agent_bell.ring();
+    if (ring) worker_.seat_.agent_bell.ring(ring_of(worker_.id()));
   }
 
   // Why the call cannot go on, if the worker has left `stage` or was evicted.

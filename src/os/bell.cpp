@@ -21,18 +21,21 @@ Result<Bell> Bell::open(const std::filesystem::path& file) {
   return Bell(std::move(*fifo));
 }
 
-void Bell::ring() const {
+void Bell::ring(std::uint8_t tone) const {
   const Uncancelled uncancelled;
   // It fails only if the FIFO is full, and then that is readable already.
-  [[maybe_unused]] const ssize_t written = ::write(fifo_.get(), "", 1);
+  [[maybe_unused]] const ssize_t written = ::write(fifo_.get(), &tone, 1);
 }
 
-void Bell::silence() const {
+std::bitset<256> Bell::take_rings() const {
   const Uncancelled uncancelled;
   // Only one read: it drains any normal number of rings, and a writer that floods the FIFO cannot
   // hold the caller in a loop.
-  std::array<char, 4096> rings;
-  [[maybe_unused]] const ssize_t taken = ::read(fifo_.get(), rings.data(), rings.size());
+  std::array<std::uint8_t, 4096> rings;
+  const ssize_t taken = ::read(fifo_.get(), rings.data(), rings.size());
+  std::bitset<256> tones;
+  for (ssize_t index = 0; index < taken; ++index) tones[rings[index]] = true;
+  return tones;
 }
 
 }  // namespace hearsay::os

@@ -1,6 +1,8 @@
 // A doorbell: wakes another process that polls its descriptor.
 #pragma once
 
+#include <bitset>
+
 #include "os/descriptor.hpp"
 
 namespace hearsay::os {
@@ -13,8 +15,10 @@ class Bell {
   static Result<Bell> open(const std::filesystem::path& file);
 
   [[nodiscard]] int fd() const { return fifo_.get(); }
-  void ring() const;
-  void silence() const;
+  void ring(std::uint8_t tone = 0) const;
+  void silence() const { std::ignore = take_rings(); }
+  // The same, and says which tones were rung.
+  [[nodiscard]] std::bitset<256> take_rings() const;
 
  private:
   explicit Bell(Descriptor fifo) : fifo_(std::move(fifo)) {}

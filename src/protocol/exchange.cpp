@@ -125,8 +125,13 @@ void Exchange::follow_stays() {
 }
 
 std::uint64_t Exchange::poll(bool look_for_deaths) {
+  const bool has_any_moved =
+      std::exchange(stays_version_, context_.stays.version()) != context_.stays.version();
+  residents.rota.hear(context_.host.take_rings());
+  if (has_any_moved) residents.rota.turn_to_all();
+  if (look_for_deaths) residents.rota.begin_tick();
   // Each worker has written to these since the last turn.
-  for (const auto& resident : residents) {
+  for (const Resident* resident : residents.active()) {
     prefetch_line(&resident->mailbox.header->request);
     prefetch_line(&resident->mailbox.header->state.changes);
     prefetch_line(&resident->mailbox.port->submitted);
@@ -139,9 +144,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   state.poll();
   clone_doubt_.review(context_, roster);
   const bool was_listening = std::exchange(is_listening_, false);
-  const bool has_any_moved =
-      std::exchange(stays_version_, context_.stays.version()) != context_.stays.version();
-  for (const auto& resident : residents) {
+  for (Resident* resident : residents.active()) {
     if (has_any_moved && residents.follow_stay(*resident)) messages.inbound.tell_all(*resident);
     if (was_listening)
       resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
@@ -161,8 +164,9 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
 void Exchange::tick(unsigned phase) {
   if (context_.is_outgrown()) grow_for_peer(context_.columns_wanted);
   for (const auto& resident : residents) {
-    holders.absorb(*resident);
-    report_life(*resident);
+    const bool rests = resident->resting_in != nullptr;
+    if (!rests) holders.absorb(*resident);
+    if (!rests || resident->take_sign_of_life()) report_life(*resident);
     // A floor alone may be from a copy that was refused. A stamp from that epoch proves that it
     // ran.
     if (resident->knows_of_clone(network_.reservation.own_floor()))
@@ -172,6 +176,7 @@ void Exchange::tick(unsigned phase) {
   residents.sweep([this](WorkerId sender) {
     return roster.is_retired(sender) || roster.is_heard(roster.machine_of(sender));
   });
+  folding_.begin();
   // Side tracks have taken back what the rows had borrowed.
   if (context_.plan.matrix_bytes < context_.view.header->matrix_limit.load()) matrix.grow();
   messages.inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
@@ -204,19 +209,24 @@ void Exchange::serve() {
   subscriptions.update();
   holders.update();
   gossip.update();
+  folding_.advance([](const Resident& resident) {
+    std::size_t looks = 0;
+    for (Port* port : resident.ports_in_use()) looks += port->tend_contacts();
+    return looks;
+  });
   row_answers.serve();
   health.serve();
   status.serve();
 }
 
 bool Exchange::is_refilling() const {
-  return residents.any_port(
+  return residents.any_active_port(
       [](const Port& one) { return one.inbox.can_advance() || one.sweeper.can_advance(); });
 }
 
 Time Exchange::next_due() const {
   if (is_refilling() || network_.record_carrier.is_due()) return context_.now;
-  return std::min({sessions.next_due(), messages.next_due(), gossip.next_due(),
+  return std::min({sessions.next_due(), messages.next_due(), gossip.next_due(), folding_.next_due(),
                    row_answers.next_due(), health.next_due(), status.next_due()});
 }
 
@@ -225,24 +235,32 @@ bool Exchange::has_told_lives() const {
 }
 
 bool Exchange::has_unread() const {
-  return std::ranges::any_of(residents, [](const auto& one) {
+  return std::ranges::any_of(residents.active(), [](const auto& one) {
     return one->permit().phase == Phase::running && one->unread() != 0;
+  });
+}
+
+bool Exchange::any_worker_spins(Time now) const {
+  return std::ranges::any_of(residents.active(), [&](const Resident* one) {
+    const Time until = one->mailbox.header->spins_until.load(std::memory_order_relaxed);
+    // A worker that scribbles here must not keep the agent spinning.
+    return until > now && until < now + kMillisecond;
   });
 }
 
 bool Exchange::listen(std::uint32_t reasons) {
   is_listening_ = true;
-  for (const auto& resident : residents) {
+  for (const Resident* resident : residents.active()) {
     resident->mailbox.header->agent_waits_for.store(reasons, std::memory_order_relaxed);
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
   return !state.is_behind() && !messages.owes_word_of_awaiting() &&
-         std::ranges::none_of(residents,
+         std::ranges::none_of(residents.active(),
                               [](const auto& one) {
                                 return one->life_changed() ||
                                        one->mailbox.header->flushes.load() != 0;
                               }) &&
-         !residents.any_port([&](const Port& one) {
+         !residents.any_active_port([&](const Port& one) {
            return one.outbox.untaken() != 0 ||
                   ((reasons & kRingForRest) != 0 && one.mailbox.port->heard.any());
          });

@@ -43,9 +43,10 @@ class Exchange final : SessionUser {
   void tick_as_listener(unsigned phase);
   void serve_as_listener();
   // Call at the end of each turn.
-  void follow_samples() {
+  void end_turn() {
     wait_sampler_.follow();
     wait_meter.follow();
+    residents.rota.end_turn();
   }
   // Asks the workers to ring the bell for these reasons. False if one already has cause to.
   bool listen(std::uint32_t reasons);
@@ -53,6 +54,7 @@ class Exchange final : SessionUser {
   [[nodiscard]] bool is_refilling() const;
   // Whether some worker has messages that it has not read.
   [[nodiscard]] bool has_unread() const;
+  [[nodiscard]] bool any_worker_spins(Time now) const;
   // Whether a bulletin has told of every start and close here.
   [[nodiscard]] bool has_told_lives() const;
 
@@ -95,6 +97,7 @@ class Exchange final : SessionUser {
   WaitSampler wait_sampler_{context_,        residents, roster,
                             network_.routes, sessions,  messages.departures};
   WaitSurvey wait_survey_{context_, roster, requests, wait_meter.recent};
+  Pass folding_{context_, residents, Service::mailboxes, {15, 4 * kTick}};
   std::uint64_t stays_version_ = 0;
   CloneDoubt clone_doubt_;
   bool is_listening_ = true;  // The last agent may have been.

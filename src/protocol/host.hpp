@@ -6,6 +6,7 @@
 #include "base/time.hpp"
 #include "fleet/amendment.hpp"
 #include "ipc/mailbox.hpp"
+#include "ipc/rings.hpp"
 #include "protocol/state/copy_job.hpp"
 
 namespace hearsay {
@@ -81,6 +82,8 @@ class Host {
   // Wakes those who wait on the mailbox's futex for any of these reasons.
   virtual void wake_futex(WorkerId worker, std::uint32_t reasons) = 0;
   virtual void ring_bell(WorkerId worker) = 0;
+  // Those of the agent's own bell, since the last call.
+  virtual Rings take_rings() { return Rings().set(kRingOfAnyone); }
   // Wakes all who wait on the futex of the desks.
   virtual void wake_desks() = 0;
   // What this machine's clients have asked about lately: see `AskId`. Returns how many were

@@ -84,6 +84,8 @@ class Node {
 
   // Set once the node can go no further: `superseded`, `evicted` or `io`. The agent must then stop.
   [[nodiscard]] virtual const std::optional<Error>& failure() const = 0;
+  // Whether a worker is spinning for a reply.
+  [[nodiscard]] virtual bool any_worker_spins(Time now) const = 0;
   // Run a turn after any call that changes it.
   [[nodiscard]] virtual RecordService& record() = 0;
   // The host adds its own figures here.

@@ -50,7 +50,7 @@ void Messages::poll(Resident& resident) {
 bool Messages::owes_word_of_awaiting() const {
   return context_.topology.dimensions() == 1 &&
          context_.now - told_of_awaiting_at_ >= StatusDelay::kAwaitingGap &&
-         std::ranges::any_of(residents_, [](const auto& one) {
+         std::ranges::any_of(residents_.active(), [](const auto& one) {
            return one->mailbox.header->awaits_outcomes.load() != 0;
          });
 }
@@ -58,7 +58,8 @@ bool Messages::owes_word_of_awaiting() const {
 // If the word is lost with its link, outcomes only come a little later.
 void Messages::tell_of_awaiting() {
   told_of_awaiting_at_ = context_.now;
-  for (const auto& resident : residents_) resident->mailbox.header->awaits_outcomes.store(0);
+  for (const Resident* resident : residents_.active())
+    resident->mailbox.header->awaits_outcomes.store(0);
   for (Link* link : links_.neighbours()) {
     if (!link->answers()) continue;
     put_record(link->control, Record::awaiting, [] {});

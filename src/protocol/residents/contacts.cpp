@@ -4,6 +4,7 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kStepBeyondPlan = 64;
+constexpr std::size_t kStepAfterStart = 512;
 // For all of a machine's workers. A gigabyte takes a virtual machine seconds, and its start waits.
 constexpr std::size_t kMostAllocatedAhead = 128 << 20;
 // A channel that has found no place tries again well within this time.
@@ -42,6 +43,12 @@ Result<> Contacts::reserve(std::size_t count, bool folds) {
   const std::size_t workers = std::max<std::size_t>(context_.census.own_workers, 1);
   return allocate(can_grow() ? planned_
                              : std::min(planned_, kMostAllocatedAhead / kContactBytes / workers));
+}
+
+// Otherwise first messages would pay for it. If this fails, they say so.
+void Contacts::allocate_more() {
+  if (!is_all_allocated() && !context_.turn.is_behind(context_.now))
+    std::ignore = allocate(std::min(reserved_ + kStepAfterStart, planned_));
 }
 
 std::size_t Contacts::most() const {
@@ -166,7 +173,8 @@ bool Contacts::take_over_from_worker(WorkerId worker) {
   return true;
 }
 
-void Contacts::take_back(const Permit& permit, const std::function<bool(WorkerId, bool)>& release) {
+std::size_t Contacts::take_back(const Permit& permit,
+                                const std::function<bool(WorkerId, bool)>& release) {
   PortHeader& header = *mailbox_.port;
   const bool worker_runs = permit.phase == Phase::running;
   const bool is_alone = !worker_runs && is_awaited() && take_over_from_worker(permit.worker);
@@ -181,7 +189,7 @@ void Contacts::take_back(const Permit& permit, const std::function<bool(WorkerId
       in_use() + tuning.spare_contacts > planned_ && context_.columns + 1 > planned_;
   if (!(worker_runs || is_alone) || !draining_.empty() || context_.now < look_at_ ||
       !(folds || is_short || tuning.always_take_back_contacts)) {
-    return;
+    return 0;
   }
   look_at_ = context_.now + tuning.contacts_look_gap;
   const bool can_fold = folds && allocate_marks();
@@ -204,6 +212,7 @@ void Contacts::take_back(const Permit& permit, const std::function<bool(WorkerId
     owner = kNobody;
   }
   if (any_retired || !draining_.empty()) header.contacts_version.store(++version_);
+  return owners_.size();
 }
 
 }  // namespace hearsay

@@ -26,6 +26,9 @@ class Contacts {
   // Allocates the memory for as many as the plan has. If they fold, any beyond those are given
   // back.
   Result<> reserve(std::size_t count, bool folds);
+  // A machine of many workers starts with only a part of that. Call this each tick for the rest.
+  void allocate_more();
+  [[nodiscard]] bool is_all_allocated() const { return reserved_ >= planned_; }
   // Each side track may grow into what the other leaves of its share.
   void share_with(const Contacts& other) { sibling_ = &other; }
 
@@ -65,8 +68,9 @@ class Contacts {
   }
 
   // Call each tick. If places are short, it calls `release(worker, is_retired)` for those that
-  // could go, which must say whether nothing needs that place any more.
-  void take_back(const Permit& permit, const std::function<bool(WorkerId, bool)>& release);
+  // could go, which must say whether nothing needs that place any more. Returns how many it looked
+  // at.
+  std::size_t take_back(const Permit& permit, const std::function<bool(WorkerId, bool)>& release);
 
  private:
   [[nodiscard]] bool was_taken_back(WorkerId worker) const {

@@ -1,4 +1,4 @@
-// One service's visit to every resident, in as many turns as that takes.
+// One service's visit to every active resident, in as many turns as that takes.
 #pragma once
 
 #include "protocol/residents/residents.hpp"
@@ -11,6 +11,7 @@ class Pass {
   struct Pace {
     Time rest_for_each = 0;  // Of the time that the pass took.
     Time longest_rest = 0;   // The host may have taken that time.
+    bool visits_resting = false;
   };
 
   Pass(Context& context, const Residents& residents, Service service, Pace pace)
@@ -30,6 +31,7 @@ class Pass {
     if (!is_under_way()) return false;
     Turn::Share share = context_.turn.share(service_);
     for (auto one = residents_.from(*next_); one != residents_.end(); ++one) {
+      if ((*one)->resting_in != nullptr && !pace_.visits_resting) continue;
       if (!share.has_time()) {
         next_ = (*one)->id;
         spent_ += share.spent();

@@ -108,7 +108,11 @@ void Port::show_waiting_replies() {
 void Port::tick() {
   gaps.trim();
   if (track() == Track::reply) show_waiting_replies();
-  contacts.take_back(permit_, std::bind_front(&Port::release_contact, this));
+}
+
+std::size_t Port::tend_contacts() {
+  contacts.allocate_more();
+  return contacts.take_back(permit_, std::bind_front(&Port::release_contact, this));
 }
 
 }  // namespace hearsay

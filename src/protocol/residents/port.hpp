@@ -48,6 +48,8 @@ class Port {
   }
   // Call each tick.
   void tick();
+  // Call about as often. Returns how many it looked at.
+  std::size_t tend_contacts();
 
  private:
   bool add_contact(WorkerId sender);

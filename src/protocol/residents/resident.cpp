@@ -71,9 +71,9 @@ bool Resident::wants_new_range() const {
 
 bool Resident::knows_of_clone(std::uint64_t floor) const {
   const Incarnation heard = row.row().get(id).incarnation;
-  return permit_.incarnation != 0 && context_.stays.includes(id, permit_.stay, heard) &&
+  return permit_.incarnation != 0 &&
          serial_of(heard) >= context_.view.header->tenure.live().range.end &&
-         era_of(heard) <= floor;
+         era_of(heard) <= floor && context_.stays.includes(id, permit_.stay, heard);
 }
 
 void Resident::take_number(Incarnation number) {
@@ -152,6 +152,15 @@ bool Resident::life_changed() const {
   return permit_.phase == Phase::running &&
          (header.closed.load() == current || (!stopping_ && header.stopping.load() == current) ||
           has_new_urgent_stop() || (is_reading() && header.done_reading.load() == current));
+}
+
+bool Resident::take_sign_of_life() {
+  const Time shown = std::clamp<Time>(mailbox.header->life.load(), 0, context_.now);
+  // A successor's signs come after its request.
+  const bool is_new = permit_.phase == Phase::running && shown > alive_at_ &&
+                      mailbox.header->request.load() == permit_.request;
+  if (is_new) alive_at_ = shown;
+  return is_new || context_.now - testimony.vouched_until() >= 5 * kTick;
 }
 
 bool Resident::follow_life(bool look_for_death, bool may_have_clone) {

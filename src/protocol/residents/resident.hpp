@@ -18,6 +18,8 @@ struct SeenState {
   Time troubled_since = kEndOfTime;
 };
 
+class Rota;
+
 class Resident {
  public:
   Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch, bool fresh);
@@ -44,6 +46,12 @@ class Resident {
     row.latest().expect(id);
   }
 
+  [[nodiscard]] bool has_unabsorbed() const {
+    const Stamp own = mailbox.header->stamp.load();
+    return (own.incarnation == permit_.incarnation && own != absorbed_) ||
+           mailbox.header->learnt.any();
+  }
+
   // Call before a message raises the row.
   void freeze_row_if_ended() {
     if (permit_.phase != Phase::running)
@@ -54,6 +62,8 @@ class Resident {
   // idle. While the machine `may_have_clone`, nobody takes over unread letters. Returns whether the
   // permit or the reception changed.
   bool follow_life(bool look_for_death, bool may_have_clone);
+  // In place of that, for one that rests. Returns whether its life is to be reported.
+  bool take_sign_of_life();
   // Whether `follow_life` has something new to see.
   [[nodiscard]] bool life_changed() const;
   // The fleet no longer puts the worker here. What it sent is still delivered.
@@ -110,7 +120,15 @@ class Resident {
   [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
   [[nodiscard]] Time oldest_age() const;
 
-  void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
+  void wake_for(std::uint32_t reasons) {
+    wake_reasons_ |= reasons;
+    stir_if_resting();
+  }
+  [[nodiscard]] bool awaits_waking() const { return wake_reasons_ != 0; }
+  void stir_if_resting() {
+    if (resting_in != nullptr) [[unlikely]]
+      stir();
+  }
   // Wakes the worker if it waits for anything that has happened, and may not be left asleep.
   void wake(const Waking& waking = {});
   // Whether anything has happened that it might wait for, since the last call.
@@ -123,6 +141,9 @@ class Resident {
   Testimony testimony;
   Trail trail;
   Time evicted_at = 0;
+  // Kept by `Rota`.
+  Rota* resting_in = nullptr;
+  Time busy_at = 0;
   // Kept by `SlowMessages`.
   double lately_read = 0;
   SlownessRecord slowness;
@@ -130,6 +151,7 @@ class Resident {
   SeenState seen;
 
  private:
+  void stir();
   bool absorb_learnt(std::size_t column);
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
   void take_number(Incarnation number);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/messages/channels/channel_name.hpp"
-#include "protocol/residents/resident.hpp"
+#include "protocol/residents/rota.hpp"
 #include "protocol/residents/send_limits.hpp"
 
 namespace hearsay {
@@ -52,6 +52,21 @@ class Residents {
                                  [&](Port* each) { return holds(*each); });
     });
   }
+  // Those that a turn must visit, and their ports.
+  [[nodiscard]] std::span<Resident* const> active() const { return rota.active(); }
+  template <class Visit>
+  void for_each_active_port(Visit visit) const {
+    for (const Resident* resident : active()) {
+      for (Port* each : resident->ports_in_use()) visit(*each);
+    }
+  }
+  template <class Holds>
+  [[nodiscard]] bool any_active_port(Holds holds) const {
+    return std::ranges::any_of(active(), [&](const Resident* resident) {
+      return std::ranges::any_of(resident->ports_in_use(),
+                                 [&](Port* each) { return holds(*each); });
+    });
+  }
   [[nodiscard]] std::size_t size() const { return all_.size(); }
   [[nodiscard]] auto begin() const { return all_.begin(); }
   [[nodiscard]] auto end() const { return all_.end(); }
@@ -63,6 +78,8 @@ class Residents {
   [[nodiscard]] Port* port(std::size_t worker, Track track) const {
     Resident* resident = find(worker);
     if (resident == nullptr) return nullptr;
+    // Hints come this way too, and must not wait for the resident's own memory.
+    if (rota.has_resting()) resident->stir_if_resting();
     return track == Track::ordinary ? &resident->ordinary : resident->port(track);
   }
   Result<> make_room(std::size_t columns);
@@ -84,6 +101,7 @@ class Residents {
   Result<> share_memory();
   Result<> admit_waiting();
   void release_ahead();
+  void follow_commitments();
 
   Context& context_;
   std::vector<std::unique_ptr<Resident>> all_;  // In order of id.
@@ -96,6 +114,10 @@ class Residents {
   std::size_t log_bytes_ = 0;
   Time retry_at_ = 0;
   Time allocate_ahead_at_ = 0;
+  Time weigh_at_ = 0;
+
+ public:
+  mutable Rota rota{context_, all_, by_id_};
 };
 
 }  // namespace hearsay

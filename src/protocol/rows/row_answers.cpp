@@ -78,9 +78,8 @@ void RowAnswers::tick() {
     return !has_row_here(resident) || resident->permit().incarnation != entry.second.incarnation;
   });
   const std::size_t base_bytes = context_.bases.bytes(blocks_for(context_.columns));
-  bool is_any_listed = false;
-  for (const auto& resident : residents_) {
-    if (!has_row_here(&*resident)) continue;
+  for (const Resident* resident : residents_.active()) {
+    if (!has_row_here(resident)) continue;
     Progress& progress =
         progress_.try_emplace(resident->id, context_.highs, resident->permit().incarnation)
             .first->second;
@@ -89,8 +88,8 @@ void RowAnswers::tick() {
     // While many workers start, samples keep highs that no row has any more.
     if (context_.highs.bytes() + base_bytes > context_.plan.reference_bytes)
       progress.forget_samples();
-    is_any_listed |= context_.now - progress.listed_at < tuning_.interest_lasts;
   }
+  const bool is_any_listed = context_.now - listed_at_ < tuning_.interest_lasts;
   if (++ticks_ % kTicksPerPass == 0 && is_any_listed && shares_rows(context_)) passing_.begin();
   serve();
 }
@@ -147,7 +146,7 @@ void RowAnswers::put_list(const Ask& ask, Lane& lane) {
     if (!is_of_all && (ask.held & bit_in_list(worker)) == 0) continue;
     Resident* resident = residents_.find(worker);
     if (!has_row_here(resident) || resident->permit().incarnation != progress.incarnation) continue;
-    progress.listed_at = now;
+    progress.listed_at = listed_at_ = now;
     // A machine that keeps all rows would sooner pull one than have it so old.
     if (now - progress.passed.at < (is_of_all ? tuning_.passed_base_lasts : 2 * kLongestPassing)) {
       by_base[progress.base].push_back(dated(*resident, progress.passed));

@@ -116,10 +116,13 @@ void Fetches::on_found(std::uint64_t number, const Found& version) {
   has_replied_ = true;
 }
 
-void Fetches::poll() {
+bool Fetches::poll() {
+  bool any = false;
   desks_.header().posted.drain([&](std::size_t index) {
+    any = true;
     if (index < open_count_) take_requests(index);
   });
+  return any;
 }
 
 void Fetches::wake_clients(bool has_other_news) {

@@ -13,7 +13,8 @@ class Fetches final : public LookupUser {
   [[nodiscard]] DesksHeader& header() const { return desks_.header(); }
 
   // Call each turn: the first takes in new requests, and the second wakes their clients.
-  void poll();
+  // The first says whether there were any.
+  bool poll();
   void wake_clients(bool has_other_news);
   // Ends the lookups whose requests have been withdrawn, and closes the desks that the memory plan
   // has no room for.

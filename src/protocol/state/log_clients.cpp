@@ -25,13 +25,14 @@ void LogClients::post_terms() {
   header.area_pages.store(areas_.room.area_pages);
 }
 
-void LogClients::poll() {
+bool LogClients::poll() {
   const std::uint64_t calls = calls_ != nullptr ? calls_->load() : 0;
-  if (std::exchange(calls_seen_, calls) == calls) return;
+  if (std::exchange(calls_seen_, calls) == calls) return false;
   if (!has_room()) map_room();
-  if (!has_room()) return;
+  if (!has_room()) return false;
   rings_.review();
   desks_.take_asks();
+  return true;
 }
 
 void LogClients::serve() {

@@ -20,7 +20,7 @@ class LogClients {
   // Takes over the room, if the last agent had one. Call it before any head comes to the gate.
   void open(DesksHeader& desks);
   // Call each turn: the first before heads are taken from the mailboxes.
-  void poll();
+  bool poll();  // Says whether any client has called.
   void serve();
   void tick();
   // Whether those that wait on the futex of the desks should be woken.

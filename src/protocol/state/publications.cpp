@@ -152,8 +152,10 @@ void Publications::take_versions(Resident& resident) {
   if (header.state.holds_up_start.load() != holds_up) header.state.holds_up_start.store(holds_up);
 }
 
-void Publications::poll() {
-  for (const auto& resident : residents_) {
+void Publications::poll(bool must_see_all) {
+  if (must_see_all) residents_.rota.turn_to_all();
+  const bool sees_all = residents_.rota.has_seen_all();
+  for (Resident* resident : residents_.active()) {
     StateHeader& header = resident->mailbox.header->state;
     const std::uint64_t changes = header.changes.load(std::memory_order_acquire);
     const auto before = std::exchange(resident->seen.changes, changes);
@@ -169,11 +171,12 @@ void Publications::poll() {
         [&](std::size_t subject) { claims_.touch(resident->id, static_cast<WorkerId>(subject)); });
     take_versions(*resident);
   }
-  claims_.note_polled();
+  if (sees_all) claims_.note_polled();
 }
 
 bool Publications::is_behind() const {
-  return std::ranges::any_of(residents_, [](const auto& resident) { return has_news(*resident); });
+  return std::ranges::any_of(residents_.active(),
+                             [](const auto& resident) { return has_news(*resident); });
 }
 
 bool Publications::is_any_untaken() const {
@@ -187,7 +190,7 @@ bool Publications::is_taking(WorkerId subject) const {
 }
 
 void Publications::tick() {
-  for (const auto& resident : residents_) take_versions(*resident);
+  for (Resident* resident : residents_.active()) take_versions(*resident);
 }
 
 void Publications::retry() {

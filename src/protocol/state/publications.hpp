@@ -20,7 +20,8 @@ class Publications {
         claims_(claims) {}
 
   // Call each turn, before a worker's successor can be granted: it reuses the buffers.
-  void poll();
+  // Unless it `must_see_all`, what a resting worker has just published waits for its ring.
+  void poll(bool must_see_all);
   // Whether `poll` has something new to see.
   [[nodiscard]] bool is_behind() const;
   // Looks again at what a dying worker left unflagged, and at what found no room.

@@ -122,7 +122,7 @@ void SetUpkeep::report() {
     count_at_ = context_.now + kSecond;
     context_.metrics.sets_unanchored = placement_.count_unanchored();
   }
-  for (const auto& resident : residents_) {
+  for (Resident* resident : residents_.active()) {
     const Impasse own = why_unsaved(*resident);
     resident->mailbox.header->state.impasse.store(own, std::memory_order_relaxed);
     SeenState& seen = resident->seen;

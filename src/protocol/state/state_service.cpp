@@ -68,9 +68,9 @@ Result<> StateService::follow_fleet() {
 
 void StateService::poll() {
   // In this order, so that a fetch finds whatever was published before it was posted.
-  fetches_.poll();
-  log_clients_.poll();
-  publications_.poll();
+  const bool has_fetches = fetches_.poll();
+  const bool has_log_calls = log_clients_.poll();
+  publications_.poll(std::exchange(has_questions_, false) || has_fetches || has_log_calls);
 }
 
 void StateService::drop_overtaken() {
@@ -167,7 +167,7 @@ void StateService::tick() {
 bool StateService::hand_over() {
   hand_over_until_ =
       std::min(hand_over_until_, context_.now + context_.tuning.state.hand_over_timeout);
-  publications_.poll();
+  publications_.poll(true);
   store_.begin_closing();
   const bool is_done = upkeep_.leave() && !saving_.is_any_under_way() && store_.is_all_synced() &&
                        !publications_.is_any_untaken();
@@ -190,6 +190,7 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
     case Record::receipt:
       return saving_.on_receipt(session.peer, in);
     case Record::state_question:
+      has_questions_ = true;
       return answers_.on_question(session.peer, in);
     case Record::state_answer:
       return questions_.on_answer(session.peer, in);

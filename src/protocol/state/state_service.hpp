@@ -59,6 +59,7 @@ class StateService {
   Context& context_;
   RecordService& record_;
   bool is_open_ = false;
+  bool has_questions_ = false;  // From other machines, since the last poll.
   bool has_told_of_ownerless_ = false;
   std::uint64_t jobs_done_ = 0;
   Time hand_over_until_ = kEndOfTime;

@@ -18,6 +18,8 @@ struct ResidentTuning {
   std::size_t most_contacts = SIZE_MAX;
   // And they are then looked for this often.
   Time contacts_look_gap = 100 * kMillisecond;
+  // Up to so many workers that rest are visited in every tick. See `Rota`.
+  std::size_t most_resting_in_ticks = 64;
   // How often to look whether a spilled queue's files are still there.
   Time spill_check_gap = kSecond;
   // Once letters are lost, the reader has this long for those ahead of them. The rest are then

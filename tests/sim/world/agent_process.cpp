@@ -353,6 +353,8 @@ bool AgentProcess::is_open(WorkerId worker) {
   return computer_.locks.contains(worker);
 }
 
+Rings AgentProcess::take_rings() { return std::exchange(computer_.rings, {}); }
+
 void AgentProcess::ring_bell(WorkerId worker) {
   const Charge call = enter();
   if (const auto lock = computer_.locks.find(worker); lock != computer_.locks.end()) lock->second();

@@ -57,6 +57,7 @@ class AgentProcess final : public Host, LogDisk {
   [[nodiscard]] bool is_open(WorkerId worker) override;
   void wake_futex(WorkerId worker, std::uint32_t /*reasons*/) override { ring_bell(worker); }
   void ring_bell(WorkerId worker) override;
+  Rings take_rings() override;
   std::size_t take_asked_rows(std::span<AskId> into) override {
     const Charge call = enter();
     std::size_t count = 0;

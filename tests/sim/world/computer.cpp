@@ -64,7 +64,7 @@ Computer::Computer(Timeline& world_timeline, Network& world_network, MachineId i
       alarm_(timeline, [this] { step(); }) {
   station.machine = id;
   station.on_readable = [this] {
-    if (agent_ && agent_->waits_for_links()) wake_agent();
+    if (agent_ && agent_->waits_for_links()) wake_agent(std::nullopt);
   };
   station.on_drained = station.on_readable;
   network.attach(station);
@@ -166,7 +166,8 @@ void Computer::install(Fleet fleet_file) {
   wake_agent();
 }
 
-void Computer::wake_agent() {
+void Computer::wake_agent(std::optional<std::uint8_t> ring) {
+  if (ring) rings.set(*ring);
   alarm_.ring_by(timeline.now() + timeline.random.spread(5 * kMicrosecond, 200 * kMicrosecond));
 }
 

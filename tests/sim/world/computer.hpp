@@ -50,7 +50,7 @@ class Computer {
   void pause_agent(bool paused);
   void install(Fleet fleet_file);
   // Something has happened that ends the agent's wait.
-  void wake_agent();
+  void wake_agent(std::optional<std::uint8_t> ring = kRingOfAnyone);
 
   Timeline& timeline;
   Network& network;
@@ -89,6 +89,7 @@ class Computer {
   Time fleet_read_at = 0;  // When its agent last put one in force.
   // No agent has read the file since it was installed.
   bool has_unread_fleet = false;
+  Rings rings;
 
   // After each batch of calls into the node, also one that the agent did not survive.
   std::function<void()> on_step = [] {};

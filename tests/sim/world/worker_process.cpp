@@ -52,7 +52,7 @@ void WorkerProcess::finish_work() {
 
 void WorkerProcess::ring_if_needed() {
   if (keeps_all_as_logs()) log_.replace_new_versions(*this);
-  if (endpoint_->take_ring()) computer_.wake_agent();
+  if (endpoint_->take_ring()) computer_.wake_agent(ring_of(endpoint_->id()));
 }
 
 unsigned WorkerProcess::sleep(unsigned interest) {

@@ -51,7 +51,7 @@ class Inbound {
 
   // Whether some sender waits for a worker to read.
   [[nodiscard]] bool awaits_reading() const {
-    return residents_.any_port([](const Port& port) { return port.grants.has_waiters(); });
+    return residents_.any_active_port([](const Port& port) { return port.grants.has_waiters(); });
   }
   // Whether any worker has read or confirmed since the last call.
   bool take_heard() { return std::exchange(heard_, false); }

@@ -179,7 +179,7 @@ void Outbound::begin_polls() {
   most_tallied_ = tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size());
   expected_.clear();
   submitters_.clear();
-  residents_.for_each_port([&](Port& sender) {
+  residents_.for_each_active_port([&](Port& sender) {
     if (sender.outbox.untaken() != 0) submitters_.push_back(&sender);
   });
   for (const Port* sender : submitters_) residents_.expect(sender->id);
@@ -555,7 +555,7 @@ void Outbound::apply(const Noted& noted) {
 
 void Outbound::record_fates() {
   record_at_ = kEndOfTime;
-  residents_.for_each_port(
+  residents_.for_each_active_port(
       [&](Port& sender) { record_at_ = std::min(record_at_, sender.outbox.record_waiting()); });
   fates_.record([&](Port& sender, WorkerId receiver, bool all) {
     Channel& channel = sender.outbox.channel(receiver);

@@ -242,7 +242,8 @@ void Outbound::go_on_reviewing() {
     reviews_ += under_way_ == Review::periodic ? 1 : 0;
     any_held_ = false;
     reviewed_channels_ = 0;
-    residents_.for_each_port([&](Port& one) { reviewed_channels_ += one.outbox.listed().size(); });
+    residents_.for_each_active_port(
+        [&](Port& one) { reviewed_channels_ += one.outbox.listed().size(); });
   }
   pass_.advance([&](Resident& resident) {
     std::size_t looks = 0;

@@ -13,6 +13,7 @@ void vary(ResidentTuning& tuning, Random& random) {
   tuning.contacts_look_gap = random.spread(kMillisecond, kSecond);
   if (random.one_in(2)) tuning.most_ranges = random.spread(1, 64);
   tuning.always_fold_contacts = tuning.contacts_look_gap % 2 == 0;
+  if (random.one_in(2)) tuning.most_resting_in_ticks = 0;
 }
 
 }  // namespace hearsay::sim
