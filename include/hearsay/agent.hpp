@@ -27,6 +27,8 @@ struct JoinOptions {
   std::string zone = {};
   bool short_lived = false;
   Duration timeout = std::chrono::seconds(10);  ///< How long `start` keeps asking.
+  std::uint64_t agent_memory =
+      0;  ///< This machine's bound in bytes, or 0 for the member's or its last.
 };
 
 struct AgentOptions {

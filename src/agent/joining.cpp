@@ -11,8 +11,11 @@
 #include "agent/record_disk.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
+#include "fleet/settings.hpp"
 #include "fleet/text.hpp"
+#include "fleet/units.hpp"
 #include "os/clock.hpp"
+#include "protocol/common/memory_plan.hpp"
 #include "protocol/record/encoding.hpp"
 #include "protocol/record/given_record.hpp"
 
@@ -123,7 +126,7 @@ class Joiner {
   [[nodiscard]] MachineEntry last_given() const;
   Result<Enrolment> introduce(const SocketAddress& member, bool is_trial, const SocketAddress& own);
   Result<Welcome> ask_around(bool is_trial);
-  [[nodiscard]] Fleet with_own_paths(Fleet fleet) const;
+  [[nodiscard]] Fleet with_own_options(Fleet fleet) const;
   [[nodiscard]] Result<Fleet> read_file(const Welcome& welcome) const;
   [[nodiscard]] Result<> try_starting(const Welcome& trial) const;
   [[nodiscard]] Result<> check_against_disk(const Welcome& welcome, const Fleet& fleet) const;
@@ -147,6 +150,11 @@ class Joiner {
 };
 
 Result<> Joiner::read_options() {
+  if (Settings trial; options_.agent_memory != 0) {
+    const auto field = std::ranges::find(setting_fields(), "agent_memory", &SettingField::name);
+    if (const Result<> valid = field->set(trial, format_size(options_.agent_memory)); !valid)
+      return fail(Errc::bad_config, "agent_memory: " + valid.error().detail);
+  }
   for (std::string_view rest = options_.through; !rest.empty() || members_.empty();) {
     const Result<Address> member = parse_address(trim(take_until(rest, ',')), kDefaultPort);
     if (!member) return fail(member.error());
@@ -229,9 +237,10 @@ Result<Welcome> Joiner::ask_around(bool is_trial) {
   return std::move(second || is_about_self(second.error()) ? second : welcome);
 }
 
-Fleet Joiner::with_own_paths(Fleet fleet) const {
+Fleet Joiner::with_own_options(Fleet fleet) const {
   fleet.key_file = key_file_;
   fleet.state_dir = state_dir_;
+  if (options_.agent_memory != 0) fleet.settings.agent_memory = options_.agent_memory;
   if (!options_.run_dir.empty()) fleet.run_dir = resolve_path(folder_of("./"), options_.run_dir);
   return fleet;
 }
@@ -241,13 +250,19 @@ Result<Fleet> Joiner::read_file(const Welcome& welcome) const {
   if (!fleet) return fail(Errc::incompatible, fleet.error().detail);
   if (fleet->machine(machine_.name) == nullptr)
     return fail(Errc::incompatible, "the member's answer lacks this machine");
-  return with_own_paths(std::move(*fleet));
+  return with_own_options(std::move(*fleet));
 }
 
 // The fleet counts on a machine from the moment that it has joined.
 Result<> Joiner::try_starting(const Welcome& trial) const {
   return read_file(trial)
-      .and_then([&](const Fleet& fleet) { return MachineFolders::take(fleet, given_); })
+      .and_then([&](const Fleet& fleet) {
+        const Result<> fits =
+            options_.agent_memory == 0
+                ? Result<>()
+                : check_memory(fleet, fleet.machine(machine_.name)->id, 0, Mailboxes::lean);
+        return fits.and_then([&] { return MachineFolders::take(fleet, given_); });
+      })
       .and_then(
           [&](const MachineFolders& folders) { return save_given_entry(folders.state, given_); })
       .and_then([&] {
@@ -257,7 +272,7 @@ Result<> Joiner::try_starting(const Welcome& trial) const {
 }
 
 Result<Papers> Joiner::keep(Fleet fleet, std::string record) const {
-  fleet = with_own_paths(std::move(fleet));
+  fleet = with_own_options(std::move(fleet));
   if (const Result<> saved = fleet == earlier_ ? Result<>() : save_fleet(fleet, file_); !saved)
     return fail(saved.error());
   // Without it, the next start only asks for the same change again.

@@ -16,6 +16,7 @@
 #include "cli/table.hpp"
 #include "cli/this_host.hpp"
 #include "fleet/text.hpp"
+#include "fleet/units.hpp"
 #include "os/descriptor.hpp"
 #include "os/standard_error.hpp"
 #include "os/threads.hpp"
@@ -33,6 +34,7 @@ struct Options {
   bool spin = false;
   bool stands_by = false;
   std::optional<std::string> through;
+  std::optional<std::string> agent_memory;
   JoinOptions join;
 };
 
@@ -172,6 +174,12 @@ Exit run_agent(const Options& options) {
   std::signal(SIGHUP, SIG_IGN);
   AgentOptions wanted{.fleet = options.fleet, .machine = machine, .log = log, .spin = options.spin};
   if (options.through) wanted.join = with_defaults(options.join, *options.through);
+  if (options.agent_memory) {
+    const Result<std::uint64_t> bytes = parse_size(*options.agent_memory);
+    if (!bytes || *bytes == 0)
+      throw Failure(Exit::usage, "--agent-memory needs a size, such as 512MiB");
+    wanted.join->agent_memory = *bytes;
+  }
   const Result<> ended = keep_serving(wanted, options.stands_by);
   if (ended) return Exit::ok;
   // Not thrown, since printing it there would wait for standard error.
@@ -231,6 +239,8 @@ void add_agent(CLI::App& app) {
       .add_flag("--short-lived", options.join.short_lived, "It may be taken away with many others")
       ->needs(join)
       ->group("To join");
+  for_joining("--agent-memory", options.agent_memory, "SIZE",
+              "Its memory bound; by default the member's, or the last that it had");
   for_joining("--state-dir", options.join.state_dir, "DIR",
               "By default fleet.state beside the key, or /var/lib/hearsay");
   for_joining("--run-dir", options.join.run_dir, "DIR",

@@ -35,7 +35,19 @@ inline Result<> check_capacity(const Fleet& fleet) {
   });
 }
 
-// The same for the machines that already run `before`, whose mailboxes cannot shrink.
+// The least with which every machine would run.
+inline LeastBounds least_bounds_of(const Fleet& fleet, bool with_side_tracks) {
+  LeastBounds most;
+  std::ignore = check_each_machine(fleet, [&](MachineId machine, std::size_t workers) {
+    const LeastBounds own = least_bounds(fleet, machine, workers, with_side_tracks);
+    most = {std::max(most.worker, own.worker), std::max(most.agent, own.agent)};
+    return Result<>();
+  });
+  return most;
+}
+
+// The same as `check_capacity` for the machines that already run `before`, whose mailboxes cannot
+// shrink.
 inline Result<> check_capacity_after(const Fleet& before, const Fleet& fleet) {
   for (const MachineEntry& machine : fleet.machines) {
     const MachineEntry* running = before.machine(machine.id);

@@ -14,6 +14,7 @@
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
 #include "fleet/text.hpp"
+#include "fleet/units.hpp"
 #include "os/accounts.hpp"
 #include "os/clock.hpp"
 #include "protocol/epochs/numbers.hpp"
@@ -436,10 +437,23 @@ Exit check(const Options& options) {
                         {"workers", workers},
                         {"optional_workers", optional}});
   }
+  const LeastBounds least = least_bounds_of(fleet, false);
+  const LeastBounds for_all = least_bounds_of(fleet, true);
+  Table needs({"SETTING", "IS", "LEAST", "WITH URGENT MESSAGES AND REQUESTS"});
+  Json memory = Json::object();
+  for (const auto& [setting, bound, part] :
+       {std::tuple("agent_memory", fleet.settings.agent_memory, &LeastBounds::agent),
+        {"worker_memory", fleet.settings.worker_memory, &LeastBounds::worker}}) {
+    needs.add({setting, format_size(bound), format_size(least.*part), format_size(for_all.*part)});
+    memory[setting] = {
+        {"bytes", bound}, {"least_bytes", least.*part}, {"with_requests_bytes", for_all.*part}};
+  }
   if (options.json) {
-    print_json({{"id", format_fleet_id(fleet.id)}, {"machines", machines}});
+    print_json({{"id", format_fleet_id(fleet.id)}, {"machines", machines}, {"memory", memory}});
   } else {
     table.print();
+    fmt::print("\n");
+    needs.print();
   }
   return Exit::ok;
 }

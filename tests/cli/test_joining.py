@@ -82,6 +82,19 @@ def test_a_joined_machine_restarts_and_boots_without_the_member_that_it_asked(sh
         join(shell, "a")
 
 
+def test_a_joiner_takes_a_memory_bound_of_its_own_and_keeps_it(shell):
+    found(shell, "--machines 3")
+    line = f"agent --join {shell.fleet()['machines']['m0']['address']} -m a --agent-memory"
+    assert "needs a size" in shell.run(f"{line} much", 2)
+    assert "the least is" in shell.run(f"{line} 16MiB", None)
+    assert machines(shell, "m0") == 3
+    for more, size in [("--agent-memory 300MiB", 300), ("", 300), ("--agent-memory 400MiB", 400)]:
+        start_joiner(shell, "a", more=more)
+        eventually(lambda size=size: metric(shell, "a", "memory_bound_bytes") == size << 20)
+        shell.wait_until_all_heard()
+        kill(shell, "a")
+
+
 def test_a_joiner_waits_for_the_fleet_and_founds_none(shell):
     shell.run("init --machines 1 --joinable true")
     start_joiner(shell, "a", more="--short-lived").wait_for("trying to join again")

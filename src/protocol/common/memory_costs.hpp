@@ -272,10 +272,12 @@ class Costs {
     const std::size_t with_margin = std::max(kept, std::min(blocks, kMostBlocksWithMargin));
     const std::size_t needed =
         (kRowsOfAResident * residents_ + kRowsOfAnAgent) * blocks * HighsPool::kBytesForEach;
-    const std::size_t ample =
-        2 * machines_ * Reference::bytes_for(kept) +
-        ((8 * residents_ + 36) * with_margin + 4 * std::min(machines_, kMostMachinesWithOwnHighs)) *
-            sizeof(Highs);
+    // Mailboxes that are lean as well as short of windows have nothing else to give up.
+    const std::size_t margin = shares_read_window_ && !has_side_tracks_ ? 1 : 4;
+    const std::size_t ample = 2 * machines_ * Reference::bytes_for(kept) +
+                              (margin * (2 * residents_ + 9) * with_margin +
+                               4 * std::min(machines_, kMostMachinesWithOwnHighs)) *
+                                  sizeof(Highs);
     return (16 + Comforts().bases) * Reference::bytes_for(blocks) +
            2 * links_ * (Reference::bytes_for(kept) + kept * sizeof(Highs)) +
            std::max(needed, room_under(ample, further_tables(columns)));

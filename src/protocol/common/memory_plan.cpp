@@ -181,10 +181,12 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
   plan.link_bytes = costs.least_buffer(columns) + extra / 16;
 }
 
-tl::unexpected<Error> too_small(std::string_view setting, std::size_t bound, std::size_t least) {
-  return fail(Errc::bad_config, std::string(setting) + " is " + std::to_string(bound / kMiB) +
-                                    " MiB, which is too small for this fleet: the least is " +
-                                    std::to_string((least + kMiB - 1) / kMiB) + " MiB");
+std::size_t whole_mib(std::size_t bytes) { return (bytes + kMiB - 1) / kMiB * kMiB; }
+
+std::string too_small(std::string_view setting, std::size_t bound, std::size_t least) {
+  return std::string(setting) + " is " + std::to_string(bound / kMiB) +
+         " MiB, which is too small for this fleet: the least is " + std::to_string(least / kMiB) +
+         " MiB";
 }
 
 Mailboxes kind_of(const Geometry& geometry) {
@@ -208,6 +210,47 @@ constexpr Slack kSlack{
 // slack, for lean mailboxes alone.
 constexpr Slack kCheckedSlack{.worker = 384 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
 
+bool is_least(const Geometry& fixed) {
+  return kind_of(fixed) != Mailboxes::full && fixed.state.desks == 1;
+}
+
+bool may_share_read_window(const Costs& costs, Mailboxes kind, const Geometry* fixed) {
+  return costs.has_side_tracks() || kind >= Mailboxes::lean ||
+         (fixed != nullptr && is_least(*fixed));
+}
+
+// What the machine takes at least, under the census's own bounds.
+LeastBounds least_taken(Slack slack, const Census& census, std::size_t workers, Mailboxes kind,
+                        const Geometry* fixed, bool with_side_tracks) {
+  Costs costs(census, workers, kind, fixed);
+  if (with_side_tracks) costs.add_side_tracks();
+  if (may_share_read_window(costs, kind, fixed)) costs.share_read_window();
+  // They may come from any earlier file, so a running machine closes those that it must.
+  while (fixed != nullptr && costs.drop_desk()) {
+  }
+  const std::size_t columns = census.columns;
+  const Geometry geometry = least_geometry(costs.sizing(), columns);
+  const std::size_t spared = slack.agent + columns * slack.agent_for_each_id +
+                             workers * slack.agent_for_each_resident +
+                             (slack.is_frugal ? costs.saved_if_frugal(columns) : 0);
+  // A retired machine will never have a worker, whatever mailboxes it once made.
+  return {census.is_retired ? 0 : costs.worker(geometry, columns) - slack.worker,
+          costs.agent(geometry, columns) - spared};
+}
+
+// Raises the census's bounds until they are enough. A higher one may bring larger rings and more
+// desks, which both must cover too.
+LeastBounds raised_bounds(Slack slack, Census census, std::size_t workers, Mailboxes kind,
+                          const Geometry* fixed, bool with_side_tracks) {
+  for (Settings& bounds = census.settings;;) {
+    const LeastBounds taken = least_taken(slack, census, workers, kind, fixed, with_side_tracks);
+    if (taken.worker <= bounds.worker_memory && taken.agent <= bounds.agent_memory)
+      return {bounds.worker_memory, bounds.agent_memory};
+    if (taken.worker > bounds.worker_memory) bounds.worker_memory = whole_mib(taken.worker);
+    if (taken.agent > bounds.agent_memory) bounds.agent_memory = whole_mib(taken.agent);
+  }
+}
+
 Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mailboxes kind,
                     const Geometry* fixed, bool with_side_tracks = false) {
   if (workers > kMaxResidents) {
@@ -215,30 +258,21 @@ Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mail
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
   const Settings& settings = census.settings;
-  Costs costs(census, workers, kind, fixed);
-  if (with_side_tracks) costs.add_side_tracks();
-  if (costs.has_side_tracks()) costs.share_read_window();
-  // They may come from any earlier file, so a running machine closes those that it must.
-  while (fixed != nullptr && costs.drop_desk()) {
+  const LeastBounds least = raised_bounds(slack, census, workers, kind, fixed, with_side_tracks);
+  std::string why;
+  if (least.worker != settings.worker_memory)
+    why = too_small("worker_memory", settings.worker_memory, least.worker);
+  if (least.agent != settings.agent_memory) {
+    // Workers join one at a time, and whoever starts them must be able to allow for all.
+    constexpr std::size_t kMore = 64;
+    const std::size_t with_more =
+        raised_bounds(slack, census, workers + kMore, kind, fixed, with_side_tracks).agent;
+    why += (why.empty() ? "" : "; and ") +
+           too_small("agent_memory", settings.agent_memory, least.agent) + ", and about " +
+           std::to_string(whole_mib((with_more - least.agent) / kMore) / kMiB) +
+           " MiB more for each further worker there";
   }
-  const std::size_t columns = census.columns;
-  const Geometry geometry = least_geometry(costs.sizing(), columns);
-  // A retired machine will never have a worker, whatever mailboxes it once made.
-  if (const std::size_t least = costs.worker(geometry, columns) - slack.worker;
-      least > settings.worker_memory && !census.is_retired) {
-    return too_small("worker_memory", settings.worker_memory, least);
-  }
-  // A higher bound may bring larger rings, which it must cover too.
-  Settings enough = settings;
-  const std::size_t spared = slack.agent + columns * slack.agent_for_each_id +
-                             workers * slack.agent_for_each_resident +
-                             (slack.is_frugal ? costs.saved_if_frugal(columns) : 0);
-  for (std::size_t least = costs.agent(geometry, columns) - spared; least > enough.agent_memory;) {
-    enough.agent_memory = (least + kMiB - 1) / kMiB * kMiB;
-    least = costs.agent(least_geometry({enough, kind, fixed}, columns), columns) - spared;
-  }
-  if (enough.agent_memory == settings.agent_memory) return {};
-  return too_small("agent_memory", settings.agent_memory, enough.agent_memory);
+  return why.empty() ? Result<>() : fail(Errc::bad_config, why);
 }
 
 Mailboxes choose_mailboxes(const Census& census, std::size_t workers) {
@@ -259,9 +293,17 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
 }
 
 Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed) {
-  const Mailboxes kind = kind_of(fixed);
-  const bool is_least = kind != Mailboxes::full && fixed.state.desks == 1;
-  return check_with(is_least ? kSlack : Slack{}, census, workers, kind, &fixed);
+  return check_with(is_least(fixed) ? kSlack : Slack{}, census, workers, kind_of(fixed), &fixed);
+}
+
+LeastBounds least_bounds(const Fleet& fleet, MachineId machine, std::size_t workers,
+                         bool with_side_tracks) {
+  Census census(fleet, machine);
+  census.settings.agent_memory = 0;
+  census.settings.worker_memory = whole_mib(8 * census.settings.max_message_bytes);
+  return with_side_tracks
+             ? raised_bounds({}, census, workers, Mailboxes::full, nullptr, true)
+             : raised_bounds(kCheckedSlack, census, workers, Mailboxes::lean, nullptr, false);
 }
 
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
@@ -322,8 +364,8 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
     costs.add_side_tracks();
   costs.commit_side_marks(commitments.side_marks);
   MemoryPlan plan;
-  plan.shares_read_window =
-      costs.has_side_tracks() && !costs.fits(least_geometry(costs.sizing(), columns), columns);
+  plan.shares_read_window = may_share_read_window(costs, kind, fixed) &&
+                            !costs.fits(least_geometry(costs.sizing(), columns), columns);
   if (plan.shares_read_window) costs.share_read_window();
   // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
   do {

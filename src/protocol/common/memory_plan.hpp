@@ -12,9 +12,9 @@ namespace hearsay {
 
 // A machine makes compact mailboxes if its bounds have no room for full ones. They have the least
 // inbox that holds the largest message, and short logs of failures and gaps. Lean ones are the
-// same, on a machine with a single desk for fetches. Bare ones also lack the buffers for `publish`.
-// They are only for a file that an earlier release took with bounds too small for those: `hearsay
-// fleet` neither makes nor passes one.
+// same, on a machine with a single desk for fetches, whose spilled queues may take turns at one
+// window. Bare ones also lack the buffers for `publish`. They are only for a file that an earlier
+// release took with bounds too small for those: `hearsay fleet` neither makes nor passes one.
 enum class Mailboxes : std::uint8_t { full, compact, lean, bare };
 
 // The most that `MemoryPlan::allocated_columns` is ahead of the fleet.
@@ -70,7 +70,7 @@ struct MemoryPlan {
   std::size_t allocated_columns = 0;
   // The agent's heap.
   bool has_subject_notes = true;     // Only a machine with bare mailboxes can lack room for them.
-  bool shares_read_window = false;   // Only where side tracks would not fit otherwise.
+  bool shares_read_window = false;   // Only where the mailboxes would not fit otherwise.
   std::size_t reference_bytes = 0;   // Rows that differences are made from, and their highs.
   std::size_t spare_base_bytes = 0;  // Of those, for bases that only a late run needs.
   std::size_t stream_bytes = 0;      // Sessions' unacknowledged bytes.
@@ -96,7 +96,17 @@ inline Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, con
 Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
                       const Geometry* fixed = nullptr);
 
-// The same for a machine that has its shared memory, as `plan_memory` would judge.
+struct LeastBounds {
+  std::size_t worker = 0;
+  std::size_t agent = 0;
+};
+// Those that `check_memory` would pass for lean mailboxes, or else `check_side_tracks`. In whole
+// MiB.
+LeastBounds least_bounds(const Fleet& fleet, MachineId machine, std::size_t workers,
+                         bool with_side_tracks);
+
+// The same as `check_memory` for a machine that has its shared memory, as `plan_memory` would
+// judge.
 Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed);
 
 // The kind that the machine would make afresh.
