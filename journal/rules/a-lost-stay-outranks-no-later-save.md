@@ -16,6 +16,8 @@ Stamps rank by moves first. A recovery can lack a move, and a fleet that is foun
 
 ## A disk without its record
 
+This was the first rule. It now holds only for copies that [name no history](a-copy-names-its-history.md), and wherever it says that one is freed, the agent stops and asks.
+
 [Such a disk](../bugs/fixed/old-disk-without-record-buries-saves.md) cannot say which history its copies are from. Its new record's file notes that until they are vetted, and meanwhile it answers for no scattered set. Only copies from a stay after the first can do harm.
 
 - If the fleet's record has the last boot from this disk, as its incarnation record names that, the copies are of this history, and all are kept. That is the usual damage, and may strike a whole set at once.

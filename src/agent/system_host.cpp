@@ -25,6 +25,8 @@ Result<> SystemHost::start_node(NodeOptions options) {
   options.has_copies = std::filesystem::file_size(folders_.copy_file(), error) != 0 &&
                        error != std::errc::no_such_file_or_directory;
   logs_.emplace(LogFiles::folder_of(folders_.state, options.fleet.id), loop_);
+  // The word is for one start: the folder may later be put beside another history.
+  options.are_copies_vouched_for = std::filesystem::remove(folders_.state / "keep-copies", error);
   auto node = Node::start(*this, std::move(options), os::now());
   if (!node) return fail(node.error());
   node_ = std::move(*node);

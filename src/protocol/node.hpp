@@ -24,12 +24,13 @@ struct NodeOptions {
   // What `Host::store` last left in each file; empty if nothing.
   Bytes stored_record;
   Bytes stored_fleet_record;
-  bool has_copies = false;    // The file of published state may not be empty.
-  Bytes given_record;         // A snapshot, for a machine that has just joined.
-  std::uint64_t boot_id = 0;  // Shared memory from another boot is thrown away.
-  Time namespace_offset = 0;  // Likewise, since every time in it would be off.
-  std::uint64_t seed = 0;     // Truly random in a real agent: it tells clones apart.
-  unsigned cores = 1;         // Until the first `on_cpu_sample`.
+  bool has_copies = false;              // The file of published state may not be empty.
+  bool are_copies_vouched_for = false;  // The operator says that they are of this fleet's history.
+  Bytes given_record;                   // A snapshot, for a machine that has just joined.
+  std::uint64_t boot_id = 0;            // Shared memory from another boot is thrown away.
+  Time namespace_offset = 0;            // Likewise, since every time in it would be off.
+  std::uint64_t seed = 0;               // Truly random in a real agent: it tells clones apart.
+  unsigned cores = 1;                   // Until the first `on_cpu_sample`.
   std::int32_t pid = 0;
   Tuning tuning;
 };

@@ -139,6 +139,23 @@ TEST(DiskFormat, TheBlocksOfACopyAreUnchanged) {
   EXPECT_TRUE(scan(file.bytes(), sample_fleet().id + 1).empty());
 }
 
+TEST(DiskFormat, TheBlocksOfACopyThatNamesItsHistoryAreUnchanged) {
+  const std::string text = two_blocks_of_text();
+  CopyLabel label = CopyLabel::of(300, kStamp, true, as_bytes(text), owner_of({.name = "ingest"}));
+  label.history = CopyHistory::of(0x0123'4567'89ab'cdef, 2);
+  Buffer file;
+  put_copy(file, sample_fleet().id, label, as_bytes(text));
+  expect_golden("copies-named.txt", dump_of_copy(file));
+
+  ASSERT_EQ(scan(file.bytes()).at(0).label, label);
+  std::vector<std::byte> state;
+  ASSERT_TRUE(take_copy(file.bytes(), sample_fleet().id, label, state));
+  EXPECT_EQ(as_text(state), text);
+  EXPECT_TRUE(scan(file.bytes(), sample_fleet().id + 1).empty());
+  file.append(blocks_of(text).bytes());
+  EXPECT_EQ(scan(file.bytes()).size(), 2) << "one history's copy replaces no other's";
+}
+
 TEST(DiskFormat, CopiesOfTheFirstFormatOpenAndNameNoOwner) {
   const std::string text = two_blocks_of_text();
   Buffer file = blocks_of(text);
@@ -174,7 +191,7 @@ TEST(DiskFormat, AnyChangedByteOfAVersionLeavesTheOneBefore) {
 
 TEST(DiskFormat, CopiesOfALaterFormatAreRefused) {
   Buffer file = blocks_of("state");
-  file.patch(16, std::uint32_t{4});
+  file.patch(16, std::uint32_t{6});
   file.patch(8, std::uint64_t{XXH3_64bits(file.data() + 16, file.size() - 16)});
   EXPECT_EQ(CopyScan(sample_fleet().id).feed(file.bytes()).error().code, Errc::incompatible);
 }

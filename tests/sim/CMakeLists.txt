@@ -69,8 +69,6 @@ string(CONCAT open_bugs EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive
 string(APPEND open_bugs :UnseenRun.OfAnOptionalWorkerThatClosedLeavesItExcused)
 # And second-recall-looks-unheard.md.
 string(APPEND open_bugs :Recalling.AMachineThatAsksAgainWhenMostAreBackDoesNotCallItselfUnheard)
-# And old-copies-beside-a-later-record.md.
-string(APPEND open_bugs :OldDiskWithoutRecord.BuriesNoSaveIfItsCopiesArePutBackBesideTheNewRecord)
 gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
 gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 

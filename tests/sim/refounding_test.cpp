@@ -194,6 +194,12 @@ TEST_F(MovedBeforeRefounding, DisksThatHaveOnlyLostTheirRecordsGiveTheLastSaveAn
   }
   rig.run_for(10 * kSecond);
   expect_sure(1, 0, old);
+  // The copies are now this founding's.
+  power_off(all);
+  for (const std::size_t machine : all) boot(machine);
+  rig.run_for(10 * kSecond);
+  expect_sure(1, 0, old);
+  for (const std::size_t machine : all) EXPECT_EQ(metrics(machine).copies_unclaimed, 0U);
   ASSERT_TRUE(opens_on(0, 0, 15 * kSecond));
   expect_sure(1, 0, publish_and_wait(0, "new"));
 }
@@ -254,6 +260,175 @@ TEST_F(MovedAmongNine, RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt) {
   }
   rig.run_for(10 * kSecond);
   expect_sure(2, 0, saved);
+}
+
+// A set of m0 to m8 keeps a version of w0, which has moved.
+class SetWithoutRecords : public MovedAmongNine {
+ protected:
+  void lose_records_and_boot() {
+    members = keeping();
+    ASSERT_EQ(members.size(), kSetSize);
+    rig.run_for(kSecond);
+    power_off(all);
+    for (const std::size_t machine : members) rig.computers[machine].disk.restore({});
+    for (const std::size_t machine : all) boot(machine);
+    rig.run_for(10 * kSecond);
+  }
+  void boot_all_again() {
+    power_off(all);
+    for (const std::size_t machine : all) boot(machine);
+    rig.run_for(10 * kSecond);
+  }
+
+  const Machines all{0, 1, 2, 3, 4, 5, 6, 7, 8};
+  Machines members;
+};
+
+TEST_F(SetWithoutRecords, GivesItsVersion) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  lose_records_and_boot();
+  expect_sure(2, 0, saved);
+}
+
+TEST_F(SetWithoutRecords, GivesAVersionFromBeforeARecoveryAndALaterSave) {
+  const Stamp earlier = publish_and_wait(0, "earlier");
+  recover_on(0);
+  ASSERT_TRUE(opens_on(0, kLast, 15 * kSecond));
+  const Stamp saved = publish_and_wait(0, "precious");
+  rig.run_for(10 * kSecond);
+  lose_records_and_boot();
+  expect_sure(2, 0, saved);
+  EXPECT_EQ(fetch(2, 0, earlier.incarnation).stamp, earlier);
+  for (const std::size_t machine : all) EXPECT_EQ(metrics(machine).copies_unclaimed, 0U);
+}
+
+TEST_F(SetWithoutRecords, InARecoveredFleetKeepsASaveFromAMoveThatEveryRecordLoses) {
+  recover_on(0);
+  rig.run_for(3 * kSecond);
+  publish_and_wait(0, "first");
+  rig.run_for(kSecond);
+  std::map<std::size_t, FileImage> records;
+  for (const Computer& computer : rig.computers)
+    records[computer.index()] = computer.disk.record().fleet_record;
+  const Fleet before = rig.computers[0].fleet;
+  rig.workers[0].reset();
+  give(with_move(rig.computers[0].in_force(), 0, 1), {0});
+  ASSERT_TRUE(opens_on(0, 1, 15 * kSecond));
+  const Stamp saved = publish_and_wait(0, "last");
+  rig.run_for(kSecond);
+  power_off(all);
+  give(before, {0});
+  for (const auto& [machine, record] : records) {
+    Disk& disk = rig.computers[machine].disk;
+    disk.restore({disk.record().incarnations, record});
+  }
+  boot_all_again();
+  expect_sure(2, 0, saved);
+}
+
+// Its copies name no history.
+template <class Fixture>
+class AtLevel7 : public Fixture {
+ protected:
+  AtLevel7() {
+    for (Computer& computer : this->rig.computers) {
+      computer.tuning.record.levels.founding = kFirstLevel;
+      computer.on_exit = [this, &computer](const std::optional<Error>& error) {
+        if (error && error->detail.find("keep-copies") != std::string::npos)
+          asking.insert(computer.index());
+      };
+    }
+  }
+
+  Machines asking;  // Those whose agents have stopped for the operator's word.
+};
+
+using Level7SetWithoutRecords = AtLevel7<SetWithoutRecords>;
+
+TEST_F(Level7SetWithoutRecords, AsksTheOperatorAndThenGivesItsVersion) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  lose_records_and_boot();
+  ASSERT_EQ(asking, members);
+  for (const std::size_t machine : members) {
+    EXPECT_TRUE(has_synced(rig.computers[machine], 0, saved));
+    rig.computers[machine].vouches_for_copies = true;
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  asking.clear();
+  rig.run_for(10 * kSecond);
+  expect_sure(2, 0, saved);
+  boot_all_again();
+  expect_sure(2, 0, saved);
+  EXPECT_TRUE(asking.empty());
+}
+
+TEST_F(Level7SetWithoutRecords, NeedsNoOperatorOnceTheLevelIsRaised) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  for (const RecordChange& change : {RecordChange(AskLevels()), {RaiseLevel{kLevel8}}}) {
+    rig.computers[0].agent()->use_record([&](RecordService& record) {
+      record.propose(change, kEndOfTime, [](const ChangeOutcome&) {});
+    });
+    rig.run_for(3 * kSecond);
+  }
+  ASSERT_EQ(metrics(0).fleet_level, kLevel8);
+  lose_records_and_boot();
+  expect_sure(2, 0, saved);
+  EXPECT_TRUE(asking.empty());
+}
+
+using Level7OldDisk = AtLevel7<OldDiskWithoutRecord>;
+
+TEST_F(Level7OldDisk, StopsAtEachStartAndFreesNothing) {
+  const Stamp saved = found_again(rest);
+  boot_with_it();
+  for (int start = 0; start < 2; ++start) {
+    rig.run_for(5 * kSecond);
+    ASSERT_EQ(std::exchange(asking, {}), Machines{kLast});
+    EXPECT_TRUE(has_synced(rig.computers[kLast], 0, old));
+    expect_sure(0, 0, saved);
+    ASSERT_TRUE(rig.computers[kLast].start_agent());
+  }
+}
+
+TEST_F(Level7OldDisk, StopsAgainThoughTheRecordThatShowedItsFoundingIsGone) {
+  const Stamp saved = found_again(rest);
+  boot_with_it(record_before_the_move());
+  rig.run_for(5 * kSecond);
+  const auto rival =
+      std::ranges::find_if(rest, [&](std::size_t one) { return metrics(one).record_rivals != 0; });
+  ASSERT_NE(rival, rest.end());
+  recover_on(*rival);
+  rig.run_for(10 * kSecond);
+  ASSERT_EQ(std::exchange(asking, {}), Machines{kLast});
+  ASSERT_TRUE(rig.computers[kLast].start_agent());
+  rig.run_for(5 * kSecond);
+  ASSERT_EQ(asking, Machines{kLast});
+  power_off({kLast});
+  start_empty(kLast);
+  rig.run_for(10 * kSecond);
+  expect_sure(0, 0, saved);
+}
+
+TEST_F(OldDiskWithoutRecord, KeepsItsCopiesAsideWhereTheyOutliveNoSave) {
+  boot(kLast);
+  give(with_move(first_file(), 0, kLast), {kLast});
+  for (std::size_t start = 0; start < kKeptIncarnations; ++start) {
+    ASSERT_TRUE(opens_on(0, kLast, 15 * kSecond));
+    old = publish_and_wait(0, "old");
+  }
+  power_off({kLast});
+  copies = rig.computers[kLast].disk.copies.synced();
+  const Stamp saved = found_again({0, 1, 2, 3, 4, kLast});
+  const std::size_t member = *keeping().rbegin();
+  power_off({0, 1, 2, 3, 4, kLast});
+  for (const CopyFile::Block& block : rig.computers[member].disk.copies.synced())
+    copies.push_back(block);
+  rig.computers[member].disk.copies.replace(copies);
+  for (const std::size_t machine : {0, 1, 2, 3, 4, 5}) boot(machine);
+  rig.run_for(10 * kSecond);
+  EXPECT_EQ(metrics(member).copies_unclaimed, kKeptIncarnations);
+  EXPECT_TRUE(has_synced(rig.computers[member], 0, old));
+  expect_sure(member, 0, saved);
 }
 
 class RunFolderOfOldFounding : public RefoundedAmong<7> {

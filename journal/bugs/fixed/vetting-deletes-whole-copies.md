@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), before any release had it
 - Promises: S1, S2
 - Test: `MovedAmongNine.AWholeSetThatLosesItsRecordsKeepsItsCopiesThoughItBootsTwiceUnheard` and `RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt`
-- Cost: [old copies that are put back alone](../old-copies-beside-a-later-record.md) bury saves, as they did at 3cb2bf44
+- Cost: [old copies that are put back alone](../unnamed-or-lost-stay-copies-bury-saves.md) bury saves, as they did at 3cb2bf44
 
 ## How it showed
 
@@ -16,4 +16,4 @@ Both cases damage more disks than promise 8 allows, but 3cb2bf44 gave the right 
 | Every witness's record lost a move | Any save in this lineage counted against the copy, even one from before the move | Only a save since a recovery does |
 | A set's members lost their records, and booted twice before they met the witnesses | The first boot overwrote the one proof that the copies were of this history | The new record's file keeps that boot until there is a record, which then stands for the copies at once |
 
-[A third case](../disks-without-both-records-free-copies.md) is open.
+[A third case](disks-without-both-records-free-copies.md) was fixed later.

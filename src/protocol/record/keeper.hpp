@@ -56,6 +56,7 @@ class Keeper final : public RecordService {
     are_copies_vetted_ = are_all;
     if (are_all) file_.note_copies_vetted();
   }
+  bool doubt_copies() override { return file_.doubt_copies(); }
   [[nodiscard]] std::span<const LostStays> overtaken_stays() const override {
     return past_.overtaken_stays();
   }

@@ -266,6 +266,14 @@ bool could_outrank(Moves old_moves, const RecordedWorker& worker) {
   return old_moves > (worker.revision == worker.added ? worker.moves : worker.first_moves);
 }
 
+bool is_beyond(Incarnation incarnation, const RecordedWorker& worker) {
+  return incarnation >= first_incarnation_of(worker.next_moves());
+}
+
+bool could_outrank_a_save(Incarnation incarnation, const RecordedWorker& worker) {
+  return is_beyond(incarnation, worker) || could_outrank(least_moves_of(incarnation), worker);
+}
+
 const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later) {
   if (old.entry == 0 || old.origin == later.origin) return nullptr;
   const Evidence evidence(later, old);

@@ -30,6 +30,9 @@ std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord
 const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later);
 // The same for one version, which another founding made after so many moves.
 bool could_outrank(Moves old_moves, const RecordedWorker& worker);
+// Whether that is above every incarnation of the worker's present stay.
+bool is_beyond(Incarnation incarnation, const RecordedWorker& worker);
+bool could_outrank_a_save(Incarnation incarnation, const RecordedWorker& worker);
 
 // Whether `later` cannot have followed from `old` by entries alone. No id leaves a record, and no
 // count falls.

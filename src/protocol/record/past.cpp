@@ -12,6 +12,7 @@ void Past::note_ownerless(std::vector<WorkerId> ids) {
 }
 
 Provenance Past::provenance() const {
+  if (file_.are_copies_vouched_for()) return Provenance::word;
   return file_.has_unvetted_copies() ? Provenance::none : Provenance::record;
 }
 

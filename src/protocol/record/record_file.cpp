@@ -129,6 +129,7 @@ RecordFile::RecordFile(Surroundings& world, StoredRecord stored, const FleetReco
       disk_(stored.disk != 0 ? stored.disk : world.random() | 1),
       has_strays_(stored.has_strays),
       has_unvetted_copies_(stored.has_unvetted_copies),
+      are_copies_vouched_for_(stored.are_copies_vouched_for),
       last_boot_(stored.last_boot),
       superseded_(std::move(stored.superseded)),
       // Without the file, the next agent would take this one's state folder for an old release's.

@@ -36,6 +36,7 @@ struct StoredRecord {
   // Never stored. If the record was just lost: `Identity::copy` of the last boot from this disk, if
   // known.
   std::optional<std::uint64_t> last_boot = {};
+  bool are_copies_vouched_for = false;  // By the operator. Never stored.
   // Those that it had before recoveries, and that `record` has yet to absorb.
   std::vector<FleetRecord> superseded = {};
 };
@@ -56,6 +57,12 @@ class RecordFile {
   [[nodiscard]] bool has_unvetted_copies() const { return has_unvetted_copies_; }
   [[nodiscard]] std::optional<std::uint64_t> last_boot() const { return last_boot_; }
   void note_copies_vetted() { is_urgent_ |= std::exchange(has_unvetted_copies_, false); }
+  [[nodiscard]] bool are_copies_vouched_for() const { return are_copies_vouched_for_; }
+  // As in `RecordService`.
+  bool doubt_copies() {
+    is_urgent_ |= !std::exchange(has_unvetted_copies_, true);
+    return (!is_urgent_ && !is_writing_) || is_failing_;
+  }
   // Its epoch is 0 until the agent is ready.
   [[nodiscard]] MachineLife life() const;
   void begin_new_life();
@@ -96,6 +103,7 @@ class RecordFile {
   std::uint64_t disk_;
   bool has_strays_;
   bool has_unvetted_copies_;
+  bool are_copies_vouched_for_;
   std::optional<std::uint64_t> last_boot_;
   std::vector<FleetRecord> superseded_;
   std::uint64_t erasing_write_ = 0;  // The first that lacks the first of those, or 0.

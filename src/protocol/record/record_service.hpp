@@ -25,10 +25,10 @@ struct LostStays {
   Incarnation end = 0;
 };
 
-// What shows which history a disk's copies are from.
+// What shows which history a disk's copies are from, if they name none.
 enum class Provenance : std::uint8_t {
   record,  // The one that the disk has kept with them.
-  life,    // That was lost, but the fleet's record has the last boot from this disk.
+  word,    // The operator's, for this start.
   none,
 };
 
@@ -64,6 +64,8 @@ class RecordService {
   [[nodiscard]] virtual Provenance provenance() const = 0;
   // Whether no copy on the disk could outrank a later save. Once so, the record stands for them.
   virtual void note_copies_vetted(bool are_all) = 0;
+  // Takes that back, also for later agents. Ask again until it says that the disk knows.
+  virtual bool doubt_copies() = 0;
   // Call once every copy on the disk is known, with the ids of those that have no owner.
   virtual void note_ownerless(std::vector<WorkerId> ids) = 0;
   // Until there is a record: whether most witnesses began with that worker on this machine.

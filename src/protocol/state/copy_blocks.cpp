@@ -3,16 +3,28 @@
 #include <xxhash.h>
 
 #include "base/error.hpp"
+#include "base/moves.hpp"
 
 namespace hearsay {
 namespace {
 
 constexpr std::string_view kMagic = "HRSYCOPY";
-// Only a head has the later one, so that a program which knows of no logs refuses just the files
-// that have any.
-constexpr std::uint32_t kPlainFormat = 2;
-constexpr std::uint32_t kHeadsFormat = 3;
+// A block has the earliest that can hold its label, so that an earlier program refuses just the
+// files that it cannot read. The last two name a history.
+constexpr std::uint16_t kPlainFormat = 2;
+constexpr std::uint16_t kHeadsFormat = 3;
+constexpr std::uint16_t kNamedPlainFormat = 4;
+constexpr std::uint16_t kNamedHeadsFormat = 5;
 constexpr std::size_t kCheckedFrom = 16;
+
+std::uint32_t folded(std::uint64_t number) {
+  return static_cast<std::uint32_t>(number ^ number >> 32);
+}
+
+std::uint16_t format_of(const CopyLabel& label) {
+  if (label.history.is_named()) return label.is_head ? kNamedHeadsFormat : kNamedPlainFormat;
+  return label.is_head ? kHeadsFormat : kPlainFormat;
+}
 
 std::uint64_t checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 std::uint32_t short_checksum_of(Bytes bytes) {
@@ -20,7 +32,7 @@ std::uint32_t short_checksum_of(Bytes bytes) {
 }
 
 struct Block {
-  std::uint32_t format = 0;  // 0 if the block is blank or damaged.
+  std::uint16_t format = 0;  // 0 if the block is blank or damaged.
   bool is_usable = false;
   CopyLabel label;
   std::uint32_t index = 0;
@@ -31,15 +43,20 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
   Reader in(bytes);
   if (as_text(in.take(kMagic.size())) != kMagic) return {};
   if (const auto sum = in.fixed<std::uint64_t>(); sum != checksum_of(in.rest())) return {};
-  Block block{.format = in.fixed<std::uint32_t>()};
+  Block block{.format = in.fixed<std::uint16_t>()};
+  CopyHistory history{.recoveries = in.fixed<std::uint16_t>()};
   const auto subject = in.fixed<StoredWorker>();
   const auto index_and_flag = in.fixed<std::uint16_t>();
-  const bool is_ours = in.fixed<std::uint64_t>() == fleet_id;
+  const bool is_named = block.format >= kNamedPlainFormat;
+  const bool is_ours = is_named ? in.fixed<std::uint32_t>() == folded(fleet_id)
+                                : in.fixed<std::uint64_t>() == fleet_id;
+  if (is_named) history.founding = in.fixed<std::uint32_t>();
   block.label = {.subject = subject,
                  .stamp = {in.fixed<std::uint64_t>(), in.fixed<std::uint64_t>()},
                  .length = in.fixed<std::uint32_t>(),
                  .is_event = index_and_flag % 2 != 0,
-                 .is_head = block.format == kHeadsFormat};
+                 .is_head = block.format == kHeadsFormat || block.format == kNamedHeadsFormat,
+                 .history = history};
   if (block.format == 1) {
     block.index = in.fixed<std::uint32_t>();
     block.label.checksum = static_cast<std::uint32_t>(in.fixed<std::uint64_t>());
@@ -49,7 +66,7 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
     block.label.owner = in.fixed<Owner>();
   }
   block.piece = in.rest();
-  block.is_usable = block.format != 0 && block.format <= kHeadsFormat && is_ours &&
+  block.is_usable = block.format != 0 && block.format <= kNamedHeadsFormat && is_ours &&
                     subject < kMaxWorkers && block.label.stamp.known() &&
                     block.index < copy_blocks_for(block.label.length);
   return block;
@@ -60,6 +77,15 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
 SharedHead share_head(Bytes bytes) {
   std::optional<LogHead> head = LogHead::take(bytes);
   return head ? std::make_shared<const LogHead>(std::move(*head)) : nullptr;
+}
+
+CopyHistory CopyHistory::of(std::uint64_t first_lineage, std::uint16_t recoveries) {
+  return {std::max(folded(first_lineage), 1U), recoveries};
+}
+
+// Copies of 0.4 are read by `Settle`.
+bool CopyLabel::is_of_later_stay() const {
+  return owner != kAnyOwner && least_moves_of(stamp.incarnation) != 0;
 }
 
 CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, bool is_event, Bytes state, Owner owner) {
@@ -84,10 +110,16 @@ void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes
     std::memset(out.prepare(kCopyBlockBytes), 0, kCopyBlockBytes);
     copy_bytes(as_bytes(kMagic), out.data() + start);
     out.commit(kCheckedFrom);
-    out.fixed(label.is_head ? kHeadsFormat : kPlainFormat);
+    out.fixed(format_of(label));
+    out.fixed(label.history.recoveries);
     out.fixed(column_of(label.subject));
     out.fixed(static_cast<std::uint16_t>(2 * index + (label.is_event ? 1 : 0)));
-    out.fixed(fleet_id);
+    if (label.history.is_named()) {
+      out.fixed(folded(fleet_id));
+      out.fixed(label.history.founding);
+    } else {
+      out.fixed(fleet_id);
+    }
     out.fixed(label.stamp.incarnation);
     out.fixed(label.stamp.event);
     out.fixed(label.length);
@@ -118,7 +150,7 @@ bool take_copy(Bytes blocks, std::uint64_t fleet_id, const CopyLabel& label,
 
 Result<> CopyScan::take(Bytes bytes, std::uint32_t place) {
   const Block block = take_block(bytes.first(kCopyBlockBytes), fleet_id_);
-  if (block.format > kHeadsFormat) {
+  if (block.format > kNamedHeadsFormat) {
     return fail(Errc::incompatible, "the copies of published state on this disk have format " +
                                         std::to_string(block.format) +
                                         ", which a later version wrote");
@@ -174,6 +206,7 @@ std::vector<CopyScan::Copy> CopyScan::finish(
       visit(piece->label, piece->block);
     if (!copies.empty() && copies.back().label.subject == copy.label.subject &&
         copies.back().label.owner == copy.label.owner &&
+        copies.back().label.history == copy.label.history &&
         copies.back().label.stamp.incarnation == copy.label.stamp.incarnation) {
       copies.pop_back();
     }

@@ -32,6 +32,16 @@ constexpr std::size_t copy_blocks_for(std::size_t state_bytes) {
   return std::max<std::size_t>(1, (state_bytes + kCopyPieceBytes - 1) / kCopyPieceBytes);
 }
 
+// Which history a copy was written in, or taken over by. The default value names none.
+struct CopyHistory {
+  std::uint32_t founding = 0;
+  std::uint16_t recoveries = 0;
+
+  static CopyHistory of(std::uint64_t first_lineage, std::uint16_t recoveries);
+  [[nodiscard]] bool is_named() const { return founding != 0; }
+  friend auto operator<=>(const CopyHistory&, const CopyHistory&) = default;
+};
+
 // What every block of one version has in common.
 struct CopyLabel {
   WorkerId subject = 0;
@@ -41,10 +51,13 @@ struct CopyLabel {
   bool is_event = false;       // Otherwise the stamp was ahead of the worker's events.
   bool is_head = false;        // Of a log.
   std::uint32_t checksum = 0;  // Of the whole version.
+  CopyHistory history = {};
 
   static CopyLabel of(WorkerId subject, Stamp stamp, bool is_event, Bytes state,
                       Owner owner = kAnyOwner);
   [[nodiscard]] std::uint64_t hash() const;
+  // No stamp is below those of a first stay, so only such a copy can outrank another history's.
+  [[nodiscard]] bool is_of_later_stay() const;
   friend auto operator<=>(const CopyLabel&, const CopyLabel&) = default;
 };
 
@@ -69,8 +82,8 @@ class CopyScan {
   // The same for blocks at those places, which were fed as zeros before.
   Result<> feed_again(Bytes blocks, const BlockList& places);
   [[nodiscard]] std::uint32_t blocks_fed() const { return fed_; }
-  // The last version of each incarnation, in rising order of subject and stamp. `visit`, if
-  // any, is given each block that begins a whole version, even one that a later has replaced.
+  // The last version of each incarnation and history, in rising order of subject and stamp.
+  // `visit`, if any, is given each block that begins a whole version, even a replaced one.
   std::vector<Copy> finish(const std::function<void(const CopyLabel&, std::uint32_t)>& visit = {});
   // After that, the blocks of the versions that were not whole. The next `finish` has only those,
   // and what is fed again.

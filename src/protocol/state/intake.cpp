@@ -134,7 +134,7 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
     if (result && result != Compliance::done) return result;
     has_all = has_all && result;
   }
-  if (!has_all) {
+  if (!has_all || (is_binding && store_.is_taking_over(subject))) {
     pursued_at_[subject] = context_.now;
     return std::nullopt;
   }

@@ -144,7 +144,7 @@ void StateService::serve() {
 }
 
 void StateService::tick() {
-  strange_.review();
+  strange_.tick();
   publications_.tick();
   logs_.tick();
   log_clients_.tick();

@@ -80,7 +80,6 @@ class Store {
     not_a_member,  // The record names a set without this machine, which has promised no later one.
     retired,       // Its very owner is.
     overtaken,     // It is from a stay that a recovery lost, and its worker has saved since.
-    strange,       // This disk has lost its record, and the copy could outrank a later save.
     discarded,     // No worker has its id, and an operator has said that none will.
   };
 
@@ -108,10 +107,16 @@ class Store {
   void drop(Key key, Grounds grounds);
   // Frees those whose workers the fleet does not have. That takes an operator's word.
   void drop_unclaimed();
-  // Of those that are set aside, the ones that are chosen.
-  using Choice = bool (*)(const CopyLabel&);
-  void drop_unclaimed(Choice is_chosen);
-  [[nodiscard]] bool has_unclaimed(Choice is_chosen) const;
+  // The copies that are to name the record's history, and do not yet.
+  [[nodiscard]] const std::set<Key>& misnamed() const { return misnamed_; }
+  // Has one of those written again, as this history's.
+  void take_over(Key key) { to_take_over_.insert(key); }
+  // Whether one that names another history may yet be taken over, and is not yet.
+  [[nodiscard]] bool is_taking_over() const;
+  // The same for one worker's, even while the disk fails. Until then this machine must join no set
+  // of it: the copy would be set aside as soon as that set may save.
+  [[nodiscard]] bool is_taking_over(WorkerId subject) const;
+  [[nodiscard]] const std::multimap<Owner, CopyScan::Copy>& unclaimed() const { return unclaimed_; }
   // These two are for a missing version that was never saved. The first lets that earlier one take
   // its place, though its blocks stay until then. The second keeps only what can still be read.
   void admit_stand_in(Key key, Stamp saved);
@@ -125,6 +130,8 @@ class Store {
   void give_up_unread();
   // Call after each change of the record, or of the fleet in force.
   void follow_owners(const RecordNews& news);
+  // Part of that. Call it also after a change of the fleet's level.
+  void follow_history(const RecordNews& news);
   // The agent is about to stop.
   void begin_closing() { is_closing_ = true; }
 
@@ -241,6 +248,16 @@ class Store {
   [[nodiscard]] Owner owner_of_id(WorkerId subject) const;
   [[nodiscard]] bool belongs_to(Owner owner, WorkerId subject) const;
   [[nodiscard]] bool has_column_outlived(const CopyLabel& label, bool was_claimed) const;
+  [[nodiscard]] CopyHistory history_for(const CopyLabel& label) const;
+  [[nodiscard]] bool is_misnamed(const CopyLabel& label) const;
+  [[nodiscard]] bool names_another(const CopyLabel& label) const {
+    return label.history.is_named() && is_misnamed(label);
+  }
+  // Whether it names another history, and could pass for newer than what this one has saved.
+  [[nodiscard]] bool could_bury(const CopyLabel& label) const;
+  [[nodiscard]] bool has_read_enough_to_take_over() const;
+  void read_to_take_over();
+  void write_taken_over();
   void follow_owner(WorkerId subject);
   void follow_lingering();
   [[nodiscard]] std::vector<Key> unclaimed_keys() const;
@@ -261,6 +278,7 @@ class Store {
   void begin_scan();
   void begin_read();
   void begin_write();
+  void add_to_group(CopyLabel label, SharedHead head, Bytes state);
   void add_blanks();
   void end_scan(const BlockList& unread);
   void adopt_scanned(std::vector<Copy> copies);
@@ -276,10 +294,14 @@ class Store {
   LogPages pages_{context_.tuning.logs.file_pages};
   std::map<Key, Version> versions_;
   std::set<Key> lacking_pages_;
-  std::multimap<Owner, Copy> unclaimed_;  // Their owners have no id.
-  std::set<WorkerId> lingering_;          // Ids without a worker, whose versions await the disk.
-  std::deque<Key> unsynced_;              // In the order in which they are to be written.
-  std::deque<Key> wanted_;                // To be read.
+  std::multimap<Owner, Copy> unclaimed_;  // Their owners have no id, or they `could_bury`.
+  std::set<Key> misnamed_;
+  std::set<Key> to_take_over_;  // To be read, and then written with the next group.
+  std::vector<std::pair<CopyLabel, std::vector<std::byte>>> read_to_take_over_;
+  Level level_ = 0;               // By which `misnamed_` was last made.
+  std::set<WorkerId> lingering_;  // Ids without a worker, whose versions await the disk.
+  std::deque<Key> unsynced_;      // In the order in which they are to be written.
+  std::deque<Key> wanted_;        // To be read.
   std::deque<Key> evictable_;
   Key last_read_;  // Not evictable, or it could go before its reader comes back for it.
   std::vector<Key> changed_;

@@ -41,6 +41,7 @@ void Store::release(Version& version) {
   inventory().label_sum.fetch_sub(version.written.hash());
   // Where blocks share a bit, the next scan could take what is left here for a kept version.
   is_blanking_due_ |= is_used_.size() > Inventory::kBlocks;
+  misnamed_.erase(key_of(version.written));
   version.written = {};
   version.written_head = nullptr;
   version.blocks = {};
@@ -60,11 +61,14 @@ void Store::adopt(Copy copy) {
     }
     // The next scan would prefer the version that a stand-in replaces.
     is_blanking_due_ |= version.written.stamp > copy.label.stamp;
+    // Or it would set aside one that names another history.
+    is_blanking_due_ |= !version.blocks.empty() && version.written.history != copy.label.history;
     release(version);
     version.blocks = std::move(copy.blocks);
     version.written = copy.label;
     version.written_head = std::move(copy.head);
   });
+  if (is_misnamed(copy.label)) misnamed_.insert(key);
   review_pages(key);
   changed_.push_back(key);
   drop_outlived(key.first);
@@ -109,8 +113,10 @@ void Store::serve() {
     return;
   }
   const bool rereads = context_.now >= reread_at_;
-  const bool wants_write = may_try && (!unsynced_.empty() || has_failed_ || is_blanking_due_);
-  if (wants_write && ((wanted_.empty() && !rereads) || !last_job_wrote_)) return begin_write();
+  const bool wants_write = may_try && (!unsynced_.empty() || has_failed_ || is_blanking_due_ ||
+                                       has_read_enough_to_take_over());
+  const bool wants_read = !wanted_.empty() || rereads || !to_take_over_.empty();
+  if (wants_write && (!wants_read || !last_job_wrote_)) return begin_write();
   if (rereads && wanted_.empty()) {
     if (!unread_.empty()) return begin_scan();
     reread_at_ = kEndOfTime;
@@ -126,6 +132,7 @@ void Store::serve() {
     wanted_.push_back(scrubbed_);
   }
   begin_read();
+  if (job_ == Job::none && !has_failed_) read_to_take_over();
   if (job_ == Job::none && wants_write) begin_write();
 }
 
@@ -153,19 +160,23 @@ void Store::on_job_done(const CopyJobEnd& end) {
   job_bytes_.trim(4 * kCopyBlockBytes);
 }
 
+void Store::add_to_group(CopyLabel label, SharedHead head, Bytes state) {
+  label.is_head = head != nullptr;
+  label.history = history_for(label);
+  job_bytes_.prepare(copy_blocks_for(label.length) * kCopyBlockBytes);
+  put_copy(job_bytes_, context_.fleet.id, label, state);
+  group_.push_back({label, allocate(copy_blocks_for(label.length)), std::move(head)});
+  begins_version_[group_.back().blocks.front()] = true;
+}
+
 void Store::begin_write() {
+  write_taken_over();
   for (; !unsynced_.empty() && job_bytes_.size() <= context_.plan.store_bytes / 8;
        unsynced_.pop_front()) {
     const Version& version = versions_.at(unsynced_.front());
-    Copy& copy = group_.emplace_back();
-    copy.label = CopyLabel::of(unsynced_.front().first, version.stamp, version.is_event,
-                               *version.cached, version.owner);
-    copy.label.is_head = version.head != nullptr;
-    copy.head = version.head;
-    job_bytes_.prepare(copy_blocks_for(version.length) * kCopyBlockBytes);
-    put_copy(job_bytes_, context_.fleet.id, copy.label, *version.cached);
-    copy.blocks = allocate(copy_blocks_for(version.length));
-    begins_version_[copy.blocks.front()] = true;
+    add_to_group(CopyLabel::of(unsynced_.front().first, version.stamp, version.is_event,
+                               *version.cached, version.owner),
+                 version.head, *version.cached);
   }
   // A full disk takes an empty group, so only what it refused can show that it works again.
   if (has_failed_ && group_.empty()) blanks_ = allocate(failed_blocks_);
@@ -248,6 +259,10 @@ void Store::end_read(bool has_failed) {
   if (!take_copy(job_bytes_.bytes(), context_.fleet.id, reading_, bytes)) {
     context_.warn("a copy of published state on this disk is damaged, and is made again");
     return lose(key);
+  }
+  if (to_take_over_.contains(key) && !has_read_enough_to_take_over()) {
+    to_take_over_.erase(key);
+    read_to_take_over_.emplace_back(reading_, bytes);
   }
   const bool is_wanted =
       !version->cached && !version->lacks_pages && version->stamp == reading_.stamp;

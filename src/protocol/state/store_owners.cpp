@@ -61,26 +61,20 @@ std::vector<Store::Key> Store::unclaimed_keys() const {
 
 void Store::drop_unclaimed() {
   for (const Key& key : unclaimed_keys()) drop(key, Grounds::discarded);
-  drop_unclaimed([](const CopyLabel&) { return true; });
-}
-
-void Store::drop_unclaimed(Choice is_chosen) {
-  std::erase_if(unclaimed_, [&](const auto& one) {
-    if (!is_chosen(one.second.label)) return false;
-    mark(one.second.blocks, false);
+  for (const auto& [owner, copy] : std::exchange(unclaimed_, {})) {
+    mark(copy.blocks, false);
     is_blanking_due_ = true;
-    return true;
-  });
-}
-
-bool Store::has_unclaimed(Choice is_chosen) const {
-  return std::ranges::any_of(unclaimed_ | std::views::values, is_chosen, &Copy::label);
+  }
 }
 
 void Store::claim(Copy copy) {
   const CopyLabel& label = copy.label;
+  if (could_bury(label)) return set_aside(std::move(copy));
   const Version* held = find(label.subject, label.stamp.incarnation);
-  if (held != nullptr && held->written.stamp >= label.stamp) return;
+  if (held != nullptr && held->written.stamp >= label.stamp) {
+    is_blanking_due_ |= held->written.history != label.history;
+    return;
+  }
   if (label.length <= context_.plan.geometry.state.max_state_bytes) {
     mark(copy.blocks, true);
     return adopt(std::move(copy));
@@ -104,9 +98,11 @@ void Store::claim(Copy copy) {
 void Store::follow_owner(WorkerId subject) {
   for (const Key& key : keys_of(subject)) {
     const Version& version = versions_.at(key);
-    if (belongs_to(version.owner, subject)) continue;
+    const bool is_own = belongs_to(version.owner, subject);
+    // A pending version is about to replace the copy, in this history.
+    if (is_own && (version.is_pending() || !could_bury(version.written))) continue;
     Copy copy{version.written, version.blocks, version.written_head};
-    if (has_column_outlived(copy.label, true)) {
+    if (!is_own && has_column_outlived(copy.label, true)) {
       drop(key, Grounds::retired);
       continue;
     }
@@ -145,6 +141,7 @@ void Store::follow_lingering() {
 
 void Store::follow_owners(const RecordNews& news) {
   follow_lingering();
+  follow_history(news);
   for (const WorkerId subject : news.workers) follow_owner(subject);
   if (!news.is_all_new) return;
   for (auto next = versions_.cbegin(); next != versions_.end();) {

@@ -1,18 +1,19 @@
 #include "protocol/state/strange_copies.hpp"
 
+#include <fmt/format.h>
+
 #include "protocol/epochs/numbers.hpp"
 #include "protocol/record/lost_changes.hpp"
 
 namespace hearsay {
 namespace {
 
-// No stamp is below those of a first stay in any history. Copies of 0.4 are read by `Settle`.
-bool is_of_later_stay(const CopyLabel& label) {
-  return label.owner != kAnyOwner && least_moves_of(label.stamp.incarnation) != 0;
+bool names_no_history(const CopyLabel& label) {
+  return label.is_of_later_stay() && !label.history.is_named();
 }
 
-bool is_beyond(Incarnation incarnation, const RecordedWorker& worker) {
-  return incarnation >= first_incarnation_of(worker.next_moves());
+bool has_saved_in_lineage(const FleetRecord& record, const RecordedWorker& worker) {
+  return worker.has_had_set && worker.written_after >= short_count_of_recoveries(record.entry);
 }
 
 }  // namespace
@@ -29,6 +30,17 @@ void StrangeCopies::raise_moves(const RecordedWorker& worker, Incarnation above)
                   });
 }
 
+void StrangeCopies::ask_operator(std::string_view whose) {
+  if (!record_.doubt_copies() || context_.failure) return;
+  context_.failure = {
+      Errc::superseded,
+      fmt::format("this disk has state of {} that no record accounts for, and that could pass for "
+                  "newer than what has been saved since. If the disk is from before the fleet was "
+                  "founded again or recovered, move this machine's state folder aside. If it has "
+                  "only lost its records, make an empty file `keep-copies` in that folder",
+                  whose)};
+}
+
 // A copy that this agent took came with a record that has its stay, or soon will.
 void StrangeCopies::look_at(const auto& versions) {
   const FleetRecord& record = record_.current();
@@ -36,47 +48,53 @@ void StrangeCopies::look_at(const auto& versions) {
   const bool doubts_all = record_.provenance() == Provenance::none ||
                           (doubt.lineage != 0 && doubt.origin != record.origin);
   for (const auto& [key, version] : versions) {
-    if (version.stored_at != kLongAgo || !is_of_later_stay(version.written)) continue;
+    if (version.stored_at != kLongAgo || !version.written.is_of_later_stay()) continue;
     const RecordedWorker* worker = record.workers.find(key.first);
-    if (doubts_all || (worker != nullptr && is_beyond(key.second, *worker)))
+    if ((doubts_all && names_no_history(version.written)) ||
+        (worker != nullptr && consensus::is_beyond(key.second, *worker)))
       doubts_.try_emplace(key, doubt);
   }
+}
+
+// For a copy that names no history, and could outrank one of that worker's.
+bool StrangeCopies::may_bury(const Doubt& doubt, const RecordedWorker& worker) const {
+  const FleetRecord& record = record_.current();
+  const bool had_record = doubt.lineage != 0;
+  const bool is_of_rival = had_record && doubt.origin != record.origin && !worker.is_restored;
+  if (record_.provenance() == Provenance::none || is_of_rival)
+    return worker.has_had_set || worker.set.size != 0;
+  return had_record && doubt.lineage != record.lineage && has_saved_in_lineage(record, worker);
 }
 
 bool StrangeCopies::vet(Store::Key key, Doubt& doubt) {
   const auto [subject, incarnation] = key;
   const FleetRecord& record = record_.current();
   const RecordedWorker* worker = record.workers.find(subject);
+  const Store::Version* version = store_.find(subject, incarnation);
+  if (version == nullptr) return false;
   // Such a disk has no record to go by until one has admitted this life.
-  const bool is_unvouched = record_.provenance() == Provenance::none;
-  if (!store_.versions().contains(key)) return false;
-  if (worker == nullptr || worker->retired) return is_unvouched && !record_.is_named();
-  const auto drop = [&] {
-    store_.drop(key, Store::Grounds::strange);
-    return false;
-  };
-  const bool has_saved = worker->has_had_set || worker->set.size != 0;
-  const bool has_saved_in_lineage =
-      worker->has_had_set && worker->written_after >= short_count_of_recoveries(record.entry);
-  const bool is_above = is_beyond(incarnation, *worker);
-  if (is_above || consensus::could_outrank(least_moves_of(incarnation), *worker)) {
-    // Where it may bury a save of this history, the disk counts as lost.
-    const bool had_record = doubt.lineage != 0;
-    const bool is_of_rival = had_record && doubt.origin != record.origin && !worker->is_restored;
-    if (has_saved && (is_unvouched || is_of_rival)) return drop();
-    if (has_saved_in_lineage && had_record && doubt.lineage != record.lineage) return drop();
+  const bool awaits_record = record_.provenance() == Provenance::none && !record_.is_named();
+  if (worker == nullptr || worker->retired) return awaits_record;
+  const bool is_unknown =
+      names_no_history(version->written) && record_.provenance() != Provenance::word;
+  if (is_unknown && consensus::could_outrank_a_save(incarnation, *worker) &&
+      may_bury(doubt, *worker)) {
+    ask_operator(worker->name);
+    return true;
   }
-  if (!is_above) return is_unvouched && !record_.is_named();
+  if (!consensus::is_beyond(incarnation, *worker)) return awaits_record;
   // The move may yet come, from the witnesses or from this disk's past.
   if (!record_.is_named() || record_.has_superseded()) return true;
   const RecordService::Question asked = record_.ask_if_latest(context_.now + kSecond);
   if (doubt.asked == 0) doubt.asked = asked;
   if (!record_.is_confirmed(doubt.asked)) return true;
-  // Without a recovery, the witnesses may all have lost the move, and those saves be from before
-  // it.
-  if (has_saved_in_lineage && short_count_of_recoveries(record.entry) != 0) return drop();
-  // It may be the latest, so every later start must be above it.
-  raise_moves(*worker, incarnation);
+  // Without a recovery, the witnesses have all lost the move, and those saves are from before it.
+  if (is_unknown && record.entry > kLineageSpan && has_saved_in_lineage(record, *worker)) {
+    ask_operator(worker->name);
+  } else {
+    // It may be the latest, so every later start must be above it.
+    raise_moves(*worker, incarnation);
+  }
   return true;
 }
 
@@ -92,18 +110,27 @@ void StrangeCopies::review() {
   before_scan_.reset();
   for (auto next = doubts_.begin(); next != doubts_.end();)
     next = vet(next->first, next->second) ? std::next(next) : doubts_.erase(next);
-  bool is_any_left = !doubts_.empty();
-  if (record_.provenance() == Provenance::none && !record_.is_named()) {
-    is_any_left |= store_.has_unclaimed(is_of_later_stay);
-  } else if (record_.provenance() == Provenance::none &&
-             !record_.current().machines.find(context_.self)->may_keep_strays) {
-    // Their workers could join this history afresh.
-    store_.drop_unclaimed(is_of_later_stay);
+  bool is_any_left = !doubts_.empty() || store_.is_taking_over();
+  // Their workers could join this history afresh.
+  if (record_.provenance() == Provenance::none &&
+      std::ranges::any_of(store_.unclaimed() | std::views::values, names_no_history,
+                          &CopyScan::Copy::label) &&
+      !(record_.is_named() && record_.current().machines.find(context_.self)->may_keep_strays)) {
+    is_any_left = true;
+    if (record_.is_named()) ask_operator("a worker that the fleet lacks");
   }
   // The next agent must vet what is still on the disk.
-  if (record_.provenance() != Provenance::record)
-    is_any_left |= store_.is_blind() || store_.is_blanking();
+  if (record_.provenance() == Provenance::none) is_any_left |= store_.is_blind();
   record_.note_copies_vetted(!is_any_left);
+}
+
+void StrangeCopies::tick() {
+  store_.follow_history({});
+  review();
+  if (!record_.is_named() || record_.has_regressed()) return;
+  for (const Store::Key& key : store_.misnamed()) {
+    if (!doubts_.contains(key)) store_.take_over(key);
+  }
 }
 
 }  // namespace hearsay

@@ -1,6 +1,7 @@
 // The copies on a disk that its record does not account for, since that was lost or lags behind
 // them. They may be from another founding, or from a stay that a recovery lacked. Stamps rank by
-// moves, so such a copy could pass for newer than a later save.
+// moves, so such a copy could pass for newer than a later save. None is ever freed here: the store
+// sets aside those that name another history, and for those that name none the operator is asked.
 // See journal/rules/a-lost-stay-outranks-no-later-save.md.
 #pragma once
 
@@ -16,6 +17,7 @@ class StrangeCopies {
   // Call these after each change of the record or of the store, before any copy is used.
   void follow_record(const RecordNews& news);
   void review();
+  void tick();
 
  private:
   // The last record that a copy is known to have been beside.
@@ -28,6 +30,8 @@ class StrangeCopies {
   void look_at(const auto& versions);
   // Returns whether that copy could still outrank a later save.
   bool vet(Store::Key key, Doubt& doubt);
+  [[nodiscard]] bool may_bury(const Doubt& doubt, const RecordedWorker& worker) const;
+  void ask_operator(std::string_view whose);
   void raise_moves(const RecordedWorker& worker, Incarnation above);
 
   Context& context_;

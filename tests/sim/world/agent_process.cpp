@@ -51,19 +51,21 @@ Charge AgentProcess::enter() {
 
 Result<> AgentProcess::start() {
   auto node = in_node([&] {
-    return Node::start(*this,
-                       {.fleet = computer_.fleet,
-                        .machine = computer_.machine(),
-                        .stored_record = computer_.disk.record().incarnations.bytes(),
-                        .stored_fleet_record = computer_.disk.record().fleet_record.bytes(),
-                        .has_copies = !computer_.disk.copies.synced().empty(),
-                        .given_record = computer_.given_record,
-                        .boot_id = computer_.boot_id,
-                        .seed = timeline_.random.next(),
-                        .cores = computer_.cores,
-                        .pid = 1,
-                        .tuning = computer_.tuning},
-                       computer_.system_time());
+    return Node::start(
+        *this,
+        {.fleet = computer_.fleet,
+         .machine = computer_.machine(),
+         .stored_record = computer_.disk.record().incarnations.bytes(),
+         .stored_fleet_record = computer_.disk.record().fleet_record.bytes(),
+         .has_copies = !computer_.disk.copies.synced().empty(),
+         .are_copies_vouched_for = std::exchange(computer_.vouches_for_copies, false),
+         .given_record = computer_.given_record,
+         .boot_id = computer_.boot_id,
+         .seed = timeline_.random.next(),
+         .cores = computer_.cores,
+         .pid = 1,
+         .tuning = computer_.tuning},
+        computer_.system_time());
   });
   if (!node) return fail(node.error());
   node_ = std::move(*node);

@@ -61,6 +61,7 @@ class Computer {
   Fleet fleet;                          // Its file.
   std::vector<std::byte> given_record;  // If it has joined by itself.
   bool is_ordered_to_leave = false;
+  bool vouches_for_copies = false;  // Its operator does, for the next start.
   unsigned cores = 1;
   double busy_cores = 0;  // With other work than the agent's.
   Tuning tuning;

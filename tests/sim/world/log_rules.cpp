@@ -5,7 +5,7 @@ namespace {
 
 std::optional<CopyScan::Copy> head_in(const Computer& computer, Bytes block) {
   constexpr std::size_t kFormatAt = 16;
-  if (Reader(block.subspan(kFormatAt)).fixed<std::uint32_t>() != 3) return std::nullopt;
+  if (Reader(block.subspan(kFormatAt)).fixed<std::uint16_t>() % 2 == 0) return std::nullopt;
   CopyScan scan(computer.fleet.id);
   std::ignore = scan.feed(block);
   std::vector<CopyScan::Copy> copies = scan.finish();
