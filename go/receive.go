@@ -55,7 +55,7 @@ type Message struct {
 	Tag       uint64        // From the sender's options.
 	Waited    time.Duration // From the send until this receive, or UnknownAge.
 	IsRequest bool          // Answer it with [Worker.Reply], and then settle it.
-	// It has expired if this machine was paused for as long as a neighbour's clock suggests.
+	// This machine cannot rule out a pause of its clocks, in which the message has expired.
 	MayHaveExpired bool
 }
 

@@ -40,7 +40,7 @@ struct Message {
   /// Points into shared memory. Valid until the next receive that covers its track, on any thread,
   /// or until the worker is destroyed. Settling and closing leave it intact.
   Bytes payload;
-  /// It has expired if this machine was paused for as long as a neighbour's wall clock suggests.
+  /// This machine cannot rule out a pause of its clocks, in which the message has expired.
   bool may_have_expired = false;
   bool is_request = false;  ///< Its sender waits for a `reply`.
   std::uint64_t tag = 0;    ///< As in `SendOptions`.

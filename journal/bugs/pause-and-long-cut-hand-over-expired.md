@@ -1,16 +1,19 @@
-# A machine that hears nobody for 1.5 s after a hypervisor's pause hands over messages that expired during it
+# A machine that hears nobody for 1.5 s after a hypervisor's pause hands over messages that expired during it, marked `may_have_expired`
 
-- Rank: 1
-- State: open
+- Rank: 2
+- State: impossible
 - Found by: an independent tester (a model)
-- Test: none. `UncheckedClock` covers a shorter silence
-- Cost: none
+- Test: `UncheckedClock.WhatIsHandedOverInALongCutIsMarked`, and `ALongCutDropsNothingAndHoldsNothingUpForLong` for the other history
+- Cost: a plain cut marks other machines' expiring messages too
 
 ## How it showed
 
-It is what is left of [the first moments after a pause](pause-first-moments.md). It takes a pause with stopped clocks, and then a cut, or no agent, for 1.5 s more.
+It is what is left of [the first moments after a pause](pause-first-moments.md). It takes a pause with stopped clocks, and then a cut, or no agent, for 1.5 s more. Such messages were not marked, which had rank 1. Now every one that is handed over by an unchecked clock is.
 
-## Why it is open
+## Why no fix exists
 
-The machine cannot tell that from a plain cut. To drop such messages weakens promise 4, and to hold them stops the reader's one queue, against promise 6. So they wait only for as long as the simulator's `held up` allows.
-A fix needs a queue from which the reader can take later messages first, so that only the doubtful channels wait.
+Take two histories of a machine with a message in a running reader's queue. In the first it is cut off, or its only neighbour's agent is down, for longer than the message lives. In the second it is first paused for that long. Every clock and byte on it is the same in both, so it hands the message over in both or in neither.
+
+Neither would mean that any long silence costs each queued expiring message, though its reader runs. [That was built once](pause-first-moments.md), and taken out. A queue that lets other channels pass does not help: the channel's later messages must keep their order, and would wait for up to 30 days.
+
+Only the program knows whether a late message or a lost one is worse, so it is told.

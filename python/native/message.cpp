@@ -101,7 +101,7 @@ bool add_message_class(PyObject* module) {
       {"news", get<&hearsay_message::news>, nullptr,
        "Whether the sender knew anything newer about third parties."},
       {"may_have_expired", get<&hearsay_message::may_have_expired>, nullptr,
-       "It has, if this machine was paused for as long as a neighbour's wall clock suggests."},
+       "This machine cannot rule out a pause of its clocks, in which it has expired."},
       {"is_request", get<&hearsay_message::is_request>, nullptr, "Its sender waits for a reply."},
       {"tag", get<&hearsay_message::tag>, nullptr, "The number that its sender gave it, or 0."},
       {"waited", get_waited, nullptr, "The seconds from its send until it was received."},

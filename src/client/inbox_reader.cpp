@@ -65,9 +65,18 @@ inline Letterhead InboxReader::next_letterhead() const {
   const Time unchecked = view_.unchecked_for(now);
   if (unchecked == 0 || unchecked >= kLongestAwaited) return false;
   const Letterhead letter = next_letterhead();
-  if (now >= letter.expires_at()) return false;
+  return now < letter.expires_at() && is_from_afar(letter);
+}
+
+[[gnu::noinline]] bool InboxReader::may_have_expired(const Letterhead& letter, Time now) const {
+  if (view_.unchecked_for(now) != 0 && is_from_afar(letter)) return true;
+  return view_.is_unsure(letter.arrived_at) &&
+         letter.expires_at() - view_.header->unsure_time.load() <= now;
+}
+
+// A sender on this machine was paused too, and so was its deadline.
+bool InboxReader::is_from_afar(const Letterhead& letter) const {
   if (letter.sender >= view_.column_count()) return true;
-  // A sender on this machine was paused too, and so was its deadline.
   const Home home = view_.within(tenancy_.page_budget).column(letter.sender).homes[0].load();
   return home.machine != view_.header->machine || home.since() > letter.arrived_at;
 }
@@ -237,8 +246,6 @@ News InboxReader::news_of(const Letterhead& letter) {
   const News news = news_of(letter);
   const Label label = Label::take(last_payload_, letter.flags.label, mailbox_.track);
   last_answered_ = label.answers;
-  const bool may_have_expired = letter.lifetime != 0 && view_.is_unsure(letter.arrived_at) &&
-                                letter.expires_at() - view_.header->unsure_time.load() <= now;
   const WorkerId from = letter.public_sender();
   const MessageId id{from, public_id(), letter.mark.incarnation, letter.mark.number,
                      mailbox_.track};
@@ -249,7 +256,7 @@ News InboxReader::news_of(const Letterhead& letter) {
                  .send_count = letter.send_count,
                  .news = news,
                  .payload = last_payload_,
-                 .may_have_expired = may_have_expired,
+                 .may_have_expired = letter.lifetime != 0 && may_have_expired(letter, now),
                  .is_request = label.is_request,
                  .tag = label.tag,
                  .waited = letter.way.plus(std::max<Time>(now - letter.arrived_at, 0))};

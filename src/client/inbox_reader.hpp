@@ -47,6 +47,8 @@ class InboxReader {
   [[nodiscard]] bool has_message(Time now);
   [[nodiscard]] Letterhead next_letterhead() const;
   [[nodiscard]] bool awaits_clock_check(Time now) const;
+  [[nodiscard]] bool may_have_expired(const Letterhead& letter, Time now) const;
+  [[nodiscard]] bool is_from_afar(const Letterhead& letter) const;
   bool is_next_for_successor();
   void free_inbox();
   void prefetch_letters();

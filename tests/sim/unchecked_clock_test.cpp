@@ -129,6 +129,21 @@ TEST_P(UncheckedClock, ALongCutDropsNothingAndHoldsNothingUpForLong) {
   EXPECT_EQ(next_sender(kMillisecond), far);
 }
 
+// The machine cannot tell that from the cut above, so it says what it does not know.
+TEST_P(UncheckedClock, WhatIsHandedOverInALongCutIsMarked) {
+  queue(0, 4 * kSecond);
+  queue(local, 4 * kSecond);
+  queue(far, kEndOfTime);
+  queue(far, 3600 * kSecond);
+  pause(6 * kSecond);
+  rig.run_for(2 * kSecond);
+  for (const bool is_marked : {true, false, false})
+    EXPECT_EQ(rig.receive(1).value().may_have_expired, is_marked);
+  isolate(false);
+  rig.run_for(3 * kSecond);
+  EXPECT_FALSE(rig.receive(1).value().may_have_expired);
+}
+
 TEST_P(UncheckedClock, AnAgentThatFollowsAnEarlierReleasesDropsNothing) {
   queue(0, 3600 * kSecond);
   isolate(true);
