@@ -120,4 +120,5 @@ Nobody has followed these.
 - An independent tester's record on a1340f76 (seed 80471) had 2 of 2,021 rows older than their stated bound, 3 s after packet loss. 3cb2bf44 passed that seed, and two further seeds passed. The host was very busy. It is not traced.
 - By reading, a dropped copy whose block could not be read, or was taken over by an unsynced write, may be found again by a later scan. [The logs' patch](logs.md#what-failed) closes both. Neither has been staged.
 - Simulator seed 830012058 failed on 5e80dff8 with the trial of readers' stamps, and passes on a1340f76. It is not traced.
-- By reading, a recovery that undoes a retirement could let that sender's message come twice, as before the fix for reused columns.
+- A recovery that undoes a retirement let that sender's message come twice. That is [fixed](bugs/fixed/revived-senders-message-comes-twice.md).
+- Simulator seed 731004016 fails as `no progress` on 65840bdf. A fleet that has shrunk to two is still growing again 5 s after the heal, with entries being decided. Nothing is lost, and it is not traced further.

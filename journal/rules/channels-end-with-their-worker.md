@@ -24,7 +24,7 @@ A stopped agent keeps messages for as long as it is down, so nothing may rest on
 - **A message is for the owner that its sender last turned to**, if its envelope's eight bits agree. From the 256th reuse on, one that the worker has already reported may be for an earlier owner, and counts as that unless its channel has left for the latest. [A close reports messages too](../bugs/fixed/closed-senders-message-blocks-reused-column.md). These facts were in the mailbox already, so workers of the last release need no change.
 
 Folding a retired sender's contact would keep its true mark, but at 84 bytes for each id in each mailbox, which the memory plan lacks. The floor's price is that a message which was held up across a reuse fails, even if this receiver never heard from that owner.
-One case is left, by reading: if a recovery of the record undoes a retirement, the floor falls with it.
+If a recovery undoes a retirement, [the floor stays](../bugs/fixed/revived-senders-message-comes-twice.md).
 
 `--churn` now strands messages in a third of its seeds. Without the floor, 2 of the first 100 fail. A first form, which waited for the sender to be removed for its absence, failed none: its readers seldom lived so long.
 

@@ -304,6 +304,28 @@ TEST_F(HeldUpMessages, OneThatWasReadAndThenExpiredIsNotCalledUndelivered) {
   EXPECT_EQ(metrics(1).outcomes_unknown, 1U);
 }
 
+TEST_F(HeldUpMessages, OneThatWasReadDoesNotComeAgainIfARecoveryUndoesTheRetirement) {
+  Guest job = join("job", 1);
+  submit_unanswered(job);
+  job = move(job, 2);
+  const Disk::Record before = computer(2).disk.record();
+  retire_and_forget(job);
+  computer(2).power_off();
+  computer(2).disk.restore(before);
+  computer(0).pause_agent(true);
+  computer(2).power_on();
+  bring_back(2);
+  computer(2).agent()->use_record([](RecordService& record) { EXPECT_TRUE(record.recover()); });
+  rig->run_for(kSecond);
+  computer(0).pause_agent(false);
+  bring_back(1);
+  ASSERT_FALSE(computer(0).in_force().worker("job")->retired);
+  EXPECT_FALSE(rig->receive(0));
+  job = join("job", 2);
+  const MessageId id = submit(job);
+  EXPECT_EQ(rig->receive(0).value().id, id);
+}
+
 // An envelope has only eight bits for its receiver's reuses.
 TEST_F(HeldUpMessages, OneForARetiredWorkerReachesNoStranger256OwnersLater) {
   Guest first = join("first", 1);

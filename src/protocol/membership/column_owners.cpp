@@ -5,6 +5,7 @@ namespace hearsay {
 ColumnOwners::ColumnOwners(Context& context, RecordService& record, OnNewOwner on_new_owner)
     : context_(context), record_(record), on_new_owner_(std::move(on_new_owner)) {
   context.on_columns_grown = [this] { grow(); };
+  context.stays.floor_of_revived = [&record](WorkerId id) { return record.floor_of_revived(id); };
   record.listen([this](const RecordNews& news) {
     for (WorkerId column = 0; news.is_all_new && column < columns_; ++column) publish(column);
     for (const WorkerId column : news.workers) {

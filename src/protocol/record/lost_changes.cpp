@@ -86,7 +86,7 @@ class Salvage {
       const RecordedWorker* kept = now_.find(worker);
       if (kept == nullptr) {
         restore(worker);
-      } else if (!kept->retired && !worker.retired) {
+      } else if (!kept->retired) {
         restore_stay(worker, *kept);
       }
     }
@@ -119,10 +119,11 @@ class Salvage {
     return arriving_.contains(home->id) ? home : recovered_.machines.find(home->name);
   }
 
-  // Its stamps must stay below those of every start from now on.
+  // Its stamps must stay below those of every start from now on. If its retirement was undone, all
+  // that it had sent counts as accepted, so it needs a new stay to be heard.
   void restore_stay(const RecordedWorker& worker, const RecordedWorker& kept) {
     if (must_wait(worker) || kept.moves >= worker.next_moves()) return;
-    const RecordedMachine* home = home_of(worker);
+    const RecordedMachine* home = worker.retired ? nullptr : home_of(worker);
     if (home != nullptr && home->id == kept.machine && worker.moves == kept.moves) {
       if (worker.last_era > kept.last_era)
         lost_.changes.emplace_back(ExtendStay{kept.id, kept.moves, worker.last_era});
@@ -259,6 +260,12 @@ std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord
                    first_incarnation_of(worker.next_moves())});
   }
   return all;
+}
+
+Moves least_moves_after(const FleetRecord& old, const RecordedWorker& kept) {
+  const RecordedWorker* same = old.workers.find(kept.id);
+  if (same == nullptr || same->owner != kept.owner) return 0;
+  return same->retired ? same->next_moves() : same->moves;
 }
 
 // Once it has been edited, nothing shows in which stay it last saved.
