@@ -53,6 +53,12 @@ const SocketAddresses& AddressBook::addresses(const std::string& name) const {
   return entries_.at(name).addresses;
 }
 
+// The last answer is kept only in the hope that the machine is still there.
+void AddressBook::note_stranger(const std::string& name, const SocketAddress& address) {
+  Entry& entry = entries_.at(name);
+  if (entry.failing) std::erase(entry.addresses, address);
+}
+
 void AddressBook::note_failure(const std::string& name, const SocketAddress& address) {
   Entry& entry = entries_.at(name);
   // The name is gone and so is the machine. Its address may soon be a stranger's.

@@ -31,6 +31,8 @@ class AddressBook {
   // The most promising first. Empty if no lookup has succeeded yet.
   [[nodiscard]] const SocketAddresses& addresses(const std::string& name) const;
   void note_failure(const std::string& name, const SocketAddress& address);
+  // Whoever answered there is not the machine that was meant, or not fit to be linked with.
+  void note_stranger(const std::string& name, const SocketAddress& address);
   // A dial has led to the machine that was meant.
   void note_success(const std::string& name) { entries_.at(name).sought_since.reset(); }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }

@@ -182,7 +182,11 @@ std::size_t Connections::unsent(LinkId id) const {
   return connection != nullptr ? connection->unsent() : 0;
 }
 
+// A dial that is closed over what it has just brought, and was never confirmed, has been refused.
 void Connections::close(LinkId id) {
+  if (const auto found = links_.find(id);
+      reading_ == id && found != links_.end() && !found->second.addresses.empty())
+    book_.note_stranger(found->second.name, found->second.addresses.back());
   erase(id);
   lost_.erase(id);
 }
@@ -234,7 +238,10 @@ void Connections::read(LinkId id, Link& link) {
     if (!links_.contains(id)) return;
   }
   // Part of a record shows that the link works, too.
-  if (open_connection(id) != nullptr) events_.on_bytes(id, *plain);
+  if (open_connection(id) == nullptr) return;
+  reading_ = id;
+  events_.on_bytes(id, *plain);
+  reading_.reset();
 }
 
 void Connections::pause_accepting(Time until) {

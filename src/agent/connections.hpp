@@ -98,7 +98,8 @@ class Connections {
   std::unordered_map<LinkId, Link> links_;
   std::set<LinkId> strangers_;  // Ids rise, so the first is the oldest.
   std::set<LinkId> resolving_;
-  std::set<LinkId> lost_;  // Gone, but not yet reported.
+  std::set<LinkId> lost_;          // Gone, but not yet reported.
+  std::optional<LinkId> reading_;  // While its bytes are handed on.
   // By name: the dials that connected but stalled, since the last that opened.
   std::map<std::string, unsigned> stalls_;
   std::map<std::string, unsigned> refusals_;

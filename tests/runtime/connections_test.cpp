@@ -31,7 +31,10 @@ struct Station final : agent::LinkEvents {
   }
 
   void on_connected(LinkId link) override { received[link]; }
-  void on_bytes(LinkId link, Bytes bytes) override { received.at(link) += as_text(bytes); }
+  void on_bytes(LinkId link, Bytes bytes) override {
+    received.at(link) += as_text(bytes);
+    if (received.at(link) == "a stranger's greeting") connections.close(link);
+  }
   void on_closed(LinkId link) override { EXPECT_TRUE(closed.insert(link).second); }
   void on_refused() override { ++refused; }
 
@@ -300,6 +303,28 @@ TEST(Connections, DialTheLastKnownAddressWhileTheResolverFailsOrHangs) {
   EXPECT_EQ(a.logged, "no name server; dialling its last known addresses\n");
   EXPECT_TRUE(a.closed.empty());
   release.set_value();
+}
+
+TEST(Connections, ForgetTheLastKnownAddressOnceAStrangerAnswersThere) {
+  Station b;
+  const auto lookups = std::make_shared<std::atomic<int>>();
+  const auto real = addresses_of(b.port.address());
+  Station a({kOld}, [=](const Address&) {
+    return ++*lookups == 1 ? Resolver::Answer(real) : fail(Errc::io, "no such name");
+  });
+  ASSERT_TRUE(eventually([&] {
+    a.connections.close(connect(a, b, "gone.test:1").first);
+    return !a.logged.empty();
+  }));
+  const auto [out, in] = connect(a, b, "gone.test:1");
+  b.connections.write(in, as_bytes("a stranger's greeting"));
+  b.connections.flush(in);
+  ASSERT_TRUE(run_until({&a, &b}, [&, in = in] { return b.closed.contains(in); }));
+
+  const LinkId next = a.dial("gone.test:1");
+  ASSERT_TRUE(
+      run_until({&a, &b}, [&] { return a.closed.contains(next) || a.received.contains(next); }));
+  EXPECT_FALSE(a.received.contains(next));
 }
 
 TEST(Connections, GoOnAndEndWhileAResolverHangs) {
