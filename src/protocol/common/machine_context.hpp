@@ -4,6 +4,7 @@
 
 #include <bitset>
 #include <random>
+#include <set>
 
 #include "base/assert.hpp"
 #include "base/metrics.hpp"
@@ -54,6 +55,7 @@ struct MachineContext {
   bool may_lack_members = false;
   // Whether the machines that it knows may be few of the fleet's, unless it hears three.
   bool needs_third_disk = false;
+  std::set<MachineId> uncounted;  // As in `RecordedMachine`.
   std::optional<std::uint64_t>
       founding;  // The origin of its record, or of the last one that it had.
   // The least entry that a machine with an era has greeted this one with.

@@ -567,7 +567,8 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   const bool is_deaf = machines_.size() > 2 && context_.now - check.at.load() >= ClockCheck::kLasts;
   const bool lacks_third = context_.needs_third_disk && heard_lately < 3 && machines_.size() >= 3;
   const bool hears_most =
-      outweighs_the_rest(machines_, witnesses_, is_heard_lately) && !lacks_third && !is_deaf;
+      outweighs_the_rest(machines_, context_.uncounted, witnesses_, is_heard_lately) &&
+      !lacks_third && !is_deaf;
   const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self) && !is_deaf;
   if (2 * heard <= std::ssize(machines_) && context_.now - listened_until_ >= kHeardWithin)
     out_of_touch_at_ = context_.now;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "fleet/fleet.hpp"
@@ -21,6 +22,16 @@ bool outweighs_the_rest(std::span<const MachineId> machines, std::span<const Mac
   // That half can change the record, and so replace the other's workers.
   if (const auto by_witnesses = lead(witnesses); by_witnesses != 0) return by_witnesses > 0;
   return is_heard(witnesses.empty() ? machines.front() : witnesses.front());
+}
+
+// The same, as if the fleet lacked some.
+template <class IsHeard>
+bool outweighs_the_rest(std::span<const MachineId> machines, const std::set<MachineId>& uncounted,
+                        std::span<const MachineId> witnesses, const IsHeard& is_heard) {
+  if (uncounted.empty()) return outweighs_the_rest(machines, witnesses, is_heard);
+  std::vector<MachineId> counted;
+  std::ranges::set_difference(machines, uncounted, std::back_inserter(counted));
+  return outweighs_the_rest(counted, witnesses, is_heard);
 }
 
 }  // namespace hearsay

@@ -133,6 +133,7 @@ class Editor {
   void make(const AddMachine& change) {
     RecordedMachine machine{change.machine, entry_};
     if (change.takes_any_id) give_id(machine);
+    machine.is_uncounted = change.is_uncounted;
     if (!machine.retired) ++record_.machines_in_service;
     // A name that is new to the record may yet have run, and kept state.
     machine.may_have_past = change.is_lost || (!machine.retired && record_.awaits_lost_changes());
@@ -227,6 +228,10 @@ class Editor {
 
   void make(const ExpectAbsence& change) {
     record_.machines.edit(change.machine.id).may_stay_away = change.may_stay_away;
+  }
+
+  void make(const CountMachine& change) {
+    record_.machines.edit(change.machine.id).is_uncounted = false;
   }
 
   void make(const RestIds& change) { record_.rested = change.through; }

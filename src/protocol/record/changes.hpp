@@ -31,7 +31,8 @@ struct FoundFleet {
 struct AddMachine {
   MachineEntry machine;
   bool takes_any_id = false;
-  bool is_lost = false;  // A recovery lacked it, and it may keep copies.
+  bool is_lost = false;       // A recovery lacked it, and it may keep copies.
+  bool is_uncounted = false;  // As in `RecordedMachine`. From level 8.
 };
 struct AddWorker {
   WorkerEntry worker;
@@ -185,6 +186,11 @@ struct ExpectAbsence {
   bool may_stay_away = false;
 };
 
+// Clears `RecordedMachine::is_uncounted`.
+struct CountMachine {
+  AdmittedMachine machine;
+};
+
 // Raises `FleetRecord::rested`.
 struct RestIds {
   EntryNumber through = 0;
@@ -214,7 +220,8 @@ using RecordChange =
     std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine, EditWorker,
                  ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
                  RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle,
-                 Sideline, Absorb, YieldSeat, HandBackWorker, ExpectAbsence, RereadSet>;
+                 Sideline, Absorb, YieldSeat, HandBackWorker, ExpectAbsence, RereadSet,
+                 CountMachine>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

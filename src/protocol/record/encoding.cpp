@@ -59,7 +59,7 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   if (!io.has_format(2)) return;
   io.flags(machine.owes_level, machine.is_dismissed, machine.is_disk_failing, machine.may_have_past,
            machine.may_have_ownerless, machine.keeps_ownerless, machine.may_claim_seat,
-           machine.may_stay_away);
+           machine.may_stay_away, machine.is_uncounted);
 }
 
 void fields(auto& io, Is<CopySet> auto& set) {
@@ -141,7 +141,7 @@ void fields(auto& io, Is<FoundFleet> auto& change) {
 void fields(auto& io, Is<AddMachine> auto& change) {
   fields(io, change.machine);
   io.flags(change.takes_any_id);
-  if (io.has_format(2)) io.flags(change.is_lost);
+  if (io.has_format(2)) io.flags(change.is_lost, change.is_uncounted);
 }
 
 void fields(auto& io, Is<AddWorker> auto& change) {
@@ -252,6 +252,8 @@ void fields(auto& io, Is<ExpectAbsence> auto& change) {
   fields(io, change.machine);
   io.flags(change.may_stay_away);
 }
+
+void fields(auto& io, Is<CountMachine> auto& change) { fields(io, change.machine); }
 
 void fields(auto& io, Is<RestIds> auto& change) { io.number(change.through); }
 

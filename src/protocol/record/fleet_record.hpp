@@ -58,6 +58,9 @@ struct RecordedMachine : MachineEntry {
   // It lost one of three seats, which two disks can decide, and may not have synced that. Its disk
   // and two old ones would then pass for the whole fleet.
   bool may_claim_seat = false;
+  // It was added where most machines were unheard. Those may be behind a cut, and count the fleet
+  // without it. So it counts towards no majority until it has heard one.
+  bool is_uncounted = false;
 
   [[nodiscard]] bool lacks_disk() const { return admitted != 0 && (disk == 0 || is_disk_failing); }
   [[nodiscard]] const MachineEntry& as_listed() const { return *this; }

@@ -34,6 +34,8 @@ bool Keeper::is_replaced() const {
 }
 
 void Keeper::propose(RecordChange change, Time deadline, Done done) {
+  if (auto* addition = std::get_if<AddMachine>(&change))
+    addition->is_uncounted = current().level >= kLevel8 && !world_.hears_most();
   petitions_.add(std::move(change), deadline, std::move(done));
   wake();
 }
@@ -336,6 +338,8 @@ std::optional<RecordChange> Keeper::next_chore() {
     return AdmitLife{world_.self(), life(), file_.disk()};
   if (self != nullptr && is_named() && self->may_claim_seat && safe_entry() >= record.seated)
     return YieldSeat{{self->id, self->admitted}};
+  if (self != nullptr && self->is_uncounted && is_named() && world_.hears_most())
+    return CountMachine{{self->id, self->admitted}};
   if (acceptor_.is_left_waiting(phase_time())) return NoChange();
   if (world_.now() - seats_seen_at_ < kRetryGap && record.seated != record.entry) return {};
   seats_seen_at_ = world_.now();

@@ -98,6 +98,12 @@ void RecordCarrier::follow() {
   inventory().live().rested =
       std::min(std::max(inventory().live().rested, record.rested), context_.furthest_entry);
   follow_founding(record);
+  MachineList uncounted;
+  for (const RecordedMachine& machine : record.machines) {
+    if (machine.is_uncounted && !machine.retired) uncounted.insert(machine.id);
+  }
+  if (!std::ranges::includes(context_.uncounted, uncounted)) uncounted_at_ = context_.now;
+  context_.uncounted = std::move(uncounted);
   context_.metrics.record_entry = record.entry;
   context_.metrics.record_seated = record.witnesses.count(context_.self);
   // So that a boot reserves an era which the record can admit.
@@ -119,6 +125,12 @@ void RecordCarrier::tick() {
   metrics.record_life_admitted = keeper_->is_named() ? 1 : 0;
   metrics.record_witnesses_in_doubt = keeper_->witnesses_in_doubt().size();
   metrics.record_rivals = keeper_->rivals();
+}
+
+// A pulse from before the record came has counted every machine of the file.
+bool RecordCarrier::hears_most() const {
+  const Pulse pulse = context_.view.header->pulse.live();
+  return pulse.hears_most && pulse.beat > std::max(uncounted_at_, context_.started_at);
 }
 
 bool RecordCarrier::may_keep_strays(const MachineEntry& machine) const {

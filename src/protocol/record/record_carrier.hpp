@@ -68,6 +68,7 @@ class RecordCarrier final : consensus::Surroundings {
   }
   [[nodiscard]] const Fleet& file() const override { return context_.fleet; }
   [[nodiscard]] bool may_keep_strays(const MachineEntry& machine) const override;
+  [[nodiscard]] bool hears_most() const override;
   [[nodiscard]] std::optional<Identity> in_reach(MachineId machine) const override;
   void send(MachineId machine, const consensus::Word& word) override;
   void tell(LinkId id, const consensus::Tidings& tidings) override;
@@ -86,6 +87,7 @@ class RecordCarrier final : consensus::Surroundings {
   std::map<MachineId, Buffer> partial_words_;
   Time storing_since_ = kEndOfTime;
   Time hand_over_until_ = kEndOfTime;
+  Time uncounted_at_ = kLongAgo;  // When a machine last became so.
   bool stays_out_ = false;
   std::unique_ptr<consensus::Keeper> keeper_;
 };

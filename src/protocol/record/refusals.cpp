@@ -194,6 +194,10 @@ Verdict check(const FleetRecord& record, const ExpectAbsence& change) {
   return check_life(record, change.machine);
 }
 
+Verdict check(const FleetRecord& record, const CountMachine& change) {
+  return check_life(record, change.machine);
+}
+
 Verdict check(const FleetRecord& record, const RestIds& change) {
   if (change.through > record.rested && change.through <= record.entry) return {};
   return refuse(outdated, "those ids have rested already, or are not yet free");

@@ -29,6 +29,8 @@ class Surroundings {
   // The first entry is made from these two.
   [[nodiscard]] virtual const Fleet& file() const = 0;
   [[nodiscard]] virtual bool may_keep_strays(const MachineEntry& machine) const = 0;
+  // Whether those in reach outweigh the rest of the machines that the record counts.
+  [[nodiscard]] virtual bool hears_most() const { return true; }
 
   // The agent that a route leads to, if any. For this machine, nothing until it is ready.
   [[nodiscard]] virtual std::optional<Identity> in_reach(MachineId machine) const = 0;
