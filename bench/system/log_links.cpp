@@ -1,10 +1,11 @@
 // What a log costs over links with a round trip, beside plain TCP, and what its repair costs
 // others. It takes the ports from 7100 on, so run it under scripts/isolated. Usage: log_links MIB
 // ROUND_TRIP_MICROSECONDS MEGABYTES_PER_SECOND
-#include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <hearsay/agent.hpp>
 
 #include "long_link.hpp"
@@ -35,6 +36,15 @@ void print_rate(const char* what, std::size_t bytes, const std::function<void()>
   const double seconds = seconds_of(work);
   fmt::print("{}: {:.3f} s, {:.0f} MB/s\n", what, seconds,
              static_cast<double>(bytes) / 1e6 / seconds);
+}
+
+std::size_t peak_of(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  std::size_t kibibytes = 0;
+  for (std::string word; status >> word;) {
+    if (word == "VmHWM:") status >> kibibytes;
+  }
+  return kibibytes;
 }
 
 // In a process of their own, so that their memory does not count.
@@ -75,11 +85,27 @@ class Trial {
         machine.listen = fmt::format("127.0.0.1:{}", kFirstPort + 100 + machine.id);
       }
     });
-    for (const MachineEntry& machine : fleet_.fleet().machines)
-      agents_.push_back(must(Agent::start({fleet_.file(), machine.name, [](auto, auto) {}})));
+    for (const MachineEntry& machine : fleet_.fleet().machines) {
+      if (agents_.emplace_back(fork()) != 0) continue;
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      std::ignore = must(Agent::start({fleet_.file(), machine.name, [](auto, auto) {}}))->wait();
+      _exit(1);
+    }
+  }
+  Trial(const Trial&) = delete;
+  ~Trial() {
+    for (const pid_t agent : agents_) {
+      kill(agent, SIGKILL);
+      waitpid(agent, nullptr, 0);
+    }
   }
 
   void run() {
+    for (MachineId one = 0; one < kMachines; ++one)
+      require(test::eventually([&] {
+                return Observer::open({fleet_.file(), fmt::format("m{}", one)}).has_value();
+              }),
+              "an agent");
     const auto publisher = open(kMachines);
     print_waits("a publish is saved", waits_of([&] {
                   must(publisher->wait_for_copies(must(publisher->publish(kRow)), kNever));
@@ -119,16 +145,17 @@ class Trial {
                  [&] { read_all(*must(observe(outsider)->read_log(0, kNever))); });
     });
     const auto newcomer = observe(outsider);
-    const std::uint64_t pulled = newcomer->status().metric("log_bytes_pulled");
-    agents_[members.back()].reset();
+    // As silent as a machine that has lost power.
+    kill(agents_[members.back()], SIGSTOP);
     std::jthread saver([&] { print_rate("a save waits for a repair", bytes_, save_a_row); });
-    while (newcomer->status().metric("log_bytes_pulled") == pulled)
+    while (newcomer->status().metric("log_bytes_synced") == 0)
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    print_bystanders("during a repair", outsider,
-                     [&] { print_rate("of which the copy", bytes_, [&] { saver.join(); }); });
-    rusage usage{};
-    getrusage(RUSAGE_SELF, &usage);
-    fmt::print("the peak memory of all agents and workers: {} MiB\n", usage.ru_maxrss >> 10);
+    print_bystanders("during a repair", outsider, [&] {
+      print_rate("of which after the first pages", bytes_, [&] { saver.join(); });
+    });
+    fmt::print("peak memory in KiB: workers {}, agents", peak_of(getpid()));
+    for (const pid_t agent : agents_) fmt::print(" {}", peak_of(agent));
+    fmt::print("\n");
   }
 
  private:
@@ -176,7 +203,7 @@ class Trial {
 
   std::size_t bytes_;
   test::TempFleet fleet_{{.machines = kMachines, .workers = 3 * kMachines}};
-  std::vector<std::unique_ptr<Agent>> agents_;
+  std::vector<pid_t> agents_;
 };
 
 }  // namespace

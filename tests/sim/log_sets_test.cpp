@@ -60,6 +60,21 @@ TEST_F(LogSets, ANewcomerThatStallsIsReplaced) {
   EXPECT_FALSE(keepers(made).contains(stalled));
 }
 
+TEST_F(LogSets, AMemberThatGoesWithoutAWordIsSoonBeingReplaced) {
+  cut_power(member);
+  commit(*log, 1);
+  EXPECT_TRUE(rig.run_until([&] { return !newcomers().empty(); }, 3 * kSecond / 2));
+}
+
+TEST_F(LogSets, ACrashThatIsSoonOverCopiesNothing) {
+  rig.computers[member].kill_agent();
+  commit(*log, 1);
+  rig.run_for(kSecond / 2);
+  ASSERT_TRUE(rig.computers[member].start_agent());
+  save(*log, 1);
+  EXPECT_EQ(newcomers(), Machines{});
+}
+
 TEST_F(LogSets, ARollingRestartCopiesNothing) {
   for (Computer& computer : rig.computers) {
     computer.ask_agent_to_stop();

@@ -273,8 +273,8 @@ TEST_F(TroubledLogs, PagesGiveWayWhileMessagesLackTime) {
   Store heads(context, computer.agent()->record());
   LogStore logs(context, heads);
   const auto count_given = [&](PageNumber pages) {
-    std::vector<SharedStretch> held{logs.take_stretch(LogStore::Use::giving, {}, {0, 1000})};
-    while (held.back()) held.push_back(logs.take_stretch(LogStore::Use::giving, {}, {0, pages}));
+    std::vector<SharedStretch> held{logs.take_stretch(LogStore::Use::getting, {}, {0, 1000})};
+    while (held.back()) held.push_back(logs.take_stretch(LogStore::Use::getting, {}, {0, pages}));
     return held.size() - 1;
   };
   EXPECT_EQ(count_given(1000), 4);

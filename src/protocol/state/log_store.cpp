@@ -9,7 +9,7 @@ namespace {
 
 // How many of the longest stretches each use may hold. One of those is kept for short ones, so that
 // a small commit waits behind no repair.
-constexpr std::array<std::size_t, 3> kShares{3, 4, 5};
+constexpr std::array<std::size_t, 3> kShares{3, 5, 4};
 constexpr std::size_t kAllShares = kShares[0] + kShares[1] + kShares[2];
 constexpr std::size_t kMostWritesAtOnce = 16;  // Each holds a descriptor.
 

@@ -156,8 +156,14 @@ bool Placement::can_keep(MachineId machine) const {
 bool Placement::may_be_restarting(MachineId machine) const {
   const RecordedMachine* entry = record().machines.find(machine);
   const Time heard_at = std::max(roster_.heard_at(machine), context_.awake_since);
+  // One that has said nothing is more likely lost, and a crashed agent is soon started again.
+  const Time longest = context_.tuning.logs.member_grace;
+  const auto stop = stopping_at_.find(machine);
+  const bool has_told =
+      stop != stopping_at_.end() && roster_.heard_at(machine) - stop->second < longest;
+  const Time grace = has_told ? longest : context_.tuning.state.slow_after;
   return entry != nullptr && !entry->retired && !(is_present(machine) && has_route(machine)) &&
-         context_.now - heard_at < context_.tuning.logs.member_grace;
+         context_.now - heard_at < grace;
 }
 
 void Placement::note_pulling(MachineId machine, WorkerId subject) {

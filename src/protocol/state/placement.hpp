@@ -84,6 +84,8 @@ class Placement {
     const auto found = pulling_at_.find({machine, subject});
     return found != pulling_at_.end() ? found->second : kLongAgo;
   }
+  // Its agent has said so.
+  void note_stopping(MachineId machine) { stopping_at_[machine] = context_.now; }
   // Whether a machine in service has lost its route so lately that it may only be restarting.
   [[nodiscard]] bool may_be_restarting(MachineId machine) const;
 
@@ -137,6 +139,7 @@ class Placement {
   bool has_short_lived_ = false;
   std::map<MachineId, PassedOver> passed_over_;
   std::map<std::pair<MachineId, WorkerId>, Time> pulling_at_;
+  std::map<MachineId, Time> stopping_at_;
   Time pulling_pruned_at_ = 0;
 };
 

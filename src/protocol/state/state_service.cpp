@@ -169,6 +169,7 @@ bool StateService::hand_over() {
       std::min(hand_over_until_, context_.now + context_.tuning.state.hand_over_timeout);
   publications_.poll(true);
   store_.begin_closing();
+  logs_.progress.tell_of_stop(store_);
   const bool is_done = upkeep_.leave() && !saving_.is_any_under_way() && store_.is_all_synced() &&
                        !publications_.is_any_untaken();
   return is_done || context_.now >= hand_over_until_;

@@ -194,6 +194,10 @@ void States::check_fetched(const Computer& computer, const Fetch& fetch, const S
   // What a worker in view published before the fetch began is returned, or else said to exist.
   for (const auto& [stamp, published] : versions | std::views::reverse) {
     if (published.published_at > fetch.began_at - kKeepersDue) continue;
+    // A commit whose pages its own disk has not taken is kept from readers.
+    if (keeps_all_as_logs() &&
+        health_.disk(*published.life->computer).since() > published.published_at - kKeepersDue)
+      break;
     if ((fetch.incarnation == 0 || fetch.incarnation == stamp.incarnation) &&
         std::max(state.stamp, state.newer) < stamp &&
         health_.in_view(*published.life, computer, fetch.began_at - kKeepersDue)) {

@@ -83,7 +83,7 @@ bool Counter::step() {
   Result<> done = career_->resumed ? Result<>() : resume();
   if (done) {
     confirm_saved();
-    if (unsaved_.size() < most_unsaved_) done = count();
+    done = unsaved_.size() < most_unsaved_ ? count() : memory_->check_saving();
     if (random_.one_in(2)) send();
   }
   if (!done && done.error().code != Errc::empty) {

@@ -79,6 +79,11 @@ Result<Items> LoggedMemory::try_resume() {
   return items;
 }
 
+Result<> LoggedMemory::check_saving() const {
+  const LogTrouble trouble = writer_->gauge().read();
+  return trouble >= LogTrouble::pages_lost ? fail(error_of(trouble)) : Result<>();
+}
+
 Result<> LoggedMemory::append(std::size_t offset, Bytes bits) {
   Buffer record;
   record.fixed(static_cast<std::uint16_t>(offset));

@@ -17,6 +17,8 @@ class Memory {
   virtual Result<Items> try_resume() = 0;
   // A version that has `all`. The news is since the last call, even if that had to wait.
   virtual Result<Stamp> try_save(const Items& all, std::span<const std::size_t> news) = 0;
+  // What ends a wait for copies.
+  [[nodiscard]] virtual Result<> check_saving() const { return {}; }
 };
 
 class PublishedMemory final : public Memory {
@@ -65,6 +67,7 @@ class LoggedMemory final : public Memory {
 
   Result<Items> try_resume() override;
   Result<Stamp> try_save(const Items& all, std::span<const std::size_t> news) override;
+  [[nodiscard]] Result<> check_saving() const override;
 
  private:
   struct Rewrite {

@@ -65,6 +65,16 @@ foreach(first RANGE 1 ${scarce_seeds} ${in_a_test})
     ENVIRONMENT HEARSAY_PLANT=scarce COST 100)
 endforeach()
 
+if(NOT HEARSAY_SANITIZE)
+  add_test(NAME Simulator.AsLogs COMMAND ${planted} --count 20)
+  add_test(NAME Simulator.ChurnAsLogs COMMAND ${planted} --count 10 --churn)
+  add_test(NAME Recoveries.AsLogs COMMAND planted_test
+    --gtest_filter=Lost*:Recovered*:MovedBeforeRefounding*:MovedAmongNine*:*RecoveringAtRandom*)
+  set_tests_properties(Simulator.AsLogs Simulator.ChurnAsLogs PROPERTIES
+    ENVIRONMENT HEARSAY_PLANT=as_logs)
+  set_tests_properties(Recoveries.AsLogs PROPERTIES ENVIRONMENT HEARSAY_PLANT=as_logs,all_outlive)
+endif()
+
 # The simulator must catch the bug by the check that is meant for it. It stops once it has,
 # which is sooner if it is given the faults that the bug needs.
 function(hearsay_expect_caught bug check)

@@ -26,7 +26,7 @@ s/const bool is_gone = source != context_\.self \&\& /&!PLANTED("gone_source_is_
 
 # in protocol/state/placement.cpp
 s/^  pulling_at_\[/if (!PLANTED("progress_is_ignored")) &/
-s/context_\.now - heard_at < context_\.tuning\.logs\.member_grace/& \&\& !PLANTED("no_member_grace")/
+s/const Time grace = has_told/& \&\& !PLANTED("no_member_grace")/
 
 # in protocol/state/set_changes.cpp
 s/if \(change\.reading\.has_log\(\)\) change/if (change.reading.has_log() \&\& !PLANTED("repair_moves_all")) change/

@@ -1,5 +1,6 @@
 #include "sim/world/as_logs.hpp"
 
+#include "protocol/state/owners.hpp"
 #include "sim/planted/planted.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/worker_process.hpp"
@@ -16,12 +17,10 @@ void LogInPlace::replace_new_versions(WorkerProcess& process) {
   if (std::exchange(replaced_, stamp) == stamp) return;
   Random& random = computer.timeline.random;
   if (!pages_) {
-    const WorkerEntry* entry =
-        computer.in_force().worker(WorkerId{column_of(endpoint.public_id())});
-    if (computer.agent() == nullptr || computer.agent()->record().current().level < kLevel8 ||
-        entry == nullptr)
-      return;
-    owner_ = owner_of(*entry);
+    if (computer.agent() == nullptr) return;
+    const FleetRecord& record = computer.agent()->record().current();
+    if (record.level < kLevel8) return;
+    owner_ = owner_of_column(record, computer.in_force(), column_of(endpoint.public_id()));
     pages_.emplace(random.next() | 1);
   }
   const Mailbox mailbox = process.mailbox();
