@@ -179,6 +179,35 @@ TEST_F(Pacing, AStarvedAgentTakesUpSlotsHoweverFullItsManyFrames) {
   EXPECT_TRUE(pacer.batching());
 }
 
+TEST_F(Pacing, ALongSlotLooksAtItsLinksOnceMoreBeforeItSends) {
+  const auto begin_slot = [&] {
+    do {
+      context->now = pacer.next_turn();
+      pacer.begin_turn(0);
+      EXPECT_TRUE(pacer.is_serving() || !pacer.looks_again());
+    } while (!pacer.is_serving());
+  };
+  run(2 * kSecond, 40'000, 2, 2);
+  begin_slot();
+  ASSERT_TRUE(pacer.looks_again());
+  Link link(1, *context);
+  link.dimension = pacer.leading_dimension();
+  context->now += slot() / 4;
+  pacer.begin_turn(0);
+  link.send_by(context->now);
+  EXPECT_EQ(pacer.leading_dimension(), link.dimension);
+  EXPECT_EQ(pacer.send_time(link), context->now);
+  EXPECT_FALSE(pacer.is_serving() || pacer.looks_again());
+  pacer.end_turn();
+
+  context->policy.starved = true;
+  begin_slot();
+  EXPECT_FALSE(pacer.looks_again());
+  run(2 * kSecond, 40'000, 16, 1, 20 * kMicrosecond);
+  begin_slot();
+  EXPECT_FALSE(pacer.looks_again());
+}
+
 TEST_F(Pacing, OneLinkMoreLengthensSlotsInProportion) {
   context->topology = Topology(make_fleet(150, 0), 0);
   ASSERT_EQ(context->topology.nominal_links(), 14);

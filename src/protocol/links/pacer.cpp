@@ -168,6 +168,8 @@ void Pacer::open_slots() {
 
 void Pacer::begin_turn(std::size_t direct_links) {
   direct_links_ = direct_links;
+  look_ = look_ == Look::owed ? Look::second : Look::first;
+  if (look_ == Look::second) return;
   spend(kWakeUp);
   open_ = 0;
   if (batching() && context_.now < next_slot_) return;
@@ -179,6 +181,14 @@ void Pacer::begin_turn(std::size_t direct_links) {
   if (batching()) return open_slots();
   open_ = ~0U;
   leading_ = 0;
+}
+
+// An agent that is behind has gone unheard for long enough.
+bool Pacer::looks_again() {
+  if (is_serving() && slot_ >= tuning_.rounds_from && !context_.policy.starved &&
+      !context_.turn.is_cut_short())
+    look_ = Look::owed;
+  return look_ == Look::owed;
 }
 
 void Pacer::end_turn() {

@@ -30,6 +30,11 @@ class Pacer {
   [[nodiscard]] bool batching() const { return slot_ != 0; }
   // Such a turn sends nothing, and only hands over what has arrived.
   [[nodiscard]] bool is_between_slots() const { return open_ == 0; }
+  // Whether the turn takes and writes this machine's own messages.
+  [[nodiscard]] bool is_serving() const { return open_ != 0 && look_ != Look::second; }
+  // Call once it has. If this is true, the frames leave in another turn, which must come at once.
+  // What has arrived meanwhile then still meets the slot, and does not wait for up to a cycle.
+  [[nodiscard]] bool looks_again();
   // The dimension that sends first what is queued now.
   [[nodiscard]] unsigned leading_dimension() const { return leading_; }
   // While batching, when the next turn is due.
@@ -41,6 +46,8 @@ class Pacer {
   [[nodiscard]] bool is_timing_links() const;
 
  private:
+  enum class Look : std::uint8_t { first, owed, second };
+
   struct Tally {
     void add(double count) {
       total += count;
@@ -106,6 +113,7 @@ class Pacer {
   Time slot_ = 0;
   Time next_slot_ = 0;
   Time read_at_ = 0;
+  Look look_ = Look::first;
   unsigned reviews_ = 0;
 };
 
