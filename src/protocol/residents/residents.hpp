@@ -36,7 +36,7 @@ class Residents {
   }
   // Starts loading all of a resident. Among dozens, each message finds its own out of the cache.
   void expect(std::size_t worker) const {
-    if (size() > kMostExpected) prefetch(find(worker));
+    if (size() > 2 * kMostExpected) prefetch(find(worker));
   }
   // These two go over the ports in use.
   template <class Visit>
