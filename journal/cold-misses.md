@@ -18,7 +18,7 @@ Even prefetches stall, which points to page walks. A run of 14 s also uses most 
 
 ## Trials
 
-None is in the source, since wrong answers were still open. On the stand-in, the hints for residents and the rarer reports together gave 24.8 µs against 27.0 to 28.3, and 24.3 with huge pages for the heap. All three patches together passed `sim_test` and 150 fresh seeds.
+Most hints of the first [have since been taken in](rounds.md#cold-misses). On the stand-in, the hints for residents and the rarer reports together gave 24.8 µs against 27.0 to 28.3, and 24.3 with huge pages for the heap. All three patches together passed `sim_test` and 150 fresh seeds.
 
 [The first](trials/overlap-cold-misses.patch) puts a receiver's place and five flags in one record. It asks for a turn's residents, rows, lives, contacts and sessions together, one step at a time, and does the same for folding and canvasses.
 These are `hearsay-lone-agent`'s µs a message, old and new side by side on a shared host. The new build had all three patches.

@@ -7,7 +7,7 @@ Unless a table says otherwise, runs are `--whole-job` on 65 two-core virtual mac
 
 ## Rounds for every machine
 
-[The patch](trials/rounds-for-all.patch) gives any slot of 1 ms or more a round. Links are read at 60% of the slot, and workers run at 80%. The square has the seven links to a dimension, and the slots of 2.8 ms, that 499 machines have.
+[The patch](trials/rounds-for-all.patch), which applies to 95d4a77a, gives any slot of 1 ms or more a round. Links are read at 60% of the slot, and workers run at 80%. The square has the seven links to a dimension, and the slots of 2.8 ms, that 499 machines have.
 
 | Shape | | p50, ms | p99 | Agent | Workers | Whole machine | The median machine's stolen cores |
 |---|---|---|---|---|---|---|---|
