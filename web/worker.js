@@ -18,7 +18,7 @@ function savedState({ stamp, bytes, machines, newer, out_of_reach, error }, pres
   if (error) return [["Published state", `not known: ${error}`]];
   if (!stamp) return newer || out_of_reach ? [["Published state", "out of reach"]] : [];
   const earlier = isEarlier(stamp, presence) ? ", of an earlier incarnation" : "";
-  return [["Published state", `${plural(bytes, "byte")}${earlier}`],
+  return [["Published state", `${bytes === null ? "a log" : plural(bytes, "byte")}${earlier}`],
     ["Kept on", element("div", {}, ...machines.map((name) => element("div", {}, name)))],
     ["Version", `event ${count(stamp.event)} of incarnation ${stamp.incarnation}`],
     ...(newer || out_of_reach ? [["A newer version", `${newer ? "is" : "may be"} out of reach`]] : [])];

@@ -118,7 +118,7 @@ std::string_view explain(StateObstacle obstacle) {
        "the fleet record does not have this worker on this machine: see the agent's log",
        "a machine takes seconds over a copy: check its link and its disk",
        "every machine that keeps its log lacks pages of it: unless they can mend each other, put "
-       "back on one of them the file that their agents' logs name, or restore it from a backup",
+       "back on one of them the file that their agents' logs name, or use `hearsay log restore`",
        "the worker keeps its state in a log, which `open_log` and `read_log` read"});
 }
 

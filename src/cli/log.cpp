@@ -1,89 +1,143 @@
-// `hearsay log append` and `log read`.
+// `hearsay log append`, `log restore` and `log read`.
 #include <fmt/format.h>
 
 #include "cli/command.hpp"
 #include "cli/input_lines.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/payloads.hpp"
+#include "cli/saved_states.hpp"
 #include "cli/saving.hpp"
-#include "cli/signals.hpp"
 
 namespace hearsay::cli {
 namespace {
 
-struct AppendOptions {
+struct WriteOptions {
   std::string fleet;
   std::string worker;
   std::optional<std::string> record;
+  std::string folder;
   bool replace = false;
   std::optional<Duration> timeout = kStateTimeout;
   bool json = false;
 };
 
-// The version to replace, which may be of either kind.
-Stamp newest_version(Worker& worker, const AppendOptions& options) {
-  const WorkerId self = worker.id();
-  const auto stream = must(worker.snapshot(kNever, {.workers = {&self, 1}, .with_bytes = false}));
-  const State state = must(stream->next(deadline_after(options.timeout))).value();
-  if (state.out_of_reach || state.newer.known())
-    throw Failure(Exit::no_view, "the worker's newest state may be out of reach");
-  return state.stamp;
+// Makes one commit as a worker.
+class Committer {
+ public:
+  Committer(const WriteOptions& options, bool replaces)
+      : options_(options),
+        worker_(open_worker({.fleet = options.fleet, .name = options.worker}, Role::only_sends,
+                            options.timeout)
+                    .release()),
+        log_(must(worker_->open_log(deadline(), replaces ? newest_version() : Stamp()))) {}
+
+  void append_input() {
+    if (log_->wants_rewrite()) rewrite_as_it_is();
+    if (options_.record) return append(*options_.record);
+    read_input_lines({[this](std::string_view line) { append(line); },
+                      [this](std::size_t bytes) { check_size(bytes); },
+                      [this] { must(worker_->busy_for({})); }, ""});
+  }
+  void append(const SavedLog& saved) {
+    records_ = append_saved_log(saved, *log_, options_.timeout);
+    unsaved_bytes_ = saved.entry.bytes;
+  }
+
+  Exit commit() {
+    const Stamp stamp = must(log_->commit());
+    const Result<> copied = worker_->wait_for_copies(
+        stamp, deadline_after(time_to_save(unsaved_bytes_, options_.timeout)));
+    if (options_.json) {
+      print_json({{"worker", options_.worker},
+                  {"stamp", stamp_json(stamp)},
+                  {"records", records_},
+                  {"copied", copied.has_value()}});
+    } else {
+      fmt::print("Committed {} of {} as {}.\n", counted(records_, "record"), options_.worker,
+                 describe(stamp));
+    }
+    must(copied);
+    return Exit::ok;
+  }
+
+ private:
+  // Otherwise it would be reported as crashed.
+  struct Close {
+    void operator()(Worker* open) const {
+      std::ignore = std::unique_ptr<Worker>(open)->close(Clock::now());
+    }
+  };
+
+  [[nodiscard]] Deadline deadline() const { return deadline_after(options_.timeout); }
+
+  // Of either kind. If it is not the newest after all, the log does not open.
+  [[nodiscard]] Stamp newest_version() const {
+    const WorkerId self = worker_->id();
+    const auto stream =
+        must(worker_->snapshot(kNever, {.workers = {&self, 1}, .with_bytes = false}));
+    const State state = must(stream->next(deadline())).value();
+    const Stamp newest = std::max(state.stamp, state.newer);
+    if (!newest.known() && state.out_of_reach)
+      throw Failure(Exit::no_view, "the worker's state may be out of reach");
+    return newest;
+  }
+
+  // Each run of this command is an incarnation, and a commit can name only so many.
+  void rewrite_as_it_is() {
+    const auto earlier = must(worker_->read_log(worker_->id(), deadline()));
+    if (earlier->stamp() != log_->stamp()) throw Failure(Exit::no_view, "its last commit was lost");
+    while (must(log_->next(deadline()))) continue;
+    must(log_->begin_rewrite());
+    while (const auto record = must(earlier->next(deadline()))) {
+      must(log_->append(*record, deadline()));
+      unsaved_bytes_ += record->size();
+    }
+    must(log_->end_rewrite());
+  }
+
+  void check_size(std::size_t bytes) const {
+    if (bytes <= StateLog::kMostRecordBytes) return;
+    throw Failure(Exit::usage, fmt::format("record {} is over {}. Nothing was appended",
+                                           records_ + 1, rough_size(StateLog::kMostRecordBytes)));
+  }
+  void append(std::string_view record) {
+    check_size(record.size());
+    must(log_->append(as_bytes(record), deadline()));
+    ++records_;
+    unsaved_bytes_ += record.size();
+  }
+
+  const WriteOptions& options_;
+  const std::unique_ptr<Worker, Close> worker_;
+  const std::unique_ptr<StateLog> log_;
+  std::size_t records_ = 0;
+  std::size_t unsaved_bytes_ = 0;
+};
+
+Exit append_records(const WriteOptions& options) {
+  Committer committer(options, options.replace);
+  committer.append_input();
+  return committer.commit();
 }
 
-Exit append(const AppendOptions& options) {
-  const auto worker = open_worker({.fleet = options.fleet, .name = options.worker},
-                                  Role::only_sends, options.timeout);
-  // Otherwise it would be reported as crashed.
-  const auto close = [](Worker* open) { std::ignore = open->close(Clock::now()); };
-  const std::unique_ptr<Worker, decltype(close)> closer(worker.get(), close);
-  const Stamp replaces = options.replace ? newest_version(*worker, options) : Stamp();
-  const auto log = must(worker->open_log(deadline_after(options.timeout), replaces));
-  std::size_t records = 0;
-  std::size_t bytes = 0;
-  const auto check_size = [&](std::size_t size) {
-    if (size <= StateLog::kMostRecordBytes) return;
-    throw Failure(Exit::usage, fmt::format("record {} is over {}. Nothing was appended",
-                                           records + 1, rough_size(StateLog::kMostRecordBytes)));
-  };
-  const auto take = [&](std::string_view record) {
-    check_size(record.size());
-    must(log->append(as_bytes(record), deadline_after(options.timeout)));
-    ++records;
-    bytes += record.size();
-  };
-  // Each run of this command is an incarnation, and a commit can name only so many.
-  if (log->wants_rewrite()) {
-    const auto earlier = must(worker->read_log(worker->id(), deadline_after(options.timeout)));
-    if (earlier->stamp() != log->stamp()) throw Failure(Exit::no_view, "its last commit was lost");
-    while (must(log->next(deadline_after(options.timeout)))) continue;
-    must(log->begin_rewrite());
-    while (const auto record = must(earlier->next(deadline_after(options.timeout)))) {
-      must(log->append(*record, deadline_after(options.timeout)));
-      bytes += record->size();
-    }
-    must(log->end_rewrite());
-  }
-  const std::size_t copied_bytes = bytes;
-  if (options.record) {
-    take(*options.record);
-  } else {
-    read_input_lines({take, check_size, [&] { must(worker->busy_for({})); }, ""});
-  }
-  const Stamp stamp = must(log->commit());
-  const Result<> copied =
-      worker->wait_for_copies(stamp, deadline_after(time_to_save(bytes, options.timeout)));
-  if (options.json) {
-    print_json({{"worker", options.worker},
-                {"stamp", stamp_json(stamp)},
-                {"records", records},
-                {"bytes", bytes - copied_bytes},
-                {"copied", copied.has_value()}});
-  } else {
-    fmt::print("Committed {} of {} as {}.\n", counted(records, "record"), options.worker,
-               describe(stamp));
-  }
-  must(copied);
-  return Exit::ok;
+Exit restore_log(const WriteOptions& options) {
+  // Opening starts an incarnation, so bad input is refused first.
+  const SavedLog saved = read_saved_log(options.folder, options.worker);
+  Committer committer(options, true);
+  committer.append(saved);
+  return committer.commit();
+}
+
+Command<WriteOptions> add_writing(CLI::App& group, const std::string& name,
+                                  const std::string& summary, Exit (*run)(const WriteOptions&)) {
+  const auto command = add_command(group, name, summary, run);
+  command.app.add_option("--as", command.options.worker, "The worker to open, on this host")
+      ->type_name("NAME")
+      ->required();
+  add_duration_option(command.app, "--timeout", command.options.timeout,
+                      "The longest wait for each step; by default 10s");
+  add_json_flag(command.app, command.options.json);
+  return command;
 }
 
 struct ReadOptions : ViewOptions {
@@ -125,18 +179,17 @@ Exit read_records(const ReadOptions& options) {
 
 void add_log(CLI::App& app) {
   CLI::App& group = make_group(*app.add_subcommand("log", "Write or read a worker's log"));
-  auto add =
-      add_command(group, "append", "Append records in one commit, and wait for its copies", append);
-  add.app.add_option("--as", add.options.worker, "The worker to open, on this host")
-      ->type_name("NAME")
-      ->required();
+  auto add = add_writing(group, "append", "Append records in one commit, and wait for its copies",
+                         append_records);
   add_text_option(add.app, "record", add.options.record,
                   "The record; by default, each line of standard input is one");
   add.app.add_flag("--replace", add.options.replace, "Drop all the state that the worker had");
-  add_duration_option(add.app, "--timeout", add.options.timeout,
-                      "The longest wait for each step; by default 10s");
-  add_json_flag(add.app, add.options.json);
   add.app.footer("Example:\n  hearsay log append --as w0 \"job 42 done\"");
+
+  auto restore = add_writing(group, "restore", "Replace a worker's state with its log in a backup",
+                             restore_log);
+  restore.app.add_option("folder", restore.options.folder, "Of `snapshot --out`")->required();
+  restore.app.footer("Unlike `hearsay restore`, this drops a state that is newer, or damaged.");
 
   auto read = add_command(group, "read", "Print the records of the newest commit", read_records);
   read.app.add_option("worker", read.options.worker, "Running or not")->required();

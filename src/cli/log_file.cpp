@@ -105,4 +105,24 @@ Manifest::Entry read_log_file(const std::filesystem::path& file,
   return entry;
 }
 
+std::size_t append_saved_log(const SavedLog& saved, StateLog& log,
+                             std::optional<Duration> timeout) {
+  std::size_t records = 0;
+  bool is_rewriting = false;
+  const Manifest::Entry found = read_log_file(saved.file, [&](Bytes record) {
+    Result<> appended = log.append(record, deadline_after(timeout));
+    // It may have been saved during a rewrite, which has a quota of its own.
+    if (!appended && appended.error().code == Errc::too_large &&
+        !std::exchange(is_rewriting, true)) {
+      must(log.begin_rewrite());
+      appended = log.append(record, deadline_after(timeout));
+    }
+    must(std::move(appended));
+    ++records;
+  });
+  if (found != saved.entry)
+    throw Failure(Exit::usage, saved.file.string() + " has changed since it was checked");
+  return records;
+}
+
 }  // namespace hearsay::cli

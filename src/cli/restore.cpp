@@ -10,7 +10,6 @@
 #include "cli/command.hpp"
 #include "cli/confirmation.hpp"
 #include "cli/json.hpp"
-#include "cli/log_file.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/saved_states.hpp"
 #include "cli/saving.hpp"
@@ -216,19 +215,7 @@ Stamp commit_log(Worker& worker, const SavedLog& saved, const Options& options) 
   const auto log =
       must(OpenLog::found(OpenLog::to_write(worker, {}), deadline_after(options.timeout)));
   if (log->stamp().known()) throw Failure(Exit::no_view, "it has just been found to have a log");
-  bool is_rewriting = false;
-  const Manifest::Entry found = read_log_file(saved.file, [&](Bytes record) {
-    Result<> appended = log->append(record, deadline_after(options.timeout));
-    // It may have been saved during a rewrite, which has a quota of its own.
-    if (!appended && appended.error().code == Errc::too_large &&
-        !std::exchange(is_rewriting, true)) {
-      must(log->begin_rewrite());
-      appended = log->append(record, deadline_after(options.timeout));
-    }
-    must(std::move(appended));
-  });
-  if (found != saved.entry)
-    throw Failure(Exit::usage, saved.file.string() + " has changed since it was checked");
+  append_saved_log(saved, *log, options.timeout);
   return must(log->commit());
 }
 

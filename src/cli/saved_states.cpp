@@ -9,7 +9,6 @@
 #include <iostream>
 
 #include "cli/json_values.hpp"
-#include "cli/log_file.hpp"
 #include "cli/table.hpp"
 #include "fleet/files.hpp"
 #include "fleet/text.hpp"
@@ -91,6 +90,12 @@ void check_against(std::map<std::string, Manifest::Entry>& list, const std::stri
   }
   if (listed.mapped() != found)
     refuse(place, "this is damaged: its checksum is not the one that was saved");
+}
+
+SavedLog check_log(Manifest& manifest, const fs::path& file, const std::string& name) {
+  SavedLog log{file, read_log_file(file, [](Bytes) {})};
+  check_against(manifest.logs, one_line(file.string()), name, log.entry);
+  return log;
 }
 
 std::int64_t written_at_ms(const fs::path& path) {
@@ -187,8 +192,7 @@ class SavedReader {
   void read_log(Manifest& manifest, const std::string& place, const fs::path& file) {
     std::string name = file.filename();
     name.resize(name.size() - kLogFileSuffix.size());
-    const SavedLog log{file, read_log_file(file, [](Bytes) {})};
-    check_against(manifest.logs, place, name, log.entry);
+    const SavedLog log = check_log(manifest, file, name);
     add(place, name, "", {}, false);
     // It may have been left out, or be a departed worker's.
     const WorkerEntry* worker = worker_named(name);
@@ -368,6 +372,13 @@ SavedStates read_saved_states(const SavedInput& input, const Fleet& fleet, std::
   if (reader.states.members.empty() && reader.states.departed.empty())
     warn(input.path.string() + " holds no state");
   return std::move(reader.states);
+}
+
+SavedLog read_saved_log(const fs::path& folder, const std::string& worker) {
+  std::optional<Manifest> manifest = read_manifest(folder);
+  if (!manifest) refuse(folder, "this is no folder of `hearsay snapshot --out`");
+  if (!manifest->logs.contains(worker)) refuse(folder, "it has no log of " + quote(worker));
+  return check_log(*manifest, folder / (worker + std::string(kLogFileSuffix)), worker);
 }
 
 }  // namespace hearsay::cli

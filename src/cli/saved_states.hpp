@@ -4,15 +4,10 @@
 #include <map>
 
 #include "base/time.hpp"
-#include "cli/manifest.hpp"
+#include "cli/log_file.hpp"
 #include "cli/view.hpp"
 
 namespace hearsay::cli {
-
-struct SavedLog {
-  std::filesystem::path file;
-  Manifest::Entry entry;
-};
 
 struct SavedState {
   // The newest version that the snapshot knew of. Not known in a folder, nor from another fleet
@@ -49,5 +44,8 @@ using Recognise = std::function<Likeness(const WorkerEntry&, WorkerId id, std::u
 SavedStates read_saved_states(const SavedInput& input, const Fleet& fleet, std::uint64_t lineage,
                               const std::function<bool(WorkerId)>& wanted,
                               const Recognise& recognise);
+
+// One worker's, checked likewise.
+SavedLog read_saved_log(const std::filesystem::path& folder, const std::string& worker);
 
 }  // namespace hearsay::cli

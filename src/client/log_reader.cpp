@@ -113,8 +113,10 @@ Result<> LogReader::try_open(Time now, Stamp replaced) {
   // A version that is known as `newer` may be the saved one.
   impasse_ = answer->impasse || !answer->newer.known() ? answer->impasse
                                                        : Impasse{StateObstacle::set_out_of_reach};
+  // Such a log may never be read again, and so must be replaceable unread.
+  if (replaced.known() && impasse_.obstacle == StateObstacle::log_damaged) impasse_ = {};
   if (impasse_) return fail(Errc::empty);
-  if (replaced.known() && answer->stamp != replaced)
+  if (replaced.known() && std::max(answer->stamp, answer->newer) != replaced)
     return fail(Errc::superseded, "the version to replace is not the worker's newest");
   stamp_ = replaced.known() ? Stamp() : answer->stamp;
   head_ = {};

@@ -44,12 +44,13 @@ Json published_json(const Published& published, WorkerId worker, const MachineNa
   const auto found = published.states.find(worker);
   const bool was_found = found != published.states.end();
   const State state = was_found ? found->second : State{};
-  return object_of({{"stamp", stamp_json(state.stamp)},
-                    {"bytes", state.size},
-                    {"machines", array_of(state.kept_on, machine_name)},
-                    {"newer", stamp_json(state.newer)},
-                    {"out_of_reach", state.out_of_reach},
-                    {"error", was_found ? Json() : Json(published.trouble)}});
+  return object_of(
+      {{"stamp", stamp_json(state.stamp)},
+       {"bytes", state.obstacle == StateObstacle::kept_as_log ? Json() : Json(state.size)},
+       {"machines", array_of(state.kept_on, machine_name)},
+       {"newer", stamp_json(state.newer)},
+       {"out_of_reach", state.out_of_reach},
+       {"error", was_found ? Json() : Json(published.trouble)}});
 }
 
 }  // namespace hearsay::http

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from conftest import Shell
+from conftest import Shell, eventually
 from test_logs import LINES, read
 from test_restore import fetch, restore
 
@@ -30,6 +30,13 @@ def other(tmp_path):
 
 def manifest_of(folder):
     return json.loads((folder / ".manifest.json").read_text())
+
+
+def damage_the_only_copy(shell):
+    file = max(shell.folder.rglob("logs-*/*"), key=lambda file: file.stat().st_size)
+    with file.open("r+b") as pages:
+        pages.seek(2_000_000)
+        pages.write(b"damage")
 
 
 def test_logs_are_restored_whole_and_only_once(shell, saved, other):
@@ -81,12 +88,23 @@ def test_lines_lack_logs_and_say_so(shell, saved, other):
 def test_a_backup_that_cannot_read_a_log_fails_and_so_does_its_restore(shell, other):
     shell.boot("--machines 1")
     shell.run("log append --as w0", stdin=LINES)
-    (file,) = shell.folder.rglob("logs-*/*")
-    with file.open("r+b") as pages:
-        pages.seek(2_000_000)
-        pages.write(b"damage")
+    damage_the_only_copy(shell)
     shell.run("snapshot --out saved --timeout 2s", 4)
     folder = shell.folder / "saved"
     assert manifest_of(folder)["unsure"] == ["w0"] and not list(folder.glob("w0*"))
     other.boot("--machines 1")
     assert restore(other, folder, 4) == {"w0": "failed"}
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_log_goes_back_to_its_backup_when_it_is_named(shell, is_damaged):
+    shell.boot("--machines 1")
+    shell.run("log append --as w0", stdin=LINES)
+    shell.run("snapshot --out saved")
+    shell.run("log append --as w0 later")
+    if is_damaged:
+        damage_the_only_copy(shell)
+        eventually(lambda: "log restore" in shell.run("log read w0 --timeout 1s", None))
+    assert "no log of" in shell.run("log restore --as w1 saved", 2)
+    assert shell.json("log restore --as w0 saved")["records"] == 10_000
+    assert read(shell, "w0") == LINES

@@ -21,6 +21,7 @@ def test_lines_are_appended_in_one_commit_or_not_at_all(shell):
     assert shell.cause("w0") == "closed"
     assert "log read" in shell.run("fetch w0", 2)
     assert "(a log)" in shell.run("why w0", None)
+    assert shell.json("why w0", None)["published"]["bytes"] is None
 
 
 def test_records_are_printed_safely_or_exactly(shell):
