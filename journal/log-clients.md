@@ -4,26 +4,7 @@
 
 ## Where it stands
 
-It is in the source. `open_log` and `read_log` work from end to end in C++, on real agents. They are in the private header `src/client/log.hpp`, and no library exports them.
-
-| With the agents' side, on | What was run |
-|---|---|
-| e834ea87, before the rules for changing a log's set | 400 fresh seeds of `--failover`, the planted bugs of the table below that seeds catch, and the figures |
-| f6ca6fde | The five `runtime.Logs` tests, the formats, `Simulator.Failover` and `LateFailover`, and 100 fresh seeds |
-| fd1ca228 | A whole build, but for the chaos driver, which that commit had broken. The eight tests of log_room_test.cpp, their two planted bugs, and 50 fresh seeds of `--churn` |
-| a1340f76, which the patch is against | **Nothing.** It merged with no conflict, and has not been compiled since the bounded turn came in |
-
-It has had no ASan, no TSan, no whole `ctest` and no sweep of the plain scenario. So first apply it, and run those. Rings and desks also need a bound in the agent's turn.
-
-Before it is public:
-
-1. An independent tester must read the code, and attack it on real programs with power losses that drop unsynced writes. Nobody has.
-2. Backups must have logs. `snapshot` now reports one as out of reach.
-3. A worker whose state was published cannot change to a log, nor back: `open_log` fails with `incompatible`, and `resume` times out. That loses nothing, but needs a way.
-4. `wait_for_copies` only times out when a commit's pages are lost or the disk is full. The next `append` or `commit` names the cause.
-5. The quota is a constant 2 GiB, and no setting. The plan counts one reader for each worker, and nothing stops it from opening more. Rings and desks have no metric, and no fuzzer scribbles on them.
-6. Logs have met take-overs, cuts, pauses, crashes, power losses, bad and lost disks and joining machines in the simulator, but no recovery of the record and no clone.
-7. C, Go, Python, the program, the example and the manual have nothing yet. Their loops need calls that do not block, which `LogReader` and `LogWriter` are.
+Logs are public in C++, C, Go, Python and the program, and are in backups. [Their API has its own page](log-api.md), with what is still open.
 
 ## Choices
 
@@ -35,7 +16,7 @@ Before it is public:
 | How does a reader take pages? | By `pread`, and it checks each again | The agent frees an idle desk, and a paused reader that touched the hole could get SIGBUS. Now it gets zeros, and asks again |
 | Can an incarnation open its log twice? | No | The second would go on from an earlier commit, and its saves would satisfy a wait for the first one's lost commit |
 | What if pages are lost before they are saved? | Every later call fails, and the worker opens again | Its memory is then ahead of its log |
-| What bounds a rewrite? | The quota counts from the last mark, a commit may name twice the quota, and the run three times | With one bound, a crash late in a rewrite would leave a log that could never be rewritten |
+| What bounds a rewrite? | The quota counts from the start of the rewrite, a commit may name twice the quota, and the run three times | With one bound, a crash late in a rewrite would leave a log that could never be rewritten |
 
 Two holes were closed on reading, before any test had shown them. Rings could take all the room, so that their workers had no desk to read their own heads through: rings now leave one. And a reader at a desk with no memory now moves to the first.
 

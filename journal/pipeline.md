@@ -2,7 +2,7 @@
 
 ## The problem
 
-A metrics pipeline on 0.4.0 needed an outbox, deduplication, a ring and a second worker for queries, and still lost a million samples when everything was deployed. [The example](../examples/pipeline/README.md) has none of those.
+A metrics pipeline on 0.4.0 needed an outbox, deduplication, a ring and a second worker for queries, and still lost a million samples when everything was deployed. The first example had none of those. [Today's](#on-logs) keeps its tables in logs.
 
 Copies of samples lost, at 20,000 a second on one overloaded host, one run each. In the first five an aggregator has a million unread. Nothing came out of order.
 
@@ -26,3 +26,19 @@ Copies of samples lost, at 20,000 a second on one overloaded host, one run each.
 ## Still awkward
 
 A sender that closes while its messages sit in a backlog gets `unknown` for all of them: 950,557 above, though none was lost. After a crash its successor would have had their true fates.
+
+## On logs
+
+All of the above is of the first example. It kept its tables in other workers' memory, had 1,755 lines, and had had 16 losses or wrong answers, most of them in handing series over. [The second](../examples/pipeline/README.md) has 599.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| What moves when it scales? | Whole shards, of which there are twelve, each a worker with a log | If keys moved between aggregators, a resent sample could reach one that had not counted it, and series would need handing over |
+| Who orders a fail-over? | Nobody. Each aggregator runs the shards whose first owner that is not silent it is | A wrong guess costs only time, under promise 9, so a coordinator adds nothing |
+| Who numbers batches? | The source, over HTTP | Statsd over TCP has no acknowledgement, so no source could know what to resend |
+| Does a shard with no sample get the batch? | Yes | Otherwise it could not tell a gap, and a batch that was overtaken would be acknowledged and dropped |
+| Does a rewrite go in steps? | No | That took 35 lines more, and a special case for one that is overdue. A shard so pauses for as long as its table takes to append |
+
+What it gave up: it no longer shows `hold`, `freshest` or `known_by`. It scales to twelve aggregators at most, and hashing shares so few shards unevenly. One shard that is down holds up every write.
+
+Its seven tests replace 33, most of them of keepers and hand-overs. With resent batches counted again, four of the seven fail. Their power loss kills every process and removes the run folders, but drops no unsynced write.

@@ -1,0 +1,56 @@
+# What users see of a log
+
+[The worker's side](log-clients.md) ran in C++, behind a private header. Before it could be public, backups lacked logs, a worker could not change from one kind of state to the other, failures showed only as timeouts, and nothing bounded readers.
+
+## Choices
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| How is a log kept short? | `begin_rewrite` and `end_rewrite`, and only once it has been read to its end | Marks were values that could be mixed up, and a type more in four languages. A program that trimmed a log which it had not read would lose it |
+| How does published state become a log? | `open_log` names the version that it replaces, and starts empty | As a first record, the old state could pass the limit on records, and every reader would have to know it for good. A plain "start empty" would drop the state at each start of a program that misused it |
+| What does a snapshot give for a log? | An entry that is out of reach, with the obstacle `kept_as_log` | With a stamp and no bytes, a program's own backup would save nothing and succeed. A new field would break Python programs that unpack a `State` |
+| Who makes that obstacle? | The client, from a flag in the reply | Released Python clients raise on an obstacle that they do not know |
+| Are the two calls virtual? | No | Programs' own stand-ins for `Worker` and `Queries` would stop compiling |
+| Does opening wait in C? | No, the first read or append does | Go and Python wait in slices. An open that began again with each would never end over a round trip longer than a slice |
+| Does Python wait in the library? | Never: it polls, from 0.1 to 20 ms apart | The GIL then guards each log, and threads, tasks and greenlets share all the code. The figures below show no cost in rate |
+| What is a log's file in a backup called? | `<worker>+log`, under a manifest of format 3 | Under the bare name, an older `restore --unchecked` with no manifest would publish it as a state |
+| Does `--json` hold logs? | No: it warns, and exits with 4 | A line is read whole, and sealed by one checksum |
+| What bounds readers? | Eight logs on a handle. Each has 64 KiB of pages, and its record counts as the program's | One at a time would fail threads and merges at random |
+
+## What was found
+
+An independent tester (a model) staged the first three on real programs.
+
+| Fault | Cure |
+|---|---|
+| Four slow readers kept all four desks, and another worker could not resume until they had finished | A reader leaves its desk after 200 ms if another waits, and between tries. The turn ends only once it has brought pages |
+| After three crashes late in a rewrite that went a little with each commit, every commit failed with `too_large`, and the advice was to rewrite | **Only the words changed**: the error and the manual say to do such a rewrite in one go. Some bound must stop a log that only grows |
+| `hearsay publish` buried a log with no word, and no call could read an earlier incarnation's | It needs `--replace`, and `read_log` takes an incarnation |
+| The class was named `Log`, as the agent's logger is, in one namespace | `StateLog` |
+| `read_log` called a worker unknown if this machine had yet to hear of it | It asks the witnesses, by a snapshot. No test stages that |
+| The error for a log that every copy lacks a page of said to restore it, and nothing could | `hearsay log restore` |
+
+The fuzzer `log_room` scribbles on a ring, a desk and their areas while the agent restarts. It then requires that messages pass, that no saved record is lost or changed, and that the worker can write again. It has had only its 200 seeded inputs, and found nothing.
+
+## Figures
+
+Rows of 100 bytes, with a commit every 10,000, until all are saved. Three agents over loopback on one virtual disk, an untrained build, and a load average of 40 to 70 on 32 cores. One run each, by scratch programs that checked every row, so they show only the order of things. CPU is the client's, in µs a row, at 256 MiB.
+
+| | Write 1 MB, ms | Read it | Write 256 MiB, s | Read it | CPU to write | To read | A small save at 256 MiB, ms |
+|---|---|---|---|---|---|---|---|
+| C | 38 | 4 | 1.8 | 0.23 | 0.17 | 0.08 | 2.3 |
+| Go | 43 | 8 | 1.6 | 1.1 | 0.57 | 0.44 | 1.4 |
+| Python | 40 | 4 | 1.7 | 0.76 | 0.54 | 0.28 | 2.0 |
+| asyncio | 47 | 9 | 2.3 | 1.2 | 0.78 | 0.44 | 3.1 |
+| `hearsay log`, with its start | 70 | 20 | 2.7 | 0.71 | 0.31 | 0.26 | |
+| `restore`, and `snapshot --out` | 60 | 20 | 2.8 | 0.61 | 0.32 | 0.16 | |
+
+The program's peak memory was 9 to 11 MiB at both sizes. Go reads slowest, probably since each record is a call into C, under two locks. Python takes 64 KiB of records with each call.
+
+## Open
+
+- A log is read only once it is sure. So while most witnesses are away, a backup still has an unsure published state, but no log at all.
+- `restore` gives a log's copies one timeout for each 32 MiB, since it cannot see their progress.
+- Those that wait for a desk have no order among them.
+- A fetch of a damaged log says `set_out_of_reach`. Only `read_log` and `open_log` say `log_damaged`.
+- Python's logs have not been run under gevent, and none of the new tests under ASan or TSan.
