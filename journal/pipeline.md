@@ -29,7 +29,7 @@ A sender that closes while its messages sit in a backlog gets `unknown` for all 
 
 ## On logs
 
-All of the above is of the first example. It kept its tables in other workers' memory, had 1,755 lines, and had had 16 losses or wrong answers, most of them in handing series over. [The second](../examples/pipeline/README.md) has 599.
+All of the above is of the first example. It kept its tables in other workers' memory, had 1,755 lines, and had had 16 losses or wrong answers, most of them in handing series over. [The second](../examples/pipeline/README.md) has under 600.
 
 | Question | Choice | Why not the other |
 |---|---|---|
@@ -41,4 +41,6 @@ All of the above is of the first example. It kept its tables in other workers' m
 
 What it gave up: it no longer shows `hold`, `freshest` or `known_by`. It scales to twelve aggregators at most, and hashing shares so few shards unevenly. One shard that is down holds up every write.
 
-Its seven tests replace 33, most of them of keepers and hand-overs. With resent batches counted again, four of the seven fail. Their power loss kills every process and removes the run folders, but drops no unsynced write.
+An independent tester (a model) found one wrong answer at once: a shard that had been taken over, and did not know, answered a query from memory. A request now waits for a save, as a batch does.
+
+Its eight tests replace 33, most of them of keepers and hand-overs. With resent batches counted again, four of the first seven fail. Their power loss kills every process and removes the run folders, but drops no unsynced write.

@@ -36,16 +36,16 @@ func runShard(ctx context.Context, name string) (err error) {
 		return err
 	}
 	log.Printf("%s is here, with %d rows", name, len(s.table.rows))
-	go s.answerQueries()
 	for err == nil {
 		err = s.runRound(ctx)
 	}
 	return err
 }
 
+// Requests wait for the save too. Only that shows that the shard has not been taken over unawares.
 func (s *shard) runRound(ctx context.Context) error {
 	changed := map[int]bool{}
-	taken, err := s.takeBatches(ctx, changed)
+	taken, err := s.takeMessages(ctx, changed)
 	if err != nil || len(taken) == 0 {
 		return err
 	}
@@ -57,19 +57,22 @@ func (s *shard) runRound(ctx context.Context) error {
 		err = s.w.WaitForCopies(ctx, version)
 	}
 	for ; err == nil && len(taken) > 0; taken = taken[1:] {
-		err = s.w.Confirm(taken[0])
+		if m := taken[0]; m.IsRequest { // A reply that fails costs its gateway only a reading of the log.
+			s.w.TryReply(m.ID, must(json.Marshal(s.table.summarise(string(m.Payload)))))
+		}
+		err = s.w.Confirm(taken[0].ID)
 	}
 	return err
 }
 
-// takeBatches waits a little for one, and then takes those that have come.
-func (s *shard) takeBatches(ctx context.Context, changed map[int]bool) (taken []hearsay.MessageID, err error) {
+// takeMessages waits a little for one, and then takes those that have come, requests first.
+func (s *shard) takeMessages(ctx context.Context, changed map[int]bool) (taken []hearsay.Message, err error) {
 	round, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
-	m, err := s.w.ReceiveFrom(round, hearsay.FromOrdinary)
-	for ; err == nil; m, err = s.w.TryReceiveFrom(hearsay.FromOrdinary) {
-		if s.apply(m, changed) {
-			taken = append(taken, m.ID)
+	m, err := s.w.Receive(round)
+	for ; err == nil; m, err = s.w.TryReceive() {
+		if m.IsRequest || s.apply(m, changed) {
+			taken = append(taken, m)
 		} else {
 			err = s.w.Reject(m.ID)
 		}
@@ -118,16 +121,4 @@ func (s *shard) appendRows(ctx context.Context, changed map[int]bool) (err error
 		err = s.log.EndRewrite()
 	}
 	return err
-}
-
-// Requests pass any backlog. A reply that fails costs its gateway only a reading of the log.
-func (s *shard) answerQueries() {
-	for {
-		m, err := s.w.ReceiveFrom(context.Background(), hearsay.FromUrgent)
-		if err != nil {
-			return
-		}
-		s.w.TryReply(m.ID, must(json.Marshal(s.table.summarise(string(m.Payload)))))
-		s.w.Confirm(m.ID)
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"strings"
-	"sync"
 
 	"hearsay"
 )
@@ -48,9 +47,8 @@ func decodeRow(record []byte) row {
 	return row{string(record[32:]), tally{word(0), math.Float64frombits(word(1)), math.Float64frombits(word(2)), int64(word(3))}}
 }
 
-// A table has one shard's series. Only one goroutine changes it, which may read it with no lock.
+// A table has one shard's series.
 type table struct {
-	lock   sync.Mutex
 	rows   []row
 	places map[string]int
 }
@@ -73,8 +71,6 @@ func loadTable(ctx context.Context, log *hearsay.LogStream) (*table, error) {
 
 // add gives the place of the sample's row, which it makes if need be.
 func (t *table) add(sample row) int {
-	t.lock.Lock()
-	defer t.lock.Unlock()
 	place, found := t.places[sample.key]
 	if !found {
 		key := strings.Clone(sample.key) // Or it would keep its whole batch in memory.
@@ -92,8 +88,6 @@ type summary struct {
 }
 
 func (t *table) summarise(prefix string) (sum summary) {
-	t.lock.Lock()
-	defer t.lock.Unlock()
 	for _, r := range t.rows {
 		if strings.HasPrefix(r.key, prefix) && !strings.HasPrefix(r.key, sourceKey("")) {
 			sum.add(r.tally)

@@ -56,7 +56,8 @@ class Rig:
             self.worker(name, machine)
 
     def machine(self, name):
-        os.mkdir(f"{self.run_dir}/{name}", 0o700)  # Its worker may start first.
+        # Its worker may start first.
+        os.makedirs(f"{self.run_dir}/{name}", 0o700, exist_ok=True)
         members = ",".join(one["address"] for one in self.shell.fleet()["machines"].values())
         how = f"--join {members} --run-dir {self.run_dir}" if name.startswith("n") else ""
         self.shell.agents[name] = self.shell.start(f"agent -m {name} {how}")

@@ -64,6 +64,27 @@ def test_a_machine_that_was_only_paused_comes_back(rig, shell):
     rig.assert_exact()
 
 
+def test_shards_that_were_taken_over_unawares_answer_no_query(rig, shell):
+    rig.start(aggregators=1)
+    rig.worker("gateway-2", "n0")
+    rig.write()
+    eventually(lambda: rig.ask("gateway-2", "/query")[0] == 200)
+    shell.agents["n0"].kill()
+    shell.agents.pop("n0").wait()
+    rig.machine("n1")
+    rig.worker("aggregator-1", "n1")
+    rig.write()
+    others = list(shell.agents.values())
+    for agent in others:
+        agent.send_signal(signal.SIGSTOP)
+    rig.machine("n0")
+    eventually(lambda: "is running" in shell.run("status -m n0", None))
+    assert rig.ask("gateway-2", "/query")[0] == 503
+    for agent in others:
+        agent.send_signal(signal.SIGCONT)
+    rig.assert_exact()
+
+
 def test_every_machine_loses_power(rig, shell):
     rig.start()
     with rig.feeding():
