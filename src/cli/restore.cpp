@@ -64,8 +64,11 @@ std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState&
   const std::size_t needed = std::min(kSetSize, fleet.machines_in_service());
   if (order == Order::not_later && current.copies >= needed)
     return Restoration{"kept", current.stamp, "it has a version that may be newer"};
-  if (current.out_of_reach || order_to(current.newer) != Order::later)
-    return Restoration{"failed", {}, "a newer version may be out of reach", Exit::no_view, true};
+  if (current.out_of_reach || order_to(current.newer) != Order::later) {
+    const std::string cure = saved.log ? "; `hearsay log restore` replaces a damaged log" : "";
+    return Restoration{
+        "failed", {}, "a newer version may be out of reach" + cure, Exit::no_view, true};
+  }
   if (order == Order::later) return std::nullopt;
   if (order != Order::not_later) {
     return Restoration{

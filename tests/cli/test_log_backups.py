@@ -105,6 +105,7 @@ def test_a_log_goes_back_to_its_backup_when_it_is_named(shell, is_damaged):
     if is_damaged:
         damage_the_only_copy(shell)
         eventually(lambda: "log restore" in shell.run("log read w0 --timeout 1s", None))
+        eventually(lambda: "log restore" in shell.run("restore saved --timeout 1s", None))
     assert "no log of" in shell.run("log restore --as w1 saved", 2)
     assert shell.json("log restore --as w0 saved")["records"] == 10_000
     assert read(shell, "w0") == LINES
