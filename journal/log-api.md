@@ -28,7 +28,7 @@ An independent tester (a model) staged the first three on real programs.
 | `hearsay publish` buried a log with no word, and no call could read an earlier incarnation's | It needs `--replace`, and `read_log` takes an incarnation |
 | The class was named `Log`, as the agent's logger is, in one namespace | `StateLog` |
 | `read_log` called a worker unknown if this machine had yet to hear of it | It asks the witnesses, by a snapshot. No test stages that |
-| The error for a log that every copy lacks a page of said to restore it, and nothing could | `hearsay log restore` |
+| The error for a log that every copy lacks a page of said to restore it, and nothing could. The tester staged that too | `hearsay log restore`, whose commit frees the damaged ones |
 
 The fuzzer `log_room` scribbles on a ring, a desk and their areas while the agent restarts. It then requires that messages pass, that no saved record is lost or changed, and that the worker can write again. It has had only its 200 seeded inputs, and found nothing.
 

@@ -114,7 +114,8 @@ Result<> LogReader::try_open(Time now, Stamp replaced) {
   impasse_ = answer->impasse || !answer->newer.known() ? answer->impasse
                                                        : Impasse{StateObstacle::set_out_of_reach};
   // Such a log may never be read again, and so must be replaceable unread.
-  if (replaced.known() && impasse_.obstacle == StateObstacle::log_damaged) impasse_ = {};
+  replaces_damaged_ = replaced.known() && impasse_.obstacle == StateObstacle::log_damaged;
+  if (replaces_damaged_) impasse_ = {};
   if (impasse_) return fail(Errc::empty);
   if (replaced.known() && std::max(answer->stamp, answer->newer) != replaced)
     return fail(Errc::superseded, "the version to replace is not the worker's newest");

@@ -35,6 +35,7 @@ class LogReader {
   // Unknown, with an empty head, if the worker has no saved state.
   [[nodiscard]] Stamp stamp() const { return stamp_; }
   [[nodiscard]] const LogHead& head() const { return head_; }
+  [[nodiscard]] bool replaces_damaged() const { return replaces_damaged_; }
   // What was last in the way of the head, or of pages. Nothing, if only the agent is awaited.
   [[nodiscard]] Impasse impasse() const { return impasse_; }
   [[nodiscard]] LogTrouble trouble() const { return trouble_; }
@@ -71,6 +72,7 @@ class LogReader {
 
   Stamp stamp_;
   LogHead head_;
+  bool replaces_damaged_ = false;
   std::optional<PageReader> records_;
   std::vector<std::byte> copied_;
   Bytes unfed_;            // Of those.

@@ -48,6 +48,8 @@ class LogWriter {
   Result<> trim(LogMark mark);
   [[nodiscard]] bool wants_rewrite() const;
 
+  // Lets earlier incarnations' versions go once a commit is saved, as a trim does.
+  void outlive_earlier() { earlier_.outlives_earlier = true; }
   // Takes up the quota that the agent has posted.
   void follow_quota();
   [[nodiscard]] RingGauge gauge() const { return {&ring(), pages_.run()}; }

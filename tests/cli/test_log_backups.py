@@ -32,11 +32,11 @@ def manifest_of(folder):
     return json.loads((folder / ".manifest.json").read_text())
 
 
-def damage_the_only_copy(shell):
-    file = max(shell.folder.rglob("logs-*/*"), key=lambda file: file.stat().st_size)
-    with file.open("r+b") as pages:
-        pages.seek(2_000_000)
-        pages.write(b"damage")
+def damage_every_copy(shell):
+    for folder in shell.folder.rglob("logs-*"):
+        with max(folder.iterdir(), key=lambda file: file.stat().st_size).open("r+b") as pages:
+            pages.seek(2_000_000)
+            pages.write(b"damage")
 
 
 def test_logs_are_restored_whole_and_only_once(shell, saved, other):
@@ -88,7 +88,7 @@ def test_lines_lack_logs_and_say_so(shell, saved, other):
 def test_a_backup_that_cannot_read_a_log_fails_and_so_does_its_restore(shell, other):
     shell.boot("--machines 1")
     shell.run("log append --as w0", stdin=LINES)
-    damage_the_only_copy(shell)
+    damage_every_copy(shell)
     shell.run("snapshot --out saved --timeout 2s", 4)
     folder = shell.folder / "saved"
     assert manifest_of(folder)["unsure"] == ["w0"] and not list(folder.glob("w0*"))
@@ -98,12 +98,12 @@ def test_a_backup_that_cannot_read_a_log_fails_and_so_does_its_restore(shell, ot
 
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_a_log_goes_back_to_its_backup_when_it_is_named(shell, is_damaged):
-    shell.boot("--machines 1")
+    shell.boot("--machines 3")
     shell.run("log append --as w0", stdin=LINES)
     shell.run("snapshot --out saved")
     shell.run("log append --as w0 later")
     if is_damaged:
-        damage_the_only_copy(shell)
+        damage_every_copy(shell)
         eventually(lambda: "log restore" in shell.run("log read w0 --timeout 1s", None))
         eventually(lambda: "log restore" in shell.run("restore saved --timeout 1s", None))
     assert "no log of" in shell.run("log restore --as w1 saved", 2)
