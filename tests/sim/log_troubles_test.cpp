@@ -86,6 +86,29 @@ TEST_F(TroubledLogs, APageThatAllHaveLostIsNamedAndItsFileCanBePutBack) {
   EXPECT_EQ(metrics(1).logs_damaged, 0);
 }
 
+// On a machine outside the set, so that only a change of set can save it.
+TEST_F(TroubledLogsOfFive, OneThatIsWrittenAfreshReplacesOneThatIsBeyondRepair) {
+  const Commit made = save(*author(), 50);
+  const Machines members = keepers(made);
+  const std::size_t heir = a_machine_outside(members);
+  for (const std::size_t machine : members) files(machine).damage(file_of(made, 0), 0);
+  rig.run_for(5 * kSecond);
+  rig.workers[0].reset();
+  install(with_move(first_file(), 0, heir));
+  ASSERT_TRUE(opens_on(0, heir, 10 * kSecond));
+  expect_damaged(heir);
+  const auto log = author();
+  log->trim();
+  const Commit restored = commit(*log, 5);
+  ASSERT_TRUE(is_copied_within(0, 10 * kSecond)) << "it is never saved";
+  expect_read(1, restored);
+  rig.run_for(10 * kSecond);
+  for (std::size_t machine = 0; machine < 5; ++machine) {
+    EXPECT_EQ(metrics(machine).logs_damaged, 0);
+    EXPECT_TRUE(is_safe_to_stop(machine));
+  }
+}
+
 TEST_F(TroubledLogs, AWorkerWhoseLogIsBeyondRepairCanBeRetired) {
   const Commit made = save(*author(), 50);
   for (std::size_t machine = 0; machine < 3; ++machine) files(machine).damage(file_of(made, 0), 0);

@@ -124,8 +124,8 @@ void LogGate::on_not_got(Store::Key key, Held& held, const Stretch& stretch, Pag
   context_.host.log(
       LogLevel::error,
       fmt::format("the log of {} cannot be read, since no machine has page {} of the file {}: put "
-                  "that file back from a backup of any machine's state folder, or remove the "
-                  "worker and restore its state",
+                  "that file back from a backup of any machine's state folder, or use "
+                  "`hearsay log restore`",
                   worker->name, page % context_.tuning.logs.file_pages, file.name()));
 }
 

@@ -200,7 +200,7 @@ void Lookups::finish(Lookup& lookup, Impasse impasse) {
       context_.view.is_bygone(lookup.subject, found.newer.incarnation))
     found.newer = {};
   found.impasse = impasse;
-  found.is_log_damaged = found.newer.known() && round.reading.is_log_damaged();
+  found.is_log_damaged = !impasse && found.newer.known() && round.reading.is_log_damaged();
   if (!impasse && !found.stamp.known() && found.newer.known())
     found.impasse = Impasse::of(StateObstacle::set_out_of_reach, round.reading.set().members());
   const auto add_copy = [&](MachineId machine) {

@@ -19,7 +19,8 @@ struct Found {
   Placement::Machines copies{};  // The machines in reach that have it synced.
   Impasse impasse = {};          // Why a saved version later than `stamp` may exist out of reach.
   IncarnationList incarnations = {};
-  // That is why `newer` cannot be had. It is no `impasse`, since released clients know no such one.
+  // `newer` is surely the newest, and that is why it cannot be had. It is no `impasse`, since
+  // released clients know no such one.
   bool is_log_damaged = false;
 };
 

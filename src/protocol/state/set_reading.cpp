@@ -13,7 +13,9 @@ void SetReading::note(const FleetRecord& record, MachineId machine, const Stock&
     known_.add(sighting);
     if (is_member) of_members_.add(sighting);
     if (version.is_available) available_.add(sighting);
-    if (version.lacks_pages) damaged_.add(sighting);
+    (version.lacks_pages ? damaged_ : undamaged_).add(sighting);
+    if (version.outlives_earlier && version.is_available)
+      outlived_below_ = std::max(outlived_below_, version.stamp.incarnation);
   }
   awaits_scan_ |= is_member && stock.standing == Standing::scanning;
   if (stock.standing < Standing::doubtful || std::erase(unheard_, machine) == 0) return;

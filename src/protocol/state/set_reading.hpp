@@ -25,7 +25,7 @@ class SetReading {
   // Whether `available` does.
   [[nodiscard]] bool can_be_copied() const {
     return (named_ && available_.cover(*named_)) ||
-           (unheard_.empty() && available_.cover(of_members_));
+           (unheard_.empty() && available_.cover(of_members_)) || is_damage_outlived();
   }
   // Then no later term existed before the first question, since it takes a seal.
   [[nodiscard]] bool are_all_open() const { return set_.size != 0 && open_ == set_.size; }
@@ -43,12 +43,20 @@ class SetReading {
   [[nodiscard]] const std::vector<MachineId>& unheard() const { return unheard_; }
 
  private:
+  // A log that has been written afresh needs none of the pages that earlier ones have lost.
+  [[nodiscard]] bool is_damage_outlived() const {
+    return unheard_.empty() && damaged_.count != 0 &&
+           damaged_.of(0).stamp.incarnation < outlived_below_ && available_.cover(undamaged_);
+  }
+
   CopySet set_;
   std::vector<MachineId> unheard_;
   Sightings known_;
   Sightings available_;
   Sightings of_members_;
   Sightings damaged_;
+  Sightings undamaged_;
+  Incarnation outlived_below_ = 0;
   std::optional<Sightings> named_;  // What one named member has.
   std::uint8_t open_ = 0;
   bool awaits_scan_ = false;

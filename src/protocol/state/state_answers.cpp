@@ -31,13 +31,15 @@ Stock::Standing StateAnswers::standing(const StateQuestion& question) const {
 Stock StateAnswers::stock(const StateQuestion& question) const {
   Stock all{record_.life(), standing(question)};
   for (const auto& [key, version] : store_.versions_of(question.subject) | std::views::reverse) {
-    all.versions.push({.stamp = version.stamp,
-                       .synced_event = version.synced().event,
-                       .length = version.length,
-                       .has_synced = version.synced().known(),
-                       .is_available = store_.is_available(version),
-                       .is_head = version.kind().is_head,
-                       .lacks_pages = version.lacks_pages && version.is_missing()});
+    all.versions.push(
+        {.stamp = version.stamp,
+         .synced_event = version.synced().event,
+         .length = version.length,
+         .has_synced = version.synced().known(),
+         .is_available = store_.is_available(version),
+         .is_head = version.kind().is_head,
+         .lacks_pages = version.lacks_pages && version.is_missing(),
+         .outlives_earlier = version.is_live && version.head && version.head->outlives_earlier});
   }
   return all;
 }

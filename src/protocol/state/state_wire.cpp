@@ -23,7 +23,8 @@ void put_stock(Buffer& out, const Stock& stock) {
     out.varint(version.synced_event);
     out.varint(version.length);
     out.byte((version.has_synced ? 1U : 0U) | (version.is_available ? 2U : 0U) |
-             (version.is_head ? 4U : 0U) | (version.lacks_pages ? 8U : 0U));
+             (version.is_head ? 4U : 0U) | (version.lacks_pages ? 8U : 0U) |
+             (version.outlives_earlier ? 16U : 0U));
   }
 }
 
@@ -36,6 +37,7 @@ Stock take_stock(Reader& in, const StateGeometry& geometry) {
     version.is_available = (bits & 2) != 0;
     version.is_head = (bits & 4) != 0;
     version.lacks_pages = (bits & 8) != 0;
+    version.outlives_earlier = (bits & 16) != 0;
     if (!version.stamp.known()) in.fail();
     stock.versions.push(version);
   }

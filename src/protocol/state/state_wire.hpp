@@ -106,6 +106,7 @@ struct Stock {
     bool is_available = false;
     bool is_head = false;
     bool lacks_pages = false;
+    bool outlives_earlier = false;
   };
 
   MachineLife life = {};

@@ -243,6 +243,8 @@ hearsay_expect_logs_catch(no_page_sum "garbled log")
 hearsay_expect_test_fails(empty_disk_is_proof empty_disk_is_proof *AreNoProof* "is denied")
 hearsay_expect_test_fails(any_head_outlives any_head_outlives *FreesNothing "a save is freed")
 hearsay_expect_test_fails(lost_commit_stays_taken lost_commit_stays_taken *CommitIsLost "never ends")
+hearsay_expect_test_fails(damage_is_never_outlived damage_is_never_outlived *WrittenAfresh*
+  "never saved")
 hearsay_expect_test_fails(holes_count holes_count *TrustsNoHoles "before its pages are synced")
 hearsay_expect_test_fails(refused_ring_is_awaited refused_ring_is_awaited *HidesNoSavedOne
   "cannot be read")
