@@ -182,6 +182,12 @@ std::size_t Connections::unsent(LinkId id) const {
   return connection != nullptr ? connection->unsent() : 0;
 }
 
+std::size_t Connections::untransmitted(LinkId id) const {
+  const Connection* connection = open_connection(id);
+  return connection != nullptr ? connection->unsent() + untransmitted_bytes(connection->socket())
+                               : 0;
+}
+
 // A dial that is closed over what it has just brought, and was never confirmed, has been refused.
 void Connections::close(LinkId id) {
   if (const auto found = links_.find(id);

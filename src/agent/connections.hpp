@@ -50,6 +50,7 @@ class Connections {
   void write(LinkId id, Bytes bytes);
   void flush(LinkId id);
   [[nodiscard]] std::size_t unsent(LinkId id) const;
+  [[nodiscard]] std::size_t untransmitted(LinkId id) const;
   void close(LinkId id);
 
   // Does a bounded amount of work for an event of the poller.

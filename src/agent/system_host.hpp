@@ -39,6 +39,9 @@ class SystemHost final : public Host, public LinkEvents {
   void write(LinkId link, Bytes bytes) override { connections_.write(link, bytes); }
   void flush(LinkId link) override { connections_.flush(link); }
   [[nodiscard]] std::size_t unsent(LinkId link) const override { return connections_.unsent(link); }
+  [[nodiscard]] std::size_t untransmitted(LinkId link) const override {
+    return connections_.untransmitted(link);
+  }
   void close(LinkId link) override { connections_.close(link); }
 
   Result<std::byte*> map_view(std::size_t bytes) override { return files_.map_view(bytes); }

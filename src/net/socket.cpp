@@ -1,8 +1,10 @@
 #include "net/socket.hpp"
 
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -144,6 +146,11 @@ os::Descriptor accept_from(const os::Descriptor& listener, SocketAddress& peer) 
 }
 
 std::size_t segment_bytes(const os::Descriptor& socket) { return tcp_info_of(socket).tcpi_snd_mss; }
+
+std::size_t untransmitted_bytes(const os::Descriptor& socket) {
+  int count = 0;
+  return ioctl(socket.get(), SIOCOUTQNSD, &count) == 0 ? static_cast<std::size_t>(count) : 0;
+}
 
 bool has_unacknowledged(const os::Descriptor& socket) {
   return tcp_info_of(socket).tcpi_unacked != 0;

@@ -45,6 +45,8 @@ int connect_error(const os::Descriptor& socket);
 
 // Of a connected socket: the most that one packet carries,
 std::size_t segment_bytes(const os::Descriptor& socket);
+// the bytes that the kernel has taken and not yet sent,
+std::size_t untransmitted_bytes(const os::Descriptor& socket);
 // and whether the other end's kernel has yet to acknowledge some that were sent.
 bool has_unacknowledged(const os::Descriptor& socket);
 // Of one that has just been accepted: how long it waited for that.

@@ -46,6 +46,8 @@ class Host {
   virtual void flush(LinkId link) = 0;
   // Flushed bytes that the system has not yet taken. When it falls to 0, run a turn.
   [[nodiscard]] virtual std::size_t unsent(LinkId link) const = 0;
+  // Those, and the ones that the system has taken but has yet to put on the wire.
+  [[nodiscard]] virtual std::size_t untransmitted(LinkId link) const { return unsent(link); }
   // Works on a dial too. Nothing more is reported about the link.
   virtual void close(LinkId link) = 0;
 

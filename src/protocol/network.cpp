@@ -107,7 +107,9 @@ void Network::on_segment(Link& link, Reader& in) {
   if ((header.flags & SegmentHeader::kForListener) != 0) return listening.on_segment(Reader(whole));
   pacer.note_arrival();
   // A few wait so that relayed ones can leave first.
-  const std::size_t lane = (header.flags & SegmentHeader::kBulk) != 0 ? kBulkLane : kSmallLane;
+  const std::size_t lane = header.is_express                            ? kExpressLane
+                           : (header.flags & SegmentHeader::kBulk) != 0 ? kBulkLane
+                                                                        : kSmallLane;
   if (pacer.batching() && arrivals.add_to_batch(lane, whole)) return;
   if (!arrivals.pass(lane, whole) && !arrivals.add_to_batch(lane, whole) &&
       !arrivals.add_to_backlog(header.source, lane, whole))

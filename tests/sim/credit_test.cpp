@@ -89,5 +89,72 @@ TEST_F(Credit, BoundsLargeMessagesToo) {
   expect_nothing_twice();
 }
 
+// The waits of urgent messages, one at a time, while `step` keeps up the load for 2 ms.
+std::vector<Time> urgent_waits(Rig& rig, WorkerId from, WorkerId to, std::size_t bytes,
+                               const std::function<void()>& step) {
+  std::vector<Time> waits;
+  Computer& there = rig.computer_of(to);
+  for (int count = 0; count < 9; ++count) {
+    const std::uint64_t before = there.agent()->metrics().messages_urgent;
+    const Time sent_at = rig.timeline.now();
+    EXPECT_TRUE(rig.send(from, to, std::vector<std::byte>(bytes), {.track = Track::urgent}));
+    while (there.agent()->metrics().messages_urgent == before &&
+           rig.timeline.now() < sent_at + 3 * kSecond)
+      step();
+    waits.push_back(rig.timeline.now() - sent_at);
+    for (int rest = 0; rest < 30; ++rest) step();
+  }
+  std::ranges::sort(waits);
+  return waits;
+}
+
+TEST_F(Credit, DoesNotHoldUpUrgentMessagesAndNorDoesTheBacklog) {
+  behind.processor.thousandths = 100;
+  behind.processor.message_weight = 30;
+  run(flood(200, 40), 1500 * kMillisecond);
+  const auto step = [&] { run(flood(200, 40), 2 * kMillisecond); };
+  // It waits for the turn that is under way, and is accepted in the next.
+  EXPECT_LT(urgent_waits(rig, 1, 0, 12'000, step)[7], 60 * kMillisecond);
+}
+
+// Worker 2 streams to worker 3 over 100 Mbit/s, through a router with a queue of 5 ms.
+class BesideAStream : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(BesideAStream, AnUrgentMessageWaitsLittleLongerThanTheWireMakesIt) {
+  constexpr std::int64_t kRate = 12'500'000;
+  Fleet fleet = make_fleet(2, 4);
+  fleet.settings = {};
+  Rig rig(fleet);
+  Load load(rig);
+  ASSERT_TRUE(rig.boot());
+  ASSERT_TRUE(rig.run_until([&] { return load.total(&Metrics::fleet_level) == 2 * kLevel8; },
+                            20 * kSecond));
+  rig.network.divide([](const Station& station) { return station.index == 0; },
+                     Bottleneck(kRate, 5 * kMillisecond));
+  const Load::Flow stream{{2, 3}, {3, 4}, 1000};
+  load.run({stream}, kSecond);
+  EXPECT_GT(load.run({stream}, kSecond).received, kRate / 1000 * 7 / 10);
+  const Time own = static_cast<Time>(GetParam()) * kSecond / kRate;
+  const auto step = [&] { load.run({stream}, 2 * kMillisecond); };
+  EXPECT_LT(urgent_waits(rig, 0, 1, GetParam(), step)[4], 16 * kMillisecond + 3 * own);
+}
+INSTANTIATE_TEST_SUITE_P(Bytes, BesideAStream, testing::Values(64, 64 << 10));
+
+TEST(ALateLastLink, SendsNoBurstThroughABystander) {
+  Fleet fleet = make_fleet(3, 3);
+  fleet.settings = {};
+  Rig rig(fleet);
+  Load load(rig);
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(5 * kSecond);
+  const Load::Flow stream{{1, 2}, {0, 1}, 1000, 20'000};
+  load.run({stream}, 200 * kMillisecond);
+  const std::uint64_t before = rig.computers[2].agent()->metrics().bytes_sent;
+  rig.computers[0].pause_agent(true);
+  load.run({stream}, 200 * kMillisecond);
+  EXPECT_GT(rig.computers[1].agent()->metrics().links_suspected, 0U);
+  EXPECT_LT(rig.computers[2].agent()->metrics().bytes_sent - before, 16'000U);
+}
+
 }  // namespace
 }  // namespace hearsay::sim::credit_test

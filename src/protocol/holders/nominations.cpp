@@ -58,7 +58,7 @@ void Nominations::note_sent(Port& sender, Session& session, Lane& lane, const En
   if (stamp != trail.stamp) trail.stamp_left_at = now;
   trail.machine = session.peer;
   trail.receiver = last.receiver;
-  trail.is_bulk = &lane != &session.small();
+  trail.lane = lane.number;
   trail.is_nominated = false;
   trail.stamp = stamp;
   trail.send_count = send_count;
@@ -141,7 +141,7 @@ bool Nominations::write(const Owed& owed, Session& session) {
     Resident* sender = residents_.find(owed.subject);
     if (sender == nullptr || sender->trail.is_nominated || sender->trail.machine != session.peer)
       return true;
-    Lane& lane = session.lane(sender->trail.is_bulk ? 1 : 0);
+    Lane& lane = session.lane(sender->trail.lane);
     if (!session.has_room(lane)) return false;
     nominate(*sender, session, lane);
     return true;

@@ -16,7 +16,7 @@ struct Trail {
   // Of its newest message that has left.
   MachineId machine = 0;
   WorkerId receiver = 0;
-  bool is_bulk = false;
+  std::uint8_t lane = 0;
   bool is_nominated = true;
   bool is_watched = false;  // Some machine follows the worker.
   bool is_keen = false;     // As in `Wish`.

@@ -110,7 +110,11 @@ struct Link {
   // A neighbour hears back in good time, so that it can tell quickly when it does not.
   void answer(Time now, Time within) { send_by(now + (peer_presses ? 0 : within)); }
   [[nodiscard]] std::size_t queued() const {
-    return control.size() + small.size() + bulk.size() + sliced.size();
+    return control.size() + express.size() + small.size() + bulk.size() + sliced.size();
+  }
+  // Whether the next frame could take some of the segments that are queued.
+  [[nodiscard]] bool can_send() const {
+    return (express.size() != 0 ? window.express_room() : window.room()) != 0;
   }
   [[nodiscard]] bool answers() const { return verdict < LinkVerdict::late; }
   // For show.
@@ -159,6 +163,7 @@ struct Link {
   // Records for the next frames. Bulk segments go last, and only so many at a time.
   Buffer control;
   std::size_t control_limit = kMaxControlBytes;
+  SegmentQueue express;
   SegmentQueue small;
   Buffer bulk;
   // Segments that were too much for one frame. They go in slices, ahead of those still queued.

@@ -296,6 +296,7 @@ void Links::handle_frame(Link& link, Reader& in) {
   link.health.note_frame(looked_at - sent_at - link.clock.bound(), deaf_for, context_.now);
   const std::uint64_t unread = link.health.unread();
   link.health.note_peer_read(peer_read, context_.now);
+  link.express.note_read(peer_read);
   link.small.note_read(peer_read);
   if (link.health.unread() == unread) return;
   // A starved agent loses its core between reading the clock and writing a frame, so it cannot
@@ -309,7 +310,11 @@ void Links::handle_frame(Link& link, Reader& in) {
     link.window.note_read(unread - link.health.unread(), round_trip, path, context_.now);
   }
   link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
-  if (link.queued() != 0 && link.window.room() != 0) link.send_by(context_.now);
+  // Asking costs a system call.
+  const bool may_wait = link.health.unread() >= LinkWindow::kLeastSlack;
+  link.window.note_untransmitted(may_wait ? context_.host.untransmitted(link.id) : 0,
+                                 unread - link.health.unread());
+  if (link.queued() != 0 && link.can_send()) link.send_by(context_.now);
 }
 
 void Links::handle_slice(Link& link, Reader& in) {
@@ -470,31 +475,46 @@ void Links::tick() {
     if (!sweep && !link->errand) continue;
     const std::size_t keep = link->errand ? 0 : 32 << 10;
     for (Buffer* queue : {&link->control, &link->bulk, &link->sliced}) queue->trim(keep);
+    link->express.trim(keep / 8);
     link->small.trim(2 * keep);
     for (RecordStream* stream : {&link->in, &link->slices}) stream->trim(keep);
   }
 }
 
 Links::Load Links::choose_load(Link& link) const {
-  const std::size_t room = link.window.room();
-  if (room == 0) return {};
+  if (!link.can_send()) return {};
+  // Each kind gets a segment into every frame that has room for any, so that none starves another.
+  const auto after = [](std::size_t room, std::size_t used) {
+    return room == 0 ? 0 : room - std::min(used, room - 1);
+  };
+  const std::size_t half = context_.plan.comforts.half_frame_bytes;
+  const std::size_t limit = link.window.limit();
+  std::size_t express =
+      whole_records(link.express.unsent(), std::min(link.window.express_room(), half) / 2 + 1);
+  const std::size_t room = after(link.window.room(), express);
   if (link.sliced.empty()) {
-    // Bulk gets a segment into every frame that has any, so that neither kind starves the other.
-    const std::size_t half = context_.plan.comforts.half_frame_bytes;
-    const std::size_t small = whole_records(link.small.unsent(), std::min(room, half));
+    const std::size_t small =
+        whole_records(link.small.unsent(), std::min(room, after(half, express)));
     const std::size_t bulk_frame =
         std::min(std::clamp(room / 8, kLeastBulkFrame, kMostBulkFrame), half);
     const std::size_t bulk =
-        whole_records(link.bulk.bytes(), std::min(room - std::min(small, room - 1), bulk_frame));
-    if (small + bulk <= link.window.limit()) return {.small = small, .bulk = bulk};
+        whole_records(link.bulk.bytes(), std::min(after(room, small), bulk_frame));
+    if (express + small + bulk <= limit) return {.express = express, .small = small, .bulk = bulk};
     // On a narrow link one segment can take seconds, and signs of life must not wait that long.
-    link.sliced.append(link.small.unsent().first(small));
+    const auto slice = [&](SegmentQueue& queue, std::size_t count) {
+      link.sliced.append(queue.unsent().first(count));
+      queue.note_sent(count, link.health.sent() + link.sliced.size(),
+                      context_.tuning.network.routes.kept_bytes);
+    };
+    slice(link.express, std::exchange(express, 0));
+    slice(link.small, small);
     link.sliced.append(link.bulk.bytes().first(bulk));
-    link.small.note_sent(small, link.health.sent() + small,
-                         context_.tuning.network.routes.kept_bytes);
     link.bulk.drop_front(bulk);
   }
-  return {.sliced = std::min({link.sliced.size(), room, link.window.limit(), kLargestRecord})};
+  if (express > limit / 2) express = 0;
+  return {.express = express,
+          .sliced = std::min({link.sliced.size(), after(link.window.express_room(), express),
+                              limit - express, kLargestRecord})};
 }
 
 std::size_t Links::send_frame(Link& link) {
@@ -531,20 +551,25 @@ std::size_t Links::send_frame(Link& link) {
                [&] { link.control.append(link.sliced.bytes().first(load.sliced)); });
     link.sliced.drop_front(load.sliced);
   }
-  const std::size_t size = preface_.size() + link.control.size() + load.small + load.bulk;
+  const std::size_t size =
+      preface_.size() + link.control.size() + load.express + load.small + load.bulk;
   link.health.note_sent(size, load.total() != 0, context_.now);
   link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   write(link, preface_, preface_.size());
   write(link, link.control, link.control.size());
-  write(link, link.small.unsent().first(load.small));
-  link.small.note_sent(load.small, link.health.sent(), context_.tuning.network.routes.kept_bytes);
+  const auto write_kept = [&](SegmentQueue& queue, std::size_t count) {
+    write(link, queue.unsent().first(count));
+    queue.note_sent(count, link.health.sent(), context_.tuning.network.routes.kept_bytes);
+  };
+  write_kept(link.express, load.express);
+  write_kept(link.small, load.small);
   write(link, link.bulk, load.bulk);
   context_.host.flush(link.id);
 
   ++context_.metrics.frames_sent;
   link.sent_at = context_.now;
   link.queued() == 0 ? link.health.note_drained() : link.health.note_blocked(context_.now);
-  link.due = link.queued() == 0 || link.window.room() == 0 ? kEndOfTime : context_.now;
+  link.due = link.queued() == 0 || !link.can_send() ? kEndOfTime : context_.now;
   return size;
 }
 

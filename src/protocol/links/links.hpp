@@ -106,7 +106,8 @@ class Links {
   bool displaces(const Link& fresh, const Link& old) const;
   // The bytes that the next frame takes from each of the link's queues of segments.
   struct Load {
-    [[nodiscard]] std::size_t total() const { return small + bulk + sliced; }
+    [[nodiscard]] std::size_t total() const { return express + small + bulk + sliced; }
+    std::size_t express = 0;
     std::size_t small = 0;
     std::size_t bulk = 0;
     std::size_t sliced = 0;

@@ -27,10 +27,10 @@ std::size_t Arrivals::borrowed_bytes(const MemoryPlan& plan) {
   return std::min(plan.link_bytes / 4, lacking / 2);
 }
 
-// Bulk leaves room for the rest.
+// Each kind leaves room for those that are to pass it.
 std::size_t Arrivals::most_for(std::size_t lane) const {
   const std::size_t all = context_.plan.arrival_bytes + 2 * borrowed_bytes(context_.plan);
-  return lane == kBulkLane ? all / 4 * 3 : all;
+  return all / 16 * (lane == kBulkLane ? 12 : lane == kSmallLane ? 15 : 16);
 }
 
 Credits Arrivals::credits() const {
@@ -76,7 +76,8 @@ bool Arrivals::add_to_backlog(MachineId source, std::size_t lane, Bytes segment)
     if (pass(lane, segment)) return true;
   }
   if (!fits()) return false;
-  kind.served_until = std::max(kind.served_until, served_from_);
+  // One that has rested is next.
+  kind.served_until = std::max(kind.served_until, served_from_ - (lane == kExpressLane ? 1 : 0));
   kind.backlog.add(source, segment, context_.now);
   return true;
 }

@@ -85,16 +85,15 @@ void Listening::on_question(const Link& listener, Reader& in) {
 }
 
 void Listening::send(MachineId machine, Leg leg, LinkId listener, Bytes body) {
-  Link* link = relay_.exit_for(machine, true, context_.self, true);
+  const SegmentHeader header{.source = context_.self,
+                             .destination = machine,
+                             .flags = SegmentHeader::kBulk | SegmentHeader::kForListener};
+  Link* link = relay_.exit_for(header, body.size(), context_.self, true);
   if (link == nullptr) return;
   Buffer head;
   head.byte(static_cast<unsigned>(leg));
   head.varint(listener);
-  relay_.send(*link,
-              {.source = context_.self,
-               .destination = machine,
-               .flags = SegmentHeader::kBulk | SegmentHeader::kForListener},
-              head.bytes(), body);
+  relay_.send(*link, header, head.bytes(), body);
 }
 
 void Listening::answer(MachineId host, LinkId listener, Bytes question) {

@@ -12,6 +12,11 @@ constexpr std::size_t kRelayedLimit = 2 << 20;
 // so there is none after these, or the segment would be dropped as looping though it has a way.
 constexpr std::size_t kSpareHops = 12;
 constexpr Time kSilenceWorthAFarStep = 300 * kMillisecond;
+// A last link that is late with more than a trickle has most likely filled its machine's own wire.
+// All other links to there share that, and would stall too.
+constexpr std::size_t kLargestAtLastHop = 4 << 10;
+// Express segments wait only for each other. One large message of theirs is not yet a queue.
+constexpr std::size_t kLongExpressQueue = 64 << 10;
 
 bool is_bulk(SegmentHeader header) { return (header.flags & SegmentHeader::kBulk) != 0; }
 
@@ -60,7 +65,7 @@ void Relay::update() {
   for (Link* link : links_.neighbours()) {
     if (link->verdict != link->recalled_in && !link->answers()) recall(*link);
     link->recalled_in = link->verdict;
-    queued_bytes_ += link->queued() + link->small.unread().size();
+    queued_bytes_ += link->queued() + link->express.unread().size() + link->small.unread().size();
   }
   if (!unread_.empty()) send_recalled(unread_, true);
   if (!unsent_.empty()) send_recalled(unsent_, false);
@@ -68,10 +73,12 @@ void Relay::update() {
 
 // On a starved machine links are late for its own reasons, and copies would add to its load.
 void Relay::recall(Link& link) {
-  if (!context_.policy.messages.is_shed()) unread_.append(link.small.unread());
-  unsent_.append(link.small.unsent());
+  for (SegmentQueue* queue : {&link.express, &link.small}) {
+    if (!context_.policy.messages.is_shed()) unread_.append(queue->unread());
+    unsent_.append(queue->unsent());
+    queue->clear();
+  }
   unsent_.append(link.bulk.bytes());
-  link.small.clear();
   link.bulk.clear();
   link.health.note_drained();
 }
@@ -83,7 +90,7 @@ void Relay::send_recalled(Buffer& records, bool are_copies) {
     --header.hops;
     if (are_copies && !affords(header, 1)) continue;
     const unsigned used = header.detours();
-    Link* onward = choose(header, 0, 0);
+    Link* onward = choose(header, in.rest().size(), 0, 0);
     // A copy that steps aside pays only for the step, or none could afford to at its last link.
     if (are_copies && header.detours() == used) header.use_detours(1);
     if (are_copies && (onward == nullptr || !onward->answers())) continue;
@@ -94,8 +101,10 @@ void Relay::send_recalled(Buffer& records, bool are_copies) {
 }
 
 // A queue may hold as much as is left of the budget, so a stalled link cannot take all of it.
-bool Relay::has_room(const Link& link, bool bulk, std::size_t limit) const {
-  const std::size_t held = bulk ? link.bulk.size() : link.small.size();
+bool Relay::has_room(const Link& link, SegmentHeader header, std::size_t limit) const {
+  const std::size_t held = header.is_express ? link.express.size()
+                           : is_bulk(header) ? link.bulk.size()
+                                             : link.small.size();
   return link.stage == Link::Stage::open && held < limit &&
          held + queued_bytes_ < context_.plan.link_bytes;
 }
@@ -150,7 +159,8 @@ Link* Relay::side_step(std::uint64_t blocked, std::uint64_t shunned, MachineId d
   return links_.neighbours()[nth_place(good, context_.random())];
 }
 
-Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t avoided) const {
+Link* Relay::choose(SegmentHeader& header, std::size_t bytes, std::uint64_t came_by,
+                    std::uint64_t avoided) const {
   const LinkGrades& grades = routes_.grades();
   const Routes::Ways ways = routes_.ways_to(header.destination);
   if (ways.places == 0) return nullptr;
@@ -158,6 +168,7 @@ Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t 
   const std::uint64_t unfit = (ways.is_last_hop ? grades.late : grades.suspect) | came_by;
   const unsigned price = ways.is_last_hop ? context_.tuning.network.routes.last_hop_detour : 1;
   if ((ways.places & ~unfit) == 0 && affords(header, price) && header.hops < kSpareHops &&
+      (!ways.is_last_hop || bytes <= kLargestAtLastHop || header.is_express) &&
       !context_.policy.messages.is_shed()) {
     if (Link* beside = side_step(ways.places, came_by, header.destination)) {
       header.use_detours(price);
@@ -170,17 +181,21 @@ Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t 
   return pick(places, header.destination);
 }
 
-Link* Relay::exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wait) const {
-  SegmentHeader header{.destination = machine};
-  Link* link = choose(header, 0, bit_of_link_to(avoid));
-  return link != nullptr && has_room(*link, bulk, can_wait ? kOwnLimit : kRelayedLimit) ? link
-                                                                                        : nullptr;
+Link* Relay::exit_for(SegmentHeader header, std::size_t bytes, MachineId avoid,
+                      bool can_wait) const {
+  Link* link = choose(header, bytes, 0, bit_of_link_to(avoid));
+  return link != nullptr && has_room(*link, header, can_wait ? kOwnLimit : kRelayedLimit) ? link
+                                                                                          : nullptr;
 }
 
 void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
-  Buffer& queue = is_bulk(header) ? link.bulk : link.small.tail();
+  Buffer& queue = header.is_express ? link.express.tail()
+                  : is_bulk(header) ? link.bulk
+                                    : link.small.tail();
   ++header.hops;
-  if (link.verdict == LinkVerdict::queueing) header.flags |= SegmentHeader::kMetQueue;
+  if (link.verdict == LinkVerdict::queueing &&
+      (!header.is_express || link.express.size() > kLongExpressQueue))
+    header.flags |= SegmentHeader::kMetQueue;
   const bool dates = header.source == context_.self && to_date_[header.destination] &&
                      (header.flags & SegmentHeader::kDated) == 0;
   if (dates) {
@@ -195,7 +210,7 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   });
   queue.prefetch_end();
   if ((header.flags & SegmentHeader::kNeedsMachineRow) != 0) link.needs_machine_row = true;
-  link.window.room() != 0 ? link.send_by(context_.now) : link.health.note_blocked(context_.now);
+  link.can_send() ? link.send_by(context_.now) : link.health.note_blocked(context_.now);
 }
 
 void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data, const Waybill& waybill) {
@@ -220,7 +235,7 @@ bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes end) {
   // While link states spread, a route can loop.
   const bool looping =
       header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + kSpareHops;
-  if (looping || onward == nullptr || !has_room(*onward, is_bulk(header), kRelayedLimit)) {
+  if (looping || onward == nullptr || !has_room(*onward, header, kRelayedLimit)) {
     ++context_.metrics.segments_dropped;
     return false;
   }
@@ -237,7 +252,7 @@ bool Relay::on_segment(Link& link, Reader& in) {
   link.answer(context_.now, context_.tuning.network.routes.answer_within);
   link.used_at = context_.now;
   if (header.destination == context_.self) return header.source != context_.self;
-  Link* onward = choose(header, link.bit, 0);
+  Link* onward = choose(header, in.rest().size(), link.bit, 0);
   if (is_dated ? pass_on_dated(link, onward, header, in.rest())
                : pass_on(onward, header, in.rest()))
     ++context_.metrics.segments_relayed;

@@ -28,7 +28,8 @@ struct SegmentHeader {
 
   MachineId source = 0;
   MachineId destination = 0;
-  std::uint8_t hops = 0;
+  std::uint8_t hops : 7 = 0;
+  bool is_express : 1 = false;  // From level 8. It passes the other segments in every queue.
   std::uint8_t flags = 0;
 };
 static_assert(sizeof(SegmentHeader) == 6);
@@ -65,10 +66,11 @@ class Relay {
   Relay(Context& context, const Links& links, const Routes& routes, const Pacer& pacer)
       : context_(context), links_(links), routes_(routes), pacer_(pacer) {}
 
-  // The first link to that machine, if it has room for a segment of this machine's own. It does not
-  // lead to `avoid` if another is as good. Unless the segment `can_wait`, it may take as much room
-  // as a relayed one, so that those never keep a session from the link altogether.
-  [[nodiscard]] Link* exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wait) const;
+  // The first link for a segment of this machine's own, of up to so many bytes, if it has room. It
+  // does not lead to `avoid` if another is as good. Unless the segment `can_wait`, it may take as
+  // much room as a relayed one, so that those never keep a session from the link altogether.
+  [[nodiscard]] Link* exit_for(SegmentHeader header, std::size_t bytes, MachineId avoid,
+                               bool can_wait) const;
   // Queues a segment whose body is `head` and then `data`.
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data);
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data, const Waybill& waybill);
@@ -88,7 +90,7 @@ class Relay {
   [[nodiscard]] Time relayed_at() const { return relayed_at_; }
 
  private:
-  [[nodiscard]] bool has_room(const Link& link, bool bulk, std::size_t limit) const;
+  [[nodiscard]] bool has_room(const Link& link, SegmentHeader header, std::size_t limit) const;
   [[nodiscard]] bool affords(SegmentHeader header, unsigned detours) const;
   [[nodiscard]] std::uint64_t bit_of_link_to(MachineId machine) const;
   [[nodiscard]] Link* pick(std::uint64_t places, MachineId destination) const;
@@ -97,7 +99,8 @@ class Relay {
                                 MachineId destination) const;
   [[nodiscard]] std::uint64_t links_astray(MachineId destination) const;
   // Charges any detour to the header. Null if there is no route.
-  Link* choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t avoided) const;
+  Link* choose(SegmentHeader& header, std::size_t bytes, std::uint64_t came_by,
+               std::uint64_t avoided) const;
   bool pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes end = {});
   bool pass_on_dated(const Link& from, Link* onward, SegmentHeader header, Bytes rest);
   void send_recalled(Buffer& records, bool are_copies);

@@ -29,7 +29,7 @@ struct Waybill {
   static constexpr std::array kStages{WaitStage::slot,        WaitStage::wire,
                                       WaitStage::relay_input, WaitStage::relay_slot,
                                       WaitStage::repair,      WaitStage::arrivals};
-  static constexpr std::uint8_t kBulkLane = 1;
+  static constexpr std::uint8_t kBulkLane = 1;  // Or the express lane.
   static constexpr std::uint8_t kResent = 2;
 
   // ---- Of the piece, as its session sent it.

@@ -39,7 +39,7 @@ void RowPiggyback::on_rows(Lane& lane, Reader& in) {
 void RowPiggyback::put_changed_rows(Session& session, Lane& lane) {
   if (context_.columns > kBlockCells || !budget_.allows(context_.now)) return;
   store_residents_rows();
-  std::uint64_t& sent = entry_for(sent_versions_, session.peer)[&lane == &session.small() ? 0 : 1];
+  std::uint64_t& sent = entry_for(sent_versions_, session.peer)[lane.number];
   if (session.hops == 0 || sent == matrix_.version()) return;
   for (std::size_t column = 0; column < context_.columns; ++column) {
     const auto worker = static_cast<WorkerId>(column);

@@ -27,7 +27,7 @@ class RowPiggyback {
   const Residents& residents_;
   Matrix& matrix_;
   // Of the matrix, for each machine and lane.
-  std::vector<std::array<std::uint64_t, 2>> sent_versions_;
+  std::vector<std::array<std::uint64_t, kLanes>> sent_versions_;
   std::map<WorkerId, std::uint64_t> stored_versions_;  // Of residents' rows.
   Budget budget_{context_.tuning.answers.piggyback_bytes_per_second,
                  4 * context_.tuning.answers.piggyback_bytes_per_second};

@@ -11,8 +11,13 @@ namespace hearsay {
 
 class Lane : public SendStream {
  public:
-  Lane(bool bulk, const TransportTuning& tuning, Bases& bases)
-      : SendStream(bulk, tuning), writer(bases), reader(bases) {}
+  Lane(std::size_t its_number, const TransportTuning& tuning, Bases& bases)
+      : SendStream(its_number == kBulkLane, tuning),
+        number(static_cast<std::uint8_t>(its_number)),
+        writer(bases),
+        reader(bases) {}
+
+  std::uint8_t number;
 
   // The piece that holds this offset is to have a `Waybill`, each time that it is sent.
   void trace(std::uint64_t offset) {

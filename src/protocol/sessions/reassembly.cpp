@@ -14,7 +14,7 @@ std::size_t Reassembly::spare_bytes() const {
 }
 
 std::size_t Reassembly::spare(std::size_t lane) const {
-  return left_of(spare_bytes() >> lane, ungranted_);
+  return left_of(spare_bytes() / (lane == kBulkLane ? 2 : 1), ungranted_);
 }
 
 // Whole records need no memory, so only a lane that is stuck on one is told to stop.
@@ -29,7 +29,7 @@ std::size_t Reassembly::for_grants() const {
 }
 
 std::size_t Reassembly::share_for(MachineId machine, std::size_t lane) const {
-  if (lane == 0) return std::numeric_limits<std::size_t>::max();
+  if (lane != kBulkLane) return std::numeric_limits<std::size_t>::max();
   return bulk_.room_for(machine, for_grants() - largest(), largest_record(kMaxWorkers));
 }
 
@@ -38,7 +38,7 @@ void Reassembly::charge(ReceiveStream& stream, MachineId machine, std::size_t la
   stream.fit_memory(idle_);
   granted_ += stream.granted();
   ungranted_ += stream.ungranted();
-  if (lane == 1)
+  if (lane == kBulkLane)
     bulk_.note(machine, stream.awaits_grant ? 0 : stream.granted(), stream.received(), false, now);
 }
 
@@ -51,7 +51,7 @@ bool Reassembly::try_grant(ReceiveStream& stream, MachineId machine, std::size_t
   const std::size_t share = share_for(machine, lane);
   const std::size_t needed = stream.needed();
   if (needed > std::min(free, share)) return false;
-  const bool alone = queues_[lane].size() <= 1 && queues_[1 - lane].empty();
+  const bool alone = queues_[lane].size() <= 1 && waiting() == queues_[lane].size();
   const std::size_t further =
       alone ? std::min({stream.wanted(), left_of(free, largest()), share}) : 0;
   stream.grant(std::max(needed, further), now);
@@ -60,7 +60,7 @@ bool Reassembly::try_grant(ReceiveStream& stream, MachineId machine, std::size_t
 
 void Reassembly::account(ReceiveStream& stream, MachineId machine, std::size_t lane,
                          bool has_finished, Time now) {
-  if (lane == 1 && has_finished) bulk_.note(machine, 0, 0, true, now);
+  if (lane == kBulkLane && has_finished) bulk_.note(machine, 0, 0, true, now);
   if (!stream.awaits_grant && (stream.needed() != 0 || stream.wanted() != 0) &&
       !(queues_[lane].empty() && try_grant(stream, machine, lane, now)) && stream.needed() != 0) {
     stream.awaits_grant = true;
@@ -76,7 +76,7 @@ std::optional<MachineId> Reassembly::serve_one(std::size_t lane, Time now) {
   for (auto next = queue.begin(); next != queue.end(); ++next) {
     const MachineId machine = *next;
     ReceiveStream& stream = find_(machine, lane);
-    if (lane == 1 && bulk_.is_slow(machine)) {
+    if (lane == kBulkLane && bulk_.is_slow(machine)) {
       slow_are_full = slow_are_full || stream.needed() > share_for(machine, lane);
       if (slow_are_full) continue;
     }
@@ -97,9 +97,10 @@ void Reassembly::forget(MachineId machine) {
 
 std::optional<MachineId> Reassembly::review(Time now) {
   const std::optional<MachineId> slowed = bulk_.review(for_grants() - largest(), now);
-  const bool quick_waits =
-      !queues_[0].empty() ||
-      std::ranges::any_of(queues_[1], [&](MachineId machine) { return !bulk_.is_slow(machine); });
+  const bool quick_waits = waiting() != queues_[kBulkLane].size() ||
+                           std::ranges::any_of(queues_[kBulkLane], [&](MachineId machine) {
+                             return !bulk_.is_slow(machine);
+                           });
   return quick_waits ? slowed : std::nullopt;
 }
 

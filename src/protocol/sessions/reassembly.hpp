@@ -45,22 +45,23 @@ class Reassembly {
   // Grants what has become free, and calls `on_grant` with each machine that must be told.
   template <class OnGrant>
   void serve(Time now, OnGrant on_grant) {
-    for (std::size_t lane = 0; lane < queues_.size(); ++lane) {
+    for (const std::size_t lane : {kExpressLane, kSmallLane, kBulkLane}) {
       while (const std::optional<MachineId> machine = serve_one(lane, now)) on_grant(*machine);
     }
   }
   // The machine's session has ended.
   void forget(MachineId machine);
   // Whether machines that send nothing for now should give back what they hold.
-  [[nodiscard]] bool is_short() const {
-    return !queues_[0].empty() || !queues_[1].empty() || spare(1) == 0;
-  }
+  [[nodiscard]] bool is_short() const { return waiting() != 0 || spare(kBulkLane) == 0; }
   // Call each tick. Returns a machine whose session must give way to a quicker one.
   std::optional<MachineId> review(Time now);
   void trim() { idle_.trim(0); }
 
  private:
   [[nodiscard]] std::size_t largest() const { return largest_record(plan_.max_columns); }
+  [[nodiscard]] std::size_t waiting() const {
+    return queues_[kSmallLane].size() + queues_[kBulkLane].size() + queues_[kExpressLane].size();
+  }
   [[nodiscard]] std::size_t spare_bytes() const;
   [[nodiscard]] std::size_t for_grants() const;
   [[nodiscard]] std::size_t share_for(MachineId machine, std::size_t lane) const;
@@ -72,7 +73,7 @@ class Reassembly {
   Find find_;
   std::size_t granted_ = 0;
   std::size_t ungranted_ = 0;
-  std::array<std::deque<MachineId>, 2> queues_;  // For each lane. Small records go first.
+  std::array<std::deque<MachineId>, kLanes> queues_;
   SlowShare bulk_;
   Buffer idle_;
 };

@@ -12,7 +12,9 @@ namespace hearsay {
 // A session's lanes, by their numbers.
 inline constexpr std::size_t kSmallLane = 0;
 inline constexpr std::size_t kBulkLane = 1;
-inline constexpr std::size_t kLanes = 2;
+// From level 8: urgent messages, requests and replies, and their outcomes.
+inline constexpr std::size_t kExpressLane = 2;
+inline constexpr std::size_t kLanes = 3;
 
 using Credits = std::array<std::size_t, kLanes>;
 
@@ -49,7 +51,7 @@ struct Acknowledgement {
 struct Segment {
   std::uint64_t tag = 0;         // Names the two agents, and the direction.
   std::uint64_t generation = 0;  // Counts restarts of the session between them.
-  std::size_t lane = 0;
+  std::size_t lane = 0;          // That it is the express lane is said by the header alone.
   Acknowledgement ack;
   Piece piece;
 
@@ -58,7 +60,7 @@ struct Segment {
     const bool reassembles = ack.granted > ack.received || !ack.ranges.empty();
     out.fixed(tag);
     out.varint(generation);
-    out.byte(lane | static_cast<unsigned>(piece.urgency) << 1 | (ack.echo ? kEchoes : 0) |
+    out.byte(lane % 2 | static_cast<unsigned>(piece.urgency) << 1 | (ack.echo ? kEchoes : 0) |
              (ack.echo && ack.echo->met_queue ? kMetQueue : 0) | (reassembles ? kReassembles : 0) |
              (piece.wanted != 0 ? kWants : 0) | (ack.credit != 0 ? kCredits : 0));
     if (ack.credit != 0) out.varint(ack.credit / kCreditUnit);

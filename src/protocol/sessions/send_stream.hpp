@@ -33,6 +33,8 @@ class SendStream {
   // Offsets in the stream.
   [[nodiscard]] std::uint64_t acked() const { return acked_; }
   [[nodiscard]] std::uint64_t end() const { return acked_ + kept(); }
+  // Or lost.
+  [[nodiscard]] std::size_t unsent() const { return end() - sent_ + lost_; }
   // The memory that those bytes take, and what it has beyond that and could give back.
   [[nodiscard]] std::size_t held_bytes() const { return earlier_.held_bytes() + out.size(); }
   [[nodiscard]] std::size_t spare_bytes() const { return earlier_.spare_bytes() + spare_in_out(); }
@@ -95,7 +97,7 @@ class SendStream {
   // its base is still kept when it is read, and no other record waits long behind it. Those others
   // cannot use up the credit.
   [[nodiscard]] bool has_credit() const {
-    return runs_end_ < acked_ + credit() || end() - sent_ + in_flight_ + lost_ < credit();
+    return runs_end_ < acked_ + credit() || unsent() + in_flight_ < credit();
   }
   void note_run() { runs_end_ = end(); }
   [[nodiscard]] std::size_t usual_window() const { return window_.usual(); }

@@ -1,6 +1,7 @@
-// The two lanes to one machine, as their users see them.
+// The lanes to one machine, as their users see them.
 #pragma once
 
+#include <hearsay/types.hpp>
 #include <span>
 
 #include "protocol/sessions/lane.hpp"
@@ -8,19 +9,24 @@
 namespace hearsay {
 
 // In a large fleet nearly every segment finds its session out of the cache. So what the small lane
-// needs comes first and together, and the bulk lane is not looked at while it rests.
+// needs comes first and together, and the others are not looked at while they rest.
 class alignas(kCacheLine) Session {
  public:
   Session(MachineId machine, const TransportTuning& tuning, Bases& bases)
       : peer(machine),
         largest_unasked_(static_cast<std::uint32_t>(tuning.largest_unasked)),
-        lanes_{Lane(false, tuning, bases), Lane(true, tuning, bases)} {}
+        lanes_{Lane(kSmallLane, tuning, bases), Lane(kBulkLane, tuning, bases),
+               Lane(kExpressLane, tuning, bases)} {}
 
   Lane& small() { return lanes_[0]; }
   // For records of more than a few KB.
-  Lane& bulk() { return lane(1); }
+  Lane& bulk() { return lane(kBulkLane); }
+  // For the small messages of a track, and for all that is said about its messages.
+  Lane& lane_for(Track track) {
+    return track != Track::ordinary && has_express ? lane(kExpressLane) : small();
+  }
   Lane& lane(std::size_t index) {
-    bulk_active_ = bulk_active_ || index == 1;
+    active_ = std::max(active_, static_cast<std::uint8_t>(index + 1));
     return lanes_[index];
   }
   // Whether another record may be appended. A lane holds little more than it can send, so that
@@ -28,14 +34,14 @@ class alignas(kCacheLine) Session {
   [[nodiscard]] bool has_room(const Lane& lane) const {
     return lane.kept() < std::min(memory_for(lane), 2 * lane.window());
   }
-  // The same for a run of ordinary messages. Those that it has no credit for wait with their
-  // senders, uncoded, where all else passes them.
-  [[nodiscard]] bool takes_runs() const {
-    return has_room(lanes_[kSmallLane]) && (hops == 0 || lanes_[kSmallLane].has_credit());
+  // The same for a run, unless the lane is for bulk. Messages that it has no credit for wait with
+  // their senders, uncoded, where all else passes them.
+  [[nodiscard]] bool takes_runs(const Lane& lane) const {
+    return has_room(lane) && (hops == 0 || lane.has_credit());
   }
   // As `has_room`, for a record of about this size, which must then be appended.
   [[nodiscard]] bool takes(Lane& lane, std::size_t bytes) {
-    if (bytes <= largest_unasked_ || hops == 0) return has_room(lane);
+    if (bytes <= largest_unasked_ || hops == 0 || lane.number != kBulkLane) return has_room(lane);
     // Smaller records may have filled the lane while it waited for its turn.
     if (large.wanted != 0 || (!large.has_waited && !has_room(lane))) return false;
     if (bytes > large.room) {
@@ -49,27 +55,32 @@ class alignas(kCacheLine) Session {
   }
   // However much is held for dead machines, small messages and statuses still move.
   [[nodiscard]] std::size_t memory_for(const Lane& lane) const {
-    return &lane == lanes_.data() ? std::max<std::size_t>(room, 4096) : room;
+    return lane.number != kBulkLane ? std::max<std::size_t>(room, 4096) : room;
   }
 
-  [[nodiscard]] Time round_trip() const { return hops == 0 ? 0 : lanes_[0].round_trip(); }
+  [[nodiscard]] Time round_trip() const {
+    const Time express = active_ > kExpressLane ? lanes_[kExpressLane].round_trip() : 0;
+    return hops == 0 ? 0 : std::max(lanes_[kSmallLane].round_trip(), express);
+  }
 
   // ---- For `Sessions`.
 
   std::span<Lane> all_lanes() { return lanes_; }
-  std::span<Lane> active_lanes() { return all_lanes().first(bulk_active_ ? 2 : 1); }
+  std::span<Lane> active_lanes() { return all_lanes().first(active_); }
   [[nodiscard]] bool is_drained() const {
-    return lanes_[0].counted == 0 && (!bulk_active_ || lanes_[1].counted == 0);
+    return std::ranges::none_of(std::span(lanes_).first(active_), &Lane::counted);
   }
-  void rest_bulk() {
-    const Lane& lane = lanes_[1];
-    bulk_active_ = bulk_active_ && (lane.kept() != 0 || lane.in.next_due() != kEndOfTime);
+  void rest_lanes() {
+    const auto rests = [](const Lane& lane) {
+      return lane.kept() == 0 && lane.in.next_due() == kEndOfTime;
+    };
+    while (active_ > 1 && rests(lanes_[active_ - 1])) --active_;
   }
-  // Starts loading all but the bulk lane.
+  // Starts loading all but the lanes that rest.
   static void expect(const Session* session) {
     if (session == nullptr) return;
     const auto* start = reinterpret_cast<const std::byte*>(session);
-    for (std::size_t at = 0; at < sizeof(Session) - sizeof(Lane); at += kCacheLine)
+    for (std::size_t at = 0; at < sizeof(Session) - (kLanes - 1) * sizeof(Lane); at += kCacheLine)
       prefetch_line(start + at);
   }
 
@@ -88,13 +99,14 @@ class alignas(kCacheLine) Session {
   unsigned hops = 0;              // Of the route there; 0 for this machine itself.
   MachineId peer;
   bool user_waits_for_room = false;
+  bool has_express = false;
   std::uint8_t turn = 0;  // Which of its users fills it first.
   bool busy = false;      // Since the last look for idle buffers.
 
  private:
-  bool bulk_active_ = false;
+  std::uint8_t active_ = 1;  // The lanes from here on rest.
   std::uint32_t largest_unasked_;
-  std::array<Lane, 2> lanes_;
+  std::array<Lane, kLanes> lanes_;
 };
 
 }  // namespace hearsay

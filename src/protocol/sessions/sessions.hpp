@@ -1,6 +1,6 @@
-// A session with each other machine, which outlives any connection. It has two lanes, so that
-// large messages do not hold up small ones. A session may start again at any time, losing what was
-// under way: nothing that a promise needs is kept in one.
+// A session with each other machine, which outlives any connection. It has three lanes, so that
+// large messages do not hold up small ones, nor either urgent ones. A session may start again at
+// any time, losing what was under way: nothing that a promise needs is kept in one.
 #pragma once
 
 #include "protocol/routing/extra_links.hpp"
@@ -74,7 +74,7 @@ class Sessions {
   void on_ways_found();
   void tick();
   // The agent is stopping. Returns whether a machine that has a route has yet to acknowledge some
-  // of its small lane, and asks it to.
+  // of what is not bulk, and asks it to.
   bool hurry();
 
   [[nodiscard]] bool has_route(MachineId machine) const {
@@ -132,6 +132,7 @@ class Sessions {
     return machine < peers_.size() ? peers_[machine].session.get() : nullptr;
   }
   Session& open(MachineId machine);
+  void prepare(Session& session, unsigned hops);
   void reset(MachineId machine, std::uint64_t generation);
   void set_timer(Session& session, Time earliest = 0);
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);

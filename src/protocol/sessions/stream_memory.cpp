@@ -71,7 +71,7 @@ void StreamMemory::count(Session& session, Lane& lane, Time now) {
   spare_ += lane.counted_spare = lane.spare_bytes();
   held_ -= lane.counted;
   held_ += lane.counted = lane.held_bytes();
-  if (&lane == &session.small() || lane.large_end == 0) return;
+  if (lane.large_end == 0) return;
   const bool has_finished = lane.timed_end != 0 && lane.acked() >= lane.timed_end;
   if (lane.acked() >= lane.large_end) lane.large_end = 0;
   if (has_finished || lane.timed_end == 0) lane.timed_end = lane.large_end;

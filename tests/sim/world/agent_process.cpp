@@ -276,6 +276,9 @@ void AgentProcess::flush(LinkId link) {
 }
 
 std::size_t AgentProcess::unsent(LinkId link) const { return computer_.network.unsent(link); }
+std::size_t AgentProcess::untransmitted(LinkId link) const {
+  return computer_.network.untransmitted(link);
+}
 
 void AgentProcess::close(LinkId link) {
   const Charge call = enter();

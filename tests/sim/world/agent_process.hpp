@@ -42,6 +42,7 @@ class AgentProcess final : public Host, LogDisk {
   void write(LinkId link, Bytes bytes) override;
   void flush(LinkId link) override;
   [[nodiscard]] std::size_t unsent(LinkId link) const override;
+  [[nodiscard]] std::size_t untransmitted(LinkId link) const override;
   void close(LinkId link) override;
   Result<std::byte*> map_view(std::size_t bytes) override;
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) override;

@@ -75,6 +75,9 @@ class Network {
   // For what is written from now on. Only the first `greeted_wall` counts.
   void set_voice(LinkId link, Voice voice);
   [[nodiscard]] std::size_t unsent(LinkId link) const;
+  [[nodiscard]] std::size_t untransmitted(LinkId link) const {
+    return socket(link).flushed - socket(link).sent;
+  }
   // The bytes that the writing process still holds, flushed or not.
   [[nodiscard]] std::size_t buffered(LinkId link) const;
   [[nodiscard]] bool is_open(LinkId link) const { return socket(link).open; }

@@ -214,14 +214,4 @@ struct ChannelAsk {
 // Keeps a list record well under the size that a session will put together.
 inline constexpr std::size_t kEntriesPerRecord = 512;
 
-// Writes one record from the back of `list`, by `put(entry)`, and removes those entries.
-template <class List, class Put>
-void put_list(Buffer& out, Record type, List& list, Put put) {
-  const std::size_t keep = list.size() - std::min(list.size(), kEntriesPerRecord);
-  put_record(out, type, [&] {
-    for (std::size_t index = keep; index < list.size(); ++index) put(list[index]);
-  });
-  list.resize(keep);
-}
-
 }  // namespace hearsay

@@ -15,6 +15,13 @@ constexpr std::size_t kLeastRunBytes = 4 << 10;
 
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
 
+// A large message may take the express lane only if the memory for it is free, with no wait for a
+// turn. The pool keeps enough from bulk for that.
+bool fits(const Session& session, const Lane& lane, const Waiting& message) {
+  return !is_large(message) || lane.number == kBulkLane ||
+         (lane.number == kExpressLane && message.envelope.length <= session.room);
+}
+
 // Whether so many bytes are over the limit, not counting the channel's first message. That is
 // seldom in the cache, and seldom matters.
 bool exceeds(const Outbox& outbox, const Channel& channel, std::size_t bytes, std::size_t limit) {
@@ -52,7 +59,8 @@ bool Departures::has_room(const Outbox& outbox, const Channel& channel) const {
 bool Departures::may_leave(const Outbox& outbox, const Channel& channel) const {
   if (channel.cursor == kNoMessage || !has_room(outbox, channel)) return false;
   const Waiting& message = outbox.message(channel.cursor);
-  return !channel.in_flight() || (message.follows && (channel.lane == 1 || !is_large(message)));
+  return !channel.in_flight() ||
+         (message.follows && (channel.lane != kSmallLane || !is_large(message)));
 }
 
 // Once all that left is confirmed, nothing says that the reader is still behind.
@@ -122,10 +130,16 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   const Waiting* message = &outbox.message(channel.cursor);
-  if (!channel.in_flight()) channel.lane = is_large(*message) ? 1 : 0;
+  if (!channel.in_flight()) {
+    const Lane& usual = session.lane_for(sender.track());
+    channel.lane = fits(session, usual, *message) ? usual.number : kBulkLane;
+  }
   Lane& lane = session.lane(channel.lane);
-  const bool needs_credit = sender.track() == Track::ordinary && channel.lane == kSmallLane;
-  if ((needs_credit && !session.takes_runs()) || !session.takes(lane, message->envelope.length))
+  // With no lane of their own, the side tracks at least take no part in the small lane's credit.
+  const bool needs_credit =
+      channel.lane == (sender.track() == Track::ordinary ? kSmallLane : kExpressLane);
+  if ((needs_credit && !session.takes_runs(lane)) || !fits(session, lane, *message) ||
+      !session.takes(lane, message->envelope.length))
     return false;
 
   // All that the sender knew when it submitted these messages was published before them.
@@ -135,7 +149,7 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   const bool asks =
       channel.granted || exceeds(outbox, channel, channel.bytes, ungranted_bytes(outbox) / 2);
   const bool resent = message->envelope.mark <= channel.state.left;
-  tallied = tallied && channel.lane == 0 && !resent && !asks;
+  tallied = tallied && channel.lane == kSmallLane && !resent && !asks;
   const Time alive_at =
       session.peer != context_.self ? last_sign_of(sender, message->envelope.mark.incarnation) : 0;
   const RunHeader run{.name = {sender.id, receiver, sender.track()},
@@ -193,7 +207,9 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
       if (last->mark == channel.state.left || !may_leave(outbox, channel)) break;
       message = &outbox.message(channel.cursor);
       if (!run.expiring && message->envelope.expires_at != kEndOfTime) break;
-      if (message->envelope.length > context_.tuning.transport.largest_unasked) break;
+      if (message->envelope.length > context_.tuning.transport.largest_unasked ||
+          !fits(session, lane, *message))
+        break;
     }
     if (asks) lane.out.patch(header_end - sizeof(RoomRequest), request_of(outbox, channel));
   });

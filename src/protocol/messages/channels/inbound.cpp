@@ -8,7 +8,7 @@ constexpr std::size_t kMostAhead = 256;
 
 // Nothing is kept for it. If there is no room for the answer, the sender asks again.
 bool answer_once(Session& session, const ChannelStatus& status) {
-  Lane& lane = session.small();
+  Lane& lane = session.lane_for(status.name.track);
   if (!session.has_room(lane)) return false;
   put_record(lane.out, Record::statuses, [&] { status.put(lane.out); });
   return true;
@@ -156,6 +156,7 @@ void Inbound::owe_status(Port& receiver, WorkerId sender) {
   Correspondent& other = receiver.correspondent(sender);
   if (other.binding == 0 || std::exchange(other.owed, true)) return;
   entry_for(owed_, other.machine).statuses.push_back({sender, receiver.id, receiver.track()});
+  if (receiver.track() != Track::ordinary) is_owed_side_[other.machine] = true;
   sessions_.wake_for_channels(other.machine, context_.now + delay_for(other.machine));
 }
 
@@ -169,22 +170,16 @@ Time Inbound::gathering_time(Port& receiver) const {
   return behind > tuning.keep_up_time ? std::min(behind, tuning.longest_gathering) : 0;
 }
 
-bool Inbound::fill(Session& session) {
-  if (!expected_fills_.empty()) load_expected();
-  Owed& all = entry_for(owed_, session.peer);
-  if (!all.tallied.empty()) {
-    if (!session.has_room(session.small())) return true;
-    put_tally(session, all);
-  }
-  auto& owed = all.statuses;
-  Buffer& out = session.small().out;
-  while (!owed.empty() && session.has_room(session.small())) {
+// Writes those that are owed to the session, but for so many at the front, while there is room.
+void Inbound::put_statuses(Session& session, Lane& lane, std::size_t kept) {
+  auto& owed = owed_[session.peer].statuses;
+  while (owed.size() > kept && session.has_room(lane)) {
     const auto next =
-        std::span(owed.data(), owed.size()).last(std::min(owed.size(), kEntriesPerRecord));
+        std::span(owed.data(), owed.size()).last(std::min(owed.size() - kept, kEntriesPerRecord));
     Lookahead ahead(
         next.size(), [&](std::size_t index) { expect_slot(next[index]); },
         [&](std::size_t index) { expect_contact(next[index], true); });
-    put_list(out, Record::statuses, owed, [&](ChannelName name) {
+    const auto put = [&](ChannelName name) {
       ahead.advance();
       Port* receiver = residents_.receiver_of(name);
       if (receiver == nullptr) return;
@@ -195,14 +190,36 @@ bool Inbound::fill(Session& session) {
         status.room = receiver->grants.room_of(name.sender);
         status.gather_ms = static_cast<std::uint16_t>(gathering_time(*receiver) / kMillisecond);
         if (std::exchange(other.turned_away, false)) status.reception = Reception::retry;
-        if (status.room) session.small().expedite();
+        if (status.room) lane.expedite();
       }
       receiver->awaits_status[name.sender] =
           status.reception != Reception::ended &&
           (status.reception != Reception::open || status.confirmed != status.accepted);
-      status.put(out);
-    });
+      status.put(lane.out);
+    };
+    put_record(lane.out, Record::statuses, [&] { std::ranges::for_each(next, put); });
+    owed.resize(owed.size() - next.size());
   }
+}
+
+bool Inbound::fill(Session& session) {
+  if (!expected_fills_.empty()) load_expected();
+  Owed& all = entry_for(owed_, session.peer);
+  auto& owed = all.statuses;
+  std::size_t side_left = 0;
+  if (is_owed_side_[session.peer]) {
+    const auto is_ordinary = [](ChannelName name) { return name.track == Track::ordinary; };
+    const auto ordinary = std::partition(owed.begin(), owed.end(), is_ordinary) - owed.begin();
+    put_statuses(session, session.lane_for(Track::urgent), ordinary);
+    side_left = owed.size() - ordinary;
+    std::rotate(owed.begin(), owed.begin() + ordinary, owed.end());
+    is_owed_side_[session.peer] = side_left != 0;
+  }
+  if (!all.tallied.empty()) {
+    if (!session.has_room(session.small())) return true;
+    put_tally(session, all);
+  }
+  if (!owed.empty()) put_statuses(session, session.small(), side_left);
   return !owed.empty();
 }
 

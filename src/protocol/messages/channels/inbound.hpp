@@ -79,6 +79,7 @@ class Inbound {
   void on_tallied_run(const RunHeader& run, const CodedRow* row, Session& session, Reader& in);
   void hand_over(Port& receiver, WorkerId sender, MachineId machine);
   [[nodiscard]] bool needs_contact(const ArrivedRun& run) const;
+  void put_statuses(Session& session, Lane& lane, std::size_t kept);
   void put_tally(Session& session, Owed& owed);
   void follow(Port& receiver, WorkerId sender, MachineId machine, Binding binding);
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const CodedRow*& row);
@@ -107,7 +108,8 @@ class Inbound {
   MessageEvents& events_;
   Sessions& sessions_;
   Expiry expiry_;
-  std::vector<Owed> owed_;  // For each machine.
+  std::vector<Owed> owed_;   // For each machine.
+  MachineSet is_owed_side_;  // Some of its statuses may be of side tracks.
   std::vector<ChannelName> expected_;
   std::vector<MachineId> expected_fills_;
   std::vector<Cell> cells_;

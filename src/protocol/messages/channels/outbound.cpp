@@ -136,8 +136,9 @@ bool Outbound::becomes_ready(Port& sender, WorkerId receiver) {
 }
 
 void Outbound::enlist(MachineId machine, ChannelName name) {
-  ReadyChannels& ready = entry_for(work_, machine).ready;
-  name.track == Track::urgent ? ready.push_front(name) : ready.push_back(name);
+  if (name.track == Track::ordinary) return entry_for(work_, machine).ready.push_back(name);
+  entry_for(side_ready_, machine).push_back(name);
+  has_side_ready_[machine] = true;
 }
 
 void Outbound::schedule(Port& sender, WorkerId receiver) {
@@ -266,7 +267,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
     hold(*sender, name.receiver);
     return false;
   }
-  if (!context_.turn.has_time()) return true;
+  if (name.track == Track::ordinary && !context_.turn.has_time()) return true;
   const LifeRecord& life = destinations_.life(name.receiver);
   if (life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
@@ -296,8 +297,9 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
 }
 
 // Gives each ready channel a run, and returns whether another round may write more.
-bool Outbound::send_round(Session& session, Work& work) {
-  const std::span<ChannelName> ready = work.ready.all();
+bool Outbound::send_round(Session& session, ReadyChannels& channels, const Lane& lane) {
+  Work& work = work_[session.peer];
+  const std::span<ChannelName> ready = channels.all();
   const auto hint = [&](auto step) { return hint_for(residents_, ready, std::identity(), step); };
   BacklogHints backlogs(BacklogHints::Use::departure);
   const auto unsent = [](ChannelName, const Channel& channel) {
@@ -316,24 +318,35 @@ bool Outbound::send_round(Session& session, Work& work) {
     bool sent = false;
     const bool stays = send_some(session, work, ready[visited], sent);
     // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
-    if (stays && !sent && (!session.takes_runs() || context_.turn.is_over())) break;
+    if (stays && !sent && (!session.takes_runs(lane) || context_.turn.is_over())) break;
     if (stays) ready[kept++] = ready[visited];
     if (sent) served = kept;
     wrote |= sent;
   }
-  work.ready.end_round(visited, kept, served);
+  channels.end_round(visited, kept, served);
   return wrote && visited == ready.size();
+}
+
+// They get one round even if the turn has no time left. Returns whether any is still ready.
+bool Outbound::fill_side_tracks(Session& session) {
+  ReadyChannels& ready = side_ready_[session.peer];
+  const Lane& lane = session.lane_for(Track::urgent);
+  while (send_round(session, ready, lane) && !ready.empty() && context_.turn.has_time()) {
+  }
+  return has_side_ready_[session.peer] = !ready.empty();
 }
 
 bool Outbound::fill(Session& session) {
   Work& work = entry_for(work_, session.peer);
-  while (!work.ready.empty() && !context_.turn.is_over() && send_round(session, work)) {
+  const bool side_left = has_side_ready_[session.peer] && fill_side_tracks(session);
+  while (!work.ready.empty() && !context_.turn.is_over() &&
+         send_round(session, work.ready, session.small())) {
   }
-  if (work.is_flushed && work.ready.empty()) {
+  if (work.is_flushed && work.ready.empty() && !side_left) {
     work.is_flushed = false;
     if (session.has_room(session.small())) put_record(session.small().out, Record::flushing, [] {});
   }
-  return !work.ready.empty();
+  return !work.ready.empty() || side_left;
 }
 
 // Nothing waits for the answer: if none comes, a later review asks again. Returns false if it could
@@ -341,7 +354,9 @@ bool Outbound::fill(Session& session) {
 bool Outbound::ask(Port& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
   const MachineId machine = channel.state.machine;
-  const std::size_t lane = channel.in_flight() ? channel.lane : 0;
+  const std::size_t lane = channel.in_flight()                 ? channel.lane
+                           : sender.track() == Track::ordinary ? kSmallLane
+                                                               : kExpressLane;
   const bool can_ask =
       sessions_.has_route(machine) && requests_.has_room(asks_[lane], machine, kMostAsks);
   channel.quiet_since = can_ask ? context_.now : kLongAgo;
@@ -368,10 +383,10 @@ Requester::Written Outbound::write(const Request& request, Session& session) {
   if (sender == nullptr) return Written::finished;
   const Channel& channel = sender->outbox.channel(name.receiver);
   if (channel.state.binding == 0 || channel.state.machine != session.peer) return Written::finished;
-  Lane& lane = session.lane(request.argument);
+  const bool follows = channel.in_flight() && channel.lane == request.argument;
+  Lane& lane = follows ? session.lane(channel.lane) : session.lane_for(name.track);
   if (!session.has_room(lane)) return Written::no_room;
   const Outbox& outbox = sender->outbox;
-  const bool follows = channel.in_flight() && channel.lane == request.argument;
   const ChannelAsk ask{
       .name = name,
       .binding = channel.state.binding,

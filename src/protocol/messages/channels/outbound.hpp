@@ -21,7 +21,7 @@ class Outbound final : Requester {
         destinations_(destinations),
         sessions_(sessions),
         requests_(requests),
-        asks_{requests.enrol(*this), requests.enrol(*this)},
+        asks_{requests.enrol(*this), requests.enrol(*this), requests.enrol(*this)},
         extra_links_(extra_links),
         departures_(departures),
         fates_(fates) {}
@@ -101,7 +101,8 @@ class Outbound final : Requester {
   void enlist(MachineId machine, ChannelName name);
   void send_fresh();
   void schedule(Port& sender, WorkerId receiver);
-  bool send_round(Session& session, Work& work);
+  bool send_round(Session& session, ReadyChannels& channels, const Lane& lane);
+  bool fill_side_tracks(Session& session);
   bool send_some(Session& session, Work& work, ChannelName name, bool& wrote);
   bool ask(Port& sender, WorkerId receiver);
   Written write(const Request& request, Session& session) override;
@@ -128,7 +129,8 @@ class Outbound final : Requester {
   const Destinations& destinations_;
   Sessions& sessions_;
   Requests& requests_;
-  std::array<Requests::Kind, 2> asks_;  // For each lane, so that a full one holds up only its own.
+  // For each lane, so that a full one holds up only its own.
+  std::array<Requests::Kind, kLanes> asks_;
   ExtraLinks& extra_links_;
   Departures& departures_;
   Fates& fates_;
@@ -149,6 +151,9 @@ class Outbound final : Requester {
   std::vector<Delivered> delivered_;
   std::vector<Delivered> grouped_;
   std::vector<Work> work_;  // For each machine.
+  // The side tracks' channels, which never wait behind ordinary ones.
+  std::vector<ReadyChannels> side_ready_;
+  MachineSet has_side_ready_;
 };
 
 }  // namespace hearsay

@@ -15,13 +15,6 @@ class ReadyChannels {
   }
 
   void push_back(ChannelName name) { names_.push_back(name); }
-  void push_front(ChannelName name) {
-    if (passed_ == 0) {
-      names_.insert(names_.begin(), name);
-    } else {
-      names_[--passed_] = name;
-    }
-  }
   // A round has `visited` the first so many, and has left those that it `kept` at the front. Of
   // those, the first that were `served` go to the back.
   void end_round(std::size_t visited, std::size_t kept, std::size_t served) {

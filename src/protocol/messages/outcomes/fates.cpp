@@ -74,7 +74,6 @@ std::vector<FateRun> fates_after(Port& receiver, WorkerId sender, Mark settled, 
 }
 
 void Fates::on_asks(Session& session, Reader& in) {
-  Lane& lane = session.small();
   while (!in.empty()) {
     const ChannelName name = ChannelName::take(in);
     const auto binding = in.fixed<Binding>();
@@ -84,6 +83,7 @@ void Fates::on_asks(Session& session, Reader& in) {
     if (!in.ok() || receiver == nullptr || name.sender >= context_.columns ||
         receiver->contacts.is_forgotten(name.sender))
       continue;
+    Lane& lane = session.lane_for(name.track);
     const Accepted accepted = receiver->contacts.accepted_from(name.sender);
     const Reception reception = receiver->reception(binding);
     if (accepted.binding > binding || reception == Reception::forgotten || !session.has_room(lane))
@@ -127,9 +127,10 @@ Requester::Written Fates::write(const Request& request, Session& session) {
   if (sender == nullptr) return Written::finished;
   const SendState state = sender->outbox.state_of(name.receiver);
   if (state.machine != session.peer) return Written::finished;
-  if (!session.has_room(session.small())) return Written::no_room;
+  Lane& lane = session.lane_for(name.track);
+  if (!session.has_room(lane)) return Written::no_room;
   const Mark expired = sender->outbox.last_expired(sender->outbox.channel(name.receiver));
-  Buffer& out = session.small().out;
+  Buffer& out = lane.out;
   put_record(out, Record::fate_asks, [&] {
     name.put(out);
     out.fixed(state.binding);
