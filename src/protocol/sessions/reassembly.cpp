@@ -21,7 +21,8 @@ std::size_t Reassembly::spare(std::size_t lane) const {
 std::size_t Reassembly::allowance(const ReceiveStream& stream, std::size_t lane) const {
   const std::size_t share = spare(lane) / 2;
   if (stream.awaits_grant && stream.needed() > share) return 0;
-  return std::max(share, Segment::kAllowanceUnit);
+  // A stream on a long path needs all of it, and holds none while its pieces come in order.
+  return std::max(waiting() == 0 ? spare(lane) : share, Segment::kAllowanceUnit);
 }
 
 std::size_t Reassembly::for_grants() const {
