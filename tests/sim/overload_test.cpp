@@ -343,6 +343,34 @@ TEST_F(Gathering, ItEndsForASenderWhoseMessagesWereReadBeforeTheRest) {
   EXPECT_LE(load->run({calm}, kSecond).wait_at(99), before + 2 * kMillisecond);
 }
 
+// Sixty workers offer it ten times what it reads, and none has enough under way to need a grant.
+TEST_F(Overload, AReaderThatIsShortOfCpuSetsThePaceOfManySenders) {
+  start(4, 64, {});
+  Computer& busy = rig->computers[0];
+  busy.busy_cores = static_cast<double>(busy.cores);
+  rig->run_for(4 * kSecond);
+  const std::vector<std::byte> payload(1000);
+  std::set<WorkerId> heard;
+  const auto run = [&](int steps) {
+    heard.clear();
+    for (; steps > 0; --steps, rig->run_for(10 * kMillisecond)) {
+      for (WorkerId sender = 4; sender < 64; ++sender) std::ignore = rig->send(sender, 0, payload);
+      for (int count = 0; count < 6; ++count) {
+        if (const auto message = rig->receive(0)) heard.insert(message->sender);
+      }
+    }
+    return rig->endpoint(0).stats().unread;
+  };
+  const std::uint64_t unread = run(150);
+  EXPECT_LE(run(800), unread);
+  EXPECT_EQ(heard.size(), 60U);
+  EXPECT_EQ(load->total(&Metrics::messages_resent), 0U);
+
+  // With CPU to spare, the backlog is the receiver's to keep.
+  busy.busy_cores = 0;
+  EXPECT_GT(run(300), 5 * unread);
+}
+
 TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {
   start(3, 3, {});
   load->run({{{1, 2}, {0, 1}, 1 << 20}}, 50 * kMillisecond);

@@ -18,6 +18,10 @@ constexpr std::size_t kMostAtRisk = 256 << 10;
 // A grant costs a status, and the run that uses it a row. With a letter or two in each, a receiver
 // that thousands wait for would take in less than it did before it fell behind.
 constexpr std::size_t kLeastShare = 8 << 10;
+// Fewer senders' messages come in long runs, which cost the agent little beside their reading.
+constexpr std::size_t kManySenders = 16;
+// A reader may wait so long for a core.
+constexpr Time kStillReading = 500 * kMillisecond;
 
 std::uint64_t rest_of(std::uint64_t whole, std::uint64_t used) {
   return whole - std::min(whole, used);
@@ -115,7 +119,12 @@ void RoomGrants::end_leases(Time now) {
 void RoomGrants::follow_reader(const QueueLevel& level, Time now) {
   const bool unwatched =
       now - std::exchange(followed_at_, now) > tuning_.room_lease + tuning_.keep_up_time;
-  if (unwatched || level.queued < level.ring / 4 || level.read - kept_up_to_ >= level.ring) {
+  if (level.read != read_) read_at_ = now;
+  const bool lacks_cpu = level.is_cpu_short && now - read_at_ < kStillReading;
+  is_swamped_ = lacks_cpu && level.queued > level.ring;
+  const bool sets_pace = lacks_cpu && accounts_.size() >= kManySenders;
+  if (unwatched || sets_pace || level.queued < level.ring / 4 ||
+      level.read - kept_up_to_ >= level.ring) {
     kept_up_at_ = now;
     kept_up_to_ = level.read;
   }

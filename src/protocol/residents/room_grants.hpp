@@ -39,7 +39,8 @@ inline std::uint32_t ungranted_bytes(const TransportTuning& tuning, std::size_t 
 // has an account here, and sends only what was granted.
 //
 // While the worker keeps up, grants stay within its ring, so that senders wait for it and nothing
-// is spilled. When it does not, they go on to fill its quota on disk.
+// is spilled. When it does not, they go on to fill its quota on disk, unless that would take the
+// CPU which it needs for reading.
 class RoomGrants {
  public:
   explicit RoomGrants(const TransportTuning& tuning) : tuning_(tuning) {}
@@ -48,6 +49,10 @@ class RoomGrants {
   [[nodiscard]] bool has_waiters() const { return !waiting_.empty(); }
   // Whether the worker does, as of the last `serve`.
   [[nodiscard]] bool keeps_up(Time now) const { return now - kept_up_at_ <= tuning_.keep_up_time; }
+  // Whether its queue has outgrown its ring while it reads, on a machine that has no CPU left. The
+  // agent outranks it, and would spend all on taking in what only waits. So every sender needs a
+  // grant.
+  [[nodiscard]] bool is_swamped() const { return is_swamped_; }
   // What the sender may still send. Nothing if it has no account.
   [[nodiscard]] std::optional<std::uint32_t> room_of(WorkerId sender) const;
   // Calls `visit(sender)` for each whose next letter waits for room.
@@ -103,6 +108,7 @@ class RoomGrants {
   // slowly, and halves with each refusal.
   std::uint32_t at_own_risk_ = 0;
   bool is_short_ = false;
+  bool is_swamped_ = false;
   Time leases_checked_at_ = 0;
 
   // When the worker last had emptied its ring or read a ringful, and its place then.
@@ -110,6 +116,7 @@ class RoomGrants {
   std::uint64_t kept_up_to_ = 0;
   Time followed_at_ = 0;
   std::uint64_t read_ = 0;
+  Time read_at_ = kLongAgo;    // When that last rose.
   std::uint64_t arrived_ = 0;  // All that was ever queued.
   Time paced_until_ = 0;       // When a queue that only grows may have got so far.
   std::uint64_t backlog_ = 0;  // What may be queued on top of the ring.

@@ -188,6 +188,7 @@ void Inbound::put_statuses(Session& session, Lane& lane, std::size_t kept) {
       ChannelStatus status = status_of(receiver, name, other.binding);
       if (status.reception == Reception::open) {
         status.room = receiver->grants.room_of(name.sender);
+        if (!status.room && receiver->grants.is_swamped()) status.room = 0;
         status.gather_ms = static_cast<std::uint16_t>(gathering_time(*receiver) / kMillisecond);
         if (std::exchange(other.turned_away, false)) status.reception = Reception::retry;
         if (status.room) lane.expedite();
