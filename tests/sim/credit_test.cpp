@@ -1,6 +1,8 @@
-// What an agent has no time for waits with its senders, and nothing is done twice because it
-// waited.
+// Urgent messages pass every queue. What an agent has no time for waits with its senders, and
+// nothing is done twice because it waited.
 #include <gtest/gtest.h>
+
+#include <ranges>
 
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
@@ -154,6 +156,22 @@ TEST(ALateLastLink, SendsNoBurstThroughABystander) {
   load.run({stream}, 200 * kMillisecond);
   EXPECT_GT(rig.computers[1].agent()->metrics().links_suspected, 0U);
   EXPECT_LT(rig.computers[2].agent()->metrics().bytes_sent - before, 16'000U);
+}
+
+// It has ten neighbours, and dials two dozen others at a time while it hears nobody.
+TEST(AStalledNetwork, EndsInNoStormOfLinks) {
+  Rig rig(make_fleet(36, 36));
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  Computer& stalled = rig.computers[7];
+  const std::uint64_t before = stalled.agent()->metrics().links_opened;
+  auto others = rig.computers | std::views::filter([&](auto& one) { return &one != &stalled; });
+  for (const Computer& other : others) rig.cut(stalled, other);
+  rig.run_for(1100 * kMillisecond);
+  for (const Computer& other : others) rig.mend(stalled, other);
+  rig.run_for(3 * kSecond);
+  EXPECT_LE(stalled.agent()->metrics().links_opened - before, 15U);
+  rig.require_delivery(7, 35);
 }
 
 }  // namespace

@@ -11,7 +11,22 @@ constexpr Time kRoundGap = 250 * kMillisecond;
 
 }  // namespace
 
+void Search::dial(MachineId machine) {
+  dialler_.try_dial(machine);
+  if (std::ranges::count(dialled_, machine) == 0) dialled_.push_back(machine);
+}
+
+// When a machine's own network has stalled, dozens of its dials get through together. Each new link
+// costs it a base, a machine row and the fleet's link states, just as it has a backlog to work off.
+void Search::give_up_needless() {
+  std::erase_if(dialled_, [&](MachineId machine) {
+    const bool is_needless = routes_.hops(machine) != 0 && !context_.topology.is_neighbour(machine);
+    return !dialler_.is_dialling(machine) || (is_needless && dialler_.give_up(machine, 0));
+  });
+}
+
 void Search::tick() {
+  give_up_needless();
   if (std::exchange(routes_version_, routes_.version()) != routes_.version()) survey();
   if (context_.now >= next_round_at_) dial_round();
   if (context_.now < next_dial_at_) return;
@@ -60,14 +75,14 @@ void Search::dial_round() {
   std::erase_if(round_, [&](MachineId machine) { return dialler_.give_up(machine, gap); });
   if (missed_ && std::ranges::count(lost_, *missed_) != 0 && round_.size() < kRoundDials) {
     round_.push_back(*std::exchange(missed_, std::nullopt));
-    dialler_.try_dial(round_.back());
+    dial(round_.back());
   }
   const std::size_t most = round_.size() + (kRoundDials + group_ - 1) / group_;
   while (!pass_.empty() && round_.size() < std::min(most, kRoundDials + 1)) {
     const MachineId machine = pass_.back();
     pass_.pop_back();
     if (routes_.hops(machine) != 0) continue;
-    dialler_.try_dial(machine);
+    dial(machine);
     round_.push_back(machine);
   }
   next_round_at_ = context_.now + gap;
@@ -86,7 +101,7 @@ void Search::dial_one() {
   // Few dial when few are missing, or a machine that returns would be mobbed.
   if (context_.random() % context_.fleet.machines.size() >= 8 * lost_.size()) return;
   const bool for_messages = missed && context_.random() % 2 == 0 && routes_.hops(*missed) == 0;
-  dialler_.try_dial(for_messages ? *missed : lost_[context_.random() % lost_.size()]);
+  dial(for_messages ? *missed : lost_[context_.random() % lost_.size()]);
 }
 
 }  // namespace hearsay

@@ -19,6 +19,8 @@ class Search {
   void note_missed(MachineId machine) { missed_ = machine; }
 
  private:
+  void dial(MachineId machine);
+  void give_up_needless();
   void survey();
   void dial_round();
   void dial_one();
@@ -31,8 +33,9 @@ class Search {
   std::size_t rank_ = 0;         // and how many of them have lower ids.
   std::vector<MachineId> lost_;  // The others, but for neighbours, which are dialled anyway.
   bool in_majority_ = false;
-  std::vector<MachineId> pass_;   // Yet to be tried, the next last.
-  std::vector<MachineId> round_;  // Being tried.
+  std::vector<MachineId> pass_;     // Yet to be tried, the next last.
+  std::vector<MachineId> dialled_;  // Those whose dials may still be under way.
+  std::vector<MachineId> round_;    // Being tried.
   std::optional<MachineId> missed_;
   Time next_round_at_ = 0;
   Time next_dial_at_ = 0;
