@@ -32,7 +32,7 @@ Targets that run whole agents are slow: `links` had 1,077 inputs and `changes` 7
 
 ## The promises
 
-`make chaos` ran at `b280cae9` with seed 1162: 33 variants, 2,248 faults and 5.9 million messages. **32 passed, and `grid` [failed one rule](bugs/one-way-stall-after-a-pause.md).** [The rules](../tests/chaos/PROMISES.md) say what each covers.
+`make chaos` ran at `b280cae9` with seed 1162: 33 variants, 2,248 faults and 5.9 million messages. **32 passed, and `grid` [failed one rule](bugs/fixed/one-way-stall-after-a-pause.md).** [The rules](../tests/chaos/PROMISES.md) say what each covers.
 
 | Promise | Made by | On that record |
 |---|---|---|

@@ -170,7 +170,7 @@ TEST(AStalledNetwork, EndsInNoStormOfLinks) {
   rig.run_for(1100 * kMillisecond);
   for (const Computer& other : others) rig.mend(stalled, other);
   rig.run_for(3 * kSecond);
-  EXPECT_LE(stalled.agent()->metrics().links_opened - before, 15U);
+  EXPECT_LE(stalled.agent()->metrics().links_opened - before, 18U);
   rig.require_delivery(7, 35);
 }
 

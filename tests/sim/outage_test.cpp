@@ -83,7 +83,8 @@ TEST(Outage, AMachineThatReturnsLeadsToNoneThatAreStillDown) {
   }
 }
 
-// Many machines dial one that they have lost, and their links all open when it runs again.
+// Many machines dial one that they have lost, and their links all open if it runs again before
+// they hear of that.
 TEST(Outage, AMachineThatWasStoppedRelaysNoMoreThanItsShare) {
   constexpr WorkerId kMachines = 80;
   Rig rig{make_fleet(kMachines, kMachines)};
@@ -104,6 +105,9 @@ TEST(Outage, AMachineThatWasStoppedRelaysNoMoreThanItsShare) {
   stopped.pause_agent(true);
   rig.run_for(3 * kSecond);
   stopped.pause_agent(false);
+  rig.lose_records(Record::link_state);
+  rig.run_for(kSecond);
+  rig.network.tamper = {};
   rig.run_for(2 * kSecond);
   ASSERT_GT(stopped.station.links.size(), links + 5);
   EXPECT_LT(relayed_of_all_to_all(), 3 * share / 2);

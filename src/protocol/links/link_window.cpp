@@ -58,11 +58,12 @@ void LinkWindow::note_read(std::size_t count, Time round_trip, Time path, Time n
   capacity_ = std::max({capacity_, carried_, std::min(shown, 2 * tuning_.first_window)});
 }
 
-// While the system runs dry, it doubles in each round trip.
+// A fast link's slack is what it carries in a millisecond or two, so that its frames stay large.
+// While the system runs dry, the bound doubles in each round trip.
 void LinkWindow::note_untransmitted(std::size_t count, std::size_t read) {
   if (count != 0) {
     const std::size_t on_wire = in_flight_ - std::min(in_flight_, count);
-    fed_ = on_wire + std::max(kLeastSlack, on_wire / 8);
+    fed_ = on_wire + std::max({kLeastSlack, on_wire / 8, carried_ / 64});
   } else if (in_flight_ + read >= fed_ / 2) {
     fed_ = std::min(fed_ + read, tuning_.most_window);
   }

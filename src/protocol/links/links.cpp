@@ -496,7 +496,7 @@ Links::Load Links::choose_load(Link& link) const {
     const std::size_t small =
         whole_records(link.small.unsent(), std::min(room, after(half, express)));
     const std::size_t bulk_frame =
-        std::min(std::clamp(room / 8, kLeastBulkFrame, kMostBulkFrame), half);
+        std::min(std::clamp(link.window.express_room() / 8, kLeastBulkFrame, kMostBulkFrame), half);
     const std::size_t bulk =
         whole_records(link.bulk.bytes(), std::min(after(room, small), bulk_frame));
     if (express + small + bulk <= limit) return {.express = express, .small = small, .bulk = bulk};

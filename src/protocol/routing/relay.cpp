@@ -12,13 +12,17 @@ constexpr std::size_t kRelayedLimit = 2 << 20;
 // so there is none after these, or the segment would be dropped as looping though it has a way.
 constexpr std::size_t kSpareHops = 12;
 constexpr Time kSilenceWorthAFarStep = 300 * kMillisecond;
-// A last link that is late with more than a trickle has most likely filled its machine's own wire.
-// All other links to there share that, and would stall too.
-constexpr std::size_t kLargestAtLastHop = 4 << 10;
+constexpr std::size_t kLargestInATrickle = 4 << 10;
 // Express segments wait only for each other. One large message of theirs is not yet a queue.
 constexpr std::size_t kLongExpressQueue = 64 << 10;
 
 bool is_bulk(SegmentHeader header) { return (header.flags & SegmentHeader::kBulk) != 0; }
+
+// A last link that was quick, and is suddenly late with more than a trickle, has most likely
+// overflowed a queue at its machine's own wire. All links to there share that, and would stall too.
+bool may_go_round(SegmentHeader header, std::size_t bytes, const Link& last) {
+  return bytes <= kLargestInATrickle || header.is_express || last.health.is_delayed();
+}
 
 std::size_t nth_place(std::uint64_t places, std::uint64_t number) {
   if (!std::has_single_bit(places)) {
@@ -168,7 +172,8 @@ Link* Relay::choose(SegmentHeader& header, std::size_t bytes, std::uint64_t came
   const std::uint64_t unfit = (ways.is_last_hop ? grades.late : grades.suspect) | came_by;
   const unsigned price = ways.is_last_hop ? context_.tuning.network.routes.last_hop_detour : 1;
   if ((ways.places & ~unfit) == 0 && affords(header, price) && header.hops < kSpareHops &&
-      (!ways.is_last_hop || bytes <= kLargestAtLastHop || header.is_express) &&
+      (!ways.is_last_hop ||
+       may_go_round(header, bytes, *links_.neighbours()[std::countr_zero(ways.places)])) &&
       !context_.policy.messages.is_shed()) {
     if (Link* beside = side_step(ways.places, came_by, header.destination)) {
       header.use_detours(price);

@@ -1,11 +1,11 @@
 # One way between two machines stalls for 10 s after a paused agent goes on
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), chaos
 - Promises: O1, O5
-- Test: none. It shows by chance on a busy host, with the staging below
-- Cost: none
+- Test: `Lanes.ALossIsFoundSoonOnceALongQueueHasGoneEvenIfNothingFollowsIt` in tests/sim/lane_test.cpp
+- Cost: a lane whose round trip is over a second sends an empty probe each second
 
 ## How it showed
 
@@ -39,4 +39,8 @@ Forty more seeds added messages of up to 60 KB, links to machine 21 at 50 KB a s
 
 So we built a fix for that guess: five times a second, a timeout is brought forward to what a fresh one would be, if that saves 0.5 s. To try it, we raised a machine's round trips to between 1 and 2.5 s, healed its links, and lost a message of 300 KB. Over 36 such runs the worst wait fell from 3.65 s to 2.58 s, and none came near 10 s without it. It was not kept: it does not explain this stall, and it adds probes where a fleet is short of CPU.
 
-That fix could not have helped, since a fresh timeout is as long. The last attempt is another: five times a second, a lane that has bytes in flight, a route, and over 2 s to its timeout sends an empty probe, whose answer corrects the round trip. Five staged runs passed with it, but the host was calmer, with stalls of at most 234 ms, and such runs had passed without it too. It came too late for a test in the simulator and a sweep, so it is not in the product. It is the next thing to try.
+That fix could not have helped, since a fresh timeout is as long. The last attempt is another: five times a second, a lane that has bytes in flight, a route, and over 2 s to its timeout sends an empty probe, whose answer corrects the round trip. Five staged runs passed with it, but the host was calmer, with stalls of at most 234 ms, and such runs had passed without it too.
+
+## The fix
+
+A lane that has bytes in flight, and has sent nothing for a second, sends a probe. Its answer corrects the round trip before it is asked what was lost. In the test a loss was found after 6.5 s, and is now within 1.1. The staging on real processes was not run again.
