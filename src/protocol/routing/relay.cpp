@@ -18,10 +18,11 @@ constexpr std::size_t kLongExpressQueue = 64 << 10;
 
 bool is_bulk(SegmentHeader header) { return (header.flags & SegmentHeader::kBulk) != 0; }
 
-// A last link that was quick, and is suddenly late with more than a trickle, has most likely
-// overflowed a queue at its machine's own wire. All links to there share that, and would stall too.
-bool may_go_round(SegmentHeader header, std::size_t bytes, const Link& last) {
-  return bytes <= kLargestInATrickle || header.is_express || last.health.is_delayed();
+// A last link that is late with more than a trickle may have overflowed a queue at its machine's
+// own wire. All links to there share that, and a burst in their small queues would stall them too.
+// Bulk waits behind others' messages, and needs a way round a link that is merely narrow.
+bool may_go_round_last_link(SegmentHeader header, std::size_t bytes) {
+  return bytes <= kLargestInATrickle || header.is_express || is_bulk(header);
 }
 
 std::size_t nth_place(std::uint64_t places, std::uint64_t number) {
@@ -172,8 +173,7 @@ Link* Relay::choose(SegmentHeader& header, std::size_t bytes, std::uint64_t came
   const std::uint64_t unfit = (ways.is_last_hop ? grades.late : grades.suspect) | came_by;
   const unsigned price = ways.is_last_hop ? context_.tuning.network.routes.last_hop_detour : 1;
   if ((ways.places & ~unfit) == 0 && affords(header, price) && header.hops < kSpareHops &&
-      (!ways.is_last_hop ||
-       may_go_round(header, bytes, *links_.neighbours()[std::countr_zero(ways.places)])) &&
+      (!ways.is_last_hop || may_go_round_last_link(header, bytes)) &&
       !context_.policy.messages.is_shed()) {
     if (Link* beside = side_step(ways.places, came_by, header.destination)) {
       header.use_detours(price);
