@@ -60,6 +60,7 @@ inline void pass_on(int from, int to, LinkShape shape) {
       if (send(to, bytes.data(), bytes.size(), MSG_NOSIGNAL) != std::ssize(bytes)) break;
       queued -= bytes.size();
       queue.pop_front();
+      if (!is_open) continue;
     }
     const Time wait = queue.empty() ? kSecond : std::max<Time>(0, queue.front().first - os::now());
     const timespec limit{wait / kSecond, wait % kSecond};
