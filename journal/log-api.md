@@ -30,7 +30,8 @@ An independent tester (a model) staged the first three on real programs.
 | `read_log` called a worker unknown if this machine had yet to hear of it | It asks the witnesses, by a snapshot. No test stages that |
 | The error for a log that every copy lacks a page of said to restore it, and nothing could. The tester staged that too | `hearsay log restore`, whose commit frees the damaged ones |
 
-The fuzzer `log_room` scribbles on a ring, a desk and their areas while the agent restarts. It then requires that messages pass, that no saved record is lost or changed, and that the worker can write again. It has had only its 200 seeded inputs, and found nothing.
+The fuzzer `log_room` scribbles on a ring, a desk and their areas while the agent restarts. It then requires that messages pass, that no saved record is lost or changed, and that the worker can write again. It found nothing in 6,000 seeded inputs, and has not been run under libFuzzer.
+Of four checks that were taken out of the agent in turn, its usual 200 inputs missed two: the bound on an ask's pages, and that on a ring's `written`. They crashed without the allocation of a ring that a restart finds, and without the header being posted again.
 
 ## Figures
 
@@ -53,4 +54,5 @@ The program's peak memory was 9 to 11 MiB at both sizes. Go reads slowest, proba
 - `restore` gives a log's copies one timeout for each 32 MiB, since it cannot see their progress.
 - Those that wait for a desk have no order among them.
 - A fetch of a damaged log says `set_out_of_reach`. Only `read_log` and `open_log` say `log_damaged`.
-- Python's logs have not been run under gevent, and none of the new tests under ASan or TSan.
+- Logs under gevent, and the words of `wait_for_copies` on a disk that is really full, were tried once by hand, and have no test.
+- The example has not been run with tables of hundreds of megabytes.
