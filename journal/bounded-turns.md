@@ -46,12 +46,12 @@ Untrained builds ran in turn, three times each, on noisy hosts.
 
 ## What is not done
 
-- **Only messages are bounded.** Ticks, reviews of channels, tallies, holders, rows, health and relaying take what they need. A piece of work is a whole run or segment.
+- Relaying takes what it needs. [The services have shares](shares-for-services.md). A piece of work is a whole run or segment.
 - Urgent messages and outcomes wait in the backlog behind their own machine's other segments.
 - A machine with no memory to spare has only the batch of 256 KiB. It sets no allowance, and drops what is beyond that.
 - The allowance is the same for every source, and at least 4 KiB. Large records and the bulk lane are written without regard to it.
 - A reader that is short of CPU does not yet set its senders' pace, and no other limiter has been deleted.
-- The simulator asserts the longest turn in three tests, and not in every seed. A sixth of its seeds give each slice time for one piece of work.
+- A sixth of the simulator's seeds give each slice time for one piece of work.
 
 Next, in order: settle the job's load on real machines with more runs; profile an agent of 128 workers, and give the services slices; then a credit for each source that urgent runs pass. The allowance may be enough for that, with no new field.
 
