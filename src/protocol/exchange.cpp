@@ -139,7 +139,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     prefetch_line(&resident->mailbox.port->drops.any);
     prefetch_to_write(&resident->mailbox.port->heard, 2 * kCacheLine);
   }
-  for (const auto& resident : residents) resident->mailbox.port->heard.expect_drain();
+  for (const Resident* resident : residents.active()) resident->mailbox.port->heard.expect_drain();
   messages.begin_polls(network_.arrivals.delay());
   state.poll();
   clone_doubt_.review(context_, roster);
