@@ -133,7 +133,7 @@ s/require\(has_best/& || PLANTED("late_keeper_is_sure")/
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
 # in protocol/rows/row_answers.cpp
-s/if \(!has_row_here\(&\*resident\)\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge(CodedRow((*residents_.begin())->row.row()));/
+s/if \(!has_row_here\(resident\)\) continue;/&\nif (PLANTED("agent_teaches")) residents_.find(resident->id)->row.merge(CodedRow((*residents_.begin())->row.row()));/
 s/row\.covers\(kept\[index\]\)/(& || PLANTED("any_base_will_do"))/
 s/base->row\(\)\.covers\(progress\.sample\)/(& || PLANTED("any_base_is_recent"))/
 
