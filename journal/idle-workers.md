@@ -1,6 +1,6 @@
 # Idle workers, and what grows with workers times ids
 
-[Idle workers slow their machine](bugs/idle-workers-slow-their-machine.md), and on real machines an agent of 128 workers among 8,320 ids spent 650 ms a second with almost no messages. Neither is fixed.
+[Idle workers slowed their machine](bugs/fixed/idle-workers-slow-their-machine.md), and on real machines an agent of 128 workers among 8,320 ids spent 650 ms a second with almost no messages. Idle workers now rest, and [the scans have shares of the turn](shares-for-services.md).
 All figures are single runs on a shared 32-core virtual machine with a load of 80 to 120, of the agent's own CPU time or of `perf` samples.
 
 ## Where an idle worker's cost goes
@@ -18,7 +18,7 @@ With no request at all the agent took 299 ms a second. We had expected the turn 
 
 ## The trial: workers rest
 
-[resting-workers.patch](trials/resting-workers.patch) keeps a list of active residents, and turns visit only those. One that has been quiet for a second rests, with its `agent_waits_for` left set, so that it rings for whatever it does next.
+A first trial keeps a list of active residents, and turns visit only those. One that has been quiet for a second rests, with its `agent_waits_for` left set, so that it rings for whatever it does next.
 The byte that it rings names it, among 255. A message for it stirs it where `Residents` looks up its port. Ticks still visit all, so whatever is overlooked waits 25 ms at most.
 
 | Idle workers | Agent | Library | µs a request at 1,000 a second, against none idle | Median in a row, µs |
@@ -32,15 +32,23 @@ An older library rings a zero, which turns the agent to all until the next tick:
 
 Two things rest on a poll's having seen every worker. A fetch must find what was published before it was posted, so it turns the agent to all. The feed of keepers is dated only by polls of all.
 
-It passed 100 seeds from 551903377, and 25 with `--churn` from 88120455. It has no test or invariant of its own, the other tests were not run, and its cost to a busy machine's messages was not counted. It was left out because the turn was being rewritten in the same files.
-All of that was on 4fa396ff, and commit e42bdc55 has the patch as it was tested. The present one was merged with the bounded turn, **and has not been compiled since**. That turn may stop before it has visited everyone, which `let_rest` must allow for.
+## As landed
 
-## What is next
+`Rota` is that trial, with ticks made cheap too. While up to 64 rest, a tick visits all, as before. Among more it glances at a few words of each. It takes their signs of life, visits those that have stirred or whose sign is 150 ms old, and visits the rest once a second in turn.
+Having a worker woken stirs it. A fetch, a call about logs or another machine's question turns the agent to all.
 
-1. Build the patch, and look for new loops over residents in each turn. Have the simulator fail if a tick finds work at a resting resident whose word is still set.
-2. Take resting residents out of the tick, whose 256 ms a second must fall to about 30 for a request to cost 1.5 times as much. Housekeeping can take turns, and a sign of life changes only ten times a second. Deaths need an event instead of the `fcntl`, such as inotify's `IN_CLOSE_WRITE` on the mailbox.
+| Idle workers | µs a request at 1,000 a second, against none idle | Median in a row, µs |
+|---|---|---|
+| 1,000 | 190 against 98 | 40 against 31 |
+| 250 | 143 against 108 | 20 against 35 |
+| 1,000, with one loop of prefetches left over all | 554 against 107 | 274 against 38 |
 
-## 128 workers among 8,320 ids
+These are single runs on the shared host, with a load of 60 to 100. **At 1,000 it misses the aim of 1.5 times.** What is left is spread thin: reports and rolls of life ten times a second, the glance, `knows_of_clone`, and walks of maps.
+That one loop came in with a merge, and no test noticed, since it only reads. Any new loop in a turn must go over `Residents::active`.
+
+The price is that a crash among over 64 resting workers shows up to 0.2 s late. An event for deaths, such as inotify's `IN_CLOSE_WRITE` on the mailbox, would end that, and was not tried. A quarter of the simulator's seeds treat every machine as crowded. No check looks at the rota's invariant directly.
+
+## 128 workers among 8,320 ids, before the shares
 
 `hearsay-lone-agent --machines 65 --workers-each 128 --agent-mib 3000`, at 3cb2bf44. **The 650 ms did not reproduce with no messages.**
 
@@ -68,5 +76,4 @@ The real machine's record grew by 30 entries a second in that time, it sent up t
 | `RowAnswers::pass_base`, which copies and compares rows | Workers x ids | While others ask about rows | No |
 | `WorkerRow::freeze`, `Resident::start`, a new agent's `Resident` and `Publications::poll`; `Inbound::tell_all` | Ids or contacts, for each worker | Once for each end or start, so all together in a deploy | No |
 
-A fifth of the idle time is the per-turn loops over residents, which the trial removes. The two scans of every id in a queue could go over its contacts instead, but in such a fleet a worker soon has one with most ids. They need running counts.
-The next measurement is `perf record -g` on a real dense machine after the load, or the instrument with readers that are behind.
+[Shares for services](shares-for-services.md) says what became of each.

@@ -76,4 +76,4 @@ Next: answer a canvass worker by worker, so that its looks run along each row; a
 ## Memory
 
 Sixteen workers among 8,000 needed 271 MiB. Raising the default would have raised what running fleets take, so lean mailboxes now give up two more things where they must: a window each for spilled queues, 15 MiB, and most of the margin for rows' highs.
-They have no side tracks, which need 332. Such a fleet was checked, and not run under load. A machine that boots with lean mailboxes only thanks to this cannot go back to 3cb2bf44 without a higher bound or a new run folder.
+They now need 241, without side tracks, and 332 with them. Such a fleet was checked, and not run under load. A machine that boots with lean mailboxes only thanks to this cannot go back to 3cb2bf44 without a higher bound or a new run folder.
