@@ -97,3 +97,4 @@ Running a test again seldom brings its failure back. Widening the window does: t
 |---|---|---|---|
 | `test_a_lone_founder_that_meets_another_history...` | The test's. The restored founder is sure a moment before its first own entry is on disk. If the others return in between, it has no other history, and rightly follows them | 0 of 24 plain runs; 4 of 8 with syncs of 150 ms | The test waits for that entry |
 | `test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent` | The example's. It looked for silent keepers when the answer came, not when it chose whom to ask. So if the best came back in between, it ended with the runner-up's older state | 4 of 4, with the runner-up stopped meanwhile, as the test now does | It judges by the time of the question |
+| `test_a_line_that_is_added_by_hand_waits_for_a_disk...` | The product's. The log named the first machine that had yet to tell, which could be the running one itself, and kept any later reason back for 60 s | 4 of 4 with syncs of 100 ms | A new reason is logged at once |

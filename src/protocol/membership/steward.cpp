@@ -339,7 +339,7 @@ bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) 
 
 void Steward::put_off(std::string_view reason) {
   review_at_ = context_.now + kRetryAfter / 8;
-  if (context_.now < explain_at_) return;
+  if (std::exchange(put_off_for_, reason) == reason && context_.now < explain_at_) return;
   explain_at_ = context_.now + 60 * kSecond;
   context_.host.log(LogLevel::info, reason);
 }

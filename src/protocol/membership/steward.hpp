@@ -66,6 +66,7 @@ class Steward {
   std::size_t proposals_ = 0;  // Those under way.
   Time review_at_ = 0;
   Time explain_at_ = 0;
+  std::string put_off_for_;  // A new reason is told at once, since the last may no longer be true.
   Time retry_at_ = kEndOfTime;  // Of following the record.
   bool is_behind_ = true;       // The record may have what is not in force.
 };
