@@ -44,6 +44,17 @@ The simulator's clock goes by `service_looks`, and `TurnCheck` judges every turn
 
 Contacts and send buffers are each allocated ahead up to 128 MiB a machine. At first the other contacts were left to their first messages, which moved 30 ms a second of the kernel's time into the load. They are now allocated after the start, while the agent is not behind.
 
+## Among scripted machines
+
+`hearsay-lone-agent --machines 65 --workers-each 128 --rate 10 --coordinators --churn 0.7 --asks 1`, one run each, side by side on the shared host. The later build also has the work on messages and routes of the same day.
+
+| | 65840bdf | 2680a71b |
+|---|---|---|
+| Under load, ms a second | 798 | 444 |
+| Of that, rows and knowledge | 543 | 112 |
+| Stalls | 140 | 0 |
+| Idle afterwards, ms a second | 151 | 92 |
+
 ## On 65 real machines
 
 One run each, in this order, with 128 workers at 125 messages a second. The first build lacks resting workers, the later allocation, and all that was done to messages since.
@@ -76,4 +87,4 @@ Next: answer a canvass worker by worker, so that its looks run along each row; a
 ## Memory
 
 Sixteen workers among 8,000 needed 271 MiB. Raising the default would have raised what running fleets take, so lean mailboxes now give up two more things where they must: a window each for spilled queues, 15 MiB, and most of the margin for rows' highs.
-They now need 241, without side tracks, and 332 with them. Such a fleet was checked, and not run under load. A machine that boots with lean mailboxes only thanks to this cannot go back to 3cb2bf44 without a higher bound or a new run folder.
+They now need 241, without side tracks, and 332 with them. One such agent among scripted machines carried 4,000 messages a second each way with no fault, and peaked at 182 MiB. It has not run at the job's load. A machine that boots with lean mailboxes only thanks to this cannot go back to 3cb2bf44 without a higher bound or a new run folder.
