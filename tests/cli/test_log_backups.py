@@ -89,7 +89,7 @@ def test_a_backup_that_cannot_read_a_log_fails_and_so_does_its_restore(shell, ot
     shell.boot("--machines 1")
     shell.run("log append --as w0", stdin=LINES)
     damage_every_copy(shell)
-    shell.run("snapshot --out saved --timeout 2s", 4)
+    shell.run("snapshot --out saved", 4)
     folder = shell.folder / "saved"
     assert manifest_of(folder)["unsure"] == ["w0"] and not list(folder.glob("w0*"))
     other.boot("--machines 1")
