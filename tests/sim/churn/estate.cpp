@@ -92,6 +92,8 @@ void Estate::on_exit(Computer& computer, const std::optional<Error>& failure) {
   if (!failure) return start_agent(computer, site.timeline.random.spread(1, 500) * kMillisecond);
   if (failure->code == Errc::superseded && loses_disks) {
     ++tally_.superseded;
+    // The fleet is never founded again, so the copies are its own.
+    computer.vouches_for_copies = failure->detail.find("keep-copies") != std::string::npos;
     return has_twin(computer) ? scrap(computer) : start_agent(computer, 500 * kMillisecond);
   }
   if (failure->code == Errc::io && has_bad_disks) return start_agent(computer, 200 * kMillisecond);

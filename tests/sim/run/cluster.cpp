@@ -112,11 +112,16 @@ void Cluster::on_exit(Computer& computer, const std::optional<Error>& failure) {
     const bool is_sent_away = fleet.machine(computer.machine())->retired &&
                               (failure->code == Errc::evicted || failure->code == Errc::superseded);
     // Only past the limit of lost disks can there be two foundings. The operator does as told.
-    if (judge.records.may_need_recovery() && failure->detail.ends_with("with an empty one")) {
+    const bool asks = failure->detail.find("keep-copies") != std::string::npos;
+    if (judge.records.may_need_recovery() &&
+        (asks || failure->detail.ends_with("with an empty one"))) {
       site.timeline.trace("the state folder of c{} is moved aside", computer.index());
       computer.disk.restore({});
       computer.disk.copies.replace({});
       judge.states.disk_lost(computer);
+    } else if (asks && without_records_.contains(computer.machine())) {
+      site.timeline.trace("the operator vouches for the copies of c{}", computer.index());
+      computer.vouches_for_copies = true;
     } else if (!excuses_.contains({computer.machine(), failure->code}) && !is_sent_away) {
       violate("agent failed", "c{} stopped: {}", computer.index(), failure->message());
     }

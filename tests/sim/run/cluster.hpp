@@ -28,6 +28,8 @@ class Cluster {
 
   // Something has happened to the machine after which its agent may stop with this error.
   void excuse(MachineId machine, Errc code) { excuses_.emplace(machine, code); }
+  // Its copies have outlasted both of its records, so its agent may ask whose they are.
+  void note_records_lost(MachineId machine) { without_records_.insert(machine); }
   enum class Excuse : std::uint8_t { none, memory };
   // Describes an agent or a program that should be running and is not.
   [[nodiscard]] Complaint laggard(Excuse excuse) const;
@@ -54,6 +56,7 @@ class Cluster {
 
   std::set<std::size_t> scrapped_;
   std::set<std::pair<MachineId, Errc>> excuses_;
+  std::set<MachineId> without_records_;
 };
 
 }  // namespace hearsay::sim

@@ -139,6 +139,8 @@ void Faults::old_disk() {
   timeline_.trace("c{} gets backup {} of {}", computer.index(), age, backups.size());
   computer.disk.restore(backups[age]);
   computer.disk.copies.replace(computer.disk.copies.any_backup());
+  if (computer.disk.record().fleet_record.bytes().empty())
+    cluster_.note_records_lost(computer.machine());
   cluster_.judge.states.disk_lost(computer);
 }
 
