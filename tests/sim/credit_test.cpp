@@ -116,7 +116,8 @@ TEST_F(Credit, DoesNotHoldUpUrgentMessagesAndNorDoesTheBacklog) {
   run(flood(200, 40), 1500 * kMillisecond);
   const auto step = [&] { run(flood(200, 40), 2 * kMillisecond); };
   // It waits for the turn that is under way, and is accepted in the next.
-  EXPECT_LT(urgent_waits(rig, 1, 0, 12'000, step)[7], 60 * kMillisecond);
+  for (const std::size_t bytes : {64, 12'000})
+    EXPECT_LT(urgent_waits(rig, 1, 0, bytes, step)[7], 60 * kMillisecond) << bytes;
 }
 
 // Worker 2 streams to worker 3 over 100 Mbit/s, through a router with a queue of 5 ms.
