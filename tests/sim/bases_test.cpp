@@ -125,13 +125,15 @@ TEST(Bases, KeepEveryMessageExactWhereStreamsKeepNoRows) {
 
 TEST(Bases, ARunWhoseBaseIsGoneIsSentAgain) {
   Busy fleet({.kept = 1});
-  // Only about every other second of load has one.
-  for (int round = 0; round < 12 && fleet.load.total(&Metrics::bases_missed) == 0; ++round) {
-    const Load::Result busy = fleet.run(kSecond);
-    const Load::Result rest = fleet.load.run({}, kSecond);
-    EXPECT_EQ(busy.received + rest.received, busy.sent);
-    EXPECT_EQ(busy.failed + rest.failed + busy.refused, 0U);
-  }
+  fleet.run(500 * kMillisecond);
+  fleet.load.run({}, kSecond);
+  // From here on only its cutter has a base.
+  fleet.rig.lose_records(Record::base);
+  const Load::Result busy = fleet.run(kSecond);
+  const Load::Result rest = fleet.load.run({}, kSecond);
+  EXPECT_EQ(busy.received + rest.received, busy.sent);
+  EXPECT_EQ(busy.failed + rest.failed + busy.refused, 0U);
+  EXPECT_GT(fleet.load.total(&Metrics::messages_resent), 0U);
   EXPECT_GT(fleet.load.total(&Metrics::bases_missed), 0U);
 }
 
