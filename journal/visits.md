@@ -144,3 +144,11 @@ The visit cost 195 core-hours, half of them while the machines started.
 2. Which of their variants wins, at the job's load and on dense machines?
 
 A second visit asks the same of rounds that begin only when CPU is short, of credit under overload, and of shares for the services on dense machines.
+
+## The job at full size
+
+With credit, the urgent lane, rounds and the services' shares in one build, on as many of 1,000 machines as can be had:
+
+1. Which rows of [the targets](targets.md) does it meet, in turn with 3cb2bf44 and the bare forwarder?
+2. Where does the time go now, and why are the last ones last?
+3. What breaks at twice the load, and when a zone returns?
