@@ -55,7 +55,7 @@ Untrained builds ran in turn, three times each, on noisy hosts.
 
 Next, in order: settle the job's load on real machines with more runs; profile an agent of 128 workers, and give the services slices; then a credit for each source that urgent runs pass. The allowance may be enough for that, with no new field.
 
-Trials that came before this, with a credit of its own on the wire, are `trials/overload-*.patch`.
+[Credit](credit.md) has since replaced the allowance here, and [urgent messages](express-lane.md) have a lane.
 
 ## The seam
 
