@@ -12,35 +12,35 @@ Instead a worker appends records to a log of pages that never change, and a comm
 
 ## Where it stands
 
-The agents' side and [the worker's](log-clients.md) are in the source.
+All steps of the plan are in the source, but for a member that catches up beforehand. [The worker's side](log-clients.md) and [the calls and backups](log-api.md) have their own pages.
+[The invariants](../src/protocol/state/README.md#invariants) each have a check, and a planted bug that it catches.
 
-| Step | State |
-|---|---|
-| 1. Pages and heads | In the source, with golden bytes and two fuzz targets, which have had only their seeded inputs |
-| 2. Files, real and simulated | In the source |
-| 3. The gate, removal, the scan and the scrub | In the source, with three invariants and four planted bugs |
-| 4. Pulls and pacing | In the source. Pages are written last in each session's fill, but **the bounded turn does not count them** |
-| 5. The worker's ring, readers' desks and the C++ calls | In the source: see `log-clients.md`. They plug into `LogStore::write`, `LogStore::open_runs` and `PagePulls::get` |
-| 6. When sets change | In the source, but for a member that catches up beforehand |
-| 7. Backups | Not begun. A fetch gives a log as state that is out of reach, so `snapshot` should fail; that is not tested |
-| 8. C, Go, Python and the example | Not begun |
-
-| Invariant | Check | Planted bugs that it catches |
+| Sweep | Seeds | Found |
 |---|---|---|
-| A head enters a store only once every page that it names is synced on that disk | `unsynced pages` | `start_trusts_all` |
-| No page is changed or removed while a head that a scan could find names it | `named pages` | `replaced_heads_stay`, `removes_while_blind` |
-| A read that ends well gives exactly the records of its stamp | `garbled log` | `no_page_sum` |
+| `--failover`, which now also harms pages, hangs and fills the logs' disk, clones machines, has them leave, and retires running workers | 930 | No loss. Two faults of the simulator: its counter never heard of lost pages while it waited, and [a cut kept cached blocks](trials/cut-drops-cached-blocks.patch) |
+| The main scenario with all state kept as logs | 270 | No loss. One check of freshness rightly failed for a disk that hung, and now excuses that in this mode. Three others are [leads](leads.md#since-3cb2bf44) |
+| `--churn`, likewise | 90 | Nothing |
+| `RecoveringAtRandom`, likewise, with every head trimmed | 100 | Nothing |
+| `LogsAtRandom` | 200 | Nothing |
 
-The patch's tests have a stand-in for the worker, which puts pages into the simulated cache of the files. On a real disk they test only the files' jobs.
+Keeping all state as logs was the cheapest way to reach recoveries, refoundings, reused ids and unclaimed copies. A stand-in turns each version into a head in its mailbox, so all faults and checks apply unchanged. Rings and desks have no part in it, and so have met no recovery in the simulator.
+The real 3cb2bf44 exits with 3 on a folder that has a head, with or without its record, and leaves `copies` and the pages as they were. That was tried by hand.
 
-| Checked | On |
+## What a second reading found
+
+The first three came from reading the code again. An independent tester (a model) found the first too, and the rest, and staged all but the second and the last on real agents.
+
+| Flaw | Rule now |
 |---|---|
-| A whole build; 39 simulated tests of logs, with seeds 1 to 12 of `LogsAtRandom`; 30 `--churn` seeds from 134569053 | 769cfd7d, which has the bounded turn |
-| 297 tests of saved state; 150 seeds and 50 of `--churn` from 314923842; `LogsAtRandom` 1000 to 1099 | An earlier commit, without the bounded turn. The churn needed the fix of fd1ca228 |
-| `LogsAtRandom` 1 to 160; the four planted bugs; seven tests of real files; clang-tidy, whose two findings were then mended | The same, before step 6 |
-| Never | ASan, TSan, the other planted bugs, the tests of real agents, and any build on a1340f76. Nor have the tests of step 6 been seen to fail without it, or 3cb2bf44 to refuse a real folder with a head |
-
-To merge it: apply it, build all, and run what has never been run. Its new files move others between the groups that are compiled as one, which once showed a missing include. Then add `log_head` and `log_pages` to the manual's list of fuzzers, and `HEARSAY_LOGS=FIRST,COUNT` to its sweeps.
+| A damaged head went if any member had no head that named the page. An empty disk said so, and so did one that had just dropped its own. Two lost disks and one bad page then gave a sure answer that nothing was saved | Only a member that has the worker's state whole shows anything. Every member of a set has had a version, so one with none has lost it |
+| A trimmed head of another founding, or of a lost stay, would have deleted lower saves | A head outlives others only once its incarnation is seen to commit under the present record. A stamp that it resumed from would not do, since numbers mean nothing across histories |
+| A start trusted a file by its length. One that was removed, and made again for later pages, passed for whole until the scrub came | The listing has the holes |
+| A commit that waited for a full disk at home was `newer` than the saved one, so nobody could read that | A head that has failed at the gate is not told of |
+| A disk that hung held up every read on its machine | It is asked last, and its queued reads fail |
+| A read of an unsaved commit waited for ever once its only machine had gone | It fails, if a member has the state whole without it |
+| A writer was never told that a change of set had forgotten its damaged commit | The mailbox is taken again |
+| A log that was beyond repair could not be replaced from outside its set | A set can change once a later, live head outlives all that is damaged |
+| A repair could leave only short-lived members. This one has no test | It takes a lasting one first |
 
 ## Where it differs from the plan, and why
 
@@ -62,12 +62,14 @@ To merge it: apply it, build all, and run what has never been run. Its new files
 
 - **Never dropping a head that lacks a page left a worker stuck.** A commit reached one disk, a page of it was damaged, and all machines lost power. No member was named any more, so the set could be read only if every version that any member had was available. Seeds 1 and 44 of `LogsAtRandom` never resumed. Now a source says whether it has lost a page or never needed it.
 - **Blocks that the scan could not read were given up without being blanked.** A later scan could have found a head in one, after its files had gone. Seeds 45, 82 and 150 broke `named pages`.
-- The first guess for those three was another hole: a stale block that a write takes over stopped counting as stale before that write was synced. The patch closes it too, but no seed has shown it. By reading, **both holes are in the source for plain copies**: one that was dropped could be found again by a later scan. That has not been staged.
+- The first guess for those three was another hole: a stale block that a write takes over stopped counting as stale before that write was synced. That is closed too, but no seed has shown it. By reading, plain copies had both holes. That has not been staged.
 - Two planted bugs did no harm, and were not kept. A removal that forgets the written head is saved by the blanking, which syncs the later head first. A gate that counts only the last run still pulls the runs in order.
 
 ## Figures
 
-All are from the simulator's clock, with two machines, the default bounds, and syncs of 0.25 to 2 ms whatever their size. They leave out the ring, TLS and CPU. Waits are the median and p99, in ms.
+### Simulated
+
+These are from the simulator's clock, with two machines, the default bounds, and syncs of 0.25 to 2 ms whatever their size. They leave out the ring, TLS and CPU. Waits are the median and p99, in ms.
 
 | Round trip | Link | A small commit | A small `publish` |
 |---|---|---|---|
@@ -81,16 +83,38 @@ All are from the simulator's clock, with two machines, the default bounds, and s
 | 2 ms | 12.5 MB/s | 12 | 12 | 1.3, 1.6 | 2.3, 13 | 26, 31 |
 | 10 ms | 1 GB/s | 29 | 43 | 5.8, 6.5 | 6.1, 11 | 9.5, 12 |
 
-The simulated connection holds 256 KiB, which is probably what limits the first and last rows. The aim was that others' p99 rises by at most half during a repair. **That is missed** at these short waits: pacing allows 2 ms of queue, and is for narrow links.
+The simulated connection holds 256 KiB, which is probably what limits the first and last rows.
+
+### Real agents
+
+`log_links` has four agents as processes on one disk, over TLS, behind relays that add a round trip of 2 ms and a rate. The kernel had no netem. These are the ranges of three runs on a quiet machine of 32 cores, with 256 MiB.
+
+| | Must | 125 MB/s | 1,250 MB/s | |
+|---|---|---|---|---|
+| A small commit is saved, p99 | 50 ms | 7.2 to 7.9 | 7.1 to 7.4 | Met. A `publish` takes 3.2 to 3.5 |
+| A restart in place, from the system's cache | 2 s | 0.21 to 0.25 | 0.20 to 0.23 | Met |
+| A read elsewhere, against plain TCP | 0.5 | 0.73 to 0.76 | 0.19 to 0.23 | **Missed** above about 500 MB/s |
+| A save waits for a lost member | The copy at half of plain TCP: 4.3 s and 0.44 s | 3.9 to 4.0 | 2.1 to 2.2 | **Missed** on the fast link |
+| A message's p99 during a repair, against calm | 1.5 | 4.6 (6.9 ms) | 1.5 to 1.7 (2.3 ms) | **Missed** |
+
+On a busy host, peak memory at 1, 256 and 640 MiB was 10 MB for the workers each time, and 18, 20 and 21 MB for the home's agent. The rise is its stretches, which the plan counts. At 640 MiB a restart took 0.73 s, and a commit's wait did not change. Ten times the size was not run: it is over the default quota, and four copies over the disk that there was.
+
+| Change | Gain by itself |
+|---|---|
+| A member keeps its place for 3 s only if it said that it stops, and otherwise for 1 s | The wait before the first page fell from about 3 s to 1.1 s |
+| Writes to several logs are all begun before any is synced | Eight appends of a page, in a model on a busy ext4 with no journal: 24 ms in turn, 12 if written first, 7.5 with `sync_file_range`. The least were 1.1, 1.0 and 0.7 |
+| [Pacing by 0.5 ms instead of 2](trials/logs-gentler-pace.patch), **not kept** | At 125 MB/s a message's p99 fell to 3.2 ms, still 2.1 times calm. But the save waited 5.3 to 5.5 s, and appending fell from 87 to 49 MB/s. At 1,250 MB/s it gained nothing |
+
+A fast link is limited by the window: a desk has 1 MiB, and each ask takes a round trip, a read and its own transfer, about 4 ms in all. On a slow link messages wait behind bursts of up to 340 KB. Asks of a fixed small size, spaced in time, should cure that without the loss of rate. Neither has been tried.
+
+All work on pages begins by taking a stretch, of which there are twelve. That is what bounds it in a turn. While messages lack time, each use gets one long stretch at a time. A share of the turn's clock was not needed for that, and would have needed its own waking.
 
 ## Known limits, and what comes next
 
-- An independent tester has yet to read this and attack it on real programs, with power losses that drop unsynced writes.
-- `hearsay-sim` and its `--churn` have no logs. So recoveries, reused ids, clones of machines and unclaimed copies have met no head. The gate lets go of a head when its owner or the record's lineage changes; neither is staged but by a retirement.
-- Each commit is one sync, and one thread does them in turn. At 1 ms a sync, a machine keeps about 1,000 commits a second, for all its sets. Writing several logs before syncing any is the first cure.
+- Three harmed disks can still roll a log back without a word: one restored from a backup, and the same later page lost on both others.
+- A first commit that is damaged on its only disk, before any set is made, counts as `log_damaged`.
+- A running worker whose log is beyond repair still has its state, and could write it again. Its calls fail instead.
+- A disk that refuses only logs is not among `peer_disks_failing`, since that would keep it from plain sets too.
 - Damage that has been found is forgotten by a restart, until the scrub comes round again. The scrub reads about a third of a MiB a second by default, so 6 GiB take five hours.
 - Two clones of a running worker share a run. A machine refuses the second history where it follows or ends inside the first. It does not check the upper end of a gap that it mends, but a reader does.
-- A log that every member has lost a page of keeps every fetch unsure, and nothing tells the operator more than the agents' warnings. It needs a metric, an obstacle of its own, and a way out.
-- A fetch of a log says `set_out_of_reach`, since old clients know no better cause.
-- Saves wait during a repair, and for 3 s before it. A fourth machine that pulls but gives no receipts would cut that to seconds.
-- Heads of unclaimed copies are not counted in the store's memory: up to 4 KiB each.
+- Saves wait during a repair. A fourth machine that pulls but gives no receipts would cut that to seconds.
