@@ -98,3 +98,9 @@ Running a test again seldom brings its failure back. Widening the window does: t
 | `test_a_lone_founder_that_meets_another_history...` | The test's. The restored founder is sure a moment before its first own entry is on disk. If the others return in between, it has no other history, and rightly follows them | 0 of 24 plain runs; 4 of 8 with syncs of 150 ms | The test waits for that entry |
 | `test_the_coordinator_doubts_a_state_while_a_later_ones_keeper_is_silent` | The example's. It looked for silent keepers when the answer came, not when it chose whom to ask. So if the best came back in between, it ended with the runner-up's older state | 4 of 4, with the runner-up stopped meanwhile, as the test now does | It judges by the time of the question |
 | `test_a_line_that_is_added_by_hand_waits_for_a_disk...` | The product's. The log named the first machine that had yet to tell, which could be the running one itself, and kept any later reason back for 60 s | 4 of 4 with syncs of 100 ms | A new reason is logged at once |
+
+The program's tests all ran once with syncs of about 60 ms, and those of the runtime, Python, Go, the dashboard and the pipeline with 30 ms. These are left as they are:
+
+- Two tests of the coordinator wait to see a worker's newest version on three disks, while it publishes every 50 ms. With syncs of 60 ms that never holds.
+- Under TSan at a load of about 85, `fleet check` took over 60 s in `test_bounds`, though a plain build needs 0.2 s of user time. In `chaos.short` the hot reader fell behind again.
+- `Overloads.SendersOfTheLargestMessagesAllGetAShare`, whose check of shares is again made at the first 20 messages, saw 207 to 20 at a load of 60, in three times its usual time. It then passed 9 of 9 runs. By reading, a starved host makes a record take over 200 ms, and `SlowShare` lets a machine that stayed quick pass all that did not. That is not proven.
