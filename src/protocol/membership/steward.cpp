@@ -403,15 +403,17 @@ void Steward::review_file() {
 
 void Steward::explain_delay(const ChangeOutcome& outcome) {
   const bool is_out_of_reach = outcome.refusal.cause == ChangeRefusal::Cause::out_of_reach;
-  if (!is_pending_ || (!is_out_of_reach && outcome.kind != ChangeOutcome::Kind::unknown) ||
-      context_.now < explain_at_) {
-    return;
-  }
+  if (!is_pending_ || (!is_out_of_reach && outcome.kind != ChangeOutcome::Kind::unknown)) return;
+  const std::string reason =
+      is_out_of_reach ? outcome.refusal.reason : "too few witnesses can vote";
+  const bool names_its_cure = reason.find("hearsay fleet") != std::string::npos;
+  const bool is_news = names_its_cure && std::exchange(put_off_for_, reason) != reason;
+  if (!is_news && context_.now < explain_at_) return;
   explain_at_ = context_.now + 60 * kSecond;
-  context_.warn("the fleet file's changes wait, since " +
-                (is_out_of_reach ? outcome.refusal.reason : "too few witnesses can vote") +
-                ": start those that are away, retire and write off any that is gone, or if half "
-                "are, run hearsay fleet recover");
+  context_.warn("the fleet file's changes wait, since " + reason +
+                (names_its_cure ? ""
+                                : ": start those that are away, retire and write off any that is "
+                                  "gone, or if half are, run hearsay fleet recover"));
 }
 
 void Steward::update() {

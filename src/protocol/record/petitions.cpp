@@ -67,7 +67,8 @@ void Petitions::refuse_what_would_stick() {
   };
   if (const RecordedMachine* claimant = seat_claimant(record_)) {
     refuse_growth("a new machine needs the retired machine " + claimant->name +
-                      " to be started once more, or written off",
+                      " to be started once more: if it is gone, run `hearsay fleet write-off " +
+                      claimant->name + "`",
                   true);
   }
   const Voices voices = expected_voices(record_, world_);

@@ -83,6 +83,7 @@ class Faults {
   std::optional<EntryNumber> stuck_at_;
   std::optional<EntryNumber> size_doubted_at_;
   bool has_recovered_ = false;
+  std::set<MachineId> in_growths_way_;  // By an agent's log.
   std::map<std::uint64_t, std::function<void()>> undos_;
   std::uint64_t undo_count_ = 0;
   std::size_t last_struck_ = 0;

@@ -374,6 +374,9 @@ void Faults::read_log(const Computer& adviser, std::string_view line) {
   if (has("the fleet record cannot change")) stuck_at_ = latest;
   if (has("whether its fleet of one or two has grown")) size_doubted_at_ = latest;
   if (!has("hearsay fleet write-off")) return;
+  for (const MachineEntry& machine : cluster_.fleet.machines) {
+    if (has("write-off " + machine.name + "`")) in_growths_way_.insert(machine.id);
+  }
   write_off([&](MachineId machine) {
     const std::string& name = cluster_.fleet.machines[machine].name;
     // Such advice is not followed, so the fleet must still settle without that write-off.
@@ -386,7 +389,11 @@ bool Faults::rescue_record() {
   Records& records = cluster_.judge.records;
   const FleetRecord* record = records.latest();
   if (record == nullptr) return false;
-  write_off([&](MachineId one) { return record->witnesses.contains(one); });
+  write_off([&](MachineId one) {
+    const RecordedMachine* machine = record->machines.find(one);
+    return record->witnesses.contains(one) ||
+           (in_growths_way_.contains(one) && machine != nullptr && machine->may_claim_seat);
+  });
   if (timeline_.now() < written_off_at_ + kRecovery) return true;
   const auto gone = std::ranges::count_if(
       record->witnesses, [&](MachineId one) { return cluster_.fleet.machines[one].written_off; });

@@ -1,11 +1,11 @@
 # A fleet that has just shrunk from three machines to two adds none while the third is gone, and its log names the wrong command
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the simulator, with `--seed 640021005` on a1340f76
 - Promises: an error names its cure
-- Test: none but that seed, which fails `no progress`
-- Cost: run `hearsay fleet write-off` for the retired machine, which the log names
+- Test: none of its own. Seeds 16, 701 and 774 of the simulator reached it, and failed `no progress`
+- Cost: none
 
 ## How it shows
 
@@ -19,6 +19,6 @@ From the trace, and by reading. **The wait is meant.** A machine that has lost o
 
 The seed passes on 3cb2bf44, where it gives another run. That commit has the same rule, the same line and the same operator, so the gap is probably as old.
 
-## What would fix it
+## Fix
 
-Have that refusal name `hearsay fleet write-off` and the machine, as `Faults::read_log` expects, and leave out the advice to recover. This is untried.
+The refusal names `hearsay fleet write-off` and the machine, is logged at once, and has no advice to recover. The simulated operator follows it if the fleet is still stuck 5 s after the heal, as it does for a witness that went too early.
