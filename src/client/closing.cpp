@@ -53,8 +53,8 @@ Result<Fate> SeatedWorker::wait_for_outcome(const MessageId& id, Deadline deadli
   if (origin_.forked()) return fail(Errc::forked);
   Call call(*this);
   // Each channel has a line, and those of flushes lie below.
-  const Wish wish{kOutcomes, std::uint64_t{1} << 63 | index_of(id.track) << 32 | id.receiver,
-                  id.number};
+  const WaitWish wish{kOutcomes, std::uint64_t{1} << 63 | index_of(id.track) << 32 | id.receiver,
+                      id.number};
   Result<Fate> fate;
   const auto attempt = [&] { return !is_pending(fate = look_for_fate(call, id)); };
   for (;;) {

@@ -126,7 +126,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> settle(Act act);
   // These are in waiting.hpp.
   template <class Attempt>
-  Result<> wait_for(Call& call, const Wish& wish, Deadline deadline, Attempt attempt);
+  Result<> wait_for(Call& call, const WaitWish& wish, Deadline deadline, Attempt attempt);
   template <class Attempt>
   bool look_out(Call& call, std::uint32_t reason, Time until, Attempt& attempt);
   [[nodiscard]] Time rounded(Time wake_at) const;

@@ -26,7 +26,7 @@ void Waiters::Waiter::leave_others() {
   Waiter*& lookout = all_.lookout_for(wish_.reason);
   if (lookout != this) return;
   lookout = nullptr;
-  const auto next = all_.followers_.lower_bound(Wish{wish_.reason});
+  const auto next = all_.followers_.lower_bound(WaitWish{wish_.reason});
   if (next == all_.followers_.end() || next->wish_.reason != wish_.reason) return;
   lookout = &*next;
   all_.call(next);
@@ -44,7 +44,7 @@ Waiters::Followers::iterator Waiters::call(const Followers::iterator& follower) 
 }
 
 void Waiters::serve(std::uint32_t reason, Time now) {
-  auto next = followers_.lower_bound(Wish{reason});
+  auto next = followers_.lower_bound(WaitWish{reason});
   while (next != followers_.end() && next->wish_.reason == reason) {
     try {
       next->is_served_ = next->attempt_(now);
@@ -54,12 +54,13 @@ void Waiters::serve(std::uint32_t reason, Time now) {
       continue;
     }
     constexpr auto kLastPlace = std::numeric_limits<std::uint64_t>::max();
-    next = next->is_served_ ? call(next)
-                            : followers_.upper_bound(Wish{reason, next->wish_.line, kLastPlace});
+    next = next->is_served_
+               ? call(next)
+               : followers_.upper_bound(WaitWish{reason, next->wish_.line, kLastPlace});
   }
 }
 
-void Waiters::call(const Wish& wish) {
+void Waiters::call(const WaitWish& wish) {
   for (auto [next, end] = followers_.equal_range(wish); next != end;) next = call(next);
 }
 

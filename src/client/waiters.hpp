@@ -12,12 +12,12 @@
 namespace hearsay {
 
 // What a thread waits for.
-struct Wish {
+struct WaitWish {
   std::uint32_t reason = 0;  // One bit of `kWakeAll`.
   // Within a line, no wish comes true before those with a lower place, or an equal but older one.
   std::uint64_t line = 0;
   std::uint64_t place = 0;
-  friend auto operator<=>(const Wish&, const Wish&) = default;
+  friend auto operator<=>(const WaitWish&, const WaitWish&) = default;
 };
 
 // The agent can tell only which kind of thing has happened. So for each reason just one thread, the
@@ -32,7 +32,7 @@ class Waiters {
   // One wait. Not until its first sleep does it take a part.
   class Waiter : public boost::intrusive::set_base_hook<> {
    public:
-    [[gnu::always_inline]] Waiter(Waiters& all, const Wish& wish) : all_(all), wish_(wish) {
+    [[gnu::always_inline]] Waiter(Waiters& all, const WaitWish& wish) : all_(all), wish_(wish) {
       if (all_.count_++ != 0) [[unlikely]] {
         join_others();
       } else {
@@ -69,7 +69,7 @@ class Waiters {
     void leave_others();
 
     Waiters& all_;
-    const Wish wish_;
+    const WaitWish wish_;
     Attempt attempt_;
     bool has_joined_others_ = false;
     bool was_thread_waiting_ = false;
@@ -85,14 +85,14 @@ class Waiters {
   // For the lookout: makes the attempts of the first in each line, and wakes those that succeed.
   void serve(std::uint32_t reason, Time now);
   // Wakes the followers that have this very wish.
-  void call(const Wish& wish);
+  void call(const WaitWish& wish);
   // Wakes every follower, and relieves the lookouts, which the caller must wake.
   void dismiss_all();
 
  private:
   struct WishOf {
-    using type = Wish;
-    const Wish& operator()(const Waiter& waiter) const { return waiter.wish_; }
+    using type = WaitWish;
+    const WaitWish& operator()(const Waiter& waiter) const { return waiter.wish_; }
   };
   using Followers = boost::intrusive::multiset<Waiter, boost::intrusive::key_of_value<WishOf>>;
 

@@ -53,7 +53,7 @@ template <class Attempt>
 // Repeats `attempt` until it returns true, and sleeps in between. Unless the wish is for an
 // arrival, another thread may make an attempt in this one's stead.
 template <class Attempt>
-[[gnu::always_inline]] inline Result<> SeatedWorker::wait_for(Call& call, const Wish& wish,
+[[gnu::always_inline]] inline Result<> SeatedWorker::wait_for(Call& call, const WaitWish& wish,
                                                               Deadline deadline, Attempt attempt) {
   if (attempt()) return {};
   const Stage stage = stage_;

@@ -25,7 +25,7 @@ constexpr Interest interest_in(From from) {
 }
 
 // Sends that one claim would cover stand in one line.
-Wish wish_for_room(WorkerId peer, Bytes payload, const Postage& postage) {
+WaitWish wish_for_room(WorkerId peer, Bytes payload, const Postage& postage) {
   const std::uint64_t blocks =
       send_blocks_for(postage.label.bytes(postage.track).size() + payload.size());
   const bool is_request = postage.track == Track::urgent && postage.label.is_request;
@@ -34,7 +34,7 @@ Wish wish_for_room(WorkerId peer, Bytes payload, const Postage& postage) {
 }
 
 // A line of its own, for a wait that is like no other.
-Wish lone_wish_for_room(const void* waiter) {
+WaitWish lone_wish_for_room(const void* waiter) {
   return {kRoom, reinterpret_cast<std::uintptr_t>(waiter) | 1};
 }
 
