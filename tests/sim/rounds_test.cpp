@@ -89,8 +89,8 @@ TEST(Rounds, AMessageMeetsTheNextSlotAndThenItsReader) {
   const std::uint64_t woken = pair.metrics_of(0).worker_wakeups;
   pair.rig.run_until(step, kSecond, kStride);
   std::ranges::sort(waits);
-  EXPECT_NEAR(waits.size(), 2 * 3 * kSecond / kSlot, 20);
-  EXPECT_NEAR(waits.at(waits.size() * 95 / 100), kSlot, kSlot / 10);
+  EXPECT_NEAR(waits.size(), 2.0 * 3 * kSecond / kSlot, 20);
+  EXPECT_NEAR(waits.at(waits.size() * 95 / 100), kSlot, kSlot / 10.0);
   EXPECT_LT(pair.metrics_of(0).worker_wakeups - woken, 10U);
 }
 
