@@ -138,9 +138,13 @@ bool Departures::send_run(Session& session, Port& sender, WorkerId receiver, Pha
   // With no lane of their own, the side tracks at least take no part in the small lane's credit.
   const bool needs_credit =
       channel.lane == (sender.track() == Track::ordinary ? kSmallLane : kExpressLane);
-  if ((needs_credit && !session.takes_runs(lane)) || !fits(session, lane, *message) ||
-      !session.takes(lane, message->envelope.length))
+  if ((needs_credit && !session.takes_runs(lane)) || !fits(session, lane, *message)) return false;
+  // A channel that has no room must not use up a slice in which nothing is then written. But time
+  // comes before `takes`, which may spend a large record's turn.
+  if (sender.track() == Track::ordinary && (session.has_room(lane) || session.large.has_waited) &&
+      !context_.turn.has_time())
     return false;
+  if (!session.takes(lane, message->envelope.length)) return false;
 
   // All that the sender knew when it submitted these messages was published before them.
   events_.absorb(sender.resident);

@@ -267,7 +267,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
     hold(*sender, name.receiver);
     return false;
   }
-  if (name.track == Track::ordinary && !context_.turn.has_time()) return true;
+  if (name.track == Track::ordinary && context_.turn.is_over()) return true;
   const LifeRecord& life = destinations_.life(name.receiver);
   if (life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
