@@ -73,6 +73,7 @@ One run each, in this order, with 128 workers at 125 messages a second. The firs
 ## What failed
 
 - With slices of 0, one question in each turn seems to have starved canvasses: seed 731900434 had no reliable answer in a calm fleet. Hence the 64 looks. The cause is inferred from its tuning, since any change gives a seed another course.
+- With slices of 0 an agent could spin: a channel with no room took the writing slice's one piece of work, turn after turn. Time is now asked for after room. One that waits for a large record's turn can still take it, which no seed has shown.
 - Prefetching each worker's cell took `gather` from 26 to 19 ms a second, in different runs, and left canvasses as a whole at 75. They run at their budget for as long as claims are late.
 
 ## What is not bounded
