@@ -124,4 +124,3 @@ Nobody has followed these.
 - Simulator seed 830012058 failed on 5e80dff8 with the trial of readers' stamps, and passes on a1340f76. It is not traced.
 - A recovery that undoes a retirement let that sender's message come twice. That is [fixed](bugs/fixed/revived-senders-message-comes-twice.md).
 - Simulator seed 731004016 fails as `no progress` on 65840bdf. A fleet that has shrunk to two is still growing again 5 s after the heal, with entries being decided. Nothing is lost, and it is not traced further.
-- Simulator seed 48200382 failed as `no progress` on 65840bdf with shares for services and resting workers, and takes another course without them. Six machines shrank to two: a retired witness was scrapped as safe, and the third then lost. Two new machines waited for "all three witnesses", while entries went on being decided for at least 15 s. It is not traced further.
