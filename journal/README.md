@@ -16,7 +16,8 @@ Where a later page has superseded all or part of one, the second column names it
 | Page | Superseded by |
 |---|---|
 | [The target: a fleet that never holds still, on machines as they come](targets.md) | |
-| [Where the time goes at 3cb2bf44](where-the-time-goes.md) | |
+| [Where the time goes at 3cb2bf44](where-the-time-goes.md) | [where-the-time-goes-with-credit](where-the-time-goes-with-credit.md) |
+| [Where the time goes, with credit and rounds](where-the-time-goes-with-credit.md) | |
 | [Prior art: what each scheme assumes](prior-art.md) | |
 | [One agent a machine, and where a message's state lives](agent-or-sockets.md) | |
 
@@ -66,7 +67,11 @@ Where a later page has superseded all or part of one, the second column names it
 |---|---|
 | [A machine that falls behind, and stays there](falling-behind.md) | |
 | [Four loops that kept a slow agent slow](small-cures.md) | |
-| [A turn's work on messages takes bounded time](bounded-turns.md) | |
+| [A turn's work on messages takes bounded time](bounded-turns.md) | [credit](credit.md), [shares-for-services](shares-for-services.md) |
+| [An agent that is behind gives credit](credit.md) | |
+| [Urgent messages pass every queue](express-lane.md) | |
+| [Each service has a share of the turn](shares-for-services.md) | |
+| [Rounds, and keeping in step](rounds.md) | |
 | [Does overload fail messages?](does-overload-fail-messages.md) | |
 | [How much CPU to spend, and on what](spending-cpu.md) | |
 | [How workers and the agent wake each other](wake-ups.md) | |
@@ -114,6 +119,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [What saved state still cannot do](saved-state-limits.md) | |
 | [Fail-over on a guess](fail-over.md) | |
 | [Large saved state as a log](logs.md) | [log-clients](log-clients.md) |
+| [What users see of a log](log-api.md) | |
 
 ## The fleet
 
@@ -158,7 +164,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [The stand-in: 8,000 workers on 125 real machines](stand-in.md) | [where-the-time-goes](where-the-time-goes.md) |
 | [A thousand one-core machines](thousand-machines.md) | |
 | [500 agents on one host](one-swamped-host.md) | |
-| [Trials on 65 real machines](visits.md) | |
+| [Trials on real machines](visits.md) | |
 | [Figures of 0.3.0, and of the builds before 3cb2bf44](earlier-figures.md) | [where-the-time-goes](where-the-time-goes.md) |
 | [What the fixes of 0.4.0 cost in speed](cost-of-the-fixes.md) | |
 

@@ -145,6 +145,8 @@ The visit cost 195 core-hours, half of them while the machines started.
 
 A second visit asks the same of rounds that begin only when CPU is short, of credit under overload, and of shares for the services on dense machines.
 
+[Rounds](rounds.md), [credit](credit.md) and [the services' shares](shares-for-services.md) have their results. Rounds on every machine lost, and only those for a machine that is short of CPU were kept. The two visits cost 38 core-hours.
+
 ## The job at full size
 
 With credit, the urgent lane, rounds and the services' shares in one build, on as many of 1,000 machines as can be had:
@@ -152,3 +154,5 @@ With credit, the urgent lane, rounds and the services' shares in one build, on a
 1. Which rows of [the targets](targets.md) does it meet, in turn with 3cb2bf44 and the bare forwarder?
 2. Where does the time go now, and why are the last ones last?
 3. What breaks at twice the load, and when a zone returns?
+
+[The table](where-the-time-goes-with-credit.md) has the answers.
