@@ -82,10 +82,32 @@ Among 36 simulated idle machines whose handicaps rise and fall once, that takes 
 ## Cold misses
 
 The hints of [the earlier trial](cold-misses.md) are in the source. Left out are its two weakened stores, its cached `is_refilling`, its hints for folding contacts and for arrivals' sources, and its one record for each receiver, which would have grown the memory plan.
+They were never timed alone in this form. With them, rounds and the other work of the time, a message costs 20,175 instructions, and `make test-cost` fails at 20,947. Loading whole residents among 16 workers had cost 570 more, and now begins at 17.
+
+## What it costs elsewhere
+
+3cb2bf44 and e7c2f24c ran in turn on a host of their own, with 32 cores, untrained. The later one has much other work too, and its host took more in two runs.
+
+| | 3cb2bf44 | e7c2f24c |
+|---|---|---|
+| Ping-pong on one machine, thousand messages a second | 190, 189, 200, 165 | **142, 146, 152, 156** |
+| A stream on one machine, millions | 3.0, 2.9, 4.1, 3.3 | 3.3, 2.5, 4.0, 2.6 |
+| Between two | 4.1, 3.6, 4.1, 3.8 | 4.2, 3.2, 4.2, 3.7 |
+| 16 KB to five machines, thousands | 30, 46, 61, 54 | 43, 33, 59, 35 |
+| 32 workers at 250 a second: p99, ms | 0.58, 0.68, 0.61, 0.66 | 0.65, 0.65, 0.58, 0.74 |
+| 128 at 2,000: p50 | 0.68, 0.93, 0.66, 0.71 | 1.38, 0.73, 0.68, 2.25 |
+| One agent of 1,000 scripted, µs a message | 14.5, 17.0, 15.8, 14.6 | 19.6, 14.0, 12.9, 15.3 |
+| Time that the host withheld, s | 1, 17, 1, 7 | 26, 4, 1, 36 |
+
+**The ping-pong lost a fifth in all four pairs, and the cause is not known.** Just before and after the hints and rounds, twelve runs each gave medians of 202 and 199, but ranged from 131 to 298. Count its instructions next, commit by commit.
+
+Keeping slots may hold back streams to several machines where no CPU is spare. On a crowded host the stream of 16 KB ran at 12,000 to 15,000 a second in four runs of eight, and at 17,000 to 31,000 in all eight without that rule.
+[A patch](trials/slots-only-for-late-relays.patch) keeps slots only on a relay that is late. It passes the tests of pacing and overload. Among 18 machines every build, the one from before too, had two speeds, so its gain is not shown. Time it on idle cores that a quota or other work makes look busy.
 
 ## What stands in the way
 
 - **The CPU of the whole machine has not fallen**, and that of agent and workers only by 4%. Sleeping less was the largest part that Hearsay could save, and these hosts charge it back.
 - Of the typical 8.9 ms, wires take 2.5 and slots 3. Shorter slots need more frames, and each costs the tunnel far more than the agent.
 - Nothing here has run on more than 65 real machines. The rule for doubling slots matters most on 500, where the starved machines make the tail.
+- `ZonedFleet.NoSegmentPassesAThirdZoneWhileMachinesFailAndReturn` fails for one `HEARSAY_RIG_SEED` in twelve, which is 12. A machine sends one segment through a third zone 65 ms after its power returns, probably over its only link so far. The test excuses returning machines only as destinations.
 - Slots that fit the round trip, four dimensions on 499 machines, and shunning fewer relays were not tried.
