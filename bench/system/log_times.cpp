@@ -2,6 +2,8 @@
 // Usage: log_times [MIB]
 #include <sys/resource.h>
 
+#include <hearsay/agent.hpp>
+
 #include "model.hpp"
 #include "support/temp_fleet.hpp"
 
