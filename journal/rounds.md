@@ -90,7 +90,7 @@ They were never timed alone in this form. With them, rounds and the other work o
 
 | | 3cb2bf44 | e7c2f24c |
 |---|---|---|
-| Ping-pong on one machine, thousand messages a second | 190, 189, 200, 165 | **142, 146, 152, 156** |
+| Ping-pong on one machine, thousand messages a second | 190, 189, 200, 165 | 142, 146, 152, 156 |
 | A stream on one machine, millions | 3.0, 2.9, 4.1, 3.3 | 3.3, 2.5, 4.0, 2.6 |
 | Between two | 4.1, 3.6, 4.1, 3.8 | 4.2, 3.2, 4.2, 3.7 |
 | 16 KB to five machines, thousands | 30, 46, 61, 54 | 43, 33, 59, 35 |
@@ -99,7 +99,18 @@ They were never timed alone in this form. With them, rounds and the other work o
 | One agent of 1,000 scripted, µs a message | 14.5, 17.0, 15.8, 14.6 | 19.6, 14.0, 12.9, 15.3 |
 | Time that the host withheld, s | 1, 17, 1, 7 | 26, 4, 1, 36 |
 
-**The ping-pong lost a fifth in all four pairs, and the cause is not known.** Just before and after the hints and rounds, twelve runs each gave medians of 202 and 199, but ranged from 131 to 298. Count its instructions next, commit by commit.
+The ping-pong lost a fifth in all four pairs, **but that did not repeat.** On another such host, six commits ran 18 times each, for 1 s and in shuffled order:
+
+| Thousand messages a second | Median | Mean, and its standard error | Range |
+|---|---|---|---|
+| 3cb2bf44 | 171 | 166, 7 | 115 to 243 |
+| 65840bdf, with bounded turns | 170 | 180, 7 | 127 to 228 |
+| 442f51c1, with logs and credit | 175 | 181, 7 | 135 to 267 |
+| 5747b816, with hints and rounds | 174 | 188, 8 | 138 to 254 |
+| 7679a751, with resting workers | 167 | 170, 6 | 123 to 223 |
+| e7c2f24c | 166 | 172, 8 | 130 to 251 |
+
+So it is no slower than at 3cb2bf44, to within about a tenth. The last two may have given back some of what the three before them gained, which is at the edge of the noise.
 
 Keeping slots may hold back streams to several machines where no CPU is spare. On a crowded host the stream of 16 KB ran at 12,000 to 15,000 a second in four runs of eight, and at 17,000 to 31,000 in all eight without that rule.
 [A patch](trials/slots-only-for-late-relays.patch) keeps slots only on a relay that is late. It passes the tests of pacing and overload. Among 18 machines every build, the one from before too, had two speeds, so its gain is not shown. Time it on idle cores that a quota or other work makes look busy.
