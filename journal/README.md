@@ -184,4 +184,4 @@ Where a later page has superseded all or part of one, the second column names it
 | [Soaks, fuzzers and promises before 0.5.0](checking-0.5.0.md) | |
 | [Checking the fixes after 0127566e](checking-the-fixes.md) | |
 | [Cases staged on the real programs for 0.5.0](staged-on-real-programs.md) | |
-| [What 0.1.0 to 0.4.0 changed](earlier-releases.md) | |
+| [What earlier releases changed](earlier-releases.md) | |

@@ -165,3 +165,113 @@ hearsay bench --workers 4000 --machines 32 --agent-memory 2GiB --rate 10 --patte
 | Their p99, ms | 24, 7.9, 8.2 | **19, 18, 15** |
 
 The medians in bold are worse: by 15%, by half and by twice.
+
+## On one host
+
+The manual gave these until commit b8012b47, whose `interface-times.md` also has every call of 0.3.0 through every interface.
+
+### Beside ZeroMQ 4.3.4
+
+The two ran in turn, for 10, 4 and 3 s at the three rates, after 1 s of warm-up. ZeroMQ has no encryption, knowledge or outcomes.
+
+```sh
+build/bin/hearsay-compare run --system zeromq --workers 32 --rate 2000 --pattern uniform --payload 128 --brief
+```
+
+| Rate of each of 32 workers | | p50, ms | p99, ms | CPU a message with the load's own, µs |
+|---|---|---|---|---|
+| 100 | Hearsay | 0.26, 0.20, 0.23 | 0.53, 0.42, 0.49 | 208, 162, 188 |
+| | ZeroMQ | 0.25, 0.23, 0.23 | 0.40, 0.37, 0.38 | 171, 158, 161 |
+| 500 | Hearsay | 0.24, 0.24, 0.25 | 0.53, 0.54, 0.53 | 127, 126, 131 |
+| | ZeroMQ | 0.23, 0.24, 0.23 | 0.43, 0.44, 0.44 | 140, 141, 140 |
+| 2,000 | Hearsay | 0.35, 0.35, 0.37 | 0.62, 0.62, 0.69 | 72, 73, 76 |
+| | ZeroMQ | 0.27, 0.28, 0.30 | 0.54, 0.55, 0.67 | 122, 126, 133 |
+
+The target is a p50 and p99 within 1.25 times ZeroMQ's. At 100 a second the p99 **misses** it in five of seven runs: 1.32, 1.13 and 1.27 times here, and 1.28, 1.14, 1.27 and 1.29 in four more.
+At 500 it is 1.22 to 1.23. At 2,000 the p99 is 1.03 to 1.15, and the p50 is **missed** in one run (1.29, 1.25, 1.23). The target of three quarters of its CPU at 2,000 is met.
+[The journal](wake-ups.md#what-the-slowest-messages-wait-for) says what is left.
+
+With 128 workers on 16 agents, `hearsay-compare --systems hearsay,zeromq --parts load,rate` also finds the highest rate with a p99 of 10 ms, to within 19%.
+
+| 128 workers | p99 at 100 a second, ms | At 2,000 | Highest rate of each worker |
+|---|---|---|---|
+| Hearsay | 0.89, 0.82, 0.80 | 1.9, 1.9, 1.2 | 26,908, 32,000, 32,000 |
+| ZeroMQ | 0.40, 0.44, 0.41 | 2.1, 1.7, 1.2 | 3,363 in all three |
+
+So Hearsay carries 8 to 9.5 times as much, but at 100 a second its p99 is twice ZeroMQ's, which is **missed**. At 2,000 its p99 rose to 2.7 ms when the hypervisor took 2.3 cores. Beside 16 busy loops it is 9 to 14 ms.
+
+### Streams and round trips
+
+`hearsay bench --test stream` and `--test pingpong`, for 1 s each.
+
+| | Runs |
+|---|---|
+| 128 bytes, million a second, ten runs | 4.0 to 7.5, with a median of 5.8 |
+| The same within one machine, where the target of 12 is **missed** | 8.5, 8.2, 7.3 |
+| 200 KB, GB a second | 0.98, 1.15, 1.03 |
+| Round trip p50, µs, six runs | 32 to 34 |
+| Round trip p99, µs, six runs | 73 to 87 |
+
+For large payloads the target is ZeroMQ's rate, about 3 GB a second on such a host, and it is **missed**. One core's cipher is a limit, and a payload changes cores three times.
+[More threads did not help](large-payloads.md#more-cores).
+
+### While most machines are off
+
+This is of a build that led to 0.5.0. `ninja -C build outage_polls && build/bin/outage_polls MACHINES SEED` runs real agents of eight workers, each sending ten messages a second, and polls every 10 ms. Three machines in five are stopped for 30 s, and then boot over 5 s.
+An answer is usable if it is `reliable_in_view`, agrees with what the workers record, and calls no machine unheard whose workers have been open for a second. None was wrong. The host had 32 cores, and a load of 45 to 93 with other work.
+
+| Usable polls | 50 machines, 3 runs | 100 machines, 1 run |
+|---|---|---|
+| `silent`, throughout | 100% | 100% |
+| `freshest`: the first 5 s | 93.3% to 97.2% | 93.3% |
+| The next 25 s, in which none is `reliable` | 100% | 100% |
+| From the first boot until 10 s after the last | 99.6% to 100% | 99.05% |
+| All 45 s | 99.1% to 99.7% | 98.95% |
+| The 10 s before, just after the fleet's start | 100% | 88% |
+
+### Beside a backlog
+
+`hearsay bench --test backlog --messages N`, one run each. The larger has `--payload 16`, so that it fits the default `spill_quota`. Every message was read, and none failed.
+
+| Unread messages in one queue | 10 million of 256 bytes | 100 million of 16 bytes |
+|---|---|---|
+| Million a second filled, and drained | 0.88, 3.5 | 3.1, 7.2 |
+| Peak MiB of an agent, and of a worker | 32, 14 | 31, 14 |
+| Others' p99 before, while it fills, and while it drains, ms | 0.45, 0.54, 0.99 | 0.45, 0.70, 1.3 |
+
+The target of 100 million within the memory bounds is met. That the others wait at most 20% longer is **missed**.
+
+### 4,000 workers on 500 agents
+
+`hearsay bench --workers 4000 --machines 500 --rate 50 --pattern peers --queries`, with 2 s of warm-up and 10 s measured. The agents alone fill the 32 cores. No message failed.
+These builds are untrained, and ran in turn with the release before them. The first pair ran on a fresh virtual machine.
+
+| Run | `false_flags` | `unheard_flags` | `missed_flags` | Usable polls | p50, s | p99, s | The earlier release's `false_flags`, p50 and p99 |
+|---|---|---|---|---|---|---|---|
+| First | 0 | 0 | 0 | 0% | 0.59 | 2.7 | 3,883, 0.14, 2.2 |
+| Second | 0 | 4,706 | 0 | 90% | 0.33 | 1.1 | 3,327, 0.11, 1.0 |
+| Third | 0 | 5,734 | 0 | 95% | 0.25 | 1.0 | 1,883, 0.10, 0.6 |
+
+The target of no false flag is met, and every fault was listed. The p99 is 1.1 to 1.7 times the earlier release's, and the p50 is **worse**, by 2.5 to 4.3 times. Here 37 to 52% of messages are exact, against under 10%.
+The asker's own agent is starved too, so in some runs no poll is usable. [The journal](one-swamped-host.md) has the earlier runs, and what was tried.
+
+## Sizes of differences
+
+Mean bytes at 4,000 workers, in a model of the traffic that feeds the real coder
+(`build/bin/difference_sizes`, one seed). Each worker sends 2,000 messages a second, which take 6 ms
+on average. A stream carries 32 a second, from the 8 workers of one machine.
+
+| `event_resolution` | Clocks within 1 ms | Within 20 ms | Within 1 ms, 10% of workers quiet |
+|---|---|---|---|
+| 100 ms | 78 | 129 | 78 |
+| 50 ms | 159 | 264 | 156 |
+| 20 ms | 793 | 888 | 989 |
+| 10 ms | 1,225 | 1,228 | 1,475 |
+| 0 | 3,965 | 3,965 | 4,137 |
+
+News spreads more slowly in a quieter fleet. At 100 ms, with workers that send 500, 250 and 100
+messages a second and streams of 16, a difference is 160, 272 and 804 bytes.
+
+An absolute row is 13,600 bytes, or 18,300 at resolution 0. A reference takes 160 bytes a block, or
+10.1 KB at 4,000 workers, plus the highs, which all of an agent's rows share. An agent plans for one each
+way for each machine, and needs hardly any while rows are near the base.

@@ -1,6 +1,39 @@
-# What 0.1.0 to 0.4.0 changed
+# What earlier releases changed
 
 [The changelog](../CHANGELOG.md) has the steps to upgrade from each.
+
+## Commit 3cb2bf44
+
+The changelog has what it added. These are the worst bugs of 0.4.0 that it fixed. [The journal](bugs/README.md) has every one.
+
+- Failed work could be reported as `delivered`.
+- Two files could each move one worker, and bury its saved state. A file that the agents had refused could give one worker another's messages and state.
+- Saved state was missed if another fleet had used its folder, and machines that were away made other workers' fetches unsure.
+- A machine with dozens of busy workers collapsed when short of CPU, and its peers took it for paused. [Overload can still fail messages](bugs/overload-at-scale.md).
+- An agent that fell seconds behind got every message twice, the second time with a whole row, and so might never catch up.
+- One unsettled message could stop its channel, and a full run folder all of a sender's. A drain hung if its agent had stopped.
+- Messages that were confirmed behind one in hand ended `unknown` at a crash. Restarts of an agent put off `delivery_timeout`.
+- A worker that cut its mailbox short killed its agent.
+- A worker could move only 1,023 times.
+- A running machine could not grow to 27 workers at the default bounds. It now grows to 30. One that starts with 27 to 30 has urgent messages and requests, and smaller send buffers.
+- An agent could pass the least `agent_memory`.
+- Delayed frames brought a dead worker back in `freshest` or a watch. `history` misdated crashes and missed restarts.
+- `--safe-to-stop` said yes where too few machines would be left for a sure fetch.
+- Python gave wrong outcomes on CPython 3.14, and could crash under gevent or on a free-threaded build, which is now refused.
+- Links failed in silence with IPv6-only names or a strict `openssl.cnf`, and Hearsay did not build with OpenSSL 4.
+
+These were in the preview, commit 0127566e.
+
+- **Saved state** could be deleted or denied after a restart with an old record, read errors, a recovery, or a slip in the upgrade from 0.4. A move or restart could drop the last version, a machine that returned after a recovery could bury later ones, and `state_retention` fresh ones. A machine from before a fleet was founded again could bury that fleet's saves, and a long cut in a fleet of two removed running workers. Copies whose worker the fleet lacks are now kept. `health` counts them, and `hearsay discard-unclaimed` frees them.
+- **Security.** A member of one machine's `worker_group` could evict any worker, delete its state, and finalize.
+- **The record** could be founded twice, give way to an old disk, or stop for good after full disks, a failed join, a reboot beside a dead witness, or a power loss while a pair grew. A power loss could undo a join or a retirement for a while.
+- **Backups** could lack a worker that had joined, and `restore` could skip one or bury its newer state. `--safe-to-stop` said yes too soon after a retirement.
+- **Edits and joins** were undone by restarts, older files and later edits. `leave` dropped messages and first versions, a joined machine could not start at a new address, and a DaemonSet's worker kept its node in the fleet. An old file could retire a namesake, a refused one was carried out later, an edit ended the joins of a fleet that had shrunk to two, the last machine of three could take no replacement, and one on a narrow link never linked again after a change.
+- **Answers.** A reliable `freshest` could lack its best holder, and `silent` list a worker that was heard, after a pause, boot or move. A worker or machine with a reused id inherited its last owner's times, incidents and blame. A worker that had just joined could be called unknown, a watch could skip a start, and `waited` could be seconds off. An optional worker that crashed unseen was excused, and `freshest_exact` outlasted `close`.
+- **Messages.** A worker in a reused column could get a false `delivered`. Urgent messages and requests stopped at about 380 peers, and requests and drains could hang. Sends to a full channel slowed all of a worker's others.
+- **Go and Python.** A pause put off an expiry, and a signal could hide a failure or drop a reply. Large requests starved, and many goroutines took a thread each.
+- **Groups.** `owners` gave a draining worker its keys back for a moment after an agent restarted.
+- **The example pipeline** lost samples or counted them twice as it scaled in, could end with the only copy of a table in a deploy, and miscounted lost batches.
 
 ## 0.4.0
 
