@@ -73,3 +73,22 @@ Thought through and rejected:
 
 All of an interval's cost comes in its first fifth, and the p99 of single seconds follows how many of those they hold. Staggering workers' intervals by block would level that, but no row would ever be
 settled, so every message would pay for passes over 8 KB, as with ticks (3 to 5 µs). Coding and merging by block would be needed first.
+
+## A load's start
+
+On 499 real machines the intervals took 6 s to double from 100 ms to 1.6 s, and starved machines got a backlog meanwhile that lasted the run. Each step waited for a whole count at the new length, and threw away the part before it.
+
+**Differences that are 3.3 times over their budget now take the longest intervals at once**, as soon as the count under way could no longer end below that. A smaller excess doubles them as before, and they come down by halves.
+
+| Bytes of differences a hop, in each quarter of a second | 1st | 2nd | 3rd | 4th | 5th | 6th | 7th | 8th | 9th | 10th |
+|---|---|---|---|---|---|---|---|---|---|---|
+| By doublings | 197 | 581 | 700 | 324 | 328 | 461 | 225 | 128 | 164 | 83 |
+| At once | 197 | 521 | 338 | 40 | 42 | | | | | |
+
+That is `whole_job --rate 250 --delay-ms 8`, one run each. Half of the first quarter's messages are not exact in either. The first ended at 800 ms, so such a fleet now has coarser events for a few seconds, or for good if they cost it over 0.6 of the budget even then.
+
+| Option | Why not |
+|---|---|
+| Rise by as much as the excess needs | No difference costs more than a machine row, so the excess stops at about eight times. That asks for 400 ms, where the starved machines' trouble was |
+| A machine that is over its budget lengthens its own intervals | Rows are cheap only on one schedule. And when all are over it, the next turn is 25 ms away |
+| Large fleets start coarse | A quiet one would lose resolution that costs it nothing |

@@ -65,23 +65,37 @@ TEST(Resolution, IsShortestWhileDifferencesFitTheirBudget) {
   }
 }
 
-TEST(Resolution, DoublesEverywhereUpToItsLimitAndComesBack) {
+TEST(Resolution, GoesToItsLimitAtOnceFarOverTheBudgetAndComesBackByHalves) {
   Busy fleet(kNoBudget);
   EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
-  std::set<Time> seen;
+  fleet.run(150 * kMillisecond);
   for (int step = 0; step < 50; ++step) {
+    EXPECT_EQ(fleet.resolutions(), std::set{16 * kShortest});
     fleet.run(100 * kMillisecond);
-    seen.merge(fleet.resolutions());
   }
-  EXPECT_EQ(seen,
-            (std::set{kShortest, 2 * kShortest, 4 * kShortest, 8 * kShortest, 16 * kShortest}));
-  EXPECT_EQ(fleet.resolutions(), std::set{16 * kShortest});
 
   const std::uint64_t before = fleet.rig.endpoint(7).knows(7).event;
   EXPECT_EQ(fleet.exact_share(48 * kShortest), 1);
   EXPECT_EQ(fleet.rig.endpoint(7).knows(7).event - before, 3U);
-  fleet.rig.run_for(16 * kSecond);
+  std::set<Time> seen;
+  for (int step = 0; step < 160; ++step) {
+    fleet.rig.run_for(100 * kMillisecond);
+    seen.merge(fleet.resolutions());
+  }
+  EXPECT_EQ(seen,
+            (std::set{kShortest, 2 * kShortest, 4 * kShortest, 8 * kShortest, 16 * kShortest}));
   EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
+}
+
+// As the first rows are.
+TEST(Resolution, OnlyDoublesALittleOverTheBudget) {
+  Busy fleet;
+  std::set<Time> seen;
+  for (int step = 0; step < 20; ++step) {
+    fleet.run(100 * kMillisecond);
+    seen.merge(fleet.resolutions());
+  }
+  EXPECT_EQ(seen, (std::set{kShortest, 2 * kShortest}));
 }
 
 TEST(Resolution, BlocksOfIdsBeginTheirIntervalsInTurn) {

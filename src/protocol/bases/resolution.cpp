@@ -31,16 +31,28 @@ void Resolution::publish() {
   load_.reset();
 }
 
+// Over the budget of a whole count that has so many times its messages.
+double Resolution::load_of_count(Time span, double times) const {
+  const BaseTuning& tuning = context_.tuning.bases;
+  return static_cast<double>(counted_.bytes) /
+         (tuning.budget_bytes_per_message * static_cast<double>(counted_.messages) * times +
+          tuning.budget_bytes_per_second * seconds_in(span));
+}
+
 void Resolution::tick() {
   publish();
-  if (context_.now < counting_until_) return;
   const BaseTuning& tuning = context_.tuning.bases;
   const Time span = std::max(interval_, tuning.shortest_interval << tuning.ready_doublings);
-  const Count count = std::exchange(counted_, {});
-  const double budget = tuning.budget_bytes_per_message * static_cast<double>(count.messages) +
-                        tuning.budget_bytes_per_second * seconds_in(span);
-  if (std::exchange(counts_, true)) load_ = static_cast<double>(count.bytes) / budget;
-  counting_until_ = context_.next_aligned(span, kTick);
+  if (context_.now >= counting_until_) {
+    if (std::exchange(counts_, true)) load_ = load_of_count(span, 1);
+    counted_ = {};
+    counting_until_ = context_.next_aligned(span, kTick);
+    return;
+  }
+  // The rest of the count could not make up for such an excess, even if it cost nothing.
+  const Time elapsed = std::max(span - (counting_until_ - context_.now), kTick);
+  const double least = load_of_count(span, seconds_in(span) / seconds_in(elapsed));
+  if (counts_ && least > kLoadThatRisksExactness) load_ = least;
 }
 
 Coarseness Resolution::propose(Coarseness present) const {
@@ -53,7 +65,11 @@ Coarseness Resolution::propose(Coarseness present) const {
            : wanted == tuning.ready_doublings + 1 ? *load_ / kLoadThatRisksExactness
                                                   : *load_ / (kLoadThatRisksExactness / 2);
   };
-  if (load_for(doublings + 1) > 1 && doublings < tuning.most_doublings) return {doublings + 1, now};
+  if (doublings < tuning.most_doublings) {
+    // No difference is dearer than a machine row, so such a load does not show how long will do.
+    if (*load_ > kLoadThatRisksExactness) return {tuning.most_doublings, now};
+    if (load_for(doublings + 1) > 1) return {doublings + 1, now};
+  }
   if (doublings == 0) return present;
   const Time unneeded_for = std::abs(now - present.needed_at);
   if (load_for(doublings) > kLoadThatNeedsThem)

@@ -1,9 +1,9 @@
 // The length of the intervals within which a worker's sends and receives share an event.
 //
 // Longer waits make larger differences, which take CPU, which makes waits longer. So unless the
-// fleet file fixes the length, it doubles while differences exceed their budget. Rows are cheap
-// only while all workers keep to one schedule, so the length in force is the one that the highest
-// base carries.
+// fleet file fixes the length, it doubles while differences exceed their budget, and goes to the
+// longest at once when they are far over it. Rows are cheap only while all workers keep to one
+// schedule, so the length in force is the one that the highest base carries.
 #pragma once
 
 #include "protocol/common/context.hpp"
@@ -34,6 +34,7 @@ class Resolution {
   };
 
   void publish();
+  [[nodiscard]] double load_of_count(Time span, double times) const;
 
   Context& context_;
   std::optional<Time> fixed_;
