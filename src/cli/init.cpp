@@ -141,7 +141,7 @@ void add_setting_options(CLI::App& command, Settings& settings) {
     std::string flag = "--" + std::string(field.name);
     std::ranges::replace(flag, '_', '-');
     const std::string usual = field.get(settings);
-    const auto help = fmt::format("{} ({})", field.help, usual.empty() ? "by fleet size" : usual);
+    const auto help = std::string(field.help) + (usual.empty() ? "" : " (" + usual + ")");
     add_parsed_option(command, flag, help,
                       [&](const std::string& text) { return field.set(settings, text); })
         ->type_name("VALUE")
@@ -172,7 +172,8 @@ void add_init(CLI::App& app) {
   add_setting_options(command, options.plan.settings);
   command.footer(
       "A host list has one machine a line, and # comments:\n"
-      "  HOST[:PORT] [name=NAME] [zone=ZONE] [listen=HOST[:PORT]] [metrics=HOST:PORT]\n\n"
+      "  HOST[:PORT] [name=NAME] [zone=ZONE] [listen=HOST[:PORT]] [metrics=HOST:PORT]"
+      " [short-lived]\n\n"
       "Examples:\n"
       "  hearsay init --machines 3 --workers 6\n"
       "  hearsay init --hosts hosts.txt --workers 4000 --state-dir /var/lib/hearsay");

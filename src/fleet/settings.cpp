@@ -62,7 +62,8 @@ Result<> assign(Field& field, const Result<T>& value, std::type_identity_t<T> le
 
 constexpr auto kFields = std::to_array<SettingField>({
     {"event_resolution",
-     "Sends and receives in one such interval share an event; 0 makes each its own", true,
+     "Sends and receives in one such interval share an event; unset, it follows the fleet's size",
+     true,
      [](Settings& settings, std::string_view text) {
        return assign(settings.event_resolution, parse_duration(text), 0s, 1min);
      },
@@ -103,7 +104,7 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.agent_memory, parse_size(text), 16 * kMiB, 1024 * kGiB);
      },
      get<&Settings::agent_memory>},
-    {"agent_cpu", "The share of one core past which an agent makes messages wait, to save CPU",
+    {"agent_cpu", "The share of one core past which an agent makes messages wait; by default none",
      true, set_agent_cpu, get<&Settings::agent_cpu>},
     {"spill_quota", "The disk space that one worker's unread messages may take", true,
      [](Settings& settings, std::string_view text) {

@@ -20,6 +20,12 @@ def test_every_command_has_help_and_bad_usage_exits_with_2(shell):
     assert "stauts" in shell.run("stauts", 2)
 
 
+def test_init_help_gives_no_setting_a_default_that_it_lacks(shell):
+    text = " ".join(shell.run("init --help").split())
+    assert "unreachable receiver (5 s)" in text
+    assert "by default for ever --joinable" in text
+
+
 def test_init_writes_a_private_key_and_explicit_witnesses_once(shell):
     made = shell.json("init --machines 7 --workers 9 --delivery-timeout 1.5s --state-dir disk")
     fleet = shell.fleet()
