@@ -14,6 +14,17 @@ class KeptIncarnations : public Asking {
       rig.run_for(life);
     }
   }
+  // Five incarnations send to worker 2, which reads only after the last.
+  void catch_up_with_a_crash_loop() {
+    for (int count = 0; count < 5; ++count) {
+      if (count != 0) restart(kSubject);
+      ASSERT_TRUE(rig.send(kSubject, 2, {}));
+      rig.run_for(400 * kMillisecond);
+    }
+    while (rig.receive(2)) {
+    }
+    rig.run_for(kSecond);
+  }
   void expect_everywhere(Incarnation incarnation, const Ids& readers) {
     for (std::size_t machine = 0; machine < kMachines; ++machine) {
       const Freshest answer = observe(machine, {.incarnation = incarnation});
@@ -88,14 +99,7 @@ TEST_F(KeptIncarnations, ALongerSuccessorTakesThePlaceThoughItsAgentRestarted) {
 TEST_F(KeptIncarnations, AReaderThatCatchesUpWithACrashLoopIsTheLongOnesLast) {
   const Incarnation first = current();
   pass_on(kSubject, {1});
-  for (int count = 0; count < 5; ++count) {
-    if (count != 0) restart(kSubject);
-    ASSERT_TRUE(rig.send(kSubject, 2, {}));
-    rig.run_for(400 * kMillisecond);
-  }
-  while (rig.receive(2)) {
-  }
-  rig.run_for(kSecond);
+  ASSERT_NO_FATAL_FAILURE(catch_up_with_a_crash_loop());
   expect_everywhere(first, {2, 1});
 }
 
@@ -103,14 +107,7 @@ TEST_F(KeptIncarnations, AReaderThatCatchesUpWithACrashLoopIsTheLongOnesLast) {
 TEST_F(KeptIncarnations, AReaderThatCatchesUpIsTheLastOfWhicheverIsKept) {
   restart(kSubject);
   const Incarnation kept = current();
-  for (int count = 0; count < 5; ++count) {
-    if (count != 0) restart(kSubject);
-    ASSERT_TRUE(rig.send(kSubject, 2, {}));
-    rig.run_for(400 * kMillisecond);
-  }
-  while (rig.receive(2)) {
-  }
-  rig.run_for(kSecond);
+  ASSERT_NO_FATAL_FAILURE(catch_up_with_a_crash_loop());
   EXPECT_EQ(ids_of(observe(4, {.incarnation = kept}).readers), Ids{2});
   EXPECT_EQ(observe(4, {.incarnation = kept}).readers[0].stamp.incarnation, kept);
   EXPECT_TRUE(observe(4, {.incarnation = kept}).coverage.reliable);

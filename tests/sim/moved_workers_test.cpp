@@ -22,6 +22,11 @@ class Moved : public SavedAmong<5, 5, 5> {
     power_off({0, 1, 2, 3, 4});
     for (Computer& one : rig.computers) one.disk.restore(images[one.index()]);
   }
+  // w0, which is now on that machine, sends to w1.
+  void send_from(std::size_t machine, std::string_view text) {
+    ASSERT_TRUE(rig.endpoint(0).try_send(1, as_bytes(text), rig.computers[machine].now()));
+    rig.workers[0]->ring_if_needed();
+  }
   // Reads w1's queue for a while.
   std::vector<std::string> received_within(Time span) {
     std::vector<std::string> texts;
@@ -332,10 +337,6 @@ TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatStartsAgainAtItsOl
   const Fleet together = with_move(first_file(), 0, 1);
   install(together);
   ASSERT_TRUE(opens_on(0, 1));
-  const auto send_from = [&](std::size_t machine, std::string_view text) {
-    ASSERT_TRUE(rig.endpoint(0).try_send(1, as_bytes(text), rig.computers[machine].now()));
-    rig.workers[0]->ring_if_needed();
-  };
   send_from(1, "first");
   EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"first"});
   rig.computers[1].kill_agent();
@@ -363,10 +364,6 @@ TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneIntoTheKeptQueueOfAReceiverThatWa
   const Fleet together = with_move(first_file(), 0, 1);
   install(together);
   ASSERT_TRUE(opens_on(0, 1));
-  const auto send_from = [&](std::size_t machine, std::string_view text) {
-    ASSERT_TRUE(rig.endpoint(0).try_send(1, as_bytes(text), rig.computers[machine].now()));
-    rig.workers[0]->ring_if_needed();
-  };
   send_from(1, "first");
   EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"first"});
   ASSERT_TRUE(rig.endpoint(1).set_queue_grace(std::chrono::minutes(1)));

@@ -204,7 +204,31 @@ TEST_F(MovedBeforeRefounding, DisksThatHaveOnlyLostTheirRecordsGiveTheLastSaveAn
   expect_sure(1, 0, publish_and_wait(0, "new"));
 }
 
-using MovedAmongNine = RefoundedAmong<9>;
+class MovedAmongNine : public RefoundedAmong<9> {
+ protected:
+  // Leaves every machine off, with the record that it had before the move.
+  void save_after_a_move_and_lose_that(Stamp& saved) {
+    publish_and_wait(0, "first");
+    rig.run_for(kSecond);
+    std::map<std::size_t, FileImage> records;
+    for (const Computer& computer : rig.computers)
+      records[computer.index()] = computer.disk.record().fleet_record;
+    const Fleet before = rig.computers[0].fleet;
+    rig.workers[0].reset();
+    give(with_move(rig.computers[0].in_force(), 0, 1), {0});
+    ASSERT_TRUE(opens_on(0, 1, 15 * kSecond));
+    saved = publish_and_wait(0, "last");
+    rig.run_for(kSecond);
+    power_off(all);
+    give(before, {0});
+    for (const auto& [machine, record] : records) {
+      Disk& disk = rig.computers[machine].disk;
+      disk.restore({disk.record().incarnations, record});
+    }
+  }
+
+  const Machines all{0, 1, 2, 3, 4, 5, 6, 7, 8};
+};
 
 TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopies) {
   const Stamp saved = publish_and_wait(0, "precious");
@@ -224,7 +248,6 @@ TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopies) {
 TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopiesThoughItBootsTwiceUnheard) {
   const Stamp saved = publish_and_wait(0, "precious");
   const Machines members = keeping();
-  const Machines all{0, 1, 2, 3, 4, 5, 6, 7, 8};
   rig.run_for(kSecond);
   power_off(all);
   for (const std::size_t machine : members) {
@@ -240,24 +263,9 @@ TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopiesThoughItBootsTw
 }
 
 TEST_F(MovedAmongNine, RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt) {
-  publish_and_wait(0, "first");
-  rig.run_for(kSecond);
-  std::map<std::size_t, FileImage> records;
-  for (const Computer& computer : rig.computers)
-    records[computer.index()] = computer.disk.record().fleet_record;
-  const Fleet before = rig.computers[0].fleet;
-  rig.workers[0].reset();
-  give(with_move(rig.computers[0].in_force(), 0, 1), {0});
-  ASSERT_TRUE(opens_on(0, 1, 15 * kSecond));
-  const Stamp saved = publish_and_wait(0, "last");
-  rig.run_for(kSecond);
-  power_off({0, 1, 2, 3, 4, 5, 6, 7, 8});
-  give(before, {0});
-  for (const auto& [machine, record] : records) {
-    Disk& disk = rig.computers[machine].disk;
-    disk.restore({disk.record().incarnations, record});
-    boot(machine);
-  }
+  Stamp saved;
+  ASSERT_NO_FATAL_FAILURE(save_after_a_move_and_lose_that(saved));
+  for (const std::size_t machine : all) boot(machine);
   rig.run_for(10 * kSecond);
   expect_sure(2, 0, saved);
 }
@@ -280,7 +288,6 @@ class SetWithoutRecords : public MovedAmongNine {
     rig.run_for(10 * kSecond);
   }
 
-  const Machines all{0, 1, 2, 3, 4, 5, 6, 7, 8};
   Machines members;
 };
 
@@ -305,23 +312,8 @@ TEST_F(SetWithoutRecords, GivesAVersionFromBeforeARecoveryAndALaterSave) {
 TEST_F(SetWithoutRecords, InARecoveredFleetKeepsASaveFromAMoveThatEveryRecordLoses) {
   recover_on(0);
   rig.run_for(3 * kSecond);
-  publish_and_wait(0, "first");
-  rig.run_for(kSecond);
-  std::map<std::size_t, FileImage> records;
-  for (const Computer& computer : rig.computers)
-    records[computer.index()] = computer.disk.record().fleet_record;
-  const Fleet before = rig.computers[0].fleet;
-  rig.workers[0].reset();
-  give(with_move(rig.computers[0].in_force(), 0, 1), {0});
-  ASSERT_TRUE(opens_on(0, 1, 15 * kSecond));
-  const Stamp saved = publish_and_wait(0, "last");
-  rig.run_for(kSecond);
-  power_off(all);
-  give(before, {0});
-  for (const auto& [machine, record] : records) {
-    Disk& disk = rig.computers[machine].disk;
-    disk.restore({disk.record().incarnations, record});
-  }
+  Stamp saved;
+  ASSERT_NO_FATAL_FAILURE(save_after_a_move_and_lose_that(saved));
   boot_all_again();
   expect_sure(2, 0, saved);
 }
