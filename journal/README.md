@@ -152,6 +152,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [The dashboard and the metrics server](dashboard.md) | |
 | [How the chart lays a fleet out](kubernetes.md) | |
 | [Other users, and other systems](other-users-and-systems.md) | |
+| [A shorter manual](short-manual.md) | |
 
 ## Measuring
 
