@@ -70,9 +70,11 @@ test-systems:
 	@$(NEED) systems
 	tests/systems/run $(BUILD)
 
-# A loaded fleet takes a stand-in for the next release, one agent at a time.
+# A loaded fleet of the last release takes this one, and this one a stand-in for the next.
 test-upgrade: build-all
+	tests/upgrade/make-last $(BUILD)/last
 	tests/upgrade/make-next $(BUILD)/next
+	scripts/isolated tests/upgrade/run $(BUILD)/last $(BUILD)
 	scripts/isolated tests/upgrade/run $(BUILD) $(BUILD)/next
 
 demo: build-quick

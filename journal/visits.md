@@ -156,3 +156,13 @@ With credit, the urgent lane, rounds and the services' shares in one build, on a
 3. What breaks at twice the load, and when a zone returns?
 
 [The table](where-the-time-goes-with-credit.md) has the answers.
+
+## Starved machines' profiles, on 499 machines
+
+Trained builds of b8012b47 and 3cb2bf44. One host cannot show any of these:
+
+1. Which functions take the time of an agent whose host steals half of its cores, and of one with almost no messages?
+2. Are 7,984 workers worse than at 3cb2bf44, or only short of memory?
+3. In which stages do healthy pairs' messages wait when a zone returns, and under churn?
+
+And on 65 machines of 128 workers: which functions take a dense agent's and its workers' time?

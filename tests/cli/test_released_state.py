@@ -85,7 +85,8 @@ def test_what_0_4_saved_is_fetched_whole_and_sure(shell):
 
 
 SAVED = {"w0": b"latest", "w1": b"", "w2": bytes(range(256)) * 20}
-SAVED_BY = {"0.4.0": SAVED, "record-1": SAVED | {"job": b"of job"}}
+WITH_JOB = SAVED | {"job": b"of job"}
+SAVED_BY = {"0.4.0": SAVED, "record-1": WITH_JOB, "3cb2bf44": WITH_JOB}
 
 
 def unpack_fleet(shell, release, listed="fleet.toml"):
@@ -113,6 +114,21 @@ def test_a_fleet_starts_by_the_file_key_and_folders_of_a_release(shell, release)
     unpack_fleet(shell, release)
     shell.start_agents(*MACHINES)
     check_all_is_saved(shell, release)
+
+
+def test_what_level_7_saved_outlasts_the_end_of_the_upgrade_and_a_boot(shell):
+    """Its agents were killed. w0 had saved twice and then moved, and `job` had joined."""
+    unpack_fleet(shell, "3cb2bf44")
+    shell.start_agents(*MACHINES)
+    shell.wait_until_all_heard()
+    assert shell.json("status")["metrics"]["fleet_level"] == 7
+    shell.until("fleet finalize")
+    stop_all(shell)
+    shell.start_agents(*MACHINES)
+    check_all_is_saved(shell, "3cb2bf44")
+    assert shell.json("status")["metrics"]["fleet_level"] > 7
+    assert int(shell.json("publish --as w0 next")["stamp"]["incarnation"]) > 418744693568026
+    assert all("damaged" not in agent.err.read_text() for agent in shell.agents.values())
 
 
 @pytest.mark.parametrize("backup", ["snapshot", "snapshot.jsonl"])
