@@ -52,16 +52,17 @@ void run_second(BusyFleet& fleet, std::string_view name, double factor) {
       {"rerouted", {fleet, &Metrics::segments_rerouted}},
       {"resent", {fleet, &Metrics::segments_resent}},
       {"dropped", {fleet, &Metrics::segments_dropped}},
+      {"resets", {fleet, &Metrics::resyncs}},
       {"late", {fleet, &Metrics::links_suspected}},
       {"opened", {fleet, &Metrics::links_opened}}};
   const BusyFleet::Result result = fleet.run(kSecond, factor);
   const auto ms = [&](std::size_t percent) { return 1e3 * seconds_in(result.wait_at(percent)); };
   const std::vector<Time>& others = result.other_waits;
-  fmt::print(
-      "{:7} p50 {:.1f} p95 {:.0f} p99 {:.0f} most {:.0f} others' p99 {} refused {} failed {}", name,
-      ms(50), ms(95), ms(99), ms(100),
-      others.empty() ? 0 : others[others.size() * 99 / 100] / kMillisecond, result.refused,
-      result.failed);
+  fmt::print("{:7} p50 {:.1f} p95 {:.0f} p99 {:.0f} most {:.0f} refused {} failed {};", name,
+             ms(50), ms(95), ms(99), ms(100), result.refused, result.failed);
+  fmt::print(" others: {} p99 {} refused {} failed {};", others.size(),
+             others.empty() ? 0 : others[others.size() * 99 / 100] / kMillisecond,
+             result.others_refused, result.others_failed);
   fmt::print(" unreliable {:.2f}%;", 100.0 * static_cast<double>(result.unreliable_polls) /
                                          static_cast<double>(result.polls));
   for (const auto& [label, rise] : rises) fmt::print(" {} {}", label, rise.text());
@@ -90,6 +91,8 @@ int main(int argc, char** argv) {
       {"slowness", &options.slowness},
       {"measured", &options.measured},
       {"stalling", &options.stalling},
+      {"stall_ms", &options.stall_ms},
+      {"start_ms", &options.start_ms},
       {"tunnels", &options.slow_tunnels},
       {"faulty", &options.faulty_percent},
       {"round_trip_us", &options.round_trip_us},
@@ -106,6 +109,7 @@ int main(int argc, char** argv) {
       {"mute", [](BusyFleet& fleet) { fleet.change_cuts(0, 1); }},
       {"unmute", [](BusyFleet& fleet) { fleet.change_cuts(0, -1); }},
       {"upgrade", &BusyFleet::upgrade_batch},
+      {"upgrade_faulty", &BusyFleet::upgrade_faulty},
       {"off", &BusyFleet::cut_power},
       {"on", &BusyFleet::restore_power}};
 

@@ -6,7 +6,7 @@ namespace hearsay::sim {
 namespace {
 
 constexpr Time kStride = 500 * kMicrosecond;
-constexpr Time kAgentStart = 30 * kMillisecond;
+constexpr Time kUsualStall = 100 * kMillisecond;
 constexpr std::size_t kLargeMessage = 200'000;
 
 Fleet zoned_fleet(const BusyFleet::Options& options) {
@@ -49,12 +49,13 @@ BusyFleet::BusyFleet(const Options& options)
                               : order.size() - rank <= order.size() * options.faulty_percent / 100;
     troubled_[order[rank]] = rank < options.stalling + options.slow_tunnels;
     if (rank < options.stalling) {
-      stall(computer, 65 * kMillisecond);
+      const Time longest = static_cast<Time>(options.stall_ms) * kMillisecond;
+      stall(computer, longest, (30 * kMillisecond + longest) / 2);
     } else if (rank < options.stalling + options.slow_tunnels) {
       shake_tunnel(computer);
     } else if (options.stalling != 0) {
       rig.timeline.after(random_.between(0, 20 * kSecond),
-                         [this, &computer] { stall(computer, 20 * kSecond); });
+                         [this, &computer] { stall(computer, kUsualStall, 20 * kSecond); });
     }
     if (options.slowness == 0) continue;
     computer.processor.thousandths = 1000;
@@ -71,13 +72,13 @@ BusyFleet::BusyFleet(const Options& options)
   }
 }
 
-void BusyFleet::stall(Computer& computer, Time mean_run) {
-  const Time span = random_.between(30 * kMillisecond, 100 * kMillisecond);
+void BusyFleet::stall(Computer& computer, Time longest, Time mean_run) {
+  const Time span = random_.between(30 * kMillisecond, longest);
   computer.pause_agent(true);
   computer.processor.withheld += span * computer.cores;
   rig.timeline.after(span, [&computer] { computer.pause_agent(false); });
   rig.timeline.after(span + random_.between(mean_run / 2, 3 * mean_run / 2),
-                     [this, &computer, mean_run] { stall(computer, mean_run); });
+                     [=, this, &computer] { stall(computer, longest, mean_run); });
 }
 
 void BusyFleet::shake_tunnel(const Computer& computer) {
@@ -121,16 +122,24 @@ void BusyFleet::restore_power() {
   }
 }
 
+void BusyFleet::upgrade(Computer& computer) {
+  if (computer.agent() == nullptr) return;
+  computer.on_exit = [this, &computer](const std::optional<Error>&) {
+    rig.timeline.after(static_cast<Time>(options_.start_ms) * kMillisecond, [&computer] {
+      if (!computer.start_agent()) throw std::runtime_error("an agent did not start");
+    });
+  };
+  computer.ask_agent_to_stop();
+}
+
 void BusyFleet::upgrade_batch() {
-  for (std::size_t index = batches_++ % 10; index < rig.computers.size(); index += 10) {
-    Computer& computer = rig.computers[index];
-    if (computer.agent() == nullptr) continue;
-    computer.on_exit = [this, &computer](const std::optional<Error>&) {
-      rig.timeline.after(kAgentStart, [&computer] {
-        if (!computer.start_agent()) throw std::runtime_error("an agent did not start");
-      });
-    };
-    computer.ask_agent_to_stop();
+  for (std::size_t index = batches_++ % 10; index < rig.computers.size(); index += 10)
+    upgrade(rig.computers[index]);
+}
+
+void BusyFleet::upgrade_faulty() {
+  for (Computer& computer : rig.computers) {
+    if (faulty[computer.index()]) upgrade(computer);
   }
 }
 
@@ -141,7 +150,11 @@ void BusyFleet::send(WorkerId sender, Result& result) {
   const Time now = rig.timeline.now();
   std::memcpy(payload_.data(), &now, sizeof now);
   const bool taken = rig.send(sender, receiver, payload_).has_value();
-  if (is_healthy(sender) && is_healthy(receiver)) ++(taken ? result.sent : result.refused);
+  if (is_healthy(sender) && is_healthy(receiver)) {
+    ++(taken ? result.sent : result.refused);
+  } else if (!taken) {
+    ++result.others_refused;
+  }
 }
 
 void BusyFleet::receive(WorkerId worker, Result& result) {
@@ -151,8 +164,10 @@ void BusyFleet::receive(WorkerId worker, Result& result) {
     (healthy ? result.waits : result.other_waits).push_back(wait);
   }
   for (const Outcome& outcome : rig.endpoint(worker).ledger().outcomes()) {
-    if (outcome.fate != Fate::delivered && is_healthy(worker) && is_healthy(outcome.first.receiver))
-      result.failed += outcome.last.number - outcome.first.number + 1;
+    if (outcome.fate == Fate::delivered) continue;
+    const bool healthy = is_healthy(worker) && is_healthy(outcome.first.receiver);
+    (healthy ? result.failed : result.others_failed) +=
+        outcome.last.number - outcome.first.number + 1;
   }
 }
 

@@ -16,20 +16,24 @@ class BusyFleet {
     std::size_t rate = 1000;  // Messages a second from each machine.
     // Each message stands for so many of the reference load, in bytes and in CPU.
     std::size_t weight = 1;
-    std::size_t slowness = 0;  // The agents' CPU time, in percent of the usual. At 0 it is free.
-    std::size_t measured = 0;  // If not 0, of the time that their code really takes.
-    std::size_t stalling = 0;  // The machines whose hosts take half of their time.
+    std::size_t slowness = 0;    // The agents' CPU time, in percent of the usual. At 0 it is free.
+    std::size_t measured = 0;    // If not 0, of the time that their code really takes.
+    std::size_t stalling = 0;    // The machines whose hosts take half of their time.
+    std::size_t stall_ms = 100;  // Their longest stall.
     std::size_t slow_tunnels = 0;     // Those whose packets wait 10 to 80 ms, either way.
     std::size_t faulty_percent = 20;  // Drawn at random.
     std::size_t faulty_zones = 0;     // If not 0, all the machines of so many zones instead.
     std::size_t round_trip_us = 2500;
+    std::size_t start_ms = 30;  // From the end of an upgraded agent to the start of the next.
     std::size_t seed = 1;
     Tuning tuning;
   };
-  // Of messages between healthy workers, but for the last.
+  // Of messages between healthy workers, but for the others'.
   struct Result : Load::Result {
     std::vector<Time> other_waits;  // Sorted.
-    std::size_t polls = 0;          // Of healthy machines' views.
+    std::size_t others_refused = 0;
+    std::size_t others_failed = 0;
+    std::size_t polls = 0;  // Of healthy machines' views.
     std::size_t unreliable_polls = 0;
   };
 
@@ -43,8 +47,9 @@ class BusyFleet {
   void change_cuts(int to_faulty, int from_faulty);
   void cut_power();
   void restore_power();
-  // Restarts the agents of the next tenth of the machines, as an upgrade does.
+  // These restart agents, as an upgrade does: of the next tenth of the machines, or the faulty.
   void upgrade_batch();
+  void upgrade_faulty();
 
   Rig rig;
   std::vector<bool> faulty;  // By machine.
@@ -54,7 +59,8 @@ class BusyFleet {
     const std::size_t machine = worker % faulty.size();
     return !faulty[machine] && !troubled_[machine];
   }
-  void stall(Computer& computer, Time mean_run);
+  void stall(Computer& computer, Time longest, Time mean_run);
+  void upgrade(Computer& computer);
   void shake_tunnel(const Computer& computer);
   void send(WorkerId sender, Result& result);
   void receive(WorkerId worker, Result& result);
