@@ -65,11 +65,11 @@ These are from `fleet_waits machines=27 workers=16 cores=1 zones=3 slowness=N ra
 
 ### Trials
 
-Neither has shown a gain, so neither is in the code.
+Neither showed a gain then.
 
 | Trial | Why | Result |
 |---|---|---|
-| [Resets share one look at the channels](trials/resets-share-a-sweep.patch) | Each reset looks at all, and a return resets hundreds | The look was only 4 of 18,000 samples in `fleet_waits machines=125 zones=3 slowness=100 rate=1000 weight=16 faulty=0 calm:1 upgrade:2`, and 4 afterwards. A large return was not measured |
+| Resets share one look at the channels, [as they now do](a-zone-returns.md#resets) | Each reset looks at all, and a return resets hundreds | The look was only 4 of 18,000 samples in `fleet_waits machines=125 zones=3 slowness=100 rate=1000 weight=16 faulty=0 calm:1 upgrade:2`, and 4 afterwards. A large return was not measured |
 | [No base for a session that is a second behind](trials/no-base-for-late-sessions.patch) | To break that loop | It halved the misses, and left the waits. It would also make a distant machine's messages inexact |
 
 ## Who was held up in the recorded run

@@ -177,6 +177,7 @@ void Outbound::end_polls() {
 
 // Most workers have only a message or two in a turn, so each step is taken for all before the next.
 void Outbound::begin_polls() {
+  follow_resets();
   most_tallied_ = tallied_share(context_.plan.stream_bytes, context_.fleet.machines.size());
   expected_.clear();
   submitters_.clear();
@@ -520,6 +521,7 @@ void Outbound::on_tally(MachineId machine, Reader& in) {
 }
 
 void Outbound::on_statuses(MachineId machine, Reader& in) {
+  if (is_reset_[machine]) follow_resets();
   bool awaited = machine == context_.self;
   while (!in.empty()) {
     const ChannelStatus status = ChannelStatus::take(in);
@@ -584,10 +586,18 @@ void Outbound::record_fates() {
 void Outbound::on_reset(MachineId machine) {
   apply_statuses();
   entry_for(work_, machine).tallied.clear();
+  is_reset_[machine] = any_reset_ = true;
+  // Its own session alone can start again while sessions are being written.
+  if (machine == context_.self) follow_resets();
+}
+
+void Outbound::follow_resets() {
+  if (!std::exchange(any_reset_, false)) return;
+  const MachineSet was_reset = std::exchange(is_reset_, {});
   residents_.for_each_port([&](Port& sender) {
     for (const WorkerId receiver : sender.outbox.listed()) {
       Channel& channel = sender.outbox.channel(receiver);
-      if (channel.state.machine != machine) continue;
+      if (!was_reset[channel.state.machine]) continue;
       // A refusal may have come from an outdated copy of the machine. A true one is given again.
       // A channel that waits for room only asks again: a copy in flight could pass for news.
       const bool is_full = awaits_room(sender, channel);

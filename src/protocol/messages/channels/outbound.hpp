@@ -111,6 +111,7 @@ class Outbound final : Requester {
   void apply(const Delivered& delivered);
   void apply(const Noted& noted);
   void group_by_sender();
+  void follow_resets();
   std::size_t review(Port& sender);
   void review(Port& sender, WorkerId receiver);
   bool fail_hopeless(Port& sender, WorkerId receiver);
@@ -154,6 +155,10 @@ class Outbound final : Requester {
   // The side tracks' channels, which never wait behind ordinary ones.
   std::vector<ReadyChannels> side_ready_;
   MachineSet has_side_ready_;
+  // Finding a machine's channels takes a look at all, so the resets of a turn share one. It comes
+  // before any of those channels is written, or hears a status.
+  MachineSet is_reset_;
+  bool any_reset_ = false;
 };
 
 }  // namespace hearsay

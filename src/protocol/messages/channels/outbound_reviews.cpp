@@ -237,6 +237,7 @@ void Outbound::review(bool periodic) {
 }
 
 void Outbound::go_on_reviewing() {
+  follow_resets();
   if (wanted_ != Review::none && pass_.begin()) {
     under_way_ = std::exchange(wanted_, Review::none);
     reviews_ += under_way_ == Review::periodic ? 1 : 0;
