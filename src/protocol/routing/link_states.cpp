@@ -22,10 +22,27 @@ void LinkStates::State::put(Buffer& out, MachineId origin) const {
   });
 }
 
+// A new agent has yet to link with most of its neighbours, which says nothing of them.
+void LinkStates::note_denials(MachineId origin, const State& before, const State& after) {
+  const auto note = [&](const State& lister, bool is_denied) {
+    for (const Edge edge : lister.edges) {
+      if (edge.to >= states_.size()) continue;
+      State& other = states_[edge.to];
+      const auto back = std::ranges::lower_bound(other.edges, origin, {}, &Edge::to);
+      if (back == other.edges.end() || back->to != origin) continue;
+      const std::uint64_t bit = bit_of(static_cast<std::size_t>(back - other.edges.begin()));
+      other.denied = is_denied ? other.denied | bit : other.denied & ~bit;
+    }
+  };
+  if (before.identity == after.identity) note(before, true);
+  note(after, false);
+}
+
 // An offer of mere lateness waits for the link's next frame, or every change anywhere would cost
 // each idle machine a frame on each link.
 void LinkStates::replace(MachineId origin, State state, Link* from) {
   const Change change = state.change_from(entry_for(states_, origin));
+  if (change == Change::links) note_denials(origin, states_[origin], state);
   states_[origin] = std::move(state);
   if (origin != context_.self) change_ = std::max(change_, change);
   offers_.note_edition(origin, tag_of(states_[origin].identity, states_[origin].sequence));
@@ -86,7 +103,9 @@ void LinkStates::advertise(std::uint64_t usable, unsigned handicap) {
   });
   std::ranges::sort(edges, {}, &Edge::to);
   const State& own = entry_for(states_, context_.self);
-  if (own.identity == context_.identity && own.edges == edges && own.handicap == handicap) return;
+  if (own.identity == context_.identity && own.edges == edges && own.handicap == handicap &&
+      !own.is_outdated())
+    return;
   replace(
       context_.self,
       {context_.identity, own.sequence + 1, std::move(edges), static_cast<std::uint8_t>(handicap)},

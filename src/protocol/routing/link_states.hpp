@@ -4,6 +4,8 @@
 // to each machine once. Every other link offers it, for those behind holes and cuts.
 #pragma once
 
+#include <bit>
+
 #include "protocol/links/offers.hpp"
 
 namespace hearsay {
@@ -34,10 +36,14 @@ class LinkStates {
     std::uint64_t sequence = 0;
     std::vector<Edge> edges;  // In order of id.
     std::uint8_t handicap = 0;
+    // The places of the edges that their other ends have given up since it came. Not on the wire.
+    std::uint64_t denied = 0;
 
+    [[nodiscard]] bool is_outdated() const { return std::popcount(denied) >= 2; }
     void put(Buffer& out, MachineId origin) const;
     [[nodiscard]] Change change_from(const State& before) const {
-      return identity == before.identity && edges == before.edges && handicap <= kMostHandicap
+      return identity == before.identity && edges == before.edges && handicap <= kMostHandicap &&
+                     !before.is_outdated()
                  ? Change::lateness
                  : Change::links;
     }
@@ -74,6 +80,11 @@ class LinkStates {
   [[nodiscard]] unsigned handicap(MachineId machine) const {
     return machine < states_.size() ? states_[machine].handicap : 0;
   }
+  // A dead machine's last state stands for ever, and one neighbour that is slow to notice would
+  // lead ways through it to all the other dead. One that runs answers a denial with a new state.
+  [[nodiscard]] bool is_outdated(MachineId machine) const {
+    return machine < states_.size() && states_[machine].is_outdated();
+  }
   // Whether the machine itself says that it has a link to the other.
   [[nodiscard]] bool lists(MachineId machine, MachineId other) const {
     return std::ranges::binary_search(edges_of(machine), other, {}, &Edge::to);
@@ -82,6 +93,7 @@ class LinkStates {
   [[nodiscard]] std::size_t size() const { return states_.size(); }
 
  private:
+  void note_denials(MachineId origin, const State& before, const State& after);
   void replace(MachineId origin, State state, Link* from);
 
   MachineContext& context_;
