@@ -59,6 +59,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [Starts, outages and growth of the grid](starts-and-outages.md) | |
 | [What a restart of an agent costs](restarting-an-agent.md) | |
 | [A successor that stands by](standby.md) | |
+| [A zone is lost, and returns](a-zone-returns.md) | |
 | [Many starts at once](many-starts-at-once.md) | |
 
 ## CPU and overload

@@ -73,7 +73,7 @@ The middle one is unchanged, presumably because its dials got through together w
 Three things are not done.
 
 - **The first seconds of a load.** Whether they come from the resolution, which takes 2 s to rise from 100 ms, or from bases that lack every worker's start, is not known. A run with the resolution fixed at 1,600 ms would tell.
-- **A stall of a sender's own machine still ends in refusals.** At 3,992 workers and the default bounds a send buffer has 13,760 blocks, of which some 4,000 are kept for idle channels. The job fills the rest in about 3 s, and `delivery_timeout` is 5. That takes memory, and no rule can mend it. By the same arithmetic a lost zone's messages take 6,200, which leaves room for the living.
-- Each reset of a session still looks at every open channel. [A trial](trials/resets-share-a-sweep.patch) shares that look, and a dense agent's profile now speaks for it.
+- **A stall of a sender's own machine still ends in refusals.** At 3,992 workers and the default bounds a send buffer has 13,760 blocks, of which some 4,000 are kept for idle channels. The job fills the rest in about 3 s, and `delivery_timeout` is 5. That takes memory, and no rule can mend it. By the same arithmetic a lost zone's messages take 6,200, which leaves room for the living, [if they time out](a-zone-returns.md).
+- Each reset of a session looked at every open channel. [They now share that look](a-zone-returns.md#resets).
 
 Chaos has no overloaded grid. Only the simulator checks promise 7 through relays.

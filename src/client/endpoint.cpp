@@ -22,6 +22,15 @@ Endpoint::Halves Endpoint::take_over(Tenancy& tenancy, const Mailbox& mailbox,
   return halves;
 }
 
+double Endpoint::share_of_living(const Tenancy& tenancy, WorkerId receiver) {
+  const Pulse pulse = tenancy.view.header->pulse.load();
+  const Life life = tenancy.view.within(tenancy.page_budget).life(receiver);
+  if ((life.phase == Phase::running || life.awaits_successor) &&
+      life.is_machine_heard(pulse.as_of(pulse.beat) - life.transit))
+    return 0;
+  return static_cast<double>(pulse.machines_heard) / std::max(pulse.machines, 1U);
+}
+
 std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now, const NewsSubjects& news_subjects,
                                 Role role, bool fresh_queue) {
   mailbox.header->fresh_queue.store(fresh_queue ? 1 : 0);

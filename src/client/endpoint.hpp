@@ -168,7 +168,8 @@ class Endpoint final : public Asker {
   struct Half {
     Half(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
         : port(*mailbox.port),
-          buffer(mailbox, tenancy.view.column_count(), spare),
+          buffer(mailbox, tenancy.view.column_count(), spare,
+                 [&tenancy](WorkerId receiver) { return share_of_living(tenancy, receiver); }),
           reader(tenancy, mailbox, spare) {}
 
     PortHeader& port;
@@ -178,6 +179,7 @@ class Endpoint final : public Asker {
   };
   // One for each track that the mailbox has.
   using Halves = std::vector<std::unique_ptr<Half>>;
+  static double share_of_living(const Tenancy& tenancy, WorkerId receiver);
   static Halves take_over(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare);
 
   [[nodiscard]] Half& half(Track track) const { return *halves_[index_of(track)]; }

@@ -20,9 +20,11 @@ std::size_t blocks_to_keep(const Geometry& geometry, std::size_t total) {
 
 }  // namespace
 
-SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare)
+SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare,
+                       ShareOfLiving living)
     : mailbox_(mailbox),
       spare_(std::move(spare)),
+      living_(std::move(living)),
       allocated_(mailbox.send_extent()),
       columns_(columns),
       submitted_(mailbox.port->submitted.load()),
@@ -172,6 +174,16 @@ std::size_t SendBuffer::reserve_for(std::size_t columns, std::size_t busy,
          (with_last_sixteenth ? (limit_ - std::min<std::size_t>(limit_, kept)) / 16 : 0);
 }
 
+// A lost zone is a thousand stuck channels, none of which has more than its share. So once the
+// other channels hold an `excess` over half of the buffer, one to the dead must leave twice that
+// free, which keeps a third for the living. A machine that hears few others has few to keep room
+// for.
+[[gnu::noinline]] std::size_t SendBuffer::kept_for_living(WorkerId receiver,
+                                                          std::size_t excess) const {
+  return static_cast<std::size_t>(static_cast<double>(excess) *
+                                  std::min(2.0, 6 * living_(receiver)));
+}
+
 // A channel may hold about as much as it leaves free, so each stuck channel takes at most half of
 // what the ones before it left. The last sixteenth is for small messages on idle channels. Beyond
 // all that, one block stays free for each idle channel, which it gave back when it became idle.
@@ -183,8 +195,13 @@ bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t colum
   if (held == 0 && blocks == 1) return free_blocks() != 0;
   const std::size_t reserve =
       reserve_for(columns, busy_.size() + (held == 0 ? 1 : 0), held != 0 || blocks > kSmallBlocks);
-  return held + blocks + reserve <= free_blocks() + counted_free &&
-         (counted_free == 0 || reserve < free_blocks());
+  const std::size_t needed = held + blocks + reserve;
+  const std::size_t free = free_blocks() + counted_free;
+  if (needed > free || (counted_free != 0 && reserve >= free_blocks())) return false;
+  const std::size_t half_free = (limit_ + std::min(columns, most_kept_)) / 2;
+  if (free + held >= half_free) return true;
+  const std::size_t excess = half_free - free - held;
+  return needed + 2 * excess <= free || needed + kept_for_living(receiver, excess) <= free;
 }
 
 // The most that is sure to be admitted once the channel's own messages have gone.

@@ -24,10 +24,13 @@ struct SpareMemory {
 
 enum class Spare : std::uint8_t { take, leave };
 
+// 0 for a receiver that can take messages. For any other, the share of the fleet that still can.
+using ShareOfLiving = std::function<double(WorkerId receiver)>;
+
 class SendBuffer {
  public:
   // Takes over the messages that earlier incarnations left with the agent.
-  SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare = {});
+  SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare, ShareOfLiving living);
 
   // False if the channel has used its share. `columns` counts the channels that there may be.
   bool make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns, Spare spare);
@@ -85,6 +88,7 @@ class SendBuffer {
                                         bool with_last_sixteenth) const;
   [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
                             std::size_t counted_free) const;
+  [[nodiscard]] std::size_t kept_for_living(WorkerId receiver, std::size_t excess) const;
   [[nodiscard]] std::size_t room_once_drained(WorkerId receiver, std::size_t columns) const;
   bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
                  Spare spare);
@@ -106,6 +110,7 @@ class SendBuffer {
 
   Mailbox mailbox_;
   SpareMemory spare_;
+  ShareOfLiving living_;
   FreeBlocks free_{mailbox_.geometry.send_blocks};
   // For `refit`, which any call may need, and so must not allocate.
   std::vector<bool> used_ = std::vector<bool>(mailbox_.geometry.send_blocks);
