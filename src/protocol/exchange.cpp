@@ -209,6 +209,7 @@ void Exchange::serve() {
   subscriptions.update();
   holders.update();
   gossip.update();
+  residents.fold_pressed_contacts();
   folding_.advance([](const Resident& resident) {
     std::size_t looks = 0;
     for (Port* port : resident.ports_in_use()) looks += port->tend_contacts();

@@ -1,7 +1,9 @@
 // A mailbox's memory follows the channels in use.
 #include <gtest/gtest.h>
 
-#include "sim/world/rig.hpp"
+#include "protocol/common/memory_plan.hpp"
+#include "sim/world/agent_process.hpp"
+#include "sim/world/load.hpp"
 
 namespace hearsay::sim::contacts_test {
 namespace {
@@ -142,6 +144,60 @@ TEST_F(SmallPool, NeverTakesAFoldedFailureForDelivered) {
   ASSERT_TRUE(rig.computers[1].start_agent());
   rig.run_for(3 * kSecond);
   EXPECT_EQ(fates_of(1), (Counts{{Fate::unknown, 1}, {Fate::delivered, 1}}));
+}
+
+// Machine 0 has workers 0 and 3, and so on. Every other writes to worker 0.
+class HotReceiver : public testing::Test {
+ protected:
+  static constexpr WorkerId kWorkers = 240;
+  static constexpr std::size_t kPool = 64;
+
+  void boot(std::size_t to_lend) {
+    rig.computers[0].tuning.residents.most_contacts = kPool;
+    rig.computers[0].tuning.residents.more_contacts_to_lend = to_lend;
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(kSecond);
+  }
+  [[nodiscard]] std::size_t places_of(WorkerId worker) const {
+    return rig.workers[worker]->mailbox().port->contacts_used;
+  }
+
+  Rig rig{make_fleet(3, kWorkers)};
+  Load load{rig};
+};
+
+// That is two poolfuls between two of the usual looks.
+TEST_F(HotReceiver, FoldsContactsAsFastAsTheyAreTaken) {
+  boot(0);
+  const Load::Result result = load.run({{{1, kWorkers}, {0, 1}, 16, 5}}, 3 * kSecond);
+  EXPECT_LT(result.wait_at(100), 20 * kMillisecond);
+  EXPECT_EQ(load.total(&Metrics::messages_resent), 0U);
+}
+
+TEST_F(HotReceiver, BorrowsPlacesWhileItDoesNotReadAndGivesThemBack) {
+  constexpr std::size_t kToLend = 200;
+  boot(kToLend);
+  const auto write_to = [&](WorkerId receiver) {
+    for (WorkerId sender = 4; sender < kWorkers; ++sender)
+      EXPECT_TRUE(rig.send(sender, receiver, {}));
+    rig.run_for(200 * kMillisecond);
+  };
+  write_to(0);
+  EXPECT_EQ(load.total(&Metrics::messages_accepted), kWorkers - 4);
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  write_to(3);
+  EXPECT_LE(places_of(0) + places_of(3), 2 * kPool + kToLend);
+  EXPECT_EQ(load.run({}, 8 * kSecond).received, 2 * (kWorkers - 4));
+  EXPECT_LE(std::max(places_of(0), places_of(3)), kPool);
+}
+
+TEST(Contacts, OneOfSixteenWorkersAmong8000CanBorrowNearlyAllInTheDefaultBounds) {
+  Fleet fleet = make_fleet(500, 8000);
+  fleet.settings = {};
+  const MemoryPlan plan = plan_memory(fleet, 0, nullptr).value();
+  EXPECT_TRUE(plan.folds_contacts);
+  EXPECT_GT(plan.contacts + plan.contacts_to_lend, 7000U);
 }
 
 TEST(Contacts, BeyondASmallerPlanAreGivenBack) {

@@ -22,7 +22,9 @@ struct Context : MachineContext {
   Census census{fleet, self};
   std::uint64_t fleet_digest = digest_of(fleet);
   MemoryPlan plan;
-  std::size_t outcome_pages = 0;  // How many of the plan's are in use.
+  std::size_t outcome_pages = 0;      // How many of the plan's are in use.
+  std::size_t contacts_lent = 0;      // Likewise.
+  bool has_pressed_contacts = false;  // Some port's may be, as in `Contacts::is_pressed`.
   ReadWindows read_windows;
   View view;
   Wakefulness awake{now};   // Of this process.

@@ -205,6 +205,7 @@ class Costs {
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
   // Each mailbox has a pool of this many contacts, where that takes less than one for every worker.
   void pool_contacts(std::size_t count) { pool_ = std::min(count, kContactSlots); }
+  void lend_contacts(std::size_t count) { to_lend_ = count; }
   // The arena gets so much more than any geometry says. Workers map no more for it.
   void add_to_arena(std::size_t bytes) { added_to_arena_ = bytes; }
   bool drop_desk() { return state_.drop_desk(); }
@@ -225,7 +226,7 @@ class Costs {
         state_.worker_bytes() + (log_bytes_ != 0 ? kWorkerLogBytes : 0) +
         mailbox(geometry, columns) - geometry.overflow_bytes + mapped_view(geometry, columns) -
         untouched_ + columns * kWorkerColumnBytes + most_blocks * kWorkerBlockBytes +
-        most_side_growth_ * kContactBytes +
+        (most_side_growth_ + to_lend_) * kContactBytes +
         side_tracks(columns, kWorkerSideColumnBytes, 0, kWorkerBlockBytes) +
         (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
@@ -249,12 +250,13 @@ class Costs {
     }
     return {.view = View::memory(geometry, columns) - untouched_ + added_to_arena_,
             .mailboxes = residents_ * shared + blocks_owed * kSharedBlockBytes +
-                         side_growth_ * kContactBytes,
+                         (side_growth_ + to_lend_) * kContactBytes,
             .process = kAgentProcessBytes,
             .links = links_ * kBytesPerLink,
             .fleet = name_bytes_ + columns * kAgentColumnBytes + further_tables(columns),
             .residents = residents_ * heap + windows * geometry.read_window_bytes() +
-                         blocks_owed * kResidentBlockBytes + side_growth_ * kResidentContactBytes,
+                         blocks_owed * kResidentBlockBytes +
+                         (side_growth_ + to_lend_) * kResidentContactBytes,
             .state = state_.agent_bytes(columns) + log_bytes_ +
                      (log_bytes_ != 0 ? LogRoom::kHeaderBytes : 0),
             .references = least_references(columns),
@@ -407,6 +409,7 @@ class Costs {
   std::size_t retired_;
   std::size_t contacts_ = 0;
   std::size_t pool_ = kLeastContactPool;
+  std::size_t to_lend_ = 0;
   std::size_t untouched_;
   std::size_t machines_;
   std::size_t links_;

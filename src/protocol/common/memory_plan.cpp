@@ -121,6 +121,20 @@ void choose_groups_limit(const Settings& settings, Costs& costs, std::size_t col
   costs.limit_groups(kLeastGroupsLimit + room_under(settings.worker_memory, taken));
 }
 
+// A worker that many write to fills its pool whenever it waits a moment for a core, while the
+// others hardly use theirs. So a part of what is spare in both bounds is kept for lending.
+std::size_t choose_contacts_to_lend(const Settings& settings, const Costs& costs,
+                                    std::size_t columns) {
+  if (!costs.folds_contacts(columns)) return 0;
+  Geometry needed = modest_geometry(costs.sizing(), columns);
+  if (!costs.fits(needed, columns)) needed = least_geometry(costs.sizing(), columns);
+  const std::size_t wanted =
+      std::min(costs.peers(columns), kContactSlots) - costs.contacts(columns);
+  const std::size_t in_worker = room_under(settings.worker_memory, costs.worker(needed, columns));
+  return std::min({wanted, 2 * kLeastContactPool, in_worker / kContactBytes * 2 / 3,
+                   costs.spare_side_contacts(needed, columns) / 3});
+}
+
 // Where a worker has no room to map a quarter of its bound in rows, the agent holds that many all
 // the same, as far as its own bound allows. Returns the bytes that this adds, and leaves them in
 // `costs`, less what fewer comforts save and what is borrowed from side tracks.
@@ -376,6 +390,7 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   choose_contacts(costs, columns);
   plan.open_desks = costs.state().geometry().desks;
   choose_groups_limit(settings, costs, columns);
+  costs.lend_contacts(plan.contacts_to_lend = choose_contacts_to_lend(settings, costs, columns));
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
                                               costs, columns);
@@ -410,6 +425,7 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   const std::uint32_t least_blocks = least_geometry(costs.sizing(), columns).send_blocks;
   const auto fits_worker = [&] { return costs.worker(used, columns) <= workers_bound; };
   while (!(has_room() && fits_worker()) && used.send_blocks > least_blocks) used.send_blocks -= 64;
+  if (!(has_room() && fits_worker())) costs.lend_contacts(plan.contacts_to_lend = 0);
   plan.has_room = has_room();
   plan.has_room_for_logs = has_room() && fits_worker();
   Geometry tightest = used;

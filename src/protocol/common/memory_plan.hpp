@@ -54,7 +54,8 @@ struct MemoryPlan {
   std::uint32_t reserved_send_blocks = 0;  // Those of them that are allocated before they are used.
   std::size_t contacts = 0;                // For each mailbox, the empty one included.
   std::size_t most_contacts = 0;  // With those of retired workers, for which send blocks give way.
-  std::size_t side_contacts = 0;  // For each side track's port. Those always fold.
+  std::size_t contacts_to_lend = 0;     // In all, to mailboxes whose pools are full.
+  std::size_t side_contacts = 0;        // For each side track's port. Those always fold.
   std::size_t most_side_contacts = 0;   // One may grow to so many, and send blocks then give way.
   std::size_t spare_side_contacts = 0;  // For all such growth, which counts this down.
   bool folds_contacts = false;          // There are too few for every worker to have one.

@@ -54,7 +54,11 @@ void Contacts::allocate_more() {
 std::size_t Contacts::most() const {
   const MemoryPlan& plan = context_.plan;
   if (!folds_) return std::clamp(plan.most_contacts, reserved_, places());
-  if (!can_grow()) return planned_;
+  if (!can_grow()) {
+    const std::size_t all = plan.contacts_to_lend + context_.tuning.residents.more_contacts_to_lend;
+    const std::size_t to_others = context_.contacts_lent - std::min(context_.contacts_lent, lent());
+    return std::min(planned_ + all - std::min(all, to_others), places());
+  }
   const std::size_t for_both = 2 * plan.most_side_contacts;
   const std::size_t own = for_both - std::min(for_both, sibling_->reserved_);
   return std::max(planned_, std::min({reserved_ + plan.spare_side_contacts, own,
@@ -120,8 +124,11 @@ bool Contacts::add(WorkerId worker) {
                     " wait for room in the run folder: " + made.error().message());
       return false;
     }
-    if (std::size_t& spare = context_.plan.spare_side_contacts; can_grow())
+    if (std::size_t& spare = context_.plan.spare_side_contacts; can_grow()) {
       spare -= std::min(spare, reserved_ - before);
+    } else {
+      context_.contacts_lent += std::min(lent(), reserved_ - before);
+    }
     owners_.push_back(kNobody);
     free_.push_back(static_cast<ContactSlot>(slot));
     mailbox_.port->contacts_used.store(slot + 1);
@@ -140,6 +147,8 @@ bool Contacts::add(WorkerId worker) {
   owners_[slot] = worker;
   slots_[worker] = slot;
   shown(worker).store(slot, std::memory_order_release);
+  ++added_;
+  context_.has_pressed_contacts |= is_pressed();
   return true;
 }
 
@@ -158,7 +167,11 @@ void Contacts::free_drained() {
   mailbox_.port->contacts_used.store(owners_.size());
   for (const std::span<std::byte> part : mailbox_.contact_memory(needed, reserved_))
     context_.host.release(part);
-  if (can_grow()) context_.plan.spare_side_contacts += reserved_ - needed;
+  if (can_grow()) {
+    context_.plan.spare_side_contacts += reserved_ - needed;
+  } else {
+    context_.contacts_lent -= std::min(context_.contacts_lent, reserved_ - needed);
+  }
   reserved_ = needed;
 }
 
@@ -187,11 +200,11 @@ std::size_t Contacts::take_back(const Permit& permit,
                      (folds_ && (2 * in_use() > planned_ || owners_.size() > planned_));
   const bool is_short =
       in_use() + tuning.spare_contacts > planned_ && context_.columns + 1 > planned_;
-  if (!(worker_runs || is_alone) || !draining_.empty() || context_.now < look_at_ ||
+  if (!(worker_runs || is_alone) || !draining_.empty() || (is_look_early() && !is_pressed()) ||
       !(folds || is_short || tuning.always_take_back_contacts)) {
     return 0;
   }
-  look_at_ = context_.now + tuning.contacts_look_gap;
+  added_ = 0;
   const bool can_fold = folds && allocate_marks();
   bool any_retired = false;
   for (StoredWorker& owner : owners_) {
@@ -211,6 +224,7 @@ std::size_t Contacts::take_back(const Permit& permit,
     draining_.push_back(std::exchange(slots_[owner], is_gone ? 0 : kContactFolded));
     owner = kNobody;
   }
+  if (!is_look_early()) look_at_ = context_.now + tuning.contacts_look_gap;
   if (any_retired || !draining_.empty()) header.contacts_version.store(++version_);
   return owners_.size();
 }

@@ -5,8 +5,8 @@
 //
 // If the plan has too few places for all, contacts at rest are folded too, and unfolded at their
 // next message. The worker may be paused just after looking a place up, so that is used again only
-// once it has acknowledged a later version, or no process has the mailbox. A side track's few
-// places grow while the bounds have room.
+// once it has acknowledged a later version, or no process has the mailbox. A full pool borrows
+// what the plan has to lend. A side track's few places grow while the bounds have room.
 #pragma once
 
 #include "protocol/common/context.hpp"
@@ -49,6 +49,10 @@ class Contacts {
   static constexpr WorkerId kNobody = 0xffff;
   [[nodiscard]] bool has_marks() const { return marked_ != 0; }
   [[nodiscard]] std::size_t reserved() const { return reserved_; }
+  // Of those, the ones beyond its pool.
+  [[nodiscard]] std::size_t lent() const {
+    return folds_ ? std::max(reserved_, planned_) - planned_ : 0;
+  }
   [[nodiscard]] bool is_retired(WorkerId worker) const;
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;
   // Use this, and not the contact, unless the worker is known to have a place.
@@ -59,7 +63,16 @@ class Contacts {
   bool add(WorkerId worker);
 
   // Whether so few places are left that a contact must make way even if it loses something by that.
-  [[nodiscard]] bool is_crowded() const { return folds_ && 4 * in_use() > 3 * most(); }
+  [[nodiscard]] bool is_crowded() const {
+    return folds_ && 4 * in_use() > 3 * (can_grow() ? most() : planned_);
+  }
+  // Whether places go so fast that `take_back` cannot wait for its usual turn. The places that were
+  // given out pay for such a look, so it needs no rest.
+  [[nodiscard]] bool is_pressed() const {
+    return folds_ && 2 * in_use() > planned_ && 4 * added_ >= std::max(planned_, in_use());
+  }
+  // During such a look.
+  [[nodiscard]] bool is_look_early() const { return context_.now < look_at_; }
   // Whether a channel has lately found no place.
   [[nodiscard]] bool is_awaited() const { return context_.now < awaited_until_; }
   // The most channels that may be open: one for each contact, and those that have yet to need one.
@@ -102,6 +115,7 @@ class Contacts {
   const Contacts* sibling_ = nullptr;
   std::size_t reserved_ = 0;
   std::size_t planned_ = 0;
+  std::size_t added_ = 0;   // Since the last look.
   std::size_t marked_ = 0;  // The ids whose marks are allocated.
   bool folds_ = false;
   std::uint32_t version_;
@@ -112,6 +126,7 @@ class Contacts {
 // Makes `table[slot]` exist, with no more memory than the contacts have reserved.
 template <class T>
 void cover_slots(std::vector<T>& table, const Contacts& contacts) {
+  if (table.capacity() > contacts.reserved()) table.shrink_to_fit();
   table.reserve(contacts.reserved());
   table.resize(contacts.owners().size());
 }

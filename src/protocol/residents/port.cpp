@@ -86,6 +86,8 @@ bool Port::is_at_rest(WorkerId worker) {
 
 // The worker must have nothing more to write to the contact until another letter comes.
 bool Port::release_contact(WorkerId worker, bool is_retired) {
+  // A sender that was told to try again must find its place still there.
+  if (awaits_status[worker] && contacts.is_look_early()) return false;
   if (!has_passed(mailbox.contact(worker)) || has_in_hand(mailbox.contact(worker)) ||
       correspondent(worker).owed || grants.room_of(worker) ||
       (!is_retired && !is_at_rest(worker)) || !outbox.release_channel(worker, is_retired)) {

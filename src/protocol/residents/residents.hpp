@@ -27,6 +27,9 @@ class Residents {
   // Removes the mailboxes that nothing needs any more, and shares out the memory that is free.
   void sweep(const IsHeard& is_heard);
 
+  // Folds the contacts that cannot wait for their turn, as far as this one has time.
+  void fold_pressed_contacts();
+
   [[nodiscard]] Resident* find(std::size_t worker) const {
     return worker < by_id_.size() ? by_id_[worker] : nullptr;
   }
@@ -96,6 +99,7 @@ class Residents {
   void forget(const Resident& resident);
   [[nodiscard]] Commitments commitments() const;
   void replan(const Commitments& commitments);
+  [[nodiscard]] std::size_t contacts_lent() const;
   [[nodiscard]] std::size_t side_marks() const;
   [[nodiscard]] std::size_t side_growth(const Resident& resident) const;
   Result<> share_memory();

@@ -16,7 +16,9 @@ struct ResidentTuning {
   bool always_fold_contacts = false;
   // A cap on the contacts that the memory plan gives. It only lets tests fill a small fleet's pool.
   std::size_t most_contacts = SIZE_MAX;
-  // And they are then looked for this often.
+  // And lets them lend so many to such pools.
+  std::size_t more_contacts_to_lend = 0;
+  // Places that can be taken back are looked for this often.
   Time contacts_look_gap = 100 * kMillisecond;
   // Up to so many workers that rest are visited in every tick. See `Rota`.
   std::size_t most_resting_in_ticks = 64;
