@@ -92,3 +92,7 @@ That is `whole_job --rate 250 --delay-ms 8`, one run each. Half of the first qua
 | Rise by as much as the excess needs | No difference costs more than a machine row, so the excess stops at about eight times. That asks for 400 ms, where the starved machines' trouble was |
 | A machine that is over its budget lengthens its own intervals | Rows are cheap only on one schedule. And when all are over it, the next turn is 25 ms away |
 | Large fleets start coarse | A quiet one would lose resolution that costs it nothing |
+| A shorter pause after a large base, of 100 ms for 400 | The third quarter then has 112 bytes. But bases that each bring new highs push the others out sooner, just when queues are longest |
+
+**The resolution also sawed.** On calm real machines it went from 800 ms to 400 and back every 4 or 5 s, and the starved machines' waits rose with each fall. They are the first to go over the budget.
+A machine that is short of CPU now holds the length while its differences take three eighths of the plain budget, where others need that share of a larger one.

@@ -98,6 +98,28 @@ TEST(Resolution, OnlyDoublesALittleOverTheBudget) {
   EXPECT_EQ(seen, (std::set{kShortest, 2 * kShortest}));
 }
 
+// The first rows are far over this budget. In intervals of 400 ms the later ones about meet it.
+TEST(Resolution, StaysLongerWhileMachinesAreShortOfCpu) {
+  Busy fleet({.budget_bytes_per_message = 0, .budget_bytes_per_second = 20'000});
+  const auto run = [&](Time duration, bool are_short) {
+    for (Time left = duration; left > 0; left -= kSecond / 2) {
+      for (std::size_t index = 0; index < 4; ++index) {
+        Computer& computer = fleet.rig.computers[index];
+        computer.busy_cores = are_short ? computer.cores : 0;
+        if (!are_short) continue;
+        computer.processor.withheld += 40 * kMillisecond * computer.cores;
+        computer.pause_agent(true);
+        fleet.rig.timeline.after(40 * kMillisecond, [&computer] { computer.pause_agent(false); });
+      }
+      fleet.load.run({{{0, kWorkers}, {0, kWorkers}, 16, 40}}, kSecond / 2, 4 * kMillisecond);
+    }
+  };
+  run(10 * kSecond, true);
+  EXPECT_GE(*fleet.resolutions().begin(), 8 * kShortest);
+  run(10 * kSecond, false);
+  EXPECT_EQ(fleet.resolutions(), std::set{4 * kShortest});
+}
+
 TEST(Resolution, BlocksOfIdsBeginTheirIntervalsInTurn) {
   Busy fleet({}, Duration(kSecond));
   fleet.run(kSecond);

@@ -72,7 +72,8 @@ Coarseness Resolution::propose(Coarseness present) const {
   }
   if (doublings == 0) return present;
   const Time unneeded_for = std::abs(now - present.needed_at);
-  if (load_for(doublings) > kLoadThatNeedsThem)
+  // A machine that is short of CPU would be the first to need them again, and pays most for that.
+  if ((context_.policy.is_short_of_cpu ? *load_ : load_for(doublings)) > kLoadThatNeedsThem)
     return unneeded_for > tuning.hold_down / 3 ? Coarseness{doublings, now} : present;
   return unneeded_for > tuning.hold_down ? Coarseness{doublings - 1, now} : present;
 }
