@@ -87,8 +87,9 @@ Time LinkHealth::slack() const {
   return 2 * answer_.smoothed() + 4 * network_.deviation() + expected_stall() / 4;
 }
 
-LinkVerdict LinkHealth::judge(Time now, Time answer_within) const {
-  if (down_for(now) > 0) return LinkVerdict::down;
+LinkVerdict LinkHealth::judge(Time now, Time answer_within) {
+  is_given_up_ = is_given_up_ || down_for(now) > 0;
+  if (is_given_up_) return LinkVerdict::down;
   if (silent_for(now) > kLateSilence + slack() ||
       overdue_for(now) > answer_within + 2 * kMillisecond)
     return LinkVerdict::late;

@@ -24,7 +24,7 @@ class LinkHealth {
   // Any byte counts, since on a slow path one frame can take seconds.
   void note_heard(Time now) {
     heard_at_ = now;
-    was_forgiven_ = false;
+    was_forgiven_ = is_given_up_ = false;
   }
   // A frame is read that the network held up for `held`. When the peer wrote it, it had heard
   // nothing for `deaf_for`.
@@ -42,7 +42,8 @@ class LinkHealth {
   // most likely share its host, and were stalled too.
   void forgive(Time stall, bool starved, Time now);
 
-  [[nodiscard]] LinkVerdict judge(Time now, Time answer_within) const;
+  // One that is down stays so until it is heard, or it would bring back routes to the dead.
+  [[nodiscard]] LinkVerdict judge(Time now, Time answer_within);
   // How long it has owed an answer, beyond what its way usually takes.
   [[nodiscard]] Time overdue_for(Time now) const {
     return awaits_answer() ? now - waiting_since_ - slack() : 0;
@@ -81,6 +82,7 @@ class LinkHealth {
   Time first_round_trip_ = 0;
   Time heard_at_ = 0;
   bool was_forgiven_ = false;  // For a long stall, since then.
+  bool is_given_up_ = false;
   Time peer_deaf_for_ = 0;
   Time awake_since_ = 0;   // The end of this agent's last long gap.
   Time longest_held_ = 0;  // Of the frames that got through lately, either way.
