@@ -22,11 +22,13 @@ Endpoint::Halves Endpoint::take_over(Tenancy& tenancy, const Mailbox& mailbox,
   return halves;
 }
 
-double Endpoint::share_of_living(const Tenancy& tenancy, WorkerId receiver) {
+double Endpoint::share_of_living(const Tenancy& tenancy, WorkerId receiver, Time oldest_sent_at) {
   const Pulse pulse = tenancy.view.header->pulse.load();
-  const Life life = tenancy.view.within(tenancy.page_budget).life(receiver);
-  if ((life.phase == Phase::running || life.awaits_successor) &&
-      life.is_machine_heard(pulse.as_of(pulse.beat) - life.transit))
+  const View view = tenancy.view.within(tenancy.page_budget);
+  const LifeRecord life = view.column(receiver).life.load();
+  const Time heard_at = view.reported_at(receiver) + view.transit(life.machine);
+  if (life.takes_messages() && life.last_end_at < oldest_sent_at &&
+      pulse.as_of(pulse.beat) - heard_at < kHeardWithin)
     return 0;
   return static_cast<double>(pulse.machines_heard) / std::max(pulse.machines, 1U);
 }

@@ -169,7 +169,7 @@ class Endpoint final : public Asker {
     Half(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare)
         : port(*mailbox.port),
           buffer(mailbox, tenancy.view.column_count(), spare,
-                 [&tenancy](WorkerId receiver) { return share_of_living(tenancy, receiver); }),
+                 std::bind_front(share_of_living, std::cref(tenancy))),
           reader(tenancy, mailbox, spare) {}
 
     PortHeader& port;
@@ -179,7 +179,7 @@ class Endpoint final : public Asker {
   };
   // One for each track that the mailbox has.
   using Halves = std::vector<std::unique_ptr<Half>>;
-  static double share_of_living(const Tenancy& tenancy, WorkerId receiver);
+  static double share_of_living(const Tenancy& tenancy, WorkerId receiver, Time oldest_sent_at);
   static Halves take_over(Tenancy& tenancy, const Mailbox& mailbox, const SpareMemory& spare);
 
   [[nodiscard]] Half& half(Track track) const { return *halves_[index_of(track)]; }

@@ -1,6 +1,7 @@
 #include "client/send_buffer.hpp"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/bytes.hpp"
 
@@ -35,6 +36,7 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory 
   mailbox.port->send_growth.store(0);
   queues_.reserve(columns);
   busy_.reserve(columns);
+  dead_.reserve(columns);
   held_.reserve(total);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
   for (std::uint32_t block = 0; block < allocated_; ++block) {
@@ -174,34 +176,49 @@ std::size_t SendBuffer::reserve_for(std::size_t columns, std::size_t busy,
          (with_last_sixteenth ? (limit_ - std::min<std::size_t>(limit_, kept)) / 16 : 0);
 }
 
-// A lost zone is a thousand stuck channels, none of which has more than its share. So once the
-// other channels hold an `excess` over half of the buffer, one to the dead must leave twice that
-// free, which keeps a third for the living. A machine that hears few others has few to keep room
-// for.
-[[gnu::noinline]] std::size_t SendBuffer::kept_for_living(WorkerId receiver,
-                                                          std::size_t excess) const {
-  return static_cast<std::size_t>(static_cast<double>(excess) *
-                                  std::min(2.0, 6 * living_(receiver)));
+double SendBuffer::share_of_living(WorkerId receiver) const {
+  Envelope oldest{.sent_at = kEndOfTime};
+  if (receiver < queues_.size() && queues_[receiver].head != kNone)
+    std::memcpy(&oldest, mailbox_.block(queues_[receiver].head), sizeof oldest);
+  return living_(receiver, oldest.sent_at);
+}
+
+// A lost zone is a thousand stuck channels, none of which has more than its share. So a channel to
+// the dead must leave free twice what the others to the dead hold beyond `half`, which keeps a
+// third for the living. A machine that hears few others has few to keep room for.
+[[gnu::noinline]] std::size_t SendBuffer::kept_for_living(WorkerId receiver, std::size_t half) {
+  constexpr std::size_t kLooksForASend = 16;
+  const double factor = std::min(2.0, 6 * share_of_living(receiver));
+  if (factor == 0) return 0;
+  if ((submitted_ - dead_as_of_) * kLooksForASend >= busy_.size() || dead_.empty()) {
+    dead_as_of_ = submitted_;
+    dead_.clear();
+    std::ranges::copy_if(busy_, std::back_inserter(dead_),
+                         [&](WorkerId other) { return share_of_living(other) != 0; });
+  }
+  std::size_t held = 0;
+  for (const WorkerId other : dead_) held += other != receiver ? queues_[other].blocks : 0;
+  return static_cast<std::size_t>(static_cast<double>(held - std::min(held, half)) * factor);
 }
 
 // A channel may hold about as much as it leaves free, so each stuck channel takes at most half of
 // what the ones before it left. The last sixteenth is for small messages on idle channels. Beyond
 // all that, one block stays free for each idle channel, which it gave back when it became idle.
 bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
-                        std::size_t counted_free) const {
+                        std::size_t counted_free) {
   constexpr std::size_t kSmallBlocks = 16;
   const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
   // Once the fleet has grown, fewer blocks may be free than should be kept.
   if (held == 0 && blocks == 1) return free_blocks() != 0;
-  const std::size_t reserve =
-      reserve_for(columns, busy_.size() + (held == 0 ? 1 : 0), held != 0 || blocks > kSmallBlocks);
+  const bool is_ordinary = held != 0 || blocks > kSmallBlocks;
+  const std::size_t reserve = reserve_for(columns, busy_.size() + (held == 0 ? 1 : 0), is_ordinary);
   const std::size_t needed = held + blocks + reserve;
   const std::size_t free = free_blocks() + counted_free;
   if (needed > free || (counted_free != 0 && reserve >= free_blocks())) return false;
-  const std::size_t half_free = (limit_ + std::min(columns, most_kept_)) / 2;
-  if (free + held >= half_free) return true;
-  const std::size_t excess = half_free - free - held;
-  return needed + 2 * excess <= free || needed + kept_for_living(receiver, excess) <= free;
+  const std::size_t half = (limit_ - std::min<std::size_t>({limit_, columns, most_kept_})) / 2;
+  if (free + held + half >= limit_ || !is_ordinary) return true;
+  return needed + 2 * (limit_ - free - held - half) <= free ||
+         needed + kept_for_living(receiver, half) <= free;
 }
 
 // The most that is sure to be admitted once the channel's own messages have gone.

@@ -24,8 +24,9 @@ struct SpareMemory {
 
 enum class Spare : std::uint8_t { take, leave };
 
-// 0 for a receiver that can take messages. For any other, the share of the fleet that still can.
-using ShareOfLiving = std::function<double(WorkerId receiver)>;
+// 0 for a receiver that has been able to take messages since the oldest that waits for it was sent.
+// For any other, the share of the fleet that can.
+using ShareOfLiving = std::function<double(WorkerId receiver, Time oldest_sent_at)>;
 
 class SendBuffer {
  public:
@@ -87,8 +88,9 @@ class SendBuffer {
   [[nodiscard]] std::size_t reserve_for(std::size_t columns, std::size_t busy,
                                         bool with_last_sixteenth) const;
   [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
-                            std::size_t counted_free) const;
-  [[nodiscard]] std::size_t kept_for_living(WorkerId receiver, std::size_t excess) const;
+                            std::size_t counted_free);
+  [[nodiscard]] double share_of_living(WorkerId receiver) const;
+  std::size_t kept_for_living(WorkerId receiver, std::size_t half);
   [[nodiscard]] std::size_t room_once_drained(WorkerId receiver, std::size_t columns) const;
   bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
                  Spare spare);
@@ -117,6 +119,8 @@ class SendBuffer {
   std::vector<Held> held_;
   std::vector<Queue> queues_;
   std::vector<StoredWorker> busy_;  // The channels that hold blocks.
+  std::vector<StoredWorker> dead_;  // Those of them that were to the dead,
+  std::uint64_t dead_as_of_ = 0;    // at this count of submissions.
   std::uint32_t limit_ = 0;         // Of the blocks that may be used.
   std::uint32_t target_ = 0;        // The same, once stuck messages no longer keep it higher.
   std::uint32_t allocated_;         // The blocks below this are allocated, and stay so.
