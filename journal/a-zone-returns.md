@@ -25,16 +25,44 @@ Two rules mend that, and either would have done for this run.
 | Relay only through machines whose beats are heard | Beats follow the routes |
 | Name the neighbour's agent in each edge | More bytes and a new format, and it mends only the return |
 
-**The dead get at most two thirds of a send buffer.** Once other channels hold over half, a send to a receiver that is not running or not heard must leave twice that excess free.
-One stuck channel, or two, get what they did. A third gets only its one small message, where it had an eighth. A machine that hears few others keeps little back, so a stall of its own network is borne for about as long as before.
+**The dead get at most two thirds of a send buffer.** The dead are receivers that are not running, are not heard, or have ended since the oldest message that waits for them. Once other channels to the dead hold over half, a send to one must leave twice that excess free.
+One such channel, or two, get what they did. A third gets one message of up to 4 KB, where it had an eighth. A machine that hears few others keeps little back, so a stall of its own network is borne for about as long as before.
 
 | Option | Why not |
 |---|---|
 | Go by the age of a channel's oldest message | A starved sender's are all old, and it would refuse a third sooner |
 | Go by how far others have overtaken it | At a million messages a second that is 3 ms, and would reshare streams |
+| Count all that other channels hold, which needs no list | Our first form. An independent tester (a model) found that two paused readers then kept a send to a dead worker waiting for good |
 | A fixed reserve for the living | The second stuck channel could not take the largest message |
 
-With 66 simulated machines, four of which stall for up to 400 ms, the first messages failed in the sixth second and not the seventh. `LostZone` stages the longer case.
+With 66 simulated machines, four of which stall for up to 400 ms, the first messages failed in the sixth second and not the seventh. `LostZone` stages the longer case. A link that is down now also stays so until it is heard.
+
+## Why healthy pairs waited
+
+Nine machines in ten had a p99 under 250 ms over the run. The p99 of the return was made by about five, which had lost half of their CPU or were hot. One of them accepted 25,000 messages a second before the return and 7,000 to 11,000 during it, with the same CPU.
+
+| The agent, ms a second, as the mean of 6 s around the return | Calm | Return |
+|---|---|---|
+| All | 300 | 466 |
+| Differences against bases that lack 1,300 new incarnations | 7 | 36 |
+| The cipher and copies, for the backlog's bytes | 27 | 50 |
+| Looking ahead along ready channels that had no room to leave | 3 | 22 |
+| Searching routes, and ending backoffs after each search | 3 | 14 |
+| Fresh pages and `malloc` | 6 | 16 |
+| Reviews of waiting channels | 0 | 10 |
+| Resets | 0 | 6 |
+
+**The backlog also stopped fresh messages.** New messages give way to any that wait to be written, so once the backlog filled the slice for writing, a turn took only 256 from its workers.
+Now sessions that resume together are served last, in a quarter of a slice of their own, and get one run a turn while any other chore lags. It lasts as long as the pace does, and not on a machine for which over three quarters resume.
+
+These are the healthy pairs' p99 in ms, in each second from the return, and 12 when calm. Each is one run of `fleet_waits machines=48 workers=4 zones=3 rate=1000 weight=16 slowness=290 faulty_zones=1 halved=8 calm:3 off:6 on:8`, and `round_ms=1` lifts the pace. The backlog took three seconds with no pace, and four with it.
+
+| | Not paced | Paced |
+|---|---|---|
+| One slice for all | 216, 362, 85, 21 | 92, 158, 24, 22 |
+| **The backlog last** | 36, 30, 25, 22 | **25, 27, 24, 20** |
+
+A round also looks ahead only as far as its lane has credit, and a search of routes touches only sessions that have timed out. The simulator charges for neither, and their gains are not measured.
 
 ## Resets
 

@@ -90,6 +90,7 @@ int main(int argc, char** argv) {
       {"weight", &options.weight},
       {"slowness", &options.slowness},
       {"measured", &options.measured},
+      {"halved", &options.halved},
       {"stalling", &options.stalling},
       {"stall_ms", &options.stall_ms},
       {"start_ms", &options.start_ms},
@@ -119,6 +120,9 @@ int main(int argc, char** argv) {
     const std::size_t number = name == word ? 1 : std::stoul(word.substr(name.size() + 1));
     if (name == "shun_ms") {
       options.tuning.network.routes.shun_after =
+          static_cast<hearsay::Time>(number) * hearsay::kMillisecond;
+    } else if (name == "round_ms") {
+      options.tuning.transport.resumption_round =
           static_cast<hearsay::Time>(number) * hearsay::kMillisecond;
     } else if (numbers.contains(name) && !fleet) {
       *numbers.at(name) = number;

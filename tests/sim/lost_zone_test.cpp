@@ -1,7 +1,8 @@
 // What the machines that stay up keep for each other while a third of the fleet is away.
 #include <gtest/gtest.h>
 
-#include "sim/world/rig.hpp"
+#include "protocol/links/link_health.hpp"
+#include "sim/world/busy_fleet.hpp"
 
 namespace hearsay::sim::lost_zone_test {
 namespace {
@@ -46,6 +47,42 @@ TEST(LostZone, ARelayThatOnlySeemsLostStillRelays) {
   EXPECT_TRUE(rig.run_until([&] { return rig.receive(1).has_value(); }, 500 * kMillisecond));
 }
 
+TEST(LostZone, ALinkThatIsDownStaysSoThroughAStallOfTheAgent) {
+  const LinkTuning tuning;
+  LinkHealth health(tuning);
+  health.start(kMillisecond, 0);
+  ASSERT_EQ(health.judge(kSecond, kMillisecond), LinkVerdict::down);
+  health.forgive(kSecond, false, 2 * kSecond);
+  EXPECT_EQ(health.judge(2 * kSecond, kMillisecond), LinkVerdict::down);
+  health.note_heard(3 * kSecond);
+  EXPECT_EQ(health.judge(3 * kSecond, kMillisecond), LinkVerdict::clear);
+}
+
+// Four agents have half a core, which leaves them little time for their backlogs.
+TEST(LostZone, ItsBacklogGoesAfterTheMessagesOfHealthyPairs) {
+  BusyFleet fleet({.machines = 18,
+                   .workers_each = 2,
+                   .zones = 3,
+                   .weight = 16,
+                   .slowness = 340,
+                   .halved = 4,
+                   .faulty_zones = 1,
+                   .tuning = {}});
+  fleet.run(2 * kSecond);
+  fleet.cut_power();
+  fleet.run(4 * kSecond);
+  fleet.restore_power();
+  for (int second = 0; second < 4; ++second) {
+    const BusyFleet::Result result = fleet.run(kSecond);
+    EXPECT_EQ(result.failed + result.refused, 0) << "in second " << second;
+    EXPECT_LT(result.wait_at(99), 100 * kMillisecond) << "in second " << second;
+  }
+  fleet.run(4 * kSecond);
+  const std::vector<Time> waits = fleet.run(kSecond).other_waits;
+  ASSERT_FALSE(waits.empty());
+  EXPECT_LT(waits.back(), kSecond);
+}
+
 class LostZonesRoom : public testing::Test {
  protected:
   static constexpr std::size_t kMachines = 12;
@@ -88,6 +125,32 @@ TEST_F(LostZonesRoom, IsNotTakenFromTheLiving) {
     EXPECT_TRUE(rig.send(0, to, large)) << to;
     rig.run_for(100 * kMillisecond);
   }
+}
+
+TEST_F(LostZonesRoom, DoesNotGrowWhileItsBacklogWaitsAfterTheReturn) {
+  cut_power(rig, kFirstLost);
+  rig.run_for(1200 * kMillisecond);
+  fill_for(kFirstLost);
+  rig.lose_records(Record::segment, &rig.computers[0]);
+  for (std::size_t index = kFirstLost; index < kMachines; ++index) rig.computers[index].power_on();
+  for (WorkerId worker = 0; worker < kWorkers; ++worker) {
+    if (!rig.workers[worker])
+      rig.workers[worker] = std::make_unique<WorkerProcess>(rig.computer_of(worker), worker);
+  }
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(500 * kMillisecond);
+  EXPECT_LT(fill_for(kFirstLost), 0.7);
+}
+
+TEST_F(LostZonesRoom, DoesNotCountWhatWaitsForTheLiving) {
+  cut_power(rig, kFirstLost);
+  rig.run_for(1200 * kMillisecond);
+  const Bytes some = Bytes(large).first(1000);
+  for (const WorkerId slow : {1, 2}) {
+    while (rig.send(0, slow, some)) {
+    }
+  }
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(rig.send(0, kFirstLost, some)) << count;
 }
 
 TEST_F(LostZonesRoom, IsNotKeptByAMachineThatIsCutOffAlone) {

@@ -10,6 +10,7 @@
 //   6. Taking messages from workers.                                  One, or less if 4 or 5 lags.
 //   7. Each `Service`: all that grows with workers times ids.         A share of one slice.
 //   8. Pages of logs, which their memory bounds.                      Few, while 4 to 6 lag.
+//   9. The backlog for many machines that have just come back.        One run, while 4 to 6 lag.
 //
 // The first three cost a step for each link, machine, id or worker, and never for each pair.
 //
@@ -23,7 +24,7 @@
 
 namespace hearsay {
 
-enum class Chore : std::uint8_t { arrivals, writing, taking };
+enum class Chore : std::uint8_t { arrivals, writing, taking, backlog };
 
 enum class Service : std::uint8_t { channels, holders, rows, mailboxes, health, status };
 // Of a slice, in that order.
@@ -100,7 +101,9 @@ class Turn {
   [[nodiscard]] bool is_over() const { return was_cut(chore_); }
   // Whether its last slice left work undone.
   [[nodiscard]] bool was_cut(Chore chore) const { return is_cut_[index_of(chore)]; }
-  [[nodiscard]] bool is_cut_short() const { return is_cut_ != decltype(is_cut_){}; }
+  [[nodiscard]] bool is_cut_short() const {
+    return was_cut(Chore::arrivals) || was_cut(Chore::writing) || was_cut(Chore::taking);
+  }
   [[nodiscard]] bool is_behind(Time now) const { return cut_short_at_ > now - 2 * kSecond; }
 
   [[nodiscard]] Share share(Service service) {
@@ -120,7 +123,7 @@ class Turn {
   Chore chore_ = Chore::arrivals;
   Time length_ = slice_;
   std::optional<Time> until_;
-  std::array<bool, 3> is_cut_{};
+  std::array<bool, 4> is_cut_{};
   Time cut_short_at_ = kLongAgo;
 };
 

@@ -28,6 +28,7 @@ class PeerModes {
     return machine < peers_.size() ? peers_[machine].mode : PeerMode::unreachable;
   }
   [[nodiscard]] std::size_t resuming() const { return resuming_; }
+  [[nodiscard]] std::size_t open() const { return open_; }
   // Whether most of the machines that were lately in reach are now out of it, or resuming.
   [[nodiscard]] bool is_behind() const { return 2 * open_ < known_; }
   // The last time at which the machine is known to have been in reach, or 0.

@@ -122,6 +122,12 @@ class Sessions {
     Time unanswered_since = 0;
     Time heard_at = 0;
     bool only_channels = false;  // Nothing else has asked for `fill` since the last.
+    bool backs_off = false;      // An answer has been overdue since routes last changed.
+  };
+  // Sessions that share a slice.
+  struct Rank {
+    std::vector<MachineId> due;
+    std::optional<MachineId> cut_at;  // The one that was being served when the last slice ended.
   };
   struct Due {
     Time fill = kEndOfTime;
@@ -140,6 +146,7 @@ class Sessions {
   void serve_self();
   void loop_back();
   void review_modes();
+  void serve(Rank& rank);
   void serve_peer(MachineId machine);
   bool transmit(Peer& peer, std::size_t lane_index);
   bool receive(Session& session, std::size_t lane_index, const Piece& piece);
@@ -162,10 +169,11 @@ class Sessions {
   Time last_agents_beat_ = context_.view.header->pulse.live().beat;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
-  std::vector<MachineId> serving_;
+  Rank usual_;
+  Rank yielding_;
+  bool resuming_yield_ = false;
   Time next_due_ = kEndOfTime;
   std::size_t turns_ = 0;
-  std::optional<MachineId> cut_at_;  // The one that was being served when the last slice ended.
   std::size_t next_to_trim_ = 0;
   std::size_t unfreed_ = 0;
   Time unfreed_until_ = 0;

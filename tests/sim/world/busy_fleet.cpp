@@ -58,7 +58,7 @@ BusyFleet::BusyFleet(const Options& options)
                          [this, &computer] { stall(computer, kUsualStall, 20 * kSecond); });
     }
     if (options.slowness == 0) continue;
-    computer.processor.thousandths = 1000;
+    computer.processor.thousandths = rank < options.halved ? 500 : 1000;
     computer.processor.measures = options.measured != 0;
     computer.processor.slowness_percent = static_cast<Time>(options.slowness);
     computer.processor.message_weight = static_cast<Time>(options.weight);

@@ -16,10 +16,11 @@ class BusyFleet {
     std::size_t rate = 1000;  // Messages a second from each machine.
     // Each message stands for so many of the reference load, in bytes and in CPU.
     std::size_t weight = 1;
-    std::size_t slowness = 0;    // The agents' CPU time, in percent of the usual. At 0 it is free.
-    std::size_t measured = 0;    // If not 0, of the time that their code really takes.
-    std::size_t stalling = 0;    // The machines whose hosts take half of their time.
-    std::size_t stall_ms = 100;  // Their longest stall.
+    std::size_t slowness = 0;  // The agents' CPU time, in percent of the usual. At 0 it is free.
+    std::size_t measured = 0;  // If not 0, of the time that their code really takes.
+    std::size_t halved = 0;    // The machines whose agents have half a core. They count as healthy.
+    std::size_t stalling = 0;  // The machines whose hosts take half of their time.
+    std::size_t stall_ms = 100;       // Their longest stall.
     std::size_t slow_tunnels = 0;     // Those whose packets wait 10 to 80 ms, either way.
     std::size_t faulty_percent = 20;  // Drawn at random.
     std::size_t faulty_zones = 0;     // If not 0, all the machines of so many zones instead.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMostNoted = 256;
 constexpr std::size_t kLeastGrouped = 64;
+constexpr std::size_t kUsualRunBytes = 256;
 constexpr std::size_t kMostDelivered = 2048;
 // These bound the memory of questions to machines that take none.
 constexpr std::size_t kMostAsks = 2048;
@@ -306,7 +307,9 @@ bool Outbound::send_round(Session& session, ReadyChannels& channels, const Lane&
   const auto unsent = [](ChannelName, const Channel& channel) {
     return std::pair(channel.cursor, kLastMark);
   };
-  Lookahead ahead(ready.size(), hint(kPlaces), hint(kChannel), hint(kDeparture),
+  // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
+  const std::size_t likely = session.takes_runs(lane) ? lane.credit() / kUsualRunBytes : 0;
+  Lookahead ahead(std::min(ready.size(), likely), hint(kPlaces), hint(kChannel), hint(kDeparture),
                   hint(kRestOfDeparture),
                   backlog_hint(residents_, ready, std::identity(), backlogs, unsent));
   std::size_t visited = 0;
@@ -318,7 +321,6 @@ bool Outbound::send_round(Session& session, ReadyChannels& channels, const Lane&
     backlogs.advance();
     bool sent = false;
     const bool stays = send_some(session, work, ready[visited], sent);
-    // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
     if (stays && !sent && (!session.takes_runs(lane) || context_.turn.is_over())) break;
     if (stays) ready[kept++] = ready[visited];
     if (sent) served = kept;
