@@ -28,7 +28,7 @@ The promises are unchanged, but that a *cut* is now a *partition*. Every byte la
 
 - **Dropping the table of metrics** would save 1,400 words, since each has its help in `/metrics`. It stays: a test demands its rows, and an operator searches it before any agent runs.
 - **Moving the formats beside their code** would meet the count and shorten nothing. They stay, and are a third of the manual.
-- **The first draft lost about fifteen bounds and promises** that no header states, such as the dashboard's check of `Host`. A second reading of the old text put them back. Nobody else has compared the two.
+- **The first draft lost or blurred about sixty bounds, conditions and upgrade steps** that no header states, such as the dashboard's check of `Host`. Two more readings of the old text, page by page, put them back. Nobody else has compared the two.
 - **Leaning on `--help` showed a mistake in it:** `init` said of four settings that they follow the fleet's size.
 
 The price is that a reader of Go or Python must open a C++ header for a call's finer points.
@@ -38,10 +38,10 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 | Page | Before | After |
 |---|---|---|
 | benchmarks | 1,787 | 1,006 |
-| concepts | 1,197 | 1,230 |
+| concepts | 1,197 | 1,192 |
 | internals/README | 132 | 141 |
 | internals/algorithm | 987 | 681 |
-| internals/benchmark-method | 2,986 | 918 |
+| internals/benchmark-method | 2,986 | 878 |
 | internals/formats/difference | 1,497 | 991 |
 | internals/formats/disk | 1,962 | 1,479 |
 | internals/formats/log | 801 | 623 |
@@ -50,34 +50,34 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 | internals/formats/shared-memory | 2,996 | 1,254 |
 | internals/formats/snapshot | 643 | 643 |
 | internals/formats/wire | 5,408 | 5,391 |
-| internals/glossary | 393 | 253 |
-| internals/how-it-works | 2,705 | 1,303 |
-| internals/testing | 2,773 | 934 |
+| internals/glossary | 393 | 248 |
+| internals/how-it-works | 2,705 | 1,278 |
+| internals/testing | 2,773 | 860 |
 | known-issues | 941 | 941 |
 | promises | 1,172 | 1,172 |
 | reference/README | 219 | 72 |
-| reference/api | 1,247 | 608 |
+| reference/api | 1,247 | 632 |
 | reference/c | 311 | 141 |
 | reference/cli | 1,817 | 402 |
-| reference/configuration | 1,856 | 1,246 |
-| reference/faults | 1,695 | 1,552 |
+| reference/configuration | 1,856 | 1,220 |
+| reference/faults | 1,695 | 1,582 |
 | reference/go | 368 | 229 |
-| reference/install | 648 | 417 |
+| reference/install | 648 | 429 |
 | reference/interface-times | 1,928 | 0 |
-| reference/joining | 1,450 | 781 |
-| reference/kubernetes | 450 | 348 |
-| reference/limits | 915 | 524 |
-| reference/logs | 624 | 426 |
-| reference/messages | 1,667 | 875 |
-| reference/monitoring | 4,000 | 2,542 |
-| reference/operations | 3,605 | 1,850 |
+| reference/joining | 1,450 | 821 |
+| reference/kubernetes | 450 | 363 |
+| reference/limits | 915 | 530 |
+| reference/logs | 624 | 433 |
+| reference/messages | 1,667 | 897 |
+| reference/monitoring | 4,000 | 2,559 |
+| reference/operations | 3,605 | 1,989 |
 | reference/python | 657 | 361 |
-| reference/questions | 1,767 | 956 |
-| reference/state | 1,430 | 788 |
+| reference/questions | 1,767 | 1,012 |
+| reference/state | 1,430 | 806 |
 | reference/symptoms | 1,527 | 871 |
-| running | 1,345 | 1,319 |
-| tutorial | 1,664 | 1,664 |
-| **All of docs/** | **62,088** | **39,286** |
-| The same, without table bars and other bare marks | 55,682 | 35,341 |
+| running | 1,345 | 1,338 |
+| tutorial | 1,664 | 1,598 |
+| **All of docs/** | **62,088** | **39,417** |
+| The same, without table bars and other bare marks | 55,682 | 35,511 |
 | The README | 780 | 788 |
-| The changelog | 5,453 | 1,528 |
+| The changelog | 5,453 | 1,658 |
