@@ -182,8 +182,11 @@ def test_joined_machines_start_again_after_a_power_loss_that_takes_two_disks(she
     start_joiner(shell, "a", addresses["a"], f"--address {addresses['a']}")
     start_joiner(shell, "b", addresses["a"]).wait_for(f"is known at {addresses['b']}")
     kill(shell, "b")
-    for name in "bc":
-        start_joiner(shell, name, addresses["a"], f"--address {addresses[name]}")
+    joiners = [start_joiner(shell, x, addresses["a"], f"--address {addresses[x]}") for x in "bc"]
+    # The old b and c could be running behind a cut.
+    for joiner in joiners:
+        joiner.wait_for("the witnesses have recorded this start")
+    shell.until(f"fleet recover -m a -f {run_dir}")
     assert shell.until(f"fetch w0 -m a -f {run_dir}") == "precious"
 
 

@@ -237,7 +237,7 @@ TEST(RecordKeepers, AfterABlackoutEveryWitnessMustAnswerOrBeWrittenOff) {
   EXPECT_TRUE(fleet.seats({0, 1, 2, 3, 5}));
 }
 
-TEST(RecordKeepers, TwoEmptyWitnessesNeedNoOperatorEvenAfterABlackout) {
+TEST(RecordKeepers, TwoEmptyWitnessesNeedAnOperatorOnlyAmongThreeEvenAfterABlackout) {
   for (const std::size_t machines : {3, 4, 5}) {
     Settled fleet(machines);
     ASSERT_EQ(fleet.propose(2, AddWorker{make_worker(9, 0)}).kind, made);
@@ -245,6 +245,11 @@ TEST(RecordKeepers, TwoEmptyWitnessesNeedNoOperatorEvenAfterABlackout) {
     for (Member& member : fleet.members) member.lose_power();
     fleet.empty({0, 1});
     for (Member& member : fleet.members) member.start();
+    if (machines == 3) {
+      ASSERT_FALSE(fleet.settle());
+      EXPECT_TRUE(fleet.has_warned_of("hearsay fleet recover"));
+      ASSERT_TRUE(fleet[2].keeper->recover());
+    }
     ASSERT_TRUE(fleet.settle()) << machines;
     EXPECT_NE(fleet[0].record().workers.find("w9"), nullptr);
   }

@@ -141,6 +141,10 @@ TEST_F(FilesOfThree, BlankDisksDoNotShowThatAMachineNeverRan) {
   give(file, {2});
   boot(2);
   rig.run_for(8 * kSecond);
+  // The old m0 and m1 could be running behind a cut.
+  EXPECT_EQ(fetch(0, 0).stamp, saved);
+  recover_on(2);
+  rig.run_for(8 * kSecond);
   expect_sure(0, 0, saved);
 }
 

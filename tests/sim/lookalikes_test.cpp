@@ -105,6 +105,33 @@ TEST_F(LookalikesOfThree, WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive) 
   expect_no_save_denied(false, start_beyond(far, 0, first_file()), 4);
 }
 
+TEST_F(LookalikesOfThree, TwoThatAreReplacedWhileTheyRunSplitNoFleet) {
+  const Machines far{1, 2};
+  part({0}, far);
+  for (const std::size_t machine : far) start_beyond(far, machine, first_file());
+  expect_no_save_denied(false, 0, 1);
+}
+
+TEST_F(LookalikesOfThree, TwoThatHaveLostTheirDisksSaveAgainAfterARecovery) {
+  std::string said;
+  for (Computer& computer : rig.computers)
+    computer.on_log = [&](std::string_view line) { said += line; };
+  power_off({1, 2});
+  for (const std::size_t machine : {1, 2}) {
+    rig.computers[machine].disk.restore({});
+    rig.computers[machine].disk.copies.replace({});
+    boot(machine);
+  }
+  rig.run_for(10 * kSecond);
+  for (Computer& computer : rig.computers) computer.on_log = [](std::string_view) {};
+  EXPECT_NE(said.find("run hearsay fleet recover"), std::string::npos) << said;
+  EXPECT_EQ(fetch(1, 0).stamp, first);
+  recover_on(0);
+  rig.run_for(5 * kSecond);
+  expect_sure(1, 0, first);
+  expect_sure_of_a_save(0, 2);
+}
+
 TEST_F(LookalikesOfFive, TwoClonedWitnessesSplitNoFleet) {
   const Machines far{0, 3, 4};
   part({1, 2}, far);

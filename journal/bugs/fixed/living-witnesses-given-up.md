@@ -17,7 +17,7 @@ Each side has a majority of the witnesses by its own count.
 
 ## Fix
 
-Write-offs and replaced disks count only once the record has them, which it refuses for most of the witnesses. History B below now takes `hearsay fleet recover`. Among three machines, [two can still be given up without it](../replaced-pair-runs-on.md).
+Write-offs and replaced disks count only once the record has them, which it refuses for most of the witnesses. History B below now takes `hearsay fleet recover`. Among three machines, [two could still be given up without it](replaced-pair-runs-on.md).
 
 ## Why it was thought impossible
 

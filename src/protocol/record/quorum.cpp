@@ -57,8 +57,11 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
   // These share three disks with every majority.
   const std::size_t absent = all - count.answered;
   if (all / 2 + 1 >= absent + kSetSize && 2 * (absent + count.empty) <= all) return true;
-  // A write-off is itself such an edit, and the operator's word to go on with those that are left.
-  const bool may_be_replaced = count.is_any_file_ahead && !count.is_any_written_off;
+  // Two of three machines decide alone, and may run on behind a cut while others take their names.
+  // A write-off is the operator's word to go on with those that are left.
+  const bool may_be_replaced =
+      (count.is_any_file_ahead || record.machines_in_service <= count.in_service) &&
+      !count.is_any_written_off;
   return count.answered == all && all != 0 &&
          (2 * count.empty <= all || (count.empty < std::min(kSetSize, all) && !may_be_replaced));
 }

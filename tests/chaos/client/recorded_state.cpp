@@ -8,6 +8,8 @@ namespace {
 
 // Snapshots of the watched workers are taken once in this many fetches.
 constexpr std::uint64_t kSnapshotOneIn = 16;
+// A recovery numbers the record's entries from here.
+constexpr std::uint64_t kFirstRecoveredEntry = 1'000'000'000'000;
 
 Word checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -49,7 +51,14 @@ void RecordedWorker::ask_keepers(WorkerId subject) {
 }
 
 void RecordedWorker::look_for_copies() {
-  if (!awaited_version_.known() || !worker_->wait_for_copies(awaited_version_, {})) return;
+  if (!awaited_version_.known()) return;
+  if (const auto saved = worker_->wait_for_copies(awaited_version_, {}); !saved) {
+    // A version from before a recovery is never confirmed, so the next is awaited.
+    if (saved.error().code == Errc::superseded &&
+        worker_->status().metric("record_entry") > kFirstRecoveredEntry)
+      awaited_version_ = {};
+    return;
+  }
   note(Copied{wall_now(), std::exchange(awaited_version_, {})});
   has_state_ = true;
 }

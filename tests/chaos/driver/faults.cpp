@@ -116,7 +116,11 @@ void Faults::hurt_machine() {
                   std::array{"reboot", "wipe", "roll back", "pause"}.at(draw), machine,
                   duration / 1ms));
   if (draw == 3) return host.pause(duration);
-  if (static_cast<Disk>(draw) == Disk::kept) host.back_up();
+  if (static_cast<Disk>(draw) == Disk::kept) {
+    host.back_up();
+  } else {
+    lost_disks_.insert(machine);
+  }
   host.reboot(static_cast<Disk>(draw), duration);
 }
 

@@ -57,6 +57,9 @@ class Faults {
   void step();
   // Completes the changes under way, and heals everything.
   void finish();
+  // Recovers the fleet if it has lost more disks than its record must bear, an agent has advised
+  // that, and the record is still stuck. Says whether it did.
+  bool recover_if_advised();
 
   [[nodiscard]] std::size_t count() const { return count_; }
   [[nodiscard]] const std::set<Word>& changed_workers() const { return changed_workers_; }
@@ -129,6 +132,7 @@ class Faults {
   std::set<Word> changed_workers_;
   std::multimap<Word, Span> replaced_;
   std::map<Word, Micros> retired_at_;
+  std::set<MachineId> lost_disks_;
   MachineId next_restart_ = 0;
   Deadline restart_done_;
   bool may_kill_agents_ = false;

@@ -147,6 +147,13 @@ std::map<std::string, Rule> rules_by_name() {
   return rules;
 }
 
+// The parser's own description would print each value as a character.
+std::string names_of(const auto& choices) {
+  std::string names;
+  for (const auto& [name, value] : choices) names += (names.empty() ? "{" : ",") + name;
+  return names + "}";
+}
+
 bool run(const RunOptions& options) {
   const bool keep_record = !options.record.empty();
   const fs::path record =
@@ -187,6 +194,10 @@ bool run(const RunOptions& options) {
       (kHarmfulFaults & ~kWorkerFaults) | kRollingRestarts | kStandbys;
   if ((kinds & kHarmfulFaults) != 0) {
     fleet.run_for(kRecovery);
+    if (faults.recover_if_advised()) {
+      fmt::print("Most witnesses had empty disks, so the fleet was recovered.\n");
+      fleet.run_for(kRecovery);
+    }
     calm_from = wall_now();
   }
   // Rolling restarts alone are given no time to recover, so this starts right after the last.
@@ -239,7 +250,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
   command.add_option("--faults", options->faults, "Kinds of fault, with commas between")
       ->delimiter(',')
       ->take_all()
-      ->transform(CLI::CheckedTransformer(kinds));
+      ->transform(CLI::CheckedTransformer(kinds).description(names_of(kinds)));
   command.add_option("--seconds", options->seconds, "How long the faults go on");
   command.add_option("--gap-ms", options->gap_ms, "The mean time between faults")
       ->check(CLI::PositiveNumber);
@@ -251,7 +262,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
                    "The memory bounds have no room for all rows, which then only take turns");
   command.add_option("--must-check", options->must_check, "Fail if these rules never apply")
       ->take_all()
-      ->transform(CLI::CheckedTransformer(rules_by_name()));
+      ->transform(CLI::CheckedTransformer(rules_by_name()).description(names_of(rules_by_name())));
   command.add_option("--report-seconds", options->report_seconds,
                      "Print the use of memory, descriptors and disk this often");
   command.add_option("--record", options->record, "Keep the journals and logs in this folder");

@@ -1,6 +1,7 @@
 // The faults that bear on saved state: an operator's reboots and retirements, done by the manual,
 // and the loss of power or of room on disks.
 #include <csignal>
+#include <hearsay/observer.hpp>
 
 #include "driver/faults.hpp"
 
@@ -27,6 +28,33 @@ void Faults::when_safe_to_stop(MachineId machine, Deadline give_up_at,
   }
   planned_.emplace(Clock::now() + (asking_ ? 1ms : 50ms),
                    [=, this] { when_safe_to_stop(machine, give_up_at, then); });
+}
+
+bool Faults::recover_if_advised() {
+  const auto has_advised = [&](const MachineEntry& machine) {
+    std::ifstream file(fleet_.record() / ("agent-" + machine.name + ".log"));
+    for (std::string line; std::getline(file, line);) {
+      if (line.find("most witnesses have empty disks") != std::string::npos) return true;
+    }
+    return false;
+  };
+  const auto is_unadmitted = [&](const MachineEntry& machine) {
+    if (machine.retired) return false;
+    const auto observer = Observer::open({fleet_.file_of(machine.id), machine.name, 0s, false});
+    return observer && (*observer)->status().metric("record_life_admitted") == 0;
+  };
+  const auto& machines = fleet_.fleet().machines;
+  const bool is_small = std::ranges::count(machines, false, &MachineEntry::retired) <= 3;
+  if (lost_disks_.size() <= (is_small ? 1U : 2U)) return false;
+  const auto adviser = std::ranges::find_if(machines, has_advised);
+  if (adviser == machines.end() || std::ranges::none_of(machines, is_unadmitted)) return false;
+  log("recover on " + adviser->name);
+  asking_.emplace(std::vector<std::string>{sibling_program("hearsay"), "fleet", "recover", "-f",
+                                           fleet_.file_of(adviser->id), "-m", adviser->name},
+                  ProcessOptions{.log = fleet_.record() / "operator.log"});
+  std::ignore = fleet_.run_until([&] { return asking_->poll().has_value(); });
+  asking_.reset();
+  return true;
 }
 
 void Faults::reboot_next_machine() {

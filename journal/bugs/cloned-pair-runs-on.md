@@ -1,0 +1,16 @@
+# Two machines of three that are cloned with their disks while they run on behind a cut give an old version as sure
+
+- Rank: 1
+- State: impossible
+- Found by: the model that fixed [the same for larger fleets](fixed/living-witnesses-given-up.md)
+- Promises: S4
+- Test: tests/bugs/cloned-pair-runs-on.sh, expected to fail
+- Cost: switch a machine off before you start a copy of its disk
+
+## How it shows
+
+Two machines of three are cut off, and others start under their names, with copies of their disks. That side saves a version, and the originals give the one before as sure. [With empty disks it is fixed](fixed/replaced-pair-runs-on.md).
+
+## Why no fix exists
+
+The originals see a fleet of three with one machine dead, which must answer. The third sees two reboots, after which it must save.
