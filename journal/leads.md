@@ -120,7 +120,7 @@ Nobody has followed these.
 - An independent tester's record on a1340f76 (seed 80471) had 2 of 2,021 rows older than their stated bound, 3 s after packet loss. 3cb2bf44 passed that seed, and two further seeds passed. The host was very busy. Both rows crossed between m3 and m4, and were last fresh in the middle of a fault of 2.5 s on m3's link: loss, a throttle or resets, which the record does not tell apart. Each was given with its age, so no answer was wrong. That was only read from the tester's report, and not staged again.
 - By reading, a dropped copy whose block could not be read, or was taken over by an unsynced write, may be found again by a later scan. [Both are closed](logs.md#what-failed). Neither has been staged.
 - With `HEARSAY_PLANT=as_logs`, on a tree just before 442f51c1, seeds 5100046 and 5100249 failed as `spinning`. In the first, a deaf machine with full lanes sets a session's timer a few microseconds ahead in every turn, and no code of logs is at work. Pages in its lanes may still be the occasion. Seed 5100073 failed as `clock`, after two clocks stepped around a boot. None is traced further.
-- On 46502176, `--failover` seed 6200382 fails as `named pages`. The simulated `copies` keeps cached blocks beyond a cut, which Linux drops. [A patch of one line](trials/cut-drops-cached-blocks.patch) makes it pass. It was not applied, since it changes other seeds and came after the last checks had begun.
+- On 46502176, `--failover` seed 6200382 fails as `named pages`. The simulated `copies` keeps cached blocks beyond a cut, which Linux drops. It now drops them too, which made that seed pass.
 - Simulator seed 830012058 failed on 5e80dff8 with the trial of readers' stamps, and passes on a1340f76. It is not traced.
 - A recovery that undoes a retirement let that sender's message come twice. That is [fixed](bugs/fixed/revived-senders-message-comes-twice.md).
 - Simulator seed 731004016 fails as `no progress` on 65840bdf. A fleet that has shrunk to two is still growing again 5 s after the heal, with entries being decided. Nothing is lost, and it is not traced further.

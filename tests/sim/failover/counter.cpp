@@ -1,5 +1,7 @@
 #include "sim/failover/counter.hpp"
 
+#include "client/log_access.hpp"
+
 namespace hearsay::sim {
 
 Counter::~Counter() {
@@ -89,7 +91,9 @@ bool Counter::step() {
   if (!done && done.error().code != Errc::empty) {
     timeline_.trace("{} on c{} fails: {}", name(), computer().index(), done.error().message());
     // Until then it may rest on a commit that was never saved. From then on this disk has it all.
-    if (saved_from != kLongAgo && !may_lose_pages)
+    const bool is_excused =
+        may_lose_pages && done.error().detail == error_of(LogTrouble::pages_lost).detail;
+    if (saved_from != kLongAgo && !is_excused)
       violate("lost pages", "{}: {}", name(), done.error().message());
     ++books_.tally.log_failures;
     return false;

@@ -29,7 +29,7 @@ class Counter {
   [[nodiscard]] bool is_open() const { return career_ != nullptr; }
 
   std::function<void(Counter&)> on_open = [](Counter&) {};
-  bool may_lose_pages = false;  // Its disk has been harmed, or its worker is being retired.
+  bool may_lose_pages = false;  // Its disk has been harmed, or its worker has retired.
   Time paused_until = 0;
   const Time started_at;
   Time saved_from = kLongAgo;  // When it published the last version that it knows as saved.

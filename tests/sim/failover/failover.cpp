@@ -36,6 +36,7 @@ class Failover {
   Time any_duration() { return random_.spread(50 * kMillisecond, 8 * kSecond); }
   Computer& any_computer();
   void start(const std::string& name, Computer& computer, bool takes_over);
+  [[nodiscard]] bool has_retired(const Counter& counter) const;
   void step_counters();
   void step_readers();
   void cut(const Computer& from, const Computer& to, Time duration);
@@ -63,7 +64,6 @@ class Failover {
   Time healed_at_ = 0;                           // When the last fault ends.
   std::set<std::size_t> harmed_;                 // Computers, for good.
   std::map<MachineId, Time> cloned_until_;       // The promise does not cover their workers.
-  std::set<WorkerId> retiring_;
   bool is_striking_ = true;
 
  public:
@@ -105,10 +105,17 @@ void Failover::step_readers() {
     readers_.emplace(computer.index(), LogRead(computer, subject.id(), *access, books));
 }
 
+// By an entry that is decided, which its own machine may lack.
+bool Failover::has_retired(const Counter& counter) const {
+  if (!counter.is_open()) return false;
+  const RecordedWorker* worker = estate_.record().workers.find(column_of(counter.id()));
+  return worker != nullptr && worker->reuses + (worker->retired ? 1 : 0) > reuses_of(counter.id());
+}
+
 void Failover::step_counters() {
   step_readers();
   const auto has_ended = [&](Counter& one) {
-    one.may_lose_pages = harmed_.contains(one.computer().index()) || retiring_.contains(one.id());
+    one.may_lose_pages = harmed_.contains(one.computer().index()) || has_retired(one);
     return !one.step() || (!one.is_open() && timeline.now() - one.started_at > 5 * kSecond);
   };
   for (auto next = counters_.begin(); next != counters_.end();)
@@ -285,7 +292,6 @@ void Failover::retire_worker() {
     const RecordedWorker* worker = record.current().workers.find(random_.pick(names_));
     if (worker == nullptr || worker->retired) return;
     timeline.trace("{} is to retire", worker->name);
-    retiring_.insert(worker->public_id());
     ++books.tally.removals;
     record.propose(RetireWorker{worker->id, worker->revision, std::nullopt},
                    computer.now() + kSecond, {});

@@ -5,11 +5,13 @@ namespace {
 
 std::optional<CopyScan::Copy> head_in(const Computer& computer, Bytes block) {
   constexpr std::size_t kFormatAt = 16;
+  // Only to save time: no even format is a head's.
   if (Reader(block.subspan(kFormatAt)).fixed<std::uint16_t>() % 2 == 0) return std::nullopt;
   CopyScan scan(computer.fleet.id);
   std::ignore = scan.feed(block);
   std::vector<CopyScan::Copy> copies = scan.finish();
-  return copies.empty() ? std::nullopt : std::optional(std::move(copies.front()));
+  if (copies.empty() || !copies.front().head) return std::nullopt;
+  return std::move(copies.front());
 }
 
 bool are_pages_synced(const Computer& computer, Owner owner, const LogHead& head,
