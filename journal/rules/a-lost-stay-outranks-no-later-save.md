@@ -26,11 +26,11 @@ This was the first rule. It now holds only for copies that [name no history](a-c
 
 To exit with 8, as a disk with another founding's record does, lost: a disk that only lacks both small files would need an operator, and so would every disk of a fleet that has lost only its records. A further file that names the founding lost too: no disk of an earlier release has it, and it can be lost with the record.
 
-The first version looked only at disks with no record at all. But damage further into the file leaves an earlier record, and a power loss can leave one that lags behind the copies. So every scanned copy that is above its worker's stay in the record is doubted. Mostly the record then catches up. Once the witnesses have confirmed that it will not, the copy is freed if its worker has saved since a recovery, and otherwise the worker's `moves` are raised. If the record gives way to another founding's meanwhile, the disk counts as lost. The scan of a machine that waits for witnesses may end only after that, which a test showed.
+The first version looked only at disks with no record at all. But damage further into the file leaves an earlier record, and a power loss can leave one that lags behind the copies. So every scanned copy that is above its worker's stay in the record is doubted. Mostly the record then catches up. Once the witnesses have confirmed that it will not, [the agent stops and asks](../bugs/fixed/unnamed-or-lost-stay-copies-bury-saves.md) if its worker has saved in this lineage, and otherwise the worker's `moves` are raised. If the record gives way to another founding's meanwhile, the disk counts as lost. The scan of a machine that waits for witnesses may end only after that, which a test showed.
 
 It leaves these cases:
 
-- A file `copies` is put back alone beside a later founding's record. That looks just like a record that lagged, and freeing such copies [deleted real saves](../bugs/fixed/vetting-deletes-whole-copies.md).
+- A file `copies` is put back alone beside a later founding's record. That looks just like a record that lagged, and freeing such copies [deleted real saves](../bugs/fixed/vetting-deletes-whole-copies.md). The agent asks, unless [the record has that stay](../bugs/stay-made-twice-buries-saves.md).
 - A machine that had joined comes back with a record that is cut short of a move, to a fleet that was founded again and then recovered. It is handed the new record before it starts, so its copy counts as the latest unless the worker has saved since that recovery. That was read, not seen.
 
 ## Options that lost

@@ -1,4 +1,6 @@
 // A machine of an earlier founding, in which w0 had moved to it, meets the present one.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/record/record_file.hpp"
 #include "sim/changing_fixture.hpp"
 
@@ -30,6 +32,23 @@ class RefoundedAmong : public SavedAmong<MachineCount> {
     EXPECT_TRUE(this->opens_on(0, 0, 30 * kSecond));
     return this->publish_and_wait(0, "new");
   }
+  void expect_agents_to_ask() {
+    for (Computer& computer : rig.computers) {
+      computer.on_exit = [this, &computer](const std::optional<Error>& error) {
+        if (error && error->detail.find("keep-copies") != std::string::npos)
+          asking.insert(computer.index());
+      };
+    }
+  }
+  void keep_copies() {
+    for (const std::size_t machine : std::exchange(asking, {})) {
+      rig.computers[machine].vouches_for_copies = true;
+      ASSERT_TRUE(rig.computers[machine].start_agent());
+    }
+    rig.run_for(10 * kSecond);
+  }
+
+  Machines asking;  // Those whose agents have stopped for the operator's word.
 };
 
 class MovedBeforeRefounding : public RefoundedAmong<6> {
@@ -221,10 +240,25 @@ class MovedAmongNine : public RefoundedAmong<9> {
     rig.run_for(kSecond);
     power_off(all);
     give(before, {0});
+    expect_agents_to_ask();
     for (const auto& [machine, record] : records) {
       Disk& disk = rig.computers[machine].disk;
       disk.restore({disk.record().incarnations, record});
     }
+  }
+  // Only the disks that have it stop to ask, and nobody denies it meanwhile.
+  void expect_sure_on_the_operators_word(Stamp saved) {
+    EXPECT_EQ(asking.size(), kSetSize);
+    for (Computer& computer : rig.computers) {
+      if (asking.contains(computer.index())) {
+        EXPECT_TRUE(has_synced(computer, 0, saved));
+      } else {
+        expect_not_denied(computer.index(), 0, saved);
+      }
+    }
+    keep_copies();
+    expect_sure(2, 0, saved);
+    EXPECT_TRUE(asking.empty());
   }
 
   const Machines all{0, 1, 2, 3, 4, 5, 6, 7, 8};
@@ -267,7 +301,71 @@ TEST_F(MovedAmongNine, RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt) {
   ASSERT_NO_FATAL_FAILURE(save_after_a_move_and_lose_that(saved));
   for (const std::size_t machine : all) boot(machine);
   rig.run_for(10 * kSecond);
-  expect_sure(2, 0, saved);
+  expect_sure_on_the_operators_word(saved);
+}
+
+// Every disk is rolled back past a move of w0, which then saves at its old home. Only m6, which is
+// still off, has kept its copies.
+class MoveLostByAll : public MovedAmongNine {
+ protected:
+  static constexpr std::size_t kLostHome = 6;
+
+  void SetUp() override {
+    MovedAmongNine::SetUp();
+    const Machines others{0, 1, 2, 3, 4, 5, 7, 8};
+    publish_and_wait(0, "first");
+    ASSERT_FALSE(keeping().contains(kLostHome));
+    rig.run_for(kSecond);
+    std::map<std::size_t, std::pair<FileImage, CopyFile::Image>> backups;
+    for (const Computer& one : rig.computers)
+      backups[one.index()] = {one.disk.record().fleet_record, one.disk.copies.synced()};
+    const Fleet before = rig.computers[0].fleet;
+    move_to_the_lost_home();
+    ASSERT_TRUE(opens_on(0, kLostHome, 15 * kSecond));
+    lost = publish_and_wait(0, "of the lost stay");
+    rig.run_for(kSecond);
+    power_off(others);
+    power_off({kLostHome});
+    give(before, {0});
+    for (Computer& one : rig.computers)
+      one.disk.restore({one.disk.record().incarnations, backups[one.index()].first});
+    for (const std::size_t machine : others) {
+      rig.computers[machine].disk.copies.replace(backups[machine].second);
+      boot(machine);
+    }
+    ASSERT_TRUE(opens_on(0, kLast, 15 * kSecond));
+    saved = publish_and_wait(0, "since");
+    expect_agents_to_ask();
+  }
+  void move_to_the_lost_home() {
+    rig.workers[0].reset();
+    give(with_move(rig.computers[0].in_force(), 0, kLostHome), {0});
+  }
+
+  Stamp lost;
+  Stamp saved;
+};
+
+TEST_F(MoveLostByAll, BuriesNoLaterSave) {
+  boot(kLostHome);
+  // It becomes the worker's home before it can drop that copy.
+  const auto moves = [&] { return rig.computers[0].in_force().workers[0].moves; };
+  ASSERT_TRUE(rig.run_until([&] { return !asking.empty() || moves() > 1; }, 5 * kSecond));
+  move_to_the_lost_home();
+  rig.run_for(10 * kSecond);
+  EXPECT_EQ(asking, Machines{kLostHome});
+  EXPECT_TRUE(has_synced(rig.computers[kLostHome], 0, lost));
+  expect_sure(0, 0, saved);
+}
+
+// See journal/bugs/stay-made-twice-buries-saves.md.
+TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfItIsMadeAgainFirst) {
+  move_to_the_lost_home();
+  rig.run_for(2 * kSecond);
+  boot(kLostHome);
+  rig.run_for(10 * kSecond);
+  const Stamp given = fetch(0, 0).stamp;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
 }
 
 // A set of m0 to m8 keeps a version of w0, which has moved.
@@ -315,7 +413,7 @@ TEST_F(SetWithoutRecords, InARecoveredFleetKeepsASaveFromAMoveThatEveryRecordLos
   Stamp saved;
   ASSERT_NO_FATAL_FAILURE(save_after_a_move_and_lose_that(saved));
   boot_all_again();
-  expect_sure(2, 0, saved);
+  expect_sure_on_the_operators_word(saved);
 }
 
 // Its copies name no history.
@@ -323,16 +421,10 @@ template <class Fixture>
 class AtLevel7 : public Fixture {
  protected:
   AtLevel7() {
-    for (Computer& computer : this->rig.computers) {
+    for (Computer& computer : this->rig.computers)
       computer.tuning.record.levels.founding = kFirstLevel;
-      computer.on_exit = [this, &computer](const std::optional<Error>& error) {
-        if (error && error->detail.find("keep-copies") != std::string::npos)
-          asking.insert(computer.index());
-      };
-    }
+    this->expect_agents_to_ask();
   }
-
-  Machines asking;  // Those whose agents have stopped for the operator's word.
 };
 
 using Level7SetWithoutRecords = AtLevel7<SetWithoutRecords>;
@@ -379,6 +471,24 @@ TEST_F(Level7OldDisk, StopsAtEachStartAndFreesNothing) {
     EXPECT_TRUE(has_synced(rig.computers[kLast], 0, old));
     expect_sure(0, 0, saved);
     ASSERT_TRUE(rig.computers[kLast].start_agent());
+  }
+}
+
+TEST_F(Level7OldDisk, BuriesNoSaveIfItsCopiesArePutBackOnAnyMember) {
+  const Stamp saved = found_again({0, 1, 2, 3, 4, kLast});
+  rig.run_for(kSecond);
+  rig.workers[0].reset();
+  for (const std::size_t machine : keeping()) {
+    replace_disk(machine, copies);
+    boot(machine);
+    rig.run_for(5 * kSecond);
+    EXPECT_EQ(std::exchange(asking, {}), Machines{machine});
+    EXPECT_TRUE(has_synced(rig.computers[machine], 0, old));
+    expect_sure((machine + 1) % kLast, 0, saved);
+    power_off({machine});
+    start_empty(machine);
+    rig.run_for(10 * kSecond);
+    expect_sure(machine, 0, saved);
   }
 }
 

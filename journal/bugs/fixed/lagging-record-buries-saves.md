@@ -15,4 +15,4 @@ On the rig, a record that was cut short of the move gave the old version as sure
 
 ## Fix
 
-An agent doubts every scanned copy that is above its worker's stay in the record. [The rule](../../rules/a-lost-stay-outranks-no-later-save.md) has the rest. [Two narrower cases](../unnamed-or-lost-stay-copies-bury-saves.md) stay open.
+An agent doubts every scanned copy that is above its worker's stay in the record. [The rule](../../rules/a-lost-stay-outranks-no-later-save.md) has the rest. [Two narrower cases](unnamed-or-lost-stay-copies-bury-saves.md) were fixed later.

@@ -17,4 +17,4 @@ A copy did not name its founding, so beside a later record it looked like one wh
 
 ## Fix
 
-From level 8 [it does](../../rules/a-copy-names-its-history.md). [Two cases](../unnamed-or-lost-stay-copies-bury-saves.md) are left.
+From level 8 [it does](../../rules/a-copy-names-its-history.md). [Two cases](unnamed-or-lost-stay-copies-bury-saves.md) were fixed later.

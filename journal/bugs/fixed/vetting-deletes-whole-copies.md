@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), before any release had it
 - Promises: S1, S2
 - Test: `MovedAmongNine.AWholeSetThatLosesItsRecordsKeepsItsCopiesThoughItBootsTwiceUnheard` and `RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt`
-- Cost: [old copies that are put back alone](../unnamed-or-lost-stay-copies-bury-saves.md) bury saves, as they did at 3cb2bf44
+- Cost: [old copies that are put back alone](unnamed-or-lost-stay-copies-bury-saves.md) then buried saves, as they did at 3cb2bf44
 
 ## How it showed
 

@@ -78,7 +78,7 @@ void Saving::review(WorkerId subject) {
   } else if (placement_.home_of(subject) == context_.self) {
     unsaved_.insert(subject);
   }
-  if (term == nullptr) return;
+  if (term == nullptr || store_.is_ahead_of_record(subject)) return;
   std::erase_if(term->transfers, [&](const auto& entry) {
     const Store::Version* version = store_.find(subject, entry.first);
     return version == nullptr || version->is_missing();

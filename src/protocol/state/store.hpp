@@ -147,6 +147,9 @@ class Store {
   [[nodiscard]] bool knows_owner(WorkerId subject, EntryNumber term, Owner owner) const {
     return owner == owner_of_id(subject) && knows_owner(subject, term);
   }
+  // Whether the scan found a copy from a stay that the record lacks. Until that is vetted, this
+  // machine neither answers for the subject nor passes its versions on.
+  [[nodiscard]] bool is_ahead_of_record(WorkerId subject) const;
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] const std::map<Key, Version>& versions() const { return versions_; }

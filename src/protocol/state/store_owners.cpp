@@ -13,7 +13,7 @@ Owner Store::owner_of_id(WorkerId subject) const {
 bool Store::knows_owner(WorkerId subject, EntryNumber term) const {
   const EntryNumber entry = record_.current().entry;
   return owner_of_id(subject) != kAnyOwner && (term <= entry || !record_.has_regressed()) &&
-         (term == 0 || term / kLineageSpan == entry / kLineageSpan);
+         (term == 0 || term / kLineageSpan == entry / kLineageSpan) && !is_ahead_of_record(subject);
 }
 
 bool Store::belongs_to(Owner owner, WorkerId subject) const {

@@ -34,11 +34,12 @@ void StrangeCopies::ask_operator(std::string_view whose) {
   if (!record_.doubt_copies() || context_.failure) return;
   context_.failure = {
       Errc::superseded,
-      fmt::format("this disk has state of {} that no record accounts for, and that could pass for "
-                  "newer than what has been saved since. If the disk is from before the fleet was "
-                  "founded again or recovered, move this machine's state folder aside. If it has "
-                  "only lost its records, make an empty file `keep-copies` in that folder",
-                  whose)};
+      fmt::format(
+          "this disk has state of {} that no record accounts for, and that could pass for "
+          "newer than what has been saved since. If its copies are from before the fleet was "
+          "founded again, recovered or restored, move this machine's state folder aside. If "
+          "only records were lost, make an empty file `keep-copies` in that folder",
+          whose)};
 }
 
 // A copy that this agent took came with a record that has its stay, or soon will.
@@ -88,8 +89,8 @@ bool StrangeCopies::vet(Store::Key key, Doubt& doubt) {
   const RecordService::Question asked = record_.ask_if_latest(context_.now + kSecond);
   if (doubt.asked == 0) doubt.asked = asked;
   if (!record_.is_confirmed(doubt.asked)) return true;
-  // Without a recovery, the witnesses have all lost the move, and those saves are from before it.
-  if (is_unknown && record.entry > kLineageSpan && has_saved_in_lineage(record, *worker)) {
+  // Nothing shows whether its saves in this lineage came before that stay or after.
+  if (record_.provenance() != Provenance::word && has_saved_in_lineage(record, *worker)) {
     ask_operator(worker->name);
   } else {
     // It may be the latest, so every later start must be above it.
