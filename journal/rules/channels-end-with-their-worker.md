@@ -20,7 +20,7 @@ The owners of a column share one contact in each mailbox, and one numbering at e
 
 A stopped agent keeps messages for as long as it is down, so nothing may rest on how long they can be under way, or on how few owners a column has had since.
 
-- **A contact that is taken back leaves a floor.** Each owner of a column has its own span of incarnations, so the floor is where the present owner's begins, or the next one's if it has retired. The view has both, and so it needs no memory. All below it counts as accepted, and its sender is told `unknown`. A contact is taken back only if the floor covers its mark, since the next owner's messages can come before its entry.
+- **A contact that is taken back leaves a floor.** Each owner of a column has its own span of incarnations, so the floor is where the present owner's begins, or the next one's if it has retired. The view keeps the highest so far, in a word that it had anyway. All below it counts as accepted, and its sender is told `unknown`. A contact is taken back only if the floor covers its mark, since the next owner's messages can come before its entry.
 - **A message is for the owner that its sender last turned to**, if its envelope's eight bits agree. From the 256th reuse on, one that the worker has already reported may be for an earlier owner, and counts as that unless its channel has left for the latest. [A close reports messages too](../bugs/fixed/closed-senders-message-blocks-reused-column.md). These facts were in the mailbox already, so workers of the last release need no change.
 
 Folding a retired sender's contact would keep its true mark, but at 84 bytes for each id in each mailbox, which the memory plan lacks. The floor's price is that a message which was held up across a reuse fails, even if this receiver never heard from that owner.

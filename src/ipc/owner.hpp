@@ -34,16 +34,23 @@ struct ColumnOwner {
 };
 
 // One in shared memory. Each word has an owner's first incarnation, with its reuses in the offset,
-// so a reader can tell which words belong together, wherever the writer is.
+// so a reader can tell which words belong together, wherever the writer is. While no successor can
+// come, the last word has the floor, under the owner's own reuses.
 struct SharedColumnOwner {
   std::atomic<std::uint64_t> predecessor_word;
   std::atomic<std::uint64_t> own_word;
   std::atomic<std::uint64_t> successor_word;
 
-  void store(const ColumnOwner& owner) {
+  // Above all incarnations of those that this run folder has seen retire from the column. It never
+  // falls, even if the record loses a retirement.
+  [[nodiscard]] Incarnation floor() const {
+    return std::max(first_in(successor_word.load()), first_in(own_word.load()));
+  }
+  void store(const ColumnOwner& owner, Incarnation least_floor) {
+    const Incarnation kept = std::max({floor(), least_floor, owner.first, owner.successors_first});
     predecessor_word.store(word(owner.predecessors_first, owner.reuses - 1));
     own_word.store(word(owner.first, owner.reuses));
-    successor_word.store(word(owner.successors_first, owner.reuses + 1));
+    successor_word.store(word(kept, owner.reuses + (owner.successors_first != 0 ? 1 : 0)));
   }
   // In the opposite order, so no word is older than the one before.
   [[nodiscard]] ColumnOwner load() const {

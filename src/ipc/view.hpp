@@ -601,7 +601,10 @@ class View {
   // Read it after whatever has the incarnation.
   [[nodiscard]] ColumnOwner owner(std::size_t column) const {
     if (header->reuses_ids.load() == 0 || column >= column_count()) return {};
-    return visit(groups[column / kBlockCells].owners[column % kBlockCells]).load();
+    return shared_owner(column).load();
+  }
+  [[nodiscard]] SharedColumnOwner& shared_owner(std::size_t column) const {
+    return visit(groups[column / kBlockCells].owners[column % kBlockCells]);
   }
   // The public id of that incarnation's worker, or else of the column's present owner.
   [[nodiscard]] WorkerId id_at(WorkerId column, Incarnation incarnation = 0) const {

@@ -59,7 +59,7 @@ TEST_F(Retiring, LeavesNothingThatSpeaksForTheNextOwnerOfTheColumn) {
   rig.run_for(kSecond);
   const View view = *rig.computers[0].view();
   view.header->reuses_ids.store(1);
-  view.groups[0].owners[kWorker].store({.reuses = 1, .first = first_incarnation_of(1)});
+  view.groups[0].owners[kWorker].store({.reuses = 1, .first = first_incarnation_of(1)}, 0);
   Presence presence = ViewReader(view, nullptr).presence(kWorker, rig.computers[0].now());
   make_public(view, presence, view.id_at(kWorker));
   EXPECT_EQ(presence.cause, Cause::machine_unheard);

@@ -326,6 +326,67 @@ TEST_F(HeldUpMessages, OneThatWasReadDoesNotComeAgainIfARecoveryUndoesTheRetirem
   EXPECT_EQ(rig->receive(0).value().id, id);
 }
 
+// The reader's run folder is the only trace of the retirement.
+class ForgottenRetirement : public HeldUpMessages {
+ protected:
+  void SetUp() override {
+    HeldUpMessages::SetUp();
+    for (Computer& one : rig->computers) {
+      one.tuning.record.id_rest = RecordTuning().id_rest;
+      restart_agent(one.index());
+      rig->run_for(3 * kSecond);
+    }
+  }
+  void keep_records() {
+    for (const std::size_t machine : {0, 2}) records[machine] = computer(machine).disk.record();
+  }
+  void put_records_back() {
+    for (const auto& [machine, record] : records) {
+      computer(machine).kill_agent();
+      computer(machine).disk.restore(
+          {computer(machine).disk.record().incarnations, record.fleet_record});
+    }
+    for (const auto& [machine, record] : records) ASSERT_TRUE(computer(machine).start_agent());
+    rig->run_for(5 * kSecond);
+  }
+  void recover() {
+    computer(2).agent()->use_record([](RecordService& record) { EXPECT_TRUE(record.recover()); });
+    rig->run_for(3 * kSecond);
+  }
+  void expect_only_new_messages() {
+    bring_back(1);
+    EXPECT_FALSE(rig->receive(0));
+    ASSERT_FALSE(computer(0).in_force().worker("job")->retired);
+    const Guest job = join("job", 1);
+    const MessageId id = submit(job);
+    const Result<Message> message = rig->receive(0);
+    ASSERT_TRUE(message);
+    EXPECT_EQ(message->id, id);
+  }
+  void lose_a_retirement() {
+    Guest job = join("job", 1);
+    rig->run_for(2 * kSecond);
+    keep_records();
+    submit_unanswered(job);
+    job = move(job, 2);
+    retire_and_forget(job);
+    put_records_back();
+  }
+
+  std::map<std::size_t, Disk::Record> records;
+};
+
+TEST_F(ForgottenRetirement, LetsNoMessageComeAgainAfterARecovery) {
+  lose_a_retirement();
+  recover();
+  expect_only_new_messages();
+}
+
+TEST_F(ForgottenRetirement, LetsNoMessageComeAgainWithoutARecovery) {
+  lose_a_retirement();
+  expect_only_new_messages();
+}
+
 // An envelope has only eight bits for its receiver's reuses.
 TEST_F(HeldUpMessages, OneForARetiredWorkerReachesNoStranger256OwnersLater) {
   Guest first = join("first", 1);

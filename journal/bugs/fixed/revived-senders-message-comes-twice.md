@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the author of [the fix for reused columns](retired-senders-message-comes-twice.md) (a model), by reading, and then staged
 - Promises: I1
-- Test: `HeldUpMessages.OneThatWasReadDoesNotComeAgainIfARecoveryUndoesTheRetirement`
+- Test: `HeldUpMessages.OneThatWasReadDoesNotComeAgainIfARecoveryUndoesTheRetirement`, and `ForgottenRetirement.*`
 - Cost: such a worker is evicted once, if it has started again before a machine that knew of its retirement returns
 
 ## How it showed
@@ -17,6 +17,11 @@ The floor that a contact leaves was the start of the present owner's numbers, an
 
 ## Fix
 
-A machine whose superseded record has the retirement gives the worker a new stay, as it does for a lost move. For a worker from before the last recovery, the floor is the start of that stay. It is worked out from the records on the disk, so it holds before the change is made and after a restart.
+**A column's floor is kept in the run folder, and never falls.** The contacts that rest on it are there too, so both are lost together or not at all. A machine whose floor is above a worker's stay gives that worker a new one, or it would never be heard there. The floor takes a word of the view that was unused until the owner retired, so no layout changed.
 
-By reading, one case is left: the reader's machine saw the retirement, its record's file did not yet have it, and its agent restarted before the recovery came.
+The first fix worked the floor out from the superseded records on the disk. That left a case, which was first only read, and then staged: the reader's machine saw the retirement, its record's file did not yet have it, and its agent restarted before the recovery came. The message came twice. If every witness lost the retirement with no recovery, the worker could not open again.
+
+| Option | Why not |
+|---|---|
+| Take a contact back only once the retirement is synced | A disk can still be rolled back under a run folder, and one that fails would keep every contact |
+| Give each contact back as the floor falls | It needs room in every mailbox at that moment |

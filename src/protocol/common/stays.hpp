@@ -102,8 +102,6 @@ class Stays {
   }
   // Whether the last version of a worker that has moved away is still on its way to its set.
   std::function<bool(WorkerId)> is_handing_over_state;
-  // As in `RecordService`.
-  std::function<Incarnation(WorkerId)> floor_of_revived = [](WorkerId) { return Incarnation{0}; };
 
  private:
   std::map<WorkerId, MachineId> holders_;

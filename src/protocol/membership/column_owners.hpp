@@ -1,5 +1,9 @@
 // Keeps the view's `ColumnOwner`s as the record has them, even where the fleet in force is behind.
+// A worker whose retirement the record has lost lies below its column's floor, where all that it
+// sends counts as accepted already. It is given a new stay.
 #pragma once
+
+#include <set>
 
 #include "protocol/common/context.hpp"
 #include "protocol/record/record_service.hpp"
@@ -15,14 +19,17 @@ class ColumnOwners {
 
   // Call when the columns have grown, before they are published.
   void grow();
+  void tick();
 
  private:
   void publish(WorkerId column);
 
   Context& context_;
-  const RecordService& record_;
+  RecordService& record_;
   OnNewOwner on_new_owner_;
   WorkerId columns_ = 0;
+  std::set<WorkerId> below_floor_;
+  std::size_t proposals_ = 0;
 };
 
 }  // namespace hearsay

@@ -51,9 +51,6 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool has_past() const override {
     return has_superseded() || file_.has_unvetted_copies() || !are_copies_vetted_;
   }
-  [[nodiscard]] Incarnation floor_of_revived(WorkerId worker) const override {
-    return past_.floor_of_revived(worker);
-  }
   [[nodiscard]] Provenance provenance() const override { return past_.provenance(); }
   void note_copies_vetted(bool are_all) override {
     are_copies_vetted_ = are_all;

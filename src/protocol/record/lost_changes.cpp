@@ -119,8 +119,7 @@ class Salvage {
     return arriving_.contains(home->id) ? home : recovered_.machines.find(home->name);
   }
 
-  // Its stamps must stay below those of every start from now on. If its retirement was undone, all
-  // that it had sent counts as accepted, so it needs a new stay to be heard.
+  // Its stamps must stay below those of every start from now on, also if it had retired.
   void restore_stay(const RecordedWorker& worker, const RecordedWorker& kept) {
     if (must_wait(worker) || kept.moves >= worker.next_moves()) return;
     const RecordedMachine* home = worker.retired ? nullptr : home_of(worker);
@@ -260,12 +259,6 @@ std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord
                    first_incarnation_of(worker.next_moves())});
   }
   return all;
-}
-
-Moves least_moves_after(const FleetRecord& old, const RecordedWorker& kept) {
-  const RecordedWorker* same = old.workers.find(kept.id);
-  if (same == nullptr || same->owner != kept.owner) return 0;
-  return same->retired ? same->next_moves() : same->moves;
 }
 
 // Once it has been edited, nothing shows in which stay it last saved.

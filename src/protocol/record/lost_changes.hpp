@@ -25,9 +25,6 @@ bool has_lost_stays(const FleetRecord& old, const FleetRecord& recovered);
 // As in `RecordService`, for a disk that had `old`.
 std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord& recovered);
 
-// The `moves` that a worker will have once `old` is absorbed, if it has kept its id.
-Moves least_moves_after(const FleetRecord& old, const RecordedWorker& kept);
-
 // Two foundings count moves apart, and stamps rank by those. Returns a worker that may have saved
 // under `later`, and whose older copies from the time of `old` could pass for newer ones, or null.
 const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later);

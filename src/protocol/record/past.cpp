@@ -11,17 +11,6 @@ void Past::note_ownerless(std::vector<WorkerId> ids) {
   settled_at_ = 0;
 }
 
-// Once the superseded record is gone, nothing tells such a worker from one that has only moved.
-Incarnation Past::floor_of_revived(WorkerId id) const {
-  const FleetRecord& record = service_.current();
-  const RecordedWorker* worker = record.workers.find(id);
-  if (worker == nullptr || worker->born / kLineageSpan == record.entry / kLineageSpan) return 0;
-  Moves moves = worker->moves;
-  for (const FleetRecord& old : file_.superseded())
-    moves = std::max(moves, least_moves_after(old, *worker));
-  return first_incarnation_of(moves);
-}
-
 Provenance Past::provenance() const {
   if (file_.are_copies_vouched_for()) return Provenance::word;
   return file_.has_unvetted_copies() ? Provenance::none : Provenance::record;

@@ -17,7 +17,6 @@ class Past {
   void note_ownerless(std::vector<WorkerId> ids);
   [[nodiscard]] std::span<const LostStays> overtaken_stays() const { return overtaken_; }
   void note_overtaken_gone() { are_overtaken_gone_ = true; }
-  [[nodiscard]] Incarnation floor_of_revived(WorkerId id) const;
   [[nodiscard]] Provenance provenance() const;
 
   // Call whenever the record has changed, before anybody is told.

@@ -61,8 +61,6 @@ class RecordService {
   [[nodiscard]] virtual std::span<const LostStays> overtaken_stays() const = 0;
   // Call while no such copy is on the disk. Until then it keeps its past.
   virtual void note_overtaken_gone() = 0;
-  // Above all incarnations that the worker can have had before a retirement that a recovery undid.
-  [[nodiscard]] virtual Incarnation floor_of_revived(WorkerId worker) const = 0;
   [[nodiscard]] virtual Provenance provenance() const = 0;
   // Whether no copy on the disk could outrank a later save. Once so, the record stands for them.
   virtual void note_copies_vetted(bool are_all) = 0;

@@ -99,7 +99,7 @@ Accepted Contacts::floor_of(WorkerId worker) const {
   const ColumnOwner owner = context_.view.owner(worker);
   if (owner.successors_first != 0) return {.mark = {owner.successors_first, 0}};
   if (is_retired(worker)) return {.binding = ~Binding{}, .mark = {~Incarnation{}, 0}};
-  return {.mark = {std::max(owner.first, context_.stays.floor_of_revived(worker)), 0}};
+  return {.mark = {context_.view.shared_owner(worker).floor(), 0}};
 }
 
 Accepted Contacts::accepted_from(WorkerId worker) const {

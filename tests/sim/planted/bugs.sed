@@ -230,7 +230,7 @@ s/entries_\.push_back\(\{worker, before, after\}\)/entries_.push_back({worker, P
 s/owner == ColumnOwner\(\) \|\|/& PLANTED("any_owner_will_do") ||/
 
 # in protocol/membership/column_owners.cpp
-s/shown\.store\(owner\)/shown.store(PLANTED("every_stamp_counts") ? ColumnOwner{owner.reuses} : owner)/
+s/shown\.store\(owner,/shown.store(PLANTED("every_stamp_counts") ? ColumnOwner{owner.reuses} : owner,/
 
 # in protocol/links/links.cpp
 s/(if \(rested > context_\.furthest_entry\) return) false/\1 PLANTED("rows_pass_entries")/
