@@ -248,13 +248,11 @@ class MovedAmongNine : public RefoundedAmong<9> {
   }
   // Only the disks that have it stop to ask, and nobody denies it meanwhile.
   void expect_sure_on_the_operators_word(Stamp saved) {
-    EXPECT_EQ(asking.size(), kSetSize);
+    EXPECT_GE(asking.size(), kSetSize);
     for (Computer& computer : rig.computers) {
-      if (asking.contains(computer.index())) {
-        EXPECT_TRUE(has_synced(computer, 0, saved));
-      } else {
-        expect_not_denied(computer.index(), 0, saved);
-      }
+      const bool asks = asking.contains(computer.index());
+      EXPECT_EQ(asks, has_synced(computer, 0, saved)) << computer.index();
+      if (!asks) expect_not_denied(computer.index(), 0, saved);
     }
     keep_copies();
     expect_sure(2, 0, saved);

@@ -19,6 +19,6 @@ Each copy looks like one whose record lagged, which may be the latest and the on
 
 It no longer guesses. If that worker has saved in this lineage, the agent stops and asks, as it already did after a recovery. It frees nothing. From the scan until then, it neither answers for that worker nor passes its versions on: a change of set is as quick as the witnesses' answer, and would spread the copy to machines that cannot doubt it.
 
-Two tests demanded the guess, for a fleet whose records are all rolled back at once: `RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt` and `InARecoveredFleetKeepsASaveFromAMoveThatEveryRecordLoses`. They now demand that just the three disks ask, that nobody denies the version meanwhile, and the same sure answer afterwards.
+Two tests demanded the guess, for a fleet whose records are all rolled back at once: `RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt` and `InARecoveredFleetKeepsASaveFromAMoveThatEveryRecordLoses`. They now demand that just the disks that have the version ask, that nobody denies the version meanwhile, and the same sure answer afterwards.
 
 [A stay that the record has by then](../stay-made-twice-buries-saves.md) raises no doubt.
