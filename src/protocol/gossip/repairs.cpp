@@ -48,16 +48,25 @@ Time Repairs::deadline() const {
   return context_.now + context_.policy.messages.period(context_.tuning.answers.ask_timeout);
 }
 
+// What can wait rides with messages, or else leaves when every machine's does, and shares frames.
+Time Repairs::write_by(const Ask& ask) const {
+  const Time patience = context_.tuning.answers.row_list_patience;
+  return owners_[index_of(ask.topic)]->can_wait(ask) ? context_.next_aligned(patience, patience / 2)
+                                                     : 0;
+}
+
 void Repairs::ask(MachineId origin, const Ask& ask) {
   if (room(ask.topic) != 0)
-    requests_.open(asks_[index_of(ask.topic)], {origin, key_of(ask), ask.held}, deadline());
+    requests_.open(asks_[index_of(ask.topic)], {origin, key_of(ask), ask.held}, deadline(),
+                   write_by(ask));
 }
 
 void Repairs::on_asks(Session& session, Reader& in) {
   while (!in.empty()) {
     const Ask ask = take_ask(in);
     if (in.ok() && serves(ask.topic) && requests_.count(answers_) < kMostAnswers)
-      requests_.open(answers_, {session.peer, key_of(ask, kIsAnswer), ask.held}, deadline());
+      requests_.open(answers_, {session.peer, key_of(ask, kIsAnswer), ask.held}, deadline(),
+                     write_by(ask));
   }
 }
 

@@ -22,6 +22,8 @@ void put_repair_head(const MachineContext& context, const Ask& ask, Buffer& out)
 class Repairable {
  public:
   virtual ~Repairable() = default;
+  // Whether the ask and its answer may each wait for a message that is going their way.
+  [[nodiscard]] virtual bool can_wait(const Ask& /*ask*/) const { return false; }
   // Appends the body of an answer to `lane.out`.
   virtual void put_repair(const Ask& ask, const Session& session, Lane& lane) = 0;
   virtual void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) = 0;
@@ -49,6 +51,7 @@ class Repairs final : Requester {
     return index_of(topic) < kTopics && owners_[index_of(topic)] != nullptr;
   }
   [[nodiscard]] Time deadline() const;
+  [[nodiscard]] Time write_by(const Ask& ask) const;
   Written write(const Request& request, Session& session) override;
 
   Context& context_;

@@ -150,6 +150,10 @@ void RowAnswers::put_list(const Ask& ask, Lane& lane) {
     // A machine that keeps all rows would sooner pull one than have it so old.
     if (now - progress.passed.at < (is_of_all ? tuning_.passed_base_lasts : 2 * kLongestPassing)) {
       by_base[progress.base].push_back(dated(*resident, progress.passed));
+      // One that has gone quiet passes no further base. Its version spares whoever has it a pull.
+      if (now - progress.passed.at >= tuning_.most_pull_age / 2 &&
+          now - progress.changed.at >= tuning_.most_pull_age / 2)
+        others.push_back(dated(*resident, {resident->row.version()}));
       continue;
     }
     const RowOwner owner = dated(*resident, {resident->row.version()});

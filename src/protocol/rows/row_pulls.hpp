@@ -36,6 +36,10 @@ class RowPulls final : Repairable {
     std::array<Time, 2> listed_at{kLongAgo, kLongAgo};  // By the ask's key.
   };
 
+  // These are asked for again and again, and each is as fresh as when it is written.
+  [[nodiscard]] bool can_wait(const Ask& ask) const override {
+    return ask.topic == Topic::row_list && ask.key == kSomeRows;
+  }
   void put_repair(const Ask& ask, const Session& session, Lane& lane) override;
   void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) override;
   void take_versions();

@@ -7,12 +7,12 @@ Requests::Kind Requests::enrol(Requester& requester) {
   return static_cast<Kind>(tables_.size() - 1);
 }
 
-void Requests::queue(Table& table, Entries::iterator entry) {
+void Requests::queue(Table& table, Entries::iterator entry, Time write_by) {
   const MachineId machine = entry->first.first;
   entry->second.turn = ++turns_;
   table.unwritten.emplace(std::pair(machine, turns_), entry);
   has_unwritten_[machine] = true;
-  sessions_.wake(machine, context_.now);
+  sessions_.wake(machine, std::max(write_by, context_.now));
 }
 
 void Requests::erase(Table& table, Entries::iterator entry) {
@@ -20,14 +20,14 @@ void Requests::erase(Table& table, Entries::iterator entry) {
   table.entries.erase(entry);
 }
 
-bool Requests::open(Kind kind, const Request& request, Time deadline) {
+bool Requests::open(Kind kind, const Request& request, Time deadline, Time write_by) {
   Table& table = tables_[kind];
   const auto [entry, is_new] = table.entries.try_emplace({request.machine, request.key});
   entry->second.argument = request.argument;
   if (!is_new) return false;
   entry->second.deadline = deadline;
   table.next_deadline = std::min(table.next_deadline, deadline);
-  queue(table, entry);
+  queue(table, entry, write_by);
   return true;
 }
 

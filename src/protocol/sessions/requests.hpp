@@ -45,8 +45,9 @@ class Requests {
   // Call once for each kind of request. A session's room goes to the kinds in this order.
   Kind enrol(Requester& requester);
 
-  // False if it was open already, in which case only its argument changes.
-  bool open(Kind kind, const Request& request, Time deadline);
+  // False if it was open already, in which case only its argument changes. Until `write_by` it
+  // waits for a segment that is going its way.
+  bool open(Kind kind, const Request& request, Time deadline, Time write_by = 0);
   // Call when the answer comes, or is no longer wanted. False if it was not open.
   bool close(Kind kind, MachineId machine, Request::Key key);
   [[nodiscard]] bool is_open(Kind kind, MachineId machine, Request::Key key) const {
@@ -79,7 +80,7 @@ class Requests {
     Time next_deadline = kEndOfTime;
   };
 
-  void queue(Table& table, Entries::iterator entry);
+  void queue(Table& table, Entries::iterator entry, Time write_by = 0);
   static void erase(Table& table, Entries::iterator entry);
   static bool fill(Table& table, Session& session);
 

@@ -35,6 +35,9 @@ struct AnswerTuning {
   std::size_t most_columns_in_full = 256;
   // A clerk's budget pays for asking one machine in this time.
   Time canvass_time_per_ask = 2 * kMillisecond;
+  // If a canvass costs more than this, those that can wait begin only at its multiples on the
+  // fleet's clock. All clerks' then share their frames.
+  Time canvass_round = 200 * kMillisecond;
 
   // ---- Repair.
 
@@ -56,6 +59,8 @@ struct AnswerTuning {
   double piggyback_bytes_per_second = 128 << 10;
   // The least time between two lists from one machine, unless someone keeps asking about its rows.
   Time row_list_gap = 500 * kMillisecond;
+  // A list, and the ask for it, each wait about this long for a message to ride with.
+  Time row_list_patience = 50 * kMillisecond;
   // A base stands for a worker's row until it lacks what the worker knew this long ago.
   Time passed_base_lasts = 1500 * kMillisecond;
   // A row, or `freshest`, counts as asked about for this long after the last word of a question.
