@@ -60,6 +60,24 @@ TEST_F(Dense, EveryBacklogIsReportedOnTimeAndItsFeedersSoonAfter) {
   expect_short_turns(1);
 }
 
+TEST(DenseSets, NoStatusCountsASetAsSoundOnceItsMemberIsOutOfReach) {
+  Rig rig(make_fleet(3, 6));
+  for (Computer& computer : rig.computers)
+    computer.tuning.state.report_gap_for_each_set = 60 * kSecond;
+  ASSERT_TRUE(rig.boot());
+  for (WorkerId id = 0; id < 6; ++id)
+    ASSERT_TRUE(rig.endpoint(id).publish(as_bytes("state"), rig.computer_of(id).now()));
+  rig.run_for(3 * kSecond);
+  const auto lacking = [&] {
+    const Computer& computer = rig.computers[0];
+    return ViewReader(*computer.view(), nullptr).status(computer.now()).metric("copies_lacking");
+  };
+  EXPECT_EQ(lacking(), 0U);
+  rig.computers[2].kill_agent();
+  rig.run_for(kSecond);
+  EXPECT_EQ(lacking(), 6U);
+}
+
 TEST(TurnCheck, CatchesWorkThatGoesOnPastItsTime) {
   const auto run = [](Time pieces, bool is_service) {
     TurnCheck check;

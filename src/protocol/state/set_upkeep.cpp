@@ -32,6 +32,7 @@ void SetUpkeep::follow_record(const RecordNews& news) {
       scattered_.insert(subject);
     const RecordedWorker* worker = record_.current().workers.find(subject);
     if (worker != nullptr && has_part_in(*worker)) cares_.try_emplace(subject);
+    if (cares_.contains(subject)) look_at(subject);
   };
   if (news.is_all_new) {
     scattered_.clear();
@@ -39,9 +40,12 @@ void SetUpkeep::follow_record(const RecordNews& news) {
   }
   std::ranges::for_each(news.workers, follow);
   std::ranges::for_each(news.sets, follow);
+  // Most entries only change another's set, and a dense machine has hundreds to care for.
+  const bool may_touch_all =
+      news.is_all_new || news.has_new_witnesses || !news.machines.empty() || !news.lives.empty();
   for (const auto& [subject, care] : cares_) {
     saving_.review(subject);
-    look_at(subject);
+    if (may_touch_all || care.need != Need::none) look_at(subject);
   }
 }
 
@@ -324,7 +328,12 @@ void SetUpkeep::tick() {
     if (reviews_all || (care.need == Need::repair && !care.impasse)) look_at(subject);
   }
   serve();
-  report();
+  if (context_.now - reported_at_ >= std::ssize(cares_) * tuning_.report_gap_for_each_set)
+    report_now();
+}
+
+void SetUpkeep::report_now() {
+  if (std::exchange(reported_at_, context_.now) != context_.now) report();
 }
 
 bool SetUpkeep::leave() {

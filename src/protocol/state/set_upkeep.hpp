@@ -24,6 +24,8 @@ class SetUpkeep {
   // Call each turn, and `tick` each tick.
   void serve();
   void tick();
+  // Among many sets, not every tick counts them. Call in a tick, before the counts are shown.
+  void report_now();
   // The agent is about to stop, so it leaves its sets. Says whether it has done what it can.
   bool leave();
   // Whether a version that a moved worker has left here can be expected to reach its set soon.
@@ -91,6 +93,7 @@ class SetUpkeep {
   std::set<WorkerId> scattered_;  // Those of the whole fleet, if this machine may keep strays.
   std::set<WorkerId> due_;
   Time review_at_ = 0;
+  Time reported_at_ = kLongAgo;
   Time count_at_ = 0;
   Time trial_at_ = 0;
   Time trial_rest_ = 0;  // It grows while trials show nothing.

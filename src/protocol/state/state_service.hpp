@@ -26,6 +26,8 @@ class StateService {
   void poll();
   void serve();
   void tick();
+  // After that, and before a status is written: it says whether the machine is safe to stop.
+  void report() { upkeep_.report_now(); }
   void tick_as_listener() { claims_.tick(); }
   void wake_clients() { fetches_.wake_clients(log_clients_.take_news()); }
   // Whether a worker has held or published something since `poll`.

@@ -18,6 +18,8 @@ struct StateTuning {
   Time crowded_review_gap = 100 * kMillisecond;
   // How often an agent checks each set that it has a part in.
   Time set_review_gap = 100 * kMillisecond;
+  // It counts those that are unsound for each status, and otherwise after this long for each set.
+  Time report_gap_for_each_set = 600 * kMicrosecond;
   // A sound set moves to better machines once they have been better for half to all of this.
   Time change_hold_down = 2 * kSecond;
   // How long a copy must have been needless before it is dropped.

@@ -10,6 +10,8 @@ void vary(StateTuning& tuning, Random& random) {
   tuning.drop_hold_down = random.pick({Time{0}, 200 * kMillisecond, 2 * kSecond});
   tuning.scrub_gap = random.pick({20 * kMillisecond, kSecond});
   tuning.resend_after = random.pick({300 * kMillisecond, 2 * kSecond});
+  // Sets are then counted only for each status, as on a dense machine.
+  if (tuning.scrub_gap == kSecond) tuning.report_gap_for_each_set = 100 * kMillisecond;
   tuning.largest_small_reply = random.pick<std::size_t>({100, 8 << 10});
 }
 
