@@ -47,6 +47,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
           {"least_wake_slack", &tuning.pace.least_wake_slack},
           {"most_wake_slack", &tuning.pace.most_wake_slack},
           {"longest_round", &tuning.pace.longest_round},
+          {"rounds_left_asleep", &tuning.pace.rounds_left_asleep},
           {"largest_mesh", &tuning.shape.largest_mesh},
           {"largest_square", &tuning.shape.largest_square},
           {"largest_cube", &tuning.shape.largest_cube},

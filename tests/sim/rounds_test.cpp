@@ -95,7 +95,8 @@ TEST(Rounds, AMessageMeetsTheNextSlotAndThenItsReader) {
 }
 
 // Worker 0 has no timer, and is sent a message in every slot.
-std::uint64_t wake_ups_in_long_rounds(const Postage& postage) {
+// The reader's own timer is always `timer` ahead, if it has one.
+std::uint64_t wake_ups_in_long_rounds(const Postage& postage, Time timer = 0) {
   constexpr WorkerId kWorkers = 128;
   BusyPair pair(kWorkers);
   Load load(pair.rig);
@@ -103,10 +104,14 @@ std::uint64_t wake_ups_in_long_rounds(const Postage& postage) {
   load.run({others}, 100 * kMillisecond);
   EXPECT_EQ(pair.grain(), 2 * kSlot);  // Half of the round.
   WorkerProcess& reader = *pair.rig.workers[0];
-  const std::uint64_t before = pair.metrics_of(0).worker_wakeups;
+  std::uint64_t before = 0;
   const Time payload = 0;
-  for (int step = 0; step < 160; ++step) {
+  // Until the next tick, rounds may have half the length.
+  for (int step = timer != 0 ? -32 : 0; step < 160; ++step) {
+    if (step == 0) before = pair.metrics_of(0).worker_wakeups;
     EXPECT_TRUE(pair.rig.send(1, 0, std::as_bytes(std::span(&payload, 1)), postage));
+    if (timer != 0)
+      reader.mailbox().header->sleeps_until.store(pair.rig.computers[0].now() + timer);
     reader.sleep(kMessages);
     load.run({others}, kSlot / 2, kSlot / 2);
   }
@@ -114,6 +119,12 @@ std::uint64_t wake_ups_in_long_rounds(const Postage& postage) {
 }
 
 TEST(Rounds, ThatAreLongWakeAWorkerOnceEach) { EXPECT_NEAR(wake_ups_in_long_rounds({}), 20, 2); }
+
+TEST(Rounds, ThatAreLongLeaveAWorkerAsleepOnlyIfItsTimerEndsWithinOne) {
+  EXPECT_EQ(wake_ups_in_long_rounds({}, 4 * kSlot - kSlot / 8), 0U);
+  EXPECT_NEAR(wake_ups_in_long_rounds({}, 6 * kSlot), 20, 2);
+  EXPECT_GE(wake_ups_in_long_rounds({.track = Track::urgent}, 4 * kSlot - kSlot / 8), 70U);
+}
 
 TEST(Rounds, HoldUpNoUrgentMessage) {
   EXPECT_GE(wake_ups_in_long_rounds({.track = Track::urgent}), 70U);

@@ -70,7 +70,9 @@ Waking Rounds::waking() {
   }
   // A turn that is late wakes those who have run without their messages.
   const Time they_run_at = next_multiple(begins ? now - round / 2 : now, round, lead());
-  return {now + slack, std::max(now + slack, they_run_at + margin + 1), began_at_};
+  // Among many workers each run is dear, so one that will run within a round anyway is left alone.
+  const Time spared = affordable_ != 0 ? share_of(round, tuning_.rounds_left_asleep) : 0;
+  return {now + slack, std::max({now + slack, they_run_at + margin + 1, now + spared}), began_at_};
 }
 
 }  // namespace hearsay

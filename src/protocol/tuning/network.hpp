@@ -93,6 +93,8 @@ struct PaceTuning {
   // However few wake-ups the machine can afford, a worker may have one in this time. No deadline is
   // put off for over half of it.
   Time longest_round = 12800 * kMicrosecond;
+  // While it must ration them, one whose own timer ends within so many rounds gets none.
+  double rounds_left_asleep = 1;
   // So many busy workers may have all that they want.
   std::size_t few_workers = 16;
 };
