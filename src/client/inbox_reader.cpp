@@ -42,6 +42,7 @@ InboxReader::InboxReader(Tenancy& tenancy, const Mailbox& mailbox, const SpareMe
 bool InboxReader::has_message(Time now) {
   if (head_ >= tail_) {
     tail_ = mailbox_.port->inbox.read([](const InboxState& state) { return state.tail; });
+    if (head_ < tail_) expect_contacts();
   }
   return head_ < tail_ && (letters_to_pass_ == UINT64_MAX || !is_next_for_successor()) &&
          !is_gap_log_full(mailbox_) &&
@@ -101,6 +102,28 @@ void InboxReader::prefetch_next_contact() const {
   StoredWorker sender = 0;
   std::memcpy(&sender, mailbox_.inbox + head_offset_ + offsetof(Letterhead, sender), sizeof sender);
   if (sender < view_.column_count()) prefetch(&mailbox_.arrivals[mailbox_.slot(sender)]);
+}
+
+// A worker that wakes finds a few letters. Each contact is at the end of two misses, which are
+// made to overlap.
+void InboxReader::expect_contacts() {
+  prefetch_letters();
+  std::array<StoredWorker, kMostExpected> senders{};
+  std::size_t count = 0;
+  const std::size_t end =
+      std::min<std::uint64_t>(head_offset_ + (tail_ - head_), mailbox_.geometry.inbox_bytes);
+  for (std::size_t at = head_offset_; at + sizeof(Letterhead) <= end && count < senders.size();) {
+    Letterhead letter;
+    std::memcpy(&letter, mailbox_.inbox + at, sizeof letter);
+    if (letter.length == Letterhead::kWrap || letter.sender == last_sender_ ||
+        letter.sender >= view_.column_count())
+      break;
+    senders[count++] = letter.sender;
+    prefetch_line(&mailbox_.peers(letter.sender).slots[letter.sender % kBlockCells]);
+    at += letter_bytes(letter.length);
+  }
+  for (const StoredWorker sender : std::span(senders).first(count))
+    prefetch(&mailbox_.arrivals[mailbox_.slot(sender)]);
 }
 
 // The agent's core wrote them last. What lies past the tail is left with it.

@@ -39,6 +39,7 @@ class InboxReader {
   // `is_final` if the agent will queue nothing more.
   [[nodiscard]] bool drained(bool is_final, bool awaits_agent) const;
   [[nodiscard]] std::uint64_t unread() const;
+  [[nodiscard]] const std::byte* next_place() const { return mailbox_.inbox + head_offset_; }
 
  private:
   [[nodiscard]] WorkerId public_id() const { return tenancy_.public_id; }
@@ -52,6 +53,7 @@ class InboxReader {
   bool is_next_for_successor();
   void free_inbox();
   void prefetch_letters();
+  void expect_contacts();
   void prefetch_next_contact() const;
   const std::byte* take_letter(Time now);
   const std::byte* take_live_letter(Letterhead& letter, Time& now);
