@@ -53,6 +53,8 @@ type JoinOptions struct {
 	Zone       string
 	ShortLived bool
 	Timeout    time.Duration // How long StartAgent keeps asking, by default 10 s.
+
+	AgentMemory uint64 // This machine's bound in bytes.
 }
 
 func (o *JoinOptions) c(text *texts) C.hearsay_join_options {
@@ -67,6 +69,8 @@ func (o *JoinOptions) c(text *texts) C.hearsay_join_options {
 		metrics:    text.add(o.Metrics),
 		zone:       text.add(o.Zone),
 		timeout_ns: C.int64_t(o.Timeout),
+
+		agent_memory: C.uint64_t(o.AgentMemory),
 	}
 	if o.ShortLived {
 		options.flags = C.HEARSAY_SHORT_LIVED

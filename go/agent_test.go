@@ -23,12 +23,22 @@ func TestAMachineJoinsAndItsNewWorkerIsAnswered(t *testing.T) {
 	}
 	f.fails(errorOf(hearsay.StartAgent(hearsay.AgentOptions{Fleet: f.file, Machine: "m2", Join: join})), hearsay.ErrInvalidArgument)
 	log := func(_ hearsay.LogLevel, line string) { t.Log(line) }
+	join.AgentMemory = 1 << 20
+	f.fails(errorOf(hearsay.StartAgent(hearsay.AgentOptions{Machine: "m2", Join: join})), hearsay.ErrInvalidArgument)
+	join.AgentMemory = 300 << 20
 	t.Cleanup(must(hearsay.StartAgent(hearsay.AgentOptions{Machine: "m2", Log: log, Join: join})).Close)
 	guest := must(hearsay.Open(f.ctx, hearsay.Options{Fleet: run, Name: "guest", Join: true}))
 	t.Cleanup(guest.Abandon)
 	f.equal(string(must(guest.Request(f.ctx, w0.ID(), []byte("hi"))).Payload), "hi")
 	newest := must(guest.Members())[4]
 	f.equal([]string{newest.Name, newest.MachineName, newest.Zone}, []string{"guest", "m2", "east"})
+	var bound uint64
+	for _, metric := range must(guest.Status()).Metrics {
+		if metric.Name == "memory_bound_bytes" {
+			bound = metric.Value
+		}
+	}
+	f.equal(bound, uint64(300<<20))
 }
 
 func TestObstaclesNameTheMachineThatIsMissing(t *testing.T) {

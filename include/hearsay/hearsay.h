@@ -881,6 +881,7 @@ typedef struct hearsay_join_options {
   const char* zone;
   uint64_t flags;
   int64_t timeout_ns;
+  uint64_t agent_memory; /* This machine's bound in bytes, by default the member's or its last. */
 } hearsay_join_options;
 enum { HEARSAY_SHORT_LIVED = 1 };
 hearsay_code hearsay_agent_join(const hearsay_join_options* options, const char* machine,

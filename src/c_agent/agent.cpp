@@ -34,7 +34,8 @@ Result<JoinOptions> join_options_of(const hearsay_join_options& given) {
       .metrics = or_default(given.metrics),
       .zone = or_default(given.zone),
       .short_lived = (given.flags & HEARSAY_SHORT_LIVED) != 0,
-      .timeout = given.timeout_ns != 0 ? timeout(given.timeout_ns) : JoinOptions().timeout};
+      .timeout = given.timeout_ns != 0 ? timeout(given.timeout_ns) : JoinOptions().timeout,
+      .agent_memory = given.agent_memory};
 }
 
 }  // namespace
@@ -50,9 +51,11 @@ hearsay_code hearsay_agent_start(const char* fleet, const char* machine, hearsay
 hearsay_code hearsay_agent_join(const hearsay_join_options* options, const char* machine,
                                 hearsay_log log, void* context, hearsay_agent** agent) {
   return guard([&] {
-    return read_options(options).and_then(join_options_of).and_then([&](const JoinOptions& join) {
-      return start({.fleet = {}, .machine = {}, .join = join}, machine, log, context, agent);
-    });
+    return read_options(options, offsetof(hearsay_join_options, agent_memory))
+        .and_then(join_options_of)
+        .and_then([&](const JoinOptions& join) {
+          return start({.fleet = {}, .machine = {}, .join = join}, machine, log, context, agent);
+        });
   });
 }
 
