@@ -166,3 +166,9 @@ Trained builds of b8012b47 and 3cb2bf44. One host cannot show any of these:
 3. In which stages do healthy pairs' messages wait when a zone returns, and under churn?
 
 And on 65 machines of 128 workers: which functions take a dense agent's and its workers' time?
+
+## Rivals, and the recorded run, on 65 machines
+
+1. What do another cipher library, fewer wake-ups, second chances for slots and two rules for shunning relays gain alone?
+2. Does a zone's return still refuse sends, and does passing the grid's limit still show?
+3. Does the recorded run keep every rule through real power losses and cuts? It should pass here before it is tried on 500.
