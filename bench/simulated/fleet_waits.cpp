@@ -81,6 +81,7 @@ void run_second(BusyFleet& fleet, std::string_view name, double factor) {
 int main(int argc, char** argv) {
   using namespace hearsay::sim;
   BusyFleet::Options options;
+  std::size_t growth = 1;  // The machines that each second of `grow` adds.
   const std::map<std::string, std::size_t*> numbers{
       {"machines", &options.machines},
       {"workers", &options.workers_each},
@@ -99,6 +100,7 @@ int main(int argc, char** argv) {
       {"round_trip_us", &options.round_trip_us},
       {"faulty_zones", &options.faulty_zones},
       {"seed", &options.seed},
+      {"growth", &growth},
       {"largest_square", &options.tuning.network.shape.largest_square},
       {"largest_cube", &options.tuning.network.shape.largest_cube}};
   double factor = 1;
@@ -109,6 +111,7 @@ int main(int argc, char** argv) {
       {"heal", [](BusyFleet& fleet) { fleet.change_cuts(-1, -1); }},
       {"mute", [](BusyFleet& fleet) { fleet.change_cuts(0, 1); }},
       {"unmute", [](BusyFleet& fleet) { fleet.change_cuts(0, -1); }},
+      {"grow", [](BusyFleet&) {}},
       {"upgrade", &BusyFleet::upgrade_batch},
       {"upgrade_faulty", &BusyFleet::upgrade_faulty},
       {"off", &BusyFleet::cut_power},
@@ -129,7 +132,10 @@ int main(int argc, char** argv) {
     } else if (phases.contains(name)) {
       if (!fleet) fleet.emplace(options);
       phases.at(name)(*fleet);
-      for (std::size_t count = 0; count < number; ++count) run_second(*fleet, name, factor);
+      for (std::size_t count = 0; count < number; ++count) {
+        if (name == "grow") fleet->add_machines(growth);
+        run_second(*fleet, name, factor);
+      }
     } else {
       fmt::print(stderr, "{} is neither a phase, nor an option before the first phase\n", name);
       return 2;

@@ -30,7 +30,7 @@ void erase_entries(std::vector<Entry>& all, const std::vector<Entry>& entries) {
 }  // namespace
 
 Amendment replaced_by(const Amendment& amendment, const Fleet& fleet) {
-  Amendment replaced;
+  Amendment replaced{.planned_machines = fleet.planned_machines};
   for (const MachineEntry& entry : amendment.machines) {
     if (const MachineEntry* old = fleet.machine(entry.id)) replaced.machines.push_back(*old);
   }
@@ -43,6 +43,7 @@ Amendment replaced_by(const Amendment& amendment, const Fleet& fleet) {
 void amend(Fleet& fleet, const Amendment& amendment) {
   put_entries(fleet.machines, amendment.machines);
   put_entries(fleet.workers, amendment.workers);
+  fleet.planned_machines = amendment.planned_machines;
 }
 
 void take_back(Fleet& fleet, const Amendment& amendment, const Amendment& replaced) {

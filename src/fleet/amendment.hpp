@@ -9,6 +9,7 @@ namespace hearsay {
 struct Amendment {
   std::vector<MachineEntry> machines = {};
   std::vector<WorkerEntry> workers = {};
+  std::size_t planned_machines = 0;  // It replaces the fleet's.
 
   [[nodiscard]] bool is_empty() const { return machines.empty() && workers.empty(); }
 };

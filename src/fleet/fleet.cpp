@@ -53,7 +53,8 @@ Fleet Fleet::with_entries_of(Fleet other) const {
           std::move(other.workers),
           access,
           written,
-          may_be_upgraded};
+          may_be_upgraded,
+          other.planned_machines};
 }
 
 bool Fleet::is_joinable() const {

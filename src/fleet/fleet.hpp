@@ -128,6 +128,8 @@ struct Fleet {
   Access access = {};
   WrittenPaths written = {};    // With the default for each that the file leaves out.
   bool may_be_upgraded = true;  // From a release that had no fleet record.
+  // Only in a fleet in force: as in `FleetRecord`.
+  std::size_t planned_machines = 0;
 
   // Null if there is none. Retired entries are found too.
   [[nodiscard]] const MachineEntry* machine(MachineId machine_id) const;

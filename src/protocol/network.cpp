@@ -31,6 +31,7 @@ Network::Network(Context& context, NetworkUser& user, Floors floors, consensus::
       bases(context, links),
       dialler(context, links, routes),
       extra_links(context, links, routes, dialler),
+      reshaping(context, links, routes, dialler),
       listening(context, links, routes, relay, dialler),
       reservation(
           context, links, std::move(floors),
@@ -237,6 +238,7 @@ void Network::tick() {
   link_states.ask();
   reservation.tick();
   record_carrier.tick();
+  reshaping.tick();
   if (!context_.ready()) return listening.tick();
   dialler.tick();
   extra_links.tick();

@@ -9,6 +9,7 @@
 #include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/listening.hpp"
 #include "protocol/routing/relay.hpp"
+#include "protocol/routing/reshaping.hpp"
 
 namespace hearsay {
 
@@ -60,6 +61,7 @@ class Network final : LinkListener {
   BaseFlood bases;
   Dialler dialler;
   ExtraLinks extra_links;
+  Reshaping reshaping;
   Listening listening;
   Reservation reservation;
   RecordCarrier record_carrier;

@@ -45,6 +45,7 @@ Result<SharedMemory> take_over(ViewHeader& header, const NodeOptions& options, F
       return fail(counted.error());
   } else if (std::optional<Fleet> last = last_names()) {
     // The disk may lack entries that were in force, or have some that there was no room for.
+    last->planned_machines = fleet.planned_machines;
     fleet = with_members(options.fleet, std::move(*last), options.machine);
   }
   return plan_memory(fleet, options.machine, &geometry, {.columns = view.column_count()})

@@ -169,8 +169,9 @@ Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning
     elsewhere_[machine.id] = own_entry != nullptr && machine.zone != own_entry->zone;
   }
   if (live == 0) return;
+  const std::size_t size = fleet.planned_machines != 0 ? fleet.planned_machines : live;
   for (const std::size_t most : {tuning.largest_mesh, tuning.largest_square, tuning.largest_cube}) {
-    if (live <= most) break;
+    if (size <= most) break;
     ++dimensions_;
   }
   std::optional<Layout> layout = lay_out_by_zone(fleet, live, dimensions_);
@@ -194,6 +195,26 @@ Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning
     neighbour_dimensions_.push_back(along);
   }
   for (const std::size_t side : layout->box) nominal_links_ += side - 1;
+}
+
+void Topology::follow(const Fleet& fleet, MachineId self, const ShapeTuning& tuning) {
+  coming_ = std::make_shared<const Topology>(fleet, self, tuning);
+  elsewhere_ = coming_->elsewhere_;
+  const auto has_left = [&](MachineId machine) {
+    const MachineEntry* entry = fleet.machine(machine);
+    return entry == nullptr || entry->retired;
+  };
+  for (auto place = std::ssize(neighbours_); place-- > 0;) {
+    if (!has_left(neighbours_[place])) continue;
+    neighbours_.erase(neighbours_.begin() + place);
+    neighbour_dimensions_.erase(neighbour_dimensions_.begin() + place);
+  }
+  const auto is_spared = [&](MachineId machine) {
+    return coming_->dimension_of(machine) == dimension_of(machine);
+  };
+  if (has_left(self) ||
+      (coming_->dimensions_ == dimensions_ && std::ranges::all_of(neighbours_, is_spared)))
+    take_coming();
 }
 
 bool Topology::is_neighbour(MachineId machine) const {

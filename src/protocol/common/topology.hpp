@@ -4,6 +4,7 @@
 #pragma once
 
 #include <bitset>
+#include <memory>
 
 #include "fleet/fleet.hpp"
 #include "protocol/tuning/network.hpp"
@@ -15,6 +16,15 @@ inline constexpr unsigned kMaxDimensions = 4;
 class Topology {
  public:
   Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning = {});
+
+  // Takes up that fleet's layout if this ends no link between machines in service, and the
+  // dimensions stay. Otherwise it is `coming`, until `take_coming`.
+  void follow(const Fleet& fleet, MachineId self, const ShapeTuning& tuning);
+  [[nodiscard]] const Topology* coming() const { return coming_.get(); }
+  void take_coming() { *this = Topology(*coming_); }
+  [[nodiscard]] bool is_coming_neighbour(MachineId machine) const {
+    return coming_ && coming_->is_neighbour(machine);
+  }
 
   // The machines that this one should have links to.
   [[nodiscard]] const std::vector<MachineId>& neighbours() const { return neighbours_; }
@@ -32,6 +42,7 @@ class Topology {
   std::size_t nominal_links_ = 0;
   std::vector<MachineId> neighbours_;  // In order of id.
   std::vector<std::uint8_t> neighbour_dimensions_;
+  std::shared_ptr<const Topology> coming_;
 };
 
 }  // namespace hearsay

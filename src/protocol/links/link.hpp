@@ -85,6 +85,8 @@ class LinkClock {
 // A link that has queued this much takes no more bulletins.
 inline constexpr std::size_t kMaxControlBytes = 256 << 10;
 
+inline constexpr std::uint8_t kLastResortCost = 255;
+
 struct Link {
   enum class Stage : std::uint8_t {
     dialling,
@@ -133,8 +135,11 @@ struct Link {
   bool gathers_all = false;  // An errand whose dialler needs every floor, since it is to vote.
   // Its peer has no era, and is only told things. No route leads there, or through there.
   bool to_listener = false;
-  bool offered = false;  // To other machines, as a way through this one. It stays so.
-  bool direct = false;   // It is outside the grid, and worth its frames as a way to its peer.
+  bool offered = false;  // To other machines, as a way through this one.
+  bool is_left_over =
+      false;  // From the layout before. It keeps to the slots until it is withdrawn.
+  bool is_last_resort = false;  // For other machines' routes, whatever its `cost`.
+  bool direct = false;  // It is outside the grid, and worth its frames as a way to its peer.
   bool leaves_zone = false;
   std::uint8_t dimension = 0;
   std::uint8_t cost = 1;  // In the search for routes.

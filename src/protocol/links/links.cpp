@@ -33,6 +33,15 @@ std::size_t whole_records(Bytes queue, std::size_t limit) {
   return length;
 }
 
+// Those of the coming layout and the last may carry others' segments, so they keep to the slots
+// too.
+unsigned dimension_of(const Link& link, const Topology& topology) {
+  if (topology.is_neighbour(link.peer)) return topology.dimension_of(link.peer);
+  if (topology.is_coming_neighbour(link.peer))
+    return topology.coming()->dimension_of(link.peer) % topology.dimensions();
+  return link.is_left_over ? link.dimension % topology.dimensions() : kMaxDimensions;
+}
+
 }  // namespace
 
 Links::Links(Context& context, LinkListener& listener)
@@ -85,9 +94,10 @@ void Links::reap() {
   std::vector<Link*> current;
   std::ranges::copy_if(by_machine_, std::back_inserter(current), [](Link* link) { return link; });
   along_ = {};
+  const Topology& topology = context_.topology;
   for (Link* link : current) {
-    link->dimension = context_.topology.dimension_of(link->peer);
-    link->leaves_zone = context_.topology.is_in_another_zone(link->peer);
+    link->dimension = dimension_of(*link, topology);
+    link->leaves_zone = topology.is_in_another_zone(link->peer);
   }
   std::ranges::stable_sort(current, {}, &Link::dimension);
   for (std::size_t place = 0; place < current.size(); ++place) {

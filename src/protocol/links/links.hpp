@@ -41,6 +41,8 @@ class Links {
   void on_bytes(LinkId id, Bytes bytes);
   void on_closed(LinkId id);
   void follow_fleet(const FleetNews& news);
+  // The topology has changed. The next `reap` follows it.
+  void follow_topology() { changed_ = true; }
   // Times links out, and gives back idle buffers.
   void tick();
   // Call first in every turn, since it may move the clock.

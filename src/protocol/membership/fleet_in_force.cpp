@@ -30,7 +30,7 @@ Result<> FleetInForce::take_up(const FleetNews& news, const Census& census, std:
     context_.plan = plan;
     context_.plan.max_columns = std::max(plan.max_columns, context_.columns);
     if (!changed.machines.empty())
-      context_.topology = Topology(context_.fleet, context_.self, context_.tuning.network.shape);
+      context_.topology.follow(context_.fleet, context_.self, context_.tuning.network.shape);
     return follow_(changed, is_new);
   };
   const bool has_new_plan = news.is_all_new || census != context_.census;

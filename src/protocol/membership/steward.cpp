@@ -92,7 +92,8 @@ Result<> check_lists_all(const Fleet& file, const Fleet& in_force) {
 
 Fleet members_of(const FleetRecord& record) {
   Fleet fleet{.machines = {record.machines.begin(), record.machines.end()},
-              .workers = {record.workers.begin(), record.workers.end()}};
+              .workers = {record.workers.begin(), record.workers.end()},
+              .planned_machines = record.planned_machines};
   for (MachineEntry& machine : fleet.machines)
     machine.marked = std::exchange(machine.witness, record.witnesses.contains(machine.id));
   return fleet;
@@ -270,7 +271,7 @@ bool Steward::follow_entry(const RecordNews& news) {
     if (!news.has_new_witnesses) break;
     machines.insert(machines.end(), machine.id);
   }
-  Amendment amendment;
+  Amendment amendment{.planned_machines = record.planned_machines};
   const auto add = [](auto& entries, const auto& entry, const auto* old) {
     if (old == nullptr || *old != entry) entries.push_back(entry);
   };

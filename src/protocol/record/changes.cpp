@@ -17,6 +17,15 @@ void keep_among_latest(std::vector<Item>& items, const Item& item) {
   items.push_back(item);
 }
 
+void follow_size(FleetRecord& record, std::size_t machines_before) {
+  if (record.level < kLevel8 || machines_before == 0) return;
+  const std::size_t machines = record.machines_in_service;
+  std::size_t& planned = record.planned_machines;
+  planned = std::clamp(planned != 0 ? planned : machines_before, machines - machines / 5,
+                       machines + machines / 4);
+  if (planned == machines) planned = 0;
+}
+
 // Makes the changes of the record's next entry.
 class Editor {
  public:
@@ -361,9 +370,11 @@ class Editor {
 AppliedEntry apply_entry(FleetRecord& record, const RecordEntry& entry) {
   HEARSAY_ASSERT(entry.number == record.entry + 1 && entry.follows == record.mark);
   AppliedEntry applied;
+  const std::size_t machines_before = record.machines_in_service;
   Editor editor(record, applied.news, entry.format);
   for (const Proposal& proposal : entry.proposals)
     applied.refusals.push_back(editor.take(proposal.change));
+  follow_size(record, machines_before);
   record.entry = entry.number;
   record.mark = entry.mark;
   if (entry.format == 1) first_format::complete(record, applied.news);

@@ -113,7 +113,9 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
     fields(io, record.origin);
     io.list(record.overruled, kMostAncestors);
     io.list(record.ancestors, kMostAncestors);
-    io.flags(record.is_upgraded);
+    bool has_plan = record.planned_machines != 0;
+    io.flags(record.is_upgraded, has_plan);
+    if (has_plan) io.number(record.planned_machines, kMaxMachines + 1);
     io.list(record.ownerless_ids, kMaxWorkers);
   }
   io.list(record.machines, kMaxMachines);

@@ -156,6 +156,9 @@ struct FleetRecord {
   EntryNumber rested = 0;
   std::size_t machines_in_service = 0;                   // Those that are not retired.
   std::set<std::pair<EntryNumber, WorkerId>> spare_ids;  // By `revision`.
+  // The size that the grid is shaped for, or 0 if that is `machines_in_service`. From level 8 it
+  // follows that with a quarter's play, so that a passing excess or lack changes no shape.
+  std::size_t planned_machines = 0;
 
   // Whether an answer from that life comes from a machine that has forgotten nothing.
   [[nodiscard]] bool is_named(MachineId machine, const MachineLife& life) const;

@@ -95,9 +95,16 @@ void ExtraLinks::close_one_unused() {
     Link& link = *links_.neighbours()[place];
     if (closed || link.stage != Link::Stage::open || !(link.dialled || routes_.is_one_sided(link)))
       return;
+    // The layout may have changed in this very turn.
+    if (link.is_left_over || context_.topology.is_neighbour(link.peer)) return;
     const Time used_at = std::max(link.since, link.offered ? 0 : link.used_at);
     closed = context_.now - used_at > kExtraLinkLife && routes_.is_redundant(link);
-    if (closed) links_.close(link);
+    if (!closed) return;
+    if (!link.offered) return links_.close(link);
+    // What is on its way through it would be lost, so the routes leave it first.
+    link.offered = false;
+    link.used_at = context_.now;
+    routes_.note_offers();
   });
 }
 

@@ -9,7 +9,7 @@ namespace hearsay {
 
 class ExtraLinks {
  public:
-  ExtraLinks(MachineContext& context, Links& links, const Routes& routes, Dialler& dialler)
+  ExtraLinks(MachineContext& context, Links& links, Routes& routes, Dialler& dialler)
       : context_(context), links_(links), routes_(routes), dialler_(dialler) {}
 
   void tick();
@@ -49,7 +49,7 @@ class ExtraLinks {
 
   MachineContext& context_;
   Links& links_;
-  const Routes& routes_;
+  Routes& routes_;
   Dialler& dialler_;
   Search search_{context_, routes_, dialler_};
   std::vector<Sent> sent_;  // For each machine, as is the next.

@@ -14,7 +14,6 @@ constexpr unsigned kCostStep = 4;
 constexpr unsigned kHighestCost = 64;
 // More than the handicaps of any way inside a zone, so that none crosses twice to avoid those.
 constexpr unsigned kZoneCost = 32;
-constexpr unsigned kLastResortCost = 255;
 
 // Costs are coarse, so that links which are much alike tie, and share the traffic.
 unsigned cost_of(const MachineContext& context, const Link& link) {

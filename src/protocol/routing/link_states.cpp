@@ -99,7 +99,8 @@ void LinkStates::put_owed(Link& link) {
 void LinkStates::advertise(std::uint64_t usable, unsigned handicap) {
   std::vector<Edge> edges;
   for_each_bit(usable, [&](std::size_t place) {
-    edges.push_back({links_.neighbours()[place]->peer, links_.neighbours()[place]->cost});
+    const Link& link = *links_.neighbours()[place];
+    edges.push_back({link.peer, link.is_last_resort ? kLastResortCost : link.cost});
   });
   std::ranges::sort(edges, {}, &Edge::to);
   const State& own = entry_for(states_, context_.self);

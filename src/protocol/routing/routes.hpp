@@ -27,6 +27,8 @@ class Routes {
   // This machine is out of touch with most of the fleet, or is still catching up with it. It then
   // has several times its usual work, and would relay badly.
   void note_behind() { catching_up_until_ = std::max(catching_up_until_, context_.now + kSecond); }
+  // Call after changing how a link is offered.
+  void note_offers() { graph_changed_ = own_links_changed_ = true; }
   // Tells the fleet to route nothing more through this machine, which it can still reach.
   void withdraw();
 
@@ -49,6 +51,11 @@ class Routes {
   [[nodiscard]] bool is_redundant(const Link& link) const;
   // Whether only this end offers it. Then only this end's segments take it.
   [[nodiscard]] bool is_one_sided(const Link& link) const;
+  [[nodiscard]] bool is_listed_by(MachineId machine) const {
+    return states_.lists(machine, context_.self);
+  }
+  // Those of these links whose machines have a way with none of them, and no last resort.
+  [[nodiscard]] std::uint64_t needless(std::uint64_t places) const;
   [[nodiscard]] Identity identity(MachineId machine) const { return states_.identity(machine); }
   // One more than the highest machine id that a link state names.
   [[nodiscard]] std::size_t machine_limit() const { return paths_.size(); }

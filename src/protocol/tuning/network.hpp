@@ -105,6 +105,8 @@ struct ShapeTuning {
   std::size_t largest_mesh = 16;
   std::size_t largest_square = 64;
   std::size_t largest_cube = 512;
+  // The links of a new layout are made in the course of this time, before routes take them.
+  Time reshaping = 10 * kSecond;
 };
 
 // The bytes that a link may have sent and its peer not read.

@@ -15,7 +15,11 @@ constexpr Duration kReloadTime = 2s;
 // Machines get a new fleet file up to this far apart.
 constexpr Duration kLongestStagger = 2s;
 
-bool is_mesh(const Fleet& fleet) { return Topology(fleet, 0).dimensions() == 1; }
+// Of one that has only grown, whose grid is shaped for a fifth fewer machines.
+bool is_mesh(Fleet fleet) {
+  fleet.planned_machines = fleet.machines_in_service() - fleet.machines_in_service() / 5;
+  return Topology(fleet, 0).dimensions() == 1;
+}
 
 // As `hearsay fleet check --after` would judge it, with some more ids to spare.
 bool has_room_on(const Fleet& before, MachineId machine) {
@@ -153,8 +157,9 @@ void Faults::outgrow_mesh_after(Duration delay) {
 void Faults::grow_fleet() {
   grow_at_ = kNever;
   growing_ = true;
-  edit_fleet([&](Fleet& fleet) { add_machine(fleet); });
-  planned_.emplace(Clock::now() + kLongestStagger + kReloadTime, [this] {
+  while (is_mesh(fleet_.fleet())) edit_fleet([&](Fleet& fleet) { add_machine(fleet); });
+  const Duration reshaping(ShapeTuning().reshaping * 6 / 5);
+  planned_.emplace(Clock::now() + kLongestStagger + kReloadTime + reshaping, [this] {
     growing_ = false;
     outgrew_mesh_ = !menu_.empty() && !is_mesh(fleet_.fleet());
   });

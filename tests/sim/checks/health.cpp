@@ -4,6 +4,7 @@
 
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
+#include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -29,7 +30,9 @@ std::vector<std::size_t> Health::components() {
     for (std::vector<const Computer*> pending{&root}; !pending.empty();) {
       const Computer& from = *pending.back();
       pending.pop_back();
-      const Topology topology(from.fleet, from.machine(), from.tuning.network.shape);
+      const Fleet layout{.machines = from.fleet.machines,
+                         .planned_machines = from.agent()->fleet().planned_machines};
+      const Topology topology(layout, from.machine(), from.tuning.network.shape);
       for (const Computer& to : site_.computers) {
         if (component[to.index()] != kAlone || !topology.is_neighbour(to.machine())) continue;
         if (!is_usable(to) || is_cut(from, to)) continue;

@@ -18,7 +18,8 @@
   X(resumes) X(resumes_beside_old) X(saves_beside_new) X(evictions) X(delivered) \
   X(log_reads) X(log_trims) X(logs_too_large) X(log_failures) X(logs_harmed) \
   X(superseded) X(machines_joined) X(machines_left) X(workers_joined) X(ids_reused) \
-  X(read_after_two_reuses) X(removals) X(joiners_fetched) X(witnesses_lost) X(exact_answers)
+  X(read_after_two_reuses) X(removals) X(joiners_fetched) X(witnesses_lost) X(exact_answers) \
+  X(new_shapes) X(refused_take_overs)
 // clang-format on
 
 namespace hearsay::sim {

@@ -20,6 +20,7 @@ Estate::Estate(std::uint64_t seed, bool late_stays, Tally& tally, const LogTunin
   tuning_.record.id_rest = random.spread(50, 2000) * kMillisecond;
   tuning_.record.witness_absence = 2 * kSecond;
   tuning_.record.levels = levels_for(seed);
+  if (seed % 3 == 0) tuning_.network.shape = {3, 4, 8, seed % 2 == 0 ? kSecond : 10 * kSecond};
   plan_upgrade(site, seed, 20 * kSecond);
   tuning_.residents.always_take_back_contacts = random.one_in(2);
   settings.remove_after = Duration(random.between(5, 7) * kSecond);

@@ -48,7 +48,8 @@ class Faults {
   void power_cycle(Computer& computer, Time downtime);
   static bool is_safe_to_stop(const Computer& computer);
   void reboot_in_turn(std::size_t index, bool empties_disks);
-  void grow();
+  // By one or a few, unless a `count` is given.
+  void grow(std::int64_t count = 0);
   void retire(const std::vector<Computer*>& leaving);
   static bool has_handed_over(const Computer& computer);
   // Scraps a retired computer once that is safe, or when its time is up.

@@ -198,15 +198,23 @@ void Faults::add_machine() {
   if (!cloned_) grow();
 }
 
-void Faults::grow() {
+// The fleet doubles or halves, which is past the play in the size that its grid is shaped for.
+void Faults::reshape() {
+  const auto machines = std::ssize(active_machines());
+  if (random_.between(4, 12) <= machines) return retire_machine();
+  if (!cloned_) grow(machines);
+}
+
+void Faults::grow(std::int64_t count) {
   const std::size_t most = std::max<std::size_t>(42, cluster_.scenario.fleet.machines.size() + 2);
   if (changing_machines_ || cluster_.fleet.machines.size() >= most) return;
   changing_machines_ = true;
   const std::size_t known = cluster_.site.computers.size();
-  const auto count =
-      random_.one_in(2)
-          ? 1
-          : random_.between(1, std::min<std::int64_t>(4, std::ssize(active_machines())));
+  if (count == 0) {
+    count = random_.one_in(2)
+                ? 1
+                : random_.between(1, std::min<std::int64_t>(4, std::ssize(active_machines())));
+  }
   const std::size_t first = cluster_.fleet.machines.size();
   while (cluster_.fleet.machines.size() < std::min(most, first + count))
     cluster_.fleet.machines.push_back(make_machine(cluster_.fleet.machines.size()));

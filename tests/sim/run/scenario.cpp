@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t kLargeEvery = 1009;
+constexpr std::uint64_t kReshapingEvery = 13;
 
 struct FaultKind {
   std::string_view name;
@@ -87,7 +88,7 @@ std::vector<Fleet> fullest_fleets(const Scenario& scenario) {
   for (WorkerEntry& worker : fleets[0].workers) worker.machine = 0;
   const std::size_t most = std::max<std::size_t>(42, scenario.fleet.machines.size() + 2);
   while (has([](Fault fault) {
-           return fault == Fault::add_machine || fault == Fault::change_in_outage;
+           return fault == Fault::add_machine || fault >= Fault::change_in_outage;
          }) &&
          fleets.back().machines.size() < most) {
     Fleet larger = fleets.back();
@@ -159,6 +160,8 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen, bool may_be_li
                       .bytes_per_second = random.spread(20'000'000, 2'000'000'000)};
   scenario.clocks_go_back = random.one_in(3);
   scenario.faults = draw_faults(random, scenario);
+  if (seed % kReshapingEvery == 0)
+    scenario.faults.insert(scenario.faults.end(), 1 + scenario.faults.size() / 4, Fault::reshape);
   if (scenario.clocks_go_back && scenario.fleet.machines.size() > 1 && random.one_in(4)) {
     // Nothing else fails, so the machines that remember are within reach.
     scenario.faults = {Fault::old_disk, Fault::step_clock, Fault::kill_worker};
@@ -167,6 +170,10 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen, bool may_be_li
     scenario.faults = chosen.faults;
     scenario.clocks_go_back = false;
   }
+  // Few machines then pass every limit.
+  if (std::ranges::count(scenario.faults, Fault::reshape) != 0 &&
+      scenario.fleet.machines.size() <= 14)
+    scenario.tuning.network.shape = {3, 4, 8, scenario.tuning.network.shape.reshaping};
   // With clocks going back, too few witnesses would leave nobody who remembers a start.
   if (!scenario.clocks_go_back && random.one_in(4)) {
     const std::size_t witnesses = random.pick({1, 3});

@@ -55,7 +55,8 @@ namespace hearsay::sim {
   X(replace_dead_machine, 0) \
   X(move_worker, 2)          \
   X(add_machine, 1)          \
-  X(retire_machine, 1) X(change_witness, 1) X(replace_witness, 1) X(change_in_outage, 2)
+  X(retire_machine, 1)       \
+  X(change_witness, 1) X(replace_witness, 1) X(change_in_outage, 2) X(reshape, 0)
 
 enum class Fault : std::uint8_t {
 #define HEARSAY_NAME(name, weight) name,

@@ -1,6 +1,7 @@
 #include "sim/run/simulation.hpp"
 
 #include "base/assert.hpp"
+#include "sim/checks/shape.hpp"
 #include "sim/run/faults.hpp"
 #include "sim/run/upgrade.hpp"
 
@@ -99,6 +100,7 @@ void run(Cluster& cluster, Faults& faults) {
     faults.await_write_offs();
   }
   judge.states.require_survivors(cluster.fleet);
+  require_one_shape(cluster.site, cluster.scenario.fleet.machines.size(), judge.tally);
 }
 
 Report report_on(std::uint64_t seed, const Scenario& scenario, bool tracing) {

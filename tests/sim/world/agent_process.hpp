@@ -31,6 +31,7 @@ class AgentProcess final : public Host, LogDisk {
   [[nodiscard]] bool waits_for_links() const { return wait_.for_links; }
   [[nodiscard]] const std::optional<Error>& failure() const { return node_->failure(); }
   [[nodiscard]] const Metrics& metrics() const { return node_->metrics(); }
+  [[nodiscard]] const Fleet& fleet() const { return node_->fleet(); }
   [[nodiscard]] const RecordService& record() const { return node_->record(); }
   // Calls it on the record's service, as a part of the node would.
   void use_record(const std::function<void(RecordService&)>& call);

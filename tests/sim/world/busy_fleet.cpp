@@ -27,13 +27,8 @@ BusyFleet::BusyFleet(const Options& options)
       random_(options.seed),
       troubled_(options.machines) {
   for (Computer& from : rig.computers) {
-    from.cores = options.cores;
-    from.busy_cores = 0.4 * from.cores;
-    from.tuning = options.tuning;
-    for (const Computer& to : rig.computers) {
-      rig.network.path(from.station, to.station).delay =
-          static_cast<Time>(options.round_trip_us) * random_.between(350, 550);
-    }
+    equip(from);
+    for (const Computer& to : rig.computers) place(from, to);
   }
   if (!rig.boot(20 * kSecond)) throw std::runtime_error("the fleet did not start");
   rig.run_for(4 * kSecond);
@@ -57,11 +52,7 @@ BusyFleet::BusyFleet(const Options& options)
       rig.timeline.after(random_.between(0, 20 * kSecond),
                          [this, &computer] { stall(computer, kUsualStall, 20 * kSecond); });
     }
-    if (options.slowness == 0) continue;
-    computer.processor.thousandths = rank < options.halved ? 500 : 1000;
-    computer.processor.measures = options.measured != 0;
-    computer.processor.slowness_percent = static_cast<Time>(options.slowness);
-    computer.processor.message_weight = static_cast<Time>(options.weight);
+    limit_cpu(computer, rank < options.halved);
   }
   // As in the reference load, in which a machine has eight workers.
   for (std::size_t worker = 0; worker < rig.workers.size(); ++worker) {
@@ -69,6 +60,52 @@ BusyFleet::BusyFleet(const Options& options)
     const bool hot = worker < order.size() && rank < order.size() * 8 / 100;
     receivers_.insert(receivers_.end(),
                       hot ? 10 + 14 * std::min<std::size_t>(options.workers_each, 10) : 10, worker);
+  }
+}
+
+void BusyFleet::equip(Computer& computer) const {
+  computer.cores = options_.cores;
+  computer.busy_cores = 0.4 * computer.cores;
+  computer.tuning = options_.tuning;
+}
+
+void BusyFleet::limit_cpu(Computer& computer, bool is_halved) const {
+  if (options_.slowness == 0) return;
+  computer.processor.thousandths = is_halved ? 500 : 1000;
+  computer.processor.measures = options_.measured != 0;
+  computer.processor.slowness_percent = static_cast<Time>(options_.slowness);
+  computer.processor.message_weight = static_cast<Time>(options_.weight);
+}
+
+void BusyFleet::place(const Computer& from, const Computer& to) {
+  rig.network.path(from.station, to.station).delay =
+      static_cast<Time>(options_.round_trip_us) * random_.between(350, 550);
+}
+
+void BusyFleet::add_machines(std::size_t count) {
+  Fleet file = rig.computers.back().fleet;
+  const std::size_t first = file.machines.size();
+  for (std::size_t id = first; id < first + count; ++id) {
+    file.machines.push_back(make_machine(id));
+    file.machines.back().zone = fmt::format("z{}", id % options_.zones);
+    file.workers.push_back(make_worker(id, id));
+  }
+  rig.computers.front().install(file);
+  starting_.resize(first + count);
+  rig.workers.resize(first + count);
+  faulty.resize(first + count);
+  troubled_.resize(first + count, true);
+  for (std::size_t id = first; id < first + count; ++id) {
+    Computer& computer = rig.add_computer(id, file);
+    equip(computer);
+    for (const Computer& other : rig.computers) {
+      place(computer, other);
+      place(other, computer);
+    }
+    limit_cpu(computer, false);
+    if (!computer.start_agent()) throw std::runtime_error("an agent did not start");
+    starting_[id] = std::make_unique<WorkerProcess>(computer, id);
+    receivers_.insert(receivers_.end(), 10, id);
   }
 }
 

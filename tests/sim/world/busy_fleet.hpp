@@ -51,6 +51,8 @@ class BusyFleet {
   // These restart agents, as an upgrade does: of the next tenth of the machines, or the faulty.
   void upgrade_batch();
   void upgrade_faulty();
+  // By the fleet file, in a fleet of one worker a machine. Theirs do not count as healthy.
+  void add_machines(std::size_t count);
 
   Rig rig;
   std::vector<bool> faulty;  // By machine.
@@ -60,6 +62,9 @@ class BusyFleet {
     const std::size_t machine = worker % faulty.size();
     return !faulty[machine] && !troubled_[machine];
   }
+  void equip(Computer& computer) const;
+  void limit_cpu(Computer& computer, bool is_halved) const;
+  void place(const Computer& from, const Computer& to);
   void stall(Computer& computer, Time longest, Time mean_run);
   void upgrade(Computer& computer);
   void shake_tunnel(const Computer& computer);

@@ -19,6 +19,7 @@ void vary(NetworkTuning& tuning, Random& random) {
   tuning.routes.heavy_bytes = random.pick({16 << 10, 4 << 20});
   // Each slice has time for one piece of work.
   if (random.one_in(3)) tuning.turn = {0, 0};
+  tuning.shape.reshaping = random.pick({300, 2000, 10'000}) * kMillisecond;
 }
 
 }  // namespace hearsay::sim
