@@ -7,6 +7,7 @@
 #include "protocol/membership/boot_room.hpp"
 #include "protocol/membership/restoring.hpp"
 #include "protocol/membership/rulings.hpp"
+#include "protocol/routing/routes.hpp"
 
 namespace hearsay {
 namespace {
@@ -69,6 +70,29 @@ Result<> Registrar::check_warrant(const ApplicationForm& form, std::string_view 
   return fail(Errc::io, fmt::format("only the agent's user and root may {}", deed));
 }
 
+// Routes can outlast the start of a cut. What is proposed then may be decided once that has ended.
+void Registrar::follow_touch() {
+  touch_followed_at_ = context_.now;
+  const MachineList& witnesses = record_.current().witnesses;
+  const auto heard = std::ranges::count_if(witnesses, [&](MachineId one) {
+    return roster_.heard_at(one) != 0 &&
+           context_.now - roster_.heard_at(one) - roster_.transit(one) <
+               context_.tuning.answers.late_news;
+  });
+  const bool is_in_touch =
+      context_.ready() && 2 * heard >= std::ssize(witnesses) && record_.hears_enough_witnesses();
+  in_touch_since_ = is_in_touch ? std::min(in_touch_since_, context_.now) : kEndOfTime;
+}
+
+// An agent that has just started, woken or been reconnected hears the witnesses before the others.
+// It owes any machine as long a hearing as a settled agent gives. That will do once it has the
+// machine's link state, and nobody in reach has a link there.
+bool Registrar::would_have_heard(MachineId machine) const {
+  const bool is_out_of_reach = routes_.identity(machine).epoch != 0 && routes_.hops(machine) == 0;
+  return roster_.as_of() == context_.now &&
+         in_touch_since_ <= context_.now - (is_out_of_reach ? kHeardWithin : kLeastListening);
+}
+
 Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationForm& form) const {
   const FleetRecord& record = record_.current();
   const RecordedMachine& home =
@@ -82,7 +106,8 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationF
                             "that, or once it is off, open with take_over",
                             home.name));
   }
-  if (!home.written_off && !is_heard && context_.now - context_.started_at < kLeastListening) {
+  if (!home.written_off && !is_heard && !would_have_heard(home.id)) {
+    if (!record_.hears_enough_witnesses()) return fail(ruling_on({}).error());
     return fail(Errc::no_agent,
                 fmt::format("the agent cannot tell yet whether machine {} runs", home.name));
   }
@@ -328,6 +353,7 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, St
 }
 
 void Registrar::update() {
+  if (context_.now - touch_followed_at_ >= kTick) follow_touch();
   if (context_.now - sampled_at_ >= kSecond / 3) {
     sampled_at_ = context_.now;
     old_entry_ = std::exchange(sampled_entry_, record_.current().entry);

@@ -13,8 +13,13 @@ namespace hearsay {
 
 class Registrar {
  public:
-  Registrar(Context& context, RecordService& record, const Roster& roster, Retirements& retirements)
-      : context_(context), record_(record), roster_(roster), retirements_(retirements) {}
+  Registrar(Context& context, RecordService& record, const Routes& routes, const Roster& roster,
+            Retirements& retirements)
+      : context_(context),
+        record_(record),
+        routes_(routes),
+        roster_(roster),
+        retirements_(retirements) {}
 
   Result<> open();
   // Call in each turn, before the record's own work.
@@ -30,6 +35,9 @@ class Registrar {
   void take_up(ApplicationPlace& place, const ApplicationForm& form, Step step);
   [[nodiscard]] Step step_for(const ApplicationForm& form);
   [[nodiscard]] Step add(const ApplicationForm& form) const;
+  void follow_touch();
+  // Whether this agent would have heard that machine by now, if it ran and were not cut off.
+  [[nodiscard]] bool would_have_heard(MachineId machine) const;
   [[nodiscard]] Step move(const RecordedWorker& worker, const ApplicationForm& form) const;
   [[nodiscard]] Step retire(const RecordedWorker* worker, const ApplicationForm& form) const;
   [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
@@ -48,6 +56,7 @@ class Registrar {
 
   Context& context_;
   RecordService& record_;
+  const Routes& routes_;
   const Roster& roster_;
   Retirements& retirements_;
   ApplicationBoard* board_ = nullptr;
@@ -59,6 +68,8 @@ class Registrar {
   EntryNumber old_entry_ = 0;
   EntryNumber sampled_entry_ = 0;
   Time sampled_at_ = kLongAgo;
+  Time in_touch_since_ = kEndOfTime;  // With enough witnesses.
+  Time touch_followed_at_ = kLongAgo;
   Time stops_by_ = kLongAgo;         // Until then, its word that it may stay away stands.
   Time levels_asked_at_ = kLongAgo;  // When it proposed the last `AskLevels` that was made.
   bool is_any_put_off_ = false;

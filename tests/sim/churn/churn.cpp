@@ -3,16 +3,21 @@
 #include <ranges>
 
 #include "sim/checks/drop_watch.hpp"
+#include "sim/checks/shape.hpp"
 #include "sim/churn/estate.hpp"
 #include "sim/churn/tenant.hpp"
+#include "sim/churn/usurper.hpp"
 #include "sim/run/simulation.hpp"
 
 namespace hearsay::sim {
 namespace {
 
+constexpr Time kFaultsEnd = 25 * kSecond;
+
 class Churn {
  public:
-  Churn(std::uint64_t seed, bool late_stays) : estate_(seed, late_stays, annals.tally) {
+  Churn(std::uint64_t seed, bool late_stays)
+      : estate_(seed, late_stays, annals.tally), has_usurper_(seed % 4 == 1) {
     if (Random own(~seed); own.one_in(3)) strands_at_ = own.between(2 * kSecond, 10 * kSecond);
   }
 
@@ -52,6 +57,8 @@ class Churn {
   std::set<WorkerId> removed_;               // For their absence.
   std::map<std::size_t, Time> troubled_at_;  // By computer.
   std::map<WorkerId, Time> heard_at_;        // When each was last open on one that had no trouble.
+  const bool has_usurper_;
+  Usurper usurper_{estate_, tenants_, troubled_at_, annals.tally};
   DropWatch drops_;
   std::size_t names_used_ = 0;
   Time strands_at_ = kEndOfTime;
@@ -72,6 +79,7 @@ Computer& Churn::any_computer() {
 }
 
 void Churn::step_tenants() {
+  usurper_.step(has_usurper_ && timeline.now() < kFaultsEnd);
   for (Tenant& tenant : tenants_) {
     // Its supervisor can tell when a machine is off for good.
     const RecordedWorker* worker = estate_.record().workers.find(tenant.name());
@@ -92,7 +100,8 @@ void Churn::step_tenants() {
 void Churn::check_one_home(const Tenant& opened) const {
   for (const Tenant& other : tenants_) {
     if (&other != &opened && other.is_open() && opened.is_open() && other.id() == opened.id() &&
-        !taken_over_.contains(opened.name()) && !cloned_.contains(other.computer().machine()) &&
+        !taken_over_.contains(opened.name()) && !usurper_.may_have_taken(opened.name()) &&
+        !cloned_.contains(other.computer().machine()) &&
         !cloned_.contains(opened.computer().machine()))
       violate("two homes", "{} is open twice", opened.name());
   }
@@ -377,6 +386,7 @@ void Churn::require_answers() {
 }
 
 void Churn::run() {
+  const std::size_t founders = estate_.site.computers.size();
   estate_.before_power_loss = [this](const Computer& computer) {
     for (Tenant& tenant : tenants_) {
       if (&tenant.computer() == &computer) tenant.end(false);
@@ -385,7 +395,7 @@ void Churn::run() {
   estate_.after_step = [this](const Computer& computer) { check_drops(computer); };
   step_tenants();
   const auto calm = random_.pick<std::uint64_t>({8, 25, estate_.loses_disks ? 15U : 1000U});
-  while (timeline.now() < 25 * kSecond) {
+  while (timeline.now() < kFaultsEnd) {
     if (timeline.now() >= strands_at_) strand_messages();
     timeline.run_for(random_.spread(10, 500) * kMillisecond);
     random_.one_in(calm) ? strike() : random_.one_in(8) ? change_machines() : change_workers();
@@ -405,6 +415,7 @@ void Churn::run() {
   require_delivery();
   require_saves();
   require_answers();
+  require_one_shape(estate_.site, founders, annals.tally);
 }
 
 }  // namespace

@@ -60,6 +60,7 @@ void Tenant::open() {
   annals_.careers.shows_life(joiner_.opens_as(), computer().timeline.now());
   if (!joiner_.try_open()) return;
   stage_ = Stage::open;
+  opened_at_ = computer().timeline.now();
   unsaved_ = {};
   id_ = joiner_.opens_as();
   computer().timeline.trace("{} opens on c{} as {:#x}, {:#x}", name(), computer().index(),

@@ -33,6 +33,8 @@ class Tenant {
   [[nodiscard]] const std::string& name() const { return joiner_.name; }
   [[nodiscard]] Computer& computer() const { return *joiner_.computer; }
   [[nodiscard]] bool is_open() const { return stage_ == Stage::open && !endpoint().evicted(); }
+  // Of the process that it has not ended, even if that is evicted. Otherwise `kEndOfTime`.
+  [[nodiscard]] Time opened_at() const { return stage_ == Stage::open ? opened_at_ : kEndOfTime; }
   [[nodiscard]] bool is_over() const { return stage_ >= Stage::retiring; }
   [[nodiscard]] std::string describe() const;
   [[nodiscard]] Time unsaved_since() const { return unsaved_.known() ? published_at_ : kEndOfTime; }
@@ -65,6 +67,7 @@ class Tenant {
   Stage stage_ = Stage::joining;
   std::optional<WorkerId> id_;
   Stamp unsaved_;
+  Time opened_at_ = 0;
   Time published_at_ = 0;
   std::optional<FetchProcess> fetch_;
   WorkerId fetched_ = 0;
