@@ -5,6 +5,8 @@ namespace {
 
 // In a storm of changes, this lets many share one frame.
 constexpr Time kSpreadWithin = 10 * kMillisecond;
+// Of a link from the layout before. Its withdrawal says nothing of the machine at its end.
+constexpr std::uint8_t kLeftOverCost = kLastResortCost - 1;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ void LinkStates::State::put(Buffer& out, MachineId origin) const {
 void LinkStates::note_denials(MachineId origin, const State& before, const State& after) {
   const auto note = [&](const State& lister, bool is_denied) {
     for (const Edge edge : lister.edges) {
-      if (edge.to >= states_.size()) continue;
+      if (edge.to >= states_.size() || (is_denied && edge.cost == kLeftOverCost)) continue;
       State& other = states_[edge.to];
       const auto back = std::ranges::lower_bound(other.edges, origin, {}, &Edge::to);
       if (back == other.edges.end() || back->to != origin) continue;
@@ -100,7 +102,7 @@ void LinkStates::advertise(std::uint64_t usable, unsigned handicap) {
   std::vector<Edge> edges;
   for_each_bit(usable, [&](std::size_t place) {
     const Link& link = *links_.neighbours()[place];
-    edges.push_back({link.peer, link.is_last_resort ? kLastResortCost : link.cost});
+    edges.push_back({link.peer, link.is_last_resort ? kLeftOverCost : link.cost});
   });
   std::ranges::sort(edges, {}, &Edge::to);
   const State& own = entry_for(states_, context_.self);
