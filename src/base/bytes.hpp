@@ -164,11 +164,15 @@ class Reader {
   }
   std::uint8_t byte() { return fixed<std::uint8_t>(); }
   std::uint64_t varint() {
+    constexpr std::size_t kLongest = 10;
+    const Bytes rest = rest_;
     std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64; shift += 7) {
-      const std::uint8_t next = byte();
-      value |= std::uint64_t{next & 0x7fU} << shift;
-      if (next < 0x80) return value;
+    for (std::size_t length = 0; length < std::min(rest.size(), kLongest); ++length) {
+      const auto next = std::to_integer<std::uint64_t>(rest[length]);
+      value |= (next & 0x7f) << 7 * length;
+      if (next >= 0x80) continue;
+      rest_ = rest.subspan(length + 1);
+      return value;
     }
     fail();
     return 0;

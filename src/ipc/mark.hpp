@@ -9,7 +9,7 @@ namespace hearsay {
 struct Mark {
   Incarnation incarnation = 0;
   std::uint64_t number = 0;
-  friend constexpr auto operator<=>(const Mark&, const Mark&) = default;
+  [[gnu::always_inline]] friend constexpr auto operator<=>(const Mark&, const Mark&) = default;
 };
 inline constexpr Mark kLastMark{~Incarnation{}, ~std::uint64_t{}};
 

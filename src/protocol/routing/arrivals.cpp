@@ -120,9 +120,10 @@ void Arrivals::release_backlogs() {
   while (backlog_bytes() != 0 && context_.turn.has_time()) {
     Kind& kind = *std::ranges::min_element(kinds_, {}, due);
     const Time began = context_.host.clock();
-    const SegmentBacklog::Held held = kind.backlog.take();
-    user_.expect_segment(Reader(held.bytes));
-    hand_over(static_cast<std::size_t>(&kind - kinds_.data()), Reader(held.bytes), held.arrived_at);
+    const SegmentBacklog::Taken held =
+        kind.backlog.take([&](Bytes later) { user_.expect_segment(Reader(later)); });
+    hand_over(static_cast<std::size_t>(&kind - kinds_.data()), Reader(held->bytes()),
+              held->arrived_at);
     served_from_ = kind.served_until;
     // A segment during which the core was taken away is not charged for all of that.
     kind.served_until += std::clamp(context_.host.clock() - began, Time{1}, context_.turn.slice());

@@ -6,7 +6,6 @@
 namespace hearsay {
 namespace {
 
-constexpr std::int64_t kBytesOfATurn = 4 << 10;
 // A byte is unacknowledged for two turns if it meets no queue, and a third keeps the agent fed.
 constexpr std::size_t kTurnsOfCredit = 3;
 // It grows when its sources have used it once, or have had this long to.
@@ -15,40 +14,59 @@ constexpr std::size_t kAmpleCredit = 256 << 10;
 
 }  // namespace
 
+SegmentBacklog::~SegmentBacklog() {
+  while (!turns_.empty()) choose();
+}
+
 std::size_t SegmentBacklog::bytes_of(MachineId source) const {
-  const auto found = sources_.find(source);
-  return found != sources_.end() ? found->second.bytes : 0;
+  return source < sources_.size() ? sources_[source].bytes : 0;
 }
 
 void SegmentBacklog::add(MachineId source, Bytes segment, Time now) {
+  if (source >= sources_.size()) sources_.resize(source + std::size_t{1});
   Source& own = sources_[source];
-  own.held.push_back({now, {segment.begin(), segment.end()}});
+  Held* held = new (::operator new(sizeof(Held) + segment.size()))
+      Held{.arrived_at = now, .size = static_cast<std::uint32_t>(segment.size()), .source = source};
+  copy_bytes(segment, reinterpret_cast<std::byte*>(held + 1));
+  if (own.first == nullptr) turns_.push_back(source);
+  own.last = (own.first == nullptr ? own.first : own.last->next) = held;
+  if (own.bytes == 0) ++waiting_sources_;
   own.bytes += bytes_for(segment);
   bytes_ += bytes_for(segment);
   peak_ = std::max(peak_, bytes_);
 }
 
-SegmentBacklog::Held SegmentBacklog::take() {
-  HEARSAY_ASSERT(!empty());
-  auto place = sources_.lower_bound(next_);
-  for (;; ++place) {
-    if (place == sources_.end()) place = sources_.begin();
-    if (place->second.left >= 0) break;
-    place->second.left += kBytesOfATurn;
+const SegmentBacklog::Held& SegmentBacklog::choose() {
+  for (; sources_[turns_.front()].left < 0; turns_.pop_front()) {
+    sources_[turns_.front()].left += kBytesOfATurn;
+    turns_.push_back(turns_.front());
   }
-  next_ = place->first;
-  Source& source = place->second;
-  Held first = std::move(source.held.front());
-  source.held.pop_front();
-  const std::size_t bytes = bytes_for(first.bytes);
-  source.left -= static_cast<std::int64_t>(bytes);
-  source.bytes -= bytes;
-  bytes_ -= bytes;
-  if (source.held.empty()) {
-    sources_.erase(place);
-    ++next_;
+  Source& source = sources_[turns_.front()];
+  const Held& held = *chosen_.emplace_back(std::exchange(source.first, source.first->next));
+  chosen_bytes_ += held.size;
+  source.left -= static_cast<std::int32_t>(bytes_for(held.bytes()));
+  if (source.first == nullptr) {
+    source.left = 0;
+    turns_.pop_front();
   }
-  return first;
+  const Held* own_next = source.first;
+  const Held* next = turns_.size() > 1 ? sources_[turns_[1]].first : nullptr;
+  for (const Held* soon : {own_next, next}) {
+    if (soon != nullptr) prefetch_to_read(reinterpret_cast<const std::byte*>(soon), 6 * kCacheLine);
+  }
+  return held;
+}
+
+SegmentBacklog::Taken SegmentBacklog::take_chosen() {
+  HEARSAY_ASSERT(!chosen_.empty());
+  Taken held = std::move(chosen_.front());
+  chosen_.pop_front();
+  chosen_bytes_ -= held->size;
+  bytes_ -= bytes_for(held->bytes());
+  Source& source = sources_[held->source];
+  source.bytes -= bytes_for(held->bytes());
+  if (source.bytes == 0) --waiting_sources_;
+  return held;
 }
 
 // A turn that has lost its core takes in little, which says nothing of the next. So one alone sets
@@ -69,7 +87,7 @@ void SegmentBacklog::end_turn(std::size_t most_bytes, Time now) {
     if (credit_ > kAmpleCredit) credit_ = 0;
     return;
   }
-  sharers_ = sources_.size();
+  sharers_ = waiting_sources_;
   const std::size_t share = std::min(kTurnsOfCredit * usual_intake_, most_bytes) / sharers_;
   credit_ = credit_ != 0 ? std::min(share, credit_) : share;
   if (peak > most_bytes / 4 * 3) credit_ -= credit_ / 3;

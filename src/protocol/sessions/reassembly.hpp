@@ -46,6 +46,7 @@ class Reassembly {
   template <class OnGrant>
   void serve(Time now, OnGrant on_grant) {
     for (const std::size_t lane : {kExpressLane, kSmallLane, kBulkLane}) {
+      if (queues_[lane].empty()) continue;
       while (const std::optional<MachineId> machine = serve_one(lane, now)) on_grant(*machine);
     }
   }

@@ -89,6 +89,7 @@ void StreamMemory::release(Session& session) {
 }
 
 void StreamMemory::stop_waiting(MachineId machine) {
+  if (waiting_.empty()) return;
   std::erase_if(waiting_, [&](const Waiter& waiter) { return waiter.machine == machine; });
 }
 

@@ -36,14 +36,15 @@ class Expiry {
   // apart.
   [[nodiscard]] std::optional<Time> past(MachineId machine, Time there) const {
     const Time moment = here(machine, there);
-    if (!can_place(machine) || moment > context_.now) return std::nullopt;
+    if (is_unknown(moment) || moment > context_.now) return std::nullopt;
     return moment;
   }
 
   // The latest that its clock can show by now.
   [[nodiscard]] std::optional<Time> now_on(MachineId machine) const {
-    if (!can_place(machine) || destinations_.is_vague(machine)) return std::nullopt;
-    const Time without_drift = context_.now - here(machine, 0);
+    const Time its_zero = here(machine, 0);
+    if (is_unknown(its_zero) || destinations_.is_vague(machine)) return std::nullopt;
+    const Time without_drift = context_.now - its_zero;
     return without_drift + context_.now - here(machine, without_drift);
   }
 
