@@ -184,6 +184,36 @@ TEST(Bases, SpareOnesServeRunsThatMeetAQueueUnawares) {
   EXPECT_EQ(fleet.load.total(&Metrics::bases_missed), 0U);
 }
 
+// In a fleet this large, a base is cut in every other tick.
+TEST(Bases, AreCutLessOftenWhileAMachineIsBehind) {
+  constexpr WorkerId kMany = 1280;
+  Fleet fleet = make_fleet(kMachines, kMany);
+  fleet.settings = {.event_resolution = Duration(8 * kShortest),
+                    .max_message_bytes = 1 << 10,
+                    .agent_memory = 1 << 30};
+  Rig rig(fleet);
+  for (Computer& computer : rig.computers)
+    computer.tuning.bases = {.kept = 16, .most_stream_blocks = 0};
+  ASSERT_TRUE(rig.boot());
+  Load load(rig);
+  const auto cut_in_a_second = [&] {
+    const std::uint64_t before = load.total(&Metrics::bases_cut);
+    EXPECT_EQ(load.run({{{0, kMany}, {0, kMany}, 16, 40}}, kSecond, 5 * kMillisecond).failed, 0U);
+    return load.total(&Metrics::bases_cut) - before;
+  };
+  cut_in_a_second();
+  const std::uint64_t usual = cut_in_a_second();
+  for (const Computer& from : rig.computers)
+    rig.network.path(from.station, rig.computers[0].station).extra_delay = 300 * kMillisecond;
+  cut_in_a_second();
+  EXPECT_LT(cut_in_a_second(), usual * 2 / 3);
+  for (const Computer& from : rig.computers)
+    rig.network.path(from.station, rig.computers[0].station).extra_delay = 0;
+  cut_in_a_second();
+  cut_in_a_second();
+  EXPECT_GT(cut_in_a_second(), usual * 4 / 5);
+}
+
 // Everybody sends to worker 0, in a fleet that stands in for one too large for streams to keep
 // rows.
 class FallingBehind : public testing::Test {

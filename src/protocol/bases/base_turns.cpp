@@ -10,6 +10,7 @@ constexpr Time kShortestSettlingInterval = 25 * kMillisecond;
 constexpr std::size_t kMostSampled = 4;
 // A base that is cut in one tick has come everywhere within so many.
 constexpr unsigned kTicksToArrive = 3;
+constexpr Time kLagsOutlasted = 4;
 
 }  // namespace
 
@@ -27,6 +28,14 @@ void BaseTurns::follow_fleet() {
   }
 }
 
+// A run's base must outlast its wait, at a receiver that keeps only so many. That wait may still be
+// growing. But a block must be taken in well before its next turn.
+Time BaseTurns::least_gap() const {
+  const auto kept =
+      static_cast<Time>(std::min(context_.plan.comforts.bases, context_.tuning.bases.kept));
+  return std::min(kLagsOutlasted * lag_ / kept, resolution_.interval() / 8);
+}
+
 // Only senders count. What a worker knows that never sends is in no other row.
 bool BaseTurns::wants_cut() {
   rows_.clear();
@@ -34,8 +43,11 @@ bool BaseTurns::wants_cut() {
     if (std::exchange(resident->row.was_sent, false) && rows_.size() < kMostSampled)
       rows_.push_back(&resident->row.row());
   }
+  const Base* highest = context_.bases.highest().get();
   return cutter_.wants_cut(rows_, context_.fleet_time(), kTick, resolution_.interval()) &&
-         context_.now >= flood_.busy_until();
+         context_.now >= flood_.busy_until() &&
+         (highest == nullptr ||
+          std::abs(context_.fleet_time() - highest->cut_at) + kTick / 2 >= least_gap());
 }
 
 // A machine that is cut off never shares turns, so that its bases rank below the fleet's
@@ -48,7 +60,8 @@ bool BaseTurns::has_turn() const {
   return (XXH3_64bits(&tick, sizeof tick) % machines_ + place_) % machines_ < sharers;
 }
 
-void BaseTurns::tick() {
+void BaseTurns::tick(Time longest_lag) {
+  lag_ = std::max(longest_lag, lag_ - lag_ / 32);
   Bases& bases = context_.bases;
   bases.set_in_use(resolution_.interval() >= kShortestSettlingInterval);
   if (resolution_.interval() < kShortestSettlingInterval) return;

@@ -20,10 +20,12 @@ class BaseTurns {
       : context_(context), residents_(residents), flood_(flood), resolution_(resolution) {}
 
   void follow_fleet();
-  void tick();
+  // Since the last tick, some machine was found to take so long to answer runs.
+  void tick(Time longest_lag);
 
  private:
   [[nodiscard]] bool wants_cut();
+  [[nodiscard]] Time least_gap() const;
   [[nodiscard]] bool has_turn() const;
 
   Context& context_;
@@ -35,6 +37,7 @@ class BaseTurns {
   std::size_t place_ = 0;     // and how many of them come before this one.
   BaseRank highest_;          // At the last tick.
   unsigned waited_ = 0;       // Ticks for which it has wanted a cut, and no base has come.
+  Time lag_ = 0;              // The longest of late.
   std::vector<const Row*> rows_;
 };
 

@@ -88,7 +88,7 @@ void Messages::let_go_of_lost_machines(unsigned phase) {
 
 void Messages::tick() {
   resolution.tick();
-  base_turns.tick();
+  base_turns.tick(outbound.take_longest_lag());
   owed_rows.tick();
 }
 

@@ -51,6 +51,8 @@ class Outbound final : Requester {
   // Has the waiting channels tried again, and messages timed out. Call it each tick, as `periodic`,
   // and when the roster changes.
   void review(bool periodic);
+  // Of the machines that reviews have found runs in flight to, since the last call.
+  Time take_longest_lag() { return std::exchange(longest_lag_, 0); }
   // Call these each turn, and by `next_due`.
   void go_on_reviewing();
   void record_fates();
@@ -138,6 +140,7 @@ class Outbound final : Requester {
   Pass pass_{context_, residents_, Service::channels, {7, 4 * kTick}};
   Review wanted_ = Review::none;
   Review under_way_ = Review::none;
+  Time longest_lag_ = 0;
   std::size_t reviewed_channels_ = 0;  // That were listed when it began.
   std::uint64_t reviews_ = 0;
   std::size_t most_tallied_ = 0;

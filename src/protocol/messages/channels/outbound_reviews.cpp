@@ -182,6 +182,7 @@ void Outbound::review(Port& sender, WorkerId receiver) {
       channel.record_full && channel.head != kNoMessage &&
       found == Obstacle::receiver_not_running && destinations_.can_be_sent_to(receiver) &&
       sender.permit().phase != Phase::running && channel.stuck_since <= timed_out_before();
+  if (!found && channel.in_flight()) longest_lag_ = std::max(longest_lag_, sessions_.lag(machine));
   // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.
   // A worker with many channels open asks about no more than 250 a second.
   const Time ask_gap = context_.tuning.transport.ask_gap *
