@@ -90,8 +90,6 @@ bool Bases::keep(const BaseRef& base, std::size_t most, std::size_t most_spare) 
                   sizeof(Highs) * row.blocks_with_other_highs(kept[-1].base->row());
   }
   most = std::min(most, most_kept_);
-  if (const std::size_t sure = count_that_fit(most); sure < kept_.size())
-    outlived_ = std::max(outlived_, kept_[sure].base->rank);
   const std::size_t count = count_that_fit(most + std::min(most_spare, kSpareTimes * most));
   if (count < kept_.size()) dropped_ = kept_[count].base->rank;
   kept_.resize(count);

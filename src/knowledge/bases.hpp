@@ -48,8 +48,7 @@ class Bases {
  public:
   // Enough for a segment that is sent again after a second or two.
   static constexpr std::size_t kKept = 64;
-  // A writer finds out only afterwards that its runs have met a long queue. So a reader that has
-  // the memory keeps so many times more, on which no writer counts.
+  // A reader that has the memory keeps so many times more, for runs that meet a long queue.
   static constexpr std::size_t kSpareTimes = 3;
   // Streams keep rows only while one for each machine makes at most so many blocks.
   static constexpr std::size_t kMostStreamBlocks = 32 << 10;
@@ -84,10 +83,6 @@ class Bases {
   [[nodiscard]] std::span<const Kept> all() const { return kept_; }
   // Null if it never came, or has been dropped.
   [[nodiscard]] const Kept* find(std::uint64_t id) const;
-  // Whether it is dropped, or only spare.
-  [[nodiscard]] bool is_outlived(std::uint64_t generation) const {
-    return generation <= outlived_.generation;
-  }
   // A copy of the highest base, or an empty one, that ranks above all. It is yet to be kept.
   [[nodiscard]] std::shared_ptr<Base> successor(std::uint64_t random) const;
   // False if it is kept already, or ranks below one that was dropped. So each is new only once.
@@ -116,7 +111,6 @@ class Bases {
   BaseRef highest_;
   std::uint64_t highest_id_ = 0;
   BaseRank dropped_;
-  BaseRank outlived_;
   bool in_use_ = true;
   bool streams_keep_rows_ = true;
   Reference nothing_;

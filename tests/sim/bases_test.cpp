@@ -246,8 +246,8 @@ TEST_F(FallingBehind, RunsThatAreSentAgainShareTheirKnowledge) {
   EXPECT_LT(knowledge_bytes() - before, 100 * resent);
 }
 
-// Bases last for about a third of the pause. What follows it would queue for longer than that too.
-TEST_F(FallingBehind, ALaneStopsNamingBasesThatWouldBeGone) {
+// Bases last for about a third of the pause.
+TEST_F(FallingBehind, OnlyRunsThatWereUnderWayMissTheirBases) {
   behind.pause_agent(true);
   const Load::Result paused = run(600 * kMillisecond);
   behind.pause_agent(false);

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "knowledge/difference.hpp"
-#include "protocol/sessions/base_lag.hpp"
 #include "protocol/sessions/receive_stream.hpp"
 #include "protocol/sessions/send_stream.hpp"
 
@@ -42,7 +41,6 @@ class Lane : public SendStream {
   ReceiveStream in;
   DifferenceWriter writer;
   DifferenceReader reader;
-  BaseLag base_lag;
 };
 
 }  // namespace hearsay

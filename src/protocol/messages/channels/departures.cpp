@@ -28,11 +28,6 @@ bool exceeds(const Outbox& outbox, const Channel& channel, std::size_t bytes, st
   return bytes > limit && bytes > limit + outbox.message(channel.head).letter();
 }
 
-// The want of a base may be why a run is sent again.
-bool may_name_base(const Lane& lane, bool resent) {
-  return !resent && !lane.base_lag.is_too_long();
-}
-
 // 0 if that incarnation has ended. A successor that has made its request shows life in its place.
 Time last_sign_of(const Port& sender, Incarnation incarnation) {
   const MailboxHeader& header = *sender.mailbox.header;
@@ -78,16 +73,14 @@ RoomRequest Departures::request_of(const Outbox& outbox, const Channel& channel)
 
 Knowledge Departures::choose_knowledge(const Session& session, Lane& lane, Port& sender,
                                        const Channel& channel, bool resent) {
-  lane.base_lag.review(lane, context_.bases);
   WorkerRow& row = sender.row;
   if (channel.row_version == row.version()) return Knowledge::unchanged;
   row.was_sent = true;
   if (row.changes_since(channel.row_version, changed_)) return Knowledge::cells;
   if (session.hops == 0) return Knowledge::row;
-  // A row with no base costs its reader many messages' worth, just when that is behind. One machine
-  // row serves a whole frame.
-  if (context_.bases.current() != nullptr && !may_name_base(lane, resent))
-    return Knowledge::machine_row;
+  // The want of a base may be why a run is sent again. A row with none costs its reader many
+  // messages' worth, just when that is behind. One machine row serves a whole frame.
+  if (context_.bases.current() != nullptr && resent) return Knowledge::machine_row;
   const bool exact = valve_.is_open() && (valve_.admits_on_base(row.tracked()) ||
                                           valve_.admits_without_base(row.row(), lane.writer));
   return exact ? Knowledge::row : Knowledge::machine_row;
@@ -96,7 +89,7 @@ Knowledge Departures::choose_knowledge(const Session& session, Lane& lane, Port&
 std::size_t Departures::put_knowledge(Session& session, Lane& lane, Port& sender,
                                       const RunHeader& run) {
   const std::size_t before = lane.out.size();
-  const bool names_base = may_name_base(lane, run.resent);
+  const bool names_base = !run.resent;
   if (run.knowledge == Knowledge::cells)
     lane.writer.write_cells(sender.row.row(), changed_, names_base, lane.out);
   if (run.knowledge == Knowledge::row) sender.row.write(lane.writer, names_base, lane.out);
