@@ -39,9 +39,7 @@ The trace shows no wait for credit in the two calm runs. In the worse one, a mac
 ## Bases are still missed
 
 That agent's turns last 200 to 500 ms, since 64 workers share its sliver of CPU. Credit is counted in turns, so its queue can be as long as the 64 bases last. Most misses come two or three seconds after the CPU goes: what was sent before any credit was heard is then seconds of its work.
-Some also come after the CPU is back and turns are short, and we have not explained those. We suspected that its links ration bases, but a run without that still missed 162 a second. Nor do we know whether the later build is really worse.
-
-Next: shrink the credit whenever a segment has waited over 400 ms, as memory already does, and count the bases that never came apart from those that were dropped.
+Some also come after the CPU is back and turns are short. [They have the same cause](a-saturated-agent.md#missed-bases).
 
 ## A reader that is short of CPU
 
@@ -62,8 +60,8 @@ Its queue stayed at 6,000 messages. The backlog is then in its senders' buffers.
 | The limit on every lane's allowance | See above | Deleted |
 | A small credit for a machine whose answer is overdue | Built first. Its route goes half a second later, which stops the writing anyway | Not kept |
 | `ResumptionPace` | 66 simulated machines, of which a zone is cut off for 3 s. With ample CPU, the healthy pairs' worst p99 is 14 ms with it and 15 without, and all is normal after 2 s and 1.5. With 2.5 times the cost, 19 and 34 ms, and 3.5 s both | Kept, since credit does not protect relays. `HEARSAY_TUNING=resumption_round=1ms` lifts it, for a trial on real machines |
-| `BaseLag` | The tests of `Credit` and `FallingBehind` pass without it, since their machines have spare bases | Kept while real agents with none still miss bases |
-| `Slowdown::messages` | Not measured. It also stretches the timeouts of dials, repairs and signs of life | Kept |
+| `BaseLag` | The tests of `Credit` and `FallingBehind` pass without it, since their machines have spare bases | [Since deleted](a-saturated-agent.md#two-limiters) |
+| `Slowdown::messages` | [Measured since](a-saturated-agent.md#two-limiters). It also stretches the timeouts of dials, repairs and signs of life | Kept |
 
 ## Starts and heals
 
@@ -72,8 +70,6 @@ The middle one is unchanged, presumably because its dials got through together w
 
 Three things are not done.
 
-- **The first seconds of a load.** Whether they come from the resolution, which takes 2 s to rise from 100 ms, or from bases that lack every worker's start, is not known. A run with the resolution fixed at 1,600 ms would tell.
+- **The first seconds of a load.** Whether they come from the resolution, which takes 2 s to rise from 100 ms, or from bases that lack every worker's start, is not known. It was [mostly the resolution](bases-and-resolution.md#a-loads-start).
 - **A stall of a sender's own machine still ends in refusals.** At 3,992 workers and the default bounds a send buffer has 13,760 blocks, of which some 4,000 are kept for idle channels. The job fills the rest in about 3 s, and `delivery_timeout` is 5. That takes memory, and no rule can mend it. By the same arithmetic a lost zone's messages take 6,200, which leaves room for the living, [if they time out](a-zone-returns.md).
 - Each reset of a session looked at every open channel. [They now share that look](a-zone-returns.md#resets).
-
-Chaos has no overloaded grid. Only the simulator checks promise 7 through relays.

@@ -56,5 +56,37 @@ TEST_F(Overloads, LinksThatAreFarTooSlowFailNothing) {
   flood(2, 4000, 100, sized(60s, 6s));
 }
 
+// Most senders' messages queue at relays, for a last link that several share. Those links take
+// longer than the delivery timeout.
+TEST_F(Overloads, AGridWhoseLastLinksAreFarTooSlowFailsNothing) {
+  constexpr MachineId kMachines = 18;
+  constexpr std::size_t kEach = 250;
+  start({.plan = {.machines = kMachines, .workers = kMachines}});
+  for (MachineId from = 1; from < kMachines; ++from)
+    fleet().set_link(from, 0, {.bytes_per_second = kMiB / 3});
+  RecordedWorker& reader = open(0);
+  std::vector<RecordedWorker*> senders;
+  for (WorkerId id = 1; id < kMachines; ++id) senders.push_back(&open(id));
+  std::vector<std::size_t> sent(senders.size());
+  std::size_t settled = 0;
+  ASSERT_TRUE(until([&] {
+    while (reader.receive()) {
+    }
+    must(reader.confirm_all());
+    for (std::size_t index = 0; index < senders.size(); ++index) {
+      while (sent[index] < kEach && senders[index]->send(0, 4000)) ++sent[index];
+      for (const Outcome& outcome : senders[index]->outcomes()) {
+        EXPECT_EQ(outcome.fate, Fate::delivered);
+        settled += outcome.last.number - outcome.first.number + 1;
+      }
+    }
+    return settled == kEach * senders.size();
+  }));
+  std::uint64_t relayed = 0;
+  for (MachineId machine = 1; machine < kMachines; ++machine)
+    relayed += observe(machine)->status().metric("segments_relayed");
+  EXPECT_GT(relayed, 0U);
+}
+
 }  // namespace
 }  // namespace hearsay::chaos

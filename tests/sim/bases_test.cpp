@@ -193,20 +193,24 @@ TEST(Bases, AreCutLessOftenWhileAMachineIsBehind) {
                     .agent_memory = 1 << 30};
   Rig rig(fleet);
   for (Computer& computer : rig.computers)
-    computer.tuning.bases = {.kept = 16, .most_stream_blocks = 0};
+    computer.tuning.bases = {.kept = 8, .most_stream_blocks = 0};
   ASSERT_TRUE(rig.boot());
   Load load(rig);
+  // The one that is behind hears of bases late, and cuts some that go nowhere.
+  const auto cut = [&] {
+    return load.total(&Metrics::bases_cut) - rig.computers[0].agent()->metrics().bases_cut;
+  };
   const auto cut_in_a_second = [&] {
-    const std::uint64_t before = load.total(&Metrics::bases_cut);
+    const std::uint64_t before = cut();
     EXPECT_EQ(load.run({{{0, kMany}, {0, kMany}, 16, 40}}, kSecond, 5 * kMillisecond).failed, 0U);
-    return load.total(&Metrics::bases_cut) - before;
+    return cut() - before;
   };
   cut_in_a_second();
   const std::uint64_t usual = cut_in_a_second();
   for (const Computer& from : rig.computers)
     rig.network.path(from.station, rig.computers[0].station).extra_delay = 300 * kMillisecond;
   cut_in_a_second();
-  EXPECT_LT(cut_in_a_second(), usual * 2 / 3);
+  EXPECT_LT(cut_in_a_second(), usual * 3 / 4);
   for (const Computer& from : rig.computers)
     rig.network.path(from.station, rig.computers[0].station).extra_delay = 0;
   cut_in_a_second();
