@@ -132,6 +132,16 @@ void print_health(const Names& names, Health health, const Silent& silent,
     table->print_section();
 }
 
+// An unheard machine's last word may be long out of date.
+std::vector<MachineId> machines_refusing_logs(const Names& names, const Status& status) {
+  std::vector<MachineId> machines;
+  for (const MachineStatus& one : status.machines) {
+    if (one.heard && names.agent().view.view().header->refusing_logs.has(one.machine))
+      machines.push_back(one.machine);
+  }
+  return machines;
+}
+
 Exit show_health(const ViewOptions& options) {
   Names names(options.fleet, options.machine);
   const auto observer = observe(names);
@@ -160,6 +170,7 @@ Exit show_health(const ViewOptions& options) {
   };
   const std::uint64_t unanchored = status.metric("sets_unanchored");
   const std::uint64_t unclaimed = status.metric("copies_unclaimed");
+  const std::vector<MachineId> refusing = machines_refusing_logs(names, status);
   if (options.json) {
     print_json({{"silent", list(silent.workers, presence_json)},
                 {"unheard_machines", list(lost, lost_json)},
@@ -167,6 +178,7 @@ Exit show_health(const ViewOptions& options) {
                 {"backlogs", list(health.backlogs, backlog_json)},
                 {"slow", list(health.slow, slowness_json)},
                 {"saving", list(health.saving, saving_json)},
+                {"refusing_logs", names.machines(refusing)},
                 {"unanchored", unanchored},
                 {"unclaimed", unclaimed},
                 {"busy", list(health.busy, busy_json)},
@@ -174,6 +186,12 @@ Exit show_health(const ViewOptions& options) {
   } else {
     print_lost(names, status, lost);
     print_health(names, health, silent, lost);
+    if (!refusing.empty()) {
+      fmt::print(
+          "\nLogs cannot be kept on the disk of {}. It is full, fails or hangs: that machine's "
+          "agent has logged how.\n",
+          fmt::join(names.machines(refusing), ", "));
+    }
     if (unanchored != 0) {
       fmt::print(
           "\nThe saved state of {} is only on short-lived machines. Start or add lasting ones, or "
@@ -188,7 +206,7 @@ Exit show_health(const ViewOptions& options) {
     }
   }
   return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty() &&
-                     health.slow.empty() && health.saving.empty(),
+                     health.slow.empty() && health.saving.empty() && refusing.empty(),
                  health.coverage, names, *observer);
 }
 

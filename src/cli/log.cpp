@@ -32,7 +32,6 @@ class Committer {
         log_(must(worker_->open_log(deadline(), replaces ? newest_version() : Stamp()))) {}
 
   void append_input() {
-    if (log_->wants_rewrite()) rewrite_as_it_is();
     if (options_.record) return append(*options_.record);
     read_input_lines({[this](std::string_view line) { append(line); },
                       [this](std::size_t bytes) { check_size(bytes); },
@@ -80,19 +79,6 @@ class Committer {
     if (!newest.known() && state.out_of_reach)
       throw Failure(Exit::no_view, "the worker's state may be out of reach");
     return newest;
-  }
-
-  // Each run of this command is an incarnation, and a commit can name only so many.
-  void rewrite_as_it_is() {
-    const auto earlier = must(worker_->read_log(worker_->id(), deadline()));
-    if (earlier->stamp() != log_->stamp()) throw Failure(Exit::no_view, "its last commit was lost");
-    while (must(log_->next(deadline()))) continue;
-    must(log_->begin_rewrite());
-    while (const auto record = must(earlier->next(deadline()))) {
-      must(log_->append(*record, deadline()));
-      unsaved_bytes_ += record->size();
-    }
-    must(log_->end_rewrite());
   }
 
   void check_size(std::size_t bytes) const {

@@ -24,7 +24,7 @@ class RoomLog final : public OpenLog {
 
   Result<> find_commit(Deadline deadline) override {
     if (is_found_) return {};
-    return explained(visit_->wait(deadline, Errc::empty, [&] { return try_find_commit(); }));
+    return explained(visit_->wait(deadline, Errc::empty, [&] { return try_open(); }));
   }
   [[nodiscard]] Stamp stamp() const override { return is_found_ ? reader_->stamp() : Stamp(); }
   Result<std::optional<Bytes>> next(Deadline deadline) override {
@@ -38,7 +38,7 @@ class RoomLog final : public OpenLog {
                         [&] { return write([&] { return writer_->try_append(record); }); });
   }
   Result<Stamp> commit() override {
-    if (!writer_) return refuse_write();
+    if (!writer_ || !is_found_) return refuse_write();
     return LogOwner::commit(*own_, [&] {
       writer_->follow_quota();
       return writer_->head_to_commit();
@@ -60,6 +60,7 @@ class RoomLog final : public OpenLog {
   }
 
  private:
+  Result<> try_open();
   Result<> try_find_commit();
   Result<> begin_writing(std::size_t ring);
   [[nodiscard]] bool is_in_service() const;
@@ -68,7 +69,7 @@ class RoomLog final : public OpenLog {
 
   template <class Act>
   Result<> write(Act act) {
-    if (!writer_) return refuse_write();
+    if (!writer_ || !is_found_) return refuse_write();
     return LogOwner::while_open(*own_, [&] {
       writer_->follow_quota();
       return act();
@@ -150,6 +151,13 @@ Result<> RoomLog::try_find_commit() {
   if (opened && !visit_->view().is_of(subject_, reader_->stamp().incarnation))
     return fail(Errc::unknown_worker, "that incarnation was another worker's");
   if (opened && own_ != nullptr) opened = begin_writing(*ring);
+  return opened;
+}
+
+Result<> RoomLog::try_open() {
+  Result<> opened = writer_ ? Result<>() : try_find_commit();
+  if (opened && writer_)
+    opened = LogOwner::while_open(*own_, [&] { return writer_->try_fold(*reader_, os::now()); });
   is_found_ = opened.has_value();
   is_read_ = is_found_ && reader_->head().runs.empty();
   return opened;

@@ -133,9 +133,15 @@ Result<> LogReader::try_open(Time now, Stamp replaced) {
   }
   trouble_ = LogTrouble::none;
   source_ = answer->source;
-  records_.emplace(head_);
+  read_from(0);
   ask_at_ = kLongAgo;
   return {};
+}
+
+void LogReader::read_from(std::size_t run) {
+  forget_asks();
+  records_.emplace(
+      LogHead{{head_.runs.begin() + static_cast<std::ptrdiff_t>(run), head_.runs.end()}});
 }
 
 void LogReader::post_page_asks() {

@@ -29,6 +29,8 @@ class LogReader {
   // If `replaced` is known, the log is empty, or `superseded` unless that is the newest version.
   Result<> try_open(Time now, Stamp replaced = {});
   Result<std::optional<Bytes>> try_next(Time now);
+  // Starts again, at that run of the head.
+  void read_from(std::size_t run);
   // Spares others the wait for its lease to run out.
   void give_back_desk();
 

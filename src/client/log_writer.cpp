@@ -76,16 +76,22 @@ Result<> LogWriter::try_append(Bytes record) {
   if (record.size() > max_record_bytes())
     return fail(Errc::too_large, fmt::format("a record has at most {} bytes", max_record_bytes()));
   if (Result<> sound = check_ring(); !sound) return sound;
-  // With the page that a commit or a mark would pad, so that neither has to wait.
   const std::size_t needed = pages_.pages_to_commit(record.size());
-  // A rewrite has a quota of its own, also in a log that an unfinished one has doubled.
+  // A rewrite has a quota of its own, however many unfinished ones the log holds.
   const std::uint64_t counted = marked_ ? pages_.end() - *marked_ : pages();
-  if (counted + needed > limits_.quota_pages || pages() + needed > 3 * limits_.quota_pages) {
+  if (counted + needed > limits_.quota_pages ||
+      pages_.end() - first_ + needed > 3 * limits_.quota_pages + folded_pages_) {
     return fail(
         Errc::too_large,
         fmt::format("the log would pass its {} bytes of log_quota: rewrite it, or raise that",
                     limits_.quota_pages * kPageBytes));
   }
+  return try_put(record);
+}
+
+Result<> LogWriter::try_put(Bytes record) {
+  // With the page that a commit or a mark would pad, so that neither has to wait.
+  const std::size_t needed = pages_.pages_to_commit(record.size());
   const std::uint32_t room = access_.room.area_pages;
   const bool fits = pages_.end() + needed <= ring().synced.load() + room;
   if (fits) pages_.append(record, into_ring());
@@ -97,17 +103,36 @@ Result<> LogWriter::try_append(Bytes record) {
   return {};
 }
 
+// Half, so that a log which is resumed again and again is seldom copied.
+Result<> LogWriter::try_fold(LogReader& reader, Time now) {
+  if (earlier_.runs.empty() || earlier_.runs.size() < limits_.most_runs) return {};
+  const std::size_t kept = limits_.most_runs / 2;
+  if (!std::exchange(is_folding_, true)) reader.read_from(kept);
+  for (;; unfolded_.reset()) {
+    if (const Result<> sound = check_ring(); !sound) return sound;
+    if (!unfolded_) {
+      const Result<std::optional<Bytes>> record = reader.try_next(now);
+      if (!record) return fail(record.error());
+      if (unfolded_ = *record; !unfolded_) break;
+    }
+    if (Result<> put = try_put(*unfolded_); !put)
+      return fail(Errc::empty, std::move(put.error().detail));
+  }
+  reader.read_from(0);
+  earlier_.runs.resize(kept);
+  earlier_pages_ = earlier_.pages();
+  folded_pages_ = pages_.end();
+  return {};
+}
+
 Result<Bytes> LogWriter::head_to_commit() {
   if (const Result<> sound = check_ring(); !sound) return fail(sound.error());
   pages_.pad(into_ring());
   LogHead head = earlier_;
   if (first_ < pages_.end())
     head.runs.push_back({pages_.run(), first_, pages_.end(), pages_.last_sum()});
-  if (head.runs.size() > limits_.most_runs || head.pages() > 2 * limits_.quota_pages) {
-    return fail(Errc::too_large,
-                "the log has grown too long or been resumed too often: no commit succeeds until a "
-                "whole rewrite has ended, so do that in one go");
-  }
+  if (head.runs.size() > limits_.most_runs)
+    return fail(Errc::too_large, "max_state_bytes has no room for the head of this log");
   head_.drop_front(head_.size());
   head.put(head_);
   return head_.bytes();
@@ -124,9 +149,9 @@ Result<> LogWriter::trim(LogMark mark) {
   if (mark.run != pages_.run() || mark.page < first_ || mark.page > pages_.end())
     return fail(Errc::invalid_argument, "that mark is not in this log, or has been trimmed away");
   // One that began empty may lack what an earlier incarnation has, and so outlives none.
-  earlier_.outlives_earlier |= !earlier_.runs.empty();
+  earlier_.outlives_earlier |= !earlier_.runs.empty() || is_folding_;
   earlier_.runs.clear();
-  earlier_pages_ = 0;
+  earlier_pages_ = folded_pages_ = 0;
   first_ = mark.page;
   if (marked_ == mark.page) marked_.reset();
   pages_when_tidy_ = pages();

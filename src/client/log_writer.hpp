@@ -1,7 +1,7 @@
 // Appends one incarnation's records to a log, and makes the heads that commit them. It never waits.
 #pragma once
 
-#include "client/log_access.hpp"
+#include "client/log_reader.hpp"
 
 namespace hearsay {
 
@@ -37,6 +37,10 @@ class LogWriter {
   // It goes on from `resumed`. No other writer may have had that ring.
   LogWriter(LogAccess access, std::size_t ring, LogHead resumed, LogLimits limits);
 
+  // If the head has no room for another run, copies the later ones into this one. Call it until it
+  // succeeds, before any other call, with the reader that gave the head. That then starts again.
+  // Fails with `empty` while it must wait, or with `io`.
+  Result<> try_fold(LogReader& reader, Time now);
   // Whole or not at all. Fails with `no_room`, which passes, or else with `too_large` or `io`.
   Result<> try_append(Bytes record);
   // The head that names all that has been appended, less what has been trimmed. Valid until the
@@ -60,6 +64,7 @@ class LogWriter {
   [[nodiscard]] std::uint64_t pages() const { return earlier_pages_ + pages_.end() - first_; }
   [[nodiscard]] Result<> check_ring() const;
   [[nodiscard]] PageWriter::Emit into_ring() const;
+  Result<> try_put(Bytes record);
 
   LogAccess access_;
   std::size_t ring_;
@@ -70,6 +75,9 @@ class LogWriter {
   PageNumber first_ = 0;              // Of its own run.
   std::optional<PageNumber> marked_;  // The last mark, until the log is trimmed to it.
   std::uint64_t pages_when_tidy_;     // At its start or its last trim.
+  bool is_folding_ = false;           // Or it has been.
+  std::optional<Bytes> unfolded_;     // The reader's record, while the ring has no room for it.
+  std::uint64_t folded_pages_ = 0;
   PageNumber called_at_ = 0;
   Buffer head_;
 };

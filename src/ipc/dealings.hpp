@@ -22,6 +22,7 @@ class SharedBits {
   void remove(std::size_t index) {
     if (has(index)) words_[index / 64].fetch_and(~bit(index));
   }
+  void set(std::size_t index, bool is_in) { is_in ? add(index) : remove(index); }
   void clear() {
     for (std::atomic<std::uint64_t>& word : words_) word.store(0);
   }

@@ -371,8 +371,9 @@ struct ViewHeader {
   std::uint32_t absence_room;                 // Those that are allocated.
   std::atomic<std::uint64_t> has_wait_board;  // It is allocated.
   ClockCheck clock_check;
+  SharedBits<kMaxMachines> refusing_logs;  // Their disks, by each one's own last word.
 
-  std::array<std::uint64_t, 508> spare;  // For later releases.
+  std::array<std::uint64_t, 380> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.

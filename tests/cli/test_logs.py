@@ -2,6 +2,8 @@
 
 import json
 
+from conftest import eventually
+
 LINES = "".join(f"row {n} {'é' * (n % 300)}\n" for n in range(10_000)).encode()
 
 
@@ -53,3 +55,21 @@ def test_it_can_be_run_more_often_than_a_commit_has_runs(shell):
     for number in range(8):
         shell.run(f"log append --as w0 {number}")
     assert read(shell, "w0 --raw") == b"01234567"
+
+
+def test_health_names_a_disk_that_refuses_only_logs(shell):
+    shell.boot("--machines 3")
+    shell.run("log append --as w0 first")
+    folder = next(shell.folder.rglob("m1/logs-*"))
+    folder.rename(shell.folder / "aside")
+    folder.touch()
+    writer = shell.start("log append --as w0 --timeout 10m second")
+    for machine in shell.agents:
+        eventually(lambda: "on the disk of m1" in shell.run(f"health -m {machine}", None))
+    assert shell.json("health -m m2", 1)["refusing_logs"] == ["m1"]
+    assert shell.json("status -m m2", None)["metrics"]["peer_disks_failing"] == 1
+
+    folder.unlink()
+    writer.wait_for("Committed")
+    eventually(lambda: not shell.json("health -m m2", None)["refusing_logs"])
+    assert read(shell, "w0 --raw") == b"firstsecond"

@@ -11,6 +11,12 @@ namespace {
 
 using Records = std::vector<std::string>;
 
+Records all_of(LogStream& stream) {
+  Records all;
+  while (const auto record = must(stream.next(patiently()))) all.emplace_back(as_text(*record));
+  return all;
+}
+
 class Logs : public testing::Test {
  protected:
   void SetUp() override {
@@ -39,11 +45,6 @@ class Logs : public testing::Test {
     const Stamp version = must(log->commit());
     must(worker->wait_for_copies(version, patiently()));
     return version;
-  }
-  static Records all_of(LogStream& stream) {
-    Records all;
-    while (const auto record = must(stream.next(patiently()))) all.emplace_back(as_text(*record));
-    return all;
   }
   Records read_on(MachineId machine) {
     const auto observer = fleet.observe(machine);
@@ -252,6 +253,33 @@ TEST(LogQuota, RefusesAppendsUntilARewrite) {
   must(log->end_rewrite());
   must(log->append(record, patiently()));
   must(worker->wait_for_copies(must(log->commit()), patiently()));
+}
+
+// Each incarnation rewrites a row with each commit, and all but the last end before they are done.
+TEST(LogQuota, StopsNoCommitAfterManyUnfinishedRewrites) {
+  constexpr std::size_t kRows = 5;
+  constexpr std::size_t kLives = 12;
+  const RunningFleet fleet(
+      {.machines = 1, .workers = 1, .settings = {.max_state_bytes = 200, .log_quota = 1 << 20}});
+  ASSERT_LT(LogHead::bytes_for(4), 200);
+  ASSERT_GT(LogHead::bytes_for(kLives - 1), 200);
+  Records records;
+  for (std::size_t life = 1; life <= kLives; ++life) {
+    const auto worker = fleet.open(0);
+    const auto log = must(worker->open_log(patiently()));
+    ASSERT_TRUE(all_of(*log) == records) << life;
+    must(log->begin_rewrite());
+    for (std::size_t row = 1; row <= (life == kLives ? kRows : kRows - 1); ++row) {
+      must(log->append(as_bytes(records.emplace_back(100'000 + row, 'a' + life)), patiently()));
+      if (row == kRows) must(log->end_rewrite());
+      const Result<Stamp> version = log->commit();
+      ASSERT_TRUE(version) << life << ": " << version.error().message();
+      must(worker->wait_for_copies(*version, patiently()));
+    }
+  }
+  const auto observer = fleet.observe(0);
+  EXPECT_TRUE(all_of(*must(observer->read_log(0, patiently()))) ==
+              Records(records.end() - kRows, records.end()));
 }
 
 }  // namespace

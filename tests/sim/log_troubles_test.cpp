@@ -138,6 +138,65 @@ TEST_F(TroubledLogs, EmptyDisksAreNoProofThatADamagedLogWasNeverSaved) {
   EXPECT_EQ(files(0).files().size(), 7);
 }
 
+// All three disks are harmed, and the old one has an earlier commit whole.
+TEST_F(TroubledLogs, AnOldDiskDoesNotOutvoteTwoThatHaveLostAPage) {
+  const auto log = author();
+  save(*log, kFilePages);
+  const CopyFile::Image copies = rig.computers[2].disk.copies.synced();
+  const LogFiles::Image pages = files(2).files();
+  const Commit last = save(*log, 1);
+  const LogFile file = file_of(last, kFilePages);
+  const LogFiles::Page backup = files(0).synced(file, 0);
+  power_off({0, 1, 2});
+  rig.computers[2].disk.copies.replace(copies);
+  files(2).replace(pages);
+  for (const std::size_t machine : {0, 1}) files(machine).damage(file, 0);
+  for (std::size_t machine = 0; machine < 3; ++machine) boot(machine);
+  rig.run_for(10 * kSecond);
+  for (std::size_t machine = 0; machine < 3; ++machine) expect_damaged(machine);
+
+  files(1).put_unsynced(file, 0, *backup);
+  EXPECT_TRUE(is_kept_thrice_within(last, 10 * kSecond));
+  expect_read(2, last);
+}
+
+// The member that lacks it has been up all along, and so has forgotten nothing.
+TEST_F(TroubledLogs, AnUnsavedCommitThatTwoHaveLostGivesWayToANamedMember) {
+  const auto log = author();
+  const Commit saved = save(*log, kFilePages);
+  rig.computers[2].kill_agent();
+  const Commit unsaved = commit(*log, 1);
+  ASSERT_TRUE(rig.run_until([&] { return keepers(unsaved).size() == 2; }, kSecond));
+  power_off({0, 1});
+  for (const std::size_t machine : {0, 1}) {
+    files(machine).remove_folder();
+    boot(machine);
+  }
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  EXPECT_TRUE(is_kept_thrice_within(saved, 10 * kSecond));
+  expect_read(0, saved);
+}
+
+// No disk can show that it was never saved, so the operator says so by emptying one of the two.
+TEST_F(TroubledLogs, AnUnsavedCommitThatTwoHaveLostGivesWayOnceOneIsEmptied) {
+  const auto log = author();
+  const Commit saved = save(*log, kFilePages);
+  power_off({2});
+  const Commit unsaved = commit(*log, 1);
+  ASSERT_TRUE(rig.run_until([&] { return keepers(unsaved).size() == 2; }, kSecond));
+  power_off({0, 1});
+  for (const std::size_t machine : {0, 1}) files(machine).remove_folder();
+  for (std::size_t machine = 0; machine < 3; ++machine) boot(machine);
+  rig.run_for(5 * kSecond);
+  expect_damaged(0);
+
+  power_off({1});
+  rig.computers[1].disk.copies.replace({});
+  boot(1);
+  EXPECT_TRUE(is_kept_thrice_within(saved, 10 * kSecond));
+  expect_read(0, saved);
+}
+
 // The home's later commit was never saved. If it went for that, so would the others' for lack of
 // it.
 TEST_F(TroubledLogs, FoldersThatAreAllRemovedLeaveNoSureAnswer) {

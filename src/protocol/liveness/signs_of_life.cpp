@@ -15,6 +15,7 @@ constexpr unsigned kIsNewBoot = 1;
 constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
 constexpr unsigned kIsVoteless = 8;
+constexpr unsigned kRefusesLogs = 16;
 
 std::vector<WorkerId> take_workers_of(std::map<WorkerId, MachineId>& homes, MachineId machine) {
   std::vector<WorkerId> workers;
@@ -89,9 +90,11 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
     if (count == queues_.size()) queues_.emplace_back();
     has_new_count |= has_settled_anew(queues_[count++], *resident, life.unread);
   }
-  const unsigned flags = (context_.failing_disks[context_.self] ? kDiskFails : 0) |
-                         (context_.lost_copies[context_.self] ? kHasLostCopies : 0) |
-                         (context_.voteless[context_.self] ? kIsVoteless : 0);
+  const unsigned flags =
+      (context_.failing_disks[context_.self] ? kDiskFails : 0) |
+      (context_.lost_copies[context_.self] ? kHasLostCopies : 0) |
+      (context_.voteless[context_.self] ? kIsVoteless : 0) |
+      (context_.view.header->refusing_logs.has(context_.self) ? kRefusesLogs : 0);
   // It speaks of this moment, so its end needs no new roll.
   const bool is_new_boot =
       context_.identity.run == 1 && first_start_at_ > context_.now - kNewBootFor;
@@ -231,6 +234,7 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   if ((flags & kIsNewBoot) != 0) roster_.note_new_boot(machine, source.written_at);
   context_.voteless[machine] = (flags & kIsVoteless) != 0;
   context_.failing_disks[machine] = (flags & kDiskFails) != 0;
+  context_.view.header->refusing_logs.set(machine, (flags & kRefusesLogs) != 0);
   context_.lost_copies[machine] = (flags & kHasLostCopies) != 0;
   const std::uint64_t epoch = source.edition.epoch;
   clocks_.note_roll(machine, epoch, clock, source.written_at, source.slack, source.beat.transit);

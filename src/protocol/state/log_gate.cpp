@@ -107,8 +107,9 @@ bool LogGate::review(Store::Key key, Held& held) {
   return verdict == Store::Verdict::kept;
 }
 
-// A damaged head that nobody could make whole would keep every fetch unsure. But one that every
-// member misses may have been saved, and stays: its worker must not start again without it.
+// A damaged head that nobody could make whole would keep every fetch unsure. But one that another
+// member misses too may have been saved, and stays: its worker must not start again without it. If
+// a named member lacks it, a change of set then forgets it.
 void LogGate::on_not_got(Store::Key key, Held& held, const Stretch& stretch, PagePulls::End end) {
   const PageNumber page = stretch.unfilled().first;
   const LogFile file = store_.pages().file_of(stretch.run(), page);

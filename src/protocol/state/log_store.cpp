@@ -212,6 +212,7 @@ void LogStore::end_write(const LogJob& job, Tasks::iterator task, const LogJobEn
   list_at_ = std::min(list_at_, context_.now + tuning_.list_gap);
   if (!end.outcome) {
     ++context_.metrics.copy_disk_failures;
+    write_failed_at_ = context_.now;
     if (!std::exchange(write_failure_, end.outcome.error().code)) {
       context_.host.log(LogLevel::error,
                         "cannot keep logs on this disk: " + end.outcome.error().detail);

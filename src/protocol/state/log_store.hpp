@@ -47,6 +47,10 @@ class LogStore {
   [[nodiscard]] bool is_hung() const {
     return !jobs_.empty() && context_.now - job_began_at_ > context_.tuning.state.disk_timeout;
   }
+  // A disk that nobody tries any more is not held to its last refusal for ever.
+  [[nodiscard]] bool is_refusing() const {
+    return is_hung() || (write_failure_ && context_.now - write_failed_at_ < tuning_.list_gap);
+  }
   [[nodiscard]] std::uint64_t free_pages() const { return free_pages_; }
   [[nodiscard]] bool is_full() const { return write_failure_ == Errc::no_room; }
   [[nodiscard]] std::size_t stretch_pages() const;
@@ -96,6 +100,7 @@ class LogStore {
   bool has_lost_ = false;  // Since the store was told.
   Time list_at_ = kEndOfTime;
   std::optional<Errc> write_failure_;  // Of the last.
+  Time write_failed_at_ = 0;
   std::uint64_t free_pages_ = 0;
   std::pair<RunKey, PageNumber> scrubbed_;
   Time scrub_at_ = 0;

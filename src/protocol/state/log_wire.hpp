@@ -32,8 +32,9 @@ struct PagesGiven {
   enum class Sequel : std::uint8_t {
     more,
     none,  // If the answer has no page at all: that disk has the owner's state whole without them.
-    lost,  // No page, and it has not.
+    lost,  // No page, and it has no copy of that state.
     unable,  // None, though the disk may have them.
+    missed,  // None, and a copy that it has is damaged.
   };
 
   std::uint64_t number = 0;
@@ -46,7 +47,7 @@ struct PagesGiven {
     out.append(pages);
   }
   static PagesGiven take(Reader& in) {
-    return {in.varint(), in.below<Sequel>(4), in.take(in.rest().size())};
+    return {in.varint(), in.below<Sequel>(5), in.take(in.rest().size())};
   }
 };
 

@@ -23,7 +23,10 @@ void PageAnswers::on_ask(MachineId machine, Reader& in) {
 PagesGiven::Sequel PageAnswers::why_not_given(Owner owner, bool is_read) const {
   using enum PagesGiven::Sequel;
   if (!is_read || store_.is_blind()) return unable;
-  return store_.has_whole_copies_of(owner) ? none : lost;
+  const Store::Holding holding = store_.holding_of(owner);
+  return holding == Store::Holding::whole    ? none
+         : holding == Store::Holding::spoilt ? missed
+                                             : lost;
 }
 
 bool PageAnswers::give(Session& session, Owed& owed) {

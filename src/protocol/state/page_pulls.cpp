@@ -61,8 +61,10 @@ void PagePulls::end_ask(std::uint64_t number, Sequel sequel) {
   const bool is_gone = source != context_.self && !placement_.is_present(source) &&
                        !placement_.may_be_restarting(source);
   if (sequel == Sequel::unable) (is_gone ? shown.is_any_gone : shown.is_any_unable) = true;
-  shown.is_needless |= sequel == Sequel::none &&
-                       placement_.record().includes(placement_.set_of(get.subject), source);
+  if (placement_.record().includes(placement_.set_of(get.subject), source)) {
+    shown.is_needless |= sequel == Sequel::none;
+    shown.is_missed |= sequel == Sequel::missed;
+  }
   if (++shown.asks == get.sources.size()) return get.done(shown.end(), source);
   std::ranges::rotate(get.sources, get.sources.begin() + 1);
   ask(std::move(get));

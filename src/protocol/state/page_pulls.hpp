@@ -16,7 +16,9 @@ class PagePulls {
     // Every machine that was asked has said that it lacks the next page. Some other member of the
     // set has the worker's state whole without it, so it was never saved or has been trimmed.
     lacking,
-    lost,      // The same, but no member has said that.
+    // The same, but no member has said that. Or one has, and another's copy is damaged too: the
+    // first may then be a disk from a backup.
+    lost,
     forsaken,  // Like `lacking`, but a machine that has been gone for seconds may have the page.
     out_of_reach,
   };
@@ -42,12 +44,14 @@ class PagePulls {
   struct Fruitless {
     std::size_t asks = 0;
     bool is_needless = false;
+    bool is_missed = false;
     bool is_any_unable = false;
     bool is_any_gone = false;
 
     [[nodiscard]] End end() const {
       if (is_any_unable || (is_any_gone && !is_needless)) return End::out_of_reach;
-      return !is_needless ? End::lost : is_any_gone ? End::forsaken : End::lacking;
+      if (is_any_gone) return End::forsaken;
+      return is_needless && !is_missed ? End::lacking : End::lost;
     }
   };
   struct Get {

@@ -110,12 +110,15 @@ void SetUpkeep::report() {
   context_.metrics.copies_lacking = lacking;
   context_.metrics.copies_awaited = awaited;
   MachineList failing;
+  context_.metrics.peer_disks_failing = 0;
   for (const MachineEntry& one : context_.fleet.machines) {
-    if ((context_.failing_disks[one.id] || context_.voteless[one.id]) && !one.retired &&
-        one.id != context_.self && placement_.is_present(one.id))
-      failing.insert(one.id);
+    const bool fails = context_.failing_disks[one.id] || context_.voteless[one.id];
+    if ((!fails && !context_.view.header->refusing_logs.has(one.id)) || one.retired ||
+        one.id == context_.self || !placement_.is_present(one.id))
+      continue;
+    ++context_.metrics.peer_disks_failing;
+    if (fails) failing.insert(one.id);
   }
-  context_.metrics.peer_disks_failing = failing.size();
   context_.metrics.witnesses_too_few = record_.hears_enough_other_witnesses(failing) ? 0 : 1;
   context_.metrics.slow_keepers = placement_.slow_machines().size();
   if (context_.now >= count_at_) {

@@ -160,6 +160,7 @@ void StateService::tick() {
   fetches_.tick();
   lookups_.tick();
   context_.failing_disks[context_.self] = store_.is_failing() || context_.is_record_failing;
+  context_.view.header->refusing_logs.set(context_.self, logs_.store.is_refusing());
   context_.metrics.copies_unclaimed = store_.count_unclaimed();
   context_.metrics.copy_file_bytes = store_.file_bytes();
 }

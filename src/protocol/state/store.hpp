@@ -219,8 +219,9 @@ class Store {
   void follow_lost_pages();
   void follow_gained_pages();
   [[nodiscard]] const std::set<Key>& keys_lacking_pages() const { return lacking_pages_; }
-  // Whether it has a copy of that owner's, and nothing of any that it has is spoilt.
-  [[nodiscard]] bool has_whole_copies_of(Owner owner) const;
+  // Of that owner's copies: `spoilt` if any is.
+  enum class Holding : std::uint8_t { none, whole, spoilt };
+  [[nodiscard]] Holding holding_of(Owner owner) const;
   [[nodiscard]] std::size_t unclaimed_head_bytes() const;
   // Whether pending, being written, written or unclaimed.
   void for_each_head(const HeadVisitor& visit) const;

@@ -32,14 +32,14 @@ void Store::follow_gained_pages() {
   for (auto next = lacking_pages_.begin(); next != lacking_pages_.end();) review_pages(*next++);
 }
 
-bool Store::has_whole_copies_of(Owner owner) const {
+Store::Holding Store::holding_of(Owner owner) const {
   bool has_any = false;
   for (const auto& [key, version] : versions_) {
     if (version.written.owner != owner) continue;
-    if (version.is_spoilt()) return false;
+    if (version.is_spoilt()) return Holding::spoilt;
     has_any = true;
   }
-  return has_any;
+  return has_any ? Holding::whole : Holding::none;
 }
 
 std::size_t Store::unclaimed_head_bytes() const {

@@ -62,6 +62,12 @@ Result<Items> LogRead::poll() {
 }
 
 Result<Items> LoggedMemory::try_resume() {
+  Result<> step = writer_ ? Result<>() : try_read();
+  if (step && folds_) step = writer_->try_fold(read_->reader(), process_.computer().system_time());
+  return step.map([&] { return resumed_; });
+}
+
+Result<> LoggedMemory::try_read() {
   Endpoint& endpoint = process_.endpoint();
   if (!access_) access_ = visit_log_room(process_.computer());
   if (!access_) return fail(Errc::empty);
@@ -70,13 +76,14 @@ Result<Items> LoggedMemory::try_resume() {
   if (!ring) return waiting_if_no_room(ring.error());
   if (!read_) read_.emplace(process_.computer(), endpoint.public_id(), *access_, books_);
   Result<Items> items = read_->poll();
-  if (!items) return items;
+  if (!items) return fail(items.error());
+  resumed_ = std::move(*items);
   if (!endpoint.begin_log()) violate("refusal", "a first log could not be opened");
   digest_ = read_->digest();
   // So low that they are reached.
   writer_.emplace(*access_, *ring, read_->head(),
                   LogLimits{.most_runs = 4, .quota_pages = 200, .least_rewritten_pages = 40});
-  return items;
+  return {};
 }
 
 Result<> LoggedMemory::check_saving() const {

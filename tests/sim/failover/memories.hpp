@@ -48,6 +48,7 @@ class LogRead {
   Result<Items> poll();
   [[nodiscard]] const LogHead& head() const { return reader_.head(); }
   [[nodiscard]] Digest digest() const { return digest_; }
+  LogReader& reader() { return reader_; }
 
  private:
   Computer& computer_;
@@ -76,6 +77,7 @@ class LoggedMemory final : public Memory {
     std::size_t done = 0;  // Bytes of the state.
   };
 
+  Result<> try_read();
   Result<> append(std::size_t offset, Bytes bits);
   Result<> rewrite_some(const Items& all, bool is_urgent);
 
@@ -84,8 +86,10 @@ class LoggedMemory final : public Memory {
   Random& random_ = process_.computer().timeline.random;
   const std::uint64_t long_rarity_ = random_.pick<std::uint64_t>({3, 50, 50});
   const bool rewrites_early_ = random_.one_in(2);
+  const bool folds_ = random_.one_in(2);  // Otherwise it rewrites when a commit has too many runs.
   std::optional<LogAccess> access_;
   std::optional<LogRead> read_;
+  Items resumed_;
   std::optional<LogWriter> writer_;
   Digest digest_;
   std::deque<std::size_t> unlogged_;

@@ -195,6 +195,7 @@ hearsay_expect_caught(churn,changes_untold "stale freshest" --churn)
 hearsay_expect_caught(seal_ignored "lost save" --failover)
 hearsay_expect_caught(unsure_head_is_read "lost save" --failover)
 hearsay_expect_caught(ring_not_awaited "lost pages" --failover)
+hearsay_expect_caught(fold_skips_a_run "garbled log" --failover)
 hearsay_expect_caught(trim_passes_mark "garbled log" --failover)
 hearsay_expect_caught(never_admitted "stuck record" --machines 7)
 
@@ -241,6 +242,7 @@ hearsay_expect_logs_catch(removes_while_blind "named pages")
 hearsay_expect_logs_catch(no_page_sum "garbled log")
 # Random runs lose no more than two disks, and take no note of waits that end.
 hearsay_expect_test_fails(empty_disk_is_proof empty_disk_is_proof *AreNoProof* "is denied")
+hearsay_expect_test_fails(old_disk_is_proof old_disk_is_proof *DoesNotOutvote* "is denied")
 hearsay_expect_test_fails(any_head_outlives any_head_outlives *FreesNothing "a save is freed")
 hearsay_expect_test_fails(lost_commit_stays_taken lost_commit_stays_taken *CommitIsLost "never ends")
 hearsay_expect_test_fails(damage_is_never_outlived damage_is_never_outlived *WrittenAfresh*

@@ -214,6 +214,7 @@ s/^  grant\.is_writing = true;/& if (PLANTED("ring_freed_early")) ring(index).sy
 s/\{grant\.wanted_from, in_ring\.end\}/PLANTED("open_run_unwanted") ? PageRange() : PageRange&/
 
 # in client/log_writer.cpp
+s/reader\.read_from\(kept/& + (PLANTED("fold_skips_a_run") ? 1 : 0)/
 s/^  first_ = mark\.page;/  first_ = PLANTED("trim_passes_mark") ? pages_.end() : mark.page;/
 
 # in client/log_reader.cpp

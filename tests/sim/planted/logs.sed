@@ -21,6 +21,7 @@ s/one->is_refused \&\& /&!PLANTED("refused_ring_is_awaited") \&\& /
 s/^  bool has_any = false;/  bool has_any = PLANTED("empty_disk_is_proof");/
 
 # in protocol/state/page_pulls.cpp
+s/shown\.is_missed \|= /&!PLANTED("old_disk_is_proof") \&\& /
 s/logs_\.is_hung\(\)/(& \&\& !PLANTED("hung_disk_is_awaited"))/
 s/const bool is_gone = source != context_\.self \&\& /&!PLANTED("gone_source_is_awaited") \&\& /
 
