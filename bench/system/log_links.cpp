@@ -1,6 +1,7 @@
 // What a log costs over links with a round trip, beside plain TCP, and what its repair costs
 // others. It takes the ports from 7100 on, so run it under scripts/isolated. Usage: log_links MIB
 // ROUND_TRIP_MICROSECONDS MEGABYTES_PER_SECOND
+#include <fcntl.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -76,10 +77,23 @@ void time_plain_tcp(std::size_t bytes) {
   });
 }
 
+// What a newcomer's disk can do: a sync for each MiB.
+void time_plain_disk(std::size_t bytes) {
+  const test::TempFolder folder;
+  const int file = open((folder.path() / "file").c_str(), O_WRONLY | O_CREAT, 0600);
+  const std::vector<char> chunk(1 << 20, 'x');
+  print_rate("plain disk", bytes, [&] {
+    for (std::size_t done = 0; done < bytes; done += chunk.size())
+      require(write(file, chunk.data(), chunk.size()) == std::ssize(chunk) && fdatasync(file) == 0, "write");
+  });
+  close(file);
+}
+
 class Trial {
  public:
   explicit Trial(std::size_t bytes) : bytes_(bytes) {
-    fleet_.edit([](Fleet& fleet) {
+    fleet_.edit([&](Fleet& fleet) {
+      fleet.settings.log_quota = std::max<std::uint64_t>(fleet.settings.log_quota, 2 * bytes);
       for (MachineEntry& machine : fleet.machines) {
         machine.address = fmt::format("127.0.0.1:{}", kFirstPort + machine.id);
         machine.listen = fmt::format("127.0.0.1:{}", kFirstPort + 100 + machine.id);
@@ -113,12 +127,12 @@ class Trial {
     auto worker = open(0);
     auto log = must(worker->open_log(kNever));
     const auto save_a_row = [&] {
-      must(log->append(kRow, kNever));
+      append(*log);
       must(worker->wait_for_copies(must(log->commit()), kNever));
     };
     print_rate("rows are appended and saved", bytes_, [&] {
       for (std::size_t count = 1; count <= bytes_ / kRow.size(); ++count) {
-        must(log->append(kRow, kNever));
+        append(*log);
         if (count % 10'000 == 0) must(log->commit());
       }
       save_a_row();
@@ -144,6 +158,10 @@ class Trial {
       print_rate("a read on a machine with no copy", bytes_,
                  [&] { read_all(*must(observe(outsider)->read_log(0, kNever))); });
     });
+    print_bystanders("during a backup from this disk", members[0], [&] {
+      print_rate("a read on a machine with a copy", bytes_,
+                 [&] { read_all(*must(observe(members[0])->read_log(0, kNever))); });
+    });
     const auto newcomer = observe(outsider);
     // As silent as a machine that has lost power.
     kill(agents_[members.back()], SIGSTOP);
@@ -165,14 +183,33 @@ class Trial {
   std::unique_ptr<Observer> observe(MachineId id) {
     return must(Observer::open({fleet_.file(), fmt::format("m{}", id)}));
   }
-  static void read_all(auto& log) {
-    while (must(log.next(kNever))) {
-    }
+  // Each row begins with its number.
+  void append(StateLog& log) {
+    std::array row = kRow;
+    std::memcpy(row.data(), &rows_, sizeof rows_);
+    must(log.append(row, kNever));
+    ++rows_;
+  }
+  void read_all(LogStream& log) const {
+    std::uint64_t count = 0;
+    for (; const std::optional<Bytes> row = must(log.next(kNever)); ++count)
+      require(row->size() == kRow.size() && std::memcmp(row->data(), &count, sizeof count) == 0, "a row");
+    require(count == rows_, "the last row");
   }
   static std::vector<Time> waits_of(const std::function<void()>& work) {
     std::vector<Time> waits(500);
     for (Time& wait : waits) wait = static_cast<Time>(1e9 * seconds_of(work));
     return waits;
+  }
+  [[nodiscard]] std::vector<Time> agents_cpu() const {
+    std::vector<Time> times;
+    for (const pid_t agent : agents_) {
+      clockid_t clock = 0;
+      timespec used{};
+      require(clock_getcpuclockid(agent, &clock) == 0 && clock_gettime(clock, &used) == 0, "CPU");
+      times.push_back(used.tv_sec * kSecond + used.tv_nsec);
+    }
+    return times;
   }
   // A message each half millisecond, the way that the pages go.
   void print_bystanders(const char* when, MachineId to, const std::function<void()>& work) {
@@ -195,13 +232,20 @@ class Trial {
         must(receiver->confirm(message.id));
       }
     });
-    work();
+    const std::vector<Time> cpu_before = agents_cpu();
+    const double seconds = seconds_of(work);
+    fmt::print("busy cores, {}:", when);
+    const std::vector<Time> cpu_after = agents_cpu();
+    for (std::size_t one = 0; one < kMachines; ++one)
+      fmt::print(" {:.2f}", microseconds(cpu_after[one] - cpu_before[one]) / 1e6 / seconds);
+    fmt::print("\n");
     is_over = true;
     receiving.join();
     if (!waits.empty()) print_waits(fmt::format("a message, {}", when).c_str(), waits);
   }
 
   std::size_t bytes_;
+  std::uint64_t rows_ = 0;
   test::TempFleet fleet_{{.machines = kMachines, .workers = 3 * kMachines}};
   std::vector<pid_t> agents_;
 };
@@ -215,5 +259,6 @@ int main(int argc, char** argv) {
   const std::size_t bytes = std::stoul(argv[1]) << 20;
   model::start_relays({std::stol(argv[2]) * kMicrosecond, std::stol(argv[3]) * 1'000'000});
   model::time_plain_tcp(bytes);
+  model::time_plain_disk(bytes);
   model::Trial(bytes).run();
 }

@@ -155,7 +155,8 @@ void LogReader::post_page_asks() {
       first = named->first;
     }
     const auto pages = std::min<PageNumber>(named->end - first, access_.room.place_pages());
-    post({.pages = static_cast<std::uint32_t>(pages), .run = named->run, .first = first});
+    const auto following = std::min<PageNumber>(named->end - first - pages, UINT16_MAX);
+    post({.pages = static_cast<std::uint16_t>(pages), .following = static_cast<std::uint16_t>(following), .run = named->run, .first = first});
   }
 }
 

@@ -62,7 +62,8 @@ struct LogAsk {
   std::uint32_t serial = 0;  // 0 in a place that has had none.
   std::uint16_t subject = 0;
   MachineId hint = 0;       // It most likely has the pages.
-  std::uint32_t pages = 0;  // With none, the subject's newest head is wanted.
+  std::uint16_t pages = 0;  // With none, the subject's newest head is wanted.
+  std::uint16_t following = 0;  // At least so many after them will be asked for.
   RunId run = 0;            // For a head: the incarnation whose last is wanted instead, or 0.
   PageNumber first = 0;
 

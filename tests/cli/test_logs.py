@@ -63,11 +63,11 @@ def test_health_names_a_disk_that_refuses_only_logs(shell):
     folder = next(shell.folder.rglob("m1/logs-*"))
     folder.rename(shell.folder / "aside")
     folder.touch()
-    writer = shell.start("log append --as w0 --timeout 10m second")
+    writer = shell.start("log append --as w0 --timeout 600s second")
     for machine in shell.agents:
         eventually(lambda: "on the disk of m1" in shell.run(f"health -m {machine}", None))
     assert shell.json("health -m m2", 1)["refusing_logs"] == ["m1"]
-    assert shell.json("status -m m2", None)["metrics"]["peer_disks_failing"] == 1
+    eventually(lambda: shell.json("status -m m2", None)["metrics"]["peer_disks_failing"] == 1)
 
     folder.unlink()
     writer.wait_for("Committed")

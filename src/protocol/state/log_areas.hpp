@@ -33,6 +33,17 @@ class LogAreas {
     replan();
     refuses_until_ = kLongAgo;
   }
+  // Of the heap, in place of what was borrowed before. Only speed depends on it, so it must leave
+  // room for several more rings.
+  bool borrow(std::size_t bytes) {
+    constexpr std::size_t kRingsSpared = 8;
+    borrowed_ = bytes == 0 ? 0 : bytes + kRingsSpared * context_.tuning.logs.area_pages * kPageBytes;
+    replan();
+    const bool has_room = context_.plan.has_room_for_logs;
+    borrowed_ = has_room ? bytes : 0;
+    replan();
+    return has_room;
+  }
 
   LogRoom room;
   bool has_news = false;  // For the clients that wait.
@@ -46,13 +57,14 @@ class LogAreas {
     context_.metrics.logs_open = rings_;
     context_.metrics.log_desks_used = desks_;
     const std::size_t desks = std::max<std::size_t>(desks_, rings_ != 0 ? 1 : 0);
-    residents_.plan_for_logs((rings_ + desks) * room.area_bytes());
+    residents_.plan_for_logs((rings_ + desks) * room.area_bytes() + borrowed_);
   }
 
   Context& context_;
   Residents& residents_;
   std::size_t rings_ = 0;
   std::size_t desks_ = 0;
+  std::size_t borrowed_ = 0;
   Time refuses_until_ = kLongAgo;
 };
 

@@ -15,6 +15,7 @@ class LogClients {
         rings_(context, residents, placement, store, publications, logs, areas_),
         desks_(context, placement, lookups, logs, areas_) {
     logs.store.open_runs = [this] { return rings_.open_runs(); };
+    logs.store.borrow = [this](std::size_t bytes) { return areas_.borrow(bytes); };
   }
 
   // Takes over the room, if the last agent had one. Call it before any head comes to the gate.

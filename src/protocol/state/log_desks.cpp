@@ -5,6 +5,7 @@ namespace {
 
 // The numbers of the other users of `Lookups` never have this bit.
 constexpr std::uint64_t kOwnNumbers = std::uint64_t{1} << 62;
+constexpr std::size_t kMostAhead = 4;
 
 }  // namespace
 
@@ -38,12 +39,14 @@ void LogDesks::take(std::size_t slot, const LogAsk& ask) {
       ask.lease != areas_.room.header().desks[desk].lease.load().number)
     return;
   if (ask.subject >= context_.columns || ask.pages > areas_.room.place_pages() ||
-      ask.first >= kPageLimit - ask.pages)
+      ask.first >= kPageLimit - ask.pages - ask.following)
     return answer(slot, LogTrouble::pages_lost);
   if (!used_at_[desk] && !areas_.take(areas_.room.desk_area(desk)))
     return answer(slot, LogTrouble::no_memory);
   used_at_[desk] = context_.now;
   taken.number = kOwnNumbers + ++asks_ * kSlots + slot;
+  // The reader has gone back, or is another.
+  if (find_ahead(slot) == ahead_[desk].end()) ahead_[desk].clear();
   if (ask.pages == 0)
     lookups_.begin(*this, taken.number, ask.subject, ask.run,
                    LogHead::bytes_for(LogHead::kMostRuns));
@@ -76,14 +79,45 @@ void LogDesks::on_found(std::uint64_t number, const Found& found) {
   answer(number % kSlots, LogTrouble::none);
 }
 
+LogDesks::Aheads::iterator LogDesks::find_ahead(std::size_t slot) {
+  const LogAsk& ask = taken_[slot].answer.ask;
+  const PageNumber page = ask.first + taken_[slot].pages;
+  return std::ranges::find_if(ahead_[slot / kLogDeskPlaces], [&](const auto& one) {
+    const PageRange range = one->stretch->range();
+    return one->stretch->run() == run_of(ask) && range.first <= page && page < range.end;
+  });
+}
+
+void LogDesks::fill(std::size_t slot, const Stretch& stretch, MachineId source) {
+  Taken& taken = taken_[slot];
+  const LogAsk& ask = taken.answer.ask;
+  const PageRange part{ask.first + taken.pages, std::min(ask.first + ask.pages, stretch.range().end)};
+  copy_bytes(stretch.bytes(part), &area(slot)[taken.pages * kPageBytes]);
+  taken.pages += static_cast<std::uint32_t>(part.size());
+  taken.answer.source = source;
+  if (taken.pages == ask.pages) answer(slot, LogTrouble::none);
+}
+
 void LogDesks::pull(std::size_t slot) {
   Taken& taken = taken_[slot];
   const LogAsk& ask = taken.answer.ask;
+  Aheads& ahead = ahead_[slot / kLogDeskPlaces];
+  for (auto one = find_ahead(slot); one != ahead.end(); one = find_ahead(slot)) {
+    const auto& [stretch, source] = **one;
+    if (!source) return;
+    // Only a pull of the very pages that were asked for may fail the ask.
+    if (!stretch->is_full()) {
+      ahead.clear();
+      break;
+    }
+    fill(slot, *stretch, *source);
+    if (ask.first + taken.pages == stretch->range().end) ahead.erase(one);
+    if (taken.number == 0) return;
+  }
   // A disk that hangs may hold all that is for getting, and gives nothing.
   const auto use = logs_.store.is_hung() ? LogStore::Use::giving : LogStore::Use::getting;
   const SharedStretch stretch =
-      logs_.store.take_stretch(use, {placement_.owner_of(ask.subject), ask.run},
-                               {ask.first + taken.pages, ask.first + ask.pages});
+      logs_.store.take_stretch(use, run_of(ask), {ask.first + taken.pages, ask.first + ask.pages});
   if (!stretch) return;
   taken.is_pulling = true;
   const auto on_got = [=, this, number = taken.number](PagePulls::End end, MachineId source) {
@@ -92,23 +126,42 @@ void LogDesks::pull(std::size_t slot) {
     one->is_pulling = false;
     if (end == PagePulls::End::out_of_reach) return answer(slot, LogTrouble::out_of_reach);
     if (end != PagePulls::End::got) return answer(slot, LogTrouble::pages_lost);
-    copy_bytes(stretch->bytes(stretch->range()), &area(slot)[one->pages * kPageBytes]);
-    one->pages += static_cast<std::uint32_t>(stretch->range().size());
-    one->answer.source = source;
-    if (one->pages == one->answer.ask.pages) answer(slot, LogTrouble::none);
+    fill(slot, *stretch, source);
   };
   logs_.pulls.get(ask.subject, stretch, taken.answer.source, on_got);
+}
+
+void LogDesks::pull_ahead(std::size_t slot) {
+  const LogAsk& ask = taken_[slot].answer.ask;
+  Aheads& ahead = ahead_[slot / kLogDeskPlaces];
+  const RunKey run = run_of(ask);
+  PageRange rest{ask.first + ask.pages, ask.first + ask.pages + ask.following};
+  while (ahead.size() < kMostAhead) {
+    if (!ahead.empty()) rest.first = std::max(rest.first, ahead.back()->stretch->range().end);
+    if (logs_.store.may_have(run, rest.first)) return;
+    const SharedStretch stretch = logs_.store.take_wide_stretch(run, rest);
+    if (!stretch) return;
+    const auto one = ahead.emplace_back(std::make_shared<Ahead>(Ahead{stretch}));
+    logs_.pulls.get(ask.subject, stretch, taken_[slot].answer.source,
+                    [one](PagePulls::End, MachineId source) { one->source = source; });
+  }
 }
 
 // The oldest first, since its reader can use no later one before it.
 void LogDesks::pull() {
   FixedList<std::uint64_t, kSlots> due{};
+  std::array<std::uint64_t, kLogDesks> newest{};
   for (const Taken& taken : taken_) {
-    if (taken.number != 0 && taken.answer.ask.pages != 0 && !taken.is_pulling)
-      due.push(taken.number);
+    if (taken.number != 0 && taken.answer.ask.pages != 0) due.push(taken.number);
   }
   std::ranges::sort(std::span(due.items).first(due.count));
-  for (const std::uint64_t number : due.span()) pull(number % kSlots);
+  for (const std::uint64_t number : due.span()) {
+    if (!find(number)->is_pulling) pull(number % kSlots);
+    newest[number % kSlots / kLogDeskPlaces] = number;
+  }
+  for (const std::uint64_t number : newest) {
+    if (number != 0) pull_ahead(number % kSlots);
+  }
 }
 
 void LogDesks::tick() {
@@ -119,6 +172,7 @@ void LogDesks::tick() {
     if (std::ranges::any_of(places, &Taken::number)) used_at_[desk] = context_.now;
     if (context_.now - *used_at_[desk] < kKeptFor) continue;
     used_at_[desk].reset();
+    ahead_[desk].clear();
     areas_.give_back(areas_.room.desk_area(desk));
   }
 }

@@ -34,6 +34,12 @@ class LogDesks final : public LookupUser {
     std::uint32_t pages = 0;   // That are in the area.
     bool is_pulling = false;
   };
+  // A desk holds too little to fill a fast link, so pages are pulled before they are asked for.
+  struct Ahead {
+    SharedStretch stretch;
+    std::optional<MachineId> source = {};  // Once its pull has ended, well or not.
+  };
+  using Aheads = std::deque<std::shared_ptr<Ahead>>;
 
   [[nodiscard]] LogDesk::Place& place(std::size_t slot) const {
     return areas_.room.header().desks[slot / kLogDeskPlaces].places[slot % kLogDeskPlaces];
@@ -44,7 +50,12 @@ class LogDesks final : public LookupUser {
   // Null if it has been answered or replaced.
   Taken* find(std::uint64_t number);
   void take(std::size_t slot, const LogAsk& ask);
+  [[nodiscard]] RunKey run_of(const LogAsk& ask) const { return {placement_.owner_of(ask.subject), ask.run}; }
+  // The one that has, or is to have, the next page for that slot.
+  Aheads::iterator find_ahead(std::size_t slot);
   void pull(std::size_t slot);
+  void pull_ahead(std::size_t slot);
+  void fill(std::size_t slot, const Stretch& stretch, MachineId source);
   void answer(std::size_t slot, LogTrouble trouble);
 
   Context& context_;
@@ -54,6 +65,7 @@ class LogDesks final : public LookupUser {
   LogAreas& areas_;
   std::vector<Taken> taken_;
   std::array<std::optional<Time>, kLogDesks> used_at_;  // Of the desks that have their areas.
+  std::array<Aheads, kLogDesks> ahead_;
   std::uint64_t asks_ = 0;
 };
 

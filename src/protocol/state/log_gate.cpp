@@ -155,7 +155,7 @@ void LogGate::pull(Store::Key key, Held& held, std::span<const LogStore::OpenRun
     named = std::ranges::find(runs, last.run().run, &NamedPages::run);
     from = last.range().end;
   }
-  while (named != runs.end() && held.pieces.size() < kMostPieces) {
+  while (named != runs.end()) {
     const RunKey run{held.owner, named->run};
     PageRange gap = store_.pages().first_gap(run, {std::max(from, named->first), named->end});
     if (const auto one = std::ranges::find(open, run, &LogStore::OpenRun::run);
@@ -168,7 +168,9 @@ void LogGate::pull(Store::Key key, Held& held, std::span<const LogStore::OpenRun
       from = 0;
       continue;
     }
-    const SharedStretch stretch = logs_.take_stretch(LogStore::Use::getting, run, gap);
+    SharedStretch stretch = logs_.take_wide_stretch(run, gap);
+    if (!stretch && held.pieces.size() < kMostPieces)
+      stretch = logs_.take_stretch(LogStore::Use::getting, run, gap);
     if (!stretch) return;
     from = stretch->range().end;
     held.pieces.push_back({stretch});

@@ -46,7 +46,7 @@ class LogGate {
   void tick();
 
  private:
-  // One on its way, one arriving and one being synced.
+  // One on its way, one arriving and one being synced. Wide stretches come on top.
   static constexpr std::size_t kMostPieces = 3;
 
   struct Piece {

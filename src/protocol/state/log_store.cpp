@@ -12,6 +12,7 @@ namespace {
 constexpr std::array<std::size_t, 3> kShares{3, 5, 4};
 constexpr std::size_t kAllShares = kShares[0] + kShares[1] + kShares[2];
 constexpr std::size_t kMostWritesAtOnce = 16;  // Each holds a descriptor.
+constexpr Time kBorrowGap = 2 * kSecond;  // Planning is too dear to do often.
 
 }  // namespace
 
@@ -33,11 +34,15 @@ void LogStore::lend() {
   store_.lend(Store::Loan::pages, std::accumulate(held_.begin(), held_.end(), std::size_t{0}));
 }
 
-SharedStretch LogStore::take_stretch(Use use, RunKey run, PageRange range) {
+PageRange LogStore::front_of(RunKey run, PageRange range, std::size_t pages) const {
   HEARSAY_ASSERT(!range.empty());
+  const PageRange of_file = pages_.range_of(pages_.file_of(run, range.first));
+  return {range.first, std::min({range.end, range.first + pages, of_file.end})};
+}
+
+SharedStretch LogStore::take_stretch(Use use, RunKey run, PageRange range) {
   const std::size_t longest = stretch_pages();
-  range.end = std::min(
-      {range.end, range.first + longest, pages_.range_of(pages_.file_of(run, range.first)).end});
+  range = front_of(run, range, longest);
   const auto index = static_cast<std::size_t>(use);
   // All work on pages begins here. So while messages wait for time, each use moves one long stretch
   // at a time, which a turn hardly notices, and still ends.
@@ -49,6 +54,20 @@ SharedStretch LogStore::take_stretch(Use use, RunKey run, PageRange range) {
   auto stretch = std::make_shared<Stretch>(run, range, held_[index]);
   lend();
   return stretch;
+}
+
+SharedStretch LogStore::take_wide_stretch(RunKey run, PageRange range) {
+  if (!is_wide(range) || context_.turn.is_cut_short()) return nullptr;
+  range = front_of(run, range, tuning_.most_stretch_pages);
+  const std::size_t all = tuning_.wide_stretches * tuning_.most_stretch_pages * kPageBytes;
+  if (held_wide_ + range.size() * kPageBytes > all) return nullptr;
+  if (!borrowed_at_) {
+    if (context_.now < borrow_at_) return nullptr;
+    borrow_at_ = context_.now + kBorrowGap;
+    if (!borrow(all)) return nullptr;
+  }
+  borrowed_at_ = context_.now;
+  return std::make_shared<Stretch>(run, range, held_wide_);
 }
 
 void LogStore::write(SharedStretch stretch, Done done) {
@@ -251,6 +270,10 @@ void LogStore::count_files() {
 }
 
 void LogStore::tick() {
+  if (borrowed_at_ && held_wide_ == 0 && context_.now - *borrowed_at_ > kBorrowGap) {
+    borrowed_at_.reset();
+    borrow(0);
+  }
   if (context_.now < scrub_at_) return;
   scrub_at_ = context_.now + tuning_.review_gap;
   lend();

@@ -26,6 +26,11 @@ class LogStore {
   // Room for the first pages of the range, which must not be empty: as many as one job takes. Null
   // if there is no memory, until some stretch has been let go.
   SharedStretch take_stretch(Use use, RunKey run, PageRange range);
+  // Whether the range is more than such a stretch takes.
+  [[nodiscard]] bool is_wide(PageRange range) const { return range.size() > stretch_pages(); }
+  // The same from borrowed memory, which lets a long copy fill a fast link. Null unless the range
+  // `is_wide`. Nothing may wait for one: there may never be any.
+  SharedStretch take_wide_stretch(RunKey run, PageRange range);
   // Both end in one call of `done`, from `serve`. One owner's writes end in the order of asking.
   // Syncs a full stretch, but for pages that count already. Fails with `no_room` or `io`, or with
   // `incompatible` if this disk has another history of that run.
@@ -52,11 +57,14 @@ class LogStore {
     return is_hung() || (write_failure_ && context_.now - write_failed_at_ < tuning_.list_gap);
   }
   [[nodiscard]] std::uint64_t free_pages() const { return free_pages_; }
+  [[nodiscard]] bool may_have(RunKey run, PageNumber page) const { return pages_.may_have(run, page); }
   [[nodiscard]] bool is_full() const { return write_failure_ == Errc::no_room; }
   [[nodiscard]] std::size_t stretch_pages() const;
 
   // For whoever drains the workers' rings to set. It is asked afresh each time.
   std::function<std::vector<OpenRun>()> open_runs = [] { return std::vector<OpenRun>(); };
+  // For whoever plans the agent's memory to set. It is given all that is then to be borrowed.
+  std::function<bool(std::size_t bytes)> borrow = [](std::size_t) { return false; };
 
  private:
   struct Task {
@@ -79,6 +87,7 @@ class LogStore {
   void end_write(const LogJob& job, Tasks::iterator task, const LogJobEnd& end);
   void forget(const LogFile& file, std::uint32_t pages_left);
   void note_loss(const std::string& cause);
+  [[nodiscard]] PageRange front_of(RunKey run, PageRange range, std::size_t pages) const;
   void lend();
   void count_files();
 
@@ -88,6 +97,9 @@ class LogStore {
   LogPages& pages_;
   LogDisk* disk_;                      // If the host has none, no job ever ends.
   std::array<std::size_t, 3> held_{};  // By use. Declared before all that holds a stretch.
+  std::size_t held_wide_ = 0;          // Likewise.
+  std::optional<Time> borrowed_at_;    // When that memory was last used, while it is borrowed.
+  Time borrow_at_ = 0;
   Tasks reads_;                        // The first may be under way.
   Tasks writes_;
   std::size_t reads_due_ = 0;  // Before the next writes.

@@ -3,8 +3,8 @@
 namespace hearsay {
 namespace {
 
-// So that others who share the lane get their turns, and any receiver has room for a record.
-constexpr PageNumber kMostPagesInARecord = 8;
+// A pace that has been idle for so long starts again: the way may have changed.
+constexpr Time kPaceStandsFor = 10 * kSecond;
 
 void put_given(Lane& lane, const PagesGiven& given) {
   put_record(lane.out, Record::pages, [&] { given.put(lane.out); });
@@ -15,7 +15,15 @@ void put_given(Lane& lane, const PagesGiven& given) {
 
 void PageAnswers::on_ask(MachineId machine, Reader& in) {
   const PageAsk ask = PageAsk::take(in);
-  if (in.ok() && owed_.add(machine, {ask})) sessions_.wake(machine, context_.now);
+  if (in.ok() && owed_.add(machine, {.ask = ask, .is_long = logs_.is_wide(ask.range)}))
+    sessions_.wake(machine, context_.now);
+}
+
+void PageAnswers::tick() {
+  owed_.wake_askers(sessions_, context_.now);
+  std::erase_if(paces_, [&](const auto& one) {
+    return one.second.used_at() < context_.now - kPaceStandsFor;
+  });
 }
 
 // The asker may drop a head on hearing `none`. A disk that is empty or damaged shows nothing, or
@@ -30,19 +38,26 @@ PagesGiven::Sequel PageAnswers::why_not_given(Owner owner, bool is_read) const {
 }
 
 bool PageAnswers::give(Session& session, Owed& owed) {
+  using enum PagesGiven::Sequel;
   const PageRange filled = owed.stretch->filled();
-  const bool is_large = filled.size() * kPageBytes > context_.tuning.state.largest_small_reply;
-  Lane& lane = is_large ? session.bulk() : session.small();
-  for (PageNumber& next = owed.ask.range.first; session.has_room(lane);) {
-    const PageRange part{next, std::min(filled.end, next + kMostPagesInARecord)};
-    next = part.end;
-    const auto sequel = filled.empty()       ? why_not_given(owed.ask.run.owner, **owed.is_read)
-                        : next == filled.end ? PagesGiven::Sequel::none
-                                             : PagesGiven::Sequel::more;
-    put_given(lane, {owed.ask.number, sequel, owed.stretch->bytes(part)});
-    if (next == filled.end) return true;
+  if (filled.size() * kPageBytes <= context_.tuning.state.largest_small_reply) {
+    if (!session.has_room(session.small())) return false;
+    const auto sequel = filled.empty() ? why_not_given(owed.ask.run.owner, **owed.is_read) : none;
+    put_given(session.small(), {owed.ask.number, sequel, owed.stretch->bytes(filled)});
+    return true;
   }
-  return false;
+  Lane& lane = session.bulk();
+  PagePace& pace =
+      paces_.try_emplace(session.peer, context_.tuning.logs, session.round_trip()).first->second;
+  for (PageNumber& next = owed.ask.range.first; next != filled.end;) {
+    const std::size_t pages = session.has_room(lane) ? pace.take_pages(lane, context_.now) : 0;
+    if (pages == 0) return false;
+    const PageRange part{next, std::min(filled.end, next + pages)};
+    next = part.end;
+    put_given(lane, {owed.ask.number, next == filled.end ? none : more, owed.stretch->bytes(part)});
+    pace.note_sent(lane, part.size(), context_.now);
+  }
+  return true;
 }
 
 bool PageAnswers::answer(Session& session, Owed& owed, bool& lacks_room) {
@@ -61,7 +76,8 @@ bool PageAnswers::answer(Session& session, Owed& owed, bool& lacks_room) {
     return true;
   }
   if (owed.stretch) return false;
-  owed.stretch = logs_.take_stretch(LogStore::Use::giving, ask.run, ask.range);
+  owed.stretch = logs_.take_wide_stretch(ask.run, ask.range);
+  if (!owed.stretch) owed.stretch = logs_.take_stretch(LogStore::Use::giving, ask.run, ask.range);
   if (!owed.stretch) return false;
   owed.is_read = std::make_shared<std::optional<bool>>();
   logs_.read(owed.stretch,
@@ -75,11 +91,17 @@ bool PageAnswers::answer(Session& session, Owed& owed, bool& lacks_room) {
 bool PageAnswers::fill(Session& session) {
   bool lacks_room = false;
   bool has_freed = false;
-  owed_.settle(session.peer, [&](Owed& owed) {
-    if (!answer(session, owed, lacks_room)) return false;
-    has_freed |= std::exchange(owed.stretch, nullptr) != nullptr;
-    return true;
-  });
+  if (const auto pace = paces_.find(session.peer); pace != paces_.end())
+    pace->second.follow(session.bulk(), context_.now);
+  for (const bool is_long : {false, true}) {
+    owed_.settle(session.peer, [&](Owed& owed) {
+      if (owed.is_long != is_long || !answer(session, owed, lacks_room)) return false;
+      has_freed |= std::exchange(owed.stretch, nullptr) != nullptr;
+      return true;
+    });
+  }
+  if (const auto pace = paces_.find(session.peer); pace != paces_.end())
+    lacks_room ? sessions_.wake(session.peer, pace->second.due()) : pace->second.rest();
   // Others may be waiting for the memory.
   if (has_freed) owed_.wake_askers(sessions_, context_.now);
   return lacks_room;

@@ -5,10 +5,6 @@ namespace {
 
 using Sequel = PagesGiven::Sequel;
 
-constexpr std::size_t kLeastPagesAsked = 4;
-// A pace that has been idle, or at its least, for so long starts again: the way may have changed.
-constexpr Time kPaceStandsFor = 10 * kSecond;
-
 }  // namespace
 
 void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Done done) {
@@ -70,33 +66,13 @@ void PagePulls::end_ask(std::uint64_t number, Sequel sequel) {
   ask(std::move(get));
 }
 
-std::size_t PagePulls::pages_to_ask(const Session& session) {
-  const std::size_t most = std::max(kLeastPagesAsked, logs_.stretch_pages());
-  const Time round_trip = session.round_trip();
-  Pace& pace = paces_.try_emplace(session.peer, Pace{most}).first->second;
-  pace.active_at = context_.now;
-  if (round_trip == 0) return pace.pages;
-  const Time since_change = context_.now - pace.changed_at;
-  if (round_trip < pace.least_round_trip ||
-      (pace.pages == kLeastPagesAsked && since_change > kPaceStandsFor))
-    pace.least_round_trip = round_trip;
-  if (since_change < round_trip) return pace.pages;
-  const bool is_queueing =
-      round_trip > pace.least_round_trip + context_.tuning.logs.queueing_allowed;
-  const std::size_t pages = std::clamp(is_queueing ? pace.pages / 2 : pace.pages + kLeastPagesAsked,
-                                       kLeastPagesAsked, most);
-  if (std::exchange(pace.pages, pages) != pages) pace.changed_at = context_.now;
-  return pages;
-}
-
 bool PagePulls::fill(Session& session) {
   Lane& lane = session.small();
   for (auto& [number, get] : gets_) {
     if (get.is_sent || get.sources.front() != session.peer || session.peer == context_.self)
       continue;
     if (!session.has_room(lane)) return true;
-    PageAsk ask{number, get.stretch->run(), get.stretch->unfilled()};
-    ask.range.end = std::min(ask.range.end, ask.range.first + pages_to_ask(session));
+    const PageAsk ask{number, get.stretch->run(), get.stretch->unfilled()};
     put_record(lane.out, Record::page_ask, [&] { ask.put(lane.out); });
     lane.expedite();
     get.is_sent = true;
@@ -141,9 +117,6 @@ void PagePulls::tick() {
   // The disk may yet write to its stretch, so no other source can be given that.
   for (const std::uint64_t number : stuck)
     gets_.extract(number).mapped().done(End::out_of_reach, context_.self);
-  std::erase_if(paces_, [&](const auto& one) {
-    return context_.now - one.second.active_at > kPaceStandsFor;
-  });
 }
 
 }  // namespace hearsay

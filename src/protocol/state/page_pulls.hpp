@@ -64,17 +64,9 @@ class PagePulls {
     PageNumber asked_from = 0;
     Time asked_at = 0;
   };
-  // Sessions yield only to queues of tens of milliseconds, which messages would wait in too.
-  struct Pace {
-    std::size_t pages = 0;  // In one ask.
-    Time least_round_trip = kEndOfTime;
-    Time changed_at = kLongAgo;
-    Time active_at = 0;
-  };
 
   void ask(Get get);
   void end_ask(std::uint64_t number, PagesGiven::Sequel sequel);
-  std::size_t pages_to_ask(const Session& session);
 
   Context& context_;
   Sessions& sessions_;
@@ -83,7 +75,6 @@ class PagePulls {
   LogStore& logs_;
   std::map<std::uint64_t, Get> gets_;  // By the number of the present ask.
   std::uint64_t numbers_ = 0;
-  std::map<MachineId, Pace> paces_;
 };
 
 }  // namespace hearsay

@@ -25,8 +25,12 @@ struct LogTuning {
   // A member of a log's set keeps its place for so long after it was last heard, and saves wait.
   // Otherwise each restart of an agent would copy all its logs to other machines, and back.
   Time member_grace = 3 * kSecond;
-  // A puller halves its requests while a source's round trip is this much over its least.
-  Time queueing_allowed = 2 * kMillisecond;
+  // Pages leave more slowly once their round trip is this much over its least.
+  Time queueing_allowed = 150 * kMicrosecond;
+  // The bytes of them that leave in the first round trip.
+  std::size_t first_window = 128 << 10;
+  // A long copy borrows memory for so many of the longest stretches, if the agent's bound has room.
+  std::size_t wide_stretches = 6;
 };
 
 }  // namespace hearsay

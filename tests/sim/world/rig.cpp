@@ -12,7 +12,7 @@ std::uint64_t chosen_seed() {
 
 }  // namespace
 
-Rig::Rig(const Fleet& fleet) : Site(chosen_seed(), {}) {
+Rig::Rig(const Fleet& fleet, NetworkShape shape) : Site(chosen_seed(), shape) {
   for (const MachineEntry& machine : fleet.machines) add_computer(machine.id, fleet);
   for (const WorkerEntry& worker : fleet.workers) {
     workers.push_back(std::make_unique<WorkerProcess>(computer_of(worker.id), worker.id));

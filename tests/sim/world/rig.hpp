@@ -13,7 +13,7 @@ void hide_records(Record type, std::vector<std::byte>& records);
 class Rig : public Site {
  public:
   // Worker ids must have no gaps. Nothing runs before `boot`.
-  explicit Rig(const Fleet& fleet);
+  explicit Rig(const Fleet& fleet, NetworkShape shape = {});
 
   // Starts the agents that are not running, and says whether every worker opened in time.
   bool boot(Time limit = 5 * kSecond);
