@@ -121,7 +121,8 @@ Where a later page has superseded all or part of one, the second column names it
 | [Keeping state](kept-state.md) | [copies-on-disk](copies-on-disk.md) |
 | [What saved state still cannot do](saved-state-limits.md) | |
 | [Fail-over on a guess](fail-over.md) | |
-| [Large saved state as a log](logs.md) | [log-clients](log-clients.md) |
+| [Large saved state as a log](logs.md) | [log-clients](log-clients.md), [log-speed](log-speed.md) |
+| [Copying a log quickly, and beside messages](log-speed.md) | |
 | [What users see of a log](log-api.md) | |
 
 ## The fleet

@@ -24,7 +24,7 @@ An independent tester (a model) staged the first three on real programs.
 | Fault | Cure |
 |---|---|
 | Four slow readers kept all four desks, and another worker could not resume until they had finished | A reader leaves its desk after 200 ms if another waits, and between tries. The turn ends only once it has brought pages |
-| After three crashes late in a rewrite that went a little with each commit, every commit failed with `too_large`, and the advice was to rewrite | **Only the words changed**: the error and the manual say to do such a rewrite in one go. Some bound must stop a log that only grows |
+| After three crashes late in a rewrite that went a little with each commit, every commit failed with `too_large`, and the advice was to rewrite | At first only the words changed. [The bound has since gone](bugs/fixed/crashes-in-rewrites-stop-commits.md) |
 | `hearsay publish` buried a log with no word, and no call could read an earlier incarnation's | It needs `--replace`, and `read_log` takes an incarnation |
 | The class was named `Log`, as the agent's logger is, in one namespace | `StateLog` |
 | `read_log` called a worker unknown if this machine had yet to hear of it | It asks the witnesses, by a snapshot. No test stages that |

@@ -105,16 +105,15 @@ On a busy host, peak memory at 1, 256 and 640 MiB was 10 MB for the workers each
 | Writes to several logs are all begun before any is synced | Eight appends of a page, in a model on a busy ext4 with no journal: 24 ms in turn, 12 if written first, 7.5 with `sync_file_range`. The least were 1.1, 1.0 and 0.7 |
 | [Pacing by 0.5 ms instead of 2](trials/logs-gentler-pace.patch), **not kept** | At 125 MB/s a message's p99 fell to 3.2 ms, still 2.1 times calm. But the save waited 5.3 to 5.5 s, and appending fell from 87 to 49 MB/s. At 1,250 MB/s it gained nothing |
 
-A fast link is limited by the window: a desk has 1 MiB, and each ask takes a round trip, a read and its own transfer, about 4 ms in all. On a slow link messages wait behind bursts of up to 340 KB. Asks of a fixed small size, spaced in time, should cure that without the loss of rate. Neither has been tried.
+A fast link is limited by the window: a desk has 1 MiB, and each ask takes a round trip, a read and its own transfer, about 4 ms in all. On a slow link messages wait behind bursts of up to 340 KB. Asks of a fixed small size, spaced in time, should cure that without the loss of rate. [That came next](log-speed.md).
 
 All work on pages begins by taking a stretch, of which there are twelve. That is what bounds it in a turn. While messages lack time, each use gets one long stretch at a time. A share of the turn's clock was not needed for that, and would have needed its own waking.
 
 ## Known limits, and what comes next
 
-- Three harmed disks can still roll a log back without a word: one restored from a backup, and the same later page lost on both others.
+- Three harmed disks can still [undo a last commit](bugs/old-disk-and-lost-page-undo-last-commit.md).
 - A first commit that is damaged on its only disk, before any set is made, counts as `log_damaged`.
 - A running worker whose log is beyond repair still has its state, and could write it again. Its calls fail instead.
-- A disk that refuses only logs is not among `peer_disks_failing`, since that would keep it from plain sets too.
 - Damage that has been found is forgotten by a restart, until the scrub comes round again. The scrub reads about a third of a MiB a second by default, so 6 GiB take five hours.
 - Two clones of a running worker share a run. A machine refuses the second history where it follows or ends inside the first. It does not check the upper end of a gap that it mends, but a reader does.
 - Saves wait during a repair. A fourth machine that pulls but gives no receipts would cut that to seconds.

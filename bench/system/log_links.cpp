@@ -84,7 +84,8 @@ void time_plain_disk(std::size_t bytes) {
   const std::vector<char> chunk(1 << 20, 'x');
   print_rate("plain disk", bytes, [&] {
     for (std::size_t done = 0; done < bytes; done += chunk.size())
-      require(write(file, chunk.data(), chunk.size()) == std::ssize(chunk) && fdatasync(file) == 0, "write");
+      require(write(file, chunk.data(), chunk.size()) == std::ssize(chunk) && fdatasync(file) == 0,
+              "write");
   });
   close(file);
 }
@@ -193,7 +194,8 @@ class Trial {
   void read_all(LogStream& log) const {
     std::uint64_t count = 0;
     for (; const std::optional<Bytes> row = must(log.next(kNever)); ++count)
-      require(row->size() == kRow.size() && std::memcmp(row->data(), &count, sizeof count) == 0, "a row");
+      require(row->size() == kRow.size() && std::memcmp(row->data(), &count, sizeof count) == 0,
+              "a row");
     require(count == rows_, "the last row");
   }
   static std::vector<Time> waits_of(const std::function<void()>& work) {

@@ -35,8 +35,7 @@ class StateLog : public LogStream {
   /// `too_large` over `kMostRecordBytes` or the fleet's `log_quota`. It has then appended nothing.
   [[nodiscard]] virtual Result<> append(Bytes record, Deadline deadline) = 0;
   /// Makes all that has been appended one version, as `Worker::publish` would. It never waits, so
-  /// give the stamp to `wait_for_copies`. Fails with `io`, or with `too_large` if a rewrite is long
-  /// overdue: then do all of that before the next commit.
+  /// give the stamp to `wait_for_copies`. Fails with `io`.
   [[nodiscard]] virtual Result<Stamp> commit() = 0;
 
   /// Whether the log has doubled since it was opened or rewritten, or is near a limit.

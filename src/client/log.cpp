@@ -39,9 +39,9 @@ class RoomLog final : public OpenLog {
   }
   Result<Stamp> commit() override {
     if (!writer_ || !is_found_) return refuse_write();
-    return LogOwner::commit(*own_, [&] {
+    return LogOwner::commit(*own_, [&](Stamp saved) {
       writer_->follow_quota();
-      return writer_->head_to_commit();
+      return writer_->head_to_commit(saved);
     });
   }
   [[nodiscard]] bool wants_rewrite() const override { return writer_ && writer_->wants_rewrite(); }

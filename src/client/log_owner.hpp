@@ -33,8 +33,9 @@ struct LogOwner {
   static Result<Stamp> commit(Worker& handle, MakeHead make_head) {
     auto& worker = static_cast<SeatedWorker&>(handle);
     return worker.while_open([&](SeatedWorker::Call& call) {
-      return make_head().and_then(
-          [&](Bytes head) { return worker.endpoint_.publish(head, call.view_time(), true); });
+      return make_head(worker.endpoint_.state().copied()).and_then([&](Bytes head) {
+        return worker.endpoint_.publish(head, call.view_time(), true);
+      });
     });
   }
   template <class Act>

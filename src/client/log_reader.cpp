@@ -130,6 +130,7 @@ Result<> LogReader::try_open(Time now, Stamp replaced) {
     std::optional<LogHead> head = LogHead::take(bytes);
     if (!head) return fail(Errc::incompatible, "a later release wrote this log");
     head_ = std::move(*head);
+    if ((answer->kind & LogAnswer::kIsOnAll) != 0) head_.saved = stamp_;
   }
   trouble_ = LogTrouble::none;
   source_ = answer->source;
@@ -156,7 +157,10 @@ void LogReader::post_page_asks() {
     }
     const auto pages = std::min<PageNumber>(named->end - first, access_.room.place_pages());
     const auto following = std::min<PageNumber>(named->end - first - pages, UINT16_MAX);
-    post({.pages = static_cast<std::uint16_t>(pages), .following = static_cast<std::uint16_t>(following), .run = named->run, .first = first});
+    post({.pages = static_cast<std::uint16_t>(pages),
+          .following = static_cast<std::uint16_t>(following),
+          .run = named->run,
+          .first = first});
   }
 }
 

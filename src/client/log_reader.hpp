@@ -36,6 +36,7 @@ class LogReader {
 
   // Unknown, with an empty head, if the worker has no saved state.
   [[nodiscard]] Stamp stamp() const { return stamp_; }
+  // Its `saved` is as of now.
   [[nodiscard]] const LogHead& head() const { return head_; }
   [[nodiscard]] bool replaces_damaged() const { return replaces_damaged_; }
   // What was last in the way of the head, or of pages. Nothing, if only the agent is awaited.

@@ -39,7 +39,7 @@ LogWriter::LogWriter(LogAccess access, std::size_t ring, LogHead resumed, LogLim
       ring_(ring),
       limits_(limits),
       pages_(this->ring().run.load()),
-      earlier_{std::move(resumed.runs)},
+      earlier_{.runs = std::move(resumed.runs), .saved = resumed.saved},
       earlier_pages_(earlier_.pages()),
       pages_when_tidy_(earlier_pages_) {}
 
@@ -125,10 +125,11 @@ Result<> LogWriter::try_fold(LogReader& reader, Time now) {
   return {};
 }
 
-Result<Bytes> LogWriter::head_to_commit() {
+Result<Bytes> LogWriter::head_to_commit(Stamp saved) {
   if (const Result<> sound = check_ring(); !sound) return fail(sound.error());
   pages_.pad(into_ring());
   LogHead head = earlier_;
+  head.saved = std::max(head.saved, saved);
   if (first_ < pages_.end())
     head.runs.push_back({pages_.run(), first_, pages_.end(), pages_.last_sum()});
   if (head.runs.size() > limits_.most_runs)

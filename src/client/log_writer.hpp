@@ -44,8 +44,8 @@ class LogWriter {
   // Whole or not at all. Fails with `no_room`, which passes, or else with `too_large` or `io`.
   Result<> try_append(Bytes record);
   // The head that names all that has been appended, less what has been trimmed. Valid until the
-  // next call. Fails with `too_large` or `io`.
-  Result<Bytes> head_to_commit();
+  // next call. `saved` is the last of its own that is. Fails with `too_large` or `io`.
+  Result<Bytes> head_to_commit(Stamp saved = {});
 
   Result<LogMark> mark();
   // From the next commit on, the log begins at the mark. Fails with `invalid_argument`.

@@ -23,9 +23,8 @@ class StateWriter {
   // Of the fleet record, before that version.
   [[nodiscard]] std::uint16_t recoveries() const { return recoveries_; }
   [[nodiscard]] Impasse impasse() const { return mailbox_.header->state.impasse.load(); }
-  [[nodiscard]] bool is_copied(Stamp version) const {
-    return mailbox_.header->state.copied.load() >= version;
-  }
+  [[nodiscard]] Stamp copied() const { return mailbox_.header->state.copied.load(); }
+  [[nodiscard]] bool is_copied(Stamp version) const { return copied() >= version; }
 
  private:
   Mailbox mailbox_;

@@ -48,7 +48,9 @@ std::optional<LogHead> LogHead::take(Bytes bytes) {
   if (format != kHeadFormat || flags > kOutlivesEarlier || count > kMostRuns ||
       bytes.size() != bytes_for(count))
     return std::nullopt;
-  LogHead head{.runs = {}, .outlives_earlier = flags == kOutlivesEarlier};
+  LogHead head{.runs = {},
+               .outlives_earlier = flags == kOutlivesEarlier,
+               .saved = {in.fixed<std::uint64_t>(), in.fixed<std::uint64_t>()}};
   head.runs.reserve(count);
   while (!in.empty()) {
     const NamedPages named{in.fixed<RunId>(), in.fixed<PageNumber>(), in.fixed<PageNumber>(),
@@ -66,6 +68,8 @@ void LogHead::put(Buffer& out) const {
   out.fixed(kHeadFormat);
   out.fixed(outlives_earlier ? kOutlivesEarlier : std::uint16_t{0});
   out.fixed(static_cast<std::uint16_t>(runs.size()));
+  out.fixed(saved.incarnation);
+  out.fixed(saved.event);
   for (const NamedPages& named : runs) {
     out.fixed(named.run);
     out.fixed(named.first);

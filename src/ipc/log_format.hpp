@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <hearsay/types.hpp>
 #include <optional>
 #include <vector>
 
@@ -47,7 +48,7 @@ struct NamedPages {
 struct LogHead {
   static constexpr std::size_t kMostRuns = 120;  // So that it takes one block of `copies`.
 
-  static constexpr std::size_t bytes_for(std::size_t runs) { return 8 + 32 * runs; }
+  static constexpr std::size_t bytes_for(std::size_t runs) { return 24 + 32 * runs; }
   // Nothing if the bytes are no head.
   static std::optional<LogHead> take(Bytes bytes);
   void put(Buffer& out) const;
@@ -56,6 +57,9 @@ struct LogHead {
   std::vector<NamedPages> runs;  // Oldest first, each run at most once.
   // It has been trimmed since its incarnation resumed, so earlier incarnations' heads may go.
   bool outlives_earlier = false;
+  // The newest commit that its writer knew to be saved. A member that has none as new has
+  // forgotten.
+  Stamp saved = {};
 
   friend bool operator==(const LogHead&, const LogHead&) = default;
 };

@@ -61,10 +61,10 @@ struct LogAsk {
   std::uint32_t lease = 0;   // Under any but the desk's own, the ask is void.
   std::uint32_t serial = 0;  // 0 in a place that has had none.
   std::uint16_t subject = 0;
-  MachineId hint = 0;       // It most likely has the pages.
-  std::uint16_t pages = 0;  // With none, the subject's newest head is wanted.
+  MachineId hint = 0;           // It most likely has the pages.
+  std::uint16_t pages = 0;      // With none, the subject's newest head is wanted.
   std::uint16_t following = 0;  // At least so many after them will be asked for.
-  RunId run = 0;            // For a head: the incarnation whose last is wanted instead, or 0.
+  RunId run = 0;                // For a head: the incarnation whose last is wanted instead, or 0.
   PageNumber first = 0;
 
   bool operator==(const LogAsk&) const = default;
@@ -72,6 +72,8 @@ struct LogAsk {
 
 // Unless there is `trouble`, the place's part of the area has all that was asked for.
 struct LogAnswer {
+  static constexpr unsigned kIsOnAll = 128;  // In `kind`: every member of the set has synced it.
+
   LogAsk ask;
   LogTrouble trouble{};
   std::uint8_t kind = 0;  // This and all below `source` are of a head, as in `DeskReply`.

@@ -47,7 +47,8 @@ std::optional<Records> read_log(const LogHead& head, const std::vector<const Wri
 TEST(LogFormat, PagesAndHeadsAreUnchanged) {
   WrittenRun run;
   const Records records{"first", "", std::string(kPagePayloadBytes - 17, 'a') + "the end"};
-  const LogHead head{{{7, 300, 70'000, 0xb1b2'b3b4'b5b6'b7b8}, run.commit(records)}, true};
+  const LogHead head{
+      {{7, 300, 70'000, 0xb1b2'b3b4'b5b6'b7b8}, run.commit(records)}, true, {0x1234, 5}};
   ASSERT_EQ(run.pages.size(), 2);
   Buffer bytes;
   head.put(bytes);
@@ -62,7 +63,7 @@ TEST(LogFormat, PagesAndHeadsAreUnchanged) {
                     dump("the start of page 1", as_bytes(run.pages[1]).first(64)) +
                     dump("the start of the block of a trimmed head: pages 300 to 69999 of run 7, "
                          "and those two",
-                         block.bytes().first(144)));
+                         block.bytes().first(160)));
 
   CopyScan scan(sample_fleet().id);
   ASSERT_TRUE(scan.feed(block.bytes()));

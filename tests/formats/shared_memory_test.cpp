@@ -159,7 +159,8 @@ std::string describe_state() {
   STRUCTURE(LogRing, AT(claim), AT(written), AT(synced), AT(owner), AT(incarnation), AT(run),
             AT(trouble));
   STRUCTURE(LogDesk, AT(lease), AT(places));
-  STRUCTURE(LogAsk, AT(lease), AT(serial), AT(subject), AT(hint), AT(pages), AT(following), AT(run), AT(first));
+  STRUCTURE(LogAsk, AT(lease), AT(serial), AT(subject), AT(hint), AT(pages), AT(following), AT(run),
+            AT(first));
   STRUCTURE(LogAnswer, AT(ask), AT(trouble), AT(kind), AT(source), AT(length), AT(stamp), AT(newer),
             AT(impasse), AT(checksum));
   return text;

@@ -41,6 +41,7 @@ class LogAuthor {
                                       as_bytes(page));
     }
     Commit made = next_;
+    made.head.saved = std::max(made.head.saved, process_.endpoint().state().copied());
     if (writer_.end() != first_)
       made.head.runs.push_back({writer_.run(), first_, writer_.end(), writer_.last_sum()});
     Buffer bytes;

@@ -144,8 +144,9 @@ TEST_F(TroubledLogs, AnOldDiskDoesNotOutvoteTwoThatHaveLostAPage) {
   save(*log, kFilePages);
   const CopyFile::Image copies = rig.computers[2].disk.copies.synced();
   const LogFiles::Image pages = files(2).files();
+  save(*log, kFilePages);
   const Commit last = save(*log, 1);
-  const LogFile file = file_of(last, kFilePages);
+  const LogFile file = file_of(last, 2 * kFilePages);
   const LogFiles::Page backup = files(0).synced(file, 0);
   power_off({0, 1, 2});
   rig.computers[2].disk.copies.replace(copies);
@@ -160,25 +161,8 @@ TEST_F(TroubledLogs, AnOldDiskDoesNotOutvoteTwoThatHaveLostAPage) {
   expect_read(2, last);
 }
 
-// The member that lacks it has been up all along, and so has forgotten nothing.
-TEST_F(TroubledLogs, AnUnsavedCommitThatTwoHaveLostGivesWayToANamedMember) {
-  const auto log = author();
-  const Commit saved = save(*log, kFilePages);
-  rig.computers[2].kill_agent();
-  const Commit unsaved = commit(*log, 1);
-  ASSERT_TRUE(rig.run_until([&] { return keepers(unsaved).size() == 2; }, kSecond));
-  power_off({0, 1});
-  for (const std::size_t machine : {0, 1}) {
-    files(machine).remove_folder();
-    boot(machine);
-  }
-  ASSERT_TRUE(rig.computers[2].start_agent());
-  EXPECT_TRUE(is_kept_thrice_within(saved, 10 * kSecond));
-  expect_read(0, saved);
-}
-
-// No disk can show that it was never saved, so the operator says so by emptying one of the two.
-TEST_F(TroubledLogs, AnUnsavedCommitThatTwoHaveLostGivesWayOnceOneIsEmptied) {
+// Had it been saved, and the third disk been put back from just before, all would look the same.
+TEST_F(TroubledLogs, AnUnsavedCommitThatTwoHaveLostGivesWayWithAWarning) {
   const auto log = author();
   const Commit saved = save(*log, kFilePages);
   power_off({2});
@@ -187,14 +171,20 @@ TEST_F(TroubledLogs, AnUnsavedCommitThatTwoHaveLostGivesWayOnceOneIsEmptied) {
   power_off({0, 1});
   for (const std::size_t machine : {0, 1}) files(machine).remove_folder();
   for (std::size_t machine = 0; machine < 3; ++machine) boot(machine);
+  EXPECT_TRUE(rig.run_until(
+      [&] { return said.find("gave up a damaged commit") != std::string::npos; }, 10 * kSecond));
   rig.run_for(5 * kSecond);
-  expect_damaged(0);
-
-  power_off({1});
-  rig.computers[1].disk.copies.replace({});
-  boot(1);
-  EXPECT_TRUE(is_kept_thrice_within(saved, 10 * kSecond));
+  EXPECT_EQ(keepers(saved).size(), 3);
   expect_read(0, saved);
+}
+
+// So a log that has one commit of each incarnation also shows an old disk.
+TEST_F(TroubledLogs, ASuccessorSaysThatWhatItResumedFromIsSaved) {
+  const Commit saved = save(*author(), 1);
+  ASSERT_TRUE(opens_on(0, 0));
+  expect_read(0, saved);
+  LogWriter writer = writer_on(0, reader->head());
+  EXPECT_EQ(LogHead::take(writer.head_to_commit().value())->saved, saved.stamp);
 }
 
 // The home's later commit was never saved. If it went for that, so would the others' for lack of

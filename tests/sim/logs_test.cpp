@@ -1,9 +1,7 @@
 // The agents' side of logs, one failure at a time. Every job on a disk is also checked by
 // world/log_rules.hpp.
-#include "client/log_reader.hpp"
 #include "protocol/state/log_pages.hpp"
 #include "sim/log_fixture.hpp"
-#include "sim/world/log_process.hpp"
 
 namespace hearsay::sim::logs_test {
 namespace {
@@ -166,6 +164,20 @@ TEST_F(Logs, ATrimFreesItsFilesOnlyOnceTheyHaveLingered) {
   rig.run_for(kSecond);
   for (const std::size_t machine : members) EXPECT_EQ(files(machine).files().size(), 1);
   EXPECT_EQ(keepers(made), members);
+}
+
+TEST_F(LogsOfThree, OnlySoManyShortFilesLinger) {
+  for (Computer& computer : rig.computers) {
+    computer.kill_agent();
+    computer.tuning.logs = {.most_lingering_pages = 1024};
+    ASSERT_TRUE(computer.start_agent());
+  }
+  for (int life = 0; life < 40; ++life) {
+    ASSERT_TRUE(opens_on(0, 0));
+    save(*author(), 1);
+  }
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(files(1).files().size(), kKeptIncarnations + 4);
 }
 
 TEST_F(Logs, EarlierIncarnationsGoWithTheFirstTrimAndNotBefore) {
@@ -411,105 +423,6 @@ TEST(PagePulls, LeaveLittleQueueForMessagesOnANarrowLink) {
   }
   std::ranges::sort(waits);
   EXPECT_LT(waits.at(waits.size() / 2), 10 * kMillisecond);
-}
-
-// A log of w0 is copied over links with a round trip of 2 ms, with the default bounds.
-class LongCopies : public testing::Test {
- protected:
-  static constexpr std::int64_t kSlow = 125'000'000;
-  static constexpr std::int64_t kFast = 10 * kSlow;
-  static constexpr std::size_t kPages = 16'000;
-
-  void boot(std::size_t machines, std::int64_t bytes_per_second) {
-    fleet = make_fleet(machines, 2 * machines);
-    fleet.settings = {};
-    rig.emplace(fleet, NetworkShape{.window = 8 << 20, .bytes_per_second = bytes_per_second});
-    for (Computer& from : rig->computers) {
-      from.disk.latency = kMillisecond / 2;
-      for (Computer& to : rig->computers) {
-        Path& path = rig->network.path(from.station, to.station);
-        path.extra_delay = kMillisecond - path.delay;
-      }
-    }
-    ASSERT_TRUE(rig->boot(30 * kSecond));
-    rig->run_for(4 * kSecond);
-  }
-  // Returns once the first pages have reached another machine.
-  void commit() {
-    LogAuthor log(*rig->workers[0], owner_of(fleet.workers[0]), 1);
-    for (std::size_t page = 0; page < kPages; ++page)
-      log.append(std::string(kPagePayloadBytes - 4, 'x'));
-    stamp = log.commit().stamp;
-    const auto has_pages = [](const Computer& one) {
-      return one.index() != 0 && one.disk.logs.pages_written != 0;
-    };
-    ASSERT_TRUE(rig->run_until([&] { return std::ranges::any_of(rig->computers, has_pages); }, 10 * kSecond));
-    began_at = rig->timeline.now();
-  }
-  bool is_saved() { return rig->endpoint(0).state().is_copied(stamp); }
-  std::int64_t rate_so_far() { return Time{kPages * kPageBytes} * kSecond / (rig->timeline.now() - began_at); }
-  // Of messages that go the way that the pages do.
-  Time p99_until(const std::function<bool()>& is_over) {
-    std::vector<Time> waits;
-    while (!is_over() && waits.size() < 10'000) {
-      const Time sent_at = rig->timeline.now();
-      EXPECT_TRUE(rig->send(2, 1, as_bytes("message")));
-      EXPECT_TRUE(rig->run_until([&] { return rig->receive(1).has_value(); }, kSecond, 20 * kMicrosecond));
-      waits.push_back(rig->timeline.now() - sent_at);
-    }
-    std::ranges::sort(waits);
-    return waits.at(waits.size() * 99 / 100);
-  }
-
-  Fleet fleet;
-  std::optional<Rig> rig;
-  Stamp stamp;
-  Time began_at = 0;
-};
-
-TEST_F(LongCopies, TakeMostOfALinkAndHardlyDelayMessages) {
-  boot(2, kSlow);
-  const Time calm = p99_until([&, end = rig->timeline.now() + kSecond] { return rig->timeline.now() > end; });
-  commit();
-  const Time busy = p99_until([&] { return is_saved(); });
-  fmt::print("DBG {} {} {}\n", calm, busy, rate_so_far());
-  EXPECT_LT(busy, calm * 3 / 2);
-  EXPECT_GT(rate_so_far(), kSlow * 2 / 3);
-}
-
-TEST_F(LongCopies, AreNotStalledByADelayThatTheyDidNotCause) {
-  boot(2, kSlow);
-  commit();
-  rig->network.path(rig->computers[0].station, rig->computers[1].station).extra_delay += 2 * kMillisecond;
-  ASSERT_TRUE(rig->run_until([&] { return is_saved(); }, 30 * kSecond));
-  fmt::print("DBG {}\n", rate_so_far());
-  EXPECT_GT(rate_so_far(), kSlow / 2);
-}
-
-// A desk, or three usual stretches, hold a third of what is on its way there.
-TEST_F(LongCopies, BorrowMemoryForAFastLink) {
-  boot(4, kFast);
-  commit();
-  ASSERT_TRUE(rig->run_until([&] { return is_saved(); }, 10 * kSecond));
-  fmt::print("DBG {}\n", rate_so_far());
-  EXPECT_GT(rate_so_far(), kFast / 3);
-
-  Computer& outsider = *std::ranges::find_if(rig->computers, [](const Computer& one) { return one.disk.logs.pages_written == 0; });
-  ASSERT_TRUE(rig->run_until([&] { return visit_log_room(outsider).has_value(); }, kSecond));
-  LogReader reader(*visit_log_room(outsider), 0);
-  ASSERT_TRUE(rig->run_until([&] { return reader.try_open(rig->timeline.now()).has_value(); }, kSecond));
-  began_at = rig->timeline.now();
-  std::size_t records = 0;
-  const auto has_read_all = [&] {
-    Result<std::optional<Bytes>> record;
-    while ((record = reader.try_next(rig->timeline.now())) && *record) ++records;
-    return record.has_value();
-  };
-  ASSERT_TRUE(rig->run_until(has_read_all, 10 * kSecond, 100 * kMicrosecond));
-  EXPECT_EQ(records, kPages);
-  fmt::print("DBG {}\n", rate_so_far());
-  EXPECT_GT(rate_so_far(), kFast / 3);
-  EXPECT_LE(outsider.agent()->memory(), fleet.settings.agent_memory);
 }
 
 TEST(LogPages, AgreeWithASetOfSinglePages) {

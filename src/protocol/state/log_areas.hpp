@@ -37,7 +37,8 @@ class LogAreas {
   // room for several more rings.
   bool borrow(std::size_t bytes) {
     constexpr std::size_t kRingsSpared = 8;
-    borrowed_ = bytes == 0 ? 0 : bytes + kRingsSpared * context_.tuning.logs.area_pages * kPageBytes;
+    borrowed_ =
+        bytes == 0 ? 0 : bytes + kRingsSpared * context_.tuning.logs.area_pages * kPageBytes;
     replan();
     const bool has_room = context_.plan.has_room_for_logs;
     borrowed_ = has_room ? bytes : 0;

@@ -70,7 +70,12 @@ void LogDesks::on_found(std::uint64_t number, const Found& found) {
   Taken* const taken = find(number);
   if (taken == nullptr) return;
   LogAnswer& head = taken->answer;
-  head.kind = static_cast<std::uint8_t>(found.kind.bits());
+  const CopySet set = placement_.set_of(head.ask.subject);
+  const bool is_on_all = set.size != 0 && !set.is_scattered() &&
+                         std::ranges::all_of(set.members(), [&](MachineId one) {
+                           return std::ranges::count(found.copies.span(), one) != 0;
+                         });
+  head.kind = static_cast<std::uint8_t>(found.kind.bits() | (is_on_all ? LogAnswer::kIsOnAll : 0));
   head.source = found.source;
   head.length = found.length;
   head.stamp = found.stamp;
@@ -91,7 +96,8 @@ LogDesks::Aheads::iterator LogDesks::find_ahead(std::size_t slot) {
 void LogDesks::fill(std::size_t slot, const Stretch& stretch, MachineId source) {
   Taken& taken = taken_[slot];
   const LogAsk& ask = taken.answer.ask;
-  const PageRange part{ask.first + taken.pages, std::min(ask.first + ask.pages, stretch.range().end)};
+  const PageRange part{ask.first + taken.pages,
+                       std::min(ask.first + ask.pages, stretch.range().end)};
   copy_bytes(stretch.bytes(part), &area(slot)[taken.pages * kPageBytes]);
   taken.pages += static_cast<std::uint32_t>(part.size());
   taken.answer.source = source;
@@ -128,7 +134,7 @@ void LogDesks::pull(std::size_t slot) {
     if (end != PagePulls::End::got) return answer(slot, LogTrouble::pages_lost);
     fill(slot, *stretch, source);
   };
-  logs_.pulls.get(ask.subject, stretch, taken.answer.source, on_got);
+  logs_.pulls.get(ask.subject, stretch, taken.answer.source, {}, on_got);
 }
 
 void LogDesks::pull_ahead(std::size_t slot) {
@@ -142,7 +148,7 @@ void LogDesks::pull_ahead(std::size_t slot) {
     const SharedStretch stretch = logs_.store.take_wide_stretch(run, rest);
     if (!stretch) return;
     const auto one = ahead.emplace_back(std::make_shared<Ahead>(Ahead{stretch}));
-    logs_.pulls.get(ask.subject, stretch, taken_[slot].answer.source,
+    logs_.pulls.get(ask.subject, stretch, taken_[slot].answer.source, {},
                     [one](PagePulls::End, MachineId source) { one->source = source; });
   }
 }

@@ -50,7 +50,9 @@ class LogDesks final : public LookupUser {
   // Null if it has been answered or replaced.
   Taken* find(std::uint64_t number);
   void take(std::size_t slot, const LogAsk& ask);
-  [[nodiscard]] RunKey run_of(const LogAsk& ask) const { return {placement_.owner_of(ask.subject), ask.run}; }
+  [[nodiscard]] RunKey run_of(const LogAsk& ask) const {
+    return {placement_.owner_of(ask.subject), ask.run};
+  }
   // The one that has, or is to have, the next page for that slot.
   Aheads::iterator find_ahead(std::size_t slot);
   void pull(std::size_t slot);

@@ -107,9 +107,8 @@ bool LogGate::review(Store::Key key, Held& held) {
   return verdict == Store::Verdict::kept;
 }
 
-// A damaged head that nobody could make whole would keep every fetch unsure. But one that another
-// member misses too may have been saved, and stays: its worker must not start again without it. If
-// a named member lacks it, a change of set then forgets it.
+// A damaged head that nobody could make whole would keep every fetch unsure. But one that every
+// member misses may have been saved, and stays: its worker must not start again without it.
 void LogGate::on_not_got(Store::Key key, Held& held, const Stretch& stretch, PagePulls::End end) {
   const PageNumber page = stretch.unfilled().first;
   const LogFile file = store_.pages().file_of(stretch.run(), page);
@@ -118,8 +117,15 @@ void LogGate::on_not_got(Store::Key key, Held& held, const Stretch& stretch, Pag
   if (version == nullptr || version->written_head != held.head || !version->lacks_pages ||
       !version->is_missing())
     return;
-  if (end == PagePulls::End::lacking) return store_.drop(key, Store::Grounds::damaged);
   const WorkerEntry* worker = context_.fleet.worker(key.first);
+  if (end == PagePulls::End::lacking) {
+    context_.host.log(
+        LogLevel::warning,
+        fmt::format("gave up a damaged commit of {}, which no machine has whole. Another member "
+                    "never had it, so it was not saved, unless that one's disk is from a backup",
+                    worker != nullptr ? worker->name : "a worker"));
+    return store_.drop(key, Store::Grounds::damaged);
+  }
   if (end != PagePulls::End::lost || worker == nullptr || context_.now < complain_at_) return;
   complain_at_ = context_.now + 60 * kSecond;
   context_.host.log(
@@ -174,7 +180,7 @@ void LogGate::pull(Store::Key key, Held& held, std::span<const LogStore::OpenRun
     if (!stretch) return;
     from = stretch->range().end;
     held.pieces.push_back({stretch});
-    pulls_.get(key.first, stretch, held.source,
+    pulls_.get(key.first, stretch, held.source, held.head->saved,
                [this, key, serial = held.serial, got = stretch.get()](PagePulls::End end,
                                                                       MachineId source) {
                  Held* const one = find(key, serial);

@@ -44,7 +44,8 @@ void LogRemoval::tick() {
   std::uint64_t taken = 0;
   for (const auto& [used_at, file] : lingering) {
     LogPages::File& state = pages.files.at(file);
-    taken += state.pages;
+    // However short, each costs memory and a place in every listing.
+    taken += std::max(state.pages, tuning.file_pages / 16);
     if (taken <= room && context_.now - used_at < tuning.linger) continue;
     state.is_doomed = true;
     pages.remove(file.run, pages.range_of(file));

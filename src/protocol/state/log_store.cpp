@@ -12,7 +12,7 @@ namespace {
 constexpr std::array<std::size_t, 3> kShares{3, 5, 4};
 constexpr std::size_t kAllShares = kShares[0] + kShares[1] + kShares[2];
 constexpr std::size_t kMostWritesAtOnce = 16;  // Each holds a descriptor.
-constexpr Time kBorrowGap = 2 * kSecond;  // Planning is too dear to do often.
+constexpr Time kBorrowGap = 2 * kSecond;       // Planning is too dear to do often.
 
 }  // namespace
 

@@ -57,7 +57,9 @@ class LogStore {
     return is_hung() || (write_failure_ && context_.now - write_failed_at_ < tuning_.list_gap);
   }
   [[nodiscard]] std::uint64_t free_pages() const { return free_pages_; }
-  [[nodiscard]] bool may_have(RunKey run, PageNumber page) const { return pages_.may_have(run, page); }
+  [[nodiscard]] bool may_have(RunKey run, PageNumber page) const {
+    return pages_.may_have(run, page);
+  }
   [[nodiscard]] bool is_full() const { return write_failure_ == Errc::no_room; }
   [[nodiscard]] std::size_t stretch_pages() const;
 
@@ -100,7 +102,7 @@ class LogStore {
   std::size_t held_wide_ = 0;          // Likewise.
   std::optional<Time> borrowed_at_;    // When that memory was last used, while it is borrowed.
   Time borrow_at_ = 0;
-  Tasks reads_;                        // The first may be under way.
+  Tasks reads_;  // The first may be under way.
   Tasks writes_;
   std::size_t reads_due_ = 0;  // Before the next writes.
   std::set<LogFile> removals_;

@@ -2,8 +2,8 @@
 // term: its sum shows what it is. docs/internals/formats/log.md has the bytes.
 #pragma once
 
-#include "protocol/common/wire.hpp"
 #include "protocol/state/log_pages.hpp"
+#include "protocol/state/state_wire.hpp"
 
 namespace hearsay {
 
@@ -31,23 +31,29 @@ struct PageAsk {
 struct PagesGiven {
   enum class Sequel : std::uint8_t {
     more,
-    none,  // If the answer has no page at all: that disk has the owner's state whole without them.
-    lost,  // No page, and it has no copy of that state.
-    unable,  // None, though the disk may have them.
-    missed,  // None, and a copy that it has is damaged.
+    none,
+    // These three have no page.
+    lost,
+    unable,    // The disk may have them.
+    needless,  // That disk has the owner's state whole without them, up to `newest`.
   };
 
   std::uint64_t number = 0;
   Sequel sequel = Sequel::none;
   Bytes pages = {};
+  Stamp newest = {};
 
   void put(Buffer& out) const {
     out.varint(number);
     out.varint(static_cast<std::uint64_t>(sequel));
+    if (sequel == Sequel::needless) put_stamp(out, newest);
     out.append(pages);
   }
   static PagesGiven take(Reader& in) {
-    return {in.varint(), in.below<Sequel>(5), in.take(in.rest().size())};
+    PagesGiven given{in.varint(), in.below<Sequel>(5)};
+    if (given.sequel == Sequel::needless) given.newest = take_stamp(in);
+    given.pages = in.take(in.rest().size());
+    return given;
   }
 };
 

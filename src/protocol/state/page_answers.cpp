@@ -26,15 +26,13 @@ void PageAnswers::tick() {
   });
 }
 
-// The asker may drop a head on hearing `none`. A disk that is empty or damaged shows nothing, or
-// one drop would lead to the next, until a log that all had lost a page of passed for no state.
-PagesGiven::Sequel PageAnswers::why_not_given(Owner owner, bool is_read) const {
+// The asker may drop a head on hearing `needless`. A disk that is empty or damaged shows nothing,
+// or one drop would lead to the next, until a log that all had lost a page of passed for no state.
+PagesGiven PageAnswers::refusal(const PageAsk& ask, bool is_read) const {
   using enum PagesGiven::Sequel;
-  if (!is_read || store_.is_blind()) return unable;
-  const Store::Holding holding = store_.holding_of(owner);
-  return holding == Store::Holding::whole    ? none
-         : holding == Store::Holding::spoilt ? missed
-                                             : lost;
+  if (!is_read || store_.is_blind()) return {ask.number, unable};
+  const std::optional<Stamp> newest = store_.newest_whole_of(ask.run.owner);
+  return {ask.number, newest ? needless : lost, {}, newest.value_or(Stamp())};
 }
 
 bool PageAnswers::give(Session& session, Owed& owed) {
@@ -42,8 +40,9 @@ bool PageAnswers::give(Session& session, Owed& owed) {
   const PageRange filled = owed.stretch->filled();
   if (filled.size() * kPageBytes <= context_.tuning.state.largest_small_reply) {
     if (!session.has_room(session.small())) return false;
-    const auto sequel = filled.empty() ? why_not_given(owed.ask.run.owner, **owed.is_read) : none;
-    put_given(session.small(), {owed.ask.number, sequel, owed.stretch->bytes(filled)});
+    put_given(session.small(),
+              filled.empty() ? refusal(owed.ask, **owed.is_read)
+                             : PagesGiven{owed.ask.number, none, owed.stretch->bytes(filled)});
     return true;
   }
   Lane& lane = session.bulk();
@@ -72,7 +71,7 @@ bool PageAnswers::answer(Session& session, Owed& owed, bool& lacks_room) {
       lacks_room = true;
       return false;
     }
-    put_given(session.small(), {ask.number, why_not_given(ask.run.owner, !logs_.is_hung())});
+    put_given(session.small(), refusal(ask, !logs_.is_hung()));
     return true;
   }
   if (owed.stretch) return false;

@@ -34,7 +34,7 @@ class PageAnswers {
   // Both return whether it is settled.
   bool answer(Session& session, Owed& owed, bool& lacks_room);
   bool give(Session& session, Owed& owed);
-  [[nodiscard]] PagesGiven::Sequel why_not_given(Owner owner, bool is_read) const;
+  [[nodiscard]] PagesGiven refusal(const PageAsk& ask, bool is_read) const;
 
   const Context& context_;
   Sessions& sessions_;

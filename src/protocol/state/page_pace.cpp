@@ -53,7 +53,8 @@ void PagePace::end_round(Time now) {
     least_ = quickest;
   } else if (late_rounds_ >= kLateRoundsToCut || is_starting) {
     // What was queued, and a little more.
-    const auto in_transit = static_cast<std::size_t>(static_cast<Time>(window_) * least_ / quickest);
+    const auto in_transit =
+        static_cast<std::size_t>(static_cast<Time>(window_) * least_ / quickest);
     window_ = std::max(in_transit / 16 * 15, window_ / 2);
     calm_rounds_ = 0;
     cut_at_ = now;

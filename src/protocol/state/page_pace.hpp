@@ -1,8 +1,8 @@
 // How fast pages leave for one machine: just under what the way carries, and evenly spaced, so that
 // messages meet no queue of them. Sessions yield only to queues of tens of milliseconds.
 //
-// A window of bytes leaves in each least round trip. It grows while it is what holds pages back, and
-// is cut once even a round's quickest answer is late. journal/log-speed.md has the rivals.
+// A window of bytes leaves in each least round trip. It grows while it is what holds pages back,
+// and is cut once even a round's quickest answer is late. journal/log-speed.md has the rivals.
 #pragma once
 
 #include <deque>
@@ -50,13 +50,13 @@ class PagePace {
   Time guess_;
   Time least_ = kEndOfTime;
   std::optional<Round> round_;
-  Time spread_ = 0;  // Within a round, on average.
+  Time spread_ = 0;          // Within a round, on average.
   Time cut_at_ = 0;          // What was sent earlier says nothing of the present window.
   Time free_at_ = kLongAgo;  // When what has left will have been paid for.
   Time due_ = kEndOfTime;
-  unsigned late_rounds_ = 0;  // In a row.
+  unsigned late_rounds_ = 0;       // In a row.
   std::uint64_t calm_rounds_ = 0;  // Since the last cut.
-  bool has_held_back_ = false;  // In this round.
+  bool has_held_back_ = false;     // In this round.
 };
 
 }  // namespace hearsay

@@ -7,8 +7,9 @@ using Sequel = PagesGiven::Sequel;
 
 }  // namespace
 
-void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Done done) {
-  Get get{subject, std::move(stretch), std::move(done), {}};
+void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Stamp saved,
+                    Done done) {
+  Get get{subject, std::move(stretch), saved, std::move(done), {}};
   const auto add = [&](MachineId machine) {
     const RecordedMachine* entry = placement_.record().machines.find(machine);
     const bool is_gone = machine != context_.self && entry != nullptr && entry->written_off;
@@ -45,7 +46,7 @@ void PagePulls::ask(Get get) {
   sessions_.wake(source, context_.now);
 }
 
-void PagePulls::end_ask(std::uint64_t number, Sequel sequel) {
+void PagePulls::end_ask(std::uint64_t number, Sequel sequel, Stamp newest) {
   Get get = std::move(gets_.extract(number).mapped());
   const MachineId source = get.sources.front();
   if (get.stretch->is_full()) return get.done(End::got, source);
@@ -57,10 +58,8 @@ void PagePulls::end_ask(std::uint64_t number, Sequel sequel) {
   const bool is_gone = source != context_.self && !placement_.is_present(source) &&
                        !placement_.may_be_restarting(source);
   if (sequel == Sequel::unable) (is_gone ? shown.is_any_gone : shown.is_any_unable) = true;
-  if (placement_.record().includes(placement_.set_of(get.subject), source)) {
-    shown.is_needless |= sequel == Sequel::none;
-    shown.is_missed |= sequel == Sequel::missed;
-  }
+  shown.is_needless |= sequel == Sequel::needless && newest >= get.saved &&
+                       placement_.record().includes(placement_.set_of(get.subject), source);
   if (++shown.asks == get.sources.size()) return get.done(shown.end(), source);
   std::ranges::rotate(get.sources, get.sources.begin() + 1);
   ask(std::move(get));
@@ -90,7 +89,7 @@ void PagePulls::on_pages(MachineId machine, Reader& in) {
     return;
   context_.metrics.log_bytes_pulled += given.pages.size();
   if (!found->second.stretch->add(given.pages) || given.sequel != Sequel::more)
-    end_ask(given.number, given.sequel);
+    end_ask(given.number, given.sequel, given.newest);
 }
 
 void PagePulls::on_reset(MachineId machine) {

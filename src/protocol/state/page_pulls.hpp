@@ -16,9 +16,7 @@ class PagePulls {
     // Every machine that was asked has said that it lacks the next page. Some other member of the
     // set has the worker's state whole without it, so it was never saved or has been trimmed.
     lacking,
-    // The same, but no member has said that. Or one has, and another's copy is damaged too: the
-    // first may then be a disk from a backup.
-    lost,
+    lost,      // The same, but no member has said that.
     forsaken,  // Like `lacking`, but a machine that has been gone for seconds may have the page.
     out_of_reach,
   };
@@ -30,8 +28,9 @@ class PagePulls {
       : context_(context), sessions_(sessions), placement_(placement), pages_(pages), logs_(logs) {}
 
   // Fills the stretch, and ends in one later call of `done`. It tries this disk, then `hint`, and
-  // then the subject's set and homes. Each may give a part.
-  void get(WorkerId subject, SharedStretch stretch, MachineId hint, Done done);
+  // then the subject's set and homes. Each may give a part. A member with nothing as new as `saved`
+  // has an old disk, and shows nothing by what it lacks.
+  void get(WorkerId subject, SharedStretch stretch, MachineId hint, Stamp saved, Done done);
   void tick();
 
   // As in `SessionUser`.
@@ -44,19 +43,18 @@ class PagePulls {
   struct Fruitless {
     std::size_t asks = 0;
     bool is_needless = false;
-    bool is_missed = false;
     bool is_any_unable = false;
     bool is_any_gone = false;
 
     [[nodiscard]] End end() const {
       if (is_any_unable || (is_any_gone && !is_needless)) return End::out_of_reach;
-      if (is_any_gone) return End::forsaken;
-      return is_needless && !is_missed ? End::lacking : End::lost;
+      return !is_needless ? End::lost : is_any_gone ? End::forsaken : End::lacking;
     }
   };
   struct Get {
     WorkerId subject = 0;
     SharedStretch stretch;
+    Stamp saved;
     Done done;
     std::vector<MachineId> sources;  // The first is being asked.
     Fruitless fruitless = {};
@@ -66,7 +64,7 @@ class PagePulls {
   };
 
   void ask(Get get);
-  void end_ask(std::uint64_t number, PagesGiven::Sequel sequel);
+  void end_ask(std::uint64_t number, PagesGiven::Sequel sequel, Stamp newest = {});
 
   Context& context_;
   Sessions& sessions_;

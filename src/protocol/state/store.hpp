@@ -219,9 +219,8 @@ class Store {
   void follow_lost_pages();
   void follow_gained_pages();
   [[nodiscard]] const std::set<Key>& keys_lacking_pages() const { return lacking_pages_; }
-  // Of that owner's copies: `spoilt` if any is.
-  enum class Holding : std::uint8_t { none, whole, spoilt };
-  [[nodiscard]] Holding holding_of(Owner owner) const;
+  // Its newest copy of that owner's. Nothing if it has none, or anything of any is spoilt.
+  [[nodiscard]] std::optional<Stamp> newest_whole_of(Owner owner) const;
   [[nodiscard]] std::size_t unclaimed_head_bytes() const;
   // Whether pending, being written, written or unclaimed.
   void for_each_head(const HeadVisitor& visit) const;

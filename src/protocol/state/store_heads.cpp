@@ -32,14 +32,14 @@ void Store::follow_gained_pages() {
   for (auto next = lacking_pages_.begin(); next != lacking_pages_.end();) review_pages(*next++);
 }
 
-Store::Holding Store::holding_of(Owner owner) const {
-  bool has_any = false;
+std::optional<Stamp> Store::newest_whole_of(Owner owner) const {
+  std::optional<Stamp> newest;
   for (const auto& [key, version] : versions_) {
     if (version.written.owner != owner) continue;
-    if (version.is_spoilt()) return Holding::spoilt;
-    has_any = true;
+    if (version.is_spoilt()) return std::nullopt;
+    newest = version.written.stamp;
   }
-  return has_any ? Holding::whole : Holding::none;
+  return newest;
 }
 
 std::size_t Store::unclaimed_head_bytes() const {

@@ -136,7 +136,8 @@ Result<Stamp> LoggedMemory::try_save(const Items& all, std::span<const std::size
     const std::byte bit = std::byte{1} << unlogged_.front() % 8;
     step = append(unlogged_.front() / 8, {&bit, 1}).map([&] { unlogged_.pop_front(); });
   }
-  const Result<Bytes> head = step.and_then([&] { return writer_->head_to_commit(); });
+  const Result<Bytes> head =
+      step.and_then([&] { return writer_->head_to_commit(process_.endpoint().state().copied()); });
   if (!head && head.error().code == Errc::too_large) {
     // The whole state has these, and a backlog may pass the quota by itself.
     unlogged_.clear();

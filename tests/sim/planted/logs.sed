@@ -18,12 +18,19 @@ s/^      gap\.end = std::min\(gap\.end, one->in_ring\.first\);/if (!PLANTED("rin
 s/one->is_refused \&\& /&!PLANTED("refused_ring_is_awaited") \&\& /
 
 # in protocol/state/store_heads.cpp
-s/^  bool has_any = false;/  bool has_any = PLANTED("empty_disk_is_proof");/
+s/^  std::optional<Stamp> newest;/& if (PLANTED("empty_disk_is_proof")) newest.emplace();/
 
 # in protocol/state/page_pulls.cpp
-s/shown\.is_missed \|= /&!PLANTED("old_disk_is_proof") \&\& /
+s/newest >= get\.saved/(& || PLANTED("old_disk_is_proof"))/
 s/logs_\.is_hung\(\)/(& \&\& !PLANTED("hung_disk_is_awaited"))/
 s/const bool is_gone = source != context_\.self \&\& /&!PLANTED("gone_source_is_awaited") \&\& /
+
+# in protocol/state/log_store.cpp
+s/if \(!is_wide\(range\)/& || PLANTED("nothing_is_borrowed")/
+
+# in protocol/state/page_pace.cpp
+s/quickest - least_ <= allowed/& || PLANTED("queues_are_ignored")/
+s/\+\+late_rounds_ > kMostLateRounds/& \&\& !PLANTED("delay_is_always_own")/
 
 # in protocol/state/placement.cpp
 s/^  pulling_at_\[/if (!PLANTED("progress_is_ignored")) &/
